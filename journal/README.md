@@ -43,6 +43,7 @@ master's keys waited until its whole log had been replayed.
 ## Harder failures
 
 - [separate-machines.md](separate-machines.md): faults on clusters of real machines, with the freeze for each class of key
+- [three-zones.md](three-zones.md): the pulse, safe reads and freezes on separate machines in three zones, and 1,000 nodes
 - [repeated-faults.md](repeated-faults.md): a fault every 10 s on slow machines
 - [under-stress.md](under-stress.md): overload, a shared disk, large values, and the pace of background copies
 - [moves-under-overload.md](moves-under-overload.md): putting off rebalancing while masters are overloaded, so that reads go on
@@ -50,6 +51,7 @@ master's keys waited until its whole log had been replayed.
 - [late-backups.md](late-backups.md): replacing a backup that is 5 ms late, against waiting for any three of four
 - [old-disks.md](old-disks.md): finding out disks that have gone back in time
 - [racks.md](racks.md): surviving the loss of a whole rack
+- [backlogs.md](backlogs.md): what kept a proxy and the heirs busy after a failure, and the workloads since
 - [where-requests-wait.md](where-requests-wait.md): what clients waited for after the verdict: a saturated proxy, its retries, and a crowded machine
 - [cut-off-coordinator.md](cut-off-coordinator.md): keeping a coordinator that is cut off with a few nodes from condemning the rest
 - [many-deaths.md](many-deaths.md): from a verdict to the manifests, for one death, a zone, and a thousand nodes
@@ -97,6 +99,7 @@ master's keys waited until its whole log had been replayed.
 - [refused-pipelines.md](refused-pipelines.md): why a node holds a pipeline, and refuses its rest with the first
 - [order-of-closes.md](order-of-closes.md): connections that wait to be accepted, departed clients with much left to do, and writes that the Rust client gives up
 - [late-writes-at-the-proxy.md](late-writes-at-the-proxy.md): vouching for a client in place of judging its close, and the order that is kept
+- [stalled-ticks.md](stalled-ticks.md): a close that cannot be dated, and who pays for that
 - [interrupted-looks.md](interrupted-looks.md): the late write that two audits met, and a proxy without room
 - [late-repeats.md](late-repeats.md): keeping a hot key for a late write in place of a grace, and the proxy's other late writes
 - [proxy.md](proxy.md): keeping a pipeline's order through retries, and what the proxy costs
@@ -109,9 +112,17 @@ master's keys waited until its whole log had been replayed.
 - [uniques-and-places.md](uniques-and-places.md): HyperLogLogs and the geo commands
 - [scripts.md](scripts.md): why Lua scripts run in an interpreter of our own
 - [functions.md](functions.md): keeping libraries in the map, and running a library's body for each call
+- [users.md](users.md): where users are kept, and how a proxy checks permissions without being trusted
+- [quotas.md](quotas.md): counting a prefix's memory, sharing its quota among masters, and what to evict
 - [publishing.md](publishing.md): how a message finds its subscribers without going to every node
+- [notifications.md](notifications.md): deriving events from saved writes
+- [caches.md](caches.md): calling back clients' copies through faults, and sharing the reads of a hot key
 - [snapshots.md](snapshots.md): reading a slot at one instant while it is written, and moving in from Redis
+- [following.md](following.md): copying a live Redis exactly once, without letting a key expire early
 - [trades.md](trades.md): atomic requests across slots, and an `MGET` in one round trip
+- [feed.md](feed.md): a durable feed of changes, its positions and its times
+- [mirrors-and-archives.md](mirrors-and-archives.md): reading that feed into a live copy, and into files from which any second can be restored
+- [review-of-the-feed.md](review-of-the-feed.md): what a second reader found in those tools, and what held
 - [cuts.md](cuts.md): no half of a request across slots in a snapshot or after a loss, and the bugs that a search for a serial order found
 - [nobody-tells-the-time.md](nobody-tells-the-time.md): how each node works out the cluster's time, and why machines that are down keep their votes
 - [expiry-watermark.md](expiry-watermark.md): how a key expires while writes are refused
@@ -146,6 +157,7 @@ master's keys waited until its whole log had been replayed.
 - [deployment.md](deployment.md): one file for 400 machines, and new users and certificates without a restart
 - [bare-machine.md](bare-machine.md): the README on a bare Debian, and the units under a real systemd
 - [starting-a-thousand-nodes.md](starting-a-thousand-nodes.md): 1,000 nodes on one machine
+- [culprits.md](culprits.md): naming hot keys, large keys and busy clients, and what that costs
 - [web-page.md](web-page.md): the status page, its history of events, and cheap latency metrics
 - [telling-things-apart.md](telling-things-apart.md): another cluster's nodes, one machine under two names, a folder's other files, and the store's saved logs
 - [tagged-formats.md](tagged-formats.md): messages and files that can change, and feature levels
@@ -158,6 +170,7 @@ master's keys waited until its whole log had been replayed.
 - [simulator.md](simulator.md): whole clusters under seeded, repeatable faults
 - [seeds-after-the-fixes.md](seeds-after-the-fixes.md): the ranges of seeds, and what sweeps of them found
 - [fencing-model.md](fencing-model.md): every interleaving of the proof of a log's end, and of fencing
+- [valkeys-tests.md](valkeys-tests.md): the tests of Valkey that we do not pass, and why
 - [chaos.md](chaos.md): random faults on real processes, what they find, and what they miss
 - [audit.md](audit.md): the promises, checked from outside
 - [bugs/](bugs/README.md): one file for each bug that a review of 3f21284 or an attack on its fix found, and which are still open
@@ -165,8 +178,10 @@ master's keys waited until its whole log had been replayed.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what their fixes cost a read and a write
 - [cost-of-0.2.0.md](cost-of-0.2.0.md): release 0.2.0 beside 0.1.0, with every run
 - [cost-of-0.3.0.md](cost-of-0.3.0.md): release 0.3.0 beside 0.1.0, with every run
+- [cost-of-0.4.0.md](cost-of-0.4.0.md): release 0.4.0 beside 0.1.0 and Valkey, with every run
 - [workloads-after-the-fixes.md](workloads-after-the-fixes.md): the 28 workloads and seven applications, run again after the fixes
 - [second-hunt.md](second-hunt.md): a second hunt on real processes, and what held
+- [review-of-the-commands.md](review-of-the-commands.md): a review of users, quotas, tracking and shared pops, where they meet
 - [unexplained-delays.md](unexplained-delays.md): delays that were seen once, and never traced
 - [gray-nodes.md](gray-nodes.md): shunning nodes that lose packets or keep falling silent
 - [suspicions.md](suspicions.md): what became of the suspicions that came from reading alone

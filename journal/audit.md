@@ -17,10 +17,11 @@ Some earlier runs broke P81 too, and P5 beside a slow disk.**
 [The runs for release 0.2.0](#the-runs-for-release-020) have 23 more promises. They found no illegal history that was the product's fault, but seven newer values that a departed client's write had replaced, and P5 is still broken. [The last runs](#the-last-runs-for-release-020) found one more such value.
 [The runs for release 0.3.0](#the-runs-for-release-030) kept P5 and found no illegal history, but two more such values and one panic.
 [The runs for release 0.4.0](#the-runs-for-release-040) found six bugs, among them a cause of such values. On the last code, they found none.
+[The runs with the listeners](#the-runs-with-the-listeners) cover the later features. They found no wrong answer, but broke two limits of time on an overloaded machine, and are not a whole run.
 
 ## The audit in this repository
 
-[testing/audit](../testing/audit/README.md) has the program and its [137 promises](../testing/audit/PROMISES.md). It checks 127 of them, in 115 scenarios. For release 0.3.0, it checked 114 of 121, in 100. For release 0.2.0, it checked 100 of 105, in 87. Up to release 0.1.0, it checked 80 of 82, in 70. Up to 954f715, it checked 76 of 80, in 58.
+[testing/audit](../testing/audit/README.md) has the program and its [151 promises](../testing/audit/PROMISES.md). It checks 139 of them, in 128 scenarios. For release 0.3.0, it checked 114 of 121, in 100. For release 0.2.0, it checked 100 of 105, in 87. Up to release 0.1.0, it checked 80 of 82, in 70. Up to 954f715, it checked 76 of 80, in 58.
 [Some scenarios had to change](changed-fault-tests.md) with the fixes. Every whole run is listed here. The machine had 32 cores. In all but [the run at 6737967](#the-run-at-6737967) it was overloaded with other work, so the audit ran at a
 raised priority. Before 6737967, two timed scenarios ran at once, beside untimed ones. No history in these runs was illegal, apart from the losses that a scenario accepts on purpose.
 
@@ -463,6 +464,49 @@ No other fault, load or limit of an older scenario changed. A second reader read
 | all but the upgrades | The proxies no longer have `--split-writes`. | The default now allows those writes. |
 | P81, in `gone-clients` | UDP is blocked, so a verdict takes 350 ms, as when the scenario was written. | With pulses, the freeze ended before any client gave up. The riders cover short freezes. |
 
+### The runs with the listeners
+
+An auditor who wrote none of the product added 14 promises and 13 scenarios, for the feed, caches, events, users, evictions, pops across slots, and the tools that keep copies. They were written from the manual.
+[Three older scenarios became stricter, and some new ones were corrected](changed-fault-tests/audit-0.4.0.md). All builds were of the optimised development profile, and a scenario had one or two cores where it needs two or three.
+
+| commit | seed | scenarios | result |
+|---|---|---|---|
+| 6d0e8037 | 9538 | 62 older ones | 61 passed. `accept-loss` was in error, since it saw no loss. |
+| 0dd4f5f9 | 9601 | `calm-listeners`, `accept-loss` | nothing broken |
+| 0dd4f5f9 | 9602, 9604 | `lost-copyset` twice, `mirror`, and two that we stopped | P132, through the audit's fault. `mirror` was in error. |
+| 0dd4f5f9 | 9603 | `follow`, `listeners-behind` | P25 and P90, through the audit's fault |
+| 1706e082 | 9605 | `mirror`, `rewinds` | nothing broken |
+| 1706e082 | 9606 | `listeners`, `listeners-stutter`, `lost-copyset`, and two that we stopped | P7 and P132 for one list, probably through the audit's fault |
+| d1294601 | 9607 | `cuts`, `evictions`, `follow`, `listeners-behind`, on three shared cores | P72, since four of five snapshots took over two minutes. P51, since a cluster with a median read of 123 ms did not come to rest before its first fault. `evictions` was in error. |
+| d1294601 | 9608, 9609 | `evictions`, `listeners-behind`, `lost-copyset`, `upgrade-by-manual` | nothing broken |
+| d1294601 | 9610 | `listeners-juries`, `listeners-pairs` | P51 in both, which ended their faults early |
+| **ef15d8ab** | 9611 to 9617 | 49 of the 128, with 15.6 million requests and 723 faults, at a load of 150 to 260 | 44 passed. P51 in `listeners-gray`, and P72 in `cuts`. `mirror`, `listeners-restarts` and `crowded-proxy` were in error. |
+
+**No history was illegal, and no check of the feed, caches, events, users, evictions or copies failed. But the whole audit has not run on this code**, since scenarios took three times as long as usual.
+Those that we stopped were not judged. One of them, `two-machines`, had left P5 undecided, with a wait of 1.21 s beside a lag of 0.31 s.
+
+| open finding | what we know |
+|---|---|
+| P51, four times | All slots were served and had three copies, but the cluster was not at rest. In the one whose logs we read, a coordinator waited 0.9 s for a core, and living nodes were declared dead. Load is the likely cause, but only a run on free cores can show that. |
+| P72 in `cuts`, and the error of `mirror` | Both copies were too slow. 490d39d1 then made them read many slots at once, and its author saw `cuts` pass once. The auditor has not seen the stricter `cuts` pass. |
+| `listeners-restarts` ran out of its ten minutes. | It has never been judged. |
+| `crowded-proxy` hardly used the proxy's send threads. | The cause is not known. |
+
+**Why `accept-loss` saw no loss.** It destroys only a master's head, and a head that has just been opened may hold nothing that a client would miss. The log of that run had five segments and 4.1 MB, which is four full ones.
+We made a copy of the scenario wait for a new head before its crash, and ran it four times on 6d0e8037. One run ended in the same error, two lost nothing because the head had changed, and one saw a loss. Both runs without the wait saw one.
+
+**Why snapshots were slow here.** Each of four jobs asked for 4,096 slots in turn, so two minutes allow 29 ms for an answer. The manual promises no time, but the limit stands.
+
+**The rest of the runs at ef15d8ab.** In all, 56 of 61 scenarios passed. `listeners-gray` then broke P51 a second time, with seed 9619: all segments had three copies, but 46 slots were still moving.
+
+### The run at dc8929b2
+
+We began 27 scenarios with seed 9701, seven at a time, and saw a load of 95. This records the first 27 to end, of which 24 passed: `power-cut-confirmed`, `store`, `blackout`, `damage`, `mirror`, `follow`, `hasty-clients`, `evictions`, `rewinds`, `accept-loss`, `listeners-gray`, `cuts`, `chaos`, `listeners`, `locked`, `trades-pauses`, `drain`, `minority-clocks`, `upgrade-by-manual`, `crowded-proxy`, `listeners-restarts`, `listeners-pairs`, `libraries`, `crash`.
+
+- **`old-disks` broke P51.** Its recoveries had made their copies within about 4 s, and no history was illegal, but 64 slots were moving 90 s after the fault. Its first healing took 51 s. Slow balancing is the likely cause, as in `listeners-gray`. We have not shown whether the load or the product makes it slow.
+- **`lost-copyset` was in error**, since no log was incomplete. Its fault probably destroyed no segment's last copy, which we have not confirmed. So it did not test such a loss.
+- `listeners-juries` ended with "BROKEN P144". We have not traced it.
+
 ## The audit of the second version
 
 That auditor's program was in Go, and has been lost. About 90 clients use every data type, pipelines,
@@ -618,3 +662,6 @@ texts promised more than the system does, and we changed them. They were about `
 That audit missed two bugs which reviews found. [A `ONCE` request could run twice](exactly-once.md#what-went-wrong)
 (25de71e), and [the send thread could hold up leases](send-thread.md#bugs-that-a-review-found) behind 10,000 clients
 (6673177).
+
+That run ended with 24 of its 27 scenarios passed, 19 million requests and 568 faults, and no lost write. `listeners-juries` broke P144 with seed 9701 for the run: a node let a user read a key 0.76 s after that user's revocation was acknowledged. We have not traced it.
+`old-disks` broke P51, since 64 slots were still moving after 90 s. `lost-copyset` ended in an error, because its faults left no log incomplete.

@@ -83,4 +83,4 @@ So the forerunners came back, and a proxy announces the requests that it keeps b
 | without, on 300,000 members | 514, 82 | 1,232, 455 | This was a test build on a busy machine. |
 | with, on 300,000 members | 681, 101 | 720, 436 | The same. Two runs on a busier one gave 957, 475 and 5,862, 4,319 through the proxy. |
 
-**The forerunners have had no quiet run,** and these do not show that they help direct clients. They are kept because nothing else lets a proxy's requests fetch side by side.
+**In [later quiet runs](backlogs.md#whole-runs), the set waited 745 ms directly and 1,002 through a proxy.** So the runs do not show that they help direct clients. They are kept because nothing else lets a proxy's requests fetch side by side.

@@ -694,4 +694,12 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## The changes for release 0.4.0
 
 - [crowded-proxy.md](changed-fault-tests/crowded-proxy.md)
+- [back-at-level-7.md](changed-fault-tests/back-at-level-7.md)
 - [cuts.md](changed-fault-tests/cuts.md)
+- [feed.md](changed-fault-tests/feed.md)
+- [notifications.md](changed-fault-tests/notifications.md)
+- [quotas.md](changed-fault-tests/quotas.md)
+- [audit-0.4.0.md](changed-fault-tests/audit-0.4.0.md)
+- [mirrors.md](changed-fault-tests/mirrors.md)
+- [reads-after-a-loss.md](changed-fault-tests/reads-after-a-loss.md)
+- [second-review-0.4.0.md](changed-fault-tests/second-review-0.4.0.md)

@@ -38,7 +38,23 @@ One client incremented 100 pairs of keys through the proxy, and timed a `SET` af
 - A write tests one pointer. While a snapshot runs and for 30 s after it, each record is copied once more.
 - A slot that changes its owner is copied again, even if it had been finished. So a snapshot fails if slots keep moving faster than it reads, or if one thread cannot follow all writes.
 - Entries wait in files until the cut is known, so each byte is written twice. The folder needs room for the copies and for all that is written meanwhile.
-- **Parts that are taken with `--slots` have a cut each.** The command warns if a key of its part has traded with a slot outside it. One cut for all parts would need them to agree on when to end.
+
+### One cut for several machines
+
+At first each part that was taken with `--slots` had a cut of its own, so together they could hold half of a trade. The argument above needs only that every first round begins after the last copy, and every second round after the last first one.
+So the parts wait for each other at those two points, and then exchange where their slots stood and which recent trades they saw. A part that loses a copy, or sees another come or go, raises a number that sends all back to the first point.
+[A model](../testing/model/src/meeting.rs) of two parts with old notes catches five planted flaws.
+
+| where the parts meet | verdict |
+|---|---|
+| In a common folder. | The machines need not have one. |
+| In keys or a channel. | A read-only user could no longer take a snapshot, and the keys would be in it. |
+| At one of the parts, over TCP. | It needs an address, a port and certificates. |
+| Nowhere: all cut at one second of the feed. | It needs the feed, which doubles each write. |
+| **In notes that the owner of slot 0 keeps in memory.** | Chosen. The parts leave them again ten times a second, so that node may die. |
+
+Waiting for all 16,384 slots would hang `snapshot --slots 5`, so a part waits only 5 s for others that have not begun. Each manifest names its cut, and `restore` compares the names.
+The cost is that all parts follow their changes until the slowest has its copies, and that a part which is killed holds up the others for 40 s.
 
 ## Accepted losses
 

@@ -42,7 +42,7 @@ The next audit had clients that gave up after 22 ms on overloaded cores, and los
 | Count a close as giving up from 8 ms on | That refuses more clients that only end their input. With 100 ticks a second, one tick would be enough. |
 | **Do so from two ticks and 8 ms on, and only if the fine clock allows that 20 ms have passed** | Chosen. A server that sees the close at once judges as before. |
 
-A wait of which fewer ticks were counted still cannot be told from a close at once.
+A wait of which fewer ticks were counted still cannot be told from a close at once. [A later rule](stalled-ticks.md) has replaced this one.
 
 ## A crowded proxy
 

@@ -109,4 +109,15 @@ We first asked for two such backups, so that an old disk could not deceive it. A
 ## A sure spare with a torn file
 
 Two of a head's backups lost their disks, and both spares restarted. One spare had only its disk. The other had its note, but a crash had torn the file of the next head. Each of the two proofs thus counted two jurors, and the log stayed unavailable.
-The proof by disks now also counts a spare that the other proof would. A seed found this, and the model does not have the mixed count.
+The proof by disks now also counts a spare that the other proof would. A seed found this.
+
+## What the model made of those two
+
+[The model](../testing/model/src/jury.rs) now has both, with six more planted flaws. It found a way to lose writes beside each. Both need disks that have been vouched for, and writes beyond the durable mark.
+
+**One old disk could testify.** A backup closes the earlier head, and saves writes with the two spares. The spares lose their power, and the backup's disk goes back. But it has kept its power, and so its notes, and it removed the note for that head when it closed it.
+So it now testifies only with that note. A machine that keeps no notes has nothing by which to tell the two cases apart, and the operator's word decides there as before.
+
+**Three lost disks could hide a third head.** The log leaves a second head while that is empty. One of its backups is a spare of the first, and never closes it. The three jurors that did give it up then lose their disks, with the third head.
+The spare counted as a disk that remembers, and showed only an empty head. That hole was older than the sure spare, which the model finds sound. A later head's jury must now have enough disks too.
+A head names only its spares' incarnations, so a backup's disk is known to be old enough only if it has an open head, or is older than one of those or the log. Otherwise it counts as lost, which can only cost availability.

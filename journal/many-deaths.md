@@ -41,7 +41,7 @@ So a round saves about one write's time, even for a single crash. In the last ro
 - **Sealing before the death is recorded** would leave a single write. But a deposed coordinator could then end a healthy log, and one that died in between would leave a living log half sealed. That is too much for one write's time.
 - **One seal for many logs.** The seals for a node already leave in one system call, with the map. At full size the answers' replicas are the work, and not their number.
 - **A zone at full size** is not measured. Recoveries start 16,384 questions at a time, so 333 logs among 1,000 nodes would take about 20 rounds.
-- **The copy of an end is not pipelined.** On a saturated machine, four of a zone's 20 ends took 300 to 500 ms to be recorded, and nine took 29 ms.
+- **The copy of an end is not pipelined.** On a saturated machine, four of a zone's 20 ends took 300 to 500 ms to be recorded, and nine took 29 ms. Its steps have [since been made to double](three-zones.md).
 
 ## Coordinators that cannot hear each other
 

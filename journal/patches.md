@@ -35,7 +35,8 @@ Patches count as garbage, so the bound of 20% holds as before. A segment's score
 ## Recovery
 
 Applying each patch as it comes would leave a whole value of garbage for each, and copy that to three disks. So a replay holds patches until their base comes, which is the usual order, or until the key is asked for or the log ends.
-Held patches are outside `--memory`. They are at most the patches on disk, and mostly stand for values that have yet to take their own room.
+Held patches count against `--memory`, as key directories do. At first they did not, and could take half as much again as the values. Those without a base stand for values that have yet to take their own room.
+The others would double the need, so a replay that runs out applies them, one key at a time. A log that is 87% full is thus still replayed in either order.
 
 A patch may have a quarter of its value's size, and a chain half. So a chain of a value of 500 bytes has about three patches, and only values of 2 kB reach fifteen.
 

@@ -26,7 +26,7 @@ Locks are in memory, and any may be lost or taken by an older trade. The vote sa
 - In the simulator, four clients pay each other across three slots while masters are killed, stopped and cut off, and messages are lost, late or repeated. It checks sums, exactly-once counters and a read after each reply, and catches six mutants. [Random seeds](cuts.md) search for a serial order.
 - At f1fd15dd, ten runs in which players traded through two proxies under faults, with 9,000 to 17,000 acknowledged trades each, ended exact. The longest wait was 0.18 to 0.40 s.
 - BullMQ, Colyseus, Celery 5.7, Sidekiq 6.4, RQ, Dramatiq and Centrifuge 0.37 ran through a default proxy without hash tags.
-- Glances, and writes that go in several parts, are in no model. The simulator does not run glances.
+- Glances have [their own model](../testing/model/src/glances.rs), with nine planted flaws. It has no locks and no expiry. Writes that go in several parts are in no model. The simulator does not run glances.
 
 ## Late writes
 
@@ -98,6 +98,27 @@ Eight clients each wrote one hot key together with a random one for 4 s. In the 
 
 Each client then made 206 to 210 trades, and no request waited over 50 ms. That is about 400 trades a second on one key.
 
+## Blocking commands
+
+`BLPOP` asked each list for its length, and popped from the first that had one. If a client filled an earlier list and then a later one in between, it took the later element. It is now a trade like the other blocking commands, unless its first list has an element, which is right whatever the others hold.
+A pop that is conditional on a glance would spare the locks. But it would count at the glance's instant, and another client may have read the list's length since.
+
+That made a queue of low priority 15 times slower, since each trade locks all its lists. So the pops that wait at one proxy for the same lists go as one transaction. If one of their clients leaves, it is settled, and sent again without that one.
+
+| jobs a second, from `BRPOP` of three lists | not atomic | a trade each | shared trades |
+|---|---|---|---|
+| in the first list, 1 and 16 workers | 1,060, 4,550 | 1,500, 5,670 | 1,530, 5,860 |
+| in the last list | 1,010, 4,330 | 360, 330 | 350, 2,170 |
+
+These are single runs of the tests' build on a busy machine, with five nodes and workers in Python. `BLMOVE` and the pops of sorted sets still take a trade each.
+
+`XREAD` looked up each `$` by itself, even within a slot. It could thus return the first of two entries and never the second. One transaction now looks up all.
+
+## Beside a missing segment
+
+A participant refused every key of a log that lacked a segment. It now applies the two tests that requests within a slot meet, from the same code. Between `accept-loss` and the new copies it still takes no write of a trade, since the check withholds every intent.
+A trade that is made while the segment is missing is withheld after an accepted loss, like the earlier ones of that slot. Its values are kept, and a simulated test releases them.
+
 ## What is left
 
 - Snapshots and accepted losses are the subject of [cuts.md](cuts.md).
@@ -118,3 +139,9 @@ The proxy makes later writes wait for a departed client's, by the slots that tho
 | Its stamp ends at its arrival in undeclared slots, so that it is refused if it is late there | The close comes after the attempt has left, so connected clients need that too. Job queues would then be late on most of their hot keys. |
 
 We use the last two together, with the stamp only for a first use. That use also waits for other departed clients, in all slots. A test showed an older value coming back before this.
+
+## Raising the level under a running proxy
+
+Below level 7 a proxy cuts `MGET` and `DEL` by slot, and it learnt of a new level by asking every second. Meanwhile a read could show half of another proxy's trade.
+Asking more often, or before each command, would only narrow that window. So the parts go on connections that have said `CLIENT PARTS ON`, and a node at level 7 refuses them. The proxy then sends the command whole (5abea5cd).
+A node below that level lends no key, so no part can see a trade. A `DEL` that some nodes have already begun below the level still ends in parts, and a proxy of release 0.3 cuts as it always did.

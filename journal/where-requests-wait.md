@@ -2,7 +2,7 @@
 
 **Summary.** After release 0.3.0, a verdict came at 53 ms and the heirs could answer 15 to 35 ms later, yet clients waited for half a second. The proxy's one thread was saturated before any fault, mostly by its sends, and in a recovery it polled the heirs.
 Other threads now make those sends, and an heir holds a request while it fetches its key. That shortened the waits, but [a later build](#the-last-runs) **still misses the aims of all the heavy workloads**.
-Under a moderate load, the median of 100 silent freezes is 73 ms.
+Under a moderate load, the median of 100 silent freezes is 73 ms. [backlogs.md](backlogs.md) has the work that followed.
 
 All runs are of release builds, on virtual machines of 32 AMD EPYC cores that ran nothing else. No answer was wrong in any. Times are in ms.
 

@@ -56,16 +56,16 @@ func (s *scene) judgeLastValues() {
 	defer file.Close()
 	c := s.newClient(proxied)
 	defer c.close()
-	for batch := range slices.Chunk(s.riders.last, 100-99*count(s.lossExpected.Load())) {
+	for batch := range slices.Chunk(s.riders.last, 100-99*count(s.mayBeMissing != nil)) {
 		cmd := []string{"MGET"}
 		for _, v := range batch {
 			cmd = append(cmd, v.key)
 		}
 		r := c.raw(c.fixed, cmd...)
-		if r.isError("UNAVAILABLE") && s.lossExpected.Load() {
+		if r.isError("UNAVAILABLE") && s.mayBeMissing != nil && s.mayBeMissing(batch[0].key) {
 			continue
 		} else if len(r.items) != len(batch) {
-			s.broke(s.scenario.promises, "keys cannot be read at the end: %s", r.text)
+			s.broke(s.scenario.promises, "keys such as %s cannot be read at the end: %s", batch[0].key, r.text)
 			return
 		}
 		for i, v := range batch {

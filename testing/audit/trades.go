@@ -108,7 +108,7 @@ func (s *scene) startTraders() {
 		f := families[i%len(families)]
 		t.groups = append(t.groups, s.newGroup(f, s.busySlot(), f.sizes[s.rng.IntN(len(f.sizes))]))
 		s.spreadOut(t.groups[i])
-		t.groups[i].isTied = s.name == "cuts" && ties[f.kind] != nil
+		t.groups[i].isTied = (s.name == "cuts" || s.name == "rewinds") && ties[f.kind] != nil
 	}
 	s.startValues()
 	for range 18 {
@@ -269,9 +269,9 @@ func (s *scene) interruptTrades() {
 	s.riders.mustHave(s, "clients that gave up")
 }
 
-// cutTrades expects a tied group to be of one instant. The slots of any other may each be of their own, so only its key a is judged.
+// cutTrades expects a tied group to be of one instant. The slots of any other may each be of their own, so its keys are judged one by one.
+// Every other snapshot is taken in parts.
 func (s *scene) cutTrades() {
-	const cluster = "127.0.0.1:7000,127.0.0.1:7001,127.0.0.1:7002"
 	taken := map[string]*stretch{}
 	for i, hit := range []func(...*proc){func(...*proc) {}, s.crash, s.blink, s.terminate, func(ps ...*proc) {
 		s.fault("drain", ps...)
@@ -280,9 +280,14 @@ func (s *scene) cutTrades() {
 	}} {
 		folder, during, done := fmt.Sprint(s.data, "/snapshot", i), &stretch{from: now()}, make(chan bool)
 		go func() {
-			output, code := s.tool(2*time.Minute, "snapshot", "--cluster", cluster, "--jobs", "48", "--to", folder)
+			var failures atomic.Int32
+			parts := [][]string{{""}, {"--slots 0-4999", "--slots 5000-11999", "--slots 12000-16383"}}[i%2]
+			parallel(len(parts), parts, func(_ int, part []string) {
+				output, code := s.tool(2*time.Minute, append([]string{"snapshot", "--cluster", seedNodes, "--to", folder}, strings.Fields(part[0])...)...)
+				failures.Add(int32(count(!s.expect(code == 0, "P72", "snapshot %s ended with %d: %s", part[0], code, output))))
+			})
 			during.to = now()
-			done <- s.expect(code == 0, "P72", "snapshot ended with %d: %s", code, output)
+			done <- failures.Load() == 0
 		}()
 		s.sleep(100, 1500)
 		m := s.tradingMasters()[0]
@@ -293,20 +298,17 @@ func (s *scene) cutTrades() {
 		s.say("the snapshot took %v", during.to-during.from)
 		s.settle()
 	}
-	s.stopLoad()
-	s.each(s.groups, time.Minute, func(c *client, g *group) *op { return g.whole(c) })
-	s.judgeLastValues()
-	s.riders.last = nil
-	s.groups = slices.DeleteFunc(s.groups, func(g *group) bool { return g.kind == "expiring" || g.kind == "fields" })
+	s.endHistories()
+	s.forgetDeadlines()
 	for folder, during := range taken {
 		if ask(s.proxies[0].clientAddr, time.Minute, "FLUSHALL"); ask(s.proxies[0].clientAddr, time.Minute, "DBSIZE").text != "0" {
 			s.abort("FLUSHALL left keys")
 		}
 		ask(s.proxies[0].clientAddr, time.Minute, "FUNCTION", "FLUSH")
-		output, code := s.tool(2*time.Minute, "restore", "--cluster", cluster, folder)
+		output, code := s.tool(2*time.Minute, "restore", "--cluster", seedNodes, folder)
 		s.expect(code == 0, "P72", "restore ended with %d: %s", code, output)
 		s.readAsOf = during
-		s.each(s.groups, time.Minute, func(c *client, g *group) *op { return g.whole(c) })
+		s.readAll("P72", "a snapshot", "")
 	}
 }
 

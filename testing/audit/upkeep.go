@@ -137,11 +137,11 @@ func (s *scene) noticeFailedDisks() {
 
 // reuseAddresses gives the client and peer addresses of three nodes to a second cluster, which must get no write.
 func (s *scene) reuseAddresses() {
-	gone, foreign := s.nodes[:3], []*proc{s.newProc("fc", "10.77.3.9", "coordinator", "--name", "fc", "--peer-addr", "10.77.3.9:9000", "--initial-nodes", "4", "--store-file", s.data+"/foreign.db")}
-	for i, old := range append(slices.Clip(gone), &proc{ip: "10.77.3.1", clientAddr: "127.0.0.1:7100"}) {
+	gone, foreign := s.nodes[:3], []*proc{s.newProc("fc", "10.42.3.9", "coordinator", "--name", "fc", "--peer-addr", "10.42.3.9:9000", "--initial-nodes", "4", "--store-file", s.data+"/foreign.db")}
+	for i, old := range append(slices.Clip(gone), &proc{ip: "10.42.3.1", clientAddr: "127.0.0.1:7100"}) {
 		name := fmt.Sprint("f", i)
 		p := s.newProc(name, old.ip, "node", "--name", fmt.Sprint("n", i), "--machine", name, "--peer-addr", old.ip+":9000", "--client-addr", old.clientAddr,
-			"--coordinators", "10.77.3.9:9000", "--data-dir", s.data+"/"+name+"/data", "--memory", "64MiB", "--segment-size", "1MiB", "--no-spin")
+			"--coordinators", "10.42.3.9:9000", "--data-dir", s.data+"/"+name+"/data", "--memory", "64MiB", "--segment-size", "1MiB", "--no-spin")
 		p.clientAddr, foreign = old.clientAddr, append(foreign, p)
 	}
 	foreignKeys := func() (keys int, areCounted bool) {

@@ -138,6 +138,7 @@ impl Command {
             | (b"config", b"set" | b"resetstat")
             | (b"script", b"flush")
             | (b"function", b"load" | b"delete" | b"flush" | b"restore")
+            | (b"feed", b"on" | b"off")
             | (b"slowlog", b"reset")
             | (b"client", b"kill" | b"unblock") => true,
             (
@@ -147,7 +148,8 @@ impl Command {
             | (b"dbsize" | b"scan" | b"keys" | b"randomkey" | b"eval_ro" | b"evalsha_ro", _)
             | (b"cluster", b"info" | b"slots" | b"shards" | b"nodes" | b"keyslot")
             | (b"config" | b"slowlog", b"get")
-            | (b"fcall_ro", _)
+            | (b"fcall_ro" | b"feedread", _)
+            | (b"feed", b"cursor")
             | (b"function", b"dump" | b"list" | b"stats")
             | (b"script", b"exists" | b"load") => false,
             _ => !self.is_read,
@@ -196,6 +198,11 @@ impl Command {
     /// The length of its words as they are sent.
     pub fn bytes(&self) -> usize {
         self.words.len()
+    }
+
+    /// Its words as they are sent, which are the same only for equal commands.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.words
     }
 
     /// Adds an argument.

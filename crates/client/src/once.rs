@@ -201,12 +201,6 @@ impl Ticket {
         self.is_placed_by_script && error.starts_with(SLOT_MAY_VARY)
     }
 
-    /// Has a node of release 0.1 refuse the write, if that is still waiting there.
-    pub fn withdrawal(&self) -> Command {
-        let command = Command::keyless("CLIENT").arg("WITHDRAW");
-        command.arg(self.name()).number(self.seq)
-    }
-
     /// Each slot has its own numbers. So the name holds the slot, in case the write turns out to be on
     /// another one, as a script's can.
     fn name(&self) -> [u8; 18] {

@@ -26,6 +26,8 @@ pub struct Map {
     pub digest: i64,
     /// So long after a node's death, a message of its that a later one has passed is no longer delivered.
     pub last_delivery: Duration,
+    /// The revision of the cluster's users and other definitions.
+    pub definitions: i64,
     nodes: Vec<Node>,
     processes: Vec<u32>,
     /// By slot, a position in `nodes`.
@@ -38,6 +40,7 @@ impl Map {
         Map {
             version: -1,
             digest: -1,
+            definitions: 0,
             last_delivery: LAST_DELIVERY_DEFAULT,
             nodes: Vec::new(),
             processes: Vec::new(),
@@ -72,6 +75,7 @@ impl Map {
         (owners.len() == SLOT_COUNT).then_some(Map {
             version,
             digest,
+            definitions: fields.next().and_then(frames::integer).unwrap_or(0),
             last_delivery: ms.map_or(LAST_DELIVERY_DEFAULT, |it| Duration::from_millis(it.into())),
             nodes,
             processes,

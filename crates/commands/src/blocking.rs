@@ -21,7 +21,7 @@ use scatterback_keyspace::stream::{self, StreamId};
 use scatterback_log::{Kind, Log, Write};
 use scatterback_probes::Mark;
 use scatterback_protocol::machine::ClientId;
-use scatterback_protocol::{AssignmentId, Slot, Time};
+use scatterback_protocol::{AssignmentId, Seq, Slot, Time};
 use scatterback_resp::shape::{Keys, stream_option};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
@@ -34,6 +34,7 @@ const SLOT_CHECK_PERIOD: Duration = Duration::from_millis(20);
 const TIMEOUT_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 /// What a key that is waited for takes beyond its three copies. Most of it is its line of clients.
 const KEY_OVERHEAD_BYTES: usize = 512;
+const UNBLOCKED: Stop = error("UNBLOCKED client unblocked via CLIENT UNBLOCK");
 
 /// What a command needs to know of its own waiting. The default is for a transaction or a script,
 /// in which nothing blocks.
@@ -55,9 +56,14 @@ pub struct Wait {
     ends_with_error: bool,
     blocked: Box<Blocked>,
     group: Option<Arc<[u8]>>,
+    /// A reader of the feed waits for any record after this one.
+    feed_seen: Option<Seq>,
     /// The memory that it takes, here and in [`Waiters`].
     pub footprint: usize,
 }
+
+/// `INFO` must not hold up its node.
+const COUNTED_KEYS_MAX: usize = 10_000;
 
 /// The blocked clients, and which of them should be run again.
 #[derive(Default)]
@@ -71,6 +77,8 @@ pub struct Waiters {
     written: VecDeque<Vec<u8>>,
     /// The tickets of waits that have ended, with the keys in whose lines they still are.
     ended: Vec<(Ticket, Vec<Vec<u8>>)>,
+    /// See [`Wait::feed_seen`].
+    feed_readers: BTreeMap<ClientId, Seq>,
     last_ticket: u64,
     next_slot_check: Time,
 }
@@ -142,6 +150,7 @@ pub fn run<'a>(
                 ends_with_error: false,
                 blocked: blocked.clone(),
                 group: group.map(Arc::from),
+                feed_seen: None,
                 footprint: (blocked.keys.iter())
                     .map(|key| KEY_OVERHEAD_BYTES + 3 * key.len())
                     .chain(group.map(<[u8]>::len))
@@ -151,6 +160,35 @@ pub fn run<'a>(
         wait.assignment = request.host.log().assignment(slot);
     }
     outcome
+}
+
+/// For a reader of the feed that has found nothing. It blocks unless its time is up.
+pub fn await_feed(request: &mut Request, slot: Slot, timeout: Option<Duration>) -> Outcome {
+    let (now, log) = (request.clock.now, request.host.log());
+    let (keys, last_ids) = (Vec::new(), Vec::new());
+    let wait = request.session.wait.get_or_insert_with(|| {
+        let timeout = timeout.filter(|&timeout| timeout < TIMEOUT_MAX);
+        Box::new(Wait {
+            slot,
+            assignment: None,
+            until: timeout.map_or(Time::NEVER, |timeout| now + timeout),
+            ends_with_error: false,
+            blocked: Box::new(Blocked {
+                keys,
+                timeout,
+                last_ids,
+            }),
+            group: None,
+            feed_seen: None,
+            footprint: KEY_OVERHEAD_BYTES,
+        })
+    });
+    (wait.assignment, wait.feed_seen) = (log.assignment(slot), Some(log.last_seq()));
+    match wait.until <= now {
+        _ if wait.ends_with_error => Err(UNBLOCKED),
+        true => Ok(()),
+        false => Err(Stop::Blocked(wait.blocked.clone())),
+    }
 }
 
 /// Creates the consumer of an `XREADGROUP` that begins to wait. If that cannot be done now, the command
@@ -181,7 +219,7 @@ pub fn block(
     last_ids: Vec<StreamId>,
 ) -> Outcome {
     if call.attempt.ends_with_error {
-        return Err(error("UNBLOCKED client unblocked via CLIENT UNBLOCK"));
+        return Err(UNBLOCKED);
     }
     if !call.attempt.may_block {
         call.reply.null_array();
@@ -217,19 +255,19 @@ pub fn timeout_in_seconds(call: &mut Call, text: &[u8]) -> Outcome<Option<Durati
     };
     let seconds = parse_double(&mut call.keys, text)?.or_else(hexadecimal);
     let seconds = seconds.ok_or(error("ERR timeout is not a float or out of range"))?;
-    timeout(call, (seconds * 1000.0).ceil() as i64)
+    timeout(call.keys.rough_ms(), (seconds * 1000.0).ceil() as i64)
 }
 
-pub fn timeout_in_ms(call: &Call, text: &[u8]) -> Outcome<Option<Duration>> {
+pub fn timeout_in_ms(wall_ms: u64, text: &[u8]) -> Outcome<Option<Duration>> {
     let ms = parse_integer(text).ok_or(error("ERR timeout is not an integer or out of range"))?;
-    timeout(call, ms)
+    timeout(wall_ms, ms)
 }
 
-fn timeout(call: &Call, ms: i64) -> Outcome<Option<Duration>> {
+fn timeout(wall_ms: u64, ms: i64) -> Outcome<Option<Duration>> {
     match ms {
         ..0 => Err(error("ERR timeout is negative")),
         0 => Ok(None),
-        _ if ms.checked_add_unsigned(call.keys.rough_ms()).is_none() => {
+        _ if ms.checked_add_unsigned(wall_ms).is_none() => {
             Err(error("ERR timeout is out of range"))
         }
         _ => Ok(Some(Duration::from_millis(ms as u64))),
@@ -265,14 +303,24 @@ impl Waiters {
         self.by_key.len()
     }
 
+    /// The keys whose deletion would end a wait.
+    pub fn keys_of_groups(&self) -> usize {
+        let consumers = self
+            .by_client
+            .values()
+            .filter(|it| it.ticket.group.is_some());
+        BTreeSet::from_iter(consumers.flat_map(|it| &it.keys).take(COUNTED_KEYS_MAX)).len()
+    }
+
     /// A client that is blocked already keeps its place in line.
     pub fn add(&mut self, client: ClientId, wait: &Wait) {
         let place = (wait.slot, wait.assignment);
         let known = self.by_client.get(&client);
-        if known.is_some_and(|waiter| waiter.place == place) {
+        if known.is_some_and(|waiter| waiter.place == place) && wait.feed_seen.is_none() {
             return;
         }
         self.remove(client);
+        (self.feed_readers).extend(wait.feed_seen.map(|it| (client, it)));
         self.last_ticket += 1;
         let waiter = Waiter {
             ticket: Ticket {
@@ -300,6 +348,7 @@ impl Waiters {
             return;
         };
         self.ended.push((waiter.ticket, waiter.keys));
+        self.feed_readers.remove(&client);
         self.by_deadline.remove(&(waiter.until, client));
         if let Some(clients) = self.by_slot.get_mut(&waiter.place) {
             clients.remove(&client);
@@ -445,6 +494,12 @@ impl Waiters {
         {
             self.by_deadline.pop_first();
             due.push(client);
+        }
+        for (&client, &seen) in &self.feed_readers {
+            // Any of its slots may have left.
+            if host.log().last_seq() != seen || self.next_slot_check <= now {
+                due.push(client);
+            }
         }
         if self.next_slot_check <= now && !self.by_slot.is_empty() {
             self.next_slot_check = now + SLOT_CHECK_PERIOD;

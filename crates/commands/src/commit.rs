@@ -4,9 +4,11 @@
 //! which is appended like that of any request, and under the same rules.
 
 use crate::host::{Access, Host, Writes};
-use crate::outcome::{Cause, OUT_OF_MEMORY, Outcome, Stop, too_large};
+use crate::outcome::{Cause, OUT_OF_MEMORY, OVER_QUOTA, Outcome, Stop, too_large};
 use crate::shared::Shared;
+use scatterback_keyspace::borrowed::awaits_check;
 use scatterback_keyspace::plan::Plan;
+use scatterback_log::feed::Change;
 use scatterback_log::{
     AppendError, Entry, Intent, Kind, Log, RunningCommit, Write, WriteList, decision_key,
 };
@@ -15,6 +17,8 @@ use scatterback_protocol::{Seq, Slot};
 /// Dropping it before its last record is appended undoes it.
 pub struct Commit {
     plan: Plan,
+    /// For the feed. It goes with the last record, but for the parts that are written ahead.
+    pub change: Change,
     /// None until it has anything to append by itself.
     running: Option<RunningCommit>,
     /// How far it may go beyond the limit on growth, because it takes data away in the end.
@@ -34,9 +38,10 @@ pub enum Progress {
 }
 
 impl Commit {
-    pub fn new(plan: Plan, only_removes: bool, log: &Log) -> Commit {
+    pub fn new(plan: Plan, change: Change, only_removes: bool, log: &Log) -> Commit {
         Commit {
             plan,
+            change,
             running: None,
             overdraft_bytes: usize::from(only_removes) * log.record_bytes_max(),
             has_staged_keys: false,
@@ -47,7 +52,8 @@ impl Commit {
     pub fn prepare(&mut self, host: &mut dyn Host) -> Outcome<Progress> {
         let slot = self.plan.slot;
         let again = Err(Stop::Held(slot, Cause::NotReady));
-        let is_ready = self.plan.ahead.is_empty() && self.plan.staged.is_empty();
+        let is_staged = self.plan.ahead.is_empty() && self.plan.staged.is_empty();
+        let is_ready = is_staged && !self.change.is_long(host.log());
         if is_ready && self.running.is_none() {
             return Ok(Progress::Ready);
         }
@@ -77,6 +83,13 @@ impl Commit {
         if !host.log().takes_part() {
             return Ok(Progress::Waiting);
         }
+        // The change goes last, or the feed might drop its parts before the commit has ended.
+        if is_staged {
+            return Ok(match self.change.write_ahead(host.log(), slot) {
+                true => Progress::Again,
+                false => Progress::Waiting,
+            });
+        }
         let (parts, intents) = match self.plan.ahead.is_empty() {
             false => (&mut self.plan.ahead, None),
             true => match stage(running, &self.plan.staged[0], slot, final_above, host)? {
@@ -97,6 +110,7 @@ impl Commit {
             Ok(_) => running.note_appended(&writes),
             Err(AppendError::CleanerBehind) => return Ok(Progress::Waiting),
             Err(AppendError::OutOfMemory) => return Err(OUT_OF_MEMORY),
+            Err(AppendError::OverQuota) => return Err(OVER_QUOTA),
             Err(AppendError::TooLarge) => return Err(too_large(log.value_bytes_max())),
         }
         self.has_staged_keys |= writes.last().is_some_and(|it| Slot::of(it.key) == slot);
@@ -174,8 +188,8 @@ pub(crate) fn stage(
 pub(crate) enum Obstacle {
     /// This key has to be fetched.
     Unsettled(Vec<u8>),
-    /// A trade's home has yet to say.
-    Promised,
+    /// A trade's home has yet to say, or the check after a loss.
+    Undecided,
 }
 
 /// The version of a key that counts.
@@ -186,12 +200,15 @@ pub(crate) fn current<'l>(
     final_above: Option<Seq>,
 ) -> Result<Option<Entry<'l>>, Obstacle> {
     let entry = settled(log, slot, key, final_above)?;
+    if entry.is_some_and(|it| awaits_check(&it, log)) {
+        return Err(Obstacle::Undecided);
+    }
     let Some(intent) = entry.as_ref().and_then(Intent::of) else {
         return Ok(entry);
     };
     let decision = settled(log, slot, &decision_key(slot, intent.commit), final_above)?;
     match decision.map(|it| it.kind) {
-        Some(Kind::Promise) => Err(Obstacle::Promised),
+        Some(Kind::Promise) => Err(Obstacle::Undecided),
         kind => Ok(Some(intent.current(kind == Some(Kind::Decision)))),
     }
 }

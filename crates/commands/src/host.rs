@@ -18,6 +18,11 @@ pub trait Host {
     /// None while this node may not serve a map: it has no lease, or has not joined.
     fn map(&self) -> Option<&ClusterMap>;
 
+    /// The newest that this node has had, even if it may not serve by that.
+    fn last_map(&self) -> Option<&ClusterMap> {
+        self.map()
+    }
+
     /// This node's entry in the map, once it has joined.
     fn myself(&self) -> Option<&Member>;
 

@@ -21,57 +21,74 @@
 //! | `jobs` | requests that take too long for the serving thread |
 //! | `commit` | writes that are too many for one record |
 //! | `trades` | requests on the keys of several slots |
+//! | `scratch` | running commands in a tool's own memory |
 //! | `lookahead` | dry runs of queued requests, to fetch their keys early in a recovery |
 //! | `blocking` | requests that wait for a key to be written |
 //! | `table`, `families` | the commands |
 //! | `receipts`, `sweeper` | data that takes hidden entries, and cleaning those up |
+//! | `definitions` | changing what the whole cluster shares, such as functions and users |
+//! | `events`, `news` | keyspace notifications: naming them, and publishing them once they are saved |
+//! | `tracking` | calling back clients' copies of keys |
+//! | `warden` | sharing quotas out among the masters, and evicting keys |
 //! | `walks` | keeping moves from cutting scans and flushes short |
 //! | `next_map`, `failovers` | pushing the map to proxies, and news of a death to stock clients |
 //! | `script_cache`, `stats` | compiled scripts, and the counters of `INFO` |
-//! | `watches`, `users` | what `WATCH` and `AUTH` check |
+//! | `culprits`, `latency`, `monitor`, `tuning`, `wrapped` | what operators see of keys, clients and requests |
+//! | `watches` | what `WATCH` checks |
+//! | `users` | who may connect, and what each may do |
 //! | `arguments`, `decimal`, `score` | Redis's numbers |
 
 pub mod arguments;
 pub mod blocking;
 pub mod commit;
+pub mod culprits;
 mod decimal;
+pub mod definitions;
 mod departed;
+mod events;
 mod failovers;
 pub mod families;
 mod host;
 pub mod jobs;
+pub mod latency;
 pub mod lookahead;
+pub mod monitor;
 mod new_keys;
+pub mod news;
 pub mod next_map;
 mod receipts;
 pub mod request;
 pub mod score;
+pub mod scratch;
 mod script_cache;
 pub mod session;
 pub mod shared;
-mod stats;
+pub mod stats;
 pub mod sweeper;
 mod table;
 mod timer;
+pub mod tracking;
 pub mod trades;
+pub mod tuning;
 mod users;
 mod walks;
+mod warden;
 mod watches;
+pub mod wrapped;
 mod written;
 
-use scatterback_keyspace::{outcome, view};
+use scatterback_keyspace::view;
 use scatterback_pubsub as pubsub;
 use scatterback_resp::{parser, reply};
 
-pub use families::channels::{NO_KEYSPACE_EVENTS, asks_for_keyspace_events};
 pub use families::dump::{has_too_many_fields, to_rdb};
 pub use families::scripts::UNREPEATABLE;
 pub use families::server::REDIS_VERSION;
 pub use families::transactions::{END_OF_BATCH, not_in_transaction};
 pub use host::{Access, Conditions, Host, Writes};
-pub use scatterback_keyspace::glob;
+pub use scatterback_keyspace::{glob, outcome};
 pub use scatterback_workers::Lendable;
 pub use shared::Config;
 pub use table::{Command, Keys, reference};
 pub use timer::TimeLimit;
-pub use users::{PasswordHash, Role, User, role_of};
+pub use users::{Denial, PasswordHash, Role, User, find_user};

@@ -20,7 +20,7 @@ use crate::request::{Request, Standing, Tally};
 use crate::session::Session;
 use crate::sweeper::Context;
 use crate::table::Command;
-use crate::users::Role;
+use crate::users::Login;
 use scatterback_protocol::takeover::{Fetch, FetchId};
 use scatterback_protocol::{Slot, Time, checksum};
 use std::collections::{BTreeSet, VecDeque};
@@ -46,7 +46,7 @@ pub struct Forerunners {
 
 struct Forerunner {
     args: Vec<Vec<u8>>,
-    role: Option<Role>,
+    login: Login,
     slot: Slot,
     awaited: Option<FetchId>,
     expires: Time,
@@ -68,7 +68,7 @@ pub fn dry_run<'a>(request: &mut Request<'a>, args: Args<'a>) {
         all.bytes += bytes;
         all.queue.push_back(Forerunner {
             args: args.iter().map(|it| it.to_vec()).collect(),
-            role: request.session.role,
+            login: request.session.login.clone(),
             slot,
             awaited,
             expires: request.clock.now + request.host.timing().read_kept(),
@@ -85,7 +85,7 @@ pub fn dry_run_of_held<'a>(request: &mut Request<'a>, args: Args<'a>) {
 /// `CLIENT FORESEE`, which answers whether the command's slot may still lack keys.
 pub fn announce<'a>(request: &mut Request<'a>, args: Args<'a>) -> Outcome {
     let command = Command::find(args)?;
-    auth::permit(request, command)?;
+    auth::permit(request, command, args)?;
     let slot = command.slot(args)?;
     dry_run(request, args);
     let is_cold = slot.is_some_and(|it| request.host.access(it) != Access::Open);
@@ -129,7 +129,7 @@ impl Forerunner {
             host: context.host,
             shared: context.shared,
             session: &mut Session {
-                role: self.role,
+                login: self.login.clone(),
                 ..Session::default()
             },
             reply: &mut Reply::default(),

@@ -5,12 +5,12 @@
 //! quiet cluster from a silent node. The answer is
 //!
 //! ```text
-//! [version, digest, [address, log id, ...], [last slot, node's position or -1, ...], ms, [process, ...]]
+//! [version, digest, [address, log id, ...], [last slot, node's position or -1, ...], ms, [process, ...], revision]
 //! ```
 //!
 //! It lists every live node, and every slot in order. A slot has no node from its master's death
 //! until it is given to another. `ms` is [`Timing::last_delivery`]. A node keeps its `process` if it
-//! outlives a verdict of death.
+//! outlives a verdict of death. The `revision` is that of the definitions.
 //!
 //! [`Timing::last_delivery`]: scatterback_protocol::Timing::last_delivery
 
@@ -45,14 +45,15 @@ pub struct MapWaiters {
 }
 
 pub fn next_map(request: &mut Request, digest: &[u8]) -> Outcome {
-    let (now, since) = (request.clock.now, request.session.awaits_map_since.take());
+    let now = request.clock.now;
+    let since = request.session.awaits_map_since.take().map(|it| *it);
     let map = request.host.map().filter(|map| map.is_formed());
     let (map, encoded) = (map.ok_or(NO_MAP)?, &mut request.shared.encoded_map);
     if encoded.version != Some(map.version) {
         *encoded = EncodedMap::of(map);
     }
     if integer(digest)? != i64::from(encoded.digest) {
-        request.reply.array(6);
+        request.reply.array(7);
         request.reply.integer(map.version);
         request.reply.integer(encoded.digest);
         request.reply.encoded(&encoded.nodes_and_slots);
@@ -62,10 +63,11 @@ pub fn next_map(request: &mut Request, digest: &[u8]) -> Outcome {
         // A process counts up from a random nonce.
         map.up()
             .for_each(|it| request.reply.integer(it.nonce >> 32));
+        request.reply.integer(map.definitions.revision);
     } else if since.is_some_and(|since| since + HEARTBEAT <= now) {
         request.reply.null();
     } else {
-        request.session.awaits_map_since = since.or(Some(now));
+        request.session.awaits_map_since = Some(Box::new(since.unwrap_or(now)));
         return Err(Stop::Held(Slot::default(), Cause::SameMap));
     }
     Ok(())
@@ -94,7 +96,8 @@ impl EncodedMap {
         let hash = Sha256::digest(&reply.bytes);
         EncodedMap {
             version: Some(map.version),
-            digest: u32::from_le_bytes([hash[0], hash[1], hash[2], hash[3]]),
+            digest: u32::from_le_bytes([hash[0], hash[1], hash[2], hash[3]])
+                ^ map.definitions.revision as u32,
             nodes_and_slots: reply.bytes,
         }
     }

@@ -6,7 +6,7 @@ use crate::failovers;
 use crate::families::{auth, channels, transactions};
 use crate::host::{Access, Host, Writes};
 use crate::jobs::{self, Jobs, Reach, Task};
-use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused};
+use crate::outcome::{Cause, OVER_QUOTA, Outcome, Stop, TOO_MUCH, refused};
 use crate::pubsub::{PubSub, Publication, Stamp};
 use crate::receipts::Ledger;
 use crate::reply::Reply;
@@ -16,15 +16,18 @@ use crate::session::refusals::Refusals;
 use crate::shared::Shared;
 use crate::stats::Stats;
 use crate::table::{Command, Run};
-use crate::users::Role;
+use crate::users::User;
 use crate::view::{Effects, FRESH_BYTE_WORK, STEP_WORK, View};
 use crate::written::{Overwrites, Written};
 use bumpalo::Bump;
+use scatterback_keyspace::notes;
+use scatterback_log::feed::with_change;
 use scatterback_log::{AppendError, Kind, Rank, Write};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::late;
 use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, SlotRange, Time};
+use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) const RESERVED_NAME: Stop =
@@ -113,7 +116,7 @@ pub struct Call<'a: 'log, 'log> {
     pub names_no_key: bool,
     /// For the next script's random numbers, if every attempt must draw the same ones.
     pub script_seed: Option<u64>,
-    pub role: Role,
+    pub user: &'log Arc<User>,
     /// Only under `ONCE`, when its reply will be kept as a receipt.
     pub first_sent_ms: Option<u64>,
     /// A script is running this command.
@@ -143,14 +146,22 @@ impl<'a> Request<'a> {
     pub fn run(&mut self) -> Outcome {
         let command = Command::find(self.args).map_err(|error| self.reject(error))?;
         self.tally.command = Some(command);
-        if self.session.role != Some(Role::Admin) {
-            auth::permit(self, command)?;
+        match self.session.login.is_unlimited() {
+            true => self.run_permitted(command),
+            false => auth::run_if_permitted(self, command),
         }
+    }
+
+    pub(crate) fn run_permitted(&mut self, command: &'static Command) -> Outcome {
         if !self.session.subscribed.is_empty()
             && !self.reply.resp3
             && let Some(outcome) = channels::intercept(self, command)
         {
             return outcome;
+        }
+        if let Some(mode) = self.shared.tracking.mode(self.session.tracker) {
+            let is_in_transaction = self.session.transaction.is_some();
+            mode.begin_request(self.session.requests, self.args[0], is_in_transaction);
         }
         match self.dispatch(command) {
             Err(Stop::Held(slot, Cause::NoSlot)) => {
@@ -236,7 +247,7 @@ impl<'a> Request<'a> {
         });
         let (first_sent_ms, is_repeated) = (call.first_sent_ms, call.is_repeated);
         let has_used_time = call.keys.has_used_time();
-        let (effects, publications) = (call.keys.into_effects(), call.publications);
+        let (mut effects, publications) = (call.keys.into_effects(), call.publications);
         self.tally.work += effects.work;
         if has_used_time && !self.host.knows_time() {
             return Err(try_again(TIME_UNKNOWN));
@@ -259,6 +270,14 @@ impl<'a> Request<'a> {
         if self.shared.written.has_named() || !publications.is_empty() {
             self.admit_write(slot)?;
         }
+        let notes = effects.notebook.finish();
+        // An event cannot be refused once its write has happened.
+        if notes.is_some()
+            && effects.notebook.classes.is_on()
+            && !(self.shared.news.has_room() && self.shared.pubsub.has_room())
+        {
+            return Err(Stop::Held(slot, Cause::Cleaner));
+        }
         let needs_no_append = effects.writes.is_empty()
             || effects
                 .only_expiries
@@ -277,7 +296,7 @@ impl<'a> Request<'a> {
         let appended = if needs_no_append {
             Seq(0)
         } else {
-            self.append(slot, &effects, first_sent_ms)?
+            self.append(slot, &mut effects, first_sent_ms)?
         };
         (self.shared.written).end_request(self.standing.stamp.writer, self.clock.now);
         self.tally.shown = self.tally.shown.max(effects.newest_seen).max(appended);
@@ -285,6 +304,30 @@ impl<'a> Request<'a> {
             && !(self.is_first_in_line && self.host.log().is_saved(self.tally.shown))
         {
             self.host.log().note_expiry_seen(at_ms);
+        }
+        if self.shared.tracking.is_on() {
+            let tracking = &mut self.shared.tracking;
+            if let Some(tracker) = self.session.tracker
+                && effects.notebook.has_reads
+                && (notes.is_some() || is_repeated)
+            {
+                tracking.note_reads(
+                    tracker,
+                    notes.as_deref().filter(|_| !is_repeated),
+                    self.host,
+                );
+            }
+            if let Some(at_ms) = final_above.and(effects.first_expiry_ms) {
+                tracking.note_deadline(slot, at_ms);
+            }
+        }
+        if let Some(notes) = notes {
+            // An expiry that could not be written would be told again with each read.
+            if !needs_no_append || effects.writes.is_empty() {
+                self.shared
+                    .news
+                    .add(self.tally.shown, notes, Some(self.standing.stamp.writer));
+            }
         }
         self.shared.stats.expired += u64::from(effects.expired);
         self.shared.stats.expired_fields += effects.expired_fields;
@@ -306,9 +349,13 @@ impl<'a> Request<'a> {
         let mut keys = View::new(log, in_slot, final_above, wall_ms, seed, self.arena);
         // No cluster runs below that level. Tests do, to make the entries that old disks still hold.
         keys.may_tie = self.shared.feature_level >= Some(FeatureLevel::SAFEGUARDS);
-        keys.may_chunk = self.shared.feature_level >= Some(FeatureLevel::RELEASE_0_3);
         keys.level = self.shared.feature_level.unwrap_or_default();
         keys.deadline = self.shared.timer.deadline();
+        if self.shared.news.classes.is_on() || self.shared.tracking.is_on() {
+            let mode = self.shared.tracking.mode(self.session.tracker);
+            let has_reads = mode.is_some_and(|it| it.tracks_reads());
+            notes::of(&mut keys).open(self.shared.news.published_classes(), has_reads);
+        }
         if !self.shared.hints.is_empty() {
             keys.hints = self.arena.alloc_slice_copy(&self.shared.hints);
         }
@@ -328,7 +375,7 @@ impl<'a> Request<'a> {
             slot,
             names_no_key: slot.is_none() || self.tally.found_slot.is_some(),
             script_seed: None,
-            role: self.session.role.unwrap_or(Role::ReadOnly),
+            user: self.session.login.user_of_request(),
             first_sent_ms: None,
             is_scripted: false,
             publications: Vec::new(),
@@ -342,12 +389,7 @@ impl<'a> Request<'a> {
     /// written before it, in this request or an earlier one on the connection.
     fn publish(&mut self, mut publication: Publication) {
         let myself = self.host.myself().filter(|_| !publication.is_sharded());
-        publication.stamp = myself.map(|myself| Stamp {
-            node: myself.id,
-            incarnation: myself.log,
-            // It is numbered when it goes out.
-            number: 0,
-        });
+        publication.stamp = myself.map(Stamp::of);
         publication.awaited_until = self.session.is_ordered.then_some(Time::NEVER);
         // The reply must wait as long, or the client's next message could overtake this one.
         if !self.is_first_in_line {
@@ -492,7 +534,7 @@ impl<'a> Request<'a> {
     }
 
     /// A request is not held for a replay that cannot go on, nor for a trade while others share its connection.
-    fn unless_blocked(&self, stop: Stop) -> Stop {
+    pub(crate) fn unless_blocked(&self, stop: Stop) -> Stop {
         if matches!(stop, Stop::Held(_, Cause::Locked)) && self.session.is_shared {
             return refused(scatterback_protocol::ALONE);
         }
@@ -530,7 +572,7 @@ impl<'a> Request<'a> {
         if written.is_kept(stamp.writer, sent_by, now) {
             return Err(Stop::Held(slot, Cause::Kept));
         }
-        if stamp.until > now || stamp.finishes || !written.has_named() {
+        if stamp.until > now || stamp.finishes || written.is_harmless(stamp) {
             return Ok(());
         }
         if written.conflicts(stamp) && !Mutant::RunLateWrites.is_on() {
@@ -590,7 +632,7 @@ impl<'a> Request<'a> {
     fn append(
         &mut self,
         slot: Slot,
-        effects: &Effects,
+        effects: &mut Effects,
         first_sent_ms: Option<u64>,
     ) -> Outcome<Seq> {
         let writes = &effects.writes[..];
@@ -612,17 +654,18 @@ impl<'a> Request<'a> {
         // A request that has read no key replaces values, and does not change them.
         log.may_patch =
             effects.hits > 0 && self.shared.feature_level >= Some(FeatureLevel::RELEASE_0_4);
-        let appended = match first_sent_ms {
+        let appended = with_change(log, &mut effects.changes.own, |log| match first_sent_ms {
             Some(sent_ms) if effects.only_removes => {
                 log.append_removal_sent_at(slot, writes, sent_ms)
             }
             Some(sent_ms) => log.append_sent_at(slot, writes, sent_ms),
             None if effects.only_removes => log.append_removal(slot, writes),
             None => log.append(slot, writes),
-        };
+        });
         log.may_patch = false;
         let seq = appended.map_err(|error| match error {
             AppendError::OutOfMemory => self.refuse_growth(slot, writes),
+            AppendError::OverQuota => OVER_QUOTA,
             AppendError::CleanerBehind => Stop::Held(slot, Cause::Cleaner),
             AppendError::TooLarge => {
                 let most = self.host.log().value_bytes_max();
@@ -652,14 +695,18 @@ impl<'a> Call<'a, '_> {
         };
         self.keys.charge(STEP_WORK)?;
         self.args = args;
-        let is_write = command.writes && self.role != Role::ReadOnly;
+        let is_write = command.writes && self.user.may_write;
         let before = self.reply.written().len();
         let mut overwrites = is_write.then(|| Overwrites::of(command, args)).flatten();
         if is_write && self.stamp.finishes && !self.is_scripted && !self.spare_newer(command)? {
             return Ok(());
         }
         let args = self.args;
-        match run(self) {
+        let outcome = match self.is_scripted || notes::of(&mut self.keys).is_open {
+            true => crate::events::run_noting(self, command, run),
+            false => run(self),
+        };
+        match outcome {
             Err(Stop::Error(text)) => {
                 self.reply.rewind(before);
                 self.reply.error(&text);

@@ -4,15 +4,15 @@ pub mod freshness;
 pub mod refusals;
 
 use crate::blocking::Wait;
+use crate::definitions::Pending;
 use crate::families::client::{Generation, Inquiry};
-use crate::families::functions::Pending;
 use crate::families::listing::Listing;
 use crate::families::transactions::Transaction;
 use crate::jobs::Ticket;
-use crate::pubsub::Subscribed;
-use crate::shared::{Config, Shared};
+use crate::pubsub::{Scope, Subscribed};
+use crate::shared::Shared;
 use crate::table::Command;
-use crate::users::Role;
+use crate::users::Login;
 use crate::watches::Watched;
 use freshness::Freshness;
 use scatterback_protocol::machine::ClientId;
@@ -27,17 +27,19 @@ pub struct Session {
     pub name: Box<[u8]>,
     /// The name and the version of the client's library.
     pub library: Option<Box<[Box<[u8]>; 2]>>,
-    pub user: Box<[u8]>,
     /// When it was answered, and what it ran. Before the first, when the connection was opened.
     pub last_request: (Time, Option<&'static Command>),
-    /// None until it has authenticated. Until then it is an unauthenticated client.
-    pub role: Option<Role>,
+    pub login: Login,
     pub requests_as_unauthenticated: u8,
     pub was_seen_as_unauthenticated: bool,
     /// The client would rather retry than have a request held.
     pub no_hold: bool,
+    /// Not even for the time of one fetch.
+    pub awaits_no_key: bool,
     /// It has sent `CLIENT SHARED ON`, since it carries many clients' requests.
     pub is_shared: bool,
+    /// It has sent `CLIENT PARTS ON`: each of its commands is one slot's part of a command across slots.
+    pub sends_parts: bool,
     /// It has sent `CLIENT ORDERED ON`.
     pub is_ordered: bool,
     /// The version that it gave with that. A node with an older map does not publish for it.
@@ -51,6 +53,8 @@ pub struct Session {
     pub trade: Option<Arc<TradeId>>,
     pub watched: Watched,
     pub subscribed: Subscribed,
+    /// Its number among the trackers, after `CLIENT TRACKING ON`.
+    pub tracker: Option<u64>,
     /// Since when a subscription has been waiting for other nodes to know of it.
     pub subscribing_since: Option<Time>,
     /// The last request, if the port has yet to answer it.
@@ -58,14 +62,14 @@ pub struct Session {
     /// How far an unfinished `FLUSHALL` has come.
     pub flush_cursor: Option<u64>,
     pub listing: Option<Box<Listing>>,
-    pub function_change: Option<Box<Pending>>,
+    pub pending_change: Option<Box<Pending>>,
     /// Since when `CLUSTER NEXTMAP` has been waiting.
-    pub awaits_map_since: Option<Time>,
+    pub awaits_map_since: Option<Box<Time>>,
     /// The last that it was told of, if it wants to be told.
-    pub last_failover: Option<u64>,
+    pub last_failover: Option<Box<u64>>,
     /// How many requests it has finished.
     pub requests: u64,
-    /// When the front request was first run, if that was in an earlier turn.
+    /// When the front request was first run, if that was in an earlier turn. It has then passed the check of permissions.
     pub began: Option<Time>,
     pub freshness: Freshness,
     /// What the front request is blocked for.
@@ -85,19 +89,41 @@ pub struct Origin {
 }
 
 impl Session {
-    pub fn new(id: u64, origin: Origin, config: &Config) -> Session {
+    pub fn new(id: u64, origin: Origin, shared: &Shared) -> Session {
         Session {
             id,
             last_request: (origin.opened_at, None),
             origin,
-            role: config.users.is_empty().then_some(Role::Admin),
+            login: shared.users.first_login(),
             ..Session::default()
         }
+    }
+
+    /// Takes note of a change to the users. Returns whether the connection is to be closed at once.
+    pub fn is_revoked(&mut self, shared: &Shared) -> bool {
+        let before = self.login.user().clone();
+        // One that is deleting its own user gets its reply first.
+        if !self.login.follow(&shared.users) {
+            return self
+                .pending_change
+                .as_ref()
+                .is_none_or(|it| !it.is_of(self));
+        }
+        let user = self.login.user();
+        let has_lost = |scope| {
+            (self.subscribed.names(scope)).any(|it| !user.may_hear(it, scope == Scope::Pattern))
+        };
+        let may_not_monitor =
+            || shared.monitors.has(self.origin.client) && !user.may_run(&[b"monitor"]);
+        *user != before && (Scope::ALL.into_iter().any(has_lost) || may_not_monitor())
     }
 
     /// Ends its watches and subscriptions. They leave the node's tables over the next turns.
     pub fn unregister(&mut self, shared: &mut Shared) {
         self.watched.clear(&mut shared.watches);
+        shared.monitors.remove(self.origin.client);
+        shared.tracking.registry.end(&mut self.tracker);
+        shared.tracking.connections.remove(&self.id);
         if !self.subscribed.is_empty() {
             let ended = (self.origin.client, std::mem::take(&mut self.subscribed));
             shared.ended_subscriptions.push(ended);

@@ -1,12 +1,14 @@
 //! The port's configuration, and the state that commands share among connections.
 
 use crate::blocking::Waiters;
+use crate::definitions::Messenger;
 use crate::departed::Departed;
 use crate::failovers::Failovers;
 use crate::families::cluster::MapReplies;
-use crate::families::functions::Messenger;
 use crate::families::slowlog::Slowlog;
 use crate::jobs::{self, Jobs};
+use crate::latency::Latencies;
+use crate::monitor::Monitors;
 use crate::new_keys::NewKeys;
 use crate::next_map::EncodedMap;
 use crate::pubsub::{PubSub, Subscribed};
@@ -14,11 +16,12 @@ use crate::receipts::Ledger;
 use crate::script_cache::ScriptCache;
 use crate::stats::Stats;
 use crate::timer::{TimeLimit, Timer};
-use crate::users::User;
+use crate::users::{Denials, Directory, User};
 use crate::walks::Walks;
 use crate::watches::Watches;
 use crate::written::Written;
 use scatterback_keyspace::read_ahead::Hint;
+use scatterback_protocol::definitions::Definitions;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::{FeatureLevel, Time};
@@ -37,7 +40,7 @@ pub struct Config {
     pub receipts_kept: Duration,
     /// A request for keys waits until the backups have confirmed the lease since it arrived.
     pub confirms_lease: bool,
-    /// If there are no users, every connection is an admin's.
+    /// Those of the users file, at the start. Without any, there is a default user who needs no password.
     pub users: Vec<User>,
     /// Without it, only the work that a request is charged limits it, and every run repeats exactly.
     pub time_limit: Option<TimeLimit>,
@@ -49,16 +52,25 @@ pub struct Config {
 #[derive(Default)]
 pub struct Shared {
     pub config: Config,
+    pub users: Directory,
+    /// The revision of the definitions that `users` has.
+    pub(crate) users_revision: Option<u64>,
+    pub(crate) denials: Denials,
     pub timer: Timer,
     pub census: Census,
     pub stats: Stats,
     pub slowlog: Slowlog,
+    pub tuning: crate::tuning::Tuning,
+    pub latencies: Latencies,
+    pub monitors: Monitors,
     pub watches: Watches,
     pub waiters: Waiters,
     pub forerunners: crate::lookahead::Forerunners,
     pub departed: Departed,
     pub trades: crate::trades::Trades,
     pub walks: Walks,
+    pub tracking: crate::tracking::node::Tracking,
+    pub news: crate::news::News,
     pub jobs: Jobs,
     pub pubsub: Lendable<PubSub>,
     /// The subscriptions of closed connections, which `pubsub` still has.
@@ -70,7 +82,7 @@ pub struct Shared {
     pub(crate) map_replies: MapReplies,
     pub(crate) encoded_map: EncodedMap,
     pub scripts: Lendable<ScriptCache>,
-    pub functions: Messenger,
+    pub definitions: Messenger,
     /// The revision of the functions that `scripts` has.
     functions_revision: Option<u64>,
     /// It is made for the first script, and taken while one runs.
@@ -101,8 +113,17 @@ impl Shared {
         Shared {
             timer: Timer::new(config.time_limit),
             jobs: Jobs::new(&config.jobs),
+            users: Directory::new(&config.users),
             config,
             ..Shared::default()
+        }
+    }
+
+    /// To be called before requests are run. Users count even while this node may not serve by its map.
+    #[inline]
+    pub fn follow_users(&mut self, definitions: &Definitions) {
+        if self.users_revision.replace(definitions.revision) != Some(definitions.revision) {
+            self.users.set_records(&definitions.users);
         }
     }
 
@@ -110,10 +131,13 @@ impl Shared {
     #[inline]
     pub fn follow_map(&mut self, map: Option<&ClusterMap>) {
         self.feature_level = map.map(|it| it.feature_level).or(self.feature_level);
-        let revision = map.map(|it| it.functions.revision);
+        let revision = map.map(|it| it.definitions.revision);
         if std::mem::replace(&mut self.functions_revision, revision) != revision {
+            if let Some(map) = map {
+                self.news.classes = map.definitions.events.unwrap_or_default();
+            }
             self.scripts
-                .set_functions(map.map(|it| it.functions.clone()));
+                .set_functions(map.map(|it| it.definitions.clone()));
         }
     }
 }

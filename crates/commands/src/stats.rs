@@ -1,11 +1,26 @@
 //! The counters that `INFO` shows, and `CONFIG RESETSTAT` clears.
 
+use crate::arguments::Args;
+use crate::culprits::Sampler;
+use crate::families::scripts::RESERVED_CODES;
 use crate::table::Command;
+use crate::users::Denial;
 use scatterback_protocol::LogId;
 use std::collections::BTreeMap;
 
 /// Scripts can make up codes of their own without end.
 const ERROR_CODES_MAX: usize = 128;
+/// Those do not crowd out these, nor the reserved ones.
+const OTHER_CODES: [&str; 8] = [
+    "BUSYGROUP",
+    "BUSYKEY",
+    "ERR",
+    "NOGROUP",
+    "NOPERM",
+    "UNBLOCKED",
+    "WRONGPASS",
+    "WRONGTYPE",
+];
 const ERROR_CODE_BYTES_MAX: usize = 32;
 /// Requests are not timed. Their time is estimated from the work that they count.
 const WORK_PER_MICROSECOND: u64 = 2000;
@@ -20,12 +35,18 @@ pub struct Stats {
     /// Keys that a request has found expired.
     pub expired: u64,
     pub expired_fields: u64,
+    pub evicted: u64,
     /// The log counts those that its sweeper finds, and is never reset. This is its count at the reset.
     pub swept_before: Option<(LogId, u64)>,
     pub errors: u64,
+    pub sampler: Sampler,
+    /// The first that a script of the running request has met, until it is logged.
+    pub denial: Option<Denial>,
     errors_by_code: BTreeMap<Vec<u8>, u64>,
     /// By [`Command::number`].
     commands: Vec<CommandStats>,
+    /// By their full names.
+    subcommands: BTreeMap<&'static str, CommandStats>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -36,25 +57,37 @@ struct CommandStats {
     failed: u64,
 }
 
+impl CommandStats {
+    fn add(&mut self, more: &CommandStats) {
+        self.calls += more.calls;
+        self.failed += more.failed;
+    }
+}
+
 impl Stats {
-    /// A command has run, and given this reply.
+    /// A command has run. Its arguments are needed only if it has subcommands.
     #[inline]
-    pub fn count(&mut self, command: &Command, work: usize, reply: &[u8]) {
-        let stats = self.of(command);
+    pub fn count(&mut self, command: &Command, args: Args, work: usize, has_failed: bool) {
+        let stats = match command.has_subcommands() {
+            true => self.subcommands.entry(command.full_name(args)).or_default(),
+            false => self.of(command),
+        };
         stats.calls += 1;
         stats.work += work as u64;
-        stats.failed += u64::from(reply.starts_with(b"-"));
+        stats.failed += u64::from(has_failed);
     }
 
     /// A job of this command has done so much work, and its scripts have counted their own commands.
     pub fn add_job(&mut self, command: Option<&Command>, work: usize, of_scripts: &Stats) {
+        self.denial.clone_from(&of_scripts.denial);
         if let Some(command) = command {
             self.of(command).work += work as u64;
         }
         for (command, more) in Command::all().zip(&of_scripts.commands) {
-            let stats = self.of(command);
-            stats.calls += more.calls;
-            stats.failed += more.failed;
+            self.of(command).add(more);
+        }
+        for (name, more) in &of_scripts.subcommands {
+            self.subcommands.entry(name).or_default().add(more);
         }
     }
 
@@ -71,30 +104,44 @@ impl Stats {
         let code = &error[..code
             .take_while(|it| it.is_ascii_alphanumeric() || **it == b'_')
             .count()];
+        let is_own = || {
+            RESERVED_CODES
+                .iter()
+                .chain(&OTHER_CODES)
+                .any(|it| it.as_bytes() == code)
+        };
         if let Some(count) = self.errors_by_code.get_mut(code) {
             *count += 1;
-        } else if self.errors_by_code.len() < ERROR_CODES_MAX {
+        } else if self.errors_by_code.len() < ERROR_CODES_MAX || is_own() {
             self.errors_by_code.insert(code.to_vec(), 1);
+        } else {
+            *self
+                .errors_by_code
+                .entry(b"ERRORSTATS_OVERFLOW".into())
+                .or_default() += 1;
         }
     }
 
     pub fn command_lines(&self) -> Vec<(String, String)> {
-        let line = |command: &Command| {
+        let line = |(name, stats): (&str, &CommandStats)| {
             let CommandStats {
                 calls,
                 work,
                 rejected,
                 failed,
-            } = *self.commands.get(command.number)?;
+            } = *stats;
             let us = work / WORK_PER_MICROSECOND;
             let mean = us as f64 / calls.max(1) as f64;
             let figures = format!(
                 "calls={calls},usec={us},usec_per_call={mean:.2},rejected_calls={rejected},failed_calls={failed}"
             );
-            (calls + rejected > 0)
-                .then(|| (format!("cmdstat_{}", command.name().as_str()), figures))
+            (calls + rejected > 0).then(|| (format!("cmdstat_{name}"), figures))
         };
-        Command::all().filter_map(line).collect()
+        let commands = Command::all()
+            .map(|it| it.full_name(&[]))
+            .zip(&self.commands);
+        let subcommands = self.subcommands.iter().map(|it| (*it.0, it.1));
+        commands.chain(subcommands).filter_map(line).collect()
     }
 
     pub fn error_lines(&self) -> Vec<(String, String)> {

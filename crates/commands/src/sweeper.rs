@@ -9,6 +9,7 @@ use crate::request::{Call, Request, Standing, Tally};
 use crate::session::Session;
 use crate::shared::Shared;
 use crate::view::LOOKUP_WORK;
+use crate::warden::Warden;
 use bumpalo::Bump;
 use scatterback_keyspace::collection::Hash;
 use scatterback_log::{Kind, Log, OrphanCandidate, ReceiptCursor};
@@ -18,7 +19,7 @@ use std::time::Duration;
 
 /// Together, some 25,000 entries a second for a few percent of a core.
 const TURN_WORK: usize = 512 << 10;
-const BETWEEN_TURNS: Duration = Duration::from_millis(5);
+pub(crate) const BETWEEN_TURNS: Duration = Duration::from_millis(5);
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
 /// What each page that a client writes earns. It is more than finding and deleting a page costs, so
 /// pages are freed faster than they can be made.
@@ -41,6 +42,7 @@ pub struct Context<'a> {
 
 #[derive(Default)]
 pub struct Sweeper {
+    warden: Warden,
     pages: PageSweeper,
     fields: FieldSweeper,
     receipts: ReceiptSweeper,
@@ -82,6 +84,7 @@ struct ReceiptSweeper {
 impl Sweeper {
     /// Takes a turn, if one is due.
     pub fn sweep(&mut self, context: &mut Context) {
+        self.warden.take_turn(context);
         self.fields.sweep(context);
         self.pages.sweep(context);
         self.receipts.sweep(context);
@@ -93,6 +96,7 @@ impl Sweeper {
         pages
             .into_iter()
             .chain(self.fields.next_turn)
+            .chain(self.warden.next_turn)
             .chain(receipts)
             .min()
             .unwrap_or(Time::NEVER)
@@ -279,7 +283,7 @@ impl ReceiptSweeper {
 }
 
 /// Runs `body` as a request with one argument. None if it would be held or refused.
-fn run<T>(
+pub(crate) fn run<T>(
     context: &mut Context,
     slot: Slot,
     argument: &[u8],

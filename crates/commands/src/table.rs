@@ -3,13 +3,12 @@
 use crate::arguments::{Args, Keyword, excerpt, fits_arity};
 use crate::families::streams::{deliveries, groups, reports};
 use crate::families::{
-    algebra, auth, bits, capture, channels, client, cluster, dump, expiry, field_expiry, functions,
-    geo, hashes, hyperloglog, info, keys, lcs, listing, lists, once, ranges, scans, scripts,
-    server, session, sets, slowlog, sort, sorted_sets, streams, strings, transactions,
+    acl, algebra, auth, bits, capture, channels, client, cluster, dump, expiry, field_expiry,
+    functions, geo, hashes, hyperloglog, info, keys, lcs, listing, lists, once, ranges, scans,
+    scripts, server, session, sets, slowlog, sort, sorted_sets, streams, strings, transactions,
 };
 use crate::outcome::{CROSS_SLOT, Outcome, Stop, error_from, wrong_arity};
 use crate::request::{Call, Request};
-use crate::users::Role;
 use Keys::{All, Counted, First, FirstTwo, NumKeys, Pairs};
 use scatterback_protocol::Slot;
 pub use scatterback_resp::shape::{Keys, Split, Timeout};
@@ -41,19 +40,10 @@ pub struct Command {
     pub split: Option<Split>,
     /// The function that runs it.
     pub run: Run,
-    needs: Needs,
-}
-
-/// Who may run a command.
-#[derive(Clone, Copy)]
-enum Needs {
-    Nothing,
-    /// Any user if it only reads, and otherwise one who may write.
-    User,
-    /// Any user. What a script writes is checked command by command.
-    AnyUser,
-    /// An admin, except for these subcommands, which any user may run.
-    Admin(&'static [&'static str]),
+    /// Whether it may come before `AUTH`.
+    pub is_for_unauthenticated: bool,
+    /// If it is in the category "admin": the subcommands that every role of the users file may run even so.
+    pub admins_only_except: Option<&'static [&'static str]>,
 }
 
 #[derive(Clone, Copy)]
@@ -290,7 +280,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         read(2, First, dump::dump, "DUMP key"),
         read(-2, All, keys::exists, "EXISTS key [key ...]").split(Split::Sum),
         read(-2, Keys::Second, dump::memory, "MEMORY USAGE key [SAMPLES count]"),
-        read(-2, Keys::Second, dump::object, "OBJECT ENCODING key | REFCOUNT key"),
+        read(-2, Keys::Second, dump::object, "OBJECT ENCODING key | FREQ key | REFCOUNT key"),
         write(3, FirstTwo, keys::rename, "RENAME key new-key").split(Split::Rename),
         write(3, FirstTwo, keys::renamenx, "RENAMENX key new-key").split(Split::Rename),
         write(-2, Keys::FirstAndStore, sort::sort,
@@ -323,14 +313,14 @@ static FAMILIES: &[(&str, &[Command])] = &[
         control(-2, All, transactions::watch, "WATCH key [key ...]"),
     ]),
     ("Scripts", &[
-        write(-3, NumKeys(2), scripts::eval, "EVAL script count [key ...] [argument ...]").for_any_user().flagged(SCRIPT),
-        write(-3, NumKeys(2), scripts::evalsha, "EVALSHA digest count [key ...] [argument ...]").for_any_user().flagged(SCRIPT),
+        write(-3, NumKeys(2), scripts::eval, "EVAL script count [key ...] [argument ...]").flagged(SCRIPT),
+        write(-3, NumKeys(2), scripts::evalsha, "EVALSHA digest count [key ...] [argument ...]").flagged(SCRIPT),
         read(-3, NumKeys(2), scripts::eval_ro, "EVAL_RO script count [key ...] [argument ...]").flagged(READING_SCRIPT),
         read(-3, NumKeys(2), scripts::evalsha_ro, "EVALSHA_RO digest count [key ...] [argument ...]").flagged(READING_SCRIPT),
         read(-2, Keys::None, scripts::script, "SCRIPT LOAD script | EXISTS digest [digest ...] | SHOW digest | FLUSH [ASYNC | SYNC] | KILL").flagged(SCRIPT),
     ]),
     ("Functions", &[
-        write(-3, NumKeys(2), scripts::fcall, "FCALL function count [key ...] [argument ...]").for_any_user().flagged(SCRIPT),
+        write(-3, NumKeys(2), scripts::fcall, "FCALL function count [key ...] [argument ...]").flagged(SCRIPT),
         read(-3, NumKeys(2), scripts::fcall_ro, "FCALL_RO function count [key ...] [argument ...]").flagged(READING_SCRIPT),
         server(-2, functions::function,
             "FUNCTION LOAD [REPLACE] library | DELETE name | FLUSH [ASYNC | SYNC] | LIST [LIBRARYNAME pattern] [WITHCODE] | DUMP | RESTORE payload [FLUSH | APPEND | REPLACE] | STATS | KILL"),
@@ -339,7 +329,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         server(-2, channels::psubscribe, "PSUBSCRIBE pattern [pattern ...]").flagged(PUBSUB),
         write(3, Keys::None, channels::publish, "PUBLISH channel message").flagged(PUBSUB),
         read(-2, Keys::None, channels::pubsub,
-            "PUBSUB CHANNELS [pattern] | NUMSUB [channel ...] | NUMPAT | SHARDCHANNELS [pattern] | SHARDNUMSUB [channel ...] | WITHHOLD [ANYWHERE]"),
+            "PUBSUB CHANNELS [pattern] | NUMSUB [channel ...] | NUMPAT | SHARDCHANNELS [pattern] | SHARDNUMSUB [channel ...] | WITHHOLD [ANYWHERE] | READS"),
         server(-1, channels::punsubscribe, "PUNSUBSCRIBE [pattern ...]").flagged(PUBSUB),
         write(3, First, channels::spublish, "SPUBLISH channel message").flagged(PUBSUB),
         server(-2, channels::ssubscribe, "SSUBSCRIBE channel [channel ...]").routed_by(All).flagged(PUBSUB),
@@ -348,7 +338,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         server(-1, channels::unsubscribe, "UNSUBSCRIBE [channel ...]").flagged(PUBSUB),
     ]),
     ("All keys of one node", &[
-        server(-3, capture::capture, "CAPTURE key cursor [RAW] | key CHANGES log after first last").routed_by(First),
+        server(-3, capture::capture, "CAPTURE key cursor [RAW|FEED] | key CHANGES log after first last | key NOTE topic author note").routed_by(First),
         server(-2, scans::clusterscan, "CLUSTERSCAN cursor [MATCH pattern] [COUNT count] [TYPE type] [SLOT slot]").routed_by(First),
         server(1, scans::dbsize, "DBSIZE"),
         server(-1, scans::flushall, "FLUSHALL [ASYNC | SYNC]").writing().for_admins(&[]),
@@ -358,11 +348,15 @@ static FAMILIES: &[(&str, &[Command])] = &[
         server(1, scans::randomkey, "RANDOMKEY"),
         server(-2, scans::scan, "SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]"),
     ]),
+    ("The feed of changes", &[
+        server(-2, crate::families::feed::feed, "FEED ON [MEMORY percent] | OFF | CURSOR [first-slot last-slot]").for_admins(&["cursor"]),
+        server(-2, crate::families::feed::feedread, "FEEDREAD cursor [COUNT count] [BLOCK ms]").routed_by(First).blocking(Timeout::BlockOptionMs),
+    ]),
     ("The connection", &[
         read(1, Keys::None, session::accept, "ASKING"),
         server(-2, auth::auth, "AUTH [user] password").for_unauthenticated(),
         server(-2, client::client,
-            "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | STAMP boot-id now-us until-us | MAINT_NOTIFICATIONS ON|OFF | NO-HOLD ON|OFF | FORESEE command [arg ...] | SHARED ON|OFF | ORDERED ON|OFF [map-version] | FENCE name generation log-id | WITHDRAW client seq | CLOCK | ROLE | INFO | LIST [filter ...] | KILL filter [filter ...] | UNBLOCK id [TIMEOUT | ERROR]"),
+            "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | STAMP boot-id now-us until-us | MAINT_NOTIFICATIONS ON|OFF | NO-HOLD ON|STRICT|OFF | FORESEE command [arg ...] | SHARED ON|OFF | PARTS ON|OFF | ORDERED ON|OFF [map-version] | FENCE name generation log-id | TRACKING ON|OFF [REDIRECT id] [BCAST [PREFIX prefix ...] | OPTIN | OPTOUT] [NOLOOP] | CACHING YES|NO | GETREDIR | TRACKINGINFO | RELAY order [name ...] | WITHDRAW client seq | BUSIEST client requests [client requests ...] | CLOCK | ROLE | INFO | LIST [filter ...] | KILL filter [filter ...] | UNBLOCK id [TIMEOUT | ERROR]"),
         read(2, Keys::None, session::echo, "ECHO message"),
         server(-1, session::hello, "HELLO [2 | 3 [AUTH user password] [SETNAME name]]").for_unauthenticated(),
         read(-1, Keys::None, session::ping, "PING [message]"),
@@ -375,10 +369,18 @@ static FAMILIES: &[(&str, &[Command])] = &[
         read(4, Keys::None, session::waitaof, "WAITAOF local backups timeout-ms"),
     ]),
     ("The node and the cluster", &[
+        server(-2, acl::acl,
+            "ACL SETUSER user [rule ...] | DELUSER user [user ...] | GETUSER user | LIST | USERS | WHOAMI | CAT [category] | DRYRUN user command [argument ...] | GENPASS [bits] | LOG [count | RESET] | SAVE | LOAD"),
         server(-2, cluster::cluster, "CLUSTER INFO | COUNTKEYSINSLOT slot | GETKEYSINSLOT slot count | KEYSLOT key | MYID | NEXTMAP digest | NODES | SHARDS | SLOTS"),
         server(-1, server::command, "COMMAND [COUNT | LIST | INFO [name ...] | DOCS [name ...] | GETKEYS command [argument ...]]"),
         server(-2, server::config, "CONFIG GET pattern [pattern ...] | SET name value | RESETSTAT").for_admins(&["get"]),
         server(-1, info::info, "INFO [section ...]"),
+        server(-2, crate::latency::report::latency,
+            "LATENCY LATEST | HISTORY event | GRAPH event | DOCTOR | HISTOGRAM [command ...] | RESET [event ...]")
+            .for_admins(&["latest", "history", "graph", "doctor", "histogram"]),
+        server(-1, crate::monitor::monitor, "MONITOR [EXCEPT proxy-name]").for_admins(&[]),
+        server(-2, crate::families::quota::quota, "QUOTA SET prefix size [EVICT] | DEL prefix | LIST").for_admins(&["list"]),
+        read(1, Keys::None, server::role, "ROLE"),
         server(-2, slowlog::slowlog, "SLOWLOG GET [count] | LEN | RESET").for_admins(&["get", "len"]),
         read(1, Keys::None, server::time, "TIME"),
     ]),
@@ -500,34 +502,21 @@ impl Command {
         self.usage.starts_with("SORT") && sort::strays(args)
     }
 
-    /// None if a connection need not authenticate first.
-    pub fn role_needed(&self, args: Args) -> Option<Role> {
-        let is_among = |names: &[&str]| {
-            args.get(1)
-                .is_some_and(|it| names.contains(&Keyword::new(it).as_str()))
+    /// The ways to call it, without its name.
+    pub fn forms(&self) -> impl Iterator<Item = &'static str> {
+        let (forms, mut depth) = (self.usage.split_once(' ').unwrap_or_default().1, 0);
+        let mut previous = ' ';
+        let is_between_forms = move |letter| {
+            depth +=
+                i32::from(matches!(letter, '[' | '<')) - i32::from(matches!(letter, ']' | '>'));
+            std::mem::replace(&mut previous, letter) == ' ' && letter == '|' && depth == 0
         };
-        match self.needs {
-            Needs::Nothing => None,
-            Needs::AnyUser => Some(Role::ReadOnly),
-            Needs::Admin(except) if !is_among(except) => Some(Role::Admin),
-            _ => Some(if self.writes {
-                Role::ReadWrite
-            } else {
-                Role::ReadOnly
-            }),
-        }
+        forms.split(is_between_forms).map(str::trim)
     }
 
     const fn for_unauthenticated(self) -> Command {
         Command {
-            needs: Needs::Nothing,
-            ..self
-        }
-    }
-
-    const fn for_any_user(self) -> Command {
-        Command {
-            needs: Needs::AnyUser,
+            is_for_unauthenticated: true,
             ..self
         }
     }
@@ -542,7 +531,7 @@ impl Command {
 
     const fn for_admins(self, except: &'static [&'static str]) -> Command {
         Command {
-            needs: Needs::Admin(except),
+            admins_only_except: Some(except),
             ..self
         }
     }
@@ -592,7 +581,8 @@ const fn command(arity: i8, keys: Keys, run: Run, usage: &'static str) -> Comman
         timeout: None,
         split: None,
         run,
-        needs: Needs::User,
+        is_for_unauthenticated: false,
+        admins_only_except: None,
     }
 }
 

@@ -49,7 +49,7 @@ impl Watches {
         }
     }
 
-    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
+    pub fn keys(&self) -> impl ExactSizeIterator<Item = &[u8]> {
         self.counts.keys().map(Vec::as_slice)
     }
 
@@ -131,7 +131,7 @@ impl Watched {
 
     /// Each key, and whether it existed. The log expires keys by itself, uncounted, so the caller
     /// must see that this has not changed.
-    pub fn keys(&self) -> impl Iterator<Item = (&[u8], bool)> {
+    pub fn keys(&self) -> impl ExactSizeIterator<Item = (&[u8], bool)> {
         self.keys
             .iter()
             .map(|(key, seen)| (key.as_slice(), seen.existed))

@@ -13,7 +13,7 @@ use crate::table::Command;
 use foldhash::fast::FixedState;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{GRACE, Stamp};
+use scatterback_protocol::late::{GRACE, Stamp, UNSURE};
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash};
 use std::ops::Range;
@@ -25,14 +25,16 @@ const OVERWRITTEN: u64 = 1;
 /// Whatever a sender claims, a reading of the clock still fits a reply.
 const LOST_NS_MAX: u64 = 1 << 60;
 
-/// The keys and the members that a job has named.
-pub struct Named([Vec<u64>; 2]);
+/// The keys and the members that a job has named, and whether it may replace anything.
+pub struct Named([Vec<u64>; 2], bool);
 
 #[derive(Default)]
 pub struct Written {
     keys: Ring,
     /// The fields and members that were overwritten. However many they are, they make no write late.
     members: Ring,
+    /// The running request does more than add to its keys.
+    replaces: bool,
     /// Any key may have been written before this.
     flushed_until: Time,
     /// For each key, the late writes for whose repeats it is kept, the oldest first.
@@ -67,11 +69,14 @@ struct Entry {
     sent_by: Time,
 }
 
-/// The last write of a key, and the time of the last by anyone else.
+/// The last write of a key, and the times of the last by another writer and by another sender.
 struct Writers {
     last: (u64, Time),
-    other: Option<Time>,
+    others: [Option<Time>; 2],
 }
+
+/// For each of those, the bits in which a writer may differ without being another.
+const ALIKE: [u64; 2] = [0, UNSURE];
 
 struct Keeper {
     writer: u64,
@@ -118,6 +123,28 @@ impl Overwrites {
     }
 }
 
+/// Whether a command leaves in place what earlier writes have done, so that it undoes none by running late.
+fn only_adds(command: &Command) -> bool {
+    matches!(
+        command.name().as_str(),
+        "incr"
+            | "incrby"
+            | "incrbyfloat"
+            | "decr"
+            | "decrby"
+            | "hincrby"
+            | "hincrbyfloat"
+            | "zincrby"
+            | "append"
+            | "lpush"
+            | "rpush"
+            | "lpushx"
+            | "rpushx"
+            | "xadd"
+            | "pfadd"
+    )
+}
+
 fn hash(name: impl Hash) -> u64 {
     FixedState::default().hash_one(name) & !OVERWRITTEN
 }
@@ -159,7 +186,7 @@ impl Written {
     pub fn begin_request(&mut self) {
         self.keys.named.clear();
         self.members.named.clear();
-        self.sent_by = None;
+        (self.sent_by, self.replaces) = (None, false);
     }
 
     #[inline]
@@ -170,6 +197,7 @@ impl Written {
     /// For a write command that has run.
     #[inline]
     pub fn name_all(&mut self, command: &Command, args: Args, overwrites: Option<Overwrites>) {
+        self.replaces |= overwrites.is_some() || !only_adds(command);
         let of_keys = overwrites.is_some_and(|it| !it.of_members);
         (command.keys_in(args)).for_each(|key| self.name(key, of_keys));
         if let Some(it) = overwrites.filter(|it| it.of_members) {
@@ -180,16 +208,18 @@ impl Written {
 
     /// For a job or a trade, which takes effect later. A script may name one a million times.
     pub fn take_named(&mut self) -> Named {
-        Named([&mut self.keys, &mut self.members].map(|ring| {
+        let names = [&mut self.keys, &mut self.members].map(|ring| {
             let mut named = std::mem::take(&mut ring.named);
             named.sort_unstable();
             named.dedup();
             named
-        }))
+        });
+        Named(names, std::mem::take(&mut self.replaces))
     }
 
     /// The running request names all that its job has.
-    pub fn adopt_named(&mut self, Named([keys, members]): &Named) {
+    pub fn adopt_named(&mut self, Named([keys, members], replaces): &Named) {
+        self.replaces |= replaces;
         self.keys.named.extend_from_slice(keys);
         // More would only pass through the ring.
         (self.members.named).extend(members.iter().take(ENTRIES_MAX));
@@ -204,6 +234,11 @@ impl Written {
     #[inline]
     pub fn has_named(&self) -> bool {
         !self.keys.named.is_empty()
+    }
+
+    /// Whether the running request is one that may run however late it is.
+    pub fn is_harmless(&self, stamp: Stamp) -> bool {
+        !self.has_named() || stamp.is_unsure() && !self.replaces
     }
 
     /// The running request has taken effect.
@@ -315,6 +350,10 @@ impl Written {
 }
 
 impl Named {
+    pub fn replaces(&self) -> bool {
+        self.1
+    }
+
     pub fn has(&self, key: &[u8]) -> bool {
         let is_there = |it| self.0[0].binary_search(&it).is_ok();
         is_there(hash(key)) || is_there(hash(key) | OVERWRITTEN)
@@ -357,8 +396,11 @@ impl Ring {
     }
 
     fn has_other_writer(&self, key: u64, stamp: Stamp) -> bool {
+        let kind = usize::from(stamp.is_unsure());
         self.index.get(&key).is_some_and(|it| match it.last {
-            (writer, _) if writer == stamp.writer => it.other >= Some(stamp.until),
+            (writer, _) if writer ^ stamp.writer <= ALIKE[kind] => {
+                it.others[kind] >= Some(stamp.until)
+            }
             (_, at) => at >= stamp.until,
         })
     }
@@ -371,11 +413,11 @@ impl Ring {
         }
         for position in (first..self.indexed.start).chain(self.indexed.end..end) {
             let entry = self.entries[position - self.dropped];
-            let (last, other) = ((entry.writer, entry.sent_by), None);
+            let (last, others) = ((entry.writer, entry.sent_by), [None; 2]);
             (self
                 .index
                 .entry(entry.key)
-                .or_insert(Writers { last, other }))
+                .or_insert(Writers { last, others }))
             .add(last.0, last.1);
         }
         self.indexed = self.indexed.start.min(first)..end;
@@ -385,8 +427,10 @@ impl Ring {
 impl Writers {
     /// Writes may be added in any order.
     fn add(&mut self, writer: u64, at: Time) {
-        if writer != self.last.0 {
-            self.other = self.other.max(Some(at.min(self.last.1)));
+        for (other, alike) in self.others.iter_mut().zip(ALIKE) {
+            if writer ^ self.last.0 > alike {
+                *other = Some(at.min(self.last.1)).max(*other);
+            }
         }
         if at > self.last.1 {
             self.last = (writer, at);
@@ -420,10 +464,12 @@ mod tests {
         let (mut rng, mut written) = (fastrand::Rng::with_seed(1), Written::default());
         let mut all = Vec::new();
         for now in (0..6000u64).map(|step| step / 3) {
-            let (key, writer) = (rng.usize(..8), rng.u64(..3));
+            let (key, client) = (rng.usize(..8), [0, 1, 2, UNSURE][rng.usize(..4)]);
+            let writer = rng.u64(..2) << 32 | client;
+            let is_same = |it: u64| it == writer || client == UNSURE && it >> 32 == writer >> 32;
             if rng.u8(..8) == 0 {
                 let until = now.saturating_sub(rng.u64(..12));
-                let is_other = |&(k, w, at): &_| k == key && w != writer && at >= until;
+                let is_other = |&(k, w, at): &_| k == key && !is_same(w) && at >= until;
                 let found = conflicts(&mut written, key, writer, until);
                 assert_eq!(found, all.iter().any(is_other));
             }

@@ -41,6 +41,7 @@ pub struct Active {
     publisher: Publisher,
     event_log: EventLog,
     standbys: Standbys,
+    culprits: BTreeMap<scatterback_protocol::NodeId, bytes::Bytes>,
 }
 
 impl Active {
@@ -65,6 +66,7 @@ impl Active {
             publisher: Publisher::default(),
             event_log,
             standbys: Standbys::default(),
+            culprits: BTreeMap::new(),
         };
         active.committed(turn);
         active
@@ -85,6 +87,7 @@ impl Active {
             recoveries: &self.recoveries,
             event_log: &self.event_log,
             standbys: &self.standbys,
+            culprits: &self.culprits,
         };
         let mut status = operator::status(inputs, turn);
         (status.store.newcomers, status.store.unheard) = self.stuck_newcomers(turn);
@@ -122,10 +125,12 @@ impl Active {
                 node,
                 incarnation,
                 figures,
+                culprits,
                 counter,
                 ..
             } => {
                 self.newcomers.ponged(node, counter);
+                self.culprits.insert(node, culprits);
                 let incarnation = incarnation.map(|boxed| *boxed);
                 let was_walked = self.detector.reports_walks(node);
                 self.detector.ponged(node, incarnation, figures, turn);
@@ -142,7 +147,7 @@ impl Active {
                 self.membership.presume_exit(from, &mut self.store);
             }
             ToCoordinator::Exited { secret } => self.record_exits(&[secret.hash()].into(), turn),
-            ToCoordinator::Functions(it) => crate::functions::change(*it, &mut self.store),
+            ToCoordinator::Definitions(it) => crate::definitions::change(*it, &mut self.store),
             ToCoordinator::Leave { log, load_time } => {
                 duty::let_leave(log, load_time, &mut self.store)
             }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use scatterback_protocol::health::Health;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{Assignment, Duty, MapChange, Member, Profile};
+use scatterback_protocol::segment::Inventory;
 use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::{
     Addr, AssignmentId, FeatureLevels, LogId, NodeId, SegmentId, Slot, SlotRange, Time, Timing,
@@ -155,4 +156,21 @@ pub fn kill(store: &mut Store, node: u32) {
 pub fn commit(store: &mut Store) {
     store.write(&mut Outbox::default());
     store.commit();
+}
+
+/// The first answer of a node that has sealed the log, and has nothing of it.
+pub fn inventory(log: LogId, node: u32) -> Inventory {
+    Inventory {
+        log,
+        backup: NodeId(node),
+        incarnation: LogId(node.into()),
+        stamp: 1,
+        sealed: Some(Default::default()),
+        since_lease: Default::default(),
+        seats: Vec::new(),
+        disk_since: None,
+        directories: Vec::new(),
+        replicas: Vec::new(),
+        lacks_notes: false,
+    }
 }

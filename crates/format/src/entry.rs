@@ -70,6 +70,10 @@ pub enum Kind {
     Verdict = 12,
     /// How an entry differs from its key's last: see [`crate::patch`]. No index ever refers to one.
     Patch = 13,
+    /// What its record did, for the feed: see [`crate::change`]. It needs feature level 7.
+    Change = 14,
+    /// The number up to which its slot's changes have been given up. It needs level 7 too.
+    Floor = 15,
 }
 
 /// Which other keys were written together with a key's value, or with one that it was made from.
@@ -174,7 +178,7 @@ impl Kind {
     #[inline]
     fn from_byte(byte: u8) -> Option<Kind> {
         use Kind::*;
-        const ALL: [Kind; 13] = [
+        const ALL: [Kind; 15] = [
             Tombstone,
             String,
             Collection,
@@ -188,6 +192,8 @@ impl Kind {
             Promise,
             Verdict,
             Patch,
+            Change,
+            Floor,
         ];
         let kind = *ALL.get(usize::from(byte & !TIES).wrapping_sub(1))?;
         (byte & TIES == 0 || kind.is_key() || kind == Patch).then_some(kind)

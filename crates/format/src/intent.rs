@@ -31,6 +31,17 @@ impl<'a> Intent<'a> {
         (entry.kind == Kind::Intent).then(|| Intent::decode(entry))?
     }
 
+    /// What a write makes of its key in the end: itself, or if it is an intent, its later version.
+    pub fn outcome_of(write: &Write<'a>) -> Write<'a> {
+        let versions = (write.value.get(size_of::<u64>()..)).filter(|_| write.kind == Kind::Intent);
+        let later =
+            versions.and_then(|it| Encoded::parse(&it[Encoded::parse(it).ok()?.len()..]).ok());
+        later.map_or(*write, |it| Write {
+            key: write.key,
+            ..it.decode().into()
+        })
+    }
+
     /// The version that counts.
     pub fn current(&self, is_decided: bool) -> Entry<'a> {
         self.versions[usize::from(is_decided)]

@@ -9,6 +9,7 @@
 //! | [`replica`] | the file in which a backup keeps one segment |
 //! | [`directory`] | which keys may be in a segment, and where |
 
+pub mod change;
 pub mod directory;
 pub mod entry;
 pub mod fields;

@@ -3,7 +3,7 @@
 //! Collections of different slots may have the same id, and a page's key does not say which slot it is
 //! in. So the view sees each collection under an *alias*, its position in a table.
 
-pub use crate::ties::tie_share;
+pub use crate::ties::{awaits_check, tie_share};
 
 use crate::item::Varint;
 use crate::ties;
@@ -19,10 +19,13 @@ pub struct Borrowed {
     pub(crate) home: Slot,
     pub(crate) value_bytes_max: usize,
     pub(crate) losses: Losses,
+    pub(crate) has_feed: bool,
     entries: BTreeMap<Vec<u8>, WriteList>,
     /// The slot and the id of each alias.
     collections: Vec<(Slot, u64)>,
     aliases: BTreeMap<(Slot, u64), u64>,
+    /// Set if it [stands alone](Self::standing_alone).
+    next_alias: Option<u64>,
 }
 
 impl Borrowed {
@@ -32,10 +35,58 @@ impl Borrowed {
             home,
             value_bytes_max: log.value_bytes_max(),
             losses: log.losses().clone(),
+            has_feed: log.feed().setting().is_some(),
             entries: BTreeMap::new(),
             collections: Vec::new(),
             aliases: BTreeMap::new(),
+            next_alias: None,
         }
+    }
+
+    /// An empty store of its own, in which nothing exists that has not been [applied](Self::apply).
+    pub fn standing_alone(log: &Log) -> Borrowed {
+        Borrowed {
+            next_alias: Some(0),
+            ..Borrowed::new(Slot::default(), log)
+        }
+    }
+
+    /// Takes in the writes of a view, and drops the pages to which no key leads any more.
+    pub fn apply(&mut self, writes: &[Write]) {
+        let alias_of = |it: Write| {
+            Some(u64::from_le_bytes(
+                *it.value.first_chunk().filter(|_| it.kind == Kind::Root)?,
+            ))
+        };
+        self.next_alias = Some(self.first_new_alias() + writes.len() as u64);
+        let mut replaced = Vec::new();
+        for &write in writes {
+            let old = if write.kind == Kind::Tombstone {
+                self.entries.remove(write.key)
+            } else {
+                let mut copy = WriteList::default();
+                copy.push(write);
+                self.entries.insert(write.key.into(), copy)
+            };
+            replaced.extend(old.and_then(|it| alias_of(it.iter().next()?)));
+        }
+        replaced.retain(|&alias| writes.iter().all(|&it| alias_of(it) != Some(alias)));
+        for alias in replaced {
+            for prefix in (b'a'..=b'z').map(|purpose| join(&MARK, purpose, alias, &[])) {
+                let end = [&prefix[..], &[u8::MAX; 16]].concat();
+                self.entries
+                    .extract_if(prefix..end, |_, _| true)
+                    .for_each(drop);
+            }
+        }
+    }
+
+    /// Those of clients.
+    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.entries
+            .keys()
+            .map(Vec::as_slice)
+            .filter(|it| !it.starts_with(&MARK))
     }
 
     /// Whether it has a copy for this key of a client.
@@ -119,7 +170,7 @@ impl Borrowed {
     }
 
     pub(crate) fn first_new_alias(&self) -> u64 {
-        self.collections.len() as u64
+        self.next_alias.unwrap_or(self.collections.len() as u64)
     }
 
     /// None if the key is yet to be borrowed.
@@ -127,7 +178,10 @@ impl Borrowed {
         let is_new = |(_, alias, _)| alias >= self.first_new_alias();
         let write = match key.strip_prefix(&MARK).and_then(split).is_some_and(is_new) {
             true => Write::tombstone(key),
-            false => self.entries.get(key)?.iter().next()?,
+            false => match self.entries.get(key) {
+                None if self.next_alias.is_some() => Write::tombstone(key),
+                copy => copy?.iter().next()?,
+            },
         };
         Some(Entry {
             slot: self.home,

@@ -95,7 +95,7 @@ pub fn write<'a>(
     let blank = |of| Collection::blank(key, of, expires_at_ms);
     match contents {
         Contents::String(bytes) => {
-            string::check_length(keys, bytes.len())?;
+            string::check_length(bytes.len())?;
             let bytes = keys.keep(bytes);
             string::put(keys, key, expires_at_ms, bytes)
         }

@@ -27,6 +27,11 @@ impl<'v> Item<'v> {
         Item { name, value: &[] }
     }
 
+    /// Large hashes and sets keep their items in the order of this.
+    pub fn place(self) -> u64 {
+        crate::order::Order::Hash.key(self).head
+    }
+
     /// The same for the same encoded items in any order. It is stored, so it may never change.
     ///
     /// An item that is removed has paid only for its checksum to be verified, so this may cost no

@@ -8,7 +8,7 @@
 //! | file | concept |
 //! |---|---|
 //! | `view`, `outcome` | one request's reads and writes, and how it can end |
-//! | `reader`, `loan` | finding the entry that counts, and copying it for a job |
+//! | `source`, `reader`, `loan` | finding the entry that counts, and copying it for a job |
 //! | `collection` | the container under every type: start here |
 //! | `types` | how each type uses it |
 //! | `item`, `order` | what a collection holds, and how it is sorted |
@@ -19,6 +19,8 @@
 //! | `read_ahead` | overlapping the cache misses of pipelined requests |
 //! | `contents` | reading and writing a whole value of any type |
 //! | `captured` | the same from a copy of a slot's entries, away from the log |
+//! | `notes` | what a request has done to which keys, for those who listen |
+//! | `changes` | what a request has done, as commands for the feed |
 //! | `glob` | the patterns that match keys and channels |
 //! | `borrowed` | the copies on which a request across slots runs |
 //! | `plan` | the order of writes that are too many for one record |
@@ -29,12 +31,14 @@
 
 pub mod borrowed;
 pub mod captured;
+pub mod changes;
 pub mod check;
 pub mod collection;
 pub mod contents;
 pub mod glob;
 mod item;
 pub mod loan;
+pub mod notes;
 mod order;
 pub mod outcome;
 mod pages;
@@ -42,6 +46,7 @@ pub mod plan;
 pub mod read_ahead;
 mod reader;
 pub mod sorted_set;
+mod source;
 pub mod stream;
 pub mod string;
 mod summary;
@@ -50,5 +55,6 @@ mod tree;
 mod types;
 pub mod view;
 
+pub use collection::header::memory_bytes;
 pub use item::Item;
 pub use pages::sweep;

@@ -23,6 +23,7 @@ pub struct Loan {
     pub(crate) terms: Terms,
     pub(crate) value_bytes_max: usize,
     pub(crate) losses: Losses,
+    pub(crate) has_feed: bool,
     /// Of the collections that it has made, in order.
     pub(crate) new_ids: Vec<u64>,
 }
@@ -64,6 +65,7 @@ impl Loan {
             terms,
             value_bytes_max: log.value_bytes_max(),
             losses: log.losses().clone(),
+            has_feed: log.feed().setting().is_some(),
             new_ids: Vec::new(),
         };
         (loan, terms)

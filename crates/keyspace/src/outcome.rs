@@ -90,6 +90,9 @@ pub const TOO_MUCH: Stop = refused("ERR the request reads or writes too much at 
 pub const TOO_SLOW: Stop = refused("ERR the request ran for too long, and has had no effect");
 /// The request would add data, and the log is at its limit.
 pub const OUT_OF_MEMORY: Stop = refused("OOM command not allowed: there is no room for more data");
+/// The request would add data to a prefix that has no room left.
+pub const OVER_QUOTA: Stop =
+    refused("OOM command not allowed: the prefix of a key has used up its quota");
 /// A value has passed its checksum, but is not in the format of its type.
 pub const CORRUPT: Stop = refused("ERR the stored value cannot be decoded");
 /// The key may hold part of a transaction whose rest was lost (rule: no-torn-transactions).

@@ -4,6 +4,7 @@
 pub(crate) mod groups;
 pub(crate) mod rows;
 
+use crate::changes::{Teller, text, told};
 use crate::collection::{Collection, Type, cost::OPEN_WORK};
 use crate::item::Item;
 use crate::order::Order;
@@ -171,7 +172,18 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
     pub fn set_history(&mut self, keys: &mut View<'a, 'log>, history: History) {
         let mut metadata = history.encode();
         metadata.extend_from_slice(&self.items.metadata()[METADATA_BYTES..]);
-        self.items.set_metadata(keys, &metadata);
+        let tell = |it: &mut Teller| {
+            let (last, added) = (text(history.last_id), text(history.entries_added));
+            let deleted = text(history.max_deleted_id);
+            it.say(
+                "XSETID",
+                &[&last, b"ENTRIESADDED", &added, b"MAXDELETEDID", &deleted],
+            );
+        };
+        let items = &mut self.items;
+        told(keys, items.key, tell, |it| {
+            items.set_metadata(it, &metadata)
+        });
     }
 
     /// The entries' ids must ascend from above the last one's.
@@ -182,12 +194,21 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
             entries_added: old.entries_added.saturating_add(entries.len() as u64),
             ..old
         };
-        with_items(entries, |it| {
-            self.items.insert_at(keys, self.items.len(), it)
-        })?;
-        self.set_history(keys, history);
-        self.announce(keys);
-        Ok(())
+        let tell = |it: &mut Teller| {
+            for entry in entries {
+                let (id, fields) = (text(entry.id), entry.fields.iter());
+                let words = fields.flat_map(|it| [it.name, it.value]);
+                it.say("XADD", &Vec::from_iter([&id[..]].into_iter().chain(words)));
+            }
+        };
+        told(keys, self.items.key, tell, |keys| {
+            with_items(entries, |it| {
+                self.items.insert_at(keys, self.items.len(), it)
+            })?;
+            self.set_history(keys, history);
+            self.announce(keys);
+            Ok(())
+        })
     }
 
     /// Returns whether the entry was there.
@@ -196,18 +217,28 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
         if ranks.is_empty() {
             return Ok(false);
         }
-        keys.removing(|keys| {
+        let (key, tell) = (self.items.key, |it: &mut Teller| {
+            it.say("XDEL", &[&text(id)])
+        });
+        let delete = |keys: &mut _| {
             self.remove_range(keys, ranks)?;
             let mut history = self.history();
             history.max_deleted_id = history.max_deleted_id.max(id);
             self.set_history(keys, history);
             Ok(true)
-        })
+        };
+        keys.removing(|keys| told(keys, key, tell, delete))
     }
 
     /// Removes the entries with these ranks, as a trim does.
     pub fn remove_range(&mut self, keys: &mut View<'a, 'log>, ranks: Range<u64>) -> Outcome {
-        self.items.remove_range(keys, self.among_items(ranks))
+        let (old, among) = (self.items.clone(), self.among_items(ranks.clone()));
+        let tell = |it: &mut Teller| match (ranks.start, Stream { items: old }.len()) {
+            (0, len) => it.say("XTRIM", &[b"MAXLEN", &text(len.saturating_sub(ranks.end))]),
+            _ => it.give_up(),
+        };
+        let items = &mut self.items;
+        told(keys, items.key, tell, |it| items.remove_range(it, among))
     }
 
     /// The ranks of the entries with these ids.

@@ -7,6 +7,7 @@
 //! A chunk is stored without its trailing zeros, so a sparse bitmap takes little memory. The
 //! collection's metadata has the string's length and the chunks' size, in four bytes each.
 
+use crate::changes::{Teller, text, told};
 use crate::collection::{Collection, Type};
 use crate::item::Item;
 use crate::outcome::{CORRUPT, Outcome, Stop, WRONG_TYPE};
@@ -15,7 +16,8 @@ use scatterback_log::Kind;
 use std::ops::Range;
 
 pub(crate) const METADATA_BYTES: usize = 8;
-const CHUNKED_BYTES_MAX: usize = 64 << 20;
+/// The longest string.
+pub const BYTES_MAX: usize = 64 << 20;
 const CHUNK_BYTES_MAX: usize = 2048;
 /// Up to this length, copying the whole string costs little more than its chunk and their tree.
 const PATCHED_WHOLE_BYTES_MAX: usize = 16 << 10;
@@ -38,14 +40,6 @@ enum Form<'a, 'log> {
 pub(crate) struct Layout {
     pub len: usize,
     chunk_bytes: usize,
-}
-
-/// The longest string. Below the feature level at which it `may_chunk`, that is the longest entry.
-pub fn bytes_max(value_bytes_max: usize, may_chunk: bool) -> usize {
-    match may_chunk {
-        true => CHUNKED_BYTES_MAX,
-        false => value_bytes_max,
-    }
 }
 
 /// As [`View::get`], but gives all of a string's bytes. A key of another type is an error.
@@ -97,8 +91,8 @@ pub fn put<'a>(
     expires_at_ms: Option<u64>,
     bytes: &'a [u8],
 ) -> Outcome {
-    if bytes.len() > keys.value_bytes_max() && keys.may_chunk && !keys.is_past(expires_at_ms) {
-        check_length(keys, bytes.len())?;
+    if bytes.len() > keys.value_bytes_max() && !keys.is_past(expires_at_ms) {
+        check_length(bytes.len())?;
         return cut_into_chunks(keys, key, expires_at_ms, bytes, CHUNK_BYTES_MAX).map(drop);
     }
     keys.put(key, Kind::String, expires_at_ms, bytes);
@@ -156,7 +150,9 @@ impl<'a: 'log, 'log> Text<'a, 'log> {
     /// Whether a change to a part of it would leave one entry, if it then had this length.
     pub fn stays_whole(&self, keys: &View, len: usize) -> bool {
         let most = PATCHED_WHOLE_BYTES_MAX.min(keys.value_bytes_max());
-        matches!(self.form, Form::Whole(_)) && (len <= most || !keys.may_chunk)
+        // Tests use an old level to write strings as old disks hold them.
+        matches!(self.form, Form::Whole(_))
+            && (len <= most || keys.level < scatterback_protocol::FeatureLevel::RELEASE_0_3)
     }
 
     /// The bytes in this range, as far as there are any, in pieces that need no copying.
@@ -190,8 +186,20 @@ impl<'a: 'log, 'log> Text<'a, 'log> {
 
     /// Overwrites the bytes from `offset` on. If the string is shorter than that, zeros fill the gap.
     pub fn patch(&mut self, keys: &mut View<'a, 'log>, offset: usize, new: &[u8]) -> Outcome {
+        let (existed, old_len) = (self.exists, self.len());
+        // An empty `SETRANGE` would do nothing.
+        let tell = |it: &mut Teller| match new {
+            [] if offset > old_len => it.say("SETRANGE", &[&text(offset - 1), &[0]]),
+            [] if existed => {}
+            [] => it.string(new, None),
+            _ => it.say("SETRANGE", &[&text(offset), new]),
+        };
+        told(keys, self.key, tell, |it| self.overwrite(it, offset, new))
+    }
+
+    fn overwrite(&mut self, keys: &mut View<'a, 'log>, offset: usize, new: &[u8]) -> Outcome {
         let len = self.len().max(offset + new.len());
-        check_length(keys, len)?;
+        check_length(len)?;
         self.exists = true;
         if let Form::Whole(old) = self.form {
             if self.stays_whole(keys, len) {
@@ -343,12 +351,15 @@ fn cut_into_chunks<'a, 'log>(
     };
     keys.charge(bytes.len())?;
     let mut chunks = Collection::blank(key, Type::Chunks, expires_at_ms);
-    chunks.replace_all(
-        keys,
-        bytes.chunks(layout.chunk_bytes).map(stored_chunk).collect(),
-    )?;
-    chunks.set_metadata(keys, &layout.encode());
-    Ok(Form::Chunked(chunks, layout))
+    let tell = |it: &mut Teller| it.string(bytes, expires_at_ms);
+    told(keys, key, tell, |keys| {
+        chunks.replace_all(
+            keys,
+            bytes.chunks(layout.chunk_bytes).map(stored_chunk).collect(),
+        )?;
+        chunks.set_metadata(keys, &layout.encode());
+        Ok(Form::Chunked(chunks, layout))
+    })
 }
 
 fn stored_chunk(mut bytes: &[u8]) -> Item<'_> {
@@ -362,11 +373,10 @@ fn stored_chunk(mut bytes: &[u8]) -> Item<'_> {
 }
 
 /// Refuses the request if no string may be so long.
-pub fn check_length(keys: &View, len: usize) -> Outcome {
-    let most = bytes_max(keys.value_bytes_max(), keys.may_chunk);
-    if len <= most {
+pub fn check_length(len: usize) -> Outcome {
+    if len <= BYTES_MAX {
         return Ok(());
     }
-    let text = format!("ERR string exceeds maximum allowed size ({most} bytes)");
+    let text = format!("ERR string exceeds maximum allowed size ({BYTES_MAX} bytes)");
     Err(Stop::Refused(text.into()))
 }

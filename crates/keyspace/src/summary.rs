@@ -1,16 +1,21 @@
 //! What a request has done, and what is kept of that if it takes effect later.
 
+use crate::changes::Recorder;
+use crate::notes::{Notebook, Notes};
 #[cfg(doc)]
 use crate::view::View;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use scatterback_log::Write;
 use scatterback_protocol::Seq;
+use std::sync::Arc;
 
 /// What a request has done, none of it to the log yet.
 pub struct Effects<'a> {
     /// At most one for each key.
     pub writes: ArenaVec<'a, Write<'a>>,
+    /// The same as commands, for the feed.
+    pub changes: Recorder,
     /// If all that it has written is tombstones for expired keys: when the last of those expired.
     pub only_expiries: Option<u64>,
     /// Whether all that it has written takes items out of collections, or deletes keys.
@@ -31,13 +36,16 @@ pub struct Effects<'a> {
     pub expired: u32,
     /// How many fields of hashes it has found expired.
     pub expired_fields: u64,
+    /// What it has done to which keys.
+    pub notebook: Notebook<'a>,
 }
 
 impl<'a> Effects<'a> {
     #[inline]
-    pub(crate) fn new(arena: &'a Bump) -> Self {
+    pub(crate) fn new(arena: &'a Bump, has_feed: bool) -> Self {
         Effects {
             writes: ArenaVec::new_in(arena),
+            changes: Recorder::new(has_feed),
             only_expiries: None,
             only_removes: true,
             newest_seen: Seq(0),
@@ -48,6 +56,7 @@ impl<'a> Effects<'a> {
             misses: 0,
             expired: 0,
             expired_fields: 0,
+            notebook: Notebook::new(arena),
         }
     }
 }
@@ -56,6 +65,8 @@ impl<'a> Effects<'a> {
 pub struct Summary {
     /// See [`Effects::only_removes`].
     pub only_removes: bool,
+    /// See [`Effects::changes`].
+    pub changes: Recorder,
     /// See [`View::has_used_time`].
     pub has_used_time: bool,
     /// See [`Effects::work`].
@@ -69,4 +80,5 @@ pub struct Summary {
     /// Hits, misses and expired keys.
     pub(crate) counts: [u32; 3],
     pub(crate) expired_fields: u64,
+    pub(crate) notes: Option<Arc<Notes>>,
 }

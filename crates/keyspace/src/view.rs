@@ -6,20 +6,22 @@
 pub use crate::summary::{Effects, Summary};
 
 use crate::borrowed::{self, Borrowed};
+use crate::changes;
 use crate::collection::Hash;
 use crate::loan::{self, Copies, Loan};
+use crate::notes::{self, FIELDS_EXPIRED, Note};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN};
 use crate::plan::{Plan, Sizes};
 use crate::read_ahead::Hint;
 use crate::reader::Reader;
+use crate::source::Source;
 use crate::ties::{self, Inherited};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use hashbrown::HashTable;
 use scatterback_cost::Deadline;
-use scatterback_log::{Entry, FarTies, FieldTimes, Gap, Kind, Log, Ties, Write, hidden_tag};
+use scatterback_log::{Entry, FarTies, FieldTimes, Kind, Log, Ties, Write, hidden_tag};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::losses::Losses;
 use scatterback_protocol::{AssignmentId, FeatureLevel, Seq, Slot};
 use scatterback_workers as workers;
 use siphasher::sip::SipHasher13;
@@ -81,8 +83,6 @@ pub struct View<'a: 'log, 'log> {
     pub is_of_saved: bool,
     /// The feature level allows new ties, and the sum of a new collection's items.
     pub may_tie: bool,
-    /// It allows strings to be cut into chunks.
-    pub may_chunk: bool,
     /// It says which formats may be written.
     pub level: FeatureLevel,
     /// Guesses from [`crate::read_ahead`], which may spare the request a descent through a tree.
@@ -98,7 +98,7 @@ pub struct View<'a: 'log, 'log> {
     /// What [`Self::prefetching`] has cost.
     prefetch_work: usize,
     arena: &'a Bump,
-    effects: Effects<'a>,
+    pub(crate) effects: Effects<'a>,
     /// Where each key is in `effects.writes`, once they are more than [`UNINDEXED_WRITES`].
     positions: HashTable<usize>,
     /// The ties of the values that it has read, which pass to what it writes in their place.
@@ -109,23 +109,6 @@ pub struct View<'a: 'log, 'log> {
     /// See [`crate::string::using_only`].
     pub(crate) part: Option<std::ops::Range<usize>>,
     togetherness: Togetherness<'a>,
-}
-
-/// Where entries come from.
-enum Source<'a, 'log> {
-    Log(&'log Log),
-    Loan(Box<(Loan, Copies<'a>)>),
-    Borrowed(Box<(Arc<Borrowed>, Copies<'a>)>),
-}
-
-impl Source<'_, '_> {
-    fn losses(&self) -> &Losses {
-        match self {
-            Source::Log(log) => log.losses(),
-            Source::Loan(it) => &it.0.losses,
-            Source::Borrowed(it) => &it.0.losses,
-        }
-    }
 }
 
 /// Whether the keys that a request writes must survive a loss together.
@@ -183,8 +166,10 @@ impl<'a, 'log> View<'a, 'log> {
     pub fn across(home: &Self, copies: Arc<Borrowed>) -> Self {
         let source = Source::Borrowed(Box::new((copies, Copies::default())));
         let mut it = View::of(source, home.slot, None, home.wall_ms, home.seed, home.arena);
-        (it.may_tie, it.may_chunk, it.deadline) = (home.may_tie, home.may_chunk, home.deadline);
+        (it.may_tie, it.deadline) = (home.may_tie, home.deadline);
         (it.work_max, it.bytes_max, it.level) = (home.work_max, home.bytes_max, home.level);
+        let notebook = &home.effects.notebook;
+        notes::of(&mut it).open(notebook.classes, notebook.has_reads);
         it
     }
 
@@ -212,20 +197,19 @@ impl<'a, 'log> View<'a, 'log> {
             wall_ms,
             has_used_time: Cell::new(false),
             seed,
+            effects: Effects::new(arena, source.has_feed()),
             source,
             work_max: REQUEST_WORK_MAX,
             bytes_max: SHORT_BYTES_MAX,
             final_above,
             is_of_saved: false,
             may_tie: false,
-            may_chunk: false,
             level: FeatureLevel::default(),
             hints: &[],
             deadline: Deadline::default(),
             unchecked_work: 0,
             prefetch_work: 0,
             arena,
-            effects: Effects::new(arena),
             positions: HashTable::new(),
             inherited: ManuallyDrop::new(ArenaVec::new_in(arena)),
             has_met_torn: false,
@@ -248,10 +232,11 @@ impl<'a, 'log> View<'a, 'log> {
     }
 
     fn expire_fields(&mut self, key: &'a [u8], value: Value<'log>) -> Outcome<Value<'log>> {
-        let earlier = self.only_expiries();
+        let (earlier, noted) = (self.only_expiries(), notes::of(self).notes.len());
         let Some((value, at_ms)) = Hash::expire(self, key, value)? else {
             return Ok(value);
         };
+        notes::of(self).replace_since(noted, &[FIELDS_EXPIRED], key);
         self.effects.only_expiries = earlier.map(|it| it.max(at_ms));
         Ok(value)
     }
@@ -282,6 +267,8 @@ impl<'a, 'log> View<'a, 'log> {
     pub fn release_if_torn(&mut self, key: &'a [u8]) -> Outcome {
         if let Some(value) = self.get_even_if_torn(key)?.filter(|_| self.has_met_torn) {
             self.removing(|keys| keys.put_copy(key, value, value.expires_at_ms));
+            // The readers' copies of the slot lack it.
+            changes::teller(self, key).give_up();
         }
         Ok(())
     }
@@ -329,12 +316,8 @@ impl<'a, 'log> View<'a, 'log> {
             // The next owner's clock may be slower, so the key is gone only once the log says so.
             if !Mutant::ExpiryWithoutWrite.is_on() {
                 Mark::ExpiredOnAccess.hit();
-                match self.is_past(value.expires_at_ms) {
-                    true => self.effects.expired += 1,
-                    false => self.count_expired_fields(Hash::unexpired_deadlines(value)),
-                }
                 let earlier = self.only_expiries();
-                self.delete(key);
+                notes::expire(self, key, value);
                 self.effects.only_expiries = earlier.and(earlier.max(expires_at_ms));
             }
             self.effects.misses += 1;
@@ -448,6 +431,10 @@ impl<'a, 'log> View<'a, 'log> {
         {
             self.togetherness = Togetherness::Needed;
         }
+        if self.effects.notebook.is_open && !key.starts_with(&self.hidden_prefix(0)[..3]) {
+            let is_gone = kind == Kind::Tombstone;
+            self.effects.notebook.add(Note::Written { is_gone }, key);
+        }
         let write = Write {
             kind,
             expires_at_ms,
@@ -455,6 +442,9 @@ impl<'a, 'log> View<'a, 'log> {
             value,
             ties: Ties::None,
         };
+        if self.effects.changes.is_on {
+            changes::note(self, write);
+        }
         self.effects.work += key_work(key);
         self.effects.only_expiries = None;
         self.effects.only_removes &= matches!(kind, Kind::Tombstone | Kind::Receipts);
@@ -486,11 +476,12 @@ impl<'a, 'log> View<'a, 'log> {
         Ok(())
     }
 
-    /// Writes a value that was read, perhaps under another key or with another expiry.
+    /// Writes a value that was read, with another expiry. Under another key, the caller tells the feed.
     pub fn put_copy(&mut self, key: &'a [u8], value: Value, expires_at_ms: Option<u64>) {
         self.effects.expired += u32::from(self.is_past(expires_at_ms));
         let bytes = self.keep(value.bytes);
-        self.put(key, value.kind, expires_at_ms, bytes);
+        let put = |keys: &mut Self| keys.put(key, value.kind, expires_at_ms, bytes);
+        changes::told(self, key, |it| it.deadline(expires_at_ms), put);
     }
 
     /// Writes a tombstone, whether the key exists or not.
@@ -763,6 +754,7 @@ impl<'a, 'log> View<'a, 'log> {
         effects.misses += job.counts[1];
         effects.expired += job.counts[2];
         effects.expired_fields += job.expired_fields;
+        effects.notebook.adopted.clone_from(&job.notes);
         self.has_used_time.update(|it| it || job.has_used_time);
         self.rely_on(job.first_expiry_ms);
         self.may_tie = false;
@@ -774,6 +766,7 @@ impl<'a, 'log> View<'a, 'log> {
         let awaited = effects.awaited.iter().take(AWAITED_MAX);
         Summary {
             only_removes: effects.only_removes,
+            changes: effects.changes,
             has_used_time: self.has_used_time.get(),
             work: effects.work,
             only_expiries: effects.only_expiries,
@@ -782,6 +775,7 @@ impl<'a, 'log> View<'a, 'log> {
             awaited: awaited.map(|it| it.to_vec()).collect(),
             counts: [effects.hits, effects.misses, effects.expired],
             expired_fields: effects.expired_fields,
+            notes: effects.notebook.finish(),
         }
     }
 
@@ -795,26 +789,8 @@ impl<'a, 'log> View<'a, 'log> {
         let Some(gap) = gap else {
             return Ok(());
         };
-        // A write that is made from a lost or older value would pass for its successor, and one with
-        // ties might be withheld (rule: no-torn-transactions).
         let has_read = self.effects.hits + self.effects.misses > 0;
-        let must_wait = |write: &Write| match gap {
-            Gap::Open => false,
-            Gap::Accepted => write.ties != Ties::None || has_read,
-            Gap::Uncopied(_) => write.ties != Ties::None,
-        };
-        if self.effects.writes.iter().any(must_wait) {
-            return Err(Stop::Held(self.slot, Cause::NotReady));
-        }
-        // A large collection may have pages in a missing segment (rule: no-torn-collections).
-        let newest_at_risk = match gap {
-            Gap::Uncopied(inherited_up_to) => inherited_up_to,
-            Gap::Open | Gap::Accepted => self.final_above.unwrap_or_default(),
-        };
-        // A collection's id is the number of its first entry.
-        let is_at_risk = |id: &[u8; 8]| Seq(u64::from_le_bytes(*id)) <= newest_at_risk;
-        let mut roots = (self.effects.writes.iter()).filter(|it| it.kind == Kind::Root);
-        if roots.any(|it| it.value.first_chunk().is_some_and(is_at_risk)) {
+        if (self.effects.writes.iter()).any(|it| gap.bars(it, has_read, self.final_above)) {
             return Err(Stop::Held(self.slot, Cause::NotReady));
         }
         Ok(())

@@ -28,6 +28,7 @@
 //! | `cleaner` | compaction of memory, merging on disk, and the choice of victims |
 //! | `sweeper` | finding expired keys, and dropping tombstones |
 //! | `observers` | snapshots of a slot, orphaned collections, and the indexes of receipts and commits |
+//! | `feed` | the changes that readers follow |
 //! | `locks` | the keys that are lent to requests across slots |
 //! | `reservations` | the keys that long requests are using |
 //! | `turn` | the time limit on one step of background work |
@@ -38,6 +39,7 @@ mod cleaner;
 mod cut;
 mod disk_log;
 mod far_ties;
+pub mod feed;
 #[cfg(test)]
 mod fixture;
 mod locks;
@@ -56,7 +58,7 @@ pub use cut::{Cut, Cutter, Patch};
 pub use disk_log::{Revision, RevisionId, SideBuffer};
 pub use far_ties::FarTies;
 pub use locks::Locks;
-pub use log::{Config, Gap, Log, Prefix, RunningCommit, image};
+pub use log::{Config, Gap, Log, Prefix, RunningCommit, image, quotas};
 pub use memory::{AppendError, Usage};
 pub use observers::{
     CaptureStep, DueCursor, DueHashes, OrphanCandidate, OrphanCandidates, ReceiptCursor,

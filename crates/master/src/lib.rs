@@ -331,7 +331,8 @@ impl Master {
             slots_waiting: self.takeovers.slots_restoring(),
             slots_kept: self.slots_kept(),
             takes_writes: has_lease && !is_cut_off && self.takes_writes() && self.has_disk_room(),
-            live_bytes: usage.live_bytes,
+            // The feed gives way to data, so it must not use up the room that the coordinator grants.
+            live_bytes: usage.live_bytes - usage.feed.bytes,
             capacity_bytes: usage.capacity_bytes,
             grown_bytes: self.log.grown_bytes(),
             tombstone_bytes: self.log.tombstone_bytes() as u64,
@@ -361,7 +362,10 @@ impl Master {
 
     /// Those that only the master knows, and that are not part of its health.
     pub fn figures(&self, map: &ClusterMap) -> Figures {
-        self.replication.figures(map)
+        Figures {
+            quota_use: scatterback_log::quotas::used(&self.log),
+            ..self.replication.figures(map)
+        }
     }
 
     /// Called first, and then whenever the map has changed.
@@ -371,6 +375,7 @@ impl Master {
             self.is_sealed = true;
             return;
         }
+        (self.log.feed_mut()).follow(self.me.log, turn.map.definitions.feed);
         self.replication.follow_map(turn);
         // A store that forgot the end of a wait for copies would leave this log out of the sources.
         if self.slots.would_gain(self.me.log, turn.map) || self.takeovers.await_copies() {
@@ -447,7 +452,16 @@ impl Master {
                 self.migrating
                     .queue(from, pull, turn.now + self.timing.retry())
             }
-            message => self.replication.handle(from, message, &self.log, turn),
+            message => {
+                if let ToMaster::Confirmed { question, .. } = &message
+                    && is_mine(question.log)
+                    && !question.is_trial
+                {
+                    self.takeovers
+                        .note_round_trip(turn.now - Time(question.ticket));
+                }
+                self.replication.handle(from, message, &self.log, turn)
+            }
         }
     }
 
@@ -514,6 +528,9 @@ impl Master {
         let is_saved = |seq| self.log.is_saved(seq);
         (self.overload).follow(self.log.last_seq(), is_saved, turn.now, self.timing);
 
+        if self.takeovers.take_probe(turn.now) {
+            self.ask_confirmation(self.next_ticket(turn.now));
+        }
         let deadline = self
             .replication
             .replicate(&mut self.log, turn)

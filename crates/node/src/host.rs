@@ -76,6 +76,10 @@ impl Host for NodeHost<'_> {
             .then_some(self.map)
     }
 
+    fn last_map(&self) -> Option<&ClusterMap> {
+        self.master.as_ref().map(|_| self.map)
+    }
+
     fn myself(&self) -> Option<&Member> {
         self.master.as_deref().map(Master::member)
     }

@@ -1,9 +1,10 @@
 //! All of a node's client connections, and the loop that serves them.
 
+mod pushes;
+
 use crate::connection::{Connection, Context, Step};
 use crate::connections::{Connections, Visible};
 use crate::ended;
-use crate::latency::Latencies;
 use crate::line::Lane;
 use crate::output::Output;
 use crate::scheduler::Scheduler;
@@ -11,9 +12,12 @@ use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use scatterback_commands::User;
 use scatterback_commands::blocking;
+use scatterback_commands::definitions::Messenger;
+use scatterback_commands::families::client::card::Card;
 use scatterback_commands::families::client::{self, Action, Inquiry};
-use scatterback_commands::families::functions::Messenger;
 use scatterback_commands::jobs;
+use scatterback_commands::latency::Latencies;
+use scatterback_commands::monitor;
 use scatterback_commands::next_map::MapWaiters;
 use scatterback_commands::session::{Origin, Session};
 use scatterback_commands::shared::{Census, Config, Shared};
@@ -22,6 +26,7 @@ use scatterback_commands::trades;
 use scatterback_commands::{Access, Host};
 use scatterback_keyspace::view::LOOKUP_WORK;
 use scatterback_probes::Mark;
+use scatterback_protocol::culprits::Culprits;
 use scatterback_protocol::late::Sighting;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::message::Heirs;
@@ -61,7 +66,6 @@ pub struct Clients {
     moved_shards: BTreeSet<Slot>,
     shared: Shared,
     sweeper: Sweeper,
-    latencies: Latencies,
     lookahead_parser: Parser,
     /// What all requests have been charged.
     work: u64,
@@ -101,18 +105,13 @@ impl Clients {
             connections: Connections::new(config.buffer_bytes_max),
             scheduler: Scheduler::default(),
             map_waiters: MapWaiters::default(),
-            unauthenticated_due: if config.users.is_empty() {
-                Time::NEVER
-            } else {
-                Time(0)
-            },
+            unauthenticated_due: Time::NEVER,
             now: Time(0),
             has_news: false,
             shards_checked: None,
             moved_shards: BTreeSet::new(),
             shared: Shared::new(config),
             sweeper: Sweeper::default(),
-            latencies: Latencies::default(),
             lookahead_parser: Parser::default(),
             work: 0,
             arena: Bump::new(),
@@ -125,10 +124,16 @@ impl Clients {
         (self.now, self.has_news) = (clock.now, false);
         self.shared.census.started_at.get_or_insert(clock.now);
         self.shared.follow_map(host.map());
+        (host.last_map()).inspect(|it| self.shared.follow_users(&it.definitions));
+        if self.shared.users.has_changed {
+            self.close_revoked();
+        }
         (self.shared.walks).follow(host, self.shared.census.connections_ever, clock.now);
         ended::forget(&mut self.shared, &self.connections, SERVE_WORK);
+        self.spread_news(clock, host);
         self.release_saved(host);
         self.end_moved_shards(host);
+        host.log().feed_mut().tick(clock.wall_ms);
         if self.connections.overdue_at() <= clock.now {
             for client in self.connections.take_overdue(clock.now) {
                 self.abort(client);
@@ -174,9 +179,13 @@ impl Clients {
         wake = wake.min(self.map_waiters.wake_at());
         wake = wake.min(self.shared.waiters.next_due());
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
-        self.deliver_messages();
+        wake = wake.min(self.spread_news(clock, host));
+        self.deliver_messages(host.myself().map(|it| it.id));
+        self.feed_monitors();
+        (self.shared.stats.sampler).poll(clock, self.shared.census.requests, host);
         let log = host.log();
-        self.latencies.end_turn(clock.now, |seq| log.is_saved(seq));
+        (self.shared.latencies)
+            .end_turn(clock, self.shared.tuning.spike_ms, |seq| log.is_saved(seq));
         if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
             self.arena = Bump::new();
         }
@@ -209,9 +218,9 @@ impl Clients {
         self.wake_subscribing();
     }
 
-    /// It speaks for the requests that change the cluster's functions.
-    pub fn functions(&mut self) -> &mut Messenger {
-        &mut self.shared.functions
+    /// It speaks for the requests that change the cluster's definitions.
+    pub fn definitions(&mut self) -> &mut Messenger {
+        &mut self.shared.definitions
     }
 
     /// Takes in what another master says about a request across slots.
@@ -232,7 +241,15 @@ impl Clients {
 
     /// How long the answered requests took, by command.
     pub fn latencies(&self) -> &Latencies {
-        &self.latencies
+        &self.shared.latencies
+    }
+
+    /// The hottest keys, the largest keys and the busiest clients.
+    pub fn culprits(&self) -> Culprits {
+        Culprits {
+            needs_login: !self.shared.users.first_login().is_unlimited(),
+            ..self.shared.stats.sampler.culprits().clone()
+        }
     }
 
     /// When a client last ran a step of `SCAN`, `KEYS` or `FLUSHALL` on whatever slots are here.
@@ -292,7 +309,9 @@ impl Clients {
         // The numbers of collections and pages that were never saved may be given out again.
         self.shared.hints.clear();
         self.shared.pubsub.abandon_log();
-        self.latencies.abandon_unsaved();
+        self.shared.news.abandon_log();
+        self.shared.tracking.call_back_all();
+        self.shared.latencies.abandon_unsaved();
     }
 
     /// Ends the holds of the writes that waited for departed clients, once those have moved on. Returns when
@@ -344,43 +363,25 @@ impl Clients {
         !waiting.is_empty()
     }
 
-    fn deliver_messages(&mut self) {
-        let (mut work_left, cluster) = (SERVE_WORK, self.shared.pubsub.cluster);
-        while let Some(delivery) = self.shared.pubsub.next_delivery(&mut work_left, self.now) {
-            self.close_missed();
-            self.update(delivery.client, |connection| {
-                let is_too_late = delivery.is_too_late(&connection.session.subscribed);
-                if connection.output.is_flooded() || is_too_late && !connection.session.is_ordered {
-                    connection.abort();
-                } else if !connection.session.quitting {
-                    let (session, reply) = (&connection.session, &mut connection.output.reply);
-                    reply.begin();
-                    if is_too_late {
-                        return delivery.write_miss(reply);
-                    }
-                    let stamp_for = cluster.filter(|_| session.is_ordered);
-                    delivery.write(&session.subscribed, stamp_for, reply);
+    fn feed_monitors(&mut self) {
+        while let Some(monitor) =
+            (self.shared.monitors.0.iter_mut()).find(|it| !it.lines.is_empty())
+        {
+            let (client, lines) = (monitor.client, std::mem::take(&mut monitor.lines));
+            match self
+                .connections
+                .get(client)
+                .filter(|it| !it.session.quitting)
+            {
+                None => self.shared.monitors.remove(client),
+                Some(it)
+                    if it.output.len() > monitor::UNREAD_BYTES_MAX
+                        || lines.len() > monitor::TURN_BYTES_MAX =>
+                {
+                    self.abort(client)
                 }
-            });
-        }
-        self.close_missed();
-    }
-
-    /// A closed connection is how a subscriber learns that it has missed a message.
-    fn close_missed(&mut self) {
-        if !self.shared.pubsub.has_missed() {
-            return;
-        }
-        let missed = self.shared.pubsub.take_missed();
-        let mut is_doomed = vec![false; self.connections.ids().len()];
-        for (client, scope, name) in self.shared.pubsub.subscriptions().to(&missed) {
-            // The subscription may be a closed connection's, which had the same id.
-            let has_it = |it: &Connection| it.session.subscribed.contains(scope, name);
-            is_doomed[client.0] =
-                is_doomed[client.0] || self.connections.get(client).is_some_and(has_it);
-        }
-        for client in self.connections.ids().filter(|it| is_doomed[it.0]) {
-            self.abort(client);
+                Some(_) => drop(self.update(client, |it| it.output.reply.bytes.extend(lines))),
+            }
         }
     }
 
@@ -433,19 +434,27 @@ impl Clients {
             let client = connection.session.origin.client;
             selected.push(client);
             if inquiry.action == Action::List {
-                lines += &client::describe(
-                    &connection.session,
-                    connection.output.reply.resp3,
-                    [
-                        connection.input.footprint(),
-                        connection.output.footprint(),
+                let (input, output) = (&connection.input, &connection.output);
+                let card = Card {
+                    own_addr,
+                    resp3: output.reply.resp3,
+                    is_waiting: self.scheduler.held_until(client).is_some()
+                        || connection.session.wait.is_some(),
+                    is_monitor: self.shared.monitors.has(client),
+                    bytes: [
+                        input.footprint(),
+                        output.footprint(),
                         connection.footprint(),
                     ],
-                    self.scheduler.held_until(client).is_some()
-                        || connection.session.wait.is_some(),
-                    own_addr,
-                    self.now,
-                );
+                    traffic: [input.ends().1, output.ends().0],
+                    tracking: self
+                        .shared
+                        .tracking
+                        .registry
+                        .badge(connection.session.tracker),
+                    ..Card::of(&connection.session, self.now)
+                };
+                lines += &card.to_string();
             }
         }
         // What the fenced connections have published must not be overtaken either.
@@ -473,20 +482,32 @@ impl Clients {
         self.connections.ids().len() * 64 + lines.len() * 8
     }
 
-    /// Closes the connections of every user that is gone, or has another role or password now.
+    /// The users file has changed.
     pub fn replace_users(&mut self, users: Vec<User>) {
         self.has_news = true;
         assert!(
-            !users.is_empty() && !self.shared.config.users.is_empty(),
-            "only a restart turns authentication on or off"
+            !users.is_empty() && self.shared.users.has_file(),
+            "only a restart turns the users file on or off"
         );
-        let mut changed = std::mem::replace(&mut self.shared.config.users, users);
-        changed.retain(|user| !self.shared.config.users.contains(user));
-        self.abort_each(|Connection { session, .. }| {
-            changed
-                .iter()
-                .any(|user| user.name.as_bytes() == &*session.user)
-        });
+        self.shared.users.set_file(&users);
+        self.close_revoked();
+    }
+
+    #[cold]
+    fn close_revoked(&mut self) {
+        self.shared.users.has_changed = false;
+        if !self.shared.users.first_login().is_authenticated() {
+            self.unauthenticated_due = self
+                .unauthenticated_due
+                .min(self.now + UNAUTHENTICATED_TIMEOUT);
+        }
+        for client in self.connections.ids() {
+            if (self.connections.get_mut(client))
+                .is_some_and(|it| it.session.is_revoked(&self.shared))
+            {
+                self.abort(client);
+            }
+        }
     }
 
     /// Closes the connections that had not authenticated at the last call either. Otherwise
@@ -494,7 +515,7 @@ impl Clients {
     fn close_unauthenticated(&mut self, now: Time) {
         self.unauthenticated_due = now + UNAUTHENTICATED_TIMEOUT;
         self.abort_each(|Connection { session, .. }| {
-            session.role.is_none()
+            !session.login.is_authenticated()
                 && std::mem::replace(&mut session.was_seen_as_unauthenticated, true)
         });
     }
@@ -578,7 +599,6 @@ impl Clients {
             host,
             shared: &mut self.shared,
             arena: &mut self.arena,
-            latencies: &mut self.latencies,
             lookahead_parser: &mut self.lookahead_parser,
         };
         let (mut work, mut held) = (0, None);
@@ -731,11 +751,7 @@ impl ClientPort for Clients {
             addr: None,
             opened_at: self.now,
         };
-        let session = Session::new(
-            self.shared.census.connections_ever,
-            origin,
-            &self.shared.config,
-        );
+        let session = Session::new(self.shared.census.connections_ever, origin, &self.shared);
         self.connections.open(client, session);
     }
 

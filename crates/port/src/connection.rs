@@ -2,7 +2,6 @@
 
 use crate::hold;
 use crate::input::{Input, WINDOW_BYTES};
-use crate::latency::Latencies;
 use crate::output::Output;
 use crate::sender::Sender;
 use bumpalo::Bump;
@@ -18,11 +17,12 @@ use scatterback_commands::lookahead::{self, DRY_RUN_WORK};
 use scatterback_commands::request::{self, Request, Standing, Tally};
 use scatterback_commands::session::{Session, refusals::Refusals};
 use scatterback_commands::shared::Shared;
-use scatterback_commands::{Access, Command, Conditions, Host, Role};
+use scatterback_commands::wrapped;
+use scatterback_commands::{Access, Command, Conditions, Host};
 use scatterback_keyspace::outcome::{Cause, Outcome, Stop, refused};
 use scatterback_keyspace::read_ahead::read_ahead;
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::late::{FULL_BYTES, Sighting, Socket, Stamp};
+use scatterback_protocol::late::{FULL_BYTES, Sighting, Socket, Stamp, UNSURE};
 use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Clock, Slot, Time};
 use scatterback_resp::parser::{Parsed, Parser};
@@ -32,6 +32,7 @@ const NOT_JOINED: &str = "TRYAGAIN this node has not joined the cluster; after a
 const REQUEST_WORK: usize = 1024;
 /// What scouting a window of small requests costs.
 const SCOUTING_WORK: usize = 2 << 20;
+const INSPECTED_COMMANDS_MAX: usize = 1000;
 
 #[derive(Default)]
 pub struct Connection {
@@ -48,7 +49,6 @@ pub struct Context<'a> {
     pub host: &'a mut dyn Host,
     pub shared: &'a mut Shared,
     pub arena: &'a mut Bump,
-    pub latencies: &'a mut Latencies,
     /// Parses ahead in any connection, to find keys to prefetch.
     pub lookahead_parser: &'a mut Parser,
 }
@@ -114,7 +114,7 @@ impl Connection {
         self.output.reply.begin();
         let is_partly_parsed = self.input.exceeds_window();
         let parsed = self.input.parse();
-        if self.session.role.is_none()
+        if !self.session.login.is_authenticated()
             && !self.admit_unauthenticated(matches!(parsed, Ok(Parsed::Incomplete)))
         {
             self.output
@@ -224,6 +224,7 @@ impl Connection {
             Stop::Blocked(_) => {
                 // Waiting for a key makes no request slow, and uses up none of its time to be held.
                 self.session.began = None;
+                self.session.last_request.1 = tally.command;
                 self.input.forget_arrivals();
                 return Some(Step::Blocked(work));
             }
@@ -243,6 +244,7 @@ impl Connection {
                     .is_some_and(|it| it + hold::JOB_PATIENCE <= now)
                     && self.output.is_empty()
                     && self.sender.has_given_up(now)
+                    && !self.sender.presence.is_unsure()
                     && self.is_in_the_way(context.shared) =>
             {
                 self.refuse(&request::late(now), tally, context)
@@ -306,23 +308,28 @@ impl Connection {
                 self.output.await_delivery(ticket);
             }
         }
-        // A command that is only queued is timed with its `EXEC`.
-        if let Some(command) = tally.command.filter(|_| self.session.transaction.is_none()) {
-            let since = self.input.waiting_since().or(self.session.began);
-            let (since, gate) = (since.unwrap_or(context.clock.now), self.output.last_gate());
-            context.latencies.note(command, since, gate);
-        }
-        if work >= slowlog::WORK_TIMED_MIN || self.session.began.is_some() {
-            let args = self.input.args(context.arena);
-            let began = self.session.began.take();
-            context
-                .shared
-                .slowlog
-                .consider(args, &self.session, began, context.clock);
+        let (began, shared) = (self.session.began.take(), &mut *context.shared);
+        if let Some(command) = tally.command.filter(|it| !self.is_from_proxy_itself(it)) {
+            // A command that is only queued is timed with its `EXEC`.
+            if self.session.transaction.is_none() && shared.tuning.tracks_latency {
+                let since = self.input.waiting_since().or(began);
+                let (since, gate) = (since.unwrap_or(context.clock.now), self.output.last_gate());
+                shared.latencies.note(command, since, gate);
+            }
+            if work >= slowlog::WORK_TIMED_MIN || began.is_some() || shared.tuning.slow_us == 0 {
+                let (args, times) = (self.input.args(context.arena), (began, context.clock));
+                (shared.slowlog).consider(args, &self.session, times, &shared.tuning);
+            }
         }
         (self.session.requests, self.session.wait) = (self.session.requests + 1, None);
         (self.session.listing, self.session.job, self.session.trade) = (None, None, None);
         self.input.pop()
+    }
+
+    /// The proxy then counts and times its client's command.
+    #[inline]
+    fn is_from_proxy_itself(&self, command: &Command) -> bool {
+        self.session.is_ordered && command.is_proxys_own()
     }
 
     /// Counts a request that has been answered, with its work unless it was refused.
@@ -332,17 +339,58 @@ impl Connection {
         work: Option<usize>,
         context: &mut Context,
     ) {
+        context.shared.census.requests += 1;
+        self.session.last_request = (context.clock.now, command);
+        if command.is_some_and(|it| self.is_from_proxy_itself(it)) {
+            return;
+        }
         let (reply, stats) = (self.output.reply.written(), &mut context.shared.stats);
+        let needs_args = command.is_some_and(|it| it.is_wrapper() || it.has_subcommands());
         match (command, work) {
-            (Some(command), Some(work)) => stats.count(command, work, reply),
+            (Some(_), Some(_)) if needs_args => {}
+            (Some(command), Some(work)) => stats.count(command, &[], work, reply.starts_with(b"-")),
             (Some(command), None) => stats.count_rejected(command),
             (None, _) => {}
         }
-        if let [b'-', error @ ..] = reply {
+        // A proxy sends such a request again, and its client never hears of it.
+        let is_retried = || reply.starts_with(b"-MOVED") || reply.starts_with(b"-TRYAGAIN");
+        if let [b'-', error @ ..] = reply
+            && !(self.session.is_ordered && is_retried())
+        {
             stats.count_error(error);
         }
-        context.shared.census.requests += 1;
-        self.session.last_request = (context.clock.now, command);
+        if let Some((command, work)) = command.zip(work) {
+            let weight = stats.sampler.next_weight();
+            if weight > 0
+                || work >= slowlog::WORK_TIMED_MIN
+                || needs_args
+                || !context.shared.monitors.0.is_empty()
+            {
+                self.look_into(command, work, weight, context);
+            }
+        }
+    }
+
+    /// Counts, samples and shows each command of the request that has just run.
+    #[cold]
+    fn look_into(&mut self, outer: &Command, mut work: usize, weight: u32, context: &mut Context) {
+        let (shared, args) = (&mut *context.shared, self.input.args(context.arena));
+        let (session, is_long) = (&self.session, work >= slowlog::WORK_TIMED_MIN);
+        shared.stats.sampler.note_sender(session, weight);
+        // A transaction across slots can have too many commands to do more than count them all.
+        let mut in_full = 0..INSPECTED_COMMANDS_MAX;
+        wrapped::each_command(args, context.arena, |command, args| {
+            if outer.is_wrapper() || outer.has_subcommands() {
+                let has_failed = self.output.reply.written().starts_with(b"-");
+                (shared.stats).count(command, args, std::mem::take(&mut work), has_failed);
+            }
+            if in_full.next().is_some() {
+                (shared.monitors).note(command, args, session, context.clock.wall_ms);
+                if weight > 0 || is_long {
+                    shared.stats.sampler.note_command(command, args, weight);
+                }
+            }
+        });
     }
 
     /// Whether the log's death would leave a request with an outcome that nobody knows.
@@ -436,7 +484,7 @@ impl Connection {
             departed.claim(client, begun.slot(), self.input.offset() + 1);
         }
         let from = *departed.scouted(client)?;
-        let may_write = self.session.role.is_some_and(|it| it != Role::ReadOnly);
+        let may_write = self.session.login.user().may_write;
         let input_end = self.input.ends().1;
         let (to, has_more) = self.input.scout(from, |args, end| match args {
             Some(args) if may_write => written_by(args, |it, is_digest| {
@@ -577,13 +625,17 @@ impl Connection {
     fn stamp(&mut self, context: &Context) -> Stamp {
         let mut until = self.sender.vouch(context.clock.now);
         let cannot_read_on = || self.input.has_read_on() || is_memory_short(context.shared);
-        if until <= context.clock.now && !self.session.has_hung_up && cannot_read_on() {
+        // Later writes at this node wait for it, so only one at an earlier owner can have gone ahead.
+        let is_unsure = self.sender.presence.is_unsure();
+        if is_unsure && until >= context.host.inherited_until()
+            || until <= context.clock.now && !self.session.has_hung_up && cannot_read_on()
+        {
             until = Time::NEVER;
         }
         Stamp {
             until,
             sent: context.clock.now,
-            writer: self.session.id,
+            writer: if is_unsure { UNSURE } else { self.session.id },
             ..Stamp::default()
         }
     }

@@ -35,6 +35,7 @@ pub fn retry_at(cause: Cause, since: Time, session: &Session, now: Time) -> Opti
         Cause::OwnJob | Cause::Reserved => Time::NEVER,
         Cause::Claimed if session.has_hung_up => since + FOR_BACKLOG,
         Cause::Claimed if session.no_hold => now,
+        Cause::NotReady if session.awaits_no_key => now,
         Cause::NotReady if session.no_hold => since + FOR_ONE_FETCH,
         _ => since + HOLD_MAX,
     };

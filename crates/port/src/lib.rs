@@ -12,7 +12,6 @@
 //! | `sender` | until when the node vouches for a client's writes |
 //! | `input` | from bytes to requests |
 //! | `output` | from replies to bytes, once they are saved |
-//! | `latency` | how long requests take, for the metrics |
 
 #![warn(missing_docs)]
 
@@ -22,7 +21,6 @@ mod connections;
 mod ended;
 mod hold;
 mod input;
-mod latency;
 mod line;
 mod output;
 mod queue;
@@ -30,4 +28,4 @@ mod scheduler;
 mod sender;
 
 pub use clients::{ClientStats, Clients};
-pub use latency::{CommandLatency, Latencies};
+pub use scatterback_commands::latency::{CommandLatency, Latencies};

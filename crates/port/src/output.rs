@@ -35,6 +35,8 @@ pub struct Output {
     is_throttled: bool,
     /// Where in the whole stream the replies end, and how.
     end: Option<(usize, End)>,
+    /// Where in the whole stream the last notice ends that calls back a copy.
+    notices_end: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -84,6 +86,25 @@ impl Output {
             while undelivered.0.pop_front_if(|it| it.1 <= ticket).is_some() {}
             undelivered.0.is_empty()
         });
+    }
+
+    /// It goes behind all replies, since it may be about one of them.
+    pub fn add_notice(&mut self, notice: &[u8]) {
+        self.reply.bytes.extend_from_slice(notice);
+        self.notices_end = self.ends().1;
+    }
+
+    /// If any notice is kept back, sends this one ahead of the replies that it waits behind.
+    pub fn stand_in_for_notices(&mut self, notice: &[u8]) {
+        let at = self.released_end();
+        if self.notices_end > self.offset + at && self.end.is_none() {
+            self.reply.bytes.splice(at..at, notice.iter().copied());
+            let undelivered = self.undelivered.iter_mut().flat_map(|it| &mut it.0);
+            (self.gates.iter_mut().map(|it| &mut it.offset))
+                .chain(undelivered.map(|it| &mut it.0))
+                .chain([&mut self.notices_end])
+                .for_each(|offset| *offset += notice.len());
+        }
     }
 
     pub fn awaits_delivery(&self) -> bool {
@@ -207,7 +228,7 @@ impl Output {
         }
     }
 
-    fn len(&self) -> usize {
+    pub fn len(&self) -> usize {
         self.reply.bytes.len() - self.sent
     }
 

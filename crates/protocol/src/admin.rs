@@ -1,9 +1,11 @@
 //! What an operator's tools ask the coordinators, over the peer port.
 
 use crate::clocks::ClockStatus;
+use crate::culprits::Culprits;
 use crate::history::History;
 use crate::latency::Histogram;
 use crate::map::{Duty, Member};
+use crate::quotas::{Quota, QuotaUse};
 use crate::room::SLOTS_REPORTED;
 use crate::takeover::REMOVED_NAMES_MAX;
 use crate::{Addr, Build, FeatureLevel, FeatureLevels, LogId, SegmentId, Slot, SlotRange};
@@ -123,6 +125,10 @@ pub struct Status {
     pub clocks: ClockStatus,
     #[cbor(n(42), default)]
     pub pulse: PulseStatus,
+    #[cbor(n(75), default)]
+    pub quotas: Vec<Quota>,
+    #[cbor(n(43), default)]
+    pub culprits: Box<Culprits>,
 }
 
 /// What a coordinator has made of the nodes' [pulses](crate::pulse) while it was the active one.
@@ -380,6 +386,8 @@ pub struct Figures {
     /// It has lately refused a write for lack of memory.
     #[cbor(n(48), default)]
     pub is_out_of_memory: bool,
+    #[n(75)]
+    pub quota_use: Option<QuotaUse>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
@@ -501,6 +509,16 @@ impl RecoveryReport {
 }
 
 impl Status {
+    /// Each quota, with what its keys take on all living masters.
+    pub fn quotas_in_use(&self) -> impl Iterator<Item = (&Quota, u64)> {
+        let living = self.nodes.iter().filter(|it| it.member.up);
+        let uses = living.filter_map(|it| it.health?.quota_use);
+        (self.quotas.iter()).zip(
+            uses.fold(QuotaUse::none_of(&self.quotas), QuotaUse::plus)
+                .bytes,
+        )
+    }
+
     /// A disk that has failed deletes no replicas. Its node is drained once it has no slots, and
     /// every segment has three copies elsewhere.
     pub fn is_drained_but_for_failed_disk(&self, node: &NodeStatus) -> bool {

@@ -1,5 +1,4 @@
-//! The libraries that clients have loaded with `FUNCTION LOAD`. They are part of the map, so the store
-//! keeps them, and no node serves a slot without them.
+//! The libraries that clients have loaded with `FUNCTION LOAD`. They are among the map's definitions.
 
 use crate::blob;
 use bytes::Bytes;
@@ -9,20 +8,6 @@ use minicbor::{Decode, Encode};
 pub const FUNCTIONS_BYTES_MAX: usize = 256 << 10;
 /// What a library or a function counts for beyond its texts.
 const OVERHEAD_BYTES: usize = 64;
-
-/// All of a cluster's libraries.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
-pub struct Functions {
-    /// Each change raises it by one.
-    #[n(0)]
-    pub revision: u64,
-    /// By name.
-    #[n(1)]
-    pub libraries: Vec<Library>,
-    /// The name of the library that was deleted last. Deleting it again is no error.
-    #[n(2)]
-    pub last_deleted: Option<String>,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Library {
@@ -45,26 +30,6 @@ pub struct Function {
     pub description: Option<Bytes>,
     #[n(2)]
     pub flags: Vec<String>,
-}
-
-/// Between nodes, so that one can find out when all have a change (rule: functions-reach-all).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub enum FunctionsMessage {
-    #[n(0)]
-    WhichRevision,
-    #[n(1)]
-    Revision(#[n(0)] u64),
-}
-
-impl Functions {
-    /// What counts against [`FUNCTIONS_BYTES_MAX`].
-    pub fn bytes(&self) -> usize {
-        self.libraries
-            .iter()
-            .map(Library::bytes)
-            .chain(self.last_deleted.as_ref().map(String::len))
-            .sum()
-    }
 }
 
 impl Library {

@@ -8,6 +8,10 @@
 //!
 //! A client that has waited can give up at any moment, so a repeat is vouched for only until it is sent.
 //! If it is late even so, the master keeps its keys for the next repeat.
+//!
+//! Only the kernel's ticks date a close, and those can stand still. So a close that is seen late may have come at
+//! once or after a wait, and its sender is *unsure*. It then keeps the client's writes ahead of its own later ones,
+//! and the master refuses those that could replace what another sender has written.
 
 use crate::Time;
 use std::time::Duration;
@@ -22,6 +26,8 @@ pub const READ_ON_BYTES: usize = 16 << 20;
 pub const LATE: &str = "LATE";
 /// `CLIENT CLOCK` takes this as an argument at the nodes that know all of a [`Stamp`].
 pub const STAMP_VERSION: &str = "2";
+/// The writers of one sender differ only in these bits. All are set for a client of whom it is unsure.
+pub const UNSURE: u64 = u32::MAX as u64;
 
 /// What a sender says of a write. It follows the digits of `ONCE`'s `sent-ms`, in the same word.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -43,6 +49,11 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// Whether the sender cannot tell if the client has waited before its close.
+    pub fn is_unsure(&self) -> bool {
+        self.writer & UNSURE == UNSURE
+    }
+
     /// The last two fields are left out if they are empty.
     #[inline]
     pub fn encode(&self, mut append: impl FnMut(&[u8])) {
@@ -121,10 +132,12 @@ impl NodeClock {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sighting {
     pub socket: Socket,
-    /// How long ago data last came from the client.
+    /// How long ago data last came from the client, by the kernel's ticks.
     pub since_data: Duration,
     /// The same for any packet, such as its close.
     pub since_packet: Duration,
+    /// Both may be too short by this much, because the ticks are behind. Either may be too long by any time.
+    pub lag: Duration,
     /// A reply is on its way, and the client's machine has yet to acknowledge or reset it.
     pub has_unacknowledged: bool,
 }
@@ -164,6 +177,8 @@ pub struct Presence {
     /// A close that was stuck would have come by then, since the socket has had room.
     unstuck_at: Time,
     is_deep: bool,
+    /// The ticks show no wait before its close, but they may have stood still.
+    seems_hasty: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -230,7 +245,7 @@ impl Presence {
     pub fn observe(&mut self, now: Time, sighting: Sighting) {
         use State::{Emptied, Full, Gone, Open, Patient, Suspect};
         // The last data was sent before any close, and the socket had room until then.
-        self.note_poll(earlier(now, sighting.since_data));
+        self.note_poll(earlier(now, sighting.since_data + sighting.lag));
         match sighting.socket {
             Socket::Full => self.unstuck_at = Time::NEVER,
             _ => self.note_room(now),
@@ -251,33 +266,49 @@ impl Presence {
     }
 
     fn judge_close(&mut self, now: Time, sighting: Sighting) -> State {
-        let ago = |age| earlier(now, age);
-        let (data_at, is_reset) = (ago(sighting.since_data), sighting.socket == Socket::Reset);
+        let (ago, is_reset) = (|age| earlier(now, age), sighting.socket == Socket::Reset);
         // The kernel does not date a reset.
-        let closed_at = if is_reset {
-            now
-        } else {
-            ago(sighting.since_packet)
-        };
+        let closed_at = ago(sighting.since_packet * u32::from(!is_reset));
+        let [by_ticks, at_earliest] = [Duration::ZERO, sighting.lag]
+            .map(|it| self.wait_began(ago(sighting.since_data + it), is_reset));
         if self.is_open() {
-            // It dates packets by ticks of some milliseconds.
-            let before_close = ago(sighting.since_packet + GRACE / 2);
-            self.seen_at = self.seen_at.min(closed_at).max(data_at).max(before_close);
+            let last_packet = ago(sighting.since_packet.min(sighting.since_data) + sighting.lag);
+            self.seen_at = self.seen_at.min(closed_at).max(last_packet);
         }
+        self.seems_hasty = closed_at + GRACE / 4 < by_ticks + GRACE;
+        if self.seems_hasty {
+            self.seen_at = self.seen_at.max(at_earliest + GRACE);
+        }
+        match () {
+            () if self.seems_hasty && now < at_earliest + GRACE => State::Patient,
+            () if is_reset => State::Gone,
+            () => State::Suspect(false),
+        }
+    }
+
+    fn wait_began(&self, data_at: Time, is_reset: bool) -> Time {
         let mut since = self.waiting_since.min(data_at);
         // Reading a full socket lets in the rest and the close together, however long ago those were sent.
         if !self.is_open() {
             since = since.min(self.seen_at);
         }
-        if self.is_deep && !is_reset {
-            since = since.max(self.replied_at);
+        match self.is_deep && !is_reset {
+            true => since.max(self.replied_at),
+            false => since,
         }
-        match () {
-            // A tick that comes late makes the wait seem shorter.
-            () if closed_at + GRACE / 4 < since + GRACE => State::Patient,
-            () if is_reset => State::Gone,
-            () => State::Suspect(false),
+    }
+
+    /// Whether it may as well have closed at once as have given up.
+    pub fn is_unsure(&self) -> bool {
+        self.seems_hasty && self.state != State::Patient
+    }
+
+    /// The same, but a client that seems to have closed at once is taken to have.
+    pub fn by_ticks(mut self) -> Presence {
+        if self.seems_hasty {
+            self.state = State::Patient;
         }
+        self
     }
 
     /// Whether a close would have been reported by the last poll.
@@ -348,7 +379,7 @@ mod tests {
             socket,
             since_data: Duration::from_millis(since_data_ms),
             since_packet: Duration::from_millis(since_packet_ms),
-            has_unacknowledged: false,
+            ..Sighting::default()
         }
     }
 
@@ -356,7 +387,8 @@ mod tests {
     fn hung_up_after(ms: u64) -> Presence {
         let mut presence = Presence::new(at(0));
         presence.note_request(at(1000));
-        presence.observe(at(1000), sighting(Socket::HungUp, 900, 900 - ms));
+        let (seen, lag) = (sighting(Socket::HungUp, 900, 900 - ms), GRACE / 2);
+        presence.observe(at(1000), Sighting { lag, ..seen });
         presence
     }
 
@@ -409,11 +441,36 @@ mod tests {
 
     #[test]
     fn only_a_client_that_has_waited_has_given_up_however_late_that_is_seen() {
-        assert_eq!(hung_up_after(14).vouch(at(1000)), Time::NEVER);
+        assert_eq!(hung_up_after(14).by_ticks().vouch(at(1000)), Time::NEVER);
         // The kernel counts 16 ms for a wait of 20 if its last tick is late.
         assert_eq!(hung_up_after(16).after_late(at(1000)), Verdict::GivenUp);
         assert_eq!(hung_up_after(20).vouch(at(1000)), at(110));
         assert_eq!(hung_up_after(20).after_late(at(1000)), Verdict::GivenUp);
+    }
+
+    /// The ticks stand from one time to another. The request comes at 100 ms, and is read then or with the close.
+    #[test]
+    fn no_stall_of_the_ticks_vouches_for_a_client_beyond_the_close_that_ends_its_wait() {
+        let stalls = (60..160).flat_map(|from| (from..200).map(move |to| from..to));
+        for stall in stalls {
+            let ticks = |ms| (if stall.contains(&ms) { stall.start } else { ms }) / 4 * 4;
+            for (closed, seen, is_read) in [(120, 120, false), (122, 150, true), (140, 170, false)]
+            {
+                let mut presence = Presence::new(at(0));
+                presence.note_request(if is_read { at(100) } else { Time::NEVER });
+                let [data, packet] = [100, closed].map(|it| ticks(seen) - ticks(it));
+                let lag = Duration::from_millis(seen - ticks(seen));
+                presence.observe(
+                    at(seen),
+                    Sighting {
+                        lag,
+                        ..sighting(Socket::HungUp, data, packet)
+                    },
+                );
+                assert!(presence.vouch(at(100)) <= at(closed), "{stall:?}");
+                assert_eq!(presence.after_late(at(seen)), Verdict::GivenUp);
+            }
+        }
     }
 
     #[test]

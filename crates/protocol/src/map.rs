@@ -4,7 +4,7 @@ pub mod copysets;
 pub mod site;
 pub mod spelling;
 
-use crate::functions::Functions;
+use crate::definitions::Definitions;
 use crate::losses::Losses;
 use crate::{Addr, AssignmentId, FeatureLevel, FeatureLevels, LogId, NodeId, Slot, SlotRange};
 use minicbor::{Decode, Encode};
@@ -23,7 +23,7 @@ pub struct ClusterMap {
     /// A wall time that has passed for every node, whatever its own clock says.
     pub expiry_watermark_ms: u64,
     pub losses: Losses,
-    pub functions: Arc<Functions>,
+    pub definitions: Arc<Definitions>,
     /// By first slot. Empty until the cluster has formed; from then on every slot is in exactly
     /// one.
     assignments: BTreeMap<Slot, Assignment>,
@@ -251,7 +251,7 @@ pub enum MapChange {
     Losses(#[n(0)] u32, #[n(1)] Vec<SlotRange>),
     /// It needs feature level 7.
     #[n(6)]
-    Functions(#[n(0)] Functions),
+    Definitions(#[n(0)] Definitions),
 }
 
 impl Profile {
@@ -318,7 +318,7 @@ impl ClusterMap {
             MapChange::Coordinator(leader) => self.coordinator = Some(leader),
             MapChange::FeatureLevel(level) => self.feature_level = level,
             MapChange::Losses(after, slots) => self.losses.add(after, &slots),
-            MapChange::Functions(functions) => self.functions = functions.into(),
+            MapChange::Definitions(definitions) => self.definitions = definitions.into(),
             MapChange::Member(member) => drop(self.members.insert(member.id, member)),
             MapChange::Assignment(assignment) => self.assign(assignment),
             MapChange::ExpiryWatermark { wall_ms } => self.expiry_watermark_ms = wall_ms,
@@ -340,8 +340,8 @@ impl ClusterMap {
                     .then(|| MapChange::Losses(0, self.losses.since(0).into())),
             )
             .chain(
-                (self.functions.revision > 0)
-                    .then(|| MapChange::Functions((*self.functions).clone())),
+                (self.definitions.revision > 0)
+                    .then(|| MapChange::Definitions((*self.definitions).clone())),
             )
             .chain([MapChange::ExpiryWatermark {
                 wall_ms: self.expiry_watermark_ms,

@@ -8,10 +8,10 @@
 
 use crate::admin::{AdminReply, AdminRequest};
 use crate::clocks::ClockReading;
+use crate::definitions::{Definitions, DefinitionsMessage};
 use crate::disk::DiskClass;
 use crate::exit::{ExitSecret, Watch};
 use crate::fence::{Fence, InquiryId};
-use crate::functions::{Functions, FunctionsMessage};
 use crate::health::Health;
 use crate::lease::Confirm;
 use crate::map::Profile;
@@ -24,6 +24,8 @@ use crate::{Addr, AssignmentId, Build, FeatureLevel, LogId, NodeId, SegmentId, S
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use std::time::Duration;
+
+pub use crate::encoding::{Malformed, decode, encode, encode_into};
 
 /// The version of the framing and of the encoding, which peers exchange when they connect. A new
 /// field or a new message leaves it as it is.
@@ -217,7 +219,7 @@ pub enum ToNode {
     #[n(46)]
     Trade(#[n(0)] Vec<TradeMessage>),
     #[n(70)]
-    Functions(#[n(0)] FunctionsMessage),
+    Definitions(#[n(0)] DefinitionsMessage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -512,6 +514,9 @@ pub enum ToCoordinator {
         /// The incarnation's encoded [`Figures`](crate::admin::Figures), which are only passed on.
         #[cbor(n(3), with = "blob")]
         figures: Bytes,
+        /// The same for its [`Culprits`](crate::culprits::Culprits).
+        #[cbor(n(8), with = "blob", default)]
+        culprits: Bytes,
         #[n(4)]
         doubt: Option<CounterDoubt>,
         /// The id of the ping's fence, if that was in force when `counter` was read, and otherwise 0.
@@ -587,7 +592,7 @@ pub enum ToCoordinator {
     Admin(#[n(0)] AdminRequest),
     /// Proposes their next revision.
     #[n(70)]
-    Functions(#[n(0)] Box<Functions>),
+    Definitions(#[n(0)] Box<Definitions>),
     /// The node wants to stop, and its slots to be moved first.
     #[n(15)]
     Leave {
@@ -815,32 +820,6 @@ pub struct SlotLoad {
     pub bytes: u64,
     #[n(2)]
     pub requests_per_second: u32,
-}
-
-#[derive(Debug, thiserror::Error)]
-#[error("malformed bytes: {0}")]
-pub struct Malformed(#[from] minicbor::decode::Error);
-
-impl Malformed {
-    /// Whether the bytes name a variant that only a later build has, and so need not be damaged.
-    pub fn is_unknown_variant(&self) -> bool {
-        self.0.is_unknown_variant()
-    }
-}
-
-/// The encoding of messages, digests, the store's records and the headers of files.
-pub fn encode(value: &impl Encode<()>) -> Bytes {
-    let mut bytes = Vec::new();
-    encode_into(value, &mut bytes);
-    bytes.into()
-}
-
-pub fn encode_into(value: &impl Encode<()>, bytes: &mut Vec<u8>) {
-    minicbor::encode(value, bytes).expect("our types can be encoded, and a Vec takes any amount");
-}
-
-pub fn decode<T: for<'a> Decode<'a, ()>>(bytes: &[u8]) -> Result<T, Malformed> {
-    Ok(minicbor::decode(bytes)?)
 }
 
 impl Fetch {

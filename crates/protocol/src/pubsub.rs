@@ -70,7 +70,8 @@ pub enum PubSubMessage {
         #[n(2)]
         number: u64,
         /// For each, the lengths of its channel and its payload as two little-endian `u32`s, and
-        /// then those two.
+        /// then those two. A keyspace notification has the highest bit of the first length set, and
+        /// ends with the id of its key's owner, as another `u32`.
         #[cbor(n(3), with = "blob")]
         messages: Bytes,
         /// Each message's number among all that the publisher's incarnation has sent, which is the

@@ -91,6 +91,8 @@ pub enum Note {
 /// The notes that earlier processes have left since the machine booted.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct EarlierNotes {
+    /// The machine has no place for them.
+    pub are_not_kept: bool,
     pub heads: Vec<HeadNote>,
     pub counter: Option<CounterNote>,
     pub seats: Vec<Seat>,
@@ -112,7 +114,8 @@ pub struct Digest {
     #[n(1)]
     pub slots: Vec<(Slot, Size)>,
     /// The log's numbers have passed this, although no entry may show it
-    /// (rule: no-torn-transactions). It is set from feature level 4 on.
+    /// (rule: no-torn-transactions). It is set from feature level 4 on. While the feed is on, it is the
+    /// log's last number (rule: positions-are-outranked).
     #[n(2)]
     pub era_start: Option<Seq>,
 }
@@ -181,6 +184,9 @@ pub struct Inventory {
     /// The [key directories](SegmentId::directory) that it keeps. They are no replicas, and no evidence.
     #[cbor(n(15), default)]
     pub directories: Vec<Replica>,
+    /// It has no place for notes, so the lack of one shows nothing.
+    #[cbor(n(10), default)]
+    pub lacks_notes: bool,
 }
 
 /// One of a backup's files. It may have several of one segment.

@@ -13,6 +13,8 @@ pub const OTHER_SLOT: &str =
 /// The refusal of a trade below its feature level.
 pub const NEEDS_LEVEL: &str =
     "CROSSSLOT requests across slots need feature level 7: run `scatterback raise-feature-level`";
+/// From that level on, the refusal of a command after `CLIENT PARTS ON`.
+pub const SEND_WHOLE: &str = "CROSSSLOT a request across slots must now be sent whole";
 
 /// One attempt at a trade. It is stored in promises and verdicts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -64,6 +66,9 @@ pub enum TradeStep {
         /// For each key, what a client that watches it now would be told.
         #[n(3)]
         marks: Vec<u64>,
+        /// While the feed is on: no change of those keys has a later time.
+        #[n(4)]
+        clock_ms: Option<u64>,
     },
     #[n(2)]
     Prepare(#[n(0)] Prepare),

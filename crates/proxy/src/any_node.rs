@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 /// How long the nodes that have been asked have to themselves, before one more is.
 const PATIENCE: Duration = Duration::from_millis(100);
 /// Enough for any two to be silent. A question that is slow for every node must not occupy them all.
-const NODES_AT_ONCE: usize = 3;
+pub const NODES_AT_ONCE: usize = 3;
 
 /// What a question may cost the node that it is put to.
 #[derive(Clone, Copy)]

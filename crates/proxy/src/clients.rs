@@ -11,8 +11,10 @@
 
 use scatterback_client::Error;
 use scatterback_commands::Command as Entry;
+use scatterback_commands::families::client::card::Card;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::rc::{Rc, Weak};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -39,12 +41,19 @@ pub struct Clients {
 /// What others may know of one connection, and do to it.
 pub struct Client {
     pub id: u64,
-    pub addr: String,
+    pub addr: Option<SocketAddr>,
     pub connected_at: Instant,
     pub name: RefCell<Vec<u8>>,
     pub user: RefCell<String>,
     /// How many commands it has sent.
     pub commands: Cell<u64>,
+    pub commands_reported: Cell<u64>,
+    pub library: RefCell<[Box<[u8]>; 2]>,
+    /// What `CLIENT LIST` shows besides the other fields.
+    pub card: RefCell<Card<'static>>,
+    /// `CLIENT UNBLOCK` has ended its wait, with an error or without.
+    pub unblocked: Cell<Option<bool>>,
+    unblocking: Notify,
     pub last_command: Cell<Option<(&'static Entry, Instant)>>,
     /// It is to take no more requests, and to close once it has answered those that it has.
     pub ending: Latch,
@@ -89,7 +98,7 @@ impl Clients {
         })
     }
 
-    pub fn add(self: &Rc<Clients>, addr: String) -> Rc<Client> {
+    pub fn add(self: &Rc<Clients>, addr: Option<SocketAddr>) -> Rc<Client> {
         self.last_id.update(|id| id + 1);
         let client = Rc::new(Client {
             id: self.last_id.get(),
@@ -98,6 +107,11 @@ impl Clients {
             name: RefCell::default(),
             user: RefCell::default(),
             commands: Cell::new(0),
+            commands_reported: Cell::new(0),
+            library: RefCell::default(),
+            card: RefCell::default(),
+            unblocked: Cell::new(None),
+            unblocking: Notify::new(),
             last_command: Cell::new(None),
             ending: Latch::default(),
             killed: Latch::default(),
@@ -170,7 +184,7 @@ impl Clients {
         let living = self.all().into_iter().filter(|it| !it.killed.is_set());
         if let Some(largest) = living.max_by_key(|client| client.bytes()) {
             tracing::warn!(
-                addr = largest.addr,
+                addr = largest.addr.map(tracing::field::display),
                 bytes = largest.bytes(),
                 "closing the client that holds most memory"
             );
@@ -185,6 +199,53 @@ impl Client {
     pub fn note_command(&self, entry: &'static Entry, arrived: Instant) {
         self.commands.update(|it| it + 1);
         self.last_command.set(Some((entry, arrived)));
+    }
+
+    pub fn with_card<T>(&self, use_it: impl FnOnce(&Card) -> T) -> T {
+        let (command, last_at) = self.last_command.get().unzip();
+        let (requests, all) = (self.request_bytes(), self.bytes());
+        let card = *self.card.borrow();
+        use_it(&Card {
+            id: self.id,
+            addr: self.addr,
+            name: &self.name.borrow(),
+            user: self.user.borrow().as_bytes(),
+            library: self.library.borrow().each_ref().map(|it| &**it),
+            age: self.connected_at.elapsed(),
+            idle: last_at.unwrap_or(self.connected_at).elapsed(),
+            command,
+            bytes: [requests, card.bytes[1], all],
+            commands: self.commands.get(),
+            ..card
+        })
+    }
+
+    /// Returns once its blocking command has ended, so that it pops nothing which is pushed afterwards.
+    pub async fn unblock(&self, with_error: bool) {
+        self.unblocked.set(Some(with_error));
+        self.unblocking.notify_waiters();
+        while self.unblocked.get().is_some() && !self.killed.is_set() {
+            tokio::select! {
+                () = self.killed.wait() => {}
+                () = self.unblocking.notified() => {}
+            }
+        }
+    }
+
+    pub fn end_wait(&self) {
+        if self.unblocked.take().is_some() {
+            self.unblocking.notify_waiters();
+        }
+    }
+
+    /// Returns when its blocking command is to wait no longer.
+    pub async fn await_interruption(&self) {
+        if self.unblocked.get().is_none() {
+            tokio::select! {
+                () = self.ending.wait() => {}
+                () = self.unblocking.notified() => {}
+            }
+        }
     }
 
     pub async fn unless_dismissed<T>(
@@ -336,7 +397,7 @@ mod tests {
     #[test]
     fn only_the_client_that_holds_most_is_evicted() {
         let clients = Clients::new(100, 10);
-        let [large, small] = ["large", "small"].map(|addr| clients.add(addr.into()));
+        let [large, small] = [None; 2].map(|addr| clients.add(addr));
         let (much, mut little) = (Charge::new(&large, 90), Charge::new(&small, 10));
         little.add(5);
         little.add(5);

@@ -1,5 +1,7 @@
 //! The proxy's side toward the nodes: the map, and the links that all clients share.
 
+use crate::accounts::Accounts;
+use crate::alarms::Alarms;
 use crate::clients::Clients;
 use crate::hang_ups::HangUps;
 use crate::link::{Dial, Link};
@@ -9,10 +11,10 @@ use crate::outlet::SendThreads;
 use crate::stats::Counters;
 use crate::{Access, Config};
 use foldhash::HashMap;
-use scatterback_client::Login;
 use scatterback_client::routing::{
     Departures, Follower, Home, OVERDUE, SILENCE_MAX, Senders, Stream, Ticket, survey_seeds,
 };
+use scatterback_commands::User;
 use scatterback_protocol::Time;
 use scatterback_resp::slot::{Slot, SlotRange};
 use scatterback_runtime::Live;
@@ -28,6 +30,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 /// For each node and caller. More clients than this may watch or block at once, but then some open
 /// a connection each.
 const SPARES_MAX: usize = 32;
+/// After so many requests on one link, those that a recovery would need beside it are opened. A busy
+/// proxy has no time for that during the recovery (journal/backlogs.md).
+const USES_OF_BUSY_LINK: u64 = 1024;
 
 pub struct Cluster {
     /// How long a request is tried.
@@ -35,19 +40,20 @@ pub struct Cluster {
     pub home: Rc<Home>,
     clients: Rc<Clients>,
     pub counters: Counters,
+    pub books: RefCell<crate::books::Books>,
     /// The node that last answered a question that any node could.
     pub answerer: Cell<Option<Node>>,
     pub departures: RefCell<Departures<Node>>,
     pub hang_ups: HangUps,
     pub order: Rc<Order>,
+    pub alarms: Rc<Alarms>,
     pub send_threads: Rc<SendThreads>,
     started_at: Instant,
     /// Sets this process's links apart from all others' in `CLIENT FENCE`.
     id: u128,
     generation: Cell<i64>,
     access: Live<Access>,
-    /// Those that a node has accepted, so there are as few as the cluster has users.
-    logins: RefCell<Vec<Login>>,
+    pub accounts: Accounts,
     senders: Arc<Senders>,
     /// A ticket of `senders` is good for one slot only, since each slot has its own numbers.
     roaming_senders: Arc<Senders>,
@@ -78,12 +84,15 @@ pub struct Caller {
     /// The reply waits for the subscribers' nodes, of which one may have failed. Writes that publish
     /// nothing must not wait behind it.
     pub may_publish: bool,
-    /// The slot's keys are being fetched from the backups. Those of other slots must not wait for that.
+    /// The slot's keys may have to be fetched from the backups. Those of other slots must not wait for that.
+    /// A freeze makes all pipelines deep, so depth does not count then.
     pub is_cold: bool,
+    /// The request is one slot's part of a command, which a node refuses once it could run the whole.
+    pub is_part: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct UserId(u32);
+pub struct UserId(pub u32);
 
 /// A node answers each connection in order, so requests that wait for different things go apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -201,16 +210,18 @@ impl Cluster {
             home: Rc::new(Home::new(&config.seeds)),
             clients,
             counters: Counters::default(),
+            books: RefCell::default(),
             answerer: Cell::new(None),
             departures: RefCell::default(),
             hang_ups: HangUps::new()?,
             order: Rc::default(),
+            alarms: Rc::default(),
             send_threads: SendThreads::start()?,
             started_at: Instant::now(),
             id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..)),
             generation: Cell::new(0),
             access: config.access.clone(),
-            logins: RefCell::default(),
+            accounts: Accounts::default(),
             senders: Arc::new(Senders::new()?),
             roaming_senders: Arc::new(Senders::new()?),
             map: RefCell::new(map.clone()),
@@ -241,6 +252,15 @@ impl Cluster {
     /// Returns at that time, or as soon as the slot has another owner than this.
     pub async fn pause_until(&self, at: Instant, slot: Slot, owner: Option<Node>) {
         let _ = timeout_at(at, self.await_map(|map| map.owner(slot) != owner)).await;
+    }
+
+    /// That of all its links, in a node's `CLIENT LIST`.
+    pub fn name(&self) -> String {
+        format!("proxy-{:x}", self.id as u64)
+    }
+
+    pub fn ring_alarms(&self) -> impl Future<Output = ()> + use<> {
+        self.alarms.clone().ring(self.maps.subscribe())
     }
 
     /// Sets a client apart from those of all other proxies.
@@ -298,32 +318,23 @@ impl Cluster {
         self.access.get().login.is_some()
     }
 
-    /// `login` must have been accepted by a node.
-    pub fn register(&self, login: Login) -> UserId {
-        let mut logins = self.logins.borrow_mut();
-        let is_same = |known: &Login| known.user == login.user && known.password == login.password;
-        let position = logins.iter().position(is_same).unwrap_or_else(|| {
-            logins.push(login.clone());
-            logins.len() - 1
-        });
-        UserId(position as u32)
-    }
-
     /// One for each login that a node has accepted, the proxy's own among them, and the latest first.
     pub fn callers(&self) -> Vec<Caller> {
         let Some(own) = self.access.get().login.clone() else {
             return vec![Caller::default()];
         };
-        self.register(own);
-        let caller = |position| Caller {
-            user: Some(UserId(position as u32)),
+        self.accounts
+            .find_or_add(&User::new(&own.user, None), &own.password);
+        let caller = |id| Caller {
+            user: Some(id),
             ..Caller::default()
         };
-        (0..self.logins.borrow().len()).rev().map(caller).collect()
+        self.accounts.ids().map(caller).collect()
     }
 
     pub fn link(&self, node: Node, caller: Caller, lane: Lane) -> Rc<Link> {
-        let is_deep = caller.is_deep && matches!(lane, Lane::Reads | Lane::Writes);
+        let is_deep =
+            caller.is_deep && !caller.is_cold && matches!(lane, Lane::Reads | Lane::Writes);
         let may_publish = caller.may_publish && lane == Lane::Writes;
         let caller = Caller {
             is_deep,
@@ -355,7 +366,15 @@ impl Cluster {
         if link.is_closed() {
             *link = open();
         }
-        link.clone()
+        let link = link.clone();
+        drop(shared);
+        if link.count_use() == USES_OF_BUSY_LINK && matches!(lane, Lane::Reads | Lane::Writes) {
+            for lane in [lane, Lane::Other] {
+                let is_cold = true;
+                self.link(node, Caller { is_cold, ..caller }, lane);
+            }
+        }
+        link
     }
 
     pub fn take_private(&self, node: Node, caller: Caller) -> PrivateLink {
@@ -392,22 +411,24 @@ impl Cluster {
         Link::open(self.own_dial(node))
     }
 
-    fn own_dial(&self, node: Node) -> Dial {
+    pub fn own_dial(&self, node: Node) -> Dial {
         Dial {
-            login: self.access.get().login.clone(),
+            login: (self.access.get().login.clone()).or_else(|| self.accounts.login_to_borrow()),
             ..self.dial(node, Caller::default())
         }
     }
 
     pub fn dial(&self, node: Node, caller: Caller) -> Dial {
         self.counters.node_connections.add(1);
-        let login = |UserId(position)| self.logins.borrow()[position as usize].clone();
         Dial {
             node,
             home: self.home.clone(),
+            name: self.home.is_scatterback().then(|| self.name()),
             tls: self.access.get().tls.clone(),
-            login: caller.user.map(login),
+            login: self.accounts.get(caller.user).login(),
             resp3: caller.resp3,
+            carries_parts: caller.is_part,
+            is_cold: caller.is_cold,
             maps: self.maps.subscribe(),
             last_loss: self.last_loss.clone(),
             silence_max: SILENCE_MAX.min(self.timeout),

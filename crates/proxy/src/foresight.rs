@@ -1,14 +1,14 @@
 //! Finds the writes in the input that a client has left by hanging up, long before their turn comes.
 
+use crate::accounts::check_login;
 use crate::clients::Charge;
 use crate::cluster::Caller;
-use crate::commands::connection::role_of;
 use crate::commands::plan::keys_changed;
 use crate::machine::Keys;
 use crate::pipeline::Pipeline;
 use crate::request::Origin;
 use scatterback_client::Error;
-use scatterback_commands::{Command as Entry, Role};
+use scatterback_commands::Command as Entry;
 use scatterback_resp::parser::{Parsed, Parser};
 use scatterback_resp::shape::ONCE_PREFIX_ARGS;
 use scatterback_resp::slot::Slot;
@@ -131,9 +131,10 @@ async fn has_writer(pipeline: &Pipeline, logins: BTreeSet<[Vec<u8>; 2]>) -> bool
         client: None,
     };
     for [user, password] in logins {
-        match role_of(&pipeline.host.cluster, origin, &user, &password).await {
+        match check_login(&pipeline.host.cluster, origin, [&user, &password]).await {
             _ if pipeline.rest_bytes() == 0 => break,
-            Ok(Role::ReadOnly) | Err(Error::Server(_)) => {}
+            Ok((user, _)) if !user.may_write => {}
+            Err(Error::Server(_)) => {}
             Ok(_) | Err(_) => return true,
         }
     }

@@ -198,7 +198,9 @@ fn keep_from_harm(pipeline: &Rc<Pipeline>, departed_bytes: usize) {
     }
     // In a long outage, clients that time out would take every seat.
     if client.are_departed_too_many(departed_bytes)
-        && pipeline.judge(pipeline.ask(output.oldest(), false)) == Verdict::GivenUp
+        && let oldest = pipeline.ask(output.oldest(), false)
+        && pipeline.judge(oldest) == Verdict::GivenUp
+        && !pipeline.is_unsure(oldest)
     {
         client.is_dismissed.set();
         client.ending.set();

@@ -9,17 +9,23 @@
 //! | `listener`, `clients` | accepting connections, and the memory that they hold |
 //! | `input`, `session` | one client's requests, and how each is run |
 //! | [`machine`] | the core, without I/O: the order of effects, retries, and stamps against late writes |
-//! | `pipeline`, `hang_ups`, `dated` | what that core needs of a client's socket, and of the runtime |
+//! | `pipeline`, `alarms`, `hang_ups`, `dated` | what that core needs of a client's socket, and of the runtime |
 //! | `foresight` | the writes in the input that a client has left by hanging up |
+//! | `accounts` | the users that have logged in, and what each may do |
 //! | `output` | the order of one client's replies |
 //! | `commands` | whatever cannot simply be passed on |
 //! | `request` | one request's attempts, for the commands that run in a task |
 //! | `last_message` | keeping a dead node's last message from coming after later ones |
 //! | `fence`, `any_node` | requests that `ONCE` cannot guard, and those that need no particular node |
 //! | `cluster`, `link` | connections to nodes |
+//! | `books`, `busiest` | its own statistics, and naming its busiest clients to the nodes |
 //! | `outlet` | the threads that make a busy proxy's sends |
 
+mod accounts;
+mod alarms;
 mod any_node;
+mod books;
+mod busiest;
 mod clients;
 mod cluster;
 mod commands;
@@ -39,6 +45,7 @@ mod replies;
 mod request;
 mod session;
 mod stats;
+mod woken;
 
 pub use commands::unfinished::UnfinishedMoves;
 pub use listener::Listener;
@@ -48,9 +55,11 @@ use clients::Clients;
 use cluster::Cluster;
 use commands::glance::Glances;
 use commands::info::Sums;
+use commands::monitor::Monitors;
 use commands::pubsub::Hub;
 use commands::queues::Lines;
 use commands::scripts::Scripts;
+use commands::tracking::Tracking;
 use commands::transit;
 use futures_util::future::join_all;
 use scatterback_client::routing::Follower;
@@ -101,10 +110,12 @@ pub struct Proxy {
     informants: Informants,
     clients: Rc<Clients>,
     hub: Rc<Hub>,
+    tracking: Rc<Tracking>,
     glances: Glances,
     lines: Lines,
     scripts: Scripts,
     sums: Sums,
+    monitors: Monitors,
     started_at: Instant,
     /// A client has sent something.
     has_input: Notify,
@@ -122,10 +133,12 @@ impl Proxy {
             informants: Informants::default(),
             clients,
             hub: Hub::new(cluster.clone()),
+            tracking: Tracking::new(cluster.clone()),
             glances: Glances::default(),
             lines: Lines::default(),
             scripts: Scripts::default(),
             sums: Sums::default(),
+            monitors: Monitors::default(),
             started_at: Instant::now(),
             has_input: Notify::new(),
             cluster,
@@ -142,17 +155,21 @@ impl Proxy {
         stop: impl Future<Output = ()>,
     ) -> io::Result<()> {
         listeners.iter().for_each(Listener::note_arrivals);
+        tokio::task::spawn_local(self.cluster.ring_alarms());
         let accept = async {
             self.cluster.await_map(|map| !map.nodes().is_empty()).await;
             // Otherwise it would cut the commands that the cluster runs whole.
             while self.cluster.home.lacks_level() {
                 tokio::join!(self.ask_level(), sleep(DRAIN_POLL));
             }
+            accounts::catch_up(&self).await;
             tracing::info!("proxy is ready");
             let accept = listeners.into_iter().map(|it| it.accept_for(&self));
             tokio::select! {
                 _ = join_all(accept) => {}
                 () = self.follow_level() => {}
+                () = busiest::keep_reporting(&self) => {}
+                () = accounts::follow(&self) => {}
             }
         };
         let serve = async {

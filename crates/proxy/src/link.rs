@@ -5,12 +5,13 @@
 
 use crate::clients::{Clients, Latch};
 use crate::cluster::Lane;
-use crate::machine::{self, Link as _, LinkClock, Outcome};
+use crate::machine::{self, Link as _, LinkClock, Outcome, Sharing};
 use crate::map::{Map, Node};
 use crate::outlet::SendThreads;
+use crate::woken::when_woken;
 use scatterback_client::routing::{Home, Stamps, Stream, dial, is_denial};
 use scatterback_client::{Command, Error, Login, Tls};
-use scatterback_resp::frames::Scanner;
+use scatterback_resp::frames::{self, Scanner};
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io;
@@ -39,9 +40,12 @@ pub type TakeUnasked = Box<dyn Fn(&[u8]) -> bool>;
 pub struct Dial {
     pub node: Node,
     pub home: Rc<Home>,
+    pub name: Option<String>,
     pub tls: Option<Tls>,
     pub login: Option<Login>,
     pub resp3: bool,
+    pub carries_parts: bool,
+    pub is_cold: bool,
     pub maps: watch::Receiver<Arc<Map>>,
     /// The version of the last map that a node had left.
     pub last_loss: Rc<Cell<i64>>,
@@ -75,9 +79,11 @@ struct Shared {
     /// How much longer than usual the node may be silent.
     grace: Cell<Duration>,
     has_joined: Cell<Option<bool>>,
+    uses: Cell<u64>,
     /// None for a link with subscriptions, which carries no reads.
     stamps: Option<RefCell<Stamps>>,
     clock: Rc<LinkClock>,
+    sharing: Sharing,
     /// As in [`Dial`], unless the link has subscriptions, and what the node has been told of it.
     last_loss: Rc<Cell<i64>>,
     told_loss: Cell<i64>,
@@ -133,6 +139,11 @@ impl Link {
     pub fn is_stalled(&self) -> bool {
         let progress = self.0.progress.get();
         self.0.progress_seen.replace(progress) == progress && !self.0.owed.borrow().is_empty()
+    }
+
+    /// Returns how often this has been called before.
+    pub fn count_use(&self) -> u64 {
+        self.0.uses.replace(self.0.uses.get() + 1)
     }
 
     pub fn was_connected(&self) -> bool {
@@ -213,6 +224,10 @@ impl machine::Link for Link {
     fn clock(&self) -> &Rc<LinkClock> {
         &self.0.clock
     }
+
+    fn sharing(&self) -> &Sharing {
+        &self.0.sharing
+    }
 }
 
 pub struct Answer(oneshot::Receiver<Result<Vec<u8>, Error>>);
@@ -253,7 +268,16 @@ impl Dial {
         if let Some(Lane::Reads | Lane::BulkReads | Lane::Writes) = self.lane {
             // A long request is then refused too, and goes again on a link of its own.
             greetings.push(Command::keyless("CLIENT").arg("SHARED").arg("ON"));
+            if !self.is_cold {
+                // Healthy keys then never wait behind one that is being fetched. Release 0.3 needs no telling.
+                greetings.push(Command::keyless("CLIENT").arg("NO-HOLD").arg("STRICT"));
+            }
         }
+        if self.carries_parts {
+            greetings.push(Command::keyless("CLIENT").arg("PARTS").arg("ON"));
+        }
+        greetings
+            .extend((self.name.iter()).map(|it| Command::keyless("CLIENT").arg("SETNAME").arg(it)));
         greetings.extend(self.resp3.then(|| Command::keyless("HELLO").arg("3")));
         greetings
     }
@@ -292,13 +316,19 @@ impl Dial {
 
 impl Shared {
     async fn run(self: Rc<Shared>, dial: Dial) {
+        let end = async {
+            tokio::select! {
+                biased;
+                () = dial.outlive() => io::Error::other("it has left the cluster"),
+                () = self.await_silence(&dial) => io::Error::other("it is silent"),
+                () = self.closed.wait() => io::Error::other("we have closed the connection"),
+                () = self.dropped.notified() => io::Error::other("we have closed the connection"),
+            }
+        };
         let error = tokio::select! {
             biased;
             Err(error) = self.serve(&dial) => error,
-            () = dial.outlive() => io::Error::other("it has left the cluster"),
-            () = self.await_silence(&dial) => io::Error::other("it is silent"),
-            () = self.closed.wait() => io::Error::other("we have closed the connection"),
-            () = self.dropped.notified() => io::Error::other("we have closed the connection"),
+            error = when_woken(end) => error,
         };
         let why = format!("{}: {error}", dial.node.addr);
         let error = match (is_denial(&error), self.was_connected.get()) {
@@ -345,11 +375,16 @@ impl Shared {
         let (mut buffer, mut scanner) = (Vec::new(), Scanner::default());
         let mut greetings = 0..dial.greetings().len();
         loop {
-            let is_queued = self.owed.borrow().len() > SLOW_REPLY_OWED_MIN;
+            // A wait for the backups says nothing about a client.
+            let is_queued = !dial.is_cold && self.owed.borrow().len() > SLOW_REPLY_OWED_MIN;
             let began = is_queued.then(Instant::now);
             read_more(&mut reader, &mut buffer).await?;
             self.progress.update(|it| it + 1);
-            let is_slow = began.is_some_and(|began| began.elapsed() >= SLOW_REPLY);
+            // If many have come together, it was the proxy that was slow to look, or the node to begin.
+            let is_slow = began.is_some_and(|began| began.elapsed() >= SLOW_REPLY)
+                && frames::replies(&buffer)
+                    .nth(SLOW_REPLY_OWED_MIN / 2)
+                    .is_none();
             self.is_reply_slow.set(is_slow);
             let mut rest = &buffer[..];
             while !rest.is_empty() {

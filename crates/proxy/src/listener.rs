@@ -6,7 +6,7 @@ use crate::hang_ups::Accept;
 use crate::pipeline::{Pipeline, Seat, TcpParts};
 use crate::session::{self, UNAUTHENTICATED_TIMEOUT};
 use scatterback_runtime::tls::Acceptor;
-use scatterback_runtime::{last_traffic, note_arrivals};
+use scatterback_runtime::{note_arrivals, since_last_sent};
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
@@ -143,8 +143,12 @@ fn admit_tcp(proxy: &Rc<Proxy>, socket: TcpStream, addr: SocketAddr, greeter: Op
     let _ = socket.set_nodelay(true);
     // It may have connected before the listener asked for that.
     note_arrivals(socket.as_raw_fd());
+    let own_addr = socket.local_addr().ok();
     let socket = Dated::new(socket, &proxy.cluster.send_threads);
-    let tcp = Some((addr, (socket.arrival.clone(), socket.outlet.tray())));
+    let tcp = Some((
+        (addr, own_addr),
+        (socket.arrival.clone(), socket.outlet.tray()),
+    ));
     admit(proxy.clone(), socket, tcp, greeter);
 }
 
@@ -152,7 +156,7 @@ fn admit_tcp(proxy: &Rc<Proxy>, socket: TcpStream, addr: SocketAddr, greeter: Op
 fn admit(
     proxy: Rc<Proxy>,
     mut socket: impl AsyncRead + AsyncWrite + AsRawFd + Unpin + 'static,
-    tcp: Option<(SocketAddr, TcpParts)>,
+    tcp: Option<((SocketAddr, Option<SocketAddr>), TcpParts)>,
     greeter: Option<Rc<Greeter>>,
 ) {
     let (addr, tcp) = tcp.unzip();
@@ -166,10 +170,12 @@ fn admit(
         return;
     }
     let (cluster, raw) = (&proxy.cluster, socket.as_raw_fd());
-    let client = (proxy.clients).add(addr.map_or_else(|| "unix".into(), |it| it.to_string()));
+    let client = (proxy.clients).add(addr.map(|it| it.0));
+    client.card.borrow_mut().own_addr = addr.and_then(|it| it.1);
+    client.card.borrow_mut().socket = raw as usize;
     let seat = Seat::new(cluster.clone(), &client, raw, tcp);
     // Nothing has been sent to it since the handshake, after which it may have waited to be accepted.
-    let [age, ..] = last_traffic(raw);
+    let age = since_last_sent(raw);
     let id = cluster.id_of_client(client.id);
     let pipeline = Pipeline::new(seat, id, cluster.order.clone(), client.connected_at - age);
     if let Err(error) = cluster.hang_ups.watch(&pipeline, raw) {

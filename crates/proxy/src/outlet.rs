@@ -17,6 +17,8 @@ use tokio::io::AsyncWrite;
 /// The threads help if so many connections have been written to in this period, or in the one before.
 const CROWD: usize = 32;
 const PERIOD: Duration = Duration::from_millis(4);
+/// A proxy that is far behind writes in bursts, so a crowd has ended only after so many periods without one.
+const PERIODS_TO_DISPERSE: u32 = 8;
 /// Two sends cost about twice what the rest of a request does, so more would find nothing to do.
 const THREADS_MAX: usize = 3;
 /// A further thread is woken when each that is awake has so many sends waiting.
@@ -120,8 +122,19 @@ impl SendThreads {
     /// Counts a connection that was last written to in that period.
     fn is_crowded(&self, period: &mut Option<Instant>) -> bool {
         let (now, began) = (Instant::now(), self.period_began.get());
-        if now >= began + PERIOD {
-            (self.was_crowded).set(self.connections.take() >= CROWD && now < began + PERIOD * 2);
+        let is_dispersing = self.was_crowded.get() && self.connections.get() < CROWD;
+        if now
+            >= began
+                + PERIOD
+                    * if is_dispersing {
+                        PERIODS_TO_DISPERSE
+                    } else {
+                        1
+                    }
+        {
+            (self.was_crowded).set(
+                self.connections.take() >= CROWD && now < began + PERIOD * PERIODS_TO_DISPERSE * 2,
+            );
             self.period_began.set(now);
         }
         let began = self.period_began.get();

@@ -178,11 +178,20 @@ impl Output {
 
     /// For a published message, which belongs to no request.
     pub fn interject(&self, message: &[u8]) {
+        let before = Place(self.state.borrow().messages_after);
+        self.interject_at(before, message);
+    }
+
+    /// The same for one that is to come straight after the replies to all requests before this place.
+    pub fn interject_at(&self, Place(place): Place, message: &[u8]) {
         if !self.client.killed.is_set() {
             let state = &mut *self.state.borrow_mut();
             state.charge.add(message.len());
-            match state.messages_after > state.first {
-                true => (state.messages).push_back((state.messages_after, message.to_vec())),
+            match place > state.first {
+                true => {
+                    let at = state.messages.partition_point(|it| it.0 <= place);
+                    state.messages.insert(at, (place, message.to_vec()))
+                }
                 false => self.append(&mut state.unsent, message),
             }
         }
@@ -216,7 +225,11 @@ impl Output {
 
     /// Whether the next request comes after many that are unanswered.
     pub fn is_deep(&self) -> bool {
-        self.state.borrow().pending.len() >= SHALLOW_MAX
+        self.depth() >= SHALLOW_MAX
+    }
+
+    pub fn depth(&self) -> usize {
+        self.state.borrow().pending.len()
     }
 
     pub fn note_read(&self, was_slow: bool) {
@@ -316,12 +329,15 @@ impl Output {
                 let state = &mut *self.state.borrow_mut();
                 std::mem::swap(&mut sending, &mut state.unsent);
                 state.sending_bytes = sending.len();
+                self.client.card.borrow_mut().bytes[1] = sending.len();
             }
             writer.write_all(&sending).await?;
             writer.flush().await?;
             if !sending.is_empty() {
                 after_each();
             }
+            let card = &mut *self.client.card.borrow_mut();
+            (card.bytes[1], card.traffic[1]) = (0, card.traffic[1] + sending.len());
             sending.clear();
             sending.shrink_to(SPARE_BYTES / 4);
             let state = &mut *self.state.borrow_mut();

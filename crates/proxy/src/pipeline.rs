@@ -1,6 +1,7 @@
 //! One client's [pipeline](machine::Pipeline) in the real world: its socket, its replies, and the tasks
-//! that run its alarms and its jobs.
+//! that run its jobs.
 
+use crate::alarms::{Alarm, Entry};
 use crate::clients::{Client, Latch};
 use crate::cluster::{Caller, Cluster, Lane};
 use crate::foresight::Change;
@@ -21,8 +22,8 @@ use std::os::fd::RawFd;
 use std::rc::Rc;
 use std::sync::Arc;
 use tokio::sync::{Notify, Semaphore, oneshot};
-use tokio::task::{AbortHandle, spawn_local};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::task::spawn_local;
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// About what a request takes beyond its own bytes, for each of its slots.
 pub const OVERHEAD_BYTES: usize = 512;
@@ -57,14 +58,6 @@ pub struct Seat {
     /// How often it has been looked at since then, after it had hung up.
     pub stalls: Cell<u32>,
     pub trades: Semaphore,
-}
-
-pub struct Alarm(AbortHandle);
-
-impl Drop for Alarm {
-    fn drop(&mut self) {
-        self.0.abort();
-    }
 }
 
 impl Seat {
@@ -117,16 +110,12 @@ impl Host for Seat {
 
     fn alarm(&self, at: Instant, slot: Option<Slot>, ring: impl FnOnce() + 'static) -> Alarm {
         self.is_held_up.update(|it| it || slot.is_some());
-        let cluster = self.cluster.clone();
-        let owned = slot.map(|slot| (slot, cluster.owner(slot)));
-        let task = spawn_local(async move {
-            match owned {
-                Some((slot, owner)) => cluster.pause_until(at, slot, owner).await,
-                None => sleep_until(at).await,
-            }
-            ring()
-        });
-        Alarm(task.abort_handle())
+        let entry = Entry {
+            owned: slot.map(|slot| (slot, self.cluster.owner(slot))),
+            depth: self.output.depth(),
+            ring: Box::new(ring),
+        };
+        self.cluster.alarms.set(at, entry)
     }
 
     fn sight(&self) -> Sighting {
@@ -153,6 +142,10 @@ impl Host for Seat {
     /// A Unix socket shows whether its client has closed it, or only ended its input.
     fn may_have_given_up(&self) -> bool {
         self.output.is_awaited() && (self.is_tcp() || self.socket.get().is_none_or(has_gone))
+    }
+
+    fn may_be_unsure(&self) -> bool {
+        self.cluster.home.has_trades()
     }
 
     fn has_sent_all_before(&self, place: Place) -> bool {
@@ -247,11 +240,13 @@ impl Pipeline {
         Ok(())
     }
 
-    /// For what no master can check. It fails if the client has given up.
-    pub async fn confirm(&self, ask: Ask, arrived: Instant) -> Result<(), Error> {
+    /// For what no master can check. It fails if the client has given up, or if it may have and the
+    /// command `replaces` values.
+    pub async fn confirm(&self, ask: Ask, arrived: Instant, replaces: bool) -> Result<(), Error> {
         while !self.is_vouched_for(ask) {
             match self.judge(ask) {
                 Verdict::Again(_) => break,
+                _ if !replaces && self.is_unsure(ask) => break,
                 Verdict::Undecided if arrived.elapsed() < self.host.cluster.timeout => {
                     sleep(pause(arrived.elapsed(), 0)).await
                 }
@@ -262,9 +257,9 @@ impl Pipeline {
     }
 
     /// Returns when the client has given up or given way, if it ever does.
-    pub async fn await_giving_up(&self, ask: Ask, arrived: Instant) {
+    pub async fn await_giving_up(&self, ask: Ask, arrived: Instant, replaces: bool) {
         self.host.has_hung_up.wait().await;
-        if self.confirm(ask, arrived).await.is_ok() {
+        if self.confirm(ask, arrived, replaces).await.is_ok() {
             self.host.has_given_way.wait().await
         }
     }

@@ -3,6 +3,7 @@
 use crate::cluster::Cluster;
 use scatterback_client::Error;
 use scatterback_client::routing::is_lasting;
+use scatterback_commands::outcome::{Outcome, Stop};
 use scatterback_resp::frames;
 use scatterback_resp::reply::Reply;
 
@@ -13,6 +14,20 @@ pub fn build(resp3: bool, write: impl FnOnce(&mut Reply)) -> Vec<u8> {
     reply.resp3 = resp3;
     write(&mut reply);
     reply.bytes
+}
+
+/// The same with code that a node runs too.
+pub fn try_build(resp3: bool, write: impl FnOnce(&mut Reply) -> Outcome) -> Result<Vec<u8>, Error> {
+    let mut outcome = Ok(());
+    let reply = build(resp3, |reply| outcome = write(reply));
+    outcome.map(|()| reply).map_err(stopped)
+}
+
+pub fn stopped(stop: Stop) -> Error {
+    match stop {
+        Stop::Error(text) | Stop::Refused(text) => mistake(text),
+        _ => unexpected(),
+    }
 }
 
 pub fn integer(number: i64) -> Vec<u8> {
@@ -49,12 +64,14 @@ pub fn of(result: Result<Vec<u8>, Error>, cluster: &Cluster) -> Vec<u8> {
         Err(Error::NoEffect(why)) if is_lasting(&why, false) => why,
         Err(Error::NoEffect(why)) => {
             cluster.counters.timeouts.add(1);
+            cluster.books.borrow_mut().stats.count_error(b"UNAVAILABLE");
             format!(
                 "UNAVAILABLE the cluster did not answer in time, and the command had no effect ({why})"
             )
         }
         Err(Error::Unknown(why)) => {
             cluster.counters.in_doubt.add(1);
+            cluster.books.borrow_mut().stats.count_error(b"INDOUBT");
             format!("INDOUBT the command may have been applied ({why})")
         }
     };

@@ -120,9 +120,11 @@ impl<'c> Attempts<'c> {
         self.retries.note_size(request.commands());
         loop {
             let node = self.next_node().await?;
-            let caller = self.cluster.caller_for(request.slot, caller);
+            let mut caller = self.cluster.caller_for(request.slot, caller);
+            // A command that may have begun in parts has to end so.
+            caller.is_part &= !self.retries.in_doubt;
             let link = self.cluster.link(node, caller, self.lane(request.kind));
-            let mut outcome = match self.clear(node, &link).await? {
+            let mut outcome = match self.clear(&link).await? {
                 Ok(()) => self.in_time(self.send(request, &link)).await,
                 Err(failure) => Err(failure),
             };
@@ -152,10 +154,10 @@ impl<'c> Attempts<'c> {
 
     /// It must come before each attempt at a write, and [`Self::send`] straight after it. The outer error is
     /// the request's result. The inner one is the link's, and counts as that of the attempt.
-    pub async fn clear(&mut self, node: Node, link: &Link) -> Result<Result<(), Error>, Error> {
+    pub async fn clear(&mut self, link: &Link) -> Result<Result<(), Error>, Error> {
         while let Some(pipeline) = &self.pipeline {
             let (sender, receiver) = oneshot::channel();
-            match pipeline.clear(&mut self.course, node, link)? {
+            match pipeline.clear(&mut self.course, link)? {
                 Clearance::Go => break,
                 Clearance::NotBefore(at) => sleep_until(at).await,
                 Clearance::Behind(earlier) => {

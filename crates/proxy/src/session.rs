@@ -5,28 +5,33 @@
 //! ones begin after it. A script or a transaction that may publish also waits for the earlier ones, so
 //! that its messages overtake none. If a script does not look as if it did, only its messages wait.
 
+mod transactions;
+
 use crate::clients::{Charge, Client};
 use crate::commands::blocking::Blocking;
 use crate::commands::connection::{Identity, NOT_AUTHENTICATED};
+use crate::commands::monitor::Monitor;
 use crate::commands::once::Once;
-use crate::commands::plan::{Plan, Slots, blocks, needs_several_nodes, permit_across};
+use crate::commands::plan::{Plan, Slots, blocks, permit_across};
 use crate::commands::pubsub::{Family, Subscriptions};
 use crate::commands::split::Parts;
+use crate::commands::tracking::Cache;
 use crate::commands::watch::Watch;
-use crate::commands::{functions, info, queues, slowlog, whole};
-use crate::foresight::changes_of;
+use crate::commands::{acl, functions, info, latency, queues, slowlog, whole};
 use crate::input::{Input, Position};
 use crate::machine::{Ask, GIVEN_UP, Host, Keys};
 use crate::output::{Output, Wanted};
 use crate::pipeline::{OVERHEAD_BYTES, Pipeline};
 use crate::replies::{self, OK, mistake, not_available};
 use crate::request::{Kind, Origin, Request};
+use crate::woken::when_woken;
 use crate::{Proxy, any_node};
 use futures_util::FutureExt;
 use futures_util::future::FusedFuture;
 use scatterback_client::{Command, Error};
-use scatterback_commands::{Command as Entry, Role, not_in_transaction};
-use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
+use scatterback_commands::tracking::{KEYS_MAX_SETTING, is_about_tracking};
+use scatterback_commands::{Command as Entry, User, not_in_transaction};
+use scatterback_resp::parser::{Parsed, Parser};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
@@ -34,6 +39,7 @@ use scatterback_runtime::unacknowledged_bytes;
 use smallvec::SmallVec;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -61,6 +67,8 @@ struct Session {
     transaction: Option<Transaction>,
     watch: Option<Watch>,
     subscriptions: Subscriptions,
+    monitor: Option<Monitor>,
+    cache: Cache,
     requests_as_unauthenticated: u8,
     /// Whether the next write of the last read came before the runtime polled its sockets. None once the
     /// closes that came before that read have all been noted.
@@ -72,7 +80,11 @@ struct Session {
 struct Transaction {
     /// None once a command could not be queued, so that none may run.
     plan: Option<Plan>,
+    /// No transaction can hold a flush of all nodes, but some libraries put even a lone one into `MULTI`.
+    flush: Option<Command>,
     charge: Charge,
+    /// As it was at `MULTI`.
+    user: Arc<User>,
 }
 
 /// Returns when the connection has ended. Commands that have begun are still carried out, unless they
@@ -91,7 +103,9 @@ pub async fn serve(
         identity: Identity::new(&proxy.cluster, &client),
         transaction: None,
         watch: None,
+        monitor: None,
         subscriptions: Subscriptions::new(&client, &pipeline),
+        cache: Cache::new(&proxy.tracking, &pipeline),
         requests_as_unauthenticated: 0,
         was_polled: None,
         authenticate_by: Instant::now() + UNAUTHENTICATED_TIMEOUT,
@@ -116,7 +130,7 @@ pub async fn serve(
     };
     let hang_up = tokio::select! {
         biased;
-        hang_up = converse => hang_up,
+        hang_up = when_woken(converse) => hang_up,
         _ = output.write_to(&mut writer, || pipeline.note_progress()) => None,
         () = client.killed.wait() => None,
     };
@@ -156,7 +170,7 @@ impl Session {
             let mut start = 0;
             self.was_polled = Some(input.has_waited.get());
             loop {
-                let may_write = self.identity.role > Some(Role::ReadOnly);
+                let may_write = self.identity.may_write();
                 if !self.output().has_room() {
                     let at = Position {
                         rest: &buffer[start..],
@@ -188,7 +202,8 @@ impl Session {
                     input.beside(at, Box::pin(self.await_memory(held))).await;
                 }
                 let is_whole = !matches!(parsed, Ok(Parsed::Incomplete));
-                if self.identity.role.is_none() && !self.admit_unauthenticated(&parser, is_whole) {
+                if !self.identity.is_authenticated && !self.admit_unauthenticated(&parser, is_whole)
+                {
                     return self.answer(Err(mistake(
                         "NOAUTH too much was sent before authentication",
                     )));
@@ -218,6 +233,7 @@ impl Session {
                             .answer(Err(mistake(format!("ERR Protocol error: {malformed}"))));
                     }
                 }
+                self.client.card.borrow_mut().traffic[0] += request_bytes;
                 (start, request) = (start + parser.finish(), request + 1);
                 self.was_polled = self.was_polled.map(|_| false);
                 if self.transaction.is_none() {
@@ -272,9 +288,9 @@ impl Session {
 
     async fn read(&mut self, buffer: &mut Vec<u8>) -> Option<Instant> {
         let read = self.input.read(buffer, &self.client);
-        match self.identity.role {
-            Some(_) => read.await,
-            None => timeout_at(self.authenticate_by, read).await.ok()?,
+        match self.identity.is_authenticated {
+            true => read.await,
+            false => timeout_at(self.authenticate_by, read).await.ok()?,
         }
     }
 
@@ -296,7 +312,14 @@ impl Session {
     /// it renews `arrived`.
     async fn dispatch(&mut self, args: Args<'_>, arrived: &mut Instant) -> Dispatched {
         self.proxy.cluster.counters.commands.add(1);
-        let entry = self.admit(args).map_err(|error| self.spoil(error))?;
+        let entry = self.admit(args).map_err(|error| self.reject(args, error))?;
+        if self.identity.user().check(entry, args).is_err() {
+            let context = self.transaction.as_ref().map_or("toplevel", |_| "multi");
+            let (from, what) = ((&*self.proxy.cluster, *arrived), (args[0], context));
+            let appeal = Box::pin(self.identity.appeal(from, what, |it| it.check(entry, args)));
+            appeal.await.map_err(|error| self.reject(args, error))?;
+        }
+        self.proxy.monitors.note(entry, args, self.client.addr);
         self.client.note_command(entry, *arrived);
         let (name, mut caller) = (Keyword::new(args[0]), self.identity.caller);
         let (name, is_in_transaction) = (name.as_str(), self.transaction.is_some());
@@ -314,6 +337,13 @@ impl Session {
             arrived: *arrived,
             client: Some(self.pipeline.ask(self.output().next_place(), may_write)),
         };
+        if self.cache.is_on() {
+            Box::pin(
+                self.cache
+                    .prepare((entry, args), ask_of(origin), is_in_transaction),
+            )
+            .await;
+        }
         let is_plain = !is_in_transaction
             && (caller.resp3 || self.subscriptions.is_empty())
             && entry.fits_transaction()
@@ -328,14 +358,56 @@ impl Session {
             return Ok(None);
         }
         // The rest is rare, and would make every request's future large.
+        self.client.card.borrow_mut().is_waiting = blocks(entry, args);
         let dispatched = Box::pin(self.dispatch_other(entry, name, args, origin)).await;
+        self.cache
+            .teller
+            .account
+            .replace(Some(self.identity.account()));
+        self.cache.teller.resp3.set(self.identity.caller.resp3);
+        self.cache
+            .teller
+            .is_subscribed
+            .set(!self.subscriptions.is_empty());
         if entry.timeout.is_some() {
             *arrived = Instant::now();
         }
+        self.conclude(name, args, dispatched)
+    }
+
+    /// Brings up to date what operators see, after a command that is not simply passed on.
+    fn conclude(&self, name: &str, args: Args, mut dispatched: Dispatched) -> Dispatched {
+        let card = &mut *self.client.card.borrow_mut();
+        (card.is_waiting, card.is_monitor) = (false, self.monitor.is_some());
+        (card.resp3, card.subscriptions) =
+            (self.identity.caller.resp3, self.subscriptions.counts());
+        card.tracking = self.cache.badge();
+        card.queued = (self.transaction.as_ref()).map(|it| it.plan.as_ref().map_or(0, Plan::len));
+        card.watched = match &self.watch {
+            Some(watch) if name == "watch" => watch.count_keys(),
+            watch => watch.as_ref().map_or(0, |_| card.watched),
+        };
+        // It may have found something before it could be interrupted.
+        if !matches!(dispatched, Ok(None)) {
+            self.client.end_wait();
+        }
+        match self.client.unblocked.get() {
+            Some(true) => {
+                dispatched = Err(mistake("UNBLOCKED client unblocked via CLIENT UNBLOCK"))
+            }
+            Some(false) => dispatched = Ok(Some(replies::build(card.resp3, |it| it.null_array()))),
+            None => {}
+        }
+        (self.proxy.cluster.books.borrow_mut()).note(&self.client, args, &dispatched);
+        self.client.end_wait();
         dispatched
     }
 
-    /// The nodes check the role again, for all that reaches them.
+    fn reject(&mut self, args: Args, error: Error) -> Error {
+        (self.proxy.cluster.books.borrow_mut()).note_rejection(args, &error);
+        self.spoil(error)
+    }
+
     fn admit(&mut self, args: Args) -> Result<&'static Entry, Error> {
         let entry = Entry::find_or_explain(args).map_err(|text| {
             // A web page can make a browser post to this port. What follows must not be run.
@@ -344,16 +416,9 @@ impl Session {
             }
             mistake(text)
         })?;
-        match (self.identity.role, entry.role_needed(args)) {
-            (None, Some(_)) => Err(mistake(NOT_AUTHENTICATED)),
-            (Some(role), Some(needed)) if role < needed => {
-                let (role, name) = (role.name(), entry.name());
-                Err(mistake(format!(
-                    "NOPERM a {role} user has no permissions to run this '{}' command",
-                    name.as_str()
-                )))
-            }
-            _ => Ok(entry),
+        match self.identity.is_authenticated || entry.is_for_unauthenticated {
+            true => Ok(entry),
+            false => Err(mistake(NOT_AUTHENTICATED)),
         }
     }
 
@@ -397,6 +462,8 @@ impl Session {
             ("multi", _) => {
                 self.transaction = Some(Transaction {
                     plan: Some(Plan::default()),
+                    user: self.identity.user().clone(),
+                    flush: None,
                     charge: Charge::new(&self.client, 0),
                 });
                 OK.to_vec()
@@ -415,10 +482,10 @@ impl Session {
                 self.output().want(wanted);
                 OK.to_vec()
             }
-            ("client", _) => self.identity.client(&self.proxy, origin, args).await?,
-            ("cluster", _) => {
-                return Err(mistake("ERR This instance has cluster support disabled"));
+            ("client", [word, ..]) if is_about_tracking(Keyword::new(word).as_str()) => {
+                self.cache.command(args).await?
             }
+            ("client", _) => self.identity.client(&self.proxy, args).await?,
             ("inslots" | "capture" | "across", _) => return Err(not_available(name)),
             ("watch" | "spublish" | "ssubscribe" | "sunsubscribe", _) => {
                 return self.run_alone(entry, name, args, origin).await;
@@ -441,7 +508,13 @@ impl Session {
             Slots::None => return self.run_alone(entry, name, args, origin).await,
             Slots::One(slot) if let Some(blocking) = Blocking::new(entry, slot, args) => {
                 self.await_turn().await?;
-                let end = self.input.await_end(&self.client);
+                let end = async {
+                    tokio::select! {
+                        biased;
+                        () = self.input.await_end(&self.client) => {}
+                        () = self.client.await_interruption() => {}
+                    }
+                };
                 return blocking.run(&cluster, origin, end).await;
             }
             Slots::Several if blocks(entry, args) => {
@@ -449,8 +522,16 @@ impl Session {
             }
             Slots::Several if is_cut && !cluster.home.has_trades() => {
                 let (parts, slots) = Parts::of(entry, args);
-                let request = (ask_of(origin), parts.bytes());
-                let run = parts.run(cluster, self.client.clone(), origin);
+                let request = (ask_of(origin), 2 * parts.bytes());
+                let in_parts = parts.run(cluster, self.client.clone(), origin);
+                let plan = Plan::of(entry, args, self.writes(entry));
+                let whole = plan.run(self.proxy.clone(), self.pipeline.clone(), origin);
+                let run = async move {
+                    match in_parts.await? {
+                        Some(reply) => Ok(reply),
+                        None => whole.await,
+                    }
+                };
                 self.pipeline.run_job(request, slots, false, run);
                 return Ok(None);
             }
@@ -468,24 +549,30 @@ impl Session {
         args: Args<'_>,
         origin: Origin,
     ) -> Dispatched {
-        let (cluster, client) = (&*self.proxy.cluster, &*self.client);
+        let (cluster, client) = (&self.proxy.cluster, &*self.client);
         self.await_turn().await?;
         let mut popped = pin!(async {
-            let are_few = entry.keys_in(args).count() <= queues::LISTS_MAX;
-            if entry.split == Some(Split::PopFirst) && are_few {
-                return queues::pop_first(entry, args, cluster, client, origin).await;
+            if !queues::is_short_pop(entry, args) {
+                permit_across(&self.proxy, entry.writes)?;
             }
-            permit_across(&self.proxy, entry.writes)?;
             for key in entry.keys_in(args).filter(|_| entry.writes) {
                 let change = (Some(Slot::of(key)), Keys::of([key]));
                 (client.unless_dismissed(self.pipeline.await_departed(origin, change))).await?;
             }
             queues::block_across(entry, args, (cluster, &self.proxy.lines), client, origin).await
         });
-        tokio::select! {
+        let popped = tokio::select! {
             biased;
             popped = &mut popped => popped,
             () = self.input.await_end(&self.client) => popped.await,
+        };
+        match popped {
+            // An attempt may see the close before the reader does. The wait ends in the same way.
+            Err(Error::Server(why)) if why.ends_with(GIVEN_UP) => {
+                client.ending.set();
+                Ok(None)
+            }
+            popped => popped,
         }
     }
 
@@ -505,21 +592,27 @@ impl Session {
             ("flushall" | "flushdb" | "publish" | "spublish", _)
                 | ("config", "set")
                 | ("script", "flush")
+                | ("feed", "on" | "off")
+                | ("acl", "setuser" | "deluser")
+                | ("quota", "set" | "del")
                 | ("function", "delete" | "flush" | "load" | "restore")
         );
-        if name.starts_with("flush") {
+        let is_flush = name.starts_with("flush");
+        if is_flush {
             self.await_departed(origin).await?;
         }
         if is_unchecked {
-            pipeline.confirm(ask_of(origin), origin.arrived).await?;
+            pipeline
+                .confirm(ask_of(origin), origin.arrived, is_flush)
+                .await?;
         }
         tokio::select! {
             biased;
-            () = pipeline.await_giving_up(ask_of(origin), origin.arrived), if is_unchecked => {}
+            () = pipeline.await_giving_up(ask_of(origin), origin.arrived, is_flush), if is_unchecked => {}
             dispatched = self.run_in_turn(entry, name, args, origin) => return dispatched,
             () = client.is_dismissed.wait() => {}
         }
-        if name.starts_with("flush") {
+        if is_flush {
             whole::stop_flush(&self.proxy.cluster, origin);
         }
         Err(Error::Unknown(GIVEN_UP.into()))
@@ -571,22 +664,45 @@ impl Session {
             "publish" | "spublish" => proxy.hub.publish(origin, family, args).await,
             "pubsub" => proxy.hub.pubsub(origin, args).await,
             "script" => proxy.scripts.script(cluster, origin, args).await,
+            "feed" | "quota" if matches!(subcommand.as_str(), "on" | "off" | "set" | "del") => {
+                crate::commands::definitions::change(cluster, origin, args).await
+            }
+            "feed" | "quota" => question().await,
             "function" => functions::function(cluster, &proxy.scripts, origin, args).await,
+            "acl" => acl::acl(&proxy, origin, args).await,
             "info" => Ok(info::info(&proxy, origin, args).await),
             "dbsize" => whole::dbsize(cluster, origin).await,
             "keys" => whole::keys(cluster, &self.client, origin, args).await,
             "scan" => whole::scan(cluster, origin, args).await,
             "randomkey" => whole::random_key(cluster, origin).await,
-            "flushall" | "flushdb" => whole::flush(cluster, origin, args).await,
-            "config" if subcommand.as_str() == "set" => {
-                whole::tell_all(cluster, origin, args).await
-            }
-            "config" if subcommand.as_str() == "resetstat" => {
-                let reply = whole::tell_all(cluster, origin, args).await;
-                proxy.sums.forget();
+            "flushall" | "flushdb" => {
+                let reply = whole::flush(cluster, origin, args).await;
+                proxy.tracking.catch_up().await;
                 reply
             }
-            "slowlog" => slowlog::slowlog(cluster, origin, args).await,
+            "config"
+                if let [_, _, name, value @ ..] = args
+                    && name.eq_ignore_ascii_case(KEYS_MAX_SETTING.as_bytes()) =>
+            {
+                proxy
+                    .tracking
+                    .configure(subcommand.as_str(), value, origin.caller.resp3)
+            }
+            "config" if matches!(subcommand.as_str(), "set" | "resetstat") => {
+                let reply = whole::tell_all(cluster, origin, args).await;
+                proxy.sums.forget();
+                reply.inspect(|_| cluster.books.borrow_mut().configure(args))
+            }
+            "cluster" => whole::about_slots(cluster, &self.client, origin, args).await,
+            "latency" => latency::latency(cluster, origin, args).await,
+            "monitor" if args.len() == 1 => {
+                self.monitor = Some(proxy.monitors.add(&self.pipeline, origin.caller).await?);
+                Ok(OK.to_vec())
+            }
+            "slowlog" => {
+                let user = self.identity.user().clone();
+                slowlog::slowlog(cluster, &user, origin, args).await
+            }
             "command" | "config" => question().await,
             _ if entry.fits_transaction() && self.writes(entry) => ask(Kind::WriteAnywhere).await,
             _ if entry.fits_transaction() => question().await,
@@ -598,7 +714,7 @@ impl Session {
 
     /// A read-only user may run `EVAL` but not `ONCE`. [`Self::eval`] keeps its scripts from writing.
     fn writes(&self, entry: &Entry) -> bool {
-        entry.writes && self.identity.role > Some(Role::ReadOnly)
+        entry.writes && self.identity.may_write()
     }
 
     /// A script whose text is known goes as `EVAL`, so that no node need have seen it.
@@ -675,90 +791,6 @@ impl Session {
         self.run_plan(plan, Some(once), origin).await
     }
 
-    async fn watch(
-        &mut self,
-        entry: &Entry,
-        args: Args<'_>,
-        origin: Origin,
-    ) -> Result<Vec<u8>, Error> {
-        let (cluster, command) = (&self.proxy.cluster, Command::from_words(args));
-        let slot = self
-            .watch
-            .as_ref()
-            .map_or(Slot::of(args[1]), |watch| watch.slot);
-        let earlier = self.watch.replace(Watch::lost(slot));
-        if cluster.home.has_trades() {
-            self.watch = Some(Watch::across(earlier, cluster, origin, &args[1..]).await?);
-            return Ok(OK.to_vec());
-        }
-        if entry.keys_in(args).any(|key| Slot::of(key) != slot) {
-            permit_across(&self.proxy, false)?;
-        }
-        self.watch = Some(match earlier {
-            Some(watch) => watch.extend(command).await,
-            None => Watch::begin(cluster, origin, slot, command).await?,
-        });
-        Ok(OK.to_vec())
-    }
-
-    fn unwatch(&mut self) -> Vec<u8> {
-        if let Some(watch) = self.watch.take() {
-            watch.end(&self.proxy.cluster);
-        }
-        OK.to_vec()
-    }
-
-    fn queue(&mut self, entry: &Entry, name: &str, args: Args) -> Result<Vec<u8>, Error> {
-        if !entry.fits_transaction() && name != "unwatch" || needs_several_nodes(name, args) {
-            return Err(self.spoil(mistake(not_in_transaction(args))));
-        }
-        if let ("script", [_, load, text]) = (name, args)
-            && load.eq_ignore_ascii_case(b"load")
-        {
-            self.proxy.scripts.remember(text);
-        }
-        let writes = self.writes(entry);
-        if let Some(Transaction {
-            plan: Some(plan),
-            charge,
-        }) = &mut self.transaction
-        {
-            let added = match Slots::of(entry, args) {
-                Slots::Several => permit_across(&self.proxy, writes),
-                Slots::None | Slots::One(_) => Ok(()),
-            };
-            plan.add(entry, args, writes);
-            if writes {
-                changes_of(entry, args, &mut |change| self.input.note_queued(change));
-            }
-            charge.set(plan.bytes());
-            let fits = plan.bytes() <= REQUEST_BYTES_MAX;
-            let fits = fits
-                .then_some(())
-                .ok_or_else(|| mistake("ERR the transaction is too large"));
-            added.and(fits).map_err(|error| self.spoil(error))?;
-        }
-        Ok(b"+QUEUED\r\n".to_vec())
-    }
-
-    async fn exec(&mut self, once: Option<Once>, origin: Origin) -> Dispatched {
-        let transaction = self
-            .transaction
-            .take()
-            .ok_or_else(|| mistake("ERR EXEC without MULTI"))?;
-        let watch = self.watch.take();
-        let aborted = || mistake("EXECABORT Transaction discarded because of previous errors.");
-        let mut plan = transaction.plan.ok_or_else(aborted)?;
-        drop(transaction.charge);
-        if watch.as_ref().is_some_and(Watch::is_lost) {
-            return Ok(Some(replies::build(origin.caller.resp3, |it| {
-                it.null_array()
-            })));
-        }
-        watch.into_iter().for_each(|it| plan.guard_by(it));
-        self.run_plan(plan, once, origin).await
-    }
-
     async fn run_plan(&mut self, mut plan: Plan, once: Option<Once>, origin: Origin) -> Dispatched {
         once.map_or(Ok(()), |it| plan.name(it))?;
         if plan.is_across() {
@@ -768,6 +800,7 @@ impl Session {
     }
 
     async fn start_plan(&mut self, mut plan: Plan, mut origin: Origin) -> Dispatched {
+        plan.script_reads = self.cache.script_reads.take();
         let (slots, bytes) = (plan.slots(), plan.bytes());
         origin.caller.may_publish = plan.may_publish();
         if origin.caller.may_publish || slots.is_empty() {
@@ -787,21 +820,12 @@ impl Session {
         Ok(None)
     }
 
-    /// Makes sure that the open transaction, if there is one, does not run without a command that
-    /// was meant for it.
-    fn spoil(&mut self, error: Error) -> Error {
-        if let Some(transaction) = &mut self.transaction {
-            transaction.plan = None;
-            transaction.charge.set(0);
-        }
-        error
-    }
-
     async fn reset(&mut self) -> Vec<u8> {
         self.output().want(Wanted::All);
         self.output().until(Output::is_all_answered).await;
         self.unwatch();
-        self.transaction = None;
+        (self.transaction, self.monitor) = (None, None);
+        self.cache.end();
         self.subscriptions = Subscriptions::new(&self.client, &self.pipeline);
         self.identity = Identity::new(&self.proxy.cluster, &self.client);
         self.requests_as_unauthenticated = 0;

@@ -23,6 +23,8 @@ pub struct Counters {
     pub commands: Counter,
     /// Attempts after a request's first.
     pub retries: Counter,
+    /// Reads that needed no request of their own, since an equal one was about to be sent.
+    pub shared_reads: Counter,
     /// The requests that have failed at least once, and are still being tried.
     pub waiting: Counter,
     /// The clients in a blocking command.

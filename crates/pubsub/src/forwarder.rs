@@ -4,6 +4,7 @@ use super::Peers;
 use super::directory::Directory;
 use super::order::Reading;
 use super::publication::{Publication, channel_id};
+use super::subscriptions::is_event_channel;
 use bytes::Bytes;
 use scatterback_keyspace::view::STEP_WORK;
 use scatterback_probes::Mark;
@@ -198,6 +199,7 @@ impl Forwarder {
         {
             let channel = channel_id(publication.channel());
             let audience = match peers.home(channel.slot) {
+                _ if is_event_channel(publication.channel()) => Audience::Nodes(Vec::new()),
                 Some(home) if home.log != peers.myself.log => {
                     let number = self.forwarded + self.asked.len() as u64;
                     let for_home = questions.entry(home.profile.peer_addr).or_default();

@@ -1,12 +1,19 @@
 //! One published message.
 
 use bytes::Bytes;
+use scatterback_protocol::events::Classes;
+use scatterback_protocol::map::Member;
 use scatterback_protocol::pubsub::ChannelId;
 use scatterback_protocol::{ClusterId, LogId, NodeId, Slot, Time};
 use siphasher::sip::SipHasher13;
 
 /// The two lengths that begin a frame.
 const HEADER_BYTES: usize = 8;
+/// In the length of a channel, this marks a keyspace notification. Its frame ends with the id of its key's owner.
+const IS_EVENT: usize = 1 << 31;
+const OWNER_BYTES: usize = 4;
+const KEY_CHANNEL: &[u8] = b"__keyspace@0__:";
+pub const EVENT_CHANNEL: &[u8] = b"__keyevent@0__:";
 /// What a message takes in the queues, beyond its frame.
 const OVERHEAD_BYTES: usize = 128;
 
@@ -17,6 +24,8 @@ pub struct Publication {
     frame: Bytes,
     channel_bytes: usize,
     is_sharded: bool,
+    /// Only for a keyspace notification: the node that has its key.
+    pub owner: Option<NodeId>,
     /// None for a sharded message, which only one node delivers.
     pub stamp: Option<Stamp>,
     /// Only for a message of an ordered connection. Its publisher gets no answer before this time,
@@ -41,21 +50,58 @@ impl Publication {
             frame: [lengths.as_flattened(), channel, payload].concat().into(),
             channel_bytes: channel.len(),
             is_sharded,
+            owner: None,
             stamp: None,
             awaited_until: None,
         }
+    }
+
+    /// The messages of a keyspace notification, on the channels that `classes` asks for.
+    pub fn of_event<'e>(
+        name: &'e str,
+        key: &'e [u8],
+        owner: NodeId,
+        classes: Classes,
+    ) -> impl Iterator<Item = Publication> {
+        let both = [
+            (Classes::BY_KEY, [KEY_CHANNEL, key, name.as_bytes()]),
+            (Classes::BY_EVENT, [EVENT_CHANNEL, name.as_bytes(), key]),
+        ];
+        let wanted = both.into_iter().filter(move |it| classes.has(it.0));
+        wanted.map(move |(_, [prefix, rest, payload])| {
+            let channel_bytes = prefix.len() + rest.len();
+            let [channel_length, payload_length, id] = [
+                (channel_bytes | IS_EVENT) as u32,
+                payload.len() as u32,
+                owner.0,
+            ]
+            .map(u32::to_le_bytes);
+            Publication {
+                frame: [&channel_length, &payload_length, prefix, rest, payload, &id]
+                    .concat()
+                    .into(),
+                channel_bytes,
+                is_sharded: false,
+                owner: Some(owner),
+                stamp: None,
+                awaited_until: None,
+            }
+        })
     }
 
     /// Takes the first message from a batch that another node has sent.
     pub fn split_off(frames: &mut Bytes) -> Option<Publication> {
         let length =
             |at: usize| Some(u32::from_le_bytes(*frames.get(at..)?.first_chunk()?) as usize);
-        let channel_bytes = length(0)?;
-        let end = HEADER_BYTES + channel_bytes + length(4)?;
+        let (channel_bytes, is_event) = (length(0)? & !IS_EVENT, length(0)? & IS_EVENT != 0);
+        let payload_end = HEADER_BYTES + channel_bytes + length(4)?;
+        let owner = (length(payload_end).filter(|_| is_event)).map(|it| NodeId(it as u32));
+        let end = payload_end + OWNER_BYTES * usize::from(is_event);
         (end <= frames.len()).then(|| Publication {
             frame: frames.split_to(end),
             channel_bytes,
             is_sharded: false,
+            owner,
             stamp: None,
             awaited_until: None,
         })
@@ -70,7 +116,8 @@ impl Publication {
     }
 
     pub fn payload(&self) -> &[u8] {
-        &self.frame[HEADER_BYTES + self.channel_bytes..]
+        let end = self.frame.len() - self.owner.map_or(0, |_| OWNER_BYTES);
+        &self.frame[HEADER_BYTES + self.channel_bytes..end]
     }
 
     pub fn is_sharded(&self) -> bool {
@@ -83,6 +130,15 @@ impl Publication {
 }
 
 impl Stamp {
+    /// For a message of this node. It is numbered when it goes out.
+    pub fn of(myself: &Member) -> Stamp {
+        Stamp {
+            node: myself.id,
+            incarnation: myself.log,
+            number: 0,
+        }
+    }
+
     /// Big-endian, so that one node's stamps can be compared as bytes. A cluster that is made anew
     /// numbers its nodes and logs from the start, so the cluster's id is part of the node's name.
     pub fn to_bytes(self, cluster: ClusterId) -> [u8; 20] {
@@ -94,9 +150,10 @@ impl Stamp {
     }
 }
 
+/// The channel of a key has the same home as the key, whose owner therefore need ask nobody.
 pub fn channel_id(channel: &[u8]) -> ChannelId {
     ChannelId {
-        slot: Slot::of(channel),
+        slot: Slot::of(channel.strip_prefix(KEY_CHANNEL).unwrap_or(channel)),
         hash: SipHasher13::new().hash(channel),
     }
 }

@@ -1,12 +1,12 @@
 //! Which of this node's clients are subscribed to what.
 
-use super::publication::{Publication, channel_id};
+use super::publication::{EVENT_CHANNEL, Publication, channel_id};
 use bytes::Bytes;
 use scatterback_keyspace::glob::Budget;
 use scatterback_keyspace::view::STEP_WORK;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::pubsub::Topic;
-use scatterback_protocol::{ClusterId, Slot};
+use scatterback_protocol::{ClusterId, NodeId, Slot};
 use scatterback_resp::reply::Reply;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
@@ -92,11 +92,19 @@ impl Scope {
     /// What other nodes need to know of such a subscription.
     pub(super) fn topic(self, name: &[u8]) -> Option<Topic> {
         match self {
+            // Every master publishes on these, so they would swamp their homes with questions.
+            Scope::Channel if is_event_channel(name) => Scope::Pattern.topic(name),
             Scope::Channel => Some(Topic::Channel(channel_id(name))),
             Scope::Pattern => Some(Topic::Pattern(Bytes::copy_from_slice(name))),
             Scope::Shard => None,
         }
     }
+}
+
+/// Whether this is the channel of one kind of keyspace notification. As a pattern, it matches only itself.
+pub fn is_event_channel(channel: &[u8]) -> bool {
+    let is_plain = |it: &u8| it.is_ascii_lowercase() || b"-_".contains(it);
+    (channel.strip_prefix(EVENT_CHANNEL)).is_some_and(|name| name.iter().all(is_plain))
 }
 
 impl Subscriptions {
@@ -282,6 +290,10 @@ impl Subscribed {
         self.of(scope).is_some_and(|it| it.contains(name))
     }
 
+    pub fn names(&self, scope: Scope) -> impl Iterator<Item = &Bytes> {
+        self.of(scope).into_iter().flatten()
+    }
+
     fn of(&self, scope: Scope) -> Option<&BTreeSet<Bytes>> {
         Some(&self.names.as_ref()?[scope as usize])
     }
@@ -316,6 +328,12 @@ impl Subscribed {
 impl Delivery {
     pub fn work(&self) -> usize {
         4 * STEP_WORK + self.name.len() + self.publication.footprint()
+    }
+
+    /// Whether it is a keyspace notification about another node's key. As in Valkey Cluster, a node's own clients
+    /// get none of those, since cluster libraries subscribe at every node. A proxy gets all.
+    pub fn is_foreign_to(&self, node: Option<NodeId>) -> bool {
+        self.publication.owner.is_some_and(|it| Some(it) != node)
     }
 
     /// Whether the client would get it out of order.

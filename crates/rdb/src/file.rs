@@ -17,6 +17,8 @@ const VALUE_BUDGET: usize = 64 << 30;
 pub(crate) mod opcode {
     /// Only in files of Redis.
     pub const NO_EVICTION: u8 = 0xf1;
+    /// Only in files of Valkey.
+    pub const SLOT_IMPORT: u8 = 0xf3;
     pub const SLOT_INFO: u8 = 0xf4;
     pub const FUNCTION: u8 = 0xf5;
     pub const MODULE_DATA: u8 = 0xf7;
@@ -63,12 +65,17 @@ pub enum FileError {
 }
 
 /// Reads the records of a file in order.
+#[derive(Default)]
 pub struct FileReader<'v> {
     /// The file without its checksum.
     body: &'v [u8],
     offset: usize,
     database: u64,
     checksum: Option<u64>,
+    /// Other bytes follow the end, at which `body` is cut.
+    is_preamble: bool,
+    /// The database that a replica takes for selected when its master's stream goes on from this file.
+    pub stream_database: u64,
 }
 
 /// Writes a file that Redis 7 and Valkey can load, unless its values need Valkey 9. It takes the output of [`write_key`].
@@ -83,13 +90,7 @@ pub struct FileWriter<W> {
 impl<'v> FileReader<'v> {
     /// Looks only at the two ends of the file. See [`Self::verify`].
     pub fn new(file: &'v [u8]) -> Result<FileReader<'v>, FileError> {
-        let header = file.get(..HEADER_BYTES).ok_or(FileError::NotRdb)?;
-        let digits = header
-            .strip_prefix(b"REDIS")
-            .or(header.strip_prefix(b"VALKEY"));
-        let version = digits.and_then(|it| str::from_utf8(it).ok()?.parse().ok());
-        // No version has changed the meaning of a type's number, and a key of a new type is named.
-        let version: u16 = version.ok_or(FileError::NotRdb)?;
+        let version = version_of(file)?;
         // `redis-cli --rdb -` cannot take back the random mark that ends a transfer.
         let file = match file.split_last_chunk::<40>() {
             Some((file, mark)) if mark.iter().all(u8::is_ascii_hexdigit) => file,
@@ -105,8 +106,8 @@ impl<'v> FileReader<'v> {
         Ok(FileReader {
             body,
             offset: HEADER_BYTES,
-            database: 0,
             checksum: Some(sum).filter(|&sum| sum != 0),
+            ..FileReader::default()
         })
     }
 
@@ -154,6 +155,10 @@ impl<'v> FileReader<'v> {
         let tag = loop {
             match reader.byte()? {
                 opcode::END if reader.rest().is_empty() => return Ok(None),
+                opcode::END if self.is_preamble => {
+                    self.body = &self.body[..self.body.len() - reader.rest().len()];
+                    return Ok(None);
+                }
                 opcode::END => return Err(Error::Malformed),
                 opcode::DATABASE => self.database = reader.length()?,
                 opcode::EXPIRY_MS => expires_at_ms = Some(i64::from_le_bytes(reader.array()?)),
@@ -163,7 +168,18 @@ impl<'v> FileReader<'v> {
                 opcode::SLOT_INFO => _ = (reader.length()?, reader.length()?, reader.length()?),
                 opcode::NO_EVICTION if !reader.is_of_valkey => {}
                 opcode::SIZE_HINT => _ = (reader.length()?, reader.length()?),
-                opcode::NOTE => _ = (reader.string()?, reader.string()?),
+                opcode::SLOT_IMPORT if reader.is_of_valkey => {
+                    _ = (
+                        reader.string()?,
+                        reader.counted(|it| Ok((it.length()?, it.length()?)))?,
+                    )
+                }
+                opcode::NOTE => {
+                    if let (b"repl-stream-db", digits) = (&*reader.string()?, reader.string()?) {
+                        self.stream_database =
+                            String::from_utf8_lossy(&digits).parse().unwrap_or(0);
+                    }
+                }
                 opcode::IDLE_TIME => _ = reader.length()?,
                 opcode::FREQUENCY => _ = reader.byte()?,
                 opcode::FUNCTION => return reader.string().map(|it| Some(Record::Functions(it))),
@@ -193,6 +209,27 @@ impl<'v> FileReader<'v> {
             value,
         })))
     }
+}
+
+/// The length of the RDB file with which an append-only file begins. That has yet to be verified.
+pub fn preamble_length(file: &[u8]) -> Result<usize, FileError> {
+    version_of(file)?;
+    let mut reader = FileReader {
+        body: file,
+        offset: HEADER_BYTES,
+        is_preamble: true,
+        ..FileReader::default()
+    };
+    while reader.next_record()?.is_some() {}
+    Ok(file.len().min(reader.body.len() + size_of::<u64>()))
+}
+
+/// No version has changed the meaning of a type's number, and a key of a new type is named.
+fn version_of(file: &[u8]) -> Result<u16, FileError> {
+    let header = file.get(..HEADER_BYTES).ok_or(FileError::NotRdb)?;
+    let digits = (header.strip_prefix(b"REDIS")).or(header.strip_prefix(b"VALKEY"));
+    let version = digits.and_then(|it| str::from_utf8(it).ok()?.parse().ok());
+    version.ok_or(FileError::NotRdb)
 }
 
 /// A module's id, and then integers, floats, doubles and strings, each after a number for its type.
@@ -237,6 +274,19 @@ impl<W: Write + Seek> FileWriter<W> {
         };
         writer.write_all(&[opcode::DATABASE, 0])?;
         Ok(writer)
+    }
+
+    /// Also raises the version as far as the value needs.
+    pub fn add_key(
+        &mut self,
+        key: &[u8],
+        expires_at_ms: Option<u64>,
+        value: &Value,
+    ) -> io::Result<()> {
+        let mut record = Vec::new();
+        write_key(&mut record, key, expires_at_ms, value);
+        self.version = self.version.max(value.version());
+        self.write_all(&record)
     }
 
     /// Ends the file, and returns its checksum too.

@@ -47,7 +47,10 @@ impl Calendar {
             earlier(before, info.since_data),
             earlier(now, info.since_packet.min(info.since_data)),
         );
-        Ok(self.translate(last, by_ticks).min(now))
+        // The ticks may have stood still at any time, so they bound a date only from below.
+        let possible = earlier(by_ticks.0, info.lag + GRACE)..now + GRACE;
+        let date = Some(self.translate(last, by_ticks)).filter(|it| possible.contains(it));
+        Ok(date.unwrap_or(by_ticks.0).min(now))
     }
 
     /// All dates between two steps get the same lead, or its jitter could reverse them.
@@ -61,8 +64,7 @@ impl Calendar {
     fn translate(&self, Arrival(wall_ns): Arrival, (first, last): (Time, Time)) -> Time {
         let error = |it: &Time| (first - *it).max(*it - last);
         let candidates = self.leads.map(|lead| Time(wall_ns.wrapping_sub(lead)));
-        let best = candidates.into_iter().min_by_key(error);
-        best.filter(|it| error(it) <= GRACE).unwrap_or(first)
+        candidates.into_iter().min_by_key(error).unwrap_or(first)
     }
 }
 
@@ -140,6 +142,14 @@ fn receive<Byte>(
 mod tests {
     use super::*;
 
+    #[test]
+    fn a_close_without_a_date_goes_by_the_ticks() {
+        let (socket, _) = std::os::unix::net::UnixStream::pair().unwrap();
+        let (before, socket) = (clock::now(), std::os::fd::AsRawFd::as_raw_fd(&socket));
+        let date = Calendar::default().date_close(socket, Arrival(0)).unwrap();
+        assert!((before..=clock::now()).contains(&date));
+    }
+
     /// Both closes fall into one tick.
     #[test]
     fn a_step_of_the_wall_clock_does_not_reverse_two_closes() {
@@ -153,7 +163,6 @@ mod tests {
                 let date = calendar.translate(Arrival(at + lead), (tick, tick));
                 assert_eq!(date, Time(at));
             }
-            assert_eq!(calendar.translate(Arrival(0), (tick, tick)), tick);
         }
     }
 }

@@ -44,7 +44,7 @@ pub use live::Live;
 pub use notes::Notes;
 pub use spin::Spin;
 pub use sys::{
-    HangUps, has_gone, has_hung_up, keep_freed_memory, last_traffic, raise_file_limit, sight,
+    HangUps, has_gone, has_hung_up, keep_freed_memory, raise_file_limit, sight, since_last_sent,
     take_short_turns, unacknowledged_bytes, unread_bytes, yield_cpu,
 };
 

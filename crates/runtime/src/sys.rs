@@ -238,7 +238,6 @@ fn sight_with(
     // With dates from before the close, a long wait would pass for none.
     if has_hung_up {
         info = tcp_info(socket);
-        info.since_data = allow_for_late_ticks(&info, coarse_clock());
     }
     late::Sighting {
         // A reset ends the wait for an acknowledgement too, so it is looked for last.
@@ -250,29 +249,10 @@ fn sight_with(
         },
         since_data: info.since_data,
         since_packet: info.since_packet,
+        lag: info.lag,
         // Replies that the client has no room for do not count. With those unread, its close is a reset.
         has_unacknowledged: info.packets_under_way > 0,
     }
-}
-
-/// The kernel dates a close by ticks, and under a busy host several can be missing from a wait. So one that
-/// is plainly more than none counts as long, if this machine's fine clock leaves room for that.
-fn allow_for_late_ticks(info: &TcpInfo, (tick, lag): (Duration, Duration)) -> Duration {
-    let has_waited = info.since_data >= info.since_packet + (tick * 2).max(late::GRACE * 2 / 5);
-    match has_waited && info.since_data + lag >= late::GRACE {
-        true => info.since_data.max(info.since_packet + late::GRACE),
-        false => info.since_data,
-    }
-}
-
-/// The length of the kernel's tick, and how long ago it counted the last.
-fn coarse_clock() -> (Duration, Duration) {
-    let length = |time| Duration::try_from(time).unwrap_or_default();
-    let [coarse, fine] = [ClockId::MonotonicCoarse, ClockId::Monotonic].map(clock_gettime);
-    (
-        length(clock_getres(ClockId::MonotonicCoarse)),
-        length(fine - coarse),
-    )
 }
 
 /// Sockets that are watched for what [`has_hung_up`] shows. It is readable while it has one to report.
@@ -333,11 +313,10 @@ impl AsRawFd for HangUps {
     }
 }
 
-/// How long ago a TCP socket last sent data, last got data, and last got anything, such as a close.
-/// The kernel counts that in ticks of a few milliseconds.
-pub fn last_traffic(socket: std::os::fd::RawFd) -> [Duration; 3] {
+/// A TCP socket has sent data, or its handshake, within this time.
+pub fn since_last_sent(socket: std::os::fd::RawFd) -> Duration {
     let info = tcp_info(socket);
-    [info.since_sent, info.since_data, info.since_packet]
+    info.since_sent + info.lag
 }
 
 /// Part of what the kernel knows of a TCP socket. What it does not tell is zero.
@@ -345,11 +324,14 @@ pub struct TcpInfo {
     pub since_sent: Duration,
     pub since_data: Duration,
     pub since_packet: Duration,
+    /// The kernel counts those in ticks, so they may be too short by this much.
+    pub lag: Duration,
     pub packets_under_way: u64,
 }
 
 #[expect(unsafe_code)]
 pub fn tcp_info(socket: std::os::fd::RawFd) -> TcpInfo {
+    let last_tick = clock_gettime(ClockId::MonotonicCoarse);
     // The start of `struct tcp_info`, up to `tcpi_last_ack_recv`.
     let mut info = [0u8; 60];
     let mut length = size_of_val(&info) as libc::socklen_t;
@@ -357,7 +339,11 @@ pub fn tcp_info(socket: std::os::fd::RawFd) -> TcpInfo {
     // SAFETY: the call writes at most `length` bytes, or nothing if it fails.
     unsafe { libc::getsockopt(socket, level, libc::TCP_INFO, value, &raw mut length) };
     let word = |at: usize| u64::from(u32::from_ne_bytes(std::array::from_fn(|it| info[at + it])));
+    // The coarse clock moves with the ticks, but its steps can be out of phase with theirs.
+    let lag =
+        clock_gettime(ClockId::Monotonic) - last_tick + clock_getres(ClockId::MonotonicCoarse);
     TcpInfo {
+        lag: Duration::try_from(lag).unwrap_or_default(),
         since_sent: Duration::from_millis(word(44)),
         since_data: Duration::from_millis(word(52)),
         since_packet: Duration::from_millis(word(56)),
@@ -400,27 +386,6 @@ mod tests {
         });
         assert_eq!(sighting.socket, late::Socket::HungUp);
         assert!(sighting.since_data >= sighting.since_packet + late::GRACE);
-    }
-
-    #[test]
-    fn a_wait_from_which_ticks_may_be_missing_counts_as_long() {
-        let wait = |[data, packet, tick, lag]: [u64; 4]| {
-            let [since_data, since_packet, tick, lag] =
-                [data, packet, tick, lag].map(Duration::from_millis);
-            let info = TcpInfo {
-                since_data,
-                since_packet,
-                ..tcp_info(-1)
-            };
-            (allow_for_late_ticks(&info, (tick, lag)) - since_packet).as_millis()
-        };
-        // The close is seen late, or the ticks still stand.
-        assert_eq!([[30, 18, 4, 1], [8, 0, 4, 14]].map(wait), [20, 20]);
-        // It is seen at once, or lies only across a tick.
-        assert_eq!(
-            [[12, 0, 4, 1], [30, 26, 4, 1], [30, 20, 10, 1]].map(wait),
-            [12, 4, 10]
-        );
     }
 
     #[test]

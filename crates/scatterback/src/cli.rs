@@ -4,8 +4,8 @@
 mod flag_list;
 
 use crate::{
-    accept_loss, certs, config, confirm_disks, drain, generate, local, logging, raise_level,
-    server, snapshots, status, store_member, users,
+    accept_loss, archive, certs, config, confirm_disks, drain, following, generate, local, logging,
+    mirror, raise_level, server, snapshots, status, store_member, users,
 };
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
@@ -60,8 +60,14 @@ enum Command {
     Drain(drain::Flags),
     /// Write the data of a running cluster to a folder, in Redis's RDB format
     Snapshot(snapshots::take::Flags),
-    /// Load a snapshot, or RDB files from Redis or Valkey, into a running cluster
-    Restore(snapshots::restore::Flags),
+    /// Keep a cluster's history in a folder, so that it can be rewound to any second
+    Archive(archive::keep::Flags),
+    /// Load a snapshot, an archive, or files from Redis or Valkey, into a running cluster
+    Restore(archive::rewind::RewindFlags),
+    /// Copy a live Redis or Valkey into a cluster, and follow its changes until you switch over
+    Follow(following::Flags),
+    /// Keep a live copy of a cluster in another one, or in Valkey
+    Mirror(mirror::Flags),
     /// Serve what is left of a dead node's data when some of it is gone for good. This may lose
     /// acknowledged writes
     AcceptLoss(accept_loss::Flags),
@@ -147,7 +153,10 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Status(flags) => return status::run(&flags),
         Command::Drain(flags) => drain::run(&flags)?,
         Command::Snapshot(flags) => snapshots::take::run(&flags)?,
-        Command::Restore(flags) => snapshots::restore::run(&flags)?,
+        Command::Restore(flags) => archive::rewind::run(flags)?,
+        Command::Archive(flags) => archive::keep::run(&flags)?,
+        Command::Mirror(flags) => mirror::run(&flags)?,
+        Command::Follow(flags) => following::run(&flags)?,
         Command::ConfirmDisks(flags) => confirm_disks::run(&flags)?,
         Command::AcceptLoss(flags) => accept_loss::run(&flags)?,
         Command::RaiseFeatureLevel(flags) => raise_level::run(&flags)?,

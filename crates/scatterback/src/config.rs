@@ -103,7 +103,7 @@ fn read<'a>(
     command: &str,
     path: &Path,
 ) -> Result<Vec<(&'a Arg, Vec<String>)>> {
-    let file: Table = std::fs::read_to_string(path)?.parse()?;
+    let file: Table = toml::from_slice(&scatterback_runtime::tls::read_text(path)?)?;
     let commands: Vec<_> = program
         .get_subcommands()
         .filter(|it| is_configured(it))

@@ -7,20 +7,25 @@
 extern crate anstream;
 
 mod accept_loss;
+mod archive;
 mod certs;
 pub mod cli;
 mod config;
 mod confirm_disks;
+pub mod copying;
 pub mod drain;
 mod expiry;
 pub mod flags;
+mod following;
 mod generate;
 pub mod local;
 mod logging;
+mod mirror;
 mod private;
 mod raise_level;
 mod server;
 mod snapshots;
 mod status;
 mod store_member;
+mod tail;
 pub mod users;

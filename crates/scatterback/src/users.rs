@@ -7,7 +7,8 @@
 //!
 //! [reports]
 //! role = "read-only"
-//! password-file = "/run/secrets/reports"
+//! rules = "resetkeys ~chess:*"
+//! password-file = ["/run/secrets/reports", "/run/secrets/reports-next"]
 //! ```
 
 use crate::private::write_private;
@@ -160,37 +161,37 @@ fn parse(text: &str) -> Result<toml::Table> {
 }
 
 fn user(name: &str, fields: &toml::Value, folder: &Path) -> Result<User> {
-    let (mut its_role, mut passwords) = (None, Vec::new());
+    let (mut its_role, mut rules, mut passwords) = (None, Vec::new(), Vec::new());
     for (key, value) in fields.as_table().context("a user must be a table")? {
-        let value = value
-            .as_str()
-            .with_context(|| format!("{key} must be a string"))?;
-        match key.as_str() {
-            "role" => its_role = Some(role(value)?),
-            "password-sha256" => {
-                let hash = hex::FromHex::from_hex(value).ok();
-                passwords.push(PasswordHash(
-                    hash.context("password-sha256 must be 64 hex digits")?,
-                ));
+        let several = value.as_array().filter(|_| key != "role");
+        for value in several.map_or(std::slice::from_ref(value), Vec::as_slice) {
+            let value = (value.as_str()).with_context(|| format!("{key} must be a string"))?;
+            match key.as_str() {
+                "role" => its_role = Some(role(value)?),
+                "rules" => rules.push(value),
+                "password-sha256" => {
+                    let hash = hex::FromHex::from_hex(value).ok();
+                    passwords.push(PasswordHash(
+                        hash.context("password-sha256 must be 64 hex digits")?,
+                    ));
+                }
+                "password-file" => {
+                    let password = read_long_password(&folder.join(value))?;
+                    passwords.push(PasswordHash::of(&password));
+                }
+                _ => bail!(
+                    "unknown key {key}: a user has a role or rules, and a password-sha256 or a password-file"
+                ),
             }
-            "password-file" => {
-                let password = read_long_password(&folder.join(value))?;
-                passwords.push(PasswordHash::of(&password));
-            }
-            _ => bail!(
-                "unknown key {key}: a user has a role, and a password-sha256 or a password-file"
-            ),
         }
     }
-    let [password] = passwords
-        .try_into()
-        .ok()
-        .context("give one of password-sha256 and password-file")?;
-    Ok(User {
-        name: name.into(),
-        role: its_role.context("it has no role")?,
-        password,
-    })
+    ensure!(
+        !passwords.is_empty(),
+        "give one of password-sha256 and password-file"
+    );
+    ensure!(its_role.is_some() || !rules.is_empty(), "it has no role");
+    User::of_file(name, its_role, &rules.join(" "), passwords)
+        .map_err(|_| anyhow!("its rules must be such as ACL SETUSER takes, and set no password"))
 }
 
 fn role(word: &str) -> Result<Role> {

@@ -13,6 +13,9 @@ use stateright::{Model, Property};
 
 pub const KEPT: &str = "every end that votes prove has the saved write";
 pub const KEPT_ON_DISKS: &str = "so has every end that rebooted nodes prove, two with old disks";
+pub const KEPT_UNSYNCED: &str =
+    "and every earlier end, after power cuts without syncs and with one old disk";
+pub const KEPT_BY_MEMORY: &str = "and every earlier end that disks and sure spares prove together";
 pub const FRESH: &str = "no new owner answers while the master's lease runs";
 pub const PROVABLE: &str = "an end can be proven without the master and any two nodes";
 pub const UNAIDED: &str = "the last head is in use, with no help from a backup or the coordinator";
@@ -62,6 +65,17 @@ pub enum Flaw {
     IgnoreLaterJury,
     /// A later head that is closed and empty shows nothing.
     IgnoreEmptyClose,
+    /// A later head that looks empty after a power cut is taken to be so.
+    BelieveRebootedHead,
+    /// A backup shows that it never got a later head, although it has no note for this one.
+    UnsureBackupTestifies,
+    /// So does a node that is no backup of the later head.
+    StrangerTestifies,
+    /// A spare whose disk shows nothing counts, whatever it has been told.
+    ToldSpareRemembers,
+    TwoRemember,
+    /// A later head that is open and empty counts as the last, however many of its jurors' disks show nothing.
+    IgnoreLaterBlanks,
     LeaseFromTwo,
     LeaseFromNewJuryAlone,
     WaitForEarliestGrant,
@@ -130,6 +144,11 @@ impl State {
 
     fn is_open(&self, head: u8) -> bool {
         self.those(|it| has(it.opened, head)).count_ones() == COPIES
+    }
+
+    /// The nodes whose disks show a close of this head or a later one, or unless they were `cut`, a later write.
+    fn gone_on(&self, head: u8, cut: Set) -> Set {
+        self.those(|it| it.closed >> head > 0) | self.those(|it| it.has_write >> head > 1) & !cut
     }
 
     fn with_write(&self, head: u8) -> Set {
@@ -203,6 +222,43 @@ impl Juries {
             false => holders != 0 && believed & whole == 0,
         };
         is_short && !has(state.write_in_digest, head) && believed & state.those(shows_more) == 0
+    }
+
+    /// The heads that must not pass for the end, since a later one has saved the write.
+    fn passed_heads(&self, state: &State) -> impl Iterator<Item = u8> {
+        (self.possible_ends(state)).filter(|it| state.is_saved && state.write_sent >> it > 1)
+    }
+
+    /// All nodes answer. Those that were `cut` off from power have lost the write, and the `old` disk has gone
+    /// back to when this head was the last. Notes do not go back.
+    fn passes_without_syncs(&self, state: &State, head: u8, cut: Set, old: Set) -> bool {
+        let has_note = |it: &Node| !has(it.closed, head) || self.has(Flaw::UnsureBackupTestifies);
+        let witnesses = state.those(|it| has(it.opened, head) && has_note(it)) & !cut;
+        let may_only_look_empty = |later| {
+            let holders = state.those(|it| has(it.opened, later)) & !old;
+            let backups =
+                state.those(|it| has(it.backup_of, later) || self.has(Flaw::StrangerTestifies));
+            holders != 0 && holders & !cut == 0 && witnesses & backups & !holders == 0
+        };
+        state.gone_on(head, cut) & !old == 0
+            && (self.has(Flaw::BelieveRebootedHead)
+                || !(head + 1..=state.head).any(may_only_look_empty))
+    }
+
+    /// All nodes answer, but the `blank` disks are empty or torn. Spares have their seats.
+    fn passes_with_blank_disks(&self, state: &State, head: u8, blank: Set) -> bool {
+        let spares = state.those(|it| has(it.juror_of & !it.backup_of, head));
+        let sure = state.those(|it| it.told <= head || self.has(Flaw::ToldSpareRemembers));
+        let holders = state.those(|it| has(it.opened, head)) & !blank;
+        let remember = (holders | spares & (sure | !blank)).count_ones();
+        let is_forgotten = |later| {
+            state.those(|it| has(it.opened, later)) & !blank != 0
+                && (state.jury(later) & blank).count_ones() >= COPIES
+        };
+        holders != 0
+            && state.gone_on(head, 0) & !blank == 0
+            && (self.has(Flaw::IgnoreLaterBlanks) || !(head + 1..=state.head).any(is_forgotten))
+            && remember + u32::from(self.has(Flaw::TwoRemember)) > self.spares[usize::from(head)]
     }
 
     fn may_answer_elsewhere(&self, state: &State, head: u8, now: u8) -> bool {
@@ -407,6 +463,22 @@ impl Model for Juries {
                     })
                 };
                 !state.is_saved || !model.possible_ends(state).any(loses)
+            }),
+            // The worst power cuts take just the write.
+            Property::<Self>::always(KEPT_UNSYNCED, |model, state| {
+                let writers = state.those(|it| it.has_write != 0);
+                !model.passed_heads(state).any(|head| {
+                    subsets(model.all(), 1)
+                        .any(|old| model.passes_without_syncs(state, head, writers & !old, old))
+                })
+            }),
+            Property::<Self>::always(KEPT_BY_MEMORY, |model, state| {
+                !(model.passed_heads(state)).any(|head| {
+                    let least = state.gone_on(head, 0);
+                    (least..=model.all()).any(|it| {
+                        it & least == least && model.passes_with_blank_disks(state, head, it)
+                    })
+                })
             }),
             Property::<Self>::always(FRESH, |model, state| {
                 let is_stale = |now| {

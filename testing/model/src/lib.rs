@@ -11,15 +11,23 @@
 //! [`jury`] adds a head's spares to both, and has leases of two lengths.
 //!
 //! [`late`] does the same for the write of a client that has given up, and [`commits`] for a request
-//! whose writes take several records. [`cuts`] shows that a snapshot holds no half of a request across slots.
+//! whose writes take several records. [`cuts`] shows that a snapshot holds no half of a request across slots,
+//! and [`meeting`] that several machines can share one.
+//! [`feed`] shows that a reader of the changes misses none unawares.
+//! [`caches`] shows that no client's copy of a key stays stale.
+//! [`glances`] shows that a read across slots without locks sees one instant.
 
+pub mod caches;
 pub mod clocks;
 pub mod commits;
 pub mod cuts;
+pub mod feed;
 pub mod fencing;
+pub mod glances;
 pub mod jury;
 pub mod late;
 pub mod leases;
+pub mod meeting;
 pub mod quorum;
 pub mod recording;
 pub mod trades;

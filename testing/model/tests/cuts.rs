@@ -1,4 +1,5 @@
 use scatterback_model::cuts::{Cuts, Flaw, WHOLE};
+use scatterback_model::meeting::{self, IN_ORDER, Meeting};
 use stateright::{Checker, Model};
 
 #[test]
@@ -27,5 +28,21 @@ fn each_flaw_has_a_counterexample() {
             .discovery(WHOLE)
             .unwrap_or_else(|| panic!("{flaw:?} does no harm"));
         println!("{flaw:?}: {:?}", steps.into_actions());
+    }
+}
+
+#[test]
+fn the_parts_of_a_snapshot_keep_step_unless_any_flaw_is_planted() {
+    use meeting::Flaw::*;
+    let search = |flaw| Meeting { flaw }.checker().spawn_bfs().join();
+    search(None).assert_properties();
+    for flaw in [
+        NoNewAttempt,
+        KeepsItsStage,
+        AnyAttemptCounts,
+        NoWaitAt(2),
+        NoWaitAt(3),
+    ] {
+        assert!(search(Some(flaw)).discovery(IN_ORDER).is_some(), "{flaw:?}");
     }
 }

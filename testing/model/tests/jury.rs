@@ -1,5 +1,7 @@
 use scatterback_model::jury::Watched::{Renewal, Write};
-use scatterback_model::jury::{FRESH, Flaw, Juries, KEPT, KEPT_ON_DISKS, PROVABLE};
+use scatterback_model::jury::{
+    FRESH, Flaw, Juries, KEPT, KEPT_BY_MEMORY, KEPT_ON_DISKS, KEPT_UNSYNCED, PROVABLE,
+};
 use stateright::{Checker, HasDiscoveries, Model};
 
 const THREADS: usize = 4;
@@ -49,6 +51,12 @@ fn each_flaw_of_a_jury_has_a_counterexample() {
         (RebootedShortest, &[2, 2], KEPT_ON_DISKS),
         (IgnoreLaterJury, &[1, 1, 0], KEPT_ON_DISKS),
         (IgnoreEmptyClose, &[1, 0, 0], KEPT_ON_DISKS),
+        (BelieveRebootedHead, &[2, 2], KEPT_UNSYNCED),
+        (UnsureBackupTestifies, &[2, 2], KEPT_UNSYNCED),
+        (StrangerTestifies, &[2, 2], KEPT_UNSYNCED),
+        (ToldSpareRemembers, &[2, 2], KEPT_BY_MEMORY),
+        (TwoRemember, &[2, 2], KEPT_BY_MEMORY),
+        (IgnoreLaterBlanks, &[2, 2, 0], KEPT_BY_MEMORY),
         (SealIsIgnored, &[2], FRESH),
         (LeaseFromTwo, &[2], FRESH),
         (WaitForEarliestGrant, &[2], FRESH),

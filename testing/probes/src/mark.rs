@@ -37,6 +37,10 @@ listed_enum! {
         /// Tombstones took a replay beyond its limit, and it got a loan of memory for them.
         ReplayBorrowed,
         ReplayedEntryShed,
+        /// The feed had no room for a change.
+        ChangeLeftOut,
+        ChangeTrimmed,
+        ReaderBehind,
         /// A master that was declared dead got slots back that it still had in memory.
         SlotsReturnedToWoken,
         UnsavedWriteUndone,

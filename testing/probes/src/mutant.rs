@@ -363,6 +363,20 @@ listed_enum! {
         TellCommitBeforeSaved,
         /// A home deletes a verdict once it has sent it (rule: trades-lock-first).
         ForgetVerdictEarly,
+        /// The feed gives out changes that are not saved (rule: only-saved-is-shown).
+        FeedShowsUnsaved,
+        /// It gives out a trade's change before the verdict (rule: changes-share-their-record).
+        FeedPassesPromises,
+        /// An aborted trade's change stays in the feed (rule: changes-share-their-record).
+        FeedKeepsAborted,
+        /// A slot's copy lacks the trades that were promised at its position (rule: changes-share-their-record).
+        FeedCopyLacksPromises,
+        /// A change for which there is no room leaves no trace (rule: changes-share-their-record).
+        FeedHidesGaps,
+        /// A reader below a floor is not told (rule: changes-share-their-record).
+        FeedIgnoresFloor,
+        /// An heir drops its sources before it has saved their numbers (rule: positions-are-outranked).
+        FeedForgetsPositions,
         /// A home calls a trade aborted that is still running (rule: trades-lock-first).
         RunningCountsAsAborted,
         /// A reader takes a promised intent to be undecided (rule: trades-lock-first).
@@ -414,10 +428,20 @@ listed_enum! {
         /// Under `Durability::Disk`, a backup confirms a write before syncing it
         /// (rule: three-copies).
         HeldBeforeSync,
-        /// A change to the functions is answered once its own node has it (rule: functions-reach-all).
+        /// A change to the functions is answered once its own node has it (rule: definitions-reach-all).
         FunctionsAnsweredEarly,
-        /// The coordinator takes a second proposal for one revision (rule: functions-reach-all).
+        /// The coordinator takes a second proposal for one revision (rule: definitions-reach-all).
         FunctionsOverwritten,
+        /// A master that its jurors no longer confirm calls no copies back (rule: copies-are-called-back).
+        CopiesOutliveLease,
+        /// A master does not call back the copies of a slot that leaves it (rule: copies-are-called-back).
+        CopiesOutliveMove,
+        /// Only the home of a request across slots calls copies back (rule: copies-are-called-back).
+        CopiesOutliveTrade,
+        /// A read takes the reply to an equal one that was sent before it arrived (rule: reads-share-only-later-requests).
+        ProxySharesEarlierRead,
+        /// A cache also evicts the keys of a longer prefix that has a quota of its own (rule: only-caches-are-evicted).
+        EvictDurable,
         /// A proxy vouches for every write for ever (rule: no-late-writes).
         ProxyVouchesForEver,
         /// A proxy takes a full socket for an open one (rule: no-late-writes).

@@ -3,7 +3,7 @@
 use crate::clients::Key;
 use crate::world::{Id, World};
 use scatterback_log::{Entry, FieldTimes, Kind, Log};
-use scatterback_protocol::Slot;
+use scatterback_protocol::{Slot, SlotRange};
 use std::collections::BTreeSet;
 
 /// What one master's log may hold, once the sweeps have freed what nobody needs.
@@ -12,6 +12,8 @@ pub(crate) struct MemoryAudit {
     now_ms: u64,
     memory_bytes: u64,
     owned: BTreeSet<Slot>,
+    /// All its slots, with keys or without. A reader of the feed may leave a floor in any.
+    served: Vec<SlotRange>,
     /// In these slots, an accepted loss may have taken a collection's anchor and left its pages.
     torn: BTreeSet<Slot>,
 }
@@ -27,6 +29,10 @@ impl MemoryAudit {
             now_ms: world.processes[node].wall_ms(world.now),
             memory_bytes: world.setup.memory_bytes + world.setup.segment_bytes as u64 / 2,
             owned: slots_where(&|key| world.observer.owner(key.slot) == Some(node)),
+            served: Vec::from_iter(
+                (world.observer.map.assignments().map(|it| it.slots))
+                    .filter(|it| world.observer.owner(it.first) == Some(node)),
+            ),
             torn: slots_where(&|key| key.forfeited),
         }
     }
@@ -43,6 +49,7 @@ impl MemoryAudit {
                 self.torn.contains(&slot) || entries.iter().any(|it| it.kind == Kind::Root);
             for entry in &entries {
                 let fault = match entry.kind {
+                    Kind::Floor if self.served.iter().any(|it| it.contains(slot)) => continue,
                     _ if !self.owned.contains(&slot) => "in a slot that it does not own",
                     _ if entry.expires_at_ms.is_some_and(|at| at < self.now_ms) => {
                         "that has expired"

@@ -245,6 +245,9 @@ impl<'a> Operator<'a> {
         for lost in incomplete {
             tracing::info!("the operator accepts the loss of {lost:?}");
             self.world.observer.losses_accepted += 1;
+            lost.slots
+                .iter()
+                .for_each(|&it| self.world.proxies.forfeit(it));
             // All faults have ended, so no master that was declared dead is still serving.
             let consent = lost.consent(true);
             self.ask(&AdminRequest::AcceptLoss(lost.log, Some(consent)));

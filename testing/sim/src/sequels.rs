@@ -9,7 +9,7 @@ use crate::nemesis::Nemesis;
 use crate::proxies::{storm_of_trades_through_proxies, storm_through_proxies};
 use crate::run::{add_clients, storms};
 use crate::setup::{FULL_NODES, Setup};
-use crate::traders::storm_of_trades;
+use crate::traders::{storm_of_followed_trades, storm_of_trades};
 use crate::world::World;
 use crate::world::disk::DiskTrouble;
 use scatterback_log::Usage;
@@ -56,6 +56,11 @@ pub fn of(seed: u64) -> Option<Sequel> {
             storm_through_proxies,
         )),
         0 | 6 | 12 | 18 => Some(("with trades", Setup::for_trades(seed), storm_of_trades)),
+        15 => Some((
+            "with the feed",
+            Setup::for_trades(seed),
+            storm_of_followed_trades,
+        )),
         11 | 22 => Some((
             "with trades through proxies",
             Setup::for_proxied_trades(seed),

@@ -25,7 +25,7 @@ const SECTIONS: [(&str, &[&str]); 4] = [
 ];
 
 /// A call whose first string is the metric's name, and whose last argument is its help.
-const CALL: &str = r#"\.(gauge|counter|histograms|add)\([\s(]*"(\w+)"[^;]*?"([^"]+)",?\s*\);"#;
+const CALL: &str = r#"\.(gauges?|counter|histograms|add)\([\s(]*"(\w+)"[^;]*?"([^"]+)",?\s*\);"#;
 
 pub fn page(tree: &Tree) -> String {
     let call = Regex::new(CALL).expect("it is well formed");

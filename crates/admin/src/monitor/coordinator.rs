@@ -47,6 +47,8 @@ impl Snapshot for (Option<Status>, StoreStatus) {
         metrics.gauge("live_bytes", summary.live_bytes, "Memory that live entries and indexes need");
         metrics.gauge("capacity_bytes", summary.capacity_bytes, "The most memory that may be live");
         metrics.gauge("growth_left_ratio", summary.growth_left as f64 / 100.0, "By how much the data can grow before writes get -OOM, up to 1");
+        metrics.gauges(("quota_bytes", "prefix"), status.quotas.iter().map(|it| (it.prefix.clone(), it.bytes)), "What the keys with a prefix may take");
+        metrics.gauges(("quota_used_bytes", "prefix"), status.quotas_in_use().map(|it| (it.0.prefix.clone(), it.1)), "What they take");
         metrics.gauge("failures_absorbed", summary.failures_absorbed, "Fullest nodes that the others have room for");
         metrics.gauge("failures_to_absorb", status.absorb, "The coordinator's --absorb");
         if let Some(racks) = &summary.racks {

@@ -20,6 +20,21 @@ impl Metrics {
         self.add(name, MetricType::GAUGE, vec![gauge(value)], help);
     }
 
+    /// Each item is a value of the label, and its figure.
+    pub fn gauges(
+        &mut self,
+        (name, label_name): (&str, &str),
+        items: impl Iterator<Item = (String, u64)>,
+        help: &str,
+    ) {
+        let labelled = |(label_value, figure)| {
+            let mut metric = gauge(figure);
+            metric.set_label(label(label_name, label_value));
+            metric
+        };
+        self.add(name, MetricType::GAUGE, items.map(labelled).collect(), help);
+    }
+
     pub fn counter(&mut self, name: &str, value: impl Figure, help: &str) {
         let (mut metric, mut counter) = (Metric::default(), proto::Counter::default());
         counter.set_value(value.as_f64());

@@ -7,6 +7,7 @@ use super::versions::Versions;
 use bytesize::ByteSize;
 use scatterback_protocol::admin::{Figures, IncompleteLog, NodeStatus, RecoveryReport, Status};
 use scatterback_protocol::clocks::WrongClock;
+use scatterback_protocol::culprits::Culprit;
 use scatterback_protocol::latency::Histogram;
 use scatterback_protocol::map::{Duty, Fault};
 use scatterback_protocol::slot::SLOT_COUNT;
@@ -128,6 +129,39 @@ pub fn render(status: &Status, all: bool) -> String {
             &summary,
             if all { usize::MAX } else { NODES_SHOWN_MAX },
         ));
+    }
+    let culprits = &status.culprits;
+    for (header, list, as_size) in [
+        ("REQUESTS/S,NODE,HOTTEST KEYS", &culprits.hot_keys, false),
+        ("MEMORY,NODE,LARGEST KEYS", &culprits.large_keys, true),
+        ("REQUESTS/S,BUSIEST CLIENTS", &culprits.busy_clients, false),
+    ] {
+        let row = |it: &Culprit| {
+            let amount = if as_size {
+                ByteSize(it.amount).to_string()
+            } else {
+                it.amount.to_string()
+            };
+            let node = header.contains("NODE").then(|| it.node.clone());
+            Vec::from_iter(
+                [amount]
+                    .into_iter()
+                    .chain(node)
+                    .chain([it.name.to_string()]),
+            )
+        };
+        let shown = list
+            .iter()
+            .take(if all { usize::MAX } else { RANKS_SHOWN_MAX });
+        sections.extend((!list.is_empty()).then(|| table(header, shown.map(row))));
+    }
+    if !status.quotas.is_empty() {
+        let rows = status.quotas_in_use().map(|(quota, used)| {
+            let [used, most] = [used, quota.bytes].map(|it| ByteSize(it).to_string());
+            let when_full = if quota.evicts { "evicts" } else { "refuses" };
+            vec![format!("{:?}", quota.prefix), used, most, when_full.into()]
+        });
+        sections.push(table("PREFIX,USED,QUOTA,WHEN FULL", rows));
     }
     let recoveries = &status.history.recoveries;
     if !recoveries.is_empty() {

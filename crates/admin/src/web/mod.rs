@@ -16,6 +16,7 @@ use crate::http::{self, FORBIDDEN, NOT_FOUND, Request, Response, UNAUTHORIZED};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use feed::Feed;
 use scatterback_protocol::admin::Status;
+use scatterback_protocol::culprits::Culprits;
 use std::net::{IpAddr, TcpListener};
 use std::sync::{Arc, Mutex};
 
@@ -57,15 +58,18 @@ impl Site {
         Ok(site)
     }
 
-    /// Answers HTTPS requests for ever, from those whose name and password `admits` accepts.
-    pub fn serve_with_login(
+    /// Answers HTTPS requests for ever, from those whose name and password `admits` accepts. It returns
+    /// a function that removes the keys and clients which that user may not see.
+    pub fn serve_with_login<C: Fn(&mut Culprits)>(
         self,
         listener: &TcpListener,
         tls: Accept,
-        admits: impl Fn(&[u8], &[u8]) -> bool + Send + Sync + 'static,
+        admits: impl Fn(&[u8], &[u8]) -> Option<C> + Send + Sync + 'static,
     ) {
         let answer = move |request: &Request| match login(&request.authorization) {
-            Some((name, password)) if admits(&name, &password) => self.answer(&request.path),
+            Some((name, password)) if let Some(censor) = admits(&name, &password) => {
+                self.answer(&request.path, &censor)
+            }
             _ => Response::text(UNAUTHORIZED, "log in as one of the cluster's users"),
         };
         http::serve(listener, Some(tls), answer);
@@ -74,19 +78,24 @@ impl Site {
     /// Any site could have a browser read this port, by pointing a name of its own at loopback.
     pub(crate) fn answer_on_loopback(&self, request: &Request) -> Response {
         if is_beyond_dns(&request.host) {
-            self.answer(&request.path)
+            let censor = |culprits: &mut Culprits| {
+                if culprits.needs_login {
+                    *culprits = Culprits::default();
+                }
+            };
+            self.answer(&request.path, &censor)
         } else {
             Response::text(FORBIDDEN, "call this port by its address, or as localhost")
         }
     }
 
-    fn answer(&self, path: &str) -> Response {
+    fn answer(&self, path: &str, censor: &dyn Fn(&mut Culprits)) -> Response {
         match ASSETS.iter().find(|(name, ..)| *name == path) {
             Some(&(_, content_type, text)) => Response::of(content_type, text),
             None if path == "/data.json" => {
                 let mut feed = self.feed();
                 feed.refresh();
-                Response::of("application/json", view::of(&feed).to_string())
+                Response::of("application/json", view::of(&feed, censor).to_string())
             }
             None => Response::text(NOT_FOUND, "the page is at /"),
         }

@@ -6,6 +6,7 @@ use crate::status::{
     NodeState, Summary, Versions, build_of, describe_incomplete, describe_store, some_of,
 };
 use scatterback_protocol::admin::{Figures, NodeStatus, Status, StoreStatus};
+use scatterback_protocol::culprits::Culprits;
 use scatterback_protocol::slot::SLOT_COUNT;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -27,7 +28,7 @@ struct Remark {
     text: String,
 }
 
-pub fn of(feed: &Feed) -> Value {
+pub fn of(feed: &Feed, censor: &dyn Fn(&mut Culprits)) -> Value {
     let mut view = json!({
         "served_by": feed.name,
         "wall_ms": feed::wall_ms(),
@@ -39,7 +40,13 @@ pub fn of(feed: &Feed) -> Value {
         let (verdict, detail) = verdict(status, &summary);
         (view["verdict"], view["detail"]) = (json!(verdict), json!(detail));
         view["remarks"] = json!(remarks(status, &summary));
+        let (mut culprits, mut history) = (status.culprits.clone(), status.history.clone());
+        censor(&mut culprits);
+        // These name keys too, and the page does not show them.
+        (history.recoveries.iter_mut())
+            .for_each(|it| (it.removed, it.withheld) = Default::default());
         view["cluster"] = json!({
+            "culprits": culprits,
             "wall_ms": wall_ms,
             "coordinator": status.coordinator,
             "feature_level": status.feature_level,
@@ -54,7 +61,7 @@ pub fn of(feed: &Feed) -> Value {
             "nodes": by_name(status).iter().map(|it| node(it, &summary)).collect::<Vec<_>>(),
             "summary": summary,
             "store": status.store.members,
-            "history": status.history,
+            "history": history,
         });
     }
     if let Some(outage) = &feed.outage {
@@ -256,7 +263,7 @@ mod tests {
     fn view_of(answer: impl FnMut() -> Result<Status, Outage> + Send + 'static) -> Value {
         let mut feed = Feed::new("coordinator-1".into(), Box::new(answer));
         feed.refresh();
-        of(&feed)
+        of(&feed, &|_| ())
     }
 
     #[test]

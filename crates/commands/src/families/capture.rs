@@ -4,15 +4,17 @@
 use super::scans::Scan;
 use crate::arguments::Keyword;
 use crate::host::Access;
-use crate::outcome::{Outcome, SYNTAX, error, refused};
+use crate::outcome::{Cause, Outcome, SYNTAX, Stop, error, refused};
 use crate::request::Request;
 use crate::view::LOOKUP_WORK;
+use scatterback_log::CaptureStep;
 use scatterback_protocol::message::encode;
 use scatterback_protocol::trail::{Changes, CopiedAt};
 use scatterback_protocol::{AssignmentId, FeatureLevel, LogId, Seq, Slot, SlotRange};
 
 /// A step looks at several entries even if it returns none.
 const STEP_WORK: usize = 64 * LOOKUP_WORK;
+const TOO_MANY: Stop = refused("TRYAGAIN too many slots are being captured");
 
 pub fn capture(request: &mut Request) -> Outcome {
     let is = |word, name| Keyword::new(word).as_str() == name;
@@ -27,11 +29,24 @@ pub fn capture(request: &mut Request) -> Outcome {
             ))
         }
         [cursor, word] if is(word, "raw") => step(request, slot, cursor, true),
+        [b"0", word] if is(word, "feed") => begin_for_feed(request, slot),
         [word, log, after, first, last] if is(word, "changes") => {
             let bound = |it| Slot::try_from(u16::try_from(Scan::cursor(it).ok()?).ok()?).ok();
             let (first, last) = bound(first).zip(bound(last)).ok_or(SYNTAX)?;
             let position = (LogId(Scan::cursor(log)?), Seq(Scan::cursor(after)?));
             changes(request, slot, position, SlotRange { first, last })
+        }
+        [word, topic, author, note] if is(word, "note") => {
+            request.admit(slot)?;
+            let name = (topic, Scan::cursor(author)?);
+            let notes = (request.host.log()).post_note(name, note, request.clock.wall_ms);
+            let notes = notes.ok_or(refused("TRYAGAIN too many snapshots are being taken"))?;
+            request.reply.array(notes.len());
+            for note in notes {
+                request.tally.work += LOOKUP_WORK + note.len();
+                request.reply.bulk(note);
+            }
+            Ok(())
         }
         _ => Err(SYNTAX),
     }
@@ -52,19 +67,39 @@ fn step(request: &mut Request, slot: Slot, cursor: &[u8], is_raw: bool) -> Outco
                 seq: log.last_seq(),
             });
             let step = log.begin_capture(slot, is_raw, wall_ms);
-            step.ok_or(refused("TRYAGAIN too many slots are being captured"))?
+            step.ok_or(TOO_MANY)?
         }
         cursor => {
+            if request.host.log().is_capture_in_doubt(slot, cursor) {
+                return Err(request.unless_blocked(Stop::Held(slot, Cause::Locked)));
+            }
             let step = request.host.log().continue_capture(slot, cursor, wall_ms);
             step.ok_or(error("NOCAPTURE the capture has been dropped: begin again"))?
         }
     };
     request.reply.array(3 + usize::from(copied_at.is_some()));
+    reply_with_step(request, step);
+    copied_at.inspect(|it| request.reply.bulk(encode(it)));
+    Ok(())
+}
+
+/// The first step of a copy that the feed is to follow. The reply ends with the copy's position and its time.
+fn begin_for_feed(request: &mut Request, slot: Slot) -> Outcome {
+    request.admit(slot)?;
+    let (position, time_ms) = super::feed::position_of_copy(request, slot)?;
+    let step = (request.host.log()).begin_capture_for_feed(slot, request.clock.wall_ms);
+    let step = step.ok_or(TOO_MANY)?;
+    request.reply.array(5);
+    reply_with_step(request, step);
+    request.reply.bulk(position.to_string());
+    request.reply.integer(time_ms);
+    Ok(())
+}
+
+fn reply_with_step(request: &mut Request, step: CaptureStep) {
     request.reply.bulk(step.next.unwrap_or(0).to_string());
     request.reply.integer(step.preserved_bytes);
     request.reply.bulk(step.entries);
-    copied_at.inspect(|it| request.reply.bulk(encode(it)));
-    Ok(())
 }
 
 /// Replies with [`Changes`]. If this node has another log, they only name that.

@@ -2,7 +2,7 @@
 
 use super::server::help;
 use super::session;
-use crate::arguments::{Args, Keyword};
+use crate::arguments::Keyword;
 use crate::glob::Budget;
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error_from, refused, wrong_arity};
 use crate::pubsub::{Publication, Scope};
@@ -19,9 +19,6 @@ const CHANNEL_BYTES_MAX: usize = 4096;
 const SUBSCRIBED_BYTES_MAX: usize = 16 << 20;
 const NAMES_PER_REQUEST_MAX: usize = 10_000;
 
-/// The error for a subscription that [`asks_for_keyspace_events`].
-pub const NO_KEYSPACE_EVENTS: &str =
-    "ERR keyspace notifications are not supported, so this subscription would get no events";
 const NAME_TOO_LONG: Stop = refused("ERR a channel or pattern may have 4096 bytes");
 const TOO_MANY: Stop = refused("ERR there are too many subscriptions");
 
@@ -70,6 +67,9 @@ pub fn pubsub(call: &mut Call) -> Outcome {
         }
     }
     let subcommand = Keyword::new(call.args[1]);
+    if subcommand.as_str() == "reads" && call.args.len() == 2 && !call.is_scripted {
+        return crate::tracking::node::list_reads(call);
+    }
     let (scope, question) = match subcommand.as_str().strip_prefix("shard") {
         Some(question) => (Scope::Shard, question),
         None => (Scope::Channel, subcommand.as_str()),
@@ -108,19 +108,6 @@ pub fn pubsub(call: &mut Call) -> Outcome {
         _ => return help(call.args, call.reply),
     }
     Ok(())
-}
-
-/// Whether one of these channels or patterns is meant for keyspace events, which its subscriber would
-/// await in vain. A pattern that is as good for other channels, such as `*`, is not.
-pub fn asks_for_keyspace_events(names: Args, are_patterns: bool) -> bool {
-    names.iter().any(|name| {
-        let is_wildcard = |byte: &u8| are_patterns && b"*?[".contains(byte);
-        let fixed = name.split(is_wildcard).next().unwrap_or_default();
-        let is_cut_short = fixed.len() < name.len() && fixed.starts_with(b"__key");
-        [b"__keyspace@", b"__keyevent@"]
-            .iter()
-            .any(|prefix| fixed.starts_with(*prefix) || is_cut_short && prefix.starts_with(fixed))
-    })
 }
 
 /// Takes back the messages of the transaction so far, and returns the commands that would publish
@@ -181,14 +168,12 @@ fn publish_message(call: &mut Call, is_sharded: bool) -> Outcome {
 /// Waits until the cluster knows of the subscriptions, so that whatever is published after they are
 /// confirmed reaches them.
 fn add(request: &mut Request, scope: Scope) -> Outcome {
+    request.shared.tracking.list(request.session);
     let (names, session) = (&request.args[1..], &mut *request.session);
     let (pubsub, now) = (&mut request.shared.pubsub, request.clock.now);
     let since = session.subscribing_since.take().unwrap_or(now);
     if names.iter().any(|name| name.len() > CHANNEL_BYTES_MAX) {
         return Err(NAME_TOO_LONG);
-    }
-    if scope != Scope::Shard && asks_for_keyspace_events(names, scope == Scope::Pattern) {
-        return Err(refused(NO_KEYSPACE_EVENTS));
     }
     if names.len() > NAMES_PER_REQUEST_MAX || session.subscribed.footprint() > SUBSCRIBED_BYTES_MAX
     {

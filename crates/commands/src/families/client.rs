@@ -1,22 +1,26 @@
 //! `CLIENT`.
 
+pub mod card;
+
+pub use super::session::checked_name;
+
+use super::auth;
 use super::once::CLIENT_BYTES_MAX;
 use super::server::help;
-use super::session::checked_name;
 use crate::arguments::{Args, Keyword, excerpt, integer, parse_integer};
 use crate::outcome::{NO_MAP, Outcome, SYNTAX, error, error_from, refused};
-use crate::pubsub::Scope;
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::session::Session;
-use crate::table::Command;
-use crate::users::Role;
+use crate::tracking;
+use card::{Card, address};
 use scatterback_protocol::late::STAMP_VERSION;
-use scatterback_protocol::{Addr, LogId, Time};
+use scatterback_protocol::{LogId, Time};
 use std::collections::BTreeSet;
 
 /// One `CLIENT LIST` shows, and one `CLIENT KILL` closes, at most so many connections.
 pub const SELECTED_MAX: usize = 10_000;
+const REPORTED_MAX: usize = 16;
 
 /// A request about other connections. A command sees only its own, so it leaves this in its
 /// session, and the port answers.
@@ -25,6 +29,7 @@ pub struct Inquiry {
     pub action: Action,
     ids: Option<BTreeSet<u64>>,
     addr: Option<Vec<u8>>,
+    own_addr: Option<Vec<u8>>,
     name: Option<Vec<u8>>,
     user: Option<Vec<u8>>,
     kind: Option<Kind>,
@@ -64,6 +69,7 @@ enum Kind {
 }
 
 pub fn client(request: &mut Request) -> Outcome {
+    request.shared.tracking.list(request.session);
     let (session, reply) = (&mut *request.session, &mut *request.reply);
     match (Keyword::new(request.args[1]).as_str(), &request.args[2..]) {
         ("id", []) => reply.integer(session.id),
@@ -77,14 +83,15 @@ pub fn client(request: &mut Request) -> Outcome {
             reply.bulk(cluster.to_string());
             reply.integer(request.host.map().map_or(0, |map| map.feature_level.0));
         }
-        ("role", []) => reply.optional(session.role.map(|role| role.name().as_bytes())),
+        ("role", []) => return auth::role(request),
+        ("denied", &[a, b, c, d]) => return auth::denied(request, [a, b, c, d]),
         ("getname", []) => reply.optional(Some(&session.name[..]).filter(|name| !name.is_empty())),
         ("setname", [name]) => {
             session.name = checked_name(name)?.into();
             reply.ok();
         }
         ("setinfo", [attribute, value]) => {
-            set_info(session, attribute, value)?;
+            set_info(session.library.get_or_insert_default(), attribute, value)?;
             reply.ok();
         }
         ("stamp", &[boot_id, now, until]) => {
@@ -97,18 +104,26 @@ pub fn client(request: &mut Request) -> Outcome {
             reply.ok();
             crate::failovers::subscribe(request, is_on);
         }
+        (name, _) if tracking::is_about_tracking(name) => return tracking::node::command(request),
+        ("relay", [verb, names @ ..]) => return tracking::node::relay(request, verb, names),
         ("foresee", args @ [_, ..]) => crate::lookahead::announce(request, args)?,
         ("shared", [switch]) => {
             session.is_shared = is_on(switch)?;
             reply.ok();
         }
+        ("parts", [switch]) => {
+            session.sends_parts = is_on(switch)?;
+            reply.ok();
+        }
         ("no-hold", [switch]) => {
-            session.no_hold = is_on(switch)?;
+            session.awaits_no_key = switch.eq_ignore_ascii_case(b"strict");
+            session.no_hold = session.awaits_no_key || is_on(switch)?;
             reply.ok();
         }
         ("ordered", [switch, version @ ..]) if version.len() < 2 => {
             let version = version.first().map_or(Ok(0), |it| integer(it))?;
             session.is_ordered = is_on(switch)?;
+            request.shared.tracking.list(session);
             session.map_version_min = version.max(0) as u64;
             reply.ok();
         }
@@ -128,11 +143,6 @@ pub fn client(request: &mut Request) -> Outcome {
             }));
         }
         ("withdraw", [client, seq]) if client.len() <= CLIENT_BYTES_MAX => {
-            if session.role <= Some(Role::ReadOnly) {
-                return Err(refused(
-                    "NOPERM only a user who may write can withdraw a write",
-                ));
-            }
             request
                 .shared
                 .ledger
@@ -140,7 +150,14 @@ pub fn client(request: &mut Request) -> Outcome {
                 .add(client, integer(seq)? as u64);
             reply.ok();
         }
-        // No key is ever evicted.
+        ("busiest", words) if let (pairs, []) = words.as_chunks() => {
+            for [client, requests] in pairs.iter().take(REPORTED_MAX) {
+                let requests = integer(requests)?.try_into().map_err(|_| SYNTAX)?;
+                (request.shared.stats.sampler).note_report(session.origin.addr, client, requests);
+            }
+            reply.ok();
+        }
+        // No client is closed to make room for data, and reads do not change the order of evictions.
         ("no-evict" | "no-touch", [switch]) => is_on(switch).map(|_| reply.ok())?,
         ("info", []) => {
             let ids = Some([session.id].into());
@@ -149,30 +166,10 @@ pub fn client(request: &mut Request) -> Outcome {
                 ..Inquiry::default()
             }));
         }
-        ("list", filters) => inquire(session, Action::List, filters)?,
-        ("kill", [addr]) => inquire(session, Action::KillOne, &[b"addr", addr])?,
-        ("kill", filters @ [_, ..]) => inquire(session, Action::Kill, filters)?,
-        ("unblock", [id, how @ ..]) if how.len() < 2 => {
-            let with_error = match how
-                .first()
-                .map(|it| Keyword::new(it))
-                .as_ref()
-                .map(Keyword::as_str)
-            {
-                None | Some("timeout") => false,
-                Some("error") => true,
-                _ => {
-                    return Err(error(
-                        "ERR CLIENT UNBLOCK reason should be TIMEOUT or ERROR",
-                    ));
-                }
-            };
-            match integer(id)? {
-                ..=0 => reply.integer(0),
-                _ => inquire(session, Action::Unblock { with_error }, &[b"id", id])?,
-            }
-        }
-        _ => return help(request.args, request.reply),
+        _ => match Inquiry::parse(request.args, session.id)? {
+            Some(inquiry) => session.inquiry = Some(Box::new(inquiry)),
+            None => return help(request.args, request.reply),
+        },
     }
     Ok(())
 }
@@ -185,11 +182,11 @@ fn is_on(switch: &[u8]) -> Outcome<bool> {
     }
 }
 
-fn set_info(session: &mut Session, attribute: &[u8], value: &[u8]) -> Outcome {
+pub fn set_info(library: &mut [Box<[u8]>; 2], attribute: &[u8], value: &[u8]) -> Outcome {
     let shown = excerpt(attribute);
     let place = match Keyword::new(attribute).as_str() {
-        "lib-name" => &mut session.library.get_or_insert_default()[0],
-        "lib-ver" => &mut session.library.get_or_insert_default()[1],
+        "lib-name" => &mut library[0],
+        "lib-ver" => &mut library[1],
         _ => return Err(error_from(format!("ERR Unrecognized option '{shown}'"))),
     };
     *place = checked_name(value).map(Box::from).map_err(|_| {
@@ -200,15 +197,10 @@ fn set_info(session: &mut Session, attribute: &[u8], value: &[u8]) -> Outcome {
     Ok(())
 }
 
-fn inquire(session: &mut Session, action: Action, mut filters: Args) -> Outcome {
-    if session.role != Some(Role::Admin) {
-        return Err(refused(
-            "NOPERM only an admin may list or close other connections",
-        ));
-    }
+fn inquire(asker: u64, action: Action, mut filters: Args) -> Outcome<Inquiry> {
     let mut inquiry = Inquiry {
         action,
-        skipped_id: (action == Action::Kill).then_some(session.id),
+        skipped_id: (action == Action::Kill).then_some(asker),
         ..Inquiry::default()
     };
     while let [filter, value, rest @ ..] = filters {
@@ -224,6 +216,7 @@ fn inquire(session: &mut Session, action: Action, mut filters: Args) -> Outcome 
                 inquiry.ids = Some(more.into_iter().chain([first]).collect());
             }
             ("addr", _) => inquiry.addr = Some(value.to_vec()),
+            ("laddr", _) => inquiry.own_addr = Some(value.to_vec()),
             ("name", _) => inquiry.name = Some(value.to_vec()),
             ("user", _) => inquiry.user = Some(value.to_vec()),
             ("maxage", _) => {
@@ -242,7 +235,7 @@ fn inquire(session: &mut Session, action: Action, mut filters: Args) -> Outcome 
                 )));
             }
             ("skipme", answer @ ("yes" | "no")) => {
-                inquiry.skipped_id = (answer == "yes").then_some(session.id)
+                inquiry.skipped_id = (answer == "yes").then_some(asker)
             }
             _ => return Err(SYNTAX),
         }
@@ -250,32 +243,61 @@ fn inquire(session: &mut Session, action: Action, mut filters: Args) -> Outcome 
     if !filters.is_empty() {
         return Err(SYNTAX);
     }
-    session.inquiry = Some(Box::new(inquiry));
-    Ok(())
+    Ok(inquiry)
 }
 
 impl Inquiry {
-    pub fn selects(&self, session: &Session, now: Time) -> bool {
-        let kind = if session.subscribed.is_empty() {
-            Kind::Normal
-        } else {
-            Kind::Subscriber
+    /// None unless it is a `CLIENT LIST`, `KILL` or `UNBLOCK`.
+    pub fn parse(args: Args, asker: u64) -> Outcome<Option<Inquiry>> {
+        let inquiry = match (Keyword::new(args[1]).as_str(), &args[2..]) {
+            ("list", filters) => inquire(asker, Action::List, filters)?,
+            ("kill", [addr]) => inquire(asker, Action::KillOne, &[b"addr", addr])?,
+            ("kill", filters @ [_, ..]) => inquire(asker, Action::Kill, filters)?,
+            ("unblock", [id, how @ ..]) if how.len() < 2 => {
+                let with_error =
+                    match Keyword::new(how.first().copied().unwrap_or(b"timeout")).as_str() {
+                        "timeout" => false,
+                        "error" => true,
+                        _ => {
+                            return Err(error(
+                                "ERR CLIENT UNBLOCK reason should be TIMEOUT or ERROR",
+                            ));
+                        }
+                    };
+                Inquiry {
+                    action: Action::Unblock { with_error },
+                    ids: Some(u64::try_from(integer(id)?).into_iter().collect()),
+                    ..Inquiry::default()
+                }
+            }
+            _ => return Ok(None),
         };
-        self.ids
-            .as_ref()
-            .is_none_or(|ids| ids.contains(&session.id))
-            && self
-                .addr
-                .as_ref()
-                .is_none_or(|it| it == address(session.origin.addr).as_bytes())
-            && self
-                .name
-                .as_ref()
-                .is_none_or(|name| **name == *session.name)
-            && self.user.as_ref().is_none_or(|it| it == user(session))
+        Ok(Some(inquiry))
+    }
+
+    /// Whether a connection passes the filters that the client has given.
+    pub fn fits(&self, card: &Card) -> bool {
+        let is =
+            |wanted: &Option<Vec<u8>>, text: &[u8]| wanted.as_ref().is_none_or(|it| it == text);
+        let is_at =
+            |wanted: &Option<_>, addr| wanted.is_none() || is(wanted, address(addr).as_bytes());
+        let kind = if card.is_subscriber() {
+            Kind::Subscriber
+        } else {
+            Kind::Normal
+        };
+        self.ids.as_ref().is_none_or(|ids| ids.contains(&card.id))
+            && is_at(&self.addr, card.addr)
+            && is_at(&self.own_addr, card.own_addr)
+            && is(&self.name, card.name)
+            && is(&self.user, card.user)
             && self.kind.is_none_or(|wanted| wanted == kind)
-            && (now - session.origin.opened_at).as_secs() >= self.age_s_min
-            && self.skipped_id != Some(session.id)
+            && card.age.as_secs() >= self.age_s_min
+            && self.skipped_id != Some(card.id)
+    }
+
+    pub fn selects(&self, session: &Session, now: Time) -> bool {
+        self.fits(&Card::of(session, now))
             && self.fenced_by.as_ref().is_none_or(|later| {
                 let fence = session.fence.as_ref();
                 fence.is_some_and(|it| it.name == later.name && it.generation < later.generation)
@@ -295,57 +317,6 @@ impl Inquiry {
     }
 }
 
-/// A line of `CLIENT LIST`. It has Redis's fields in their order, since some clients parse it by
-/// position. Those that mean nothing here are 0. It is given the memory of the connection's input, of its
-/// output, and of all of it.
-pub fn describe(
-    session: &Session,
-    resp3: bool,
-    [qbuf, omem, total]: [usize; 3],
-    is_waiting: bool,
-    own_addr: Option<Addr>,
-    now: Time,
-) -> String {
-    let text = String::from_utf8_lossy;
-    let (id, addr, laddr) = (session.id, address(session.origin.addr), address(own_addr));
-    let (name, user) = (text(&session.name), text(user(session)));
-    let (last_at, last) = session.last_request;
-    let [age, idle] = [session.origin.opened_at, last_at].map(|at| (now - at).as_secs());
-    let flags = match session.transaction {
-        Some(_) => 'x',
-        None if !session.subscribed.is_empty() => 'P',
-        None if is_waiting => 'b',
-        None => 'N',
-    };
-    let [sub, psub, ssub] = Scope::ALL.map(|scope| session.subscribed.len(scope));
-    let multi = session
-        .transaction
-        .as_ref()
-        .map_or(-1, |it| it.len() as i64);
-    let last = last.map(Command::name);
-    let cmd = last.as_ref().map_or("NULL", Keyword::as_str);
-    let (fd, resp) = (session.origin.client.0, 2 + u8::from(resp3));
-    let [library, version] = session
-        .library
-        .clone()
-        .unwrap_or_default()
-        .map(|it| text(&it).into_owned());
-    format!(
-        "id={id} addr={addr} laddr={laddr} fd={fd} name={name} age={age} idle={idle} flags={flags} \
-         db=0 sub={sub} psub={psub} ssub={ssub} multi={multi} qbuf={qbuf} qbuf-free=0 argv-mem=0 \
-         multi-mem=0 rbs=0 rbp=0 obl=0 oll=0 omem={omem} tot-mem={total} events=r cmd={cmd} \
-         user={user} redir=-1 resp={resp} lib-name={library} lib-ver={version}\n"
-    )
-}
-
-fn address(addr: Option<Addr>) -> String {
-    addr.map_or("?:0".to_owned(), |addr| addr.to_string())
-}
-
 fn user(session: &Session) -> &[u8] {
-    if session.user.is_empty() {
-        b"default"
-    } else {
-        &session.user
-    }
+    session.login.user().name.as_bytes()
 }

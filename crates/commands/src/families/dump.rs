@@ -8,7 +8,7 @@ use crate::outcome::{Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from, wrong_a
 use crate::parser::ARGUMENTS_MAX;
 use crate::request::Call;
 use scatterback_keyspace::Item;
-use scatterback_keyspace::collection::{Collection, ENTRY_OVERHEAD_BYTES, Type};
+use scatterback_keyspace::collection::{Collection, Type, memory_bytes};
 use scatterback_keyspace::contents::{self, Contents};
 use scatterback_rdb::{self as rdb, Blob, DECODING_WORK, Value};
 
@@ -65,7 +65,8 @@ pub fn restore(call: &mut Call) -> Outcome {
     if has_too_many_fields(&value) {
         return Err(TOO_MUCH);
     }
-    contents::write(&mut call.keys, key, &from_rdb(&value), expires_at_ms)?;
+    let write = |keys: &mut _| contents::write(keys, key, &from_rdb(&value), expires_at_ms);
+    super::feed::as_whole(&mut call.keys, key, write)?;
     call.reply.ok();
     Ok(())
 }
@@ -87,10 +88,8 @@ pub fn memory(call: &mut Call) -> Outcome {
         call.reply.null();
         return Ok(());
     };
-    let collection = Collection::of_value(&mut call.keys, key, value)?;
-    let bytes = collection.map_or(value.bytes.len() as u64, |it| it.stored_bytes());
     call.reply
-        .integer(ENTRY_OVERHEAD_BYTES + key.len() as u64 + bytes);
+        .integer(memory_bytes(key, value.kind, value.bytes));
     Ok(())
 }
 
@@ -113,11 +112,14 @@ pub fn object(call: &mut Call) -> Outcome {
             call.reply
                 .bulk(encoding(value, collection.map(|it| it.is_paged())));
         }
-        _ => {
+        // Only the serving thread of the key's own master has the counts.
+        ("freq", _) if call.jobs.is_none() || call.keys.is_across() => {
             return Err(error(
-                "ERR the use of keys is not tracked, since none is ever evicted",
+                "ERR OBJECT FREQ is not available in a long request, or across slots",
             ));
         }
+        ("freq", _) => call.reply.integer(call.stats.sampler.frequency(key)),
+        _ => return Err(error("ERR the time of a key's last use is not kept")),
     }
     Ok(())
 }

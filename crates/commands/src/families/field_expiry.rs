@@ -7,6 +7,8 @@ use crate::outcome::{Outcome, SYNTAX, Stop, error};
 use crate::request::Call;
 use scatterback_keyspace::Item;
 use scatterback_keyspace::collection::{Hash, Lifetime, NameIndex};
+use scatterback_keyspace::notes::{self, Note};
+use scatterback_protocol::events::Classes;
 
 pub const WRONG_COUNT: Stop =
     error("ERR numfields should be greater than 0 and match the provided number of fields");
@@ -109,7 +111,19 @@ pub fn hsetex(call: &mut Call) -> Outcome {
         })?;
     }
     if is_allowed {
+        let has_passed = matches!(lifetime, Lifetime::Until(it) if call.keys.is_past(Some(it)));
+        let existed = hash.items.exists();
         hash.put_all(&mut call.keys, &fields, lifetime)?;
+        let names = ["hset", "hexpire", "hexpired"];
+        let count = match lifetime {
+            Lifetime::Until(_) if has_passed => 3,
+            Lifetime::Until(_) => 2,
+            _ => 1,
+        };
+        names[..count].iter().for_each(|it| note_event(call, it));
+        if has_passed && !existed {
+            notes::of(&mut call.keys).add(notes::DELETED, call.args[1]);
+        }
     }
     call.reply.flag(is_allowed);
     Ok(())
@@ -197,6 +211,7 @@ fn change_each<'a, 'log>(
         Ok(())
     })?;
     let (mut index, mut changed) = (NameIndex::new(&call.keys, 0), Vec::new());
+    let mut has_effect = false;
     call.reply.array(names.len());
     for (&name, mut field) in names.iter().zip(fields) {
         call.keys
@@ -212,9 +227,20 @@ fn change_each<'a, 'log>(
         if answer(call, field) && field.is_some() && !is_changed {
             index.insert(name);
             changed.push(name);
+            has_effect |= new.is_some() || field.is_some_and(|it| it.deadline.is_some());
         }
     }
+    match new {
+        _ if !has_effect => {}
+        None => note_event(call, "hpersist"),
+        _ if call.keys.is_past(new) => note_event(call, "hexpired"),
+        _ => note_event(call, "hexpire"),
+    }
     hash.set_deadlines(&mut call.keys, &changed, new)
+}
+
+fn note_event(call: &mut Call, name: &'static str) {
+    notes::of(&mut call.keys).add(Note::Event(Classes::HASH, name), call.args[1]);
 }
 
 /// What comes before the word `FIELDS`, and what follows it. Without that word, neither has anything.

@@ -2,6 +2,7 @@
 
 use super::server::REDIS_VERSION;
 use crate::arguments::Keyword;
+use crate::latency::report::Record;
 use crate::outcome::Outcome;
 use crate::pubsub::Scope;
 use crate::request::Request;
@@ -12,7 +13,7 @@ use std::fmt::Write;
 type Lines = Vec<(String, String)>;
 type Section = fn(&mut Request) -> Lines;
 
-const SECTIONS: [(&str, Section); 11] = [
+const SECTIONS: [(&str, Section); 13] = [
     ("Server", server),
     ("Clients", clients),
     ("Memory", memory),
@@ -25,6 +26,10 @@ const SECTIONS: [(&str, Section); 11] = [
         request.shared.stats.command_lines()
     }),
     ("Errorstats", |request| request.shared.stats.error_lines()),
+    ("Latencystats", |request| {
+        Record::of(&request.shared.latencies).percentile_lines(&request.shared.tuning)
+    }),
+    ("Feed", feed),
     ("Cluster", |_| lines([("cluster_enabled", &1)])),
     ("Keyspace", keyspace),
     ("Scatterback", scatterback),
@@ -47,7 +52,10 @@ pub fn info(request: &mut Request) -> Outcome {
     );
     let mut sections = Vec::new();
     for (title, section) in SECTIONS {
-        if wants_all || is_asked(title) || wants_usual && title != "Commandstats" {
+        if wants_all
+            || is_asked(title)
+            || wants_usual && !matches!(title, "Commandstats" | "Latencystats")
+        {
             let mut text = format!("# {title}\r\n");
             for (name, value) in section(request) {
                 write!(text, "{name}:{value}\r\n").expect("a string takes any text");
@@ -79,6 +87,7 @@ fn server(request: &mut Request) -> Lines {
         ("scatterback_version", &Build::own().version()),
         ("scatterback_commit", &Build::own().commit()),
         ("os", &std::env::consts::OS),
+        ("arch_bits", &usize::BITS),
         ("tcp_port", &port),
         ("uptime_in_seconds", &uptime_s),
         ("uptime_in_days", &(uptime_s / 86_400)),
@@ -90,8 +99,24 @@ fn clients(request: &mut Request) -> Lines {
         ("connected_clients", &request.shared.census.connections),
         ("blocked_clients", &request.shared.waiters.clients()),
         ("total_blocking_keys", &request.shared.waiters.keys()),
+        (
+            "total_blocking_keys_on_nokey",
+            &request.shared.waiters.keys_of_groups(),
+        ),
+        ("total_watched_keys", &request.shared.watches.keys().len()),
         ("held_clients", &request.shared.census.connections_held),
     ])
+    .into_iter()
+    .chain(
+        request
+            .shared
+            .tracking
+            .registry
+            .figures()
+            .iter()
+            .flat_map(|it| lines([(it.0, &it.1)])),
+    )
+    .collect()
 }
 
 fn memory(request: &mut Request) -> Lines {
@@ -110,11 +135,30 @@ fn memory(request: &mut Request) -> Lines {
         ("used_memory_scripts", &shared.scripts.footprint()),
         ("number_of_cached_scripts", &shared.scripts.len()),
         ("maxmemory", &usage.capacity_bytes),
+        (
+            "maxmemory_human",
+            &ByteSize(usage.capacity_bytes).display().iec_short(),
+        ),
         ("maxmemory_policy", &"noeviction"),
         ("mem_allocator", &"log"),
         ("log_live_entry_bytes", &usage.live_entry_bytes),
         ("log_disk_bytes", &usage.disk_bytes),
         ("mem_clients_normal", &shared.census.buffer_bytes),
+    ])
+}
+
+fn feed(request: &mut Request) -> Lines {
+    let log = request.host.log();
+    let usage = log.feed().usage();
+    lines([
+        ("feed_enabled", &u8::from(log.feed().setting().is_some())),
+        ("feed_bytes", &usage.bytes),
+        ("feed_max_bytes", &log.feed_bytes_max()),
+        ("feed_kept_ms", &usage.kept_ms),
+        ("feed_changes", &usage.changes),
+        ("feed_changes_left_out", &usage.left_out),
+        ("feed_changes_read", &usage.read),
+        ("feed_gaps_read", &usage.behind),
     ])
 }
 
@@ -124,17 +168,21 @@ fn stats(request: &mut Request) -> Lines {
     let log = request.host.myself().map(|it| it.log);
     let swept_before = stats.swept_before.filter(|it| Some(it.0) == log);
     let expired_unread = expired_unread - swept_before.map_or(0, |it| it.1);
-    lines([
+    let lines = lines([
         (
             "total_connections_received",
             &shared.census.connections_ever,
         ),
         ("total_commands_processed", &shared.census.requests),
+        (
+            "instantaneous_ops_per_sec",
+            &stats.sampler.requests_per_second(),
+        ),
         ("total_net_input_bytes", &stats.input_bytes),
         ("total_net_output_bytes", &stats.output_bytes),
         ("expired_keys", &(stats.expired + expired_unread)),
         ("expired_fields", &stats.expired_fields),
-        ("evicted_keys", &0),
+        ("evicted_keys", &stats.evicted),
         ("keyspace_hits", &stats.hits),
         ("keyspace_misses", &stats.misses),
         (
@@ -150,7 +198,8 @@ fn stats(request: &mut Request) -> Lines {
             &subscriptions.names(Scope::Shard).len(),
         ),
         ("total_error_replies", &stats.errors),
-    ])
+    ]);
+    [lines, shared.denials.info_lines().into()].concat()
 }
 
 fn keyspace(request: &mut Request) -> Lines {

@@ -1,6 +1,7 @@
 //! Lists.
 
 use super::collections::{self, End, MultiPop, at_least, first_filled, named, ranks_between};
+use super::feed;
 use crate::arguments::{Keyword, integer};
 use crate::blocking;
 use crate::outcome::{Outcome, SYNTAX, error};
@@ -128,7 +129,8 @@ pub fn linsert(call: &mut Call) -> Outcome {
         [] => call.reply.integer(if list.exists() { -1 } else { 0 }),
         [pivot, ..] => {
             let rank = pivot + u64::from(side == End::Back);
-            list.insert_at(&mut call.keys, rank, &[Item::named(call.args[4])])?;
+            let new = [Item::named(call.args[4])];
+            feed::as_sent(call, "LINSERT", |keys| list.insert_at(keys, rank, &new))?;
             call.reply.integer(list.len());
         }
     }
@@ -147,7 +149,7 @@ pub fn lrem(call: &mut Call) -> Outcome {
         u64::MAX,
     )?;
     call.reply.integer(ranks.len());
-    list.remove_each(&mut call.keys, ranks)
+    feed::as_sent(call, "LREM", |keys| list.remove_each(keys, ranks))
 }
 
 pub fn lpos(call: &mut Call) -> Outcome {

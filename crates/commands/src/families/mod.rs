@@ -1,5 +1,6 @@
 //! The commands themselves. Replies and errors are Valkey's, down to the order of the checks.
 
+pub(crate) mod acl;
 pub(crate) mod algebra;
 pub mod auth;
 pub(crate) mod bits;
@@ -10,17 +11,19 @@ pub(crate) mod cluster;
 pub(crate) mod collections;
 pub(crate) mod dump;
 pub(crate) mod expiry;
+pub(crate) mod feed;
 pub(crate) mod field_expiry;
 pub mod functions;
 pub(crate) mod geo;
 pub(crate) mod hashes;
-pub(crate) mod hyperloglog;
+pub mod hyperloglog;
 pub(crate) mod info;
 pub(crate) mod keys;
 pub(crate) mod lcs;
 pub(crate) mod listing;
 pub(crate) mod lists;
 pub mod once;
+pub(crate) mod quota;
 pub(crate) mod ranges;
 pub(crate) mod scans;
 pub(crate) mod scripts;

@@ -8,11 +8,13 @@
 use super::cluster::my_slots;
 use crate::arguments::{Args, Keyword, excerpt, integer};
 use crate::glob;
+use crate::news;
 use crate::outcome::{Cause, NO_MAP, Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from, refused};
 use crate::request::Request;
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, check_work};
 use bumpalo::Bump;
 use scatterback_keyspace::collection::Type;
+use scatterback_keyspace::notes;
 use scatterback_log::{Entry, Kind, PLACE_STEP};
 use scatterback_protocol::{Slot, SlotRange};
 
@@ -281,15 +283,18 @@ pub fn flushall(request: &mut Request) -> Outcome {
     let this = request.session.flush_cursor.unwrap_or(0);
     for Found { slot, key, .. } in found {
         request.on_slot(Some(slot), |call| {
+            notes::of(&mut call.keys).is_open = false;
             call.keys.delete(key);
             Ok(())
         })?;
+        news::note_flush(request.host.log(), request.shared);
         request.session.flush_cursor = Some(this);
     }
     request.session.flush_cursor = next;
     if next.is_some() {
         return Err(Stop::Unfinished);
     }
+    news::note_flush(request.host.log(), request.shared);
     request.tally.shown = request.host.log().last_seq();
     request.reply.ok();
     Ok(())
@@ -521,6 +526,8 @@ pub(super) fn select<'a>(
     mut found: Vec<Found<'a>>,
     scan: &Scan,
 ) -> Outcome<Vec<&'a [u8]>> {
+    let user = request.session.login.user();
+    found.retain(|it| user.may_list(it.key));
     let work = scan.filter(&mut found, |found| found.key);
     request.tally.work += work;
     if work > REQUEST_WORK_MAX {

@@ -12,7 +12,6 @@ use crate::request::Call;
 use crate::request::RESERVED_NAME;
 use crate::script_cache::{Origin, ScriptCache};
 use crate::table::Command;
-use crate::users::Role;
 use crate::view::STEP_WORK;
 use scatterback_keyspace::borrowed::MARK;
 use scatterback_lua::{Answer, Invocation, Script, Server};
@@ -26,7 +25,7 @@ pub const UNREPEATABLE: &str = "ERR within ONCE, a script must declare a key if 
 
 /// The codes by which a node or a proxy tells clients whether a request has had an effect, or makes
 /// them send it again. A script has run when it returns, so it may not use them.
-const RESERVED_CODES: [&str; 17] = [
+pub(crate) const RESERVED_CODES: [&str; 17] = [
     "ASK",
     "CLUSTERDOWN",
     "CROSSSLOT",
@@ -114,17 +113,13 @@ pub fn script(call: &mut Call) -> Outcome {
                 .ok_or(error(NO_SCRIPT))?
                 .source,
         ),
-        ("flush" | "kill", _) if call.role < Role::ReadWrite => {
-            return Err(error(
-                "NOPERM a read-only user has no permissions to run this 'script' command",
-            ));
-        }
         ("flush", mode) => {
             let is_mode = |it: &[u8]| matches!(Keyword::new(it).as_str(), "sync" | "async");
             if mode.len() > 1 || !mode.iter().all(|it| is_mode(it)) {
                 return Err(error("ERR SCRIPT FLUSH only support SYNC|ASYNC option"));
             }
             cache.with(ScriptCache::flush)?;
+            *call.sandbox = None;
             call.reply.ok();
         }
         ("kill", []) if call.jobs.is_some_and(Jobs::kill_scripts) => call.reply.ok(),
@@ -290,10 +285,10 @@ impl Gateway<'_, '_, '_> {
                 "ERR Write commands are not allowed from read-only scripts.",
             ));
         }
-        if command.role_needed(args) > Some(self.call.role) {
-            return Err(error(
-                "NOPERM the user has no permissions to run this command from a script",
-            ));
+        if let Err(denial) = self.call.user.check(command, args) {
+            let text = denial.error(self.call.user);
+            self.call.stats.denial.get_or_insert(denial);
+            return Err(Stop::Error(text.into()));
         }
         let needed = match self.call.keys.is_across() {
             true if command.keys_in(args).any(|it| it.starts_with(&MARK)) => {
@@ -329,9 +324,8 @@ impl Gateway<'_, '_, '_> {
             self.call.reply.rewind(self.replied);
             self.call.reply.integer(0);
         }
-        self.call
-            .stats
-            .count(command, 0, &self.call.reply.written()[self.replied..]);
+        let has_failed = self.call.reply.written()[self.replied..].starts_with(b"-");
+        self.call.stats.count(command, args, 0, has_failed);
         Ok(())
     }
 }
@@ -370,6 +364,6 @@ impl Server for Gateway<'_, '_, '_> {
 
     fn permits(&self, args: &[&[u8]]) -> Option<bool> {
         let command = Command::named(args[0]).filter(|it| it.takes(args.len()))?;
-        Some(command.role_needed(args) <= Some(self.call.role))
+        Some(self.call.user.check(command, args).is_ok())
     }
 }

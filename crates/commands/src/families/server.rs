@@ -1,18 +1,21 @@
 //! Commands about the node.
 
 use crate::arguments::{Args, Keyword, excerpt, integer, unknown_subcommand};
+use crate::definitions::Pending;
 use crate::glob;
 use crate::outcome::{Outcome, TOO_MUCH, error, error_from};
 use crate::reply::Reply;
 use crate::request::{Call, Request};
-use crate::stats::Stats;
 use crate::table::{Command, Keys};
+use crate::tracking::KEYS_MAX_SETTING;
+use crate::users::needs::Needs;
 use bytesize::ByteSize;
 use scatterback_keyspace::string;
-use scatterback_protocol::FeatureLevel;
+use scatterback_protocol::events::Classes;
 
 /// Clients choose features by this. It is what Valkey says, too.
 pub const REDIS_VERSION: &str = "7.2.4";
+const EVENTS: &str = "notify-keyspace-events";
 const PATTERN_BYTES_MAX: usize = 4096;
 
 /// A node in doubt gives its best guess, which helps an operator. But a script would act on that.
@@ -26,15 +29,25 @@ pub fn time(call: &mut Call) -> Outcome {
     Ok(())
 }
 
+/// Backups are no replicas that a client could turn to.
+pub fn role(call: &mut Call) -> Outcome {
+    call.reply.array(3);
+    call.reply.bulk("master");
+    call.reply.integer(0);
+    call.reply.array(0);
+    Ok(())
+}
+
 pub fn config(request: &mut Request) -> Outcome {
     match (Keyword::new(request.args[1]).as_str(), &request.args[2..]) {
         ("get", patterns) if patterns.concat().len() > PATTERN_BYTES_MAX => return Err(TOO_MUCH),
         ("get", patterns @ [_, ..]) => {
-            let may_chunk = request.shared.feature_level >= Some(FeatureLevel::RELEASE_0_3);
-            let string_bytes_max =
-                string::bytes_max(request.host.log().value_bytes_max(), may_chunk);
             let (data_bytes, room_bytes) = request.host.log().data_and_room_bytes();
             let mut settings = vec![
+                (
+                    "acllog-max-len",
+                    request.shared.denials.length_max.to_string(),
+                ),
                 ("disk-rate", request.host.disk_rate().to_string()),
                 (
                     "maxmemory",
@@ -42,20 +55,22 @@ pub fn config(request: &mut Request) -> Outcome {
                 ),
                 ("maxmemory-policy", "noeviction".to_owned()),
                 (
-                    "slowlog-log-slower-than",
-                    request.shared.slowlog.threshold_us.to_string(),
-                ),
-                (
                     "value-bytes-max",
                     request.host.log().value_bytes_max().to_string(),
                 ),
-                ("string-bytes-max", string_bytes_max.to_string()),
+                (
+                    KEYS_MAX_SETTING,
+                    request.shared.tracking.registry.table.keys_max.to_string(),
+                ),
+                (EVENTS, request.shared.news.classes.to_string()),
+                ("string-bytes-max", string::BYTES_MAX.to_string()),
                 ("data-bytes-max", (data_bytes + room_bytes).to_string()),
                 ("data-bytes-free", room_bytes.to_string()),
                 // Tools ask for these two before they start.
                 ("appendonly", "no".to_owned()),
                 ("save", String::new()),
             ];
+            settings.extend(request.shared.tuning.values());
             let patterns: Vec<_> = patterns
                 .iter()
                 .map(|pattern| pattern.to_ascii_lowercase())
@@ -74,7 +89,8 @@ pub fn config(request: &mut Request) -> Outcome {
         }
         ("resetstat", []) => {
             let swept = request.host.log().usage().keys_expired;
-            request.shared.stats = Stats::default();
+            request.shared.stats.sampler = std::mem::take(&mut request.shared.stats).sampler;
+            request.shared.latencies.reset();
             request.shared.stats.swept_before = request.host.myself().map(|it| (it.log, swept));
             request.reply.ok();
         }
@@ -86,8 +102,29 @@ pub fn config(request: &mut Request) -> Outcome {
             request.host.set_disk_rate(size.as_u64());
             request.reply.ok();
         }
-        ("set", [name, us]) if name.eq_ignore_ascii_case(b"slowlog-log-slower-than") => {
-            request.shared.slowlog.threshold_us = integer(us)?;
+        ("set", [name, count]) if name.eq_ignore_ascii_case(KEYS_MAX_SETTING.as_bytes()) => {
+            request.shared.tracking.registry.table.set_keys_max(count)?;
+            request.reply.ok();
+        }
+        ("set", [name, letters]) if name.eq_ignore_ascii_case(EVENTS.as_bytes()) => {
+            let classes = Classes::parse(letters).ok_or(error(
+                "ERR CONFIG SET failed (possibly related to argument 'notify-keyspace-events') - Invalid event class character. Use 'Ag$lshzxeKEtmdn'.",
+            ))?;
+            return match Pending::take(request.session) {
+                Some(begun) => begun.advance(request),
+                None => Pending::begin(classes, request),
+            };
+        }
+        ("set", [name, length]) if Keyword::new(name).as_str() == "acllog-max-len" => {
+            let length = usize::try_from(integer(length)?)
+                .ok()
+                .filter(|&it| it <= 1024);
+            request.shared.denials.length_max =
+                length.ok_or(error("ERR acllog-max-len must be from 0 to 1024"))?;
+            request.reply.ok();
+        }
+        ("set", [name, value]) => {
+            request.shared.tuning.set(name, value)?;
             request.reply.ok();
         }
         ("set", [name, _, ..]) => {
@@ -148,20 +185,9 @@ pub fn help(args: Args, reply: &mut Reply) -> Outcome {
     if !matches!(args, [_, word] if word.eq_ignore_ascii_case(b"help")) {
         return Err(unknown_subcommand(args));
     }
-    let (name, forms) = Command::find(args)?
-        .usage
-        .split_once(' ')
-        .unwrap_or_default();
-    let mut depth = 0;
-    let is_between_forms = |letter| {
-        depth += i32::from(matches!(letter, '[' | '<')) - i32::from(matches!(letter, ']' | '>'));
-        letter == '|' && depth == 0
-    };
-    let lines = Vec::from_iter(
-        forms
-            .split(is_between_forms)
-            .map(|it| format!("{name} {}", it.trim())),
-    );
+    let command = Command::find(args)?;
+    let name = command.name().as_str().to_uppercase();
+    let lines = Vec::from_iter(command.forms().map(|it| format!("{name} {it}")));
     reply.array(lines.len());
     lines.iter().for_each(|line| reply.status(line));
     Ok(())
@@ -205,7 +231,9 @@ fn describe(reply: &mut Reply, command: &Command) {
         .positions()
         .into_iter()
         .for_each(|position| reply.integer(position));
-    // No categories, tips, key specifications or subcommands.
-    reply.set(0);
+    let categories = || Needs::of(command).category_names();
+    reply.set(categories().count());
+    categories().for_each(|name| reply.status(&format!("@{name}")));
+    // No tips, key specifications or subcommands.
     (0..3).for_each(|_| reply.array(0));
 }

@@ -88,9 +88,11 @@ pub fn reset(request: &mut Request) -> Outcome {
     shared
         .pubsub
         .unsubscribe_all(&mut session.subscribed, session.origin.client);
+    shared.monitors.remove(session.origin.client);
+    shared.tracking.registry.end(&mut session.tracker);
     *session = Session {
         has_hung_up: session.has_hung_up,
-        ..Session::new(session.id, session.origin, &shared.config)
+        ..Session::new(session.id, session.origin, shared)
     };
     request.reply.resp3 = false;
     request.reply.status("RESET");
@@ -109,15 +111,14 @@ pub fn hello(request: &mut Request) -> Outcome {
         }
     };
     let mut options = request.args.get(2..).unwrap_or_default();
-    let mut new_name = None;
+    let (mut new_name, mut login) = (None, None);
     while let [option, rest @ ..] = options {
         match (Keyword::new(option).as_str(), rest) {
             ("setname", [name, rest @ ..]) => {
                 (new_name, options) = (Some(checked_name(name)?), rest)
             }
             ("auth", [user, password, rest @ ..]) => {
-                auth::log_in(request, user, password)?;
-                options = rest;
+                (login, options) = (Some((user, password)), rest)
             }
             _ => {
                 return Err(error_from(format!(
@@ -127,10 +128,15 @@ pub fn hello(request: &mut Request) -> Outcome {
             }
         }
     }
-    request.session.role.ok_or(auth::NOT_AUTHENTICATED)?;
+    match login {
+        Some((user, password)) => auth::log_in(request, user, password)?,
+        None if request.session.login.is_authenticated() => {}
+        None => return Err(auth::NOT_AUTHENTICATED),
+    }
     if let Some(name) = new_name {
         request.session.name = name.into();
     }
+    request.shared.tracking.list(request.session);
     let reply = &mut *request.reply;
     reply.resp3 = resp3;
     reply.map(7);

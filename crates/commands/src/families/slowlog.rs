@@ -3,138 +3,138 @@
 //! An ordinary request never reads a clock. Every request counts its work anyway, to keep turns
 //! fair, and only one that did much, or took several turns, is timed. Its time is from the last
 //! reading of the clock, and so includes the light requests just before it in its turn: under a
-//! millisecond.
+//! millisecond. With a threshold of 0, every request is timed.
 
-use super::once::PREFIX_ARGS;
+use super::client::card::address;
 use super::server::help;
 use crate::arguments::{Args, Keyword, integer};
 use crate::outcome::{Outcome, error};
+use crate::reply::Reply;
 use crate::request::Request;
 use crate::session::Session;
-use crate::table::Command;
+use crate::tuning::Tuning;
+use crate::users::User;
+use crate::wrapped;
 use scatterback_probes::Stopwatch;
-use scatterback_protocol::{Clock, Time};
+use scatterback_protocol::{Addr, Clock, Time};
 use std::collections::VecDeque;
+use std::time::Duration;
 
 /// As much as about 64 small requests.
 pub const WORK_TIMED_MIN: usize = 64 << 10;
 
-const ENTRIES_MAX: usize = 128;
-const KEYS_KEPT_MAX: usize = 8;
+const WORDS_MAX: usize = 32;
 const WORD_BYTES_MAX: usize = 128;
 
+#[derive(Default)]
 pub struct Slowlog {
-    /// Below zero, nothing is logged.
-    pub threshold_us: i64,
     /// Of all entries ever.
     pub count: u64,
     /// The newest first.
     entries: VecDeque<Entry>,
     last_reading: Time,
+    last_id: u64,
 }
 
 struct Entry {
+    /// About its time in microseconds, so that the entries of several nodes can be put in order.
     id: u64,
     wall_ms: u64,
-    took_us: i64,
+    took: Duration,
     words: Vec<Vec<u8>>,
-    client_id: u64,
+    client_addr: Option<Addr>,
     client_name: Vec<u8>,
 }
 
 pub fn slowlog(request: &mut Request) -> Outcome {
-    let (entries, reply) = (&mut request.shared.slowlog.entries, &mut *request.reply);
-    match (Keyword::new(request.args[1]).as_str(), &request.args[2..]) {
-        ("get", count @ ([] | [_])) => {
-            let count = count.first().map_or(Ok(10), |count| integer(count));
-            let count = (count.ok().filter(|&count| count >= -1))
-                .ok_or(error("ERR count should be greater than or equal to -1"))?;
-            let count = usize::try_from(count)
-                .unwrap_or(usize::MAX)
-                .min(entries.len());
-            reply.array(count);
-            for entry in entries.iter().take(count) {
-                reply.array(6);
-                reply.integer(entry.id);
-                reply.integer(entry.wall_ms / 1000);
-                reply.integer(entry.took_us);
-                reply.bulks(&entry.words);
-                // Redis has the client's address here, which only the driver knows.
-                reply.bulk(format!("id:{}", entry.client_id));
-                reply.bulk(&entry.client_name);
-            }
-        }
-        ("len", []) => reply.integer(entries.len()),
-        ("reset", []) => {
-            entries.clear();
-            reply.ok();
-        }
-        _ => return help(request.args, request.reply),
-    }
-    Ok(())
-}
-
-impl Default for Slowlog {
-    fn default() -> Slowlog {
-        Slowlog {
-            threshold_us: 10_000,
-            count: 0,
-            entries: VecDeque::new(),
-            last_reading: Time(0),
-        }
-    }
+    let user = request.session.login.user();
+    (request.shared.slowlog).answer(request.args, user, request.reply)
 }
 
 impl Slowlog {
+    /// A user who may not see all data gets only the commands' names.
+    pub fn answer(&mut self, args: Args, user: &User, reply: &mut Reply) -> Outcome {
+        match (Keyword::new(args[1]).as_str(), &args[2..]) {
+            ("get", count @ ([] | [_])) => {
+                let count = count.first().map_or(Ok(10), |count| integer(count));
+                let count = (count.ok().filter(|&count| count >= -1))
+                    .ok_or(error("ERR count should be greater than or equal to -1"))?;
+                let entries = self
+                    .entries
+                    .iter()
+                    .take(count.try_into().unwrap_or(usize::MAX));
+                let sees_all = user.may_read_all() && user.may_hear(b"*", true);
+                reply.array(entries.len());
+                for entry in entries {
+                    reply.array(6);
+                    reply.integer(entry.id);
+                    reply.integer(entry.wall_ms / 1000);
+                    reply.integer(entry.took.as_micros());
+                    reply.bulks(if sees_all {
+                        &entry.words
+                    } else {
+                        &entry.words[..1]
+                    });
+                    reply.bulk(address(entry.client_addr));
+                    reply.bulk(&entry.client_name);
+                }
+            }
+            ("len", []) => reply.integer(self.entries.len()),
+            ("reset", []) => {
+                self.entries.clear();
+                reply.ok();
+            }
+            _ => return help(args, reply),
+        }
+        Ok(())
+    }
+
     /// The request has just ended. It `began` in an earlier turn, or else in this one.
     #[cold]
-    pub fn consider(&mut self, args: Args, session: &Session, began: Option<Time>, turn: Clock) {
+    pub fn consider(
+        &mut self,
+        args: Args,
+        session: &Session,
+        (began, turn): (Option<Time>, Clock),
+        tuning: &Tuning,
+    ) {
         let now = Stopwatch::now().map_or(turn.now, |reading| Time(0) + reading);
         let last_reading = std::mem::replace(&mut self.last_reading, now);
-        let took_us = (now - began.unwrap_or(last_reading.max(turn.now))).as_micros() as i64;
-        if !(0..=took_us).contains(&self.threshold_us) || args.is_empty() {
+        let took = now - began.unwrap_or(last_reading.max(turn.now));
+        if !(0..=took.as_micros() as i64).contains(&tuning.slow_us) {
             return;
         }
-        let args = unwrapped(args);
-        let Ok(command) = Command::find(args) else {
-            return;
-        };
-        self.entries.truncate(ENTRIES_MAX - 1);
+        let (arena, mut last) = (bumpalo::Bump::new(), None);
+        wrapped::each_command(args, &arena, |_, args| last = Some(args));
+        if let Some(args) = last {
+            self.add(
+                args,
+                (session.origin.addr, &session.name),
+                (turn.wall_ms, took),
+                tuning,
+            );
+        }
+    }
+
+    /// It is given the client's address and name, and when the request ended and how long it took.
+    pub fn add(
+        &mut self,
+        args: Args,
+        client: (Option<Addr>, &[u8]),
+        (wall_ms, took): (u64, Duration),
+        tuning: &Tuning,
+    ) {
+        (self.count, self.last_id) = (self.count + 1, (self.last_id + 1).max(wall_ms * 1000));
         self.entries.push_front(Entry {
-            id: self.count,
-            wall_ms: turn.wall_ms,
-            took_us,
-            words: name_and_keys(command, args),
-            client_id: session.id,
-            client_name: shortened(&session.name),
+            id: self.last_id,
+            wall_ms,
+            took,
+            words: wrapped::shown(args, WORDS_MAX, WORD_BYTES_MAX)
+                .map(Vec::from)
+                .collect(),
+            client_addr: client.0,
+            client_name: client.1.into(),
         });
-        self.count += 1;
+        self.entries.truncate(tuning.slowlog_length as usize);
     }
-}
-
-/// The client's own command, without what a proxy has put before it.
-fn unwrapped(args: Args<'_>) -> Args<'_> {
-    let is = |word: &[u8], name| Keyword::new(word).as_str() == name;
-    let args = match args.split_at_checked(PREFIX_ARGS) {
-        Some(([once, ..], rest @ [_, ..])) if is(once, "once") => rest,
-        _ => args,
-    };
-    match args {
-        [across, _, call, _, ..] if is(across, "across") && is(call, "call") => &args[3..],
-        _ => args,
-    }
-}
-
-/// No other argument is kept, so no password or value can be.
-fn name_and_keys(command: &Command, args: Args) -> Vec<Vec<u8>> {
-    let keys = command.keys_in(args).take(KEYS_KEPT_MAX);
-    let mut words: Vec<_> = [args[0]].into_iter().chain(keys).map(shortened).collect();
-    if words.len() < args.len() {
-        words.push(format!("... ({} more arguments)", args.len() - words.len()).into_bytes());
-    }
-    words
-}
-
-fn shortened(word: &[u8]) -> Vec<u8> {
-    word[..word.len().min(WORD_BYTES_MAX)].to_vec()
 }

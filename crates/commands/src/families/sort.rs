@@ -43,6 +43,12 @@ pub fn strays(args: Args) -> bool {
     Options::parse(args, true, true).is_ok_and(|it| it.strays)
 }
 
+/// The first of its options that forms keys.
+pub fn option_with_pattern(args: Args) -> Option<&'static str> {
+    let options = Options::parse(args, true, true).ok()?;
+    (options.by.map(|_| "BY")).or(options.gets.iter().any(|it| it != b"#").then_some("GET"))
+}
+
 fn run(call: &mut Call, may_store: bool) -> Outcome {
     let mut options = Options::parse(call.args, may_store, call.keys.is_across())?;
     let key = call.args[1];

@@ -14,7 +14,9 @@ use crate::request::Call;
 use crate::view::REQUEST_WORK_MAX;
 use scatterback_keyspace::Item;
 use scatterback_keyspace::collection::{Collection, Type};
+use scatterback_keyspace::notes::{self, Note};
 use scatterback_keyspace::stream::{History, Stream, StreamEntry, StreamId};
+use scatterback_protocol::events::Classes;
 use std::time::Duration;
 
 const INVALID_ID: Stop = error("ERR Invalid stream ID specified as stream command argument");
@@ -85,7 +87,9 @@ pub fn xadd(call: &mut Call) -> Outcome {
         .map(|&[name, value]| Item { name, value })
         .collect();
     stream.append(&mut call.keys, &[StreamEntry { id, fields }])?;
-    options.trim(call, &mut stream)?;
+    if options.trim(call, &mut stream)? > 0 {
+        notes::of(&mut call.keys).add(Note::Event(Classes::STREAM, "xtrim"), call.args[1]);
+    }
     reply_with_id(call.reply, id);
     Ok(())
 }
@@ -315,7 +319,10 @@ impl<'a> Reading<'a> {
                 ("streams", [_, ..]) => break,
                 ("count", [it, rest @ ..]) => (count, args) = (integer(it)?, rest),
                 ("block", [ms, rest @ ..]) => {
-                    (timeout, args) = (Some(blocking::timeout_in_ms(call, ms)?), rest)
+                    (timeout, args) = (
+                        Some(blocking::timeout_in_ms(call.keys.rough_ms(), ms)?),
+                        rest,
+                    )
                 }
                 ("group", &[group, consumer, ref rest @ ..]) => {
                     only_of_group("GROUP")?;

@@ -197,6 +197,15 @@ impl Transaction {
         arena.alloc_slice_fill_iter(self.arguments[queued.args.clone()].iter().map(copy))
     }
 
+    pub(crate) fn commands<'a>(
+        &self,
+        arena: &'a Bump,
+    ) -> impl Iterator<Item = (&'static Command, Args<'a>)> {
+        self.queued
+            .iter()
+            .map(move |it| (it.command, self.args(it, arena)))
+    }
+
     fn is_batch(&self) -> bool {
         self.queued.last().is_some_and(|last| {
             let args = self.arguments[last.args.clone()].iter();

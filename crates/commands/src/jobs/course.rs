@@ -18,6 +18,7 @@ use scatterback_probes::Mark;
 use scatterback_protocol::ALONE;
 use scatterback_protocol::late::LATE;
 use scatterback_protocol::machine::ClientId;
+use scatterback_protocol::trade::SEND_WHOLE;
 use scatterback_protocol::{FeatureLevel, Seq, Slot, Time};
 use scatterback_workers::{Halt, Place, Status, Worker};
 use std::sync::{Arc, Weak};
@@ -87,6 +88,12 @@ pub fn perform<'a>(
     id: Option<RequestId>,
     task: Task<'a, '_>,
 ) -> Outcome {
+    // A trade could come between two parts, and the proxy may not know yet that there are any.
+    if request.session.sends_parts
+        && request.shared.feature_level >= Some(FeatureLevel::RELEASE_0_4)
+    {
+        return Err(refused(SEND_WHOLE));
+    }
     // The rest of a split write asks who else has written each key, which only this thread knows.
     let config = &request.shared.config.jobs;
     let must_stay = request.standing.stamp.finishes || config.limits.time.is_zero();
@@ -290,16 +297,15 @@ impl Job {
             &mut *request.shared,
         );
         let (loan, terms) = Loan::open(log, self.rank, slot);
-        let may_stage = shared.feature_level >= Some(FeatureLevel::RELEASE_0_3);
         let brief = Brief {
             task: task.with_copy(words),
             setting,
-            receipt: (id.filter(|_| may_stage)).map(|it| (it.client.to_vec(), it.seq)),
+            receipt: id.map(|it| (it.client.to_vec(), it.seq)),
             loan,
             final_above: replay.map(|it| it.0),
             wall_ms: request.clock.wall_ms,
             seed,
-            sizes: Sizes::of(log, may_stage, shared.config.jobs.short_work),
+            sizes: Sizes::of(log, shared.config.jobs.short_work),
             bytes_max: shared.config.jobs.limits.bytes_of_one(),
             // A longer one could get its connection closed.
             reply_bytes_max: shared.config.buffer_bytes_max / 4 * 3,
@@ -320,7 +326,7 @@ impl Job {
 
     fn judge(
         &mut self,
-        it: Report,
+        mut it: Report,
         run: &Run,
         host: &mut dyn Host,
         shared: &mut Shared,
@@ -352,8 +358,10 @@ impl Job {
             None => it.plan,
         };
         let only_removes = it.output.summary.only_removes;
+        let slot = self.slot.unwrap_or_default();
+        let change = it.output.summary.changes.take(slot, slot);
         Finished {
-            commit: plan.map(|plan| Commit::new(plan, only_removes, host.log())),
+            commit: plan.map(|plan| Commit::new(plan, change, only_removes, host.log())),
             output: it.output,
             is_handed_over: false,
         }
@@ -434,7 +442,8 @@ impl Finished {
         let output = &self.output;
         let writes = self.commit.iter().flat_map(Commit::last_record);
         call.keys.adopt(&output.summary, writes);
-        self.commit.as_ref().map_err(Stop::clone)?;
+        let commit = self.commit.as_ref().map_err(Stop::clone)?;
+        scatterback_keyspace::changes::recorder(&mut call.keys).own = commit.change.rest();
         call.written.adopt_named(&output.named);
         call.publications.clone_from(&output.publications);
         if call.first_sent_ms.is_some() && call.slot.is_some() {

@@ -9,14 +9,17 @@ use crate::reply::Reply;
 use crate::request::{Call, Standing};
 use crate::script_cache::ScriptCache;
 use crate::stats::Stats;
-use crate::users::Role;
+use crate::users::User;
 use crate::view::{Summary, View};
 use crate::written::{Named, Written};
 use bumpalo::Bump;
 use scatterback_keyspace::loan::{CALLED_IN, Loan};
+use scatterback_keyspace::notes;
 use scatterback_keyspace::plan::{Plan, Sizes};
+use scatterback_protocol::events::Classes;
 use scatterback_protocol::{FeatureLevel, Seq, Slot};
 use scatterback_workers::{self as workers, Borrower, Halt};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Something of the node's that a command uses, on whichever thread it runs.
@@ -43,18 +46,18 @@ pub struct Brief {
 }
 
 /// What it takes over from the [`Call`] that the serving thread would have made.
-#[derive(Clone, Copy)]
 pub struct Setting {
     slot: Option<Slot>,
     names_no_key: bool,
     script_seed: Option<u64>,
-    role: Role,
+    user: Arc<User>,
     first_sent_ms: Option<u64>,
     is_map_behind: bool,
     may_tie: bool,
-    may_chunk: bool,
     level: FeatureLevel,
     resp3: bool,
+    classes: Classes,
+    has_reads: bool,
 }
 
 /// All that it hands back.
@@ -88,18 +91,19 @@ impl<T> Reach<'_, T> {
 }
 
 impl Setting {
-    pub fn of(call: &Call) -> Setting {
+    pub fn of(call: &mut Call) -> Setting {
         Setting {
             slot: call.slot,
             names_no_key: call.names_no_key,
             script_seed: call.script_seed,
-            role: call.role,
+            user: call.user.clone(),
             first_sent_ms: call.first_sent_ms,
             is_map_behind: call.is_map_behind,
             may_tie: call.keys.may_tie,
-            may_chunk: call.keys.may_chunk,
             level: call.keys.level,
             resp3: call.reply.resp3,
+            classes: notes::of(&mut call.keys).classes,
+            has_reads: notes::of(&mut call.keys).has_reads,
         }
     }
 }
@@ -111,7 +115,8 @@ impl Brief {
         let (wall_ms, seed) = (self.wall_ms, self.seed);
         let mut keys = View::on_loan(self.loan, slot, self.final_above, wall_ms, seed, &arena);
         (keys.may_tie, keys.bytes_max) = (setting.may_tie, self.bytes_max);
-        (keys.may_chunk, keys.level) = (setting.may_chunk, setting.level);
+        notes::of(&mut keys).open(setting.classes, setting.has_reads);
+        keys.level = setting.level;
         let mut reply = Reply::of_at_most(self.reply_bytes_max);
         reply.resp3 = setting.resp3;
         let (mut stats, mut written) = (Stats::default(), Written::default());
@@ -124,7 +129,7 @@ impl Brief {
             slot: setting.slot,
             names_no_key: setting.names_no_key,
             script_seed: setting.script_seed,
-            role: setting.role,
+            user: &setting.user,
             first_sent_ms: setting.first_sent_ms,
             is_scripted: false,
             publications: Vec::new(),

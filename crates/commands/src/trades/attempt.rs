@@ -65,6 +65,8 @@ pub struct Progress {
     pub marks: BTreeMap<Vec<u8>, u64>,
     /// A participant has said no, perhaps with an error for the client.
     pub failure: Option<Option<String>>,
+    /// The latest of the lenders' clocks, which is its time in the feed.
+    pub clock_ms: Option<u64>,
     pub runs: u32,
     /// What those have cost. Waits for faults and for other requests do not count.
     pub spent: Duration,
@@ -181,12 +183,14 @@ impl Progress {
                 loan,
                 ref entries,
                 ref marks,
+                clock_ms,
             } if round == party.round => {
                 if *party.loan.get_or_insert(loan) != loan {
                     self.failure = Some(None);
                 }
                 party.heard_at = now;
                 self.lenders.insert(loan.0, slot);
+                self.clock_ms = self.clock_ms.max(clock_ms);
                 self.bytes += entries.len() + marks.len() * COPY_BYTES;
                 party.is_unjudged = party
                     .wanted
@@ -272,9 +276,11 @@ impl Attempt {
     /// The request's stamp, in a form that needs no other node's clock.
     pub fn claim(&self, slot: Slot, now: Time) -> Claim {
         let (stamp, heard_at) = (self.stamp, self.progress.parties[&slot].heard_at);
+        let mut result = self.progress.result.iter();
+        let is_harmless = stamp.is_unsure() && result.any(|it| !it.0.named.replaces());
         Claim {
             writer: stamp.writer,
-            overdue_ns: heard_at.0.checked_sub(stamp.until.0),
+            overdue_ns: (heard_at.0.checked_sub(stamp.until.0)).filter(|_| !is_harmless),
             age_ns: now.0 - self.sent_by.0,
             is_repeat: stamp.until >= stamp.sent && !stamp.waited.is_zero(),
         }

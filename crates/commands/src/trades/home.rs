@@ -13,6 +13,8 @@ use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::receipts::{self, RequestId};
 use crate::request::{self, Request};
 use scatterback_keyspace::borrowed::{Borrowed, tie_share};
+use scatterback_keyspace::changes::recorder;
+use scatterback_log::feed::Change;
 use scatterback_log::{Kind, Write, WriteList};
 use scatterback_protocol::late::{self, LATE};
 use scatterback_protocol::message::encode;
@@ -65,7 +67,7 @@ pub fn run<'a>(request: &mut Request<'a>, args: Args<'a>, id: Option<RequestId>)
         }
         left_over => {
             left_over.inspect(|it| it.abort(&mut trades.outbox));
-            Attempt::first(request, &Order::parse(args, session.role, request.arena)?)
+            Attempt::first(request, &Order::parse(args, request.arena)?)
         }
     };
     let outcome = (request.admit(attempt.id.home)).and_then(|_| attempt.advance(request, args, id));
@@ -229,6 +231,7 @@ impl Attempt {
                 guesses: guesses && progress.bytes < limits.bytes / 2,
                 borrowed: progress.borrowed.clone().expect("it has begun"),
                 marks: progress.marks.clone(),
+                time_ms: progress.clock_ms,
                 new_ids: loans
                     .map(|(slot, first)| (slot, first..first + count))
                     .collect(),
@@ -321,12 +324,17 @@ impl Attempt {
         }
         // Each key has met the rule on late writes as of when it was locked.
         (request.standing.stamp.until, request.standing.number) = (Time::NEVER, 0);
-        let (writes, mut is_adopted) = (tie_share(writes.clone(), true, host.log(), home), false);
+        let (mut writes, mut change) = (writes.clone(), None);
+        Change::take_from(&mut writes, &mut change);
+        let has_share = writes.iter().any(|it| Slot::of(it.key) == home);
+        let change = change.or(has_share.then(Change::missing));
+        let (writes, mut is_adopted) = (tie_share(writes, true, host.log(), home), false);
         request.host.log().locks.running = Some(trade);
         let outcome = request.on_slot(Some(home), |call| {
             receipts::run_once(call, id, |call| {
                 is_adopted = true;
                 call.keys.adopt(&ran.summary, writes.iter());
+                recorder(&mut call.keys).own = change.unwrap_or_default();
                 call.written.note_sent_by(self.sent_by);
                 call.written.adopt_named(&ran.named);
                 call.publications.clone_from(&ran.publications);

@@ -3,17 +3,18 @@
 use super::{BATCH_BYTES, Heard, own_log};
 use crate::commit::{Obstacle, current, stage};
 use crate::host::{Host, Writes};
-use crate::outcome::{OUT_OF_MEMORY, Outcome, Stop, refused, too_large};
+use crate::outcome::{OUT_OF_MEMORY, OVER_QUOTA, Outcome, Stop, refused, too_large};
 use crate::shared::Shared;
 use scatterback_keyspace::borrowed::tie_share;
-use scatterback_log::{AppendError, Kind, Log, RunningCommit, Write, WriteList, decision_key};
+use scatterback_log::feed::{Change, with_change};
+use scatterback_log::{AppendError, Gap, Kind, Log, RunningCommit, Write, WriteList, decision_key};
 use scatterback_probes::Mutant;
 use scatterback_protocol::late::{self, LATE, Stamp};
 use scatterback_protocol::message::encode;
 use scatterback_protocol::trade::{
     Borrow, Claim, LoanId, Prepare, TradeId, TradeMessage, TradeStep,
 };
-use scatterback_protocol::{AssignmentId, Seq, Slot, Time};
+use scatterback_protocol::{AssignmentId, FeatureLevel, Seq, Slot, SlotRange, Time};
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::time::Duration;
@@ -38,6 +39,10 @@ struct Loan {
     commit: Option<RunningCommit>,
     /// What is left of the writes of the message that it is at.
     unstaged: Option<WriteList>,
+    /// The feed's clock when it began.
+    began_ms: u64,
+    /// As much of the trade's change as has come.
+    change: Option<Change>,
 }
 
 impl Loans {
@@ -47,6 +52,15 @@ impl Loans {
 
     pub fn id_of(&self, trade: TradeId, slot: Slot) -> Option<LoanId> {
         Some(self.0.get(&trade)?.1.get(&slot)?.id)
+    }
+
+    /// The feed's clock when the first loan in these slots began.
+    pub fn first_ms(&self, slots: SlotRange) -> Option<u64> {
+        let loans = self
+            .0
+            .values()
+            .flat_map(|it| it.1.range(slots.first..=slots.last));
+        loans.map(|it| it.1.began_ms).min()
     }
 
     /// Whether no key of this loan has changed since it was lent.
@@ -139,7 +153,8 @@ pub fn is_late(
     }
     written.begin_request();
     (loan.late.iter().filter(|it| is_named(it))).for_each(|it| written.name(it, false));
-    let is_late = written.has_named() && !Mutant::RunLateWrites.is_on();
+    let is_late =
+        written.has_named() && claim.overdue_ns.is_some() && !Mutant::RunLateWrites.is_on();
     if is_late {
         written.begin_request();
         (loan.keys.keys().filter(|it| is_named(it))).for_each(|it| written.name(it, false));
@@ -173,6 +188,10 @@ pub fn lend(
     let Some(keys) = WriteList::checked(&borrow.keys).filter(|_| earlier < round) else {
         return Ok(true);
     };
+    // Until its own map shows the level, this node still answers the parts of a command across slots.
+    if shared.feature_level < Some(FeatureLevel::RELEASE_0_4) {
+        return Ok(false);
+    }
     let Some(entries) = read(&keys, borrow.needs_strings, slot, final_above, host)? else {
         return Ok(false);
     };
@@ -204,6 +223,7 @@ pub fn lend(
     let loan = loans.entry(slot).or_insert_with(|| Loan {
         id: (own, log.reserve_numbers(1 + u64::from(borrow.new_ids)).0),
         assignment: log.assignment(slot),
+        began_ms: log.feed().clock_ms(),
         ..Loan::default()
     });
     (loan.round, loan.unjudged.1) = (round, now);
@@ -217,6 +237,7 @@ pub fn lend(
     let step = TradeStep::Lent {
         round,
         loan: loan.id,
+        clock_ms: log.feed().setting().map(|_| log.feed().clock_ms()),
         marks: Vec::from_iter(entries.iter().map(|it| mark_of(it.key, host, shared))),
         entries: entries.into_bytes().into(),
     };
@@ -283,6 +304,9 @@ pub fn prepare(
     if has_writes && !append(loan, part, (trade, slot), final_above, host)? {
         return Ok(false);
     }
+    crate::news::note_staged(&part.writes, (slot, part.claim.writer), host.log(), shared);
+    let trades = &mut shared.trades;
+    let loan = trades.loans.get(trade, slot).expect("it was just found");
     loan.round = part.round;
     let vote = answer(TradeStep::Yes(part.round));
     if !part.is_last {
@@ -324,15 +348,12 @@ fn append(
 ) -> Outcome<bool> {
     let is_whole = part.is_last && loan.commit.is_none();
     let all = || {
-        tie_share(
-            WriteList::checked(&part.writes).unwrap_or_default(),
-            is_whole,
-            host.log(),
-            slot,
-        )
+        let mut writes = WriteList::checked(&part.writes).unwrap_or_default();
+        Change::take_from(&mut writes, &mut loan.change);
+        tie_share(writes, is_whole, host.log(), slot)
     };
     let writes = loan.unstaged.get_or_insert_with(all);
-    while writes.bytes() > 0 {
+    while writes.bytes() > 0 || loan.change.iter().any(|it| it.is_long(host.log())) {
         match host.writes() {
             Writes::OnlyRemovals(_) if part.only_removes => {}
             Writes::OnlyRemovals(why) | Writes::Refused(why) => {
@@ -341,7 +362,22 @@ fn append(
             Writes::Backlogged => return Ok(false),
             Writes::Open => {}
         }
-        let log = whole(host.log(), slot)?;
+        let log = host.log();
+        // The check after a loss withholds every key that it finds in an intent.
+        let bars =
+            |gap: Gap| gap != Gap::Open || writes.iter().any(|it| gap.bars(&it, true, final_above));
+        if log.gap(slot).is_some_and(bars) {
+            return Err(refused(
+                "UNAVAILABLE part of the log of one of its keys is missing",
+            ));
+        }
+        // Each message has only so long, so its part of the change is not left for the last.
+        if let Some(change) = loan.change.as_mut().filter(|it| it.is_long(log)) {
+            match log.takes_part() && change.write_ahead(log, slot) {
+                true => continue,
+                false => return Ok(false),
+            }
+        }
         let commit = match &mut loan.commit {
             Some(_) if !log.takes_part() => return Ok(false),
             Some(it) if !log.is_intact(it) => {
@@ -349,11 +385,13 @@ fn append(
             }
             commit => commit.get_or_insert_with(|| log.begin_commit(slot, Vec::new())),
         };
+        let change = loan.change.get_or_insert_with(Change::missing);
         let Some(mut record) = stage(commit, writes, slot, final_above, host)? else {
             return Ok(false);
         };
         let count = record.iter().count();
-        if part.is_last && writes.iter().nth(count).is_none() {
+        let is_last = part.is_last && writes.iter().nth(count).is_none();
+        if is_last {
             record.push(Write {
                 kind: Kind::Promise,
                 value: &encode(&trade),
@@ -361,10 +399,17 @@ fn append(
             });
         }
         let (log, record) = (host.log(), Vec::from_iter(record.iter()));
-        match log.append_part(slot, &record, part.only_removes) {
+        let append = |log: &mut Log| log.append_part(slot, &record, part.only_removes);
+        // A write that does not read may come right after the promise, so the change must have its place by then.
+        let appended = match is_last {
+            true => with_change(log, change, append),
+            false => append(log),
+        };
+        match appended {
             Ok(_) => commit.note_appended(&record),
             Err(AppendError::CleanerBehind) => return Ok(false),
             Err(AppendError::OutOfMemory) => return Err(OUT_OF_MEMORY),
+            Err(AppendError::OverQuota) => return Err(OVER_QUOTA),
             Err(AppendError::TooLarge) => return Err(too_large(log.value_bytes_max())),
         }
         writes.drop_first(count);
@@ -381,7 +426,7 @@ fn read(
     final_above: Option<Seq>,
     host: &mut dyn Host,
 ) -> Outcome<Option<WriteList>> {
-    let log = &*whole(host.log(), slot)?;
+    let log = &*host.log();
     let (mut entries, mut obstacles, mut bytes) = (WriteList::default(), Vec::new(), 0);
     for Write { key, .. } in keys.iter() {
         match current(log, slot, key, final_above) {
@@ -406,15 +451,6 @@ fn read(
         }
     }
     Ok(obstacles.is_empty().then_some(entries))
-}
-
-fn whole(log: &mut Log, slot: Slot) -> Outcome<&mut Log> {
-    match log.gap(slot) {
-        Some(_) => Err(refused(
-            "UNAVAILABLE part of the log of one of its slots is missing",
-        )),
-        None => Ok(log),
-    }
 }
 
 fn refusal(code: &str, why: &str) -> Stop {

@@ -30,7 +30,7 @@ mod run;
 mod settling;
 
 pub use home::{across, run};
-pub use order::has_script;
+pub use order::{commands_in, demands_of, has_script};
 pub use run::Run;
 
 use crate::host::{Access, Host};
@@ -42,7 +42,7 @@ use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::ToNode;
 use scatterback_protocol::trade::{TradeId, TradeMessage, TradeStep};
-use scatterback_protocol::{LogId, Seq, Slot, Time};
+use scatterback_protocol::{LogId, Seq, Slot, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -162,6 +162,11 @@ impl Trades {
     /// Whether the slot has a promise from before that time. Its trade may have been answered by then.
     pub(crate) fn has_doubt(&self, log: &Log, slot: Slot, before: Time) -> bool {
         self.doubts.has_any(log, slot, before)
+    }
+
+    /// No trade that has yet to write to these slots will have an earlier time in the feed.
+    pub(crate) fn first_loan_ms(&self, slots: SlotRange) -> Option<u64> {
+        self.loans.first_ms(slots)
     }
 
     fn send_when_safe(&mut self, message: TradeMessage, has_written: bool, host: &mut dyn Host) {

@@ -6,7 +6,6 @@ use crate::arguments::{Args, Keyword, integer};
 use crate::outcome::{Outcome, SYNTAX, Stop, refused};
 use crate::request::Call;
 use crate::table::Command;
-use crate::users::Role;
 use crate::written::Overwrites;
 use bumpalo::Bump;
 use scatterback_protocol::Slot;
@@ -23,12 +22,43 @@ pub struct Order<'a> {
 }
 
 pub fn has_script(args: Args) -> bool {
-    Order::parse(args, Some(Role::Admin), &Bump::new())
-        .is_ok_and(|it| it.commands.iter().any(|it| it.0.is_script()))
+    Order::parse(args, &Bump::new()).is_ok_and(|it| it.commands.iter().any(|it| it.0.is_script()))
+}
+
+/// What a user must be permitted to run for any form of `ACROSS`.
+pub fn demands_of<'a>(args: Args<'a>, arena: &'a Bump) -> Vec<(&'static Command, Args<'a>)> {
+    let find = |args: Args<'a>| {
+        Some((
+            Command::find(Some(args).filter(|it| !it.is_empty())?).ok()?,
+            args,
+        ))
+    };
+    match Keyword::new(args[2]).as_str() {
+        "glance" => Vec::from_iter(find(&args[3..])),
+        "watch" => Vec::from_iter(find(&args[2..])),
+        _ => Order::parse(args, arena).map_or(Vec::new(), |order| {
+            let watches = order
+                .watched
+                .iter()
+                .filter_map(|it| find(arena.alloc([b"watch", it.0])));
+            watches.chain(order.commands).collect()
+        }),
+    }
+}
+
+/// As a client would send them to one master.
+pub fn commands_in<'a>(args: Args<'a>, arena: &'a Bump) -> Vec<Args<'a>> {
+    const ENDS: [Args; 2] = [&[b"MULTI"], &[b"EXEC"]];
+    let Ok(order) = Order::parse(args, arena) else {
+        return Vec::new();
+    };
+    let [multi, exec] = ENDS.map(|it| order.is_transaction.then_some(it));
+    let commands = order.commands.iter().map(|it| it.1);
+    multi.into_iter().chain(commands).chain(exec).collect()
 }
 
 impl<'a> Order<'a> {
-    pub fn parse(args: Args<'a>, role: Option<Role>, arena: &'a Bump) -> Outcome<Order<'a>> {
+    pub fn parse(args: Args<'a>, arena: &'a Bump) -> Outcome<Order<'a>> {
         let home = u16::try_from(integer(args[1])?)
             .ok()
             .and_then(|it| it.try_into().ok());
@@ -65,9 +95,6 @@ impl<'a> Order<'a> {
         all.extend((!is_transaction).then_some(rest));
         let find = |args| match Command::find(args)? {
             it if !it.fits_transaction() => Err(refused("ERR ACROSS takes only commands on keys")),
-            it if it.role_needed(args) > role => {
-                Err(refused("NOPERM the user may not run this command"))
-            }
             it => Ok((it, args)),
         };
         Ok(Order {

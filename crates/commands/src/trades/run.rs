@@ -22,6 +22,8 @@ const GUESSES_MAX: usize = 4096;
 pub struct Run {
     pub(super) borrowed: Arc<Borrowed>,
     pub(super) marks: BTreeMap<Vec<u8>, u64>,
+    /// That of its changes in the feed.
+    pub(super) time_ms: Option<u64>,
     /// For each slot that has lent, the ids that its new collections may have.
     pub(super) new_ids: BTreeMap<Slot, Range<u64>>,
     /// The client and the number that `ONCE` has given.
@@ -53,7 +55,7 @@ pub struct Ran {
 impl Run {
     /// It never takes effect by itself, and is held for [`Cause::Trading`] if it has a finding.
     pub fn perform<'a>(&self, call: &mut Call<'a, '_>, args: Args<'a>) -> Outcome {
-        let order = Order::parse(args, Some(call.role), call.keys.arena())?;
+        let order = Order::parse(args, call.keys.arena())?;
         let finding = self.find(call, &order)?;
         *self.finding.lock().expect("nothing panics under it") = Some(finding);
         Err(Stop::Held(order.home, Cause::Trading))
@@ -154,7 +156,7 @@ impl Run {
                 shares.entry(order.home).or_default().push(part);
             }
         }
-        let ran = Ran {
+        let mut ran = Ran {
             reply,
             in_receipt,
             summary: keys.into_summary(),
@@ -162,6 +164,13 @@ impl Run {
             named: call.written.take_named(),
         };
         let part_bytes = BATCH_BYTES.min(most);
+        if ran.summary.changes.is_on && self.time_ms.is_some() {
+            for (&slot, share) in &mut shares {
+                let mut change = ran.summary.changes.take(slot, order.home);
+                change.time_ms = self.time_ms;
+                *share = change.ahead_of(share, slot, part_bytes / 2);
+            }
+        }
         let shares = shares
             .into_iter()
             .map(|(slot, it)| (slot, in_parts(it, part_bytes)));

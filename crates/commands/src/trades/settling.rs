@@ -6,6 +6,7 @@ use crate::commit::{announce, settled};
 use crate::host::{Access, Host, Writes};
 use crate::shared::Shared;
 use scatterback_keyspace::check::in_doubt;
+use scatterback_log::feed::change_key;
 use scatterback_log::{Gap, Kind, Log, Write, decision_key, hidden_tag};
 use scatterback_probes::Mutant;
 use scatterback_protocol::message::{decode, encode};
@@ -211,10 +212,17 @@ pub fn apply(
         } else {
             Kind::Tombstone
         };
-        let outcome = [Write {
+        let mut outcome = vec![Write {
             kind,
             ..Write::tombstone(&key)
         }];
+        // Its change came right after its promise, and may be yet to be replayed.
+        let log = host.log();
+        let promise = settled(log, slot, &key, final_above).ok().flatten()?;
+        let change = change_key(slot, promise.seq.next());
+        if !is_commit && log.feed().setting().is_some() && !Mutant::FeedKeepsAborted.is_on() {
+            outcome.push(Write::tombstone(&change));
+        }
         takes_removals(host).then(|| host.log().append_removal(slot, &outcome).ok())??;
         if is_commit {
             announce(host.log(), slot, commit, shared);

@@ -8,9 +8,11 @@ use crate::{Ticks, Turn};
 use scatterback_protocol::admin::{
     IncompleteLog, NodeStatus, RackStatus, StandbyStatus, Status, StoreStatus,
 };
+use scatterback_protocol::culprits::Culprits;
 use scatterback_protocol::health::Health;
 use scatterback_protocol::map::spelling::key;
 use scatterback_protocol::map::{Assignment, ClusterMap, Member, Source};
+use scatterback_protocol::message::decode;
 use scatterback_protocol::{Addr, Build, NodeId, Timing};
 use std::collections::BTreeMap;
 
@@ -22,6 +24,8 @@ pub struct Inputs<'a> {
     pub recoveries: &'a Recoveries,
     pub event_log: &'a EventLog,
     pub standbys: &'a Standbys,
+    /// What each node has last said of its keys and clients, still encoded.
+    pub culprits: &'a BTreeMap<NodeId, bytes::Bytes>,
 }
 
 /// When each standby was last heard, and what it runs.
@@ -54,7 +58,12 @@ pub fn status(inputs: Inputs, turn: &Turn) -> Status {
         Some(IncompleteLog { loss, ..log })
     });
     let running = || recoveries.reports();
+    let culprits = map.up().filter_map(|member| {
+        let own = decode(inputs.culprits.get(&member.id)?).ok()?;
+        Some((&*member.profile.name, own))
+    });
     Status {
+        culprits: Box::new(Culprits::of_all(culprits)),
         history: inputs.event_log.with(running()),
         slots_moving: moving.map(|assignment| assignment.slots.count()).sum(),
         ranges: assignments
@@ -77,6 +86,7 @@ pub fn status(inputs: Inputs, turn: &Turn) -> Status {
         recoveries_ended: recoveries.ended_count(),
         racks: Box::new(racks(map, inputs.standbys, turn)),
         clocks: clocks::status(map, inputs.view.detector, turn),
+        quotas: map.definitions.quotas.clone(),
         pulse: turn.pulses.status(turn.now),
         nodes,
     }

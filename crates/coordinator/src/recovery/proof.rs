@@ -290,9 +290,9 @@ fn vote(
 /// Whether no juror is silent that could show that the log went on from this head. Three have that
 /// on their disks, so an operator who vouches for the disks can stand in for two.
 fn has_jury_answered(replica_map: &ReplicaMap, terms: &OpenHead, restarted: Restarted) -> bool {
-    let spares = terms.spares.iter().map(|it| &it.node);
-    let jurors = terms.backups.iter().chain(spares);
-    let silent = jurors.filter(|&&it| !replica_map.has_answered(it)).count();
+    let silent = jurors(terms)
+        .filter(|&it| !replica_map.has_answered(it))
+        .count();
     silent == 0 || restarted == Restarted::Confirmed && silent < COPIES
 }
 
@@ -312,7 +312,8 @@ fn may_have_gone_on(
         ReplicaState::Open(later)
             if segment.id > id
                 && has_spares
-                && may_only_look_empty(replica_map, id, (segment.id, later)) =>
+                && (may_only_look_empty(replica_map, id, (segment.id, later))
+                    || may_be_forgotten(replica_map, (segment.id, later))) =>
         {
             true
         }
@@ -326,6 +327,7 @@ fn may_have_gone_on(
 
 /// Whether the power may have taken the saved records of a head that came after head `id`. It has not if one
 /// of that head's backups never got it, as it shows by having kept its power since it opened head `id`.
+/// An old disk looks the same, but lacks the note for head `id` if the backup has gone on to close that.
 fn may_only_look_empty(
     replica_map: &ReplicaMap,
     id: SegmentId,
@@ -333,11 +335,49 @@ fn may_only_look_empty(
 ) -> bool {
     let never_got_it = open_replicas(replica_map, id).filter(|(answer, _, head)| {
         head.custody != Custody::Rebooted
+            && (head.custody == Custody::Unbroken || head.is_whole || answer.lacks_notes)
             && terms.backups.contains(&answer.node)
             && (replica_map.replicas_of(later)).all(|(holder, _)| holder.node != answer.node)
     });
     open_replicas(replica_map, later).all(|(.., it)| it.custody == Custody::Rebooted)
         && never_got_it.count() == 0
+}
+
+/// Whether three jurors may have given up this empty head, and have since lost the disks or the files that would show it.
+fn may_be_forgotten(replica_map: &ReplicaMap, (id, terms): (SegmentId, &OpenHead)) -> bool {
+    // The spares of this head and of earlier ones had all begun before it was opened.
+    let heads = replica_map
+        .replicas()
+        .filter_map(|(_, it)| match &it.state {
+            ReplicaState::Open(head) if it.segment.id <= id => Some(head),
+            _ => None,
+        });
+    let spares = heads.flat_map(|it| &it.spares);
+    let begun = (spares.map(|it| it.incarnation)).fold(replica_map.log, Ord::max);
+    let may_have_forgotten = |answer: &&Answer| {
+        let own = || {
+            replica_map
+                .replicas()
+                .filter(|it| it.0.node == answer.node)
+                .map(|it| it.1)
+        };
+        let is_as_old =
+            |it: &Replica| it.segment.id <= id && matches!(it.state, ReplicaState::Open(_));
+        answer.disk_since.is_none_or(|it| it > begun) && !own().any(is_as_old)
+            || own().any(|it| it.segment.id >= id && is_harmed(it))
+    };
+    let answers = jurors(terms).filter_map(|it| replica_map.answer(it));
+    answers.filter(may_have_forgotten).count() >= COPIES
+}
+
+fn jurors(terms: &OpenHead) -> impl Iterator<Item = NodeId> {
+    (terms.backups.iter().copied()).chain(terms.spares.iter().map(|it| it.node))
+}
+
+/// Whether it may have been a head, and no longer shows what became of that.
+fn is_harmed(replica: &Replica) -> bool {
+    replica.state == ReplicaState::Damaged
+        || replica.state == ReplicaState::Copy && replica.has_digest
 }
 
 /// How many jurors would show it if they had given this head up. An empty or damaged disk would not,
@@ -352,9 +392,6 @@ fn disks_that_remember(
     });
     let remembers = |spare: &&Spare| {
         let mut later = (replica_map.replicas()).take_while(|(_, it)| it.segment.id > id);
-        let is_harmed = |it: &Replica| {
-            it.state == ReplicaState::Damaged || it.state == ReplicaState::Copy && it.has_digest
-        };
         let since = replica_map.answer(spare.node).and_then(|it| it.disk_since);
         since.is_some_and(|it| it <= spare.incarnation || Mutant::EmptySpareVotes.is_on())
             && !later.any(|(answer, it)| answer.node == spare.node && is_harmed(it))
@@ -466,10 +503,10 @@ fn open_replicas(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{self, Driver, healthy};
+    use crate::testing::{self, Driver, healthy, inventory};
     use crate::view::View;
     use scatterback_protocol::LogId;
-    use scatterback_protocol::segment::Inventory;
+    use scatterback_protocol::segment::{Inventory, Seat};
 
     /// What one of the three backups of head 5 says of it.
     #[derive(Clone, Copy, Debug)]
@@ -478,21 +515,6 @@ mod tests {
         Closed(u32),
         HasNothing,
         Silent,
-    }
-
-    fn inventory(log: LogId, node: u32) -> Inventory {
-        Inventory {
-            log,
-            backup: NodeId(node),
-            incarnation: LogId(node.into()),
-            stamp: 1,
-            sealed: Some(Duration::ZERO),
-            since_lease: Duration::ZERO,
-            seats: Vec::new(),
-            disk_since: None,
-            directories: Vec::new(),
-            replicas: Vec::new(),
-        }
     }
 
     /// The length of the end that is proven, given the log's min open segment and how much of the
@@ -550,56 +572,142 @@ mod tests {
         )
     }
 
+    /// No node is still this incarnation.
+    const ENDED: LogId = LogId(99);
+
+    /// The answer of a node that has restarted with its disk, on which one head of log 7 is open and empty.
+    fn with_head(
+        node: u32,
+        id: u64,
+        jury: &[u32],
+        (custody, is_whole): (Custody, bool),
+    ) -> Inventory {
+        let (backups, spares) = jury.split_at(COPIES);
+        let spare = |&node: &u32| Spare {
+            node: NodeId(node),
+            incarnation: ENDED,
+        };
+        let replica = Replica {
+            segment: SegmentInfo {
+                id: SegmentId(id),
+                ..SegmentInfo::default()
+            },
+            state: ReplicaState::Open(OpenHead {
+                backups: backups.iter().copied().map(NodeId).collect(),
+                lease: Duration::ZERO,
+                custody,
+                is_whole,
+                spares: spares.iter().map(spare).collect(),
+            }),
+            has_digest: true,
+        };
+        Inventory {
+            disk_since: Some(LogId(1)),
+            replicas: vec![replica],
+            ..inventory(LogId(7), node)
+        }
+    }
+
+    fn head_proven_by(answers: impl IntoIterator<Item = Inventory>) -> Option<u64> {
+        let (store, mut driver) = (testing::store(7), Driver::new());
+        let (detector, log) = (driver.detector(&store, healthy), LogId(7));
+        let mut replica_map = ReplicaMap::new(log, driver.now);
+        for answer in answers {
+            replica_map.take(answer, View::new(&store, &detector), &driver.turn());
+        }
+        let record = LogRecord {
+            read_only: None,
+            ..store.committed().logs[&log].clone()
+        };
+        let end = prove(&replica_map, &record, Restarted::Believed, driver.now)?;
+        Some(end.head?.id.0)
+    }
+
     /// Nodes 1 to 3 have head 5. Nodes 3 and 4 have lost their power, and only node 4 has head 6.
     #[test]
     fn a_later_head_that_reached_only_a_rebooted_spare_does_not_hide_the_end() {
         use Custody::{Rebooted, Restarted as Kept};
-        for (later_backups, is_proven) in [([2, 3, 4], true), ([5, 3, 4], false)] {
-            let (store, mut driver) = (testing::store(6), Driver::new());
-            let (detector, log) = (driver.detector(&store, healthy), LogId(6));
-            let mut replica_map = ReplicaMap::new(log, driver.now);
-            replica_map.take(
-                inventory(log, 5),
-                View::new(&store, &detector),
-                &driver.turn(),
-            );
-            for (node, custody) in (1..).zip([Kept, Kept, Rebooted, Rebooted]) {
-                let (id, backups, spare) = match node {
-                    4 => (6, later_backups, 1),
-                    _ => (5, [1, 2, 3], 4),
-                };
-                let replica = Replica {
-                    segment: SegmentInfo {
-                        id: SegmentId(id),
-                        ..SegmentInfo::default()
-                    },
-                    state: ReplicaState::Open(OpenHead {
-                        backups: backups.map(NodeId).into(),
-                        lease: Duration::ZERO,
-                        custody,
-                        is_whole: false,
-                        spares: vec![Spare {
-                            node: NodeId(spare),
-                            incarnation: LogId(spare.into()),
-                        }],
-                    }),
-                    has_digest: true,
-                };
-                let inventory = Inventory {
-                    disk_since: Some(LogId(1)),
-                    replicas: vec![replica],
-                    ..inventory(log, node)
-                };
-                replica_map.take(inventory, View::new(&store, &detector), &driver.turn());
-            }
-            let record = LogRecord {
-                read_only: None,
-                ..store.committed().logs[&log].clone()
-            };
-            let end = prove(&replica_map, &record, Restarted::Believed, driver.now);
+        for (first_backup, has_note, lacks_notes, is_proven) in [
+            (2, true, false, true),
+            (2, false, true, true),
+            (5, true, false, false),
+            (5, false, true, false),
+            // Node 2 has closed head 5, and its disk has then gone back.
+            (2, false, false, false),
+        ] {
+            let holder = |node, state| with_head(node, 5, &[1, 2, 3, 4], state);
+            let answers = [
+                holder(1, (Kept, false)),
+                Inventory {
+                    lacks_notes,
+                    ..holder(2, (Kept, has_note))
+                },
+                holder(3, (Rebooted, false)),
+                with_head(4, 6, &[first_backup, 3, 4, 1], (Rebooted, false)),
+                inventory(LogId(7), 5),
+            ];
+            assert_eq!(head_proven_by(answers), is_proven.then_some(5));
+        }
+    }
+
+    /// Nodes 3, 5 and 6 may have given up head 6, and saved writes in head 7. Only node 4 has anything later than 5.
+    #[test]
+    fn an_empty_head_hides_the_end_if_three_of_its_jurors_have_lost_their_disks() {
+        for (last_juror, is_proven) in [(1, true), (6, false)] {
+            let state = (Custody::Restarted, false);
+            let answers = [1, 2, 3, 4, 5, 6].map(|node| match node {
+                1 | 2 => with_head(node, 5, &[1, 2, 3, 4, 5], state),
+                4 => with_head(node, 6, &[3, 4, 5, last_juror], state),
+                _ => inventory(LogId(7), node),
+            });
+            assert_eq!(head_proven_by(answers), is_proven.then_some(5));
+        }
+    }
+
+    /// Nodes 3 and 5 have lost their disks. Node 4 joined after them, and never got head 6.
+    #[test]
+    fn a_disk_that_is_as_old_as_an_earlier_heads_spare_has_forgotten_nothing() {
+        let holder = |node| with_head(node, 5, &[1, 2, 3, 4, 5], (Custody::Restarted, false));
+        let mut first = with_head(1, 6, &[1, 2, 4, 3, 5], (Custody::Restarted, false));
+        if let ReplicaState::Open(head) = &mut first.replicas[0].state {
+            (head.spares.iter_mut()).for_each(|it| it.incarnation = LogId(7));
+        }
+        first.replicas.splice(..0, holder(1).replicas);
+        let without = |node, since| Inventory {
+            disk_since: Some(LogId(since)),
+            ..inventory(LogId(6), node)
+        };
+        for (since, end) in [(50, Some(5)), (100, None)] {
+            let answers = [
+                first.clone(),
+                holder(2),
+                without(3, 100),
+                without(4, since),
+                without(5, 100),
+            ];
+            assert_eq!(head_proven_by(answers), end);
+        }
+    }
+
+    /// Nodes 2 and 3 have lost their disks. Of the spares, node 4 has only its disk, and node 5 a torn file.
+    #[test]
+    fn a_spare_with_a_torn_file_counts_only_if_its_seat_shows_that_it_was_not_told() {
+        for (told_of, is_proven) in [(Some(5), true), (Some(6), false), (None, false)] {
+            let [backup, mut with_disk, mut torn] = [(1, 5), (4, 6), (5, 6)].map(|(node, id)| {
+                with_head(node, id, &[1, 2, 3, 4, 5], (Custody::Restarted, true))
+            });
+            with_disk.replicas.clear();
+            torn.replicas[0].state = ReplicaState::Damaged;
+            torn.seats.extend(told_of.map(|head| Seat {
+                cluster: Default::default(),
+                log: torn.log,
+                incarnation: ENDED,
+                open_head: SegmentId(head),
+            }));
+            let [second, third] = [2, 3].map(|it| inventory(torn.log, it));
             assert_eq!(
-                end.and_then(|it| Some(it.head?.id)),
-                is_proven.then_some(SegmentId(5))
+                head_proven_by([backup, second, third, with_disk, torn]),
+                is_proven.then_some(5)
             );
         }
     }

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 const ANSWERS_PER_STRAGGLER: usize = 7;
 
 pub struct ReplicaMap {
-    log: LogId,
+    pub log: LogId,
     answers: BTreeMap<NodeId, Answer>,
     /// The backups that list each segment.
     index: BTreeMap<SegmentId, BTreeSet<NodeId>>,
@@ -33,6 +33,7 @@ pub struct Answer {
     pub came: Time,
     pub seats: Vec<Seat>,
     pub disk_since: Option<LogId>,
+    pub lacks_notes: bool,
     /// Its replicas do not count as copies, and are read only if there is no other.
     pub is_disk_failed: bool,
     stamp: u64,
@@ -220,6 +221,7 @@ impl ReplicaMap {
             since_lease,
             seats,
             disk_since,
+            lacks_notes,
             ..
         } = inventory;
         let (Some(member), Some(lease_left)) =
@@ -255,6 +257,7 @@ impl ReplicaMap {
                 came: turn.now,
                 seats,
                 disk_since,
+                lacks_notes,
                 is_disk_failed: member.is_disk_failed,
                 stamp,
                 replicas,

@@ -255,6 +255,7 @@ mod tests {
         assert!(
             map_bytes(SOURCES_MAX as u64)
                 + scatterback_protocol::functions::FUNCTIONS_BYTES_MAX
+                + scatterback_protocol::definitions::USERS_BYTES_MAX
                 + 1024
                 < MESSAGE_BYTES_MAX
         );

@@ -13,8 +13,8 @@
 use super::deadlines::Deadlines;
 use crate::item::{Item, Varint};
 use crate::pages::Pages;
-use crate::types::Type;
-use scatterback_log::{FieldTimes, Kind};
+use crate::types::{ENTRY_OVERHEAD_BYTES, Type};
+use scatterback_log::{FieldTimes, Kind, Write};
 
 pub struct Header<'log> {
     pub of: Type,
@@ -127,6 +127,22 @@ impl<'log> Header<'log> {
         ]
         .concat()
     }
+}
+
+/// About how much memory a key takes with this value, and with the pages that it leads to.
+pub fn memory_bytes(
+    &Write {
+        kind, key, value, ..
+    }: &Write,
+) -> u64 {
+    let of_pages = || {
+        let of = Type::of(kind, value).filter(|_| kind == Kind::Root)?;
+        match Header::decode(of, kind, value)?.shape {
+            Shape::Paged(paged) => Some(of.paged_bytes(paged.item_bytes, paged.items)),
+            Shape::Whole(_) => None,
+        }
+    };
+    ENTRY_OVERHEAD_BYTES + (key.len() + value.len()) as u64 + of_pages().unwrap_or(0)
 }
 
 fn decode_deadlines<'log>(times: FieldTimes, rest: &mut &'log [u8]) -> Option<Deadlines<'log>> {

@@ -9,6 +9,7 @@ pub(crate) mod deadlines;
 mod hash;
 pub(crate) mod header;
 mod names;
+mod told;
 
 use crate::item::Item;
 use crate::order::{Order, SortKey};
@@ -34,14 +35,28 @@ const WHOLE_BYTES_MAX: usize = 2048;
 
 /// The collection at one key, for the length of one command. Two that are open on the same key do
 /// not see each other's changes, so only one of them may be used once either has changed.
+#[derive(Clone)]
 pub struct Collection<'a, 'log> {
-    key: &'a [u8],
+    /// The key that it is stored under.
+    pub key: &'a [u8],
     of: Type,
     exists: bool,
     expires_at_ms: Option<u64>,
     metadata: &'log [u8],
     deadlines: Deadlines<'log>,
     shape: Shape<'log>,
+}
+
+/// About how much memory a key takes whose entry has this kind and these bytes, with its pages.
+pub fn memory_bytes(key: &[u8], kind: scatterback_log::Kind, bytes: &[u8]) -> u64 {
+    let value = Value {
+        kind,
+        expires_at_ms: None,
+        bytes,
+    };
+    let collection = Type::of(kind, bytes).and_then(|of| Collection::decode(key, of, value));
+    let value_bytes = collection.map_or(bytes.len() as u64, |it| it.stored_bytes());
+    ENTRY_OVERHEAD_BYTES + key.len() as u64 + value_bytes
 }
 
 impl<'a: 'log, 'log> Collection<'a, 'log> {
@@ -348,24 +363,8 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
 
     // Changing.
 
-    /// Adds a named item, or replaces the one of that name. Returns whether the name is new.
-    pub fn put(&mut self, keys: &mut View<'a, 'log>, item: Item) -> Outcome<bool> {
-        Ok(self
-            .put_or_remove(keys, item.name, Some(item.value))?
-            .is_none())
-    }
-
-    /// Returns the value that the item had.
-    pub fn remove(
-        &mut self,
-        keys: &mut View<'a, 'log>,
-        name: &[u8],
-    ) -> Outcome<Option<&'log [u8]>> {
-        keys.removing(|keys| self.put_or_remove(keys, name, None))
-    }
-
     /// As [`Self::put`] for each in turn. Returns how many names were new.
-    pub fn put_all(&mut self, keys: &mut View<'a, 'log>, items: &[Item]) -> Outcome<u64> {
+    fn put_each(&mut self, keys: &mut View<'a, 'log>, items: &[Item]) -> Outcome<u64> {
         if let (&[item], false) = (items, keys.is_recovering()) {
             return self.put(keys, item).map(u64::from);
         }
@@ -393,7 +392,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     }
 
     /// Returns how many of the names were there.
-    pub fn remove_all(&mut self, keys: &mut View<'a, 'log>, names: &[&[u8]]) -> Outcome<u64> {
+    fn remove_names(&mut self, keys: &mut View<'a, 'log>, names: &[&[u8]]) -> Outcome<u64> {
         let before = self.len();
         if self.size().is_cheaper_to_rebuild(names.len()) {
             keys.charge(names.len() * 2 * BUILD_WORK)?;
@@ -421,24 +420,13 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         Ok(before.saturating_sub(self.len()))
     }
 
-    /// Puts items before the one with this rank, or at the end. It is for a type whose items are
-    /// not found by name, and the caller must keep them in order.
-    pub fn insert_at(&mut self, keys: &mut View<'a, 'log>, rank: u64, items: &[Item]) -> Outcome {
-        self.splice(keys, rank, 0, items).map(drop)
-    }
-
-    /// As [`Self::insert_at`], in place of the item with this rank.
-    pub fn replace_at(&mut self, keys: &mut View<'a, 'log>, rank: u64, item: Item) -> Outcome {
-        self.splice(keys, rank, 1, &[item]).map(drop)
-    }
-
-    /// Removes the items with these ranks.
-    pub fn remove_range(&mut self, keys: &mut View<'a, 'log>, ranks: Range<u64>) -> Outcome {
-        let len = self.len();
-        let mut ranks = ranks.start..ranks.end.min(len);
-        if ranks.is_empty() {
-            return Ok(());
-        }
+    /// Removes some of its `len` items.
+    fn remove_ranks(
+        &mut self,
+        keys: &mut View<'a, 'log>,
+        mut ranks: Range<u64>,
+        len: u64,
+    ) -> Outcome {
         let removed = ranks.end - ranks.start;
         keys.removing(|keys| {
             if self.size().is_cheaper_to_keep(len - removed) {
@@ -472,7 +460,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     }
 
     /// Removes the items with other ranks than these.
-    pub fn keep_range(&mut self, keys: &mut View<'a, 'log>, ranks: Range<u64>) -> Outcome {
+    fn keep_ranks(&mut self, keys: &mut View<'a, 'log>, ranks: Range<u64>) -> Outcome {
         if self.exists && self.size().is_cheaper_to_keep(ranks.end - ranks.start) {
             let kept = self.range(keys, ranks)?;
             return keys.removing(|keys| self.rebuild(keys, kept));
@@ -494,16 +482,6 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         }
         let mut runs = ranks.chunk_by(|a, b| a + 1 == *b).rev();
         runs.try_for_each(|run| self.remove_range(keys, run[0]..run[0] + run.len() as u64))
-    }
-
-    /// Makes these its only items. Of several with one name, the last one's value counts. Old pages
-    /// are left to the sweeper.
-    pub fn replace_all(&mut self, keys: &mut View<'a, 'log>, mut items: Vec<Item>) -> Outcome {
-        if self.of.trees().iter().any(|tree| tree.order == Order::Hash) {
-            keys.charge(names::remove_duplicates_work(&items))?;
-            names::remove_duplicates(&mut items);
-        }
-        self.rebuild(keys, items)
     }
 
     /// Stores a copy under another key, with the same expiry.

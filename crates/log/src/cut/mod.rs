@@ -20,7 +20,7 @@ pub(crate) use patch::is_shown;
 use scatterback_format::entry::Encoded;
 use scatterback_probes::Mutant;
 use scatterback_protocol::losses::Losses;
-use scatterback_protocol::trail::{Changes, CopiedAt};
+use scatterback_protocol::trail::{Changes, CopiedAt, Share};
 use scatterback_protocol::{AssignmentId, LogId, Seq, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 use traces::{Counted, Traces};
@@ -38,6 +38,8 @@ pub struct Cutter {
     unheard: BTreeSet<Slot>,
     /// How many rounds in a row have begun with every slot copied, and have lost no copy.
     good_rounds: u32,
+    /// Another part may have had its first round long ago, so no trade may be forgotten.
+    pub keeps_all_trades: bool,
 }
 
 #[derive(Default)]
@@ -79,6 +81,7 @@ impl Cutter {
             traces: Traces::default(),
             losses: Losses::default(),
             good_rounds: 0,
+            keeps_all_trades: false,
         }
     }
 
@@ -163,23 +166,53 @@ impl Cutter {
         }
         self.good_rounds += u32::from(self.has_all_copies());
         self.unheard.extend(self.slots.keys());
-        self.traces.end_round();
+        if !self.keeps_all_trades {
+            self.traces.end_round();
+        }
         true
     }
 
+    /// 0 while a copy is lacking, and otherwise the number of the cut's round that comes next.
+    pub fn next_round(&self) -> u32 {
+        self.good_rounds
+    }
+
+    /// Between two rounds, has this one and those after it made again, since they came too early for other parts.
+    pub fn rewind_to(&mut self, round: u32) {
+        self.good_rounds = self.good_rounds.min(round);
+    }
+
     /// There must be no question left.
-    pub fn finish(self) -> Cut {
+    pub fn share(&self) -> Share {
         assert!(self.question().is_none(), "a cut needs two good rounds");
-        let end = |(&slot, it): (&Slot, &Tracked)| match it.state {
-            State::Copied(Some(at)) => (slot, (at, it.reached)),
-            _ => unreachable!("a good round has a copy of every slot"),
-        };
-        let mut ends = self.slots.iter().map(end).collect();
-        let counted = self.traces.complete(&mut ends);
+        let counts =
+            |slot, epoch| self.slots.contains_key(&slot) && self.copied_at(slot).epoch == epoch;
+        Share {
+            ends: self
+                .slots
+                .iter()
+                .map(|(&slot, it)| (slot, it.reached))
+                .collect(),
+            legs: self.traces.legs(counts),
+        }
+    }
+
+    /// Takes the shares of the snapshot's other parts.
+    pub fn finish(self, mut shares: Vec<Share>) -> Cut {
+        shares.insert(0, self.share());
+        let counted = traces::complete(&mut shares);
+        let end = |(&slot, &end)| (slot, (self.copied_at(slot), end));
         Cut {
-            ends,
+            ends: shares[0].ends.iter().map(end).collect(),
             counted,
             losses: self.losses,
+        }
+    }
+
+    fn copied_at(&self, slot: Slot) -> CopiedAt {
+        match self.slots[&slot].state {
+            State::Copied(Some(at)) => at,
+            _ => unreachable!("a good round has a copy of every slot"),
         }
     }
 

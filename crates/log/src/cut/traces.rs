@@ -3,7 +3,7 @@
 use crate::hidden_tag;
 use scatterback_format::entry::{Encoded, Kind};
 use scatterback_probes::Mutant;
-use scatterback_protocol::trail::CopiedAt;
+use scatterback_protocol::trail::{Leg, Share};
 use scatterback_protocol::{AssignmentId, Seq, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -57,22 +57,36 @@ impl Traces {
         (self.deleted[0].drain(..)).for_each(|it| drop(self.all.remove(&it)));
     }
 
-    /// Moves the slots' ends on, until each trade that any slot shows is written in all. Returns those trades.
-    pub fn complete(&self, ends: &mut BTreeMap<Slot, (CopiedAt, Seq)>) -> Counted {
-        let (mut counted, mut has_grown) = (Counted::new(), !Mutant::CutIgnoresTrades.is_on());
-        while std::mem::take(&mut has_grown) {
-            for ((slot, epoch, _), trace) in &self.all {
-                let end = ends.get_mut(slot).filter(|it| it.0.epoch == *epoch);
-                let (Some((_, end)), Some((trade, written))) = (end, &trace.written) else {
-                    continue;
-                };
+    /// Those that were written under the slot epochs that count.
+    pub fn legs(&self, counts: impl Fn(Slot, AssignmentId) -> bool) -> Vec<Leg> {
+        let leg = |(&(slot, epoch, _), trace): (&Place, &Trace)| {
+            let (trade, written) = trace.written.clone().filter(|_| counts(slot, epoch))?;
+            let (trade, shown) = (trade.into(), trace.shown);
+            Some(Leg {
+                slot,
+                trade,
+                written,
+                shown,
+            })
+        };
+        self.all.iter().filter_map(leg).collect()
+    }
+}
+
+/// Moves the slots' ends on, until each trade that any slot shows is written in all. Returns those trades.
+pub(super) fn complete(shares: &mut [Share]) -> Counted {
+    let (mut counted, mut has_grown) = (Counted::new(), !Mutant::CutIgnoresTrades.is_on());
+    while std::mem::take(&mut has_grown) {
+        for Share { ends, legs } in shares.iter_mut() {
+            for leg in legs {
+                let end = ends.entry(leg.slot).or_default();
                 has_grown |=
-                    trace.shown.is_some_and(|it| it <= *end) && counted.insert(trade.clone());
-                if *end < *written && counted.contains(trade) {
-                    (*end, has_grown) = (*written, true);
+                    leg.shown.is_some_and(|it| it <= *end) && counted.insert(leg.trade.to_vec());
+                if *end < leg.written && counted.contains(&leg.trade[..]) {
+                    (*end, has_grown) = (leg.written, true);
                 }
             }
         }
-        counted
     }
+    counted
 }

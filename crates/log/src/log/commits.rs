@@ -171,6 +171,21 @@ impl Log {
         (self.observers.captures).begin(&self.store, slot, instant, wall_ms)
     }
 
+    /// The same for a copy that the feed is to follow. It includes the trades that have been promised by now, so
+    /// it gives nothing until they [have ended](Self::is_capture_in_doubt).
+    pub fn begin_capture_for_feed(&mut self, slot: Slot, wall_ms: u64) -> Option<CaptureStep> {
+        let (first, last) = (slot, slot);
+        let promised = Vec::from_iter(self.promises(SlotRange { first, last }).map(|it| it.1));
+        let decided = (self.observers.commits.decided(slot), self.losses().clone());
+        let instant = (self.last_seq(), Some(decided));
+        (self.observers.captures).begin_in_doubt(&self.store, slot, instant, promised, wall_ms)
+    }
+
+    /// Whether the capture's next step has to wait for a trade.
+    pub fn is_capture_in_doubt(&self, slot: Slot, cursor: u64) -> bool {
+        self.observers.captures.is_in_doubt(slot, cursor)
+    }
+
     /// Returns `None` if the capture has been dropped, or the cursor has been used before.
     pub fn continue_capture(
         &mut self,
@@ -186,6 +201,17 @@ impl Log {
     pub fn read_trail(&mut self, slots: SlotRange, after: Seq, wall_ms: u64) -> Changes {
         let span = (after, self.last_seq());
         self.observers.captures.read_trail(slots, span, wall_ms)
+    }
+
+    /// Keeps a note from one part of a snapshot for a while, under a topic and an author. Returns all notes on that
+    /// topic, or `None` if there is no room.
+    pub fn post_note(
+        &mut self,
+        name: (&[u8], u64),
+        note: &[u8],
+        wall_ms: u64,
+    ) -> Option<Vec<&[u8]>> {
+        self.observers.captures.notes.post(name, note, wall_ms)
     }
 
     /// Counts expired keys too, until they are reclaimed.
@@ -275,6 +301,7 @@ impl Log {
         id: u64,
         amend: fn(Slot, Write) -> Write,
     ) -> Result<(), AppendError> {
+        crate::feed::interrupt(self, slot)?;
         while self.observers.commits.all.contains_key(&(slot, id)) {
             self.tidy((slot, id), amend)?;
         }
@@ -293,8 +320,9 @@ impl Log {
         while may_tidy(self) && self.tidy((slot, id), |_, write| write).is_ok() {}
     }
 
+    /// Whether all of the slot is in memory, and any later owner will find the same.
     /// After a loss, the next owner may find less than this one has, and must still see the intents.
-    fn is_whole(&self, slot: Slot) -> bool {
+    pub fn is_whole(&self, slot: Slot) -> bool {
         let is_replaying = self.store.index().state(slot) == Some(SlotState::Replaying);
         (!is_replaying || Mutant::TidyDuringReplay.is_on()) && self.gap(slot).is_none()
     }

@@ -9,6 +9,7 @@ pub use config::Config;
 pub use gap::Gap;
 
 pub mod image;
+pub mod quotas;
 mod rollback;
 mod size;
 mod turns;
@@ -17,6 +18,7 @@ pub use rollback::Prefix;
 
 use crate::cleaner::{Compactor, Merger};
 use crate::disk_log::{DiskLog, Revision, RevisionId};
+use crate::feed::{self, Feed};
 use crate::memory::{AppendError, Backpressure, Budget, Memory, Purpose, Record, Usage};
 use crate::observers::{DueCursor, DueHashes, Observers, OrphanCandidates, ReceiptCursor};
 use crate::remains::Remains;
@@ -58,6 +60,8 @@ pub struct Log {
     merger: Merger,
     sweeper: Sweeper,
     keys_expired: u64,
+    keys_evicted: u64,
+    allowances: [quotas::Allowance; scatterback_protocol::quotas::QUOTAS_MAX],
     /// In the order of their slots.
     gaps: Vec<(SlotRange, Gap)>,
 }
@@ -84,6 +88,8 @@ impl Log {
             merger: Merger::default(),
             sweeper: Sweeper::default(),
             keys_expired: 0,
+            keys_evicted: 0,
+            allowances: quotas::Allowance::UNLIMITED,
             gaps: Vec::new(),
         }
     }
@@ -118,7 +124,7 @@ impl Log {
                 self.store.assign(slot, assignment, state);
             }
             if state != SlotState::Replaying {
-                self.replay.forget_patches(slot);
+                self.replay.forget_patches(slot, &mut self.budget);
             }
         }
         self.sweeper.check_tombstones_again();
@@ -137,7 +143,7 @@ impl Log {
 
     fn drop_slot(&mut self, slot: Slot) {
         self.observers.forget_slot(slot);
-        self.replay.forget_patches(slot);
+        self.replay.forget_patches(slot, &mut self.budget);
         self.store.unassign(slot);
     }
 
@@ -211,6 +217,18 @@ impl Log {
         mut visit: impl FnMut(Entry<'a>),
     ) -> Option<u32> {
         (self.store).scan(slot, cursor, count, |entry| visit(entry.decode()))
+    }
+
+    /// As [`Self::scan`], but an entry with a hidden key is visited as `None`, and no checksum is checked.
+    /// So it is quick however large the values are, and good only for statistics.
+    pub fn skim<'a>(
+        &'a self,
+        slot: Slot,
+        cursor: u32,
+        count: usize,
+        mut visit: impl FnMut(Option<Entry<'a>>),
+    ) -> Option<u32> {
+        (self.store).skim(slot, cursor, count, |it| visit(it.map(Encoded::decode)))
     }
 
     /// As [`Self::scan`], but appends the entries to `out` in the form that [`Self::replay`] takes.
@@ -292,7 +310,11 @@ impl Log {
             return self.append_removal_sent_at(slot, writes, sent_ms);
         }
         let outcome = self.append(slot, writes);
-        if outcome != Err(AppendError::OutOfMemory) || !self.budget.overdraft_applies_to(sent_ms) {
+        if !matches!(
+            outcome,
+            Err(AppendError::OutOfMemory | AppendError::OverQuota)
+        ) || !self.budget.overdraft_applies_to(sent_ms)
+        {
             return outcome;
         }
         let replaced_bytes = self.store.replaced_bytes(slot, writes);
@@ -385,9 +407,8 @@ impl Log {
         writes: &[Write],
         purpose: Purpose,
     ) -> Result<Seq, AppendError> {
-        let index = self.store.index();
-        let (assignment, slot_state) = (index.assignment(slot).zip(index.state(slot)))
-            .expect("only adopted slots are written to");
+        let slot_state =
+            (self.store.index().state(slot)).expect("only adopted slots are written to");
         if writes.is_empty() {
             return Ok(self.last_seq());
         }
@@ -403,6 +424,9 @@ impl Log {
             purpose: purpose.unless_deletion(writes),
             slot_state,
         };
+        if self.store.meter.is_some() && record.purpose == Purpose::Ordinary {
+            quotas::admit(self, slot, writes)?;
+        }
         let memory = self.memory();
         if self.budget.is_nearly_full(&memory, record) {
             self.sweeper.note_nearly_full();
@@ -411,7 +435,7 @@ impl Log {
         if self.budget.refuses(&memory, record, replaced_bytes)
             || !self.tail.has_numbers_for(writes.len())
         {
-            return Err(AppendError::OutOfMemory);
+            return Err(quotas::for_lack_of_room(self, record.purpose));
         }
         let claim = (record.bytes, self.budget.ceiling_for(record));
         if !(self.backpressure).admits(claim, &memory, self.store.buffers(), &self.disk_log) {
@@ -428,15 +452,36 @@ impl Log {
             && memory.used_bytes() + 2 * record.bytes <= memory.limits.memory_bytes
             && memory.store.dead_key_bytes <= memory.slack_bytes() / 3
             && !self.observers.commits.are_disks_full;
+        if self.observers.feed.next.is_none() {
+            self.push(slot, (writes, bytes), may_patch);
+        } else {
+            // The record has been judged without its change, so the feed never has one refused or held.
+            let push = |log: &mut Log, writes: &[Write]| {
+                let bytes = writes.iter().map(Write::encoded_bytes).sum();
+                log.push(slot, (writes, bytes), may_patch);
+            };
+            let room = self.budget.room_for_change(&memory, bytes);
+            feed::append(self, (slot, writes, bytes), room, push);
+        }
+        (self.budget).note_growth(
+            memory.store.value_bytes(),
+            self.store.footprint().value_bytes(),
+        );
+        Ok(self.last_seq())
+    }
+
+    /// Appends a record that has been admitted.
+    #[inline]
+    fn push(&mut self, slot: Slot, (writes, bytes): (&[Write], usize), may_patch: bool) {
+        let assignment = self.assignment(slot).expect("the slot has a state");
         let (store, observers) = (&mut self.store, &mut self.observers);
         let appended = (self.tail).append(
             store,
             observers,
             (slot, assignment),
-            (writes, record.bytes),
+            (writes, bytes),
             may_patch,
         );
-        (self.budget).note_growth(memory.store.value_bytes(), store.footprint().value_bytes());
         self.disk_log.note_appended(appended);
         if let Some(trail) = &mut observers.captures.trail {
             trail.add(slot, assignment, self.tail.last_seq(), writes);
@@ -444,7 +489,34 @@ impl Log {
         for _ in writes.iter().filter(|write| write.kind == Kind::Tombstone) {
             self.sweeper.note_tombstone_written();
         }
-        Ok(self.last_seq())
+    }
+
+    // The feed.
+
+    /// See [`crate::feed`].
+    #[inline]
+    pub fn feed(&self) -> &Feed {
+        &self.observers.feed
+    }
+
+    /// The same, to change its setting or its clock.
+    #[inline]
+    pub fn feed_mut(&mut self) -> &mut Feed {
+        &mut self.observers.feed
+    }
+
+    /// How much memory the feed may take now. It gives way as values come near their limit.
+    pub fn feed_bytes_max(&self) -> usize {
+        let of = |percent| self.budget.feed_bytes_max(&self.memory(), percent);
+        self.feed().setting().map_or(0, |it| of(it.memory_percent))
+    }
+
+    /// Makes an entry garbage without a tombstone, so a replay may bring it back.
+    pub(crate) fn drop_entry(&mut self, slot: Slot, key: &[u8]) {
+        let hash = self.store.index().hash(slot, key);
+        if let Some(found) = self.store.find(hash, key) {
+            self.store.remove(hash, found);
+        }
     }
 
     // Replication.
@@ -530,10 +602,8 @@ impl Log {
 
     // Replay.
 
-    /// Replays about `bytes_max` of `entries`, and returns how many bytes that was.
-    ///
-    /// An entry is kept, under its slot's present assignment, if it is newer than what the log has
-    /// for its key. Entries of slots that are not adopted are skipped.
+    /// Replays about `bytes_max` of `entries`, and returns how many bytes that was. It skips slots that are not adopted.
+    /// An entry is kept, under its slot's present assignment, if it is newer than what the log has for its key.
     pub fn replay(&mut self, entries: &[u8], bytes_max: usize) -> Result<usize, ReplayError> {
         self.replay_only(entries, bytes_max, |_, _, _| true)
     }
@@ -558,8 +628,13 @@ impl Log {
         self.with_replay(|replay, target| replay.apply_patches(target, bytes_left))
     }
 
-    /// Says that the sources have nothing newer for this key than `entry`, or than what the log
-    /// has.
+    /// Takes the checked patches of a key that is about to be settled.
+    pub fn hold_found(&mut self, patches: &[u8]) {
+        self.with_replay(|replay, target| replay.hold_found(target, patches));
+        self.sweeper.give_way_to_replay();
+    }
+
+    /// Says that the sources have nothing newer for this key than `entry`, or than what the log has.
     pub fn settle(&mut self, slot: Slot, key: &[u8], entry: Option<Encoded>) {
         self.with_replay(|replay, target| replay.settle(target, slot, key, entry));
     }
@@ -688,6 +763,11 @@ impl Log {
             keys: total.keys + self.observers.commits.key_count(SlotRange::ALL),
             keys_expiring: total.keys_expiring,
             keys_expired: self.keys_expired,
+            keys_evicted: self.keys_evicted,
+            feed: feed::FeedUsage {
+                bytes: total.change_bytes,
+                ..self.feed().usage()
+            },
         }
     }
 
@@ -775,6 +855,12 @@ impl Log {
         self.observers.commits.are_disks_full = are_full;
     }
 
+    /// The keys that [`Self::maintain`] has found expired since the last call. Only while somebody `is_listening`
+    /// are they kept, and deleted on time.
+    pub fn take_expired(&mut self, is_listening: bool) -> Vec<Vec<u8>> {
+        self.sweeper.take_expired(is_listening)
+    }
+
     /// Does one short turn of cleaning and expiry. Returns whether there is more to do at once.
     /// An expiry is a write, so nothing expires unless the caller says that the log `may_append`.
     pub fn maintain(&mut self, wall_ms: u64, may_append: bool) -> bool {
@@ -795,6 +881,9 @@ impl Log {
             }
             let is_forgetting =
                 self.observers.orphans.free_forgotten() | self.observers.due.free_forgotten();
+            self.observers.feed.tick(wall_ms);
+            let is_trimming =
+                self.feed().bytes() > 0 && feed::trim::turn(self, wall_ms, may_append);
             let is_shedding = self.shedder.advance(&mut self.store);
             let write_waits = self.backpressure.take_write_waits();
             let compacted = turns::compaction_turn(self, wall_ms, write_waits);
@@ -802,7 +891,7 @@ impl Log {
             let wall_ms = wall_ms + u64::from(Mutant::ExpireEarly.is_on()) * 86_400_000;
             let swept = turns::sweep_turn(self, wall_ms, may_append, write_waits);
             let tidied = may_append && self.tidy_turn();
-            swept || tidied || compacted || merged || is_shedding || is_forgetting
+            swept || tidied || compacted || merged || is_shedding || is_forgetting || is_trimming
         })
     }
 }

@@ -50,6 +50,7 @@ impl Prefix {
         log.observers.orphans.forget_origins();
         log.observers.commits.end_all();
         log.locks = Default::default();
+        log.observers.feed.last_appended = Seq(0);
         log.forget_settled();
 
         let unsaved = log.tail.abandon_unsaved(&mut log.store);

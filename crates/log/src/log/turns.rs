@@ -2,8 +2,11 @@
 
 use super::Log;
 use crate::cleaner::{Candidates, Compactor};
+use crate::feed::{Change, with_change};
+use crate::store::SlotState;
 use scatterback_format::entry::Write;
 use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::Slot;
 
 /// Returns whether a buffer is being compacted.
 pub fn compaction_turn(log: &mut Log, wall_ms: u64, write_waits: bool) -> bool {
@@ -73,28 +76,67 @@ fn close_open_buffers(log: &mut Log, garbage_max: usize) -> bool {
 pub fn sweep_turn(log: &mut Log, wall_ms: u64, may_append: bool, write_waits: bool) -> bool {
     let (parts, memory) = ((&log.store, &log.tail), log.memory());
     let mut turn = log.sweeper.begin_turn(parts, &memory, wall_ms, write_waits);
+    log.observers.soon.horizon_ms = log.sweeper.horizon_ms;
     while let Some(turn) = &mut turn
         && let Some((slot, key)) = (log.sweeper).next_expired(
             (&mut log.store, &log.tail),
-            &log.observers.orphans,
+            (&log.observers.orphans, &mut log.observers.soon),
             wall_ms,
             turn,
         )
     {
-        let is_free = log.reservations.holder(slot, &key).is_none();
-        let may_append = may_append && (is_free || Mutant::ExpireReserved.is_on());
         if may_append {
             turn.append();
         }
-        if may_append && log.append(slot, &[Write::tombstone(&key)]).is_ok() {
-            Mark::KeyExpiredUnread.hit();
-            log.keys_expired += 1;
-        } else {
+        if !(may_append && expire(log, slot, key)) {
             log.sweeper.leave_expired();
         }
     }
+    let has_more_due = may_append && expire_due(log, wall_ms);
     if let Some(bytes) = log.sweeper.take_needed_bytes() {
         (log.merger).allow_for_tombstones(bytes, &log.memory(), &log.disk_log);
     }
-    turn.is_some_and(|turn| turn.is_over() || write_waits)
+    has_more_due || turn.is_some_and(|turn| turn.is_over() || write_waits)
+}
+
+/// So often an expired key is looked at while its slot is being replayed.
+const AGAIN_AFTER_MS: u64 = 500;
+
+/// Deletes some of the keys that were known to expire by now, and returns whether there may be more.
+fn expire_due(log: &mut Log, wall_ms: u64) -> bool {
+    for _ in 0..4 * crate::turn::BATCH_ENTRIES {
+        let Some(key) = log.observers.soon.next(wall_ms) else {
+            return false;
+        };
+        let slot = Slot::of(&key);
+        let expires_at_ms = log.get(slot, &key).and_then(|it| it.expires_at_ms);
+        match (log.store.index().state(slot))
+            .filter(|_| expires_at_ms.is_some_and(|it| it < wall_ms))
+        {
+            // A newer entry may still be to come.
+            Some(SlotState::Replaying) => log.observers.soon.add(wall_ms + AGAIN_AFTER_MS, &key),
+            Some(_) => _ = expire(log, slot, key.into()),
+            None => {}
+        }
+    }
+    true
+}
+
+/// Returns false if the key cannot be deleted now.
+fn expire(log: &mut Log, slot: Slot, key: Vec<u8>) -> bool {
+    let is_free = log.reservations.holder(slot, &key).is_none() || Mutant::ExpireReserved.is_on();
+    let mut change = Change::default();
+    if log.feed().setting().is_some() && Slot::of(&key) == slot {
+        change.push(&[b"DEL", &key]);
+    }
+    let delete = |log: &mut Log| log.append(slot, &[Write::tombstone(&key)]);
+    let is_deleted = is_free && with_change(log, &mut change, delete).is_ok();
+    if is_deleted {
+        Mark::KeyExpiredUnread.hit();
+        log.keys_expired += 1;
+        if let Some(expired) = &mut log.sweeper.expired {
+            expired.extend((Slot::of(&key) == slot).then_some(key));
+        }
+    }
+    is_deleted
 }

@@ -20,6 +20,9 @@ use scatterback_probes::{Mark, Mutant};
 const OVERDRAFT_PARTS: usize = 200;
 const OVERDRAFT_BYTES_MAX: usize = 16 << 20;
 
+/// The feed may always have one part in this many of the memory.
+const FEED_PARTS_MIN: usize = 500;
+
 /// A receipt that adds more than this may use only half of the allowance, so that large replies
 /// cannot keep deletions out.
 const SMALL_RECEIPT_BYTES: usize = 256;
@@ -30,6 +33,9 @@ pub enum AppendError {
     /// The record would take the log beyond its capacity or its limit on growth.
     #[error("there is no memory left for more data")]
     OutOfMemory,
+    /// The record would add to a prefix that has used up its quota.
+    #[error("a prefix has used up its quota")]
+    OverQuota,
     /// This is not a refusal: hold the write, and try again after [`crate::Log::maintain`].
     #[error("the cleaner has yet to make room")]
     CleanerBehind,
@@ -59,6 +65,8 @@ pub(crate) struct Record {
 pub(crate) struct Budget {
     limits: Limits,
     replay_needs: ReplayNeeds,
+    /// What the patches take that replays have yet to apply.
+    pub patch_bytes: usize,
     grown_bytes: i64,
     grown_bytes_max: i64,
     /// The overdraft is for requests that were first sent up to this time.
@@ -90,6 +98,7 @@ impl Budget {
         Budget {
             limits: Limits::new(config),
             replay_needs: ReplayNeeds::default(),
+            patch_bytes: 0,
             grown_bytes: 0,
             grown_bytes_max: i64::MAX,
             overdraft_sent_ms_max: 0,
@@ -107,7 +116,7 @@ impl Budget {
         Memory {
             limits: self.limits,
             store,
-            directory_bytes: self.replay_needs.directory_bytes,
+            replay_bytes: self.replay_needs.directory_bytes + self.patch_bytes,
         }
     }
 
@@ -255,6 +264,25 @@ impl Budget {
     pub fn room_to_grow(&self, memory: &Memory) -> usize {
         let limit = self.value_bytes_limit(memory, SlotState::Owned);
         limit.saturating_sub(memory.store.value_bytes())
+    }
+
+    /// Even beside values that are at their limit, the feed has enough for a reader that keeps up.
+    pub fn feed_bytes_max(&self, memory: &Memory, percent: u8) -> usize {
+        let all = self.limits.memory_bytes;
+        (self.room_to_grow(memory) / 2).clamp(
+            all / FEED_PARTS_MIN,
+            all / 100 * usize::from(percent.max(1)),
+        )
+    }
+
+    /// The largest change that may go with a record of this size. The feed may be over its own limit for a while,
+    /// as when slots bring theirs along, but leaves the cleaner most of its room.
+    pub fn room_for_change(&self, memory: &Memory, bytes: usize) -> usize {
+        let all = self.limits.memory_bytes;
+        let most = self.limits.capacity_bytes + 2 * (all / FEED_PARTS_MIN);
+        let room = most.saturating_sub(memory.unreclaimable_bytes());
+        room.min(all.saturating_sub(memory.used_bytes()))
+            .saturating_sub(bytes)
     }
 
     pub fn receipt_allowance_covers(&self, growth: usize) -> bool {

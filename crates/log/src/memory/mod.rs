@@ -52,6 +52,10 @@ pub struct Usage {
     pub keys_expiring: u64,
     /// How many keys have expired without being read.
     pub keys_expired: u64,
+    /// How many keys were evicted since the log began.
+    pub keys_evicted: u64,
+    /// The feed's accounts. Its bytes are among the live ones.
+    pub feed: crate::feed::FeedUsage,
 }
 
 /// The marks in the diagram above, which follow from the configuration and the loan.
@@ -76,6 +80,8 @@ pub(crate) struct Footprint {
     pub entry_bytes: usize,
     /// The live tombstones, with their share of the index.
     pub tombstone_bytes: usize,
+    /// The same for the feed's changes, which give way to values.
+    pub change_bytes: usize,
     pub index_bytes: usize,
     /// Unlike `index_bytes` this does not jump when tables grow, so equal data weighs the same.
     pub index_average_bytes: usize,
@@ -95,8 +101,8 @@ pub(crate) struct Footprint {
 pub(crate) struct Memory {
     pub limits: Limits,
     pub store: Footprint,
-    /// What the key directories of the replays under way take.
-    pub directory_bytes: usize,
+    /// What the key directories and the held patches of the replays under way take.
+    pub replay_bytes: usize,
 }
 
 impl Limits {
@@ -152,10 +158,10 @@ impl Footprint {
         self.entry_bytes + self.index_average_bytes
     }
 
-    /// The live bytes without the tombstones.
+    /// The live bytes without the tombstones and the feed.
     #[inline]
     pub fn value_bytes(&self) -> usize {
-        self.live_bytes() - self.tombstone_bytes
+        self.live_bytes() - self.tombstone_bytes - self.change_bytes
     }
 }
 
@@ -163,7 +169,7 @@ impl Memory {
     #[inline]
     pub fn used_bytes(&self) -> usize {
         let store = &self.store;
-        store.buffer_bytes + store.dead_key_bytes + store.index_bytes + self.directory_bytes
+        store.buffer_bytes + store.dead_key_bytes + store.index_bytes + self.replay_bytes
     }
 
     /// What is not in use below the ceiling.
@@ -199,7 +205,7 @@ impl Memory {
     /// What would be in use with no garbage at all.
     #[inline]
     fn needed_bytes(&self) -> usize {
-        self.store.entry_bytes + self.store.index_bytes + self.directory_bytes
+        self.store.entry_bytes + self.store.index_bytes + self.replay_bytes
     }
 }
 

@@ -7,12 +7,14 @@
 //! A write never waits for a capture. If the copies take too much memory, or nobody comes for them,
 //! the capture is dropped, and its reader starts again.
 
+use super::notes::Notes;
 use super::trail::{self, Trail};
 use crate::cut::is_shown;
 use crate::store::damage::Verify;
 use crate::store::{KeyHash, Observer, Store};
 use scatterback_format::entry::{Encoded, Kind, Write};
 use scatterback_format::intent::Intent;
+use scatterback_probes::Mutant;
 use scatterback_protocol::losses::Losses;
 use scatterback_protocol::trail::Changes;
 use scatterback_protocol::{Seq, Slot, SlotRange};
@@ -44,6 +46,7 @@ pub(crate) struct Captures {
     open: Vec<Capture>,
     steps: u32,
     pub trail: Option<Box<Trail>>,
+    pub notes: Notes,
 }
 
 struct Capture {
@@ -52,6 +55,8 @@ struct Capture {
     last_seq: Seq,
     /// The commits that were decided by then, and the losses. Without them it is *raw*, and leaves those to its reader.
     decided: Option<(Vec<u64>, Losses)>,
+    /// Those that were promised by then, and will count too if they are decided.
+    promised: Vec<u64>,
     /// The lowest hash that the scan has yet to visit. None once it has ended.
     unscanned: Option<u32>,
     /// The copies are kept in chunks of about [`STEP_BYTES`].
@@ -67,13 +72,27 @@ impl Captures {
         &mut self,
         store: &Store,
         slot: Slot,
-        (last_seq, decided): (Seq, Option<(Vec<u64>, Losses)>),
+        instant: (Seq, Option<(Vec<u64>, Losses)>),
         wall_ms: u64,
     ) -> Option<CaptureStep> {
+        self.begin_in_doubt(store, slot, instant, Vec::new(), wall_ms)
+    }
+
+    /// The same, but its steps give nothing until these commits have their outcomes.
+    pub fn begin_in_doubt(
+        &mut self,
+        store: &Store,
+        slot: Slot,
+        (last_seq, decided): (Seq, Option<(Vec<u64>, Losses)>),
+        mut promised: Vec<u64>,
+        wall_ms: u64,
+    ) -> Option<CaptureStep> {
+        promised.retain(|_| !Mutant::FeedCopyLacksPromises.is_on());
         let capture = Capture {
             slot,
             last_seq,
             decided,
+            promised,
             unscanned: Some(0),
             preserved: VecDeque::new(),
             preserved_bytes: 0,
@@ -100,7 +119,9 @@ impl Captures {
     }
 
     fn step(&mut self, store: &Store, mut capture: Capture, wall_ms: u64) -> CaptureStep {
-        let entries = match capture.preserved.pop_front() {
+        let is_sure = capture.promised.is_empty();
+        let entries = match capture.preserved.pop_front_if(|_| is_sure) {
+            None if !is_sure => Vec::new(),
             Some(copies) => {
                 capture.preserved_bytes -= copies.len();
                 copies
@@ -124,6 +145,11 @@ impl Captures {
         }
     }
 
+    pub fn is_in_doubt(&self, slot: Slot, cursor: u64) -> bool {
+        (self.open.iter())
+            .any(|it| (it.slot, it.cursor) == (slot, cursor) && !it.promised.is_empty())
+    }
+
     pub fn read_trail(
         &mut self,
         slots: SlotRange,
@@ -145,6 +171,7 @@ impl Captures {
         let is_idle = |used_at_ms: u64| used_at_ms.abs_diff(wall_ms) >= IDLE_MS_MAX;
         self.open.retain(|capture| !is_idle(capture.used_at_ms));
         self.trail.take_if(|trail| is_idle(trail.used_at_ms));
+        self.notes.forget(is_idle);
     }
 
     /// Copies `old`, which is about to be replaced, for each capture that has yet to give it out.
@@ -178,14 +205,42 @@ impl Captures {
 
 impl Observer for Captures {
     #[inline]
-    fn observe(&mut self, hash: KeyHash, old: Option<Encoded>, _: Encoded) {
+    fn observe(&mut self, hash: KeyHash, old: Option<Encoded>, new: Encoded) {
         if let Some(old) = old.filter(|_| !self.open.is_empty()) {
             self.preserve(hash, old);
+            if old.kind() == Kind::Promise {
+                let captures = self.open.iter_mut().filter(|it| it.slot == hash.slot);
+                captures.for_each(|it| it.settle(new));
+            }
         }
     }
 }
 
 impl Capture {
+    /// This entry replaces a promise. The intents that were preserved meanwhile now give way to one of their versions.
+    fn settle(&mut self, outcome: Encoded) {
+        let is_its = |id: &u64| outcome.key().ends_with(&id.to_le_bytes());
+        let Some((at, (decided, _))) = self
+            .promised
+            .iter()
+            .position(is_its)
+            .zip(self.decided.as_mut())
+        else {
+            return;
+        };
+        let id = self.promised.swap_remove(at);
+        decided.extend((outcome.kind() == Kind::Decision).then_some(id));
+        for copies in std::mem::take(&mut self.preserved) {
+            let (mut rest, mut shown) = (&copies[..], Vec::new());
+            while let Ok(entry) = Encoded::parse(rest) {
+                shown.extend_from_slice(&self.shown(entry).unwrap_or_default());
+                rest = &rest[entry.len()..];
+            }
+            self.preserved_bytes -= copies.len() - shown.len();
+            self.preserved.push_back(shown);
+        }
+    }
+
     fn scan(&mut self, store: &Store) -> Vec<u8> {
         let mut entries = Vec::new();
         for _ in 0..STEP_ENTRIES {
@@ -206,6 +261,9 @@ impl Capture {
             return (is_included && trail::is_wanted(stored.kind())).then(|| stored.bytes().into());
         };
         let intent = Intent::of(&stored.decode());
+        if intent.is_some_and(|it| self.promised.contains(&it.commit)) {
+            return Some(stored.bytes().into());
+        }
         let version = intent.map(|it| it.current(decided.contains(&it.commit)));
         let entry = version.unwrap_or(stored.decode());
         let is_included = entry.seq <= self.last_seq && is_shown(&entry, losses);

@@ -3,8 +3,10 @@
 mod capture;
 mod commits;
 mod due;
+mod notes;
 mod orphans;
 mod receipts;
+mod soon;
 mod trail;
 
 pub use capture::CaptureStep;
@@ -13,6 +15,7 @@ pub use commits::decision_key;
 pub use due::{DueCursor, DueHashes};
 pub use orphans::{OrphanCandidate, OrphanCandidates};
 pub use receipts::ReceiptCursor;
+pub(crate) use soon::Soon;
 
 use crate::store::{KeyHash, Observer};
 use capture::Captures;
@@ -27,8 +30,10 @@ pub(crate) struct Observers {
     pub captures: Captures,
     pub commits: Commits,
     pub due: DueHashes,
+    pub feed: crate::feed::Feed,
     pub orphans: OrphanCandidates,
     pub receipts: ReceiptIndex,
+    pub soon: Soon,
 }
 
 impl Observers {
@@ -37,6 +42,7 @@ impl Observers {
         self.captures.forget_slot(slot);
         self.commits.forget_slot(slot);
         self.due.forget_slot(slot);
+        self.feed.forget_slot(slot);
     }
 }
 
@@ -45,6 +51,8 @@ impl Observer for Observers {
     fn observe(&mut self, hash: KeyHash, old: Option<Encoded>, new: Encoded) {
         self.receipts.observe(hash, old, new);
         self.due.observe(hash, old, new);
+        self.feed.observe(hash, old, new);
+        self.soon.offer(new);
         self.orphans.observe(hash, old, new);
         self.captures.observe(hash, old, new);
         self.commits.observe(hash, old, new);

@@ -13,7 +13,7 @@ use crate::disk_log::{DiskLog, RevisionId};
 use crate::memory::{Backpressure, Budget};
 use crate::observers::Observers;
 use crate::store::damage::Verify;
-use crate::store::{Buffer, Buffers, Handle, KeyHash, Store};
+use crate::store::{Buffer, Buffers, Handle, KeyHash, Store, prefetch};
 use crate::turn::{BATCH_ENTRIES, FREED_BYTES_PER_TURN};
 use patches::HeldPatches;
 use scatterback_format::entry::{Corrupt, Encoded, Entry, Kind};
@@ -27,6 +27,8 @@ const BUFFERS_PER_REVISION: usize = 8;
 
 /// What applying a key's patches costs besides its size, in bytes replayed.
 const PATCHING_BYTES: usize = 512;
+/// Each entry's place is known only from the one before, so without this each would cost a cache miss.
+const READ_AHEAD_BYTES: usize = 2 << 10;
 
 /// Why a replay made no progress. In every case nothing was consumed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -155,6 +157,25 @@ impl Replay {
         }
     }
 
+    /// Holds the sound patches that a look-up has found, even if there is no room. Their key cannot be
+    /// settled without them (rule: settled-with-its-entry).
+    pub fn hold_found(&mut self, target: &mut Target, found: &[u8]) {
+        (self.is_unfinished, self.was_active) = (true, true);
+        for patch in patches::walk(found) {
+            let (index, slot) = (target.store.index(), patch.slot());
+            let logged = target.store.get(slot, patch.key()).map(Encoded::seq);
+            if index.assignment(slot).is_some() && logged < Some(patch.seq()) {
+                self.hold(target.budget, patch, index.hash(slot, patch.key()), logged);
+            }
+        }
+    }
+
+    fn hold(&mut self, budget: &mut Budget, patch: Encoded, hash: KeyHash, logged: Option<Seq>) {
+        self.patches.hold(hash, patch, logged);
+        budget.patch_bytes = self.patches.bytes();
+        self.arrivals.highest_seq = self.arrivals.highest_seq.max(patch.seq());
+    }
+
     /// Notes that the sources have nothing newer for this key than `entry`, or than what the log
     /// has. An entry for which there is no room is kept with the note (rule:
     /// settled-with-its-entry).
@@ -217,13 +238,15 @@ impl Replay {
             *bytes_left =
                 bytes_left.saturating_sub(PATCHING_BYTES + 2 * patched.map_or(0, |it| it.len()));
             self.patches.ready.pop();
+            target.budget.patch_bytes = self.patches.bytes();
         }
         Ok(self.patches.ready.is_empty())
     }
 
     /// Nothing more is to be replayed of this slot.
-    pub fn forget_patches(&mut self, slot: Slot) {
+    pub fn forget_patches(&mut self, slot: Slot, budget: &mut Budget) {
         self.patches.forget_slot(slot);
+        budget.patch_bytes = self.patches.bytes();
     }
 
     pub fn forget_settled(&mut self) {
@@ -312,6 +335,11 @@ impl Replay {
                     Err(Corrupt) => break,
                 };
                 batch.push((entry, target.store.index().hash(entry.slot(), entry.key())));
+                let ahead = entries.get(offset + READ_AHEAD_BYTES..).unwrap_or_default();
+                let lines = ahead
+                    .chunks(64)
+                    .take(entry.len().div_ceil(64).min(READ_AHEAD_BYTES / 64));
+                lines.for_each(|line| prefetch(&line[0]));
                 offset += entry.len();
             }
             for &(entry, hash) in &batch[..self.count_sound(target.store, &batch)] {
@@ -321,7 +349,12 @@ impl Replay {
                         Kind::Patch => patch::follows(entry, it.seq),
                         _ => it.seq < entry.seq(),
                     });
-                    self.add(target, entry, hash)?;
+                    while let Err(error) = self.add(target, entry, hash) {
+                        if error != ReplayError::OutOfMemory || self.patches.ready.is_empty() {
+                            return Err(error);
+                        }
+                        self.apply_patches(target, &mut 1)?;
+                    }
                 }
                 *consumed += entry.len();
             }
@@ -367,21 +400,28 @@ impl Replay {
         let Some(assignment) = target.store.index().assignment(hash.slot) else {
             return Ok(());
         };
+        if target.observers.feed.has_given_up(entry) {
+            return Ok(());
+        }
         let old = target.store.find(hash, entry.key());
         let old_entry = old.map(|old| target.store.entry(old.location));
         if old_entry.is_some_and(|old| old.seq() >= entry.seq()) {
             return Ok(());
         }
         if entry.kind() == Kind::Patch {
-            self.patches.hold(hash, entry, old_entry.map(Encoded::seq));
-            self.arrivals.highest_seq = self.arrivals.highest_seq.max(entry.seq());
+            let logged = old_entry.map(Encoded::seq);
+            target.admit(entry, 0)?;
+            self.hold(target.budget, entry, hash, logged);
             return Ok(());
         }
         let patched = self.patches.applied_to(hash, entry);
         let entry = patched.as_deref().map_or(entry, patches::parse);
         // The old entry is about to lose by its number, which must therefore be right.
         let old_bytes = old_entry.map_or(0, |old| old.verified().len());
-        target.admit(entry, old_bytes)?;
+        target.admit(
+            entry,
+            old_bytes + self.patches.bytes_through(hash, entry.key(), entry.seq()),
+        )?;
 
         let store = &mut *target.store;
         let live_before = store.footprint().live_bytes() as u64;
@@ -390,6 +430,7 @@ impl Replay {
         store.link(hash, old, location, target.observers);
         target.disk_log.note_replayed(entry.len());
         self.patches.forget_through(hash, entry.key(), entry.seq());
+        target.budget.patch_bytes = self.patches.bytes();
 
         let live_after = store.footprint().live_bytes() as u64;
         self.added_bytes = (self.added_bytes + live_after).saturating_sub(live_before);

@@ -11,6 +11,7 @@ pub(crate) mod damage;
 mod dead_tombstones;
 mod image;
 mod index;
+pub(crate) mod meter;
 mod page_pool;
 mod parts;
 pub(crate) mod patcher;
@@ -29,7 +30,7 @@ use crate::Config;
 use crate::memory::Footprint;
 use crate::turn::Turn;
 use damage::Verify;
-use region::prefetch;
+pub(crate) use region::prefetch;
 use scatterback_format::entry::{Encoded, Entry, Kind, Write};
 use scatterback_protocol::{AssignmentId, Seq, Slot};
 use std::ops::Range;
@@ -46,6 +47,8 @@ pub(crate) struct Store {
     block_sums: parts::BlockSums,
     /// No entry that was removed from the index had a higher number.
     pub newest_removed: Seq,
+    /// None if there are no quotas.
+    pub meter: Option<Box<meter::Meter>>,
 }
 
 /// Is told of each entry that is about to become the newest of its key.
@@ -71,6 +74,7 @@ impl Store {
             dropped: Vec::new(),
             block_sums: Default::default(),
             newest_removed: Seq(0),
+            meter: None,
         }
     }
 
@@ -97,6 +101,7 @@ impl Store {
         Footprint {
             entry_bytes: total.bytes as usize,
             tombstone_bytes: total.tombstone_memory_bytes(),
+            change_bytes: total.change_bytes as usize,
             index_bytes: self.index.memory_bytes(),
             index_average_bytes: self.index.average_bytes(),
             buffer_bytes: self.buffers.held_bytes(),
@@ -110,11 +115,13 @@ impl Store {
     // Slots.
 
     pub fn assign(&mut self, slot: Slot, assignment: AssignmentId, state: SlotState) {
+        (self.meter.iter_mut()).for_each(|it| it.note_state(&self.index, slot, Some(state)));
         self.index.assign(slot, assignment, state);
     }
 
     /// Forgets the slot at once. Its entries become garbage in [`Self::release_dropped`].
     pub fn unassign(&mut self, slot: Slot) {
+        (self.meter.iter_mut()).for_each(|it| it.note_state(&self.index, slot, None));
         self.dropped.extend(self.index.unassign(slot));
     }
 
@@ -215,9 +222,20 @@ impl Store {
         count: usize,
         mut visit: impl FnMut(Option<Encoded<'a>>),
     ) -> Option<u32> {
+        self.skim(slot, cursor, count, |it| visit(it.map(Verify::verified)))
+    }
+
+    /// As [`Self::scan_visible`], but checks no checksum.
+    pub fn skim<'a>(
+        &'a self,
+        slot: Slot,
+        cursor: u32,
+        count: usize,
+        mut visit: impl FnMut(Option<Encoded<'a>>),
+    ) -> Option<u32> {
         let hidden_bit = self.index.hidden_bit();
         self.index.scan(slot, cursor, count, |hash, location| {
-            visit((hash & hidden_bit == 0).then(|| self.entry(location).verified()))
+            visit((hash & hidden_bit == 0).then(|| self.entry(location)))
         })
     }
 
@@ -305,6 +323,10 @@ impl Store {
         observer: &mut impl Observer,
     ) {
         let new_entry = self.buffers.entry(location);
+        if let Some(meter) = &mut self.meter {
+            let old_entry = old.map(|it| self.buffers.entry(it.location));
+            meter.note(&self.index, hash, [old_entry, Some(new_entry)]);
+        }
         let new = Tally::of(new_entry);
         let Some(old) = old else {
             observer.observe(hash, None, new_entry);
@@ -382,6 +404,13 @@ impl Store {
     /// Turns a live entry into garbage, and leaves its key without any.
     pub fn remove(&mut self, hash: KeyHash, found: Found) {
         let entry = Tally::of(self.entry(found.location));
+        if let Some(meter) = &mut self.meter {
+            meter.note(
+                &self.index,
+                hash,
+                [Some(self.buffers.entry(found.location)), None],
+            );
+        }
         self.index.remove(hash, found, entry);
         self.buffers.mark_dead(found.location, None);
     }

@@ -10,7 +10,7 @@ mod dead_keys;
 mod walk;
 
 use crate::memory::Memory;
-use crate::observers::OrphanCandidates;
+use crate::observers::{OrphanCandidates, Soon};
 use crate::store::{Handle, Lookup, SlotState, Store, Tally};
 use crate::tail::Tail;
 use crate::turn::Turn;
@@ -26,6 +26,10 @@ const SWEEP_INTERVAL_MS: u64 = 100;
 #[derive(Default)]
 pub(crate) struct Sweeper {
     sweep: Option<Sweep>,
+    /// See [`Soon::horizon_ms`].
+    pub horizon_ms: u64,
+    /// The keys that have been deleted since the last [`Self::take_expired`], if anybody listens.
+    pub expired: Option<Vec<Vec<u8>>>,
     /// How many sweeps there have been, which salts the next filter.
     sweeps: u64,
     started_at_ms: u64,
@@ -63,6 +67,10 @@ impl Sweeper {
     /// The buffer whose entries must stay where they are.
     pub fn visiting(&self) -> Option<Handle> {
         self.sweep.as_ref()?.walk.visiting()
+    }
+
+    pub fn take_expired(&mut self, is_listening: bool) -> Vec<Vec<u8>> {
+        std::mem::replace(&mut self.expired, is_listening.then(Vec::new)).unwrap_or_default()
     }
 
     /// A slot has changed its state, or a buffer has left the disk.
@@ -109,6 +117,10 @@ impl Sweeper {
         write_waits: bool,
     ) -> Option<Turn> {
         self.credit.earn_for_turn(wall_ms, write_waits);
+        self.horizon_ms = self.expired.as_ref().map_or(0, |_| {
+            // A sweep also reads the entries that are garbage.
+            wall_ms + 10 * SWEEP_INTERVAL_MS + 3 * Credit::ms_for(store.index().total().entries)
+        });
         let tombstone_bytes = memory.store.tombstone_bytes;
         // Tombstones take room from the cleaner, and a recovery has to read them.
         let tolerated = (memory.room_bytes() / 4)
@@ -133,7 +145,7 @@ impl Sweeper {
     pub fn next_expired(
         &mut self,
         (store, tail): (&mut Store, &Tail),
-        orphans: &OrphanCandidates,
+        (orphans, soon): (&OrphanCandidates, &mut Soon),
         wall_ms: u64,
         turn: &mut Turn,
     ) -> Option<(Slot, Vec<u8>)> {
@@ -161,7 +173,7 @@ impl Sweeper {
                 expired_before_ms: wall_ms,
                 tombstones: sweep.filter.is_some(),
             };
-            match sweep.walk.step(store, wanted, turn) {
+            match sweep.walk.step(store, wanted, soon, turn) {
                 Step::Read(entries) => self.credit.spend(entries),
                 Step::MissedTombstones => self.should_check_tombstones = true,
                 Step::Finished => {
@@ -195,7 +207,7 @@ impl Sweeper {
         if !checks
             && buffers
                 .iter()
-                .all(|(_, it)| it.first_expiry_ms() >= wall_ms)
+                .all(|(_, it)| it.first_expiry_ms() >= wall_ms.max(self.horizon_ms))
         {
             return None;
         }
@@ -275,7 +287,7 @@ mod tests {
         {
             while let Some((_, key)) = sweeper.next_expired(
                 (&mut it.store, &it.tail),
-                &Default::default(),
+                (&Default::default(), &mut Soon::default()),
                 wall_ms,
                 &mut turn,
             ) {
@@ -342,7 +354,12 @@ mod tests {
             while let Some(mut turn) =
                 sweeper.begin_turn((&it.store, &it.tail), &it.memory(), 1000, false)
             {
-                sweeper.next_expired((&mut it.store, &it.tail), &orphans, 1000, &mut turn);
+                sweeper.next_expired(
+                    (&mut it.store, &it.tail),
+                    (&orphans, &mut Soon::default()),
+                    1000,
+                    &mut turn,
+                );
             }
             for (key, is_kept) in &cases {
                 assert_eq!(it.value(key).is_some(), *is_kept, "{}", key.escape_ascii());

@@ -137,7 +137,13 @@ impl Segments {
         Digest {
             segments: in_log.map(|segment| segment.info).collect(),
             slots: log.slot_sizes(),
-            era_start: (era > 0).then(|| Seq::first_of_era(era)),
+            era_start: match log.feed().setting() {
+                // (rule: positions-are-outranked)
+                Some(_) if !scatterback_probes::Mutant::FeedForgetsPositions.is_on() => {
+                    Some(log.last_seq())
+                }
+                _ => (era > 0).then(|| Seq::first_of_era(era)),
+            },
         }
     }
 

@@ -2,7 +2,8 @@
 
 use crate::expensive::processor_time;
 use crate::rig::{Rig, START_MS, encode};
-use scatterback_protocol::functions::{FUNCTIONS_BYTES_MAX, Function, Functions, Library};
+use scatterback_protocol::definitions::Definitions;
+use scatterback_protocol::functions::{FUNCTIONS_BYTES_MAX, Function, Library};
 use scatterback_protocol::map::MapChange;
 use std::time::Duration;
 
@@ -22,13 +23,13 @@ fn with_function(body: &str) -> Rig {
         code: code_of(body).into(),
         functions: vec![function],
     };
-    let functions = Functions {
+    let functions = Definitions {
         revision: 1,
         libraries: vec![library],
-        last_deleted: None,
+        ..Definitions::default()
     };
     let mut rig = Rig::new();
-    (rig.host.map.as_mut().unwrap()).apply(MapChange::Functions(functions));
+    (rig.host.map.as_mut().unwrap()).apply(MapChange::Definitions(functions));
     rig
 }
 

@@ -215,6 +215,14 @@ fn a_client_may_ask_to_be_held_only_for_a_moment_however_many_requests_it_has_se
 }
 
 #[test]
+fn or_not_to_be_held_at_all() {
+    let mut rig = Rig::new();
+    rig.host.access = Access::Wait;
+    rig.ask("CLIENT NO-HOLD STRICT");
+    assert_eq!(rig.ask("GET a"), TRY_AGAIN);
+}
+
+#[test]
 fn a_backlog_delays_writes_without_errors() {
     let mut rig = Rig::new();
     rig.host.writes = Writes::Backlogged;

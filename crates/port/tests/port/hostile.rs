@@ -3,7 +3,6 @@
 use crate::rig::{Rig, encode};
 use allocation_counter::measure;
 use scatterback_commands::Config;
-use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 
 /// Fragments of RESP, and numbers at the parser's limits.
@@ -100,13 +99,7 @@ fn garbage_ends_only_its_own_connection_and_after_the_earlier_replies() {
 #[test]
 fn an_oversized_request_is_skipped_without_being_stored() {
     let mut rig = Rig::without_jobs();
-    // At this level a string is one entry.
-    rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::RELEASE_0_2;
-    for (length, answer) in [
-        (1 << 20, "+OK"),
-        ((1 << 20) + 1, "-ERR key, value"),
-        (80 << 20, "-ERR the request is"),
-    ] {
+    for (length, answer) in [(1 << 20, "+OK"), (80 << 20, "-ERR the request is")] {
         let request = encode(&["SET", "k", &"v".repeat(length)]);
         let used = measure(|| {
             request

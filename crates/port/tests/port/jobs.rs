@@ -41,7 +41,7 @@ fn add_slowly(key: &str) -> String {
     format!("local n = redis.call('GET', '{key}') or 0 {SPIN} redis.call('SET', '{key}', n + 10) ")
 }
 
-fn finish_jobs(rig: &mut Rig) {
+pub fn finish_jobs(rig: &mut Rig) {
     for _ in 0..100_000 {
         rig.wait_ms(1);
         rig.save();

@@ -4,7 +4,7 @@
 use crate::rig::{Rig, START_MS, encode};
 use scatterback_commands::{Access, Config, Writes};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{NodeClock, READ_ON_BYTES, Sighting, Socket, Stamp};
+use scatterback_protocol::late::{NodeClock, READ_ON_BYTES, Sighting, Socket, Stamp, UNSURE};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use std::time::Duration;
 
@@ -196,6 +196,60 @@ fn a_client_that_gave_up_on_its_only_request_is_told_so() {
     assert_eq!(rig.ask("EXISTS k"), ":0");
 }
 
+/// The ticks have stood still from the request to the close, and the slot has been away since.
+#[test]
+fn a_close_that_only_seems_to_have_come_at_once_replaces_nothing_of_another_owner() {
+    for (request, was_away, reply) in [
+        ("SET k old", true, "-LATE"),
+        ("SET k old", false, "+OK"),
+        ("INCR k", true, ":1"),
+    ] {
+        let (mut rig, ago) = (rig(), Duration::from_millis(100));
+        rig.host.access = Access::Wait;
+        rig.send(1, request);
+        rig.clock.now = rig.clock.now + ago;
+        let sighting = Sighting {
+            socket: Socket::HungUp,
+            since_data: ago,
+            since_packet: ago,
+            ..Sighting::default()
+        };
+        rig.sockets.insert(1, sighting);
+        rig.clients.observe(ClientId(1), rig.clock.now, sighting);
+        rig.host.access = Access::Open;
+        rig.host.inherited_until = Time(rig.clock.now.0 * u64::from(was_away));
+        rig.serve();
+        rig.save();
+        assert!(rig.read(1).starts_with(reply), "{request}");
+    }
+}
+
+#[test]
+fn an_unsure_stamp_is_refused_only_if_it_could_replace_what_another_sender_has_written() {
+    for (older, replaces) in [
+        ("SET k old", true),
+        ("INCR k", false),
+        ("MULTI;INCR k;DEL k;EXEC", true),
+        ("EVAL redis.call('del','k') 1 k", true),
+        ("ACROSS 0 CALL MSET a old k old", true),
+        ("ACROSS 0 EXEC 2 INCR a 2 INCR k", false),
+    ] {
+        for sender in [1, 2] {
+            let mut rig = rig();
+            let stamp = expiring_stamp(&mut rig);
+            let by = |writer| Stamp { writer, ..stamp };
+            forward(&mut rig, 1, by(sender << 32), "SET k 5");
+            rig.wait_ms(1);
+            let reply = forward(&mut rig, 2, by(1 << 32 | UNSURE), older);
+            assert_eq!(
+                reply.contains("LATE"),
+                replaces && sender == 2,
+                "{older}: {reply}"
+            );
+        }
+    }
+}
+
 #[test]
 fn a_slow_loader_that_acknowledges_its_replies_loses_no_write_to_a_key_that_others_change() {
     let mut rig = rig();
@@ -216,7 +270,7 @@ fn nor_does_one_whose_node_is_paused_just_before_it_sees_the_close() {
         socket: Socket::HungUp,
         since_data: Duration::from_millis(100),
         since_packet: Duration::from_millis(100),
-        has_unacknowledged: false,
+        ..Sighting::default()
     };
     rig.clients.observe(ClientId(1), rig.clock.now, sighting);
     rig.clients.end_input(ClientId(1));

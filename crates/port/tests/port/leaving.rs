@@ -90,7 +90,7 @@ fn a_late_write_that_is_held_after_a_reset_does_not_keep_the_driver_busy() {
         socket: Socket::Reset,
         since_data: waited,
         since_packet: waited,
-        has_unacknowledged: false,
+        ..Sighting::default()
     };
     rig.clients.observe(ClientId(1), rig.clock.now, reset);
     rig.host.inherited_until = rig.clock.now;

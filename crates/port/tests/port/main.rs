@@ -6,8 +6,10 @@ mod collections;
 mod commits;
 mod departures;
 mod dumps;
+mod events;
 mod exactly_once;
 mod expensive;
+mod feed;
 mod fields;
 mod functions;
 mod groups;
@@ -23,6 +25,7 @@ mod messages;
 mod operating;
 mod ordering;
 mod prices;
+mod quotas;
 mod repeats;
 mod rig;
 mod saving;
@@ -33,8 +36,10 @@ mod sums;
 mod sweeping;
 mod time_limit;
 mod torn;
+mod tracking;
 mod trades;
 mod transactions;
+mod users;
 
 /// `REWRITE=1` brings the file up to date.
 #[test]

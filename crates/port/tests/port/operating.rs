@@ -16,7 +16,7 @@ fn connections_are_listed_and_closed() {
         line.contains("name=worker age=3 idle=3 flags=P db=0 sub=0 psub=0 ssub=1"),
         "{line}"
     );
-    assert!(rig.ask("CLIENT INFO;PING").ends_with("lib-ver=\n +PONG"));
+    assert!(rig.ask("CLIENT INFO;PING").ends_with(" tot-cmds=3\n +PONG"));
 
     assert_eq!(
         rig.ask("CLIENT KILL 127.0.0.1:7050;CLIENT KILL ID 2"),
@@ -76,4 +76,54 @@ fn a_slots_keys_are_counted_and_listed_unless_that_takes_long() {
     }
     assert!(rig.ask(&list(15_000)).starts_with(":200001 *15000 "));
     assert!(rig.ask(&list(200_000)).starts_with(":200001 -ERR"));
+}
+
+#[test]
+fn hot_keys_large_keys_and_busy_clients_are_found_and_then_fade() {
+    let mut rig = Rig::new();
+    rig.clients.set_address(ClientId(1), addr(50));
+    rig.ask("SET hot 1;SET cold 1");
+    rig.send(1, &["GET hot"; 20].join(";"));
+    let frequencies = "OBJECT FREQ hot;OBJECT FREQ cold;OBJECT FREQ none";
+    assert_eq!(rig.ask(frequencies), ":21 :1 $-1");
+    rig.send_bytes(
+        0,
+        &encode(&["SET", "large", &"x".repeat(100_000), "EX", "30"]),
+    );
+    rig.save();
+    rig.read(0);
+    let mut first_after = |ms| {
+        rig.wait_ms(ms);
+        rig.serve();
+        let all = rig.clients.culprits();
+        let lists = [all.hot_keys, all.large_keys, all.busy_clients];
+        lists.map(|it| it.first().map(|it| it.name.to_string()).unwrap_or_default())
+    };
+    assert_eq!(first_after(1000), ["hot", "large", "127.0.0.1:7050"]);
+    assert_eq!(first_after(120_000), ["", "cold", ""]);
+    assert_eq!(rig.ask(frequencies), ":5 :0 $-1");
+}
+
+#[test]
+fn a_monitor_that_does_not_read_is_closed_and_holds_up_nobody() {
+    let mut rig = Rig::new();
+    rig.send(1, "MONITOR");
+    rig.send(2, "MONITOR");
+    rig.send(0, "AUTH me secret");
+    let lines = rig.read(2);
+    assert!(
+        lines.contains(r#" "AUTH" "(redacted)" "(redacted)""#),
+        "{lines}"
+    );
+    let (word, reply) = ("x".repeat(1000), format!("$1000 {}", "x".repeat(1000)));
+    for _ in 0..20_000 {
+        rig.read(0);
+        rig.send_bytes(0, &encode(&["ECHO", &word]));
+        assert_eq!(rig.read(0), reply);
+        assert!(rig.read(2).ends_with("x... (744 more bytes)\""));
+    }
+    assert!(rig.is_closed(1) && !rig.is_closed(2));
+    rig.send(2, "RESET");
+    rig.ask("PING");
+    assert_eq!(rig.read(2), "+RESET");
 }

@@ -196,8 +196,8 @@ impl Rig {
         let sighting = Sighting {
             socket: Socket::HungUp,
             since_data: Duration::from_millis(waited_ms),
-            since_packet: Duration::ZERO,
             has_unacknowledged: !still_reads,
+            ..Sighting::default()
         };
         self.sockets.insert(client, sighting);
         (self.clients).observe(ClientId(client), self.clock.now, sighting);

@@ -134,11 +134,8 @@ fn a_script_in_once_runs_and_publishes_once_and_a_missing_one_leaves_no_receipt(
 
 #[test]
 fn a_script_may_do_no_more_than_its_user() {
-    let reader = User {
-        name: "default".into(),
-        role: Role::ReadOnly,
-        password: PasswordHash::of(b"secret"),
-    };
+    let passwords = vec![PasswordHash::of(b"secret")];
+    let reader = User::of_file("default", Some(Role::ReadOnly), "", passwords).unwrap();
     let mut rig = Rig::with(Config {
         users: vec![reader],
         allow_flush: true,

@@ -111,16 +111,12 @@ fn a_command_on_part_of_the_longest_string_costs_only_that_part() {
 
 #[test]
 fn the_longest_string_is_the_one_that_the_documents_name() {
-    for (level, most) in [
-        (FeatureLevel::RELEASE_0_2, 1 << 20),
-        (FeatureLevel::RELEASE_0_3, 64 << 20),
-    ] {
-        let (rig, value) = (&mut rig_at(level, 8 << 20), vec![b'v'; most + 1]);
-        assert_eq!(ask(rig, &[&b"SET"[..], b"k", &value[..most]]), b"+OK\r\n");
-        let refusal = String::from_utf8(ask(rig, &[&b"SET"[..], b"k", &value])).unwrap();
-        assert!(refusal.contains(&format!("{most} bytes")), "{refusal}");
-        assert!(ask(rig, &["GET", "k"]) == encode(&[&value[..most]])[4..]);
-    }
+    let (level, most) = (FeatureLevel::RELEASE_0_3, 64 << 20);
+    let (rig, value) = (&mut rig_at(level, 8 << 20), vec![b'v'; most + 1]);
+    assert_eq!(ask(rig, &[&b"SET"[..], b"k", &value[..most]]), b"+OK\r\n");
+    let refusal = String::from_utf8(ask(rig, &[&b"SET"[..], b"k", &value])).unwrap();
+    assert!(refusal.contains(&format!("{most} bytes")), "{refusal}");
+    assert!(ask(rig, &["GET", "k"]) == encode(&[&value[..most]])[4..]);
 }
 
 #[test]

@@ -5,14 +5,14 @@ use crate::rig::{Rig, START_MS, catching, encode};
 use crate::torn::check;
 use fastrand::Rng;
 use scatterback_format::entry::Encoded;
-use scatterback_log::{Kind, entries};
+use scatterback_log::{Gap, Kind, entries};
 use scatterback_log::{Write, WriteList};
 use scatterback_probes::Mutant;
 use scatterback_protocol::late::Stamp;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::map::{MapChange, Source};
 use scatterback_protocol::trade::{Borrow, Claim, TradeId, TradeMessage, TradeStep};
-use scatterback_protocol::{LogId, Slot, SlotRange};
+use scatterback_protocol::{FeatureLevel, LogId, Slot, SlotRange};
 use std::time::Duration;
 
 /// `K` is a key of the type, `V` an item, and `V+` and `P+` many items or pairs of a number and an item.
@@ -135,6 +135,26 @@ fn a_promised_key_is_withheld_if_its_verdict_may_have_been_given_up() {
         heir.send(0, "GET a");
         heir.wait_ms(5);
         assert!(heir.ask("PING").starts_with(reply));
+    }
+}
+
+#[test]
+fn a_missing_segment_refuses_only_the_trades_whose_own_keys_it_withholds() {
+    for home in [0, 15495] {
+        let rig = &mut Rig::new();
+        crate::holding::restore(rig, Some("a segment is missing"));
+        rig.host.log.set_gaps(vec![(SlotRange::ALL, Gap::Open)]);
+        rig.ask("SET a 1;SET b 1;SET c 1");
+        let mut across = |command| ask(rig, 0, &format!("ACROSS {home} CALL {command}"));
+        assert_eq!(across("MSET a 2 b 3"), "+OK");
+        assert_eq!(across("MGET a b"), "*2 $1 2 $1 3");
+        assert!(across("MGET a old").starts_with("-UNAVAILABLE"));
+        assert!(across("RENAME old a").starts_with("-UNAVAILABLE"));
+
+        rig.host.log.set_gaps(vec![(SlotRange::ALL, Gap::Accepted)]);
+        assert_eq!(ask(rig, 0, "ACROSS 0 CALL MGET c c"), "*2 $1 1 $1 1");
+        assert!(ask(rig, 0, "ACROSS 0 CALL SET c 2").starts_with("-UNAVAILABLE"));
+        assert_eq!(ask(rig, 0, "ACROSS 0 CALL MGET b c"), "");
     }
 }
 
@@ -290,10 +310,8 @@ fn a_glance_shows_every_change_of_its_keys_and_their_expiry() {
     assert!(newest > saved, "the earlier owner may still be writing");
 }
 
-#[test]
-fn a_lent_key_is_free_as_soon_as_the_map_shows_that_its_home_has_been_replaced() {
-    let rig = &mut Rig::new();
-    let borrow = |round| TradeMessage {
+fn borrow(round: u32) -> TradeMessage {
+    TradeMessage {
         trade: TradeId {
             began_ms: 1,
             log: LogId(99),
@@ -318,7 +336,22 @@ fn a_lent_key_is_free_as_soon_as_the_map_shows_that_its_home_has_been_replaced()
                 is_repeat: false,
             },
         }),
-    };
+    }
+}
+
+#[test]
+fn a_node_that_still_answers_parts_lends_no_key() {
+    let rig = &mut Rig::new();
+    rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::RELEASE_0_3;
+    rig.ask("CLIENT PARTS ON");
+    rig.clients.hear_of_trades(vec![borrow(1)], rig.clock.now);
+    rig.serve();
+    assert_eq!(rig.ask("GET a"), "$-1");
+}
+
+#[test]
+fn a_lent_key_is_free_as_soon_as_the_map_shows_that_its_home_has_been_replaced() {
+    let rig = &mut Rig::new();
     for round in [1, 2] {
         rig.clients
             .hear_of_trades(vec![borrow(round)], rig.clock.now);

@@ -3,8 +3,10 @@
 //! A pop goes inside `ONCE` like any write. A long wait is cut into slices with a ticket each,
 //! since a node keeps receipts only for some minutes after a request was first sent.
 
+use super::plan::attempts_across;
 use crate::cluster::Cluster;
-use crate::request::{Kind, Origin, Request};
+use crate::replies::{unexpected, unless_error};
+use crate::request::{Body, Kind, Origin, Request};
 use scatterback_client::routing::Losses;
 use scatterback_client::{Command, Error};
 use scatterback_commands::Command as Entry;
@@ -108,7 +110,7 @@ impl Blocking {
             let command = self.waiting_for(wait);
             let request = Request::new(self.slot, kind, &command);
             let attempt = async {
-                Ok::<_, Error>(match attempts.clear(node, &private.link).await? {
+                Ok::<_, Error>(match attempts.clear(&private.link).await? {
                     Ok(()) => attempts.send(&request, &private.link).await,
                     Err(failure) => Err(failure),
                 })
@@ -171,8 +173,8 @@ impl Blocking {
         Command::from_words(&words)
     }
 
-    /// Replaces each `$` by the id that it stands for now. Sent again as it is, it would skip the
-    /// entries that were added in between.
+    /// Replaces each `$` by the id that it stands for now, all at one instant. Sent again as it is, it would skip
+    /// the entries that were added in between.
     pub async fn pin_stream_ends(
         &mut self,
         cluster: &Cluster,
@@ -183,20 +185,42 @@ impl Blocking {
         }
         let words: Vec<_> = self.words.iter().map(Vec::as_slice).collect();
         let keys: Vec<_> = Keys::Streams.positions_in(&words).collect();
-        for &key in &keys {
-            if self.words[key + keys.len()] != b"$" {
-                continue;
-            }
-            let last = Command::read("XREVRANGE", &self.words[key])
+        let open = Vec::from_iter(
+            keys.iter()
+                .copied()
+                .filter(|it| words[it + keys.len()] == b"$"),
+        );
+        let last_of = |&key: &usize| {
+            Command::read("XREVRANGE", words[key])
                 .arg("+")
                 .arg("-")
                 .arg("COUNT")
-                .number(1);
-            let reply = Request::new(Slot::of(&self.words[key]), Kind::Read, &last)
-                .run(cluster, origin)
-                .await?;
+                .number(1)
+        };
+        let (reads, slots) = (
+            Vec::from_iter(open.iter().map(last_of)),
+            open.iter().map(|&it| Slot::of(words[it])),
+        );
+        let Some(slot) = slots.clone().next() else {
+            return Ok(());
+        };
+        let reply = if slots.into_iter().all(|it| it == slot) {
+            let (kind, body) = (Kind::Read, Body::Transaction(&reads));
+            Request { slot, kind, body }.run(cluster, origin).await?
+        } else {
+            let across = Command::across(slot, &[], &reads, true);
+            let request = Request::new(slot, Kind::Read, &across);
+            attempts_across(&request, cluster, origin)
+                .run(&request)
+                .await?
+        };
+        let reply = unless_error(reply)?;
+        for (key, last) in open
+            .into_iter()
+            .zip(frames::items(&reply).ok_or_else(unexpected)?)
+        {
             let first_item = |reply| frames::items(reply)?.next();
-            let id = first_item(&reply)
+            let id = first_item(last)
                 .and_then(first_item)
                 .and_then(frames::string);
             self.words[key + keys.len()] = id.unwrap_or(b"0-0").to_vec();

@@ -1,56 +1,95 @@
 //! Commands about a client's connection, which the proxy answers itself.
 
+use crate::accounts::{Account, Seat, check_login};
 use crate::clients::Client;
-use crate::cluster::{Caller, Cluster, Lane};
-use crate::replies::{self, OK, mistake, unexpected, unless_error};
+use crate::cluster::{Caller, Cluster};
+use crate::replies::{self, OK, mistake, stopped};
 use crate::request::Origin;
 use crate::{Proxy, any_node};
-use scatterback_client::{Command, Error, Login};
-use scatterback_commands::{REDIS_VERSION, Role};
-use scatterback_resp::frames;
+use scatterback_client::routing::SILENCE_MAX;
+use scatterback_client::{Command, Error};
+use scatterback_commands::arguments::unknown_subcommand;
+use scatterback_commands::families::auth::{NO_PASSWORD, client_info};
+use scatterback_commands::families::client::checked_name;
+use scatterback_commands::families::client::{Action, Inquiry, set_info};
+use scatterback_commands::{Command as Entry, Denial, REDIS_VERSION, User};
 use scatterback_resp::words::{Args, Keyword, parse_integer};
+use std::cell::Ref;
 use std::rc::Rc;
+use std::sync::Arc;
+use tokio::time::timeout_at;
 
 pub const NOT_AUTHENTICATED: &str = "NOAUTH Authentication required.";
-const NAME_BYTES_MAX: usize = 256;
 
 /// Who a client is, and how it wants to be answered.
 pub struct Identity {
     pub caller: Caller,
-    /// None until it has authenticated.
-    pub role: Option<Role>,
+    pub is_authenticated: bool,
+    account: Rc<Account>,
+    _seat: Option<Seat>,
     client: Rc<Client>,
-}
-
-/// Has a node check a password.
-pub async fn role_of(
-    cluster: &Cluster,
-    origin: Origin,
-    user: &[u8],
-    password: &[u8],
-) -> Result<Role, Error> {
-    let check = [
-        Command::keyless("AUTH").arg(user).arg(password),
-        Command::keyless("CLIENT").arg("ROLE"),
-    ];
-    let route = (Caller::default(), Lane::Logins);
-    let replies = any_node::ask(cluster, origin, route, &check, any_node::Cost::Small);
-    let replies = unless_error(replies.await?)?;
-    let name = frames::replies(&replies).nth(1).and_then(frames::string);
-    (Role::ALL.into_iter())
-        .find(|role| Some(role.name().as_bytes()) == name)
-        .ok_or_else(unexpected)
 }
 
 impl Identity {
     pub fn new(cluster: &Cluster, client: &Rc<Client>) -> Identity {
         client.name.take();
         client.user.replace("default".into());
+        let account = cluster.accounts.get(None);
+        let is_authenticated = !cluster.has_users() && account.user().is_open();
         Identity {
             caller: Caller::default(),
-            role: (!cluster.has_users()).then_some(Role::Admin),
+            is_authenticated,
+            _seat: is_authenticated.then(|| account.seat(client)),
+            account,
             client: client.clone(),
         }
+    }
+
+    /// It means nothing until the client has authenticated.
+    #[inline]
+    pub fn user(&self) -> Ref<'_, Arc<User>> {
+        self.account.user()
+    }
+
+    pub fn account(&self) -> Rc<crate::accounts::Account> {
+        Rc::clone(&self.account)
+    }
+
+    #[inline]
+    pub fn may_write(&self) -> bool {
+        self.is_authenticated && self.user().may_write
+    }
+
+    /// For a request that has failed its `check`. The user may just have got more permissions, so it is checked again
+    /// with a node's rules. That node logs a refusal.
+    pub async fn appeal(
+        &self,
+        (cluster, arrived): (&Cluster, tokio::time::Instant),
+        (name, context): (&[u8], &str),
+        check: impl Fn(&User) -> Result<(), Denial>,
+    ) -> Result<(), Error> {
+        let deadline = arrived + SILENCE_MAX;
+        let _ = timeout_at(deadline, self.account.renew(cluster)).await;
+        let Err(denial) = check(&self.user()) else {
+            return Ok(());
+        };
+        let (error, client) = (mistake(denial.error(&self.user())), &self.client);
+        let info = client_info(client.id, client.addr, &client.name.borrow(), name);
+        let words = [
+            "DENIED",
+            denial.reason.name(),
+            context,
+            &denial.object,
+            &info,
+        ];
+        let report = words.iter().fold(Command::keyless("CLIENT"), Command::arg);
+        let origin = Origin {
+            caller: self.caller,
+            arrived,
+            client: None,
+        };
+        let _ = timeout_at(deadline, any_node::question(cluster, origin, report)).await;
+        Err(error)
     }
 
     pub async fn auth(
@@ -60,6 +99,9 @@ impl Identity {
         args: Args<'_>,
     ) -> Result<Vec<u8>, Error> {
         match args[1..] {
+            [_] if !cluster.has_users() && cluster.accounts.get(None).user().is_open() => {
+                return Err(mistake(NO_PASSWORD));
+            }
             [password] => self.log_in(cluster, origin, b"default", password).await?,
             [user, password] => self.log_in(cluster, origin, user, password).await?,
             _ => return Err(mistake("ERR syntax error")),
@@ -84,12 +126,12 @@ impl Identity {
             }
         };
         let (mut options, mut new_name) = (args.get(2..).unwrap_or_default(), None);
+        let mut login = None;
         while let [option, rest @ ..] = options {
             match (Keyword::new(option).as_str(), rest) {
                 ("setname", [name, rest @ ..]) => (new_name, options) = (Some(name), rest),
                 ("auth", [user, password, rest @ ..]) => {
-                    self.log_in(cluster, origin, user, password).await?;
-                    options = rest;
+                    (login, options) = (Some((user, password)), rest)
                 }
                 _ => {
                     return Err(mistake(format!(
@@ -99,7 +141,11 @@ impl Identity {
                 }
             }
         }
-        self.role.ok_or_else(|| mistake(NOT_AUTHENTICATED))?;
+        match login {
+            Some((user, password)) => self.log_in(cluster, origin, user, password).await?,
+            None if self.is_authenticated => {}
+            None => return Err(mistake(NOT_AUTHENTICATED)),
+        }
         new_name.map(|name| self.set_name(name)).transpose()?;
         self.caller.resp3 = resp3;
         Ok(replies::build(resp3, |reply| {
@@ -115,27 +161,23 @@ impl Identity {
     }
 
     /// `LIST` and `KILL` are about this proxy's own clients.
-    pub async fn client(
-        &self,
-        proxy: &Proxy,
-        origin: Origin,
-        args: Args<'_>,
-    ) -> Result<Vec<u8>, Error> {
-        const FORMS: [&str; 8] = [
+    pub async fn client(&self, proxy: &Proxy, args: Args<'_>) -> Result<Vec<u8>, Error> {
+        const FORMS: [&str; 13] = [
             "ID",
             "GETNAME",
             "SETNAME name",
             "SETINFO attribute value",
             "REPLY ON|OFF|SKIP",
+            "TRACKING ON|OFF [option ...]",
+            "CACHING YES|NO",
+            "GETREDIR",
+            "TRACKINGINFO",
             "INFO",
             "LIST [filter ...]",
             "KILL filter [filter ...]",
+            "UNBLOCK id [TIMEOUT | ERROR]",
         ];
         let resp3 = self.caller.resp3;
-        let describe_all = |clients: &[Rc<Client>]| {
-            let lines: String = clients.iter().map(|client| describe(client)).collect();
-            replies::build(resp3, |reply| reply.text(&lines))
-        };
         match (Keyword::new(args[1]).as_str(), &args[2..]) {
             ("id", []) => Ok(replies::integer(self.client.id as i64)),
             ("getname", []) => {
@@ -145,43 +187,52 @@ impl Identity {
                 }))
             }
             ("setname", [name]) => self.set_name(name).map(|()| OK.to_vec()),
-            ("setinfo", [_, _]) | ("no-evict" | "no-touch", [_]) => Ok(OK.to_vec()),
-            ("help", []) => Ok(replies::array(&FORMS.map(|it| format!("+CLIENT {it}\r\n")))),
-            ("info", []) => Ok(describe_all(std::slice::from_ref(&self.client))),
-            ("list" | "kill", _) if !self.is_admin_now(&proxy.cluster, origin).await? => Err(
-                mistake("NOPERM only an admin may see or close other connections"),
-            ),
-            ("list", filters) => Ok(describe_all(&select(proxy, filters)?)),
-            ("kill", [addr]) => {
-                let client = select(proxy, &[b"addr", addr])?.pop();
-                self.close(&*client.ok_or_else(|| mistake("ERR No such client"))?);
+            ("setinfo", [attribute, value]) => {
+                set_info(&mut self.client.library.borrow_mut(), attribute, value)
+                    .map_err(stopped)?;
                 Ok(OK.to_vec())
             }
-            ("kill", filters @ [_, _, ..]) => {
-                let mut clients = select(proxy, filters)?;
-                clients.retain(|client| client.id != self.client.id);
-                clients.iter().for_each(|client| self.close(client));
-                Ok(replies::integer(clients.len() as i64))
+            ("no-evict" | "no-touch", [_]) => Ok(OK.to_vec()),
+            ("help", []) => Ok(replies::array(&FORMS.map(|it| format!("+CLIENT {it}\r\n")))),
+            ("info", []) => Ok(replies::build(resp3, |reply| {
+                self.client.with_card(|it| reply.text(&it.to_string()))
+            })),
+            _ => match Inquiry::parse(args, self.client.id).map_err(stopped)? {
+                Some(inquiry) => {
+                    self.confirm_permission(&proxy.cluster, args).await?;
+                    Ok(self.answer(proxy, &inquiry).await)
+                }
+                None => Err(stopped(unknown_subcommand(args))),
+            },
+        }
+    }
+
+    async fn answer(&self, proxy: &Proxy, inquiry: &Inquiry) -> Vec<u8> {
+        let (mut count, mut lines) = (0, String::new());
+        for client in proxy.clients.all() {
+            match inquiry.action {
+                _ if client.killed.is_set() || !client.with_card(|it| inquiry.fits(it)) => continue,
+                Action::List => lines += &client.with_card(|it| it.to_string()),
+                Action::Unblock { .. } if !client.card.borrow().is_waiting => continue,
+                Action::Unblock { with_error } => client.unblock(with_error).await,
+                _ => self.close(&client),
             }
-            _ => Err(mistake(format!(
-                "ERR unknown subcommand or wrong number of arguments for CLIENT '{}'",
-                excerpt(args[1])
-            ))),
+            count += 1;
         }
+        replies::build(self.caller.resp3, |it| inquiry.answer(count, &lines, it))
     }
 
-    /// The user may have been removed, or given another role or password, since it logged in. A
-    /// node has then closed its links.
-    async fn is_admin_now(&self, cluster: &Cluster, origin: Origin) -> Result<bool, Error> {
-        if self.caller.user.is_none() {
-            return Ok(self.role == Some(Role::Admin));
+    /// For a command about other clients that no node sees. The map does not show when a users file has changed.
+    pub async fn confirm_permission(&self, cluster: &Cluster, args: Args<'_>) -> Result<(), Error> {
+        if self.caller.user.is_some() {
+            self.account.renew(cluster).await?;
         }
-        let reply = any_node::question(cluster, origin, Command::keyless("CLIENT").arg("ROLE"));
-        Ok(frames::string(&reply.await?) == Some(Role::Admin.name().as_bytes()))
+        let (user, entry) = (self.user(), Entry::find_or_explain(args).map_err(mistake)?);
+        user.check(entry, args)
+            .map_err(|it| mistake(it.error(&user)))
     }
 
-    /// The proxy has no passwords of its own to compare with. A node checks this one, and the
-    /// client's requests then go on links that have logged in with it. A failure changes nothing.
+    /// A failure changes nothing.
     async fn log_in(
         &mut self,
         cluster: &Cluster,
@@ -189,26 +240,18 @@ impl Identity {
         user: &[u8],
         password: &[u8],
     ) -> Result<(), Error> {
-        self.role = Some(role_of(cluster, origin, user, password).await?);
-        let (user, password) = (
-            String::from_utf8_lossy(user).into_owned(),
-            password.to_vec(),
-        );
-        self.client.user.replace(user.clone());
-        self.caller.user = Some(cluster.register(Login { user, password }));
+        let rules = check_login(cluster, origin, [user, password]).await?;
+        self.client.user.replace(rules.0.name.clone());
+        self.account = cluster.accounts.register(rules, password);
+        self._seat = Some(self.account.seat(&self.client));
+        (self.caller.user, self.is_authenticated) = (self.account.id, true);
         Ok(())
     }
 
     fn set_name(&self, name: &[u8]) -> Result<(), Error> {
-        if !name.iter().all(u8::is_ascii_graphic) {
-            return Err(mistake(
-                "ERR Client names cannot contain spaces, newlines or special characters.",
-            ));
-        }
-        if name.len() > NAME_BYTES_MAX {
-            return Err(mistake("ERR the name is too long"));
-        }
-        self.client.name.replace(name.to_vec());
+        self.client
+            .name
+            .replace(checked_name(name).map_err(stopped)?);
         Ok(())
     }
 
@@ -220,45 +263,6 @@ impl Identity {
             client.kill();
         }
     }
-}
-
-fn select(proxy: &Proxy, filters: Args) -> Result<Vec<Rc<Client>>, Error> {
-    let (pairs, []) = filters.as_chunks() else {
-        return Err(mistake("ERR syntax error"));
-    };
-    let mut clients = proxy.clients.all();
-    clients.retain(|client| !client.killed.is_set());
-    for [filter, value] in pairs {
-        let field: fn(&Client) -> String = match Keyword::new(filter).as_str() {
-            "id" => |client| client.id.to_string(),
-            "addr" => |client| client.addr.clone(),
-            "user" => |client| client.user.borrow().clone(),
-            _ => {
-                return Err(mistake(
-                    "ERR the proxy knows only the filters ID, ADDR and USER",
-                ));
-            }
-        };
-        clients.retain(|client| field(client).as_bytes() == *value);
-    }
-    Ok(clients)
-}
-
-fn describe(client: &Client) -> String {
-    let (command, last_at) = client.last_command.get().unzip();
-    let command = command.map(|it| it.name());
-    format!(
-        "id={} addr={} name={} age={} idle={} db=0 tot-mem={} tot-cmds={} cmd={} user={}\n",
-        client.id,
-        client.addr,
-        String::from_utf8_lossy(&client.name.borrow()),
-        client.connected_at.elapsed().as_secs(),
-        last_at.unwrap_or(client.connected_at).elapsed().as_secs(),
-        client.bytes(),
-        client.commands.get(),
-        command.as_ref().map_or("NULL", Keyword::as_str),
-        client.user.borrow(),
-    )
 }
 
 fn excerpt(word: &[u8]) -> impl std::fmt::Display {

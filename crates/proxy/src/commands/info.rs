@@ -6,6 +6,7 @@ use crate::cluster::Caller;
 use crate::replies;
 use crate::request::Origin;
 use scatterback_commands::REDIS_VERSION;
+use scatterback_commands::families::client::card::Card;
 use scatterback_protocol::Build;
 use scatterback_resp::frames;
 use scatterback_resp::words::{Args, Keyword};
@@ -13,8 +14,15 @@ use std::cell::RefCell;
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// The sections that come from the nodes. The last is given only if it is asked for.
-const SUMMED: [&str; 4] = ["Memory", "Stats", "Keyspace", "Commandstats"];
+/// The sections that come from the nodes. Of the first, only the totals of keys do.
+const SUMMED: [&str; 6] = [
+    "Clients",
+    "Memory",
+    "Stats",
+    "Keyspace",
+    "Commandstats",
+    "Errorstats",
+];
 /// Many clients ask for `INFO` when they connect, and must not wait for a silent node.
 const NODE_TIMEOUT: Duration = Duration::from_millis(100);
 /// In a larger cluster the sums are kept for a while, longer for each further node.
@@ -36,25 +44,60 @@ pub async fn info(proxy: &Proxy, origin: Origin, args: Args<'_>) -> Vec<u8> {
             .any(|name| name.as_str().eq_ignore_ascii_case(word))
     };
     let is_asked = |title: &str| {
-        let is_default = (asked.is_empty() || names("default")) && title != "Commandstats";
+        let is_default = (asked.is_empty() || names("default"))
+            && !matches!(title, "Commandstats" | "Latencystats");
         is_default || names(title) || names("all") || names("everything")
     };
     let mut sections = own_sections(proxy);
     if SUMMED.into_iter().any(is_asked) {
-        sections.extend(proxy.sums.get(proxy, origin).await);
+        for (title, lines) in proxy.sums.get(proxy, origin).await {
+            match sections.iter_mut().find(|it| it.0 == title) {
+                Some(own) => own
+                    .1
+                    .extend(lines.into_iter().filter(|it| it.0.starts_with("total_"))),
+                None => sections.push((title, lines)),
+            }
+        }
     }
-    let print = |(title, lines): &Section| {
-        let lines = lines
-            .iter()
-            .map(|(name, value)| format!("{name}:{value}\r\n"));
-        format!("# {title}\r\n{}", lines.collect::<String>())
-    };
+    if is_asked("Latencystats")
+        && let Ok(record) = super::latency::histograms(&proxy.cluster, origin).await
+    {
+        sections.push((
+            "Latencystats",
+            record.percentile_lines(&proxy.cluster.books.borrow().tuning),
+        ));
+    }
     let text: Vec<_> = sections
         .iter()
         .filter(|(title, _)| is_asked(title))
         .map(print)
         .collect();
     replies::build(origin.caller.resp3, |reply| reply.text(&text.join("\r\n")))
+}
+
+fn print((title, lines): &Section) -> String {
+    let lines = lines
+        .iter()
+        .map(|(name, value)| format!("{name}:{value}\r\n"));
+    format!("# {title}\r\n{}", lines.collect::<String>())
+}
+
+/// What the proxy adds to the nodes' counts, in the form of theirs.
+fn own_counts(proxy: &Proxy, nodes: usize) -> String {
+    let stats = &proxy.cluster.books.borrow().stats;
+    let totals = [
+        ("total_error_replies", stats.errors),
+        ("nodes_summed", nodes as u64),
+    ];
+    let sections = [
+        (
+            "Stats",
+            totals.map(|it| (it.0.into(), it.1.to_string())).into(),
+        ),
+        ("Commandstats", stats.command_lines()),
+        ("Errorstats", stats.error_lines()),
+    ];
+    sections.iter().map(print).collect()
 }
 
 fn own_sections(proxy: &Proxy) -> Vec<Section> {
@@ -67,18 +110,29 @@ fn own_sections(proxy: &Proxy) -> Vec<Section> {
         line("server_name", &"scatterback"),
         line("scatterback_version", &Build::own().version()),
         line("scatterback_commit", &Build::own().commit()),
+        line("os", &std::env::consts::OS),
+        line("arch_bits", &usize::BITS),
         line("process_id", &std::process::id()),
         line("uptime_in_seconds", &proxy.started_at.elapsed().as_secs()),
     ];
-    let clients = vec![
+    let all = proxy.clients.all();
+    let count = |wanted: fn(&Card) -> bool| {
+        let living = all.iter().filter(|it| !it.killed.is_set());
+        living.filter(|it| wanted(&it.card.borrow())).count()
+    };
+    let mut clients = vec![
         line("connected_clients", &stats.clients),
         line("blocked_clients", &counters.blocked.get()),
+        line("pubsub_clients", &count(|it| it.is_subscriber())),
+        line("watching_clients", &count(|it| it.watched > 0)),
         line("maxclients", &proxy.config.clients_max),
     ];
+    clients.extend((proxy.tracking.registry.borrow().figures()).map(|it| line(it.0, &it.1)));
     let own = vec![
         line("proxy_nodes", &stats.nodes),
         line("proxy_maps", &counters.maps.get()),
         line("proxy_commands", &counters.commands.get()),
+        line("proxy_shared_reads", &counters.shared_reads.get()),
         line("proxy_retries", &counters.retries.get()),
         line("proxy_requests_waiting", &counters.waiting.get()),
         line("proxy_timeouts", &counters.timeouts.get()),
@@ -125,7 +179,8 @@ impl Sums {
         let texts = replies
             .iter()
             .filter_map(|reply| str::from_utf8(frames::string(reply)?).ok());
-        let sections = add_up(texts);
+        let own = own_counts(proxy, texts.clone().count());
+        let sections = add_up(texts.chain([&*own]));
         self.0.replace(Some((until, sections.clone())));
         sections
     }
@@ -139,9 +194,7 @@ fn add_up<'a>(texts: impl Iterator<Item = &'a str>) -> Vec<Section> {
         let Some((_, sums)) = sections.iter_mut().find(|(it, _)| Some(*it) == title) else {
             continue;
         };
-        // A size that is rounded for people cannot be added up.
-        let lines = lines.filter_map(|line| line.split_once(':'));
-        for (name, value) in lines.filter(|(name, _)| !name.ends_with("_human")) {
+        for (name, value) in lines.filter_map(|line| line.split_once(':')) {
             match sums
                 .iter_mut()
                 .find(|(it, _): &&mut (String, String)| it == name)
@@ -151,7 +204,27 @@ fn add_up<'a>(texts: impl Iterator<Item = &'a str>) -> Vec<Section> {
             }
         }
     }
+    sections.iter_mut().for_each(|it| derive_again(&mut it.1));
     sections
+}
+
+/// Rounded sizes and means cannot be added up. Each such size follows the line that has it exactly.
+fn derive_again(lines: &mut [(String, String)]) {
+    let mut last = 0;
+    for (name, value) in lines {
+        let mut items = Vec::from_iter(value.split(',').map(str::to_owned));
+        let number = |item: &str| item.split_once('=')?.1.parse::<f64>().ok();
+        if name.ends_with("_human") {
+            items = vec![bytesize::ByteSize(last).display().iec_short().to_string()];
+        } else if let [calls, us, mean, ..] = &mut items[..]
+            && mean.starts_with("usec_per_call=")
+            && let Some((calls, us)) = number(calls).zip(number(us))
+        {
+            *mean = format!("usec_per_call={:.2}", us / calls.max(1.0));
+        }
+        *value = items.join(",");
+        last = value.parse().unwrap_or(0);
+    }
 }
 
 /// Adds whole numbers, also within lists such as `keys=1,expires=0`. Of all else it keeps the first.

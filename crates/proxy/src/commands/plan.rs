@@ -3,6 +3,7 @@
 
 use super::once::Once;
 use super::pubsub::{Family, may_publish};
+use super::tracking::ScriptReads;
 use super::watch::Watch;
 use crate::cluster::Cluster;
 use crate::machine::{Keys, Place};
@@ -12,6 +13,7 @@ use crate::request::{Attempts, Body, Kind, Origin, Request};
 use crate::{Proxy, any_node};
 use scatterback_client::{Command, Error};
 use scatterback_commands::Command as Entry;
+use scatterback_commands::{Denial, User};
 use scatterback_protocol::trade::OTHER_SLOT;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
@@ -45,6 +47,8 @@ pub struct Plan {
     behind: Option<Place>,
     watch: Option<Watch>,
     once: Option<Once>,
+    /// Its client may keep what its scripts have read.
+    pub script_reads: Option<ScriptReads>,
     bytes: usize,
 }
 
@@ -113,6 +117,14 @@ impl Plan {
         plan
     }
 
+    /// Whether a user may still run all of it.
+    pub fn check(&self, user: &User) -> Result<(), Denial> {
+        self.commands.iter().try_for_each(|command| {
+            let args = Vec::from_iter(command.each_word());
+            Entry::find(&args).map_or(Ok(()), |it| user.check_carried(it, &args))
+        })
+    }
+
     /// Adds one of the client's commands. `has_effect` if repeating it could do harm.
     pub fn add(&mut self, entry: &Entry, args: Args, has_effect: bool) {
         for key in entry.keys_in(args) {
@@ -163,6 +175,10 @@ impl Plan {
         self.behind = self.has_script.then_some(place);
     }
 
+    pub fn len(&self) -> usize {
+        self.commands.len()
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -199,6 +215,16 @@ impl Plan {
     ) -> Result<Vec<u8>, Error> {
         let (cluster, output) = (&*proxy.cluster, &pipeline.host.output);
         let withholds = self.withholds();
+        // The receipt of a client's own `ONCE` must hold nothing but that client's reply.
+        if let Some(unknown) = self.script_reads.take_if(|_| self.once.is_some()) {
+            unknown.settle(&[]);
+        }
+        let reads = self.script_reads.take();
+        (self.commands).extend(
+            reads
+                .iter()
+                .map(|_| Command::keyless("PUBSUB").arg("READS")),
+        );
         (self.commands).extend(withholds.then(|| Command::keyless("PUBSUB").arg("WITHHOLD")));
         let first_channel = self.channels.first().map(|it| Slot::of(&it.2));
         let slot = match self.home.or(first_channel) {
@@ -207,12 +233,18 @@ impl Plan {
         };
         let reply = self.send(&proxy, &pipeline, slot, origin);
         let reply = replies::unless_error(output.client().unless_dismissed(reply).await?)?;
-        if !withholds && (self.channels.is_empty() || self.is_single) || frames::is_nil(&reply) {
+        if !withholds && reads.is_none() && (self.channels.is_empty() || self.is_single)
+            || frames::is_nil(&reply)
+        {
             return Ok(reply);
         }
         let items = frames::items(&reply).ok_or_else(unexpected)?;
         let mut items = Vec::from_iter(items.map(<[u8]>::to_vec));
-        if let Some(messages) = items.pop_if(|_| withholds) {
+        let messages = items.pop_if(|_| withholds);
+        if let Some(reads) = reads {
+            reads.settle(&items.pop().ok_or_else(unexpected)?);
+        }
+        if let Some(messages) = messages {
             (self.slots.keys()).for_each(|&slot| pipeline.note_written(slot));
             for message in frames::items(&messages).into_iter().flatten() {
                 if let Some(place) = self.behind {

@@ -20,7 +20,8 @@ use crate::request::{Attempts, Kind, Origin, unless_refused};
 use foldhash::HashMap;
 use scatterback_client::routing::SILENCE_MAX;
 use scatterback_client::{Command, Error};
-use scatterback_commands::{NO_KEYSPACE_EVENTS, asks_for_keyspace_events, glob};
+use scatterback_commands::User;
+use scatterback_commands::glob;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
@@ -97,7 +98,7 @@ pub struct Subscriptions {
     client: Rc<Client>,
     pipeline: Rc<Pipeline>,
     topics: BTreeMap<(Family, Vec<u8>), (Rc<Topic>, Charge)>,
-    shard_count: usize,
+    counts: [usize; 3],
 }
 
 /// Whether a command publishes. Of a script that can only be guessed, from its text and arguments.
@@ -303,6 +304,15 @@ impl Hub {
         *feed.fate.get_or_init(find_out).await
     }
 
+    /// Ends the subscribers of one account whose channels its user may no longer hear.
+    pub fn dismiss_unpermitted(&self, account: Option<UserId>, user: &User) {
+        let is_lost = |(family, name, its): &&TopicKey| {
+            *its == account && !user.may_hear(name, *family == Family::Pattern)
+        };
+        let lost = Vec::from_iter(self.topics.borrow().keys().filter(is_lost).cloned());
+        lost.iter().for_each(|key| self.dismiss_listeners(key));
+    }
+
     fn dismiss_listeners(&self, key: &TopicKey) {
         self.find(key).inspect(|topic| topic.dismiss_listeners());
     }
@@ -315,7 +325,12 @@ impl Hub {
             arrived: Instant::now(),
             client: None,
         };
-        let mut attempts = Attempts::new(&self.cluster, Slot::of(name), origin);
+        // One node passes on all of this proxy's keyspace notifications, which keeps them in order.
+        let slot = match *family != Family::Shard && name.starts_with(b"__key") {
+            true => Slot::of(&self.cluster.id_of_client(0).to_le_bytes()),
+            false => Slot::of(name),
+        };
+        let mut attempts = Attempts::new(&self.cluster, slot, origin);
         loop {
             let feed = self.feed(attempts.next_node().await?, caller);
             if let Some(topic) = self.find(key) {
@@ -505,12 +520,17 @@ impl Subscriptions {
             client: client.clone(),
             pipeline: pipeline.clone(),
             topics: BTreeMap::new(),
-            shard_count: 0,
+            counts: [0; 3],
         }
     }
 
     pub fn is_empty(&self) -> bool {
         self.topics.is_empty()
+    }
+
+    /// How many it has of each family.
+    pub fn counts(&self) -> [usize; 3] {
+        self.counts
     }
 
     /// Each name is confirmed once later messages will reach the client. All its earlier requests
@@ -522,9 +542,6 @@ impl Subscriptions {
         family: Family,
         names: Args<'_>,
     ) -> Result<(), Error> {
-        if family != Family::Shard && asks_for_keyspace_events(names, family == Family::Pattern) {
-            return Err(replies::mistake(NO_KEYSPACE_EVENTS));
-        }
         let (caller, mut wanted) = (origin.caller, Vec::new());
         for name in names.iter().take_while(|_| !self.client.killed.is_set()) {
             let charge = Charge::new(&self.client, 3 * name.len() + SUBSCRIPTION_BYTES);
@@ -550,7 +567,7 @@ impl Subscriptions {
             };
             (topic.listeners.borrow_mut()).insert(self.client.id, listener);
             self.topics.insert((family, name.to_vec()), (topic, charge));
-            self.shard_count += usize::from(family == Family::Shard);
+            self.counts[family as usize] += 1;
             self.confirm(caller, family, "subscribe", Some(name));
         }
         Ok(())
@@ -583,7 +600,7 @@ impl Subscriptions {
 
     fn remove(&mut self, family: Family, name: &[u8]) -> Option<Listener> {
         let (topic, _) = self.topics.remove(&(family, name.to_vec()))?;
-        self.shard_count -= usize::from(family == Family::Shard);
+        self.counts[family as usize] -= 1;
         topic.listeners.borrow_mut().remove(&self.client.id)
     }
 
@@ -597,8 +614,8 @@ impl Subscriptions {
                 reply.bulk(format!("{}{verb}", family.letter()));
                 reply.optional(name);
                 reply.integer(match family {
-                    Family::Shard => self.shard_count,
-                    _ => self.topics.len() - self.shard_count,
+                    Family::Shard => self.counts[Family::Shard as usize],
+                    _ => self.topics.len() - self.counts[Family::Shard as usize],
                 });
             }));
     }

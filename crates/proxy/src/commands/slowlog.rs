@@ -1,46 +1,51 @@
-//! `SLOWLOG`, with the entries of all nodes.
+//! `SLOWLOG`, with the entries of all nodes and the proxy's own.
 
 use super::whole;
-use crate::any_node;
 use crate::cluster::Cluster;
-use crate::replies::{self, unless_error};
+use crate::replies;
 use crate::request::Origin;
-use scatterback_client::{Command, Error};
+use scatterback_client::Error;
+use scatterback_commands::User;
 use scatterback_resp::frames;
 use scatterback_resp::words::{Args, Keyword, parse_integer};
 use std::cmp::Reverse;
-use std::time::Duration;
 
-/// The log is read when some node is in trouble, so one that is silent is left out.
-const NODE_TIMEOUT: Duration = Duration::from_secs(1);
-
-pub async fn slowlog(cluster: &Cluster, origin: Origin, args: Args<'_>) -> Result<Vec<u8>, Error> {
+pub async fn slowlog(
+    cluster: &Cluster,
+    user: &User,
+    origin: Origin,
+    args: Args<'_>,
+) -> Result<Vec<u8>, Error> {
+    let answer = |reply: &mut _| cluster.books.borrow_mut().slowlog.answer(args, user, reply);
+    let own = replies::try_build(origin.caller.resp3, answer)?;
+    let length_max = cluster.books.borrow().tuning.slowlog_length;
     match Keyword::new(args[1]).as_str() {
         "reset" => whole::tell_all(cluster, origin, args).await,
         "len" => {
-            let lengths = ask_all(cluster, origin, args).await?;
-            Ok(replies::integer(
-                lengths.iter().filter_map(|it| frames::integer(it)).sum(),
-            ))
+            let lengths = whole::gather(cluster, origin, args).await?;
+            let lengths = lengths
+                .iter()
+                .chain([&own])
+                .filter_map(|it| frames::integer(it));
+            Ok(replies::integer(length_max.min(lengths.sum())))
         }
         "get" => {
-            let lists = ask_all(cluster, origin, args).await?;
-            let mut entries =
-                Vec::from_iter(lists.iter().filter_map(|it| frames::items(it)).flatten());
-            let second_of = |entry| frames::integer(frames::items(entry)?.nth(1)?);
-            entries.sort_by_cached_key(|&it| Reverse(second_of(it)));
+            let lists = whole::gather(cluster, origin, args).await?;
+            let lists = lists
+                .iter()
+                .chain([&own])
+                .filter_map(|it| frames::items(it));
+            let mut entries = Vec::from_iter(lists.flatten());
+            // An id gives the millisecond, except in release 0.3.0.
+            let field = |entry, position| frames::integer(frames::items(entry)?.nth(position)?);
+            entries.sort_by_cached_key(|&it| {
+                Reverse((field(it, 1), field(it, 0).map(|id| id / 1000)))
+            });
             // As an unsigned number, -1 takes all.
-            entries.truncate(args.get(2).and_then(|it| parse_integer(it)).unwrap_or(10) as usize);
+            let wanted = args.get(2).and_then(|it| parse_integer(it)).unwrap_or(10) as usize;
+            entries.truncate(wanted.min(length_max as usize));
             Ok(replies::array(&entries))
         }
-        _ => any_node::question(cluster, origin, Command::from_words(args)).await,
+        _ => Ok(own),
     }
-}
-
-async fn ask_all(cluster: &Cluster, origin: Origin, args: Args<'_>) -> Result<Vec<Vec<u8>>, Error> {
-    let replies = whole::ask_all(cluster, origin, args, NODE_TIMEOUT).await;
-    if replies.is_empty() {
-        return Err(Error::NoEffect("no node has answered".into()));
-    }
-    replies.into_iter().map(unless_error).collect()
 }

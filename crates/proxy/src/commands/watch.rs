@@ -11,7 +11,7 @@ use scatterback_protocol::late::LATE;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::Args;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub struct Watch {
     pub slot: Slot,
@@ -37,6 +37,10 @@ impl Watch {
 
     pub fn is_lost(&self) -> bool {
         self.private.is_none()
+    }
+
+    pub fn count_keys(&self) -> usize {
+        BTreeSet::from_iter(self.tokens.iter().map(|[key, _]| key)).len()
     }
 
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
@@ -154,14 +158,14 @@ impl Watch {
         let Some(private) = self.private.filter(|it| it.suits(attempts.origin.caller)) else {
             return Ok(None);
         };
-        let outcome = match attempts.clear(private.node, &private.link).await? {
+        let outcome = match attempts.clear(&private.link).await? {
             Ok(()) => (attempts.in_time(attempts.send(transaction, &private.link))).await,
             Err(failure) => Err(failure),
         };
         // It cannot be sent again. If its client is still there, that counts as a lost watch.
         if matches!(&outcome, Err(Error::NoEffect(why)) if why.starts_with(LATE)) {
             attempts.is_late = true;
-            drop(attempts.clear(private.node, &private.link).await?);
+            drop(attempts.clear(&private.link).await?);
         }
         if outcome.is_ok() {
             attempts.cluster.give_back(private);

@@ -14,12 +14,15 @@ use futures_util::{StreamExt, stream};
 use scatterback_client::{Command, Error};
 use scatterback_resp::frames;
 use scatterback_resp::slot::{Slot, SlotRange};
-use scatterback_resp::words::Args;
+use scatterback_resp::words::{Args, Keyword, parse_integer};
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 use tokio::time::timeout;
 
+/// Logs and times are read when some node is in trouble, so one that is silent for this long is left out.
+pub const NODE_TIMEOUT: Duration = Duration::from_secs(1);
 const RANGES_AT_ONCE: usize = 32;
 /// One `SCAN` moves on over this many ranges at most, while it has found nothing.
 const SCAN_RANGES_MAX: usize = 64;
@@ -99,7 +102,15 @@ pub async fn scan(cluster: &Cluster, origin: Origin, args: Args<'_>) -> Result<V
     let (mut cursor, mut keys) = (given, Vec::new());
     let mut ranges = 0;
     let next = loop {
-        let Some(next) = scan_step(cluster, origin, cursor, &args[2..], &mut keys).await? else {
+        let Some(next) = scan_step(
+            cluster,
+            origin,
+            (cursor, SlotRange::ALL.last),
+            &args[2..],
+            &mut keys,
+        )
+        .await?
+        else {
             break 0;
         };
         ranges += usize::from(next.place == 0);
@@ -152,6 +163,78 @@ pub async fn ask_all(
     answers.into_iter().flatten().flatten().collect()
 }
 
+/// The same for an operator's question, which fails if any node refuses it or none answers.
+pub async fn gather(
+    cluster: &Cluster,
+    origin: Origin,
+    args: Args<'_>,
+) -> Result<Vec<Vec<u8>>, Error> {
+    let replies = ask_all(cluster, origin, args, NODE_TIMEOUT).await;
+    if replies.is_empty() {
+        return Err(Error::NoEffect("no node has answered".into()));
+    }
+    replies.into_iter().map(unless_error).collect()
+}
+
+/// `CLUSTER`. What describes the nodes is refused, or libraries would go round the proxy.
+pub async fn about_slots(
+    cluster: &Cluster,
+    client: &Rc<Client>,
+    origin: Origin,
+    args: Args<'_>,
+) -> Result<Vec<u8>, Error> {
+    let slot_of = |word| {
+        let slot = parse_integer(word).and_then(|it| Slot::try_from(u16::try_from(it).ok()?).ok());
+        slot.ok_or_else(|| mistake("ERR Invalid slot"))
+    };
+    match (Keyword::new(args[1]).as_str(), &args[2..]) {
+        ("keyslot", [key]) => Ok(replies::integer(Slot::of(key).index() as i64)),
+        ("countkeysinslot", [slot]) => {
+            let (first, count) = (slot_of(slot)?, |_| vec![b"DBSIZE".to_vec()]);
+            let slots = SlotRange { first, last: first };
+            Ok(in_first_range(cluster, origin, slots, Effect::None, count)
+                .await?
+                .0)
+        }
+        ("getkeysinslot", [slot, count]) => {
+            let count = parse_integer(count).and_then(|it| usize::try_from(it).ok());
+            let count = count.ok_or_else(|| mistake("ERR Invalid number of keys"))?;
+            let (slot, mut keys, mut charge) =
+                (slot_of(slot)?, BTreeSet::new(), Charge::new(client, 0));
+            let mut next = Some(Cursor {
+                slot,
+                place: 0,
+                incarnation: 0,
+            });
+            while let Some(cursor) = next.filter(|it| it.slot == slot && keys.len() < count) {
+                let mut found = Vec::new();
+                next = scan_step(
+                    cluster,
+                    origin,
+                    (cursor, slot),
+                    &[b"COUNT", b"1000"],
+                    &mut found,
+                )
+                .await?;
+                charge.add(found.iter().map(Vec::len).sum());
+                keys.extend(found);
+            }
+            Ok(replies::array(&Vec::from_iter(keys.iter().take(count))))
+        }
+        ("help", []) => {
+            let forms = [
+                "KEYSLOT key",
+                "COUNTKEYSINSLOT slot",
+                "GETKEYSINSLOT slot count",
+            ];
+            Ok(replies::array(
+                &forms.map(|it| format!("+CLUSTER {it}\r\n")),
+            ))
+        }
+        _ => Err(mistake("ERR This instance has cluster support disabled")),
+    }
+}
+
 /// For a setting that each node keeps for itself. It is repeated until every live node has it.
 pub async fn tell_all(cluster: &Cluster, origin: Origin, args: Args<'_>) -> Result<Vec<u8>, Error> {
     let command = Command::from_words(args);
@@ -188,7 +271,7 @@ fn sum_up(results: Vec<Result<(), Error>>) -> Result<Vec<u8>, Error> {
 async fn scan_step(
     cluster: &Cluster,
     origin: Origin,
-    cursor: Cursor,
+    (cursor, last): (Cursor, Slot),
     options: Args<'_>,
     keys: &mut Vec<Vec<u8>>,
 ) -> Result<Option<Cursor>, Error> {
@@ -206,7 +289,7 @@ async fn scan_step(
     };
     let rest = SlotRange {
         first: cursor.slot,
-        ..SlotRange::ALL
+        last,
     };
     let (reply, node, last) = in_first_range(cluster, origin, rest, Effect::None, command).await?;
     let mut read = || {

@@ -27,6 +27,12 @@ pub(super) struct Single {
     pub losses: Losses<Node>,
 }
 
+impl AsRef<Command> for Single {
+    fn as_ref(&self) -> &Command {
+        &self.command
+    }
+}
+
 pub(super) struct Batch {
     pub course: Course,
     pub kind: Kind,

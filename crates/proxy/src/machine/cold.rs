@@ -18,13 +18,14 @@ const ANNOUNCED_BYTES_MAX: usize = 4 << 10;
 #[derive(Default)]
 pub struct ColdSlots(RefCell<HashMap<Slot, (Coldness, Time)>>);
 
-/// Requests that must queue at the proxy are announced to the owner, unless the slot is warm.
+/// Unless a slot is warm, its requests go on links of their own, and those that must queue at the proxy are
+/// announced to the owner.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Coldness {
     Warm,
-    /// It has a new owner. Opening links for it now would only make its freeze longer.
+    /// It has a new owner.
     Suspected,
-    /// Its requests go on other links than those of warm slots, which would wait behind them.
+    /// That has said that it lacks keys.
     Cold,
 }
 
@@ -43,7 +44,11 @@ impl ColdSlots {
     }
 
     pub fn set(&self, slot: Slot, coldness: Coldness, now: Time) {
-        self.0.borrow_mut().insert(slot, (coldness, now + COLD_FOR));
+        let lasts = match coldness {
+            Coldness::Suspected => COLD_FOR / 5,
+            Coldness::Warm | Coldness::Cold => COLD_FOR,
+        };
+        self.0.borrow_mut().insert(slot, (coldness, now + lasts));
     }
 
     pub fn note_failure(&self, slot: Slot, failure: &Error, now: Time) {

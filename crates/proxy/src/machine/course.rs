@@ -30,6 +30,8 @@ pub struct Course {
     pub is_unlisted: bool,
     /// The next attempt is made only if the client still wants it.
     pub is_late: bool,
+    /// The last attempt's stamp was [unsure](scatterback_protocol::late::Stamp::is_unsure).
+    pub(super) was_unsure: bool,
     /// When its first attempt was cleared. All its commands had arrived by then.
     pub(super) first_sent: Time,
     /// It has waited for the write of a client that has hung up.
@@ -57,6 +59,7 @@ impl Course {
             is_across: false,
             is_unlisted: false,
             is_late: false,
+            was_unsure: false,
             first_sent: Time::NEVER,
             has_queued: false,
             is_waiting: false,

@@ -29,6 +29,10 @@ enum Knowledge {
 }
 
 impl LinkClock {
+    pub fn is_unable(&self) -> bool {
+        matches!(self.knowledge.get(), Knowledge::Unable)
+    }
+
     pub(super) fn is_known(&self) -> bool {
         !matches!(self.knowledge.get(), Knowledge::Nothing)
     }

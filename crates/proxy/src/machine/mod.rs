@@ -10,6 +10,7 @@
 //! | `course` | what follows each attempt at a request |
 //! | `batch` | writes to one slot that go together |
 //! | `pipeline` | one client's line for each slot |
+//! | `sharing` | equal reads of several clients that go as one |
 //! | `voucher` | until when a client wanted its writes, and whether it has given up |
 //! | `link_clock` | a master's clock, in which stamps are written |
 //! | `order` | the writes of clients that have hung up, which later ones must not overtake |
@@ -24,6 +25,7 @@ mod order;
 mod pipeline;
 mod request;
 mod rest;
+mod sharing;
 mod voucher;
 
 pub use crate::cluster::{Caller, Lane};
@@ -34,6 +36,7 @@ pub use link_clock::LinkClock;
 pub use order::{Keys, Order};
 pub use pipeline::{Clearance, Pipeline, waited_in_vain};
 pub use request::{Ask, Body, Kind, Origin, Place, Request, unless_refused};
+pub use sharing::Sharing;
 pub use tokio::time::Instant;
 pub use voucher::{GAVE_WAY, GIVEN_UP, LOADER_PATIENCE};
 
@@ -68,7 +71,7 @@ pub trait Routes {
 
     /// Whose links a request for this slot shares.
     fn caller_for(&self, slot: Slot, caller: Caller) -> Caller {
-        let is_cold = self.cold().of(slot, || self.time()) == Coldness::Cold;
+        let is_cold = self.cold().of(slot, || self.time()) != Coldness::Warm;
         Caller { is_cold, ..caller }
     }
 
@@ -89,6 +92,8 @@ pub trait Link {
     );
 
     fn clock(&self) -> &Rc<LinkClock>;
+
+    fn sharing(&self) -> &Sharing;
 }
 
 /// The surroundings of one client's [`Pipeline`]. Only `report_closes` may call back into a pipeline.
@@ -114,6 +119,10 @@ pub trait Host: 'static {
     /// For a client that has hung up. False if it wants none of the replies that are due, or is known to
     /// be reading.
     fn may_have_given_up(&self) -> bool;
+    /// Whether all masters know the stamp for a client that may have closed at once or given up.
+    fn may_be_unsure(&self) -> bool {
+        true
+    }
     /// Whether the replies to all earlier requests have gone to the socket.
     fn has_sent_all_before(&self, place: Place) -> bool;
 

@@ -17,20 +17,18 @@ use super::order::{Claim, Keys, Listed, Number, Order};
 use super::request::unless_refused;
 use super::rest::Rest;
 use super::voucher::Voucher;
-use super::{
-    Ask, Caller, Course, Host, Kind, Lane, Link, LinkClock, Node, Origin, Outcome, Place, Routes,
-};
+use super::{Ask, Course, Host, Kind, Link, LinkClock, Node, Origin, Outcome, Place, Routes};
 use foldhash::HashMap;
 use scatterback_client::routing::{Losses, pause};
 use scatterback_client::{Command, Error};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{Stamp, Verdict};
+use scatterback_protocol::late::{Stamp, UNSURE, Verdict};
 use scatterback_protocol::time::drift;
 use scatterback_resp::slot::Slot;
 use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use tokio::time::Instant;
 
@@ -49,8 +47,6 @@ pub struct Pipeline<H: Host> {
     /// Only the slots on which something is under way.
     lines: RefCell<HashMap<Slot, Line<H>>>,
     waits: Cell<u64>,
-    /// For each slot, what withdraws the last attempt at a node that takes no stamps.
-    unstamped: RefCell<BTreeMap<Slot, (Node, Caller, Command)>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,7 +85,6 @@ impl<H: Host> Pipeline<H> {
             passed: Cell::new(0),
             lines: RefCell::default(),
             waits: Cell::new(0),
-            unstamped: RefCell::default(),
         })
     }
 
@@ -282,18 +277,19 @@ impl<H: Host> Pipeline<H> {
         verdict
     }
 
-    /// The error for one that it does not.
+    /// Whether the client may as well have closed at once as have given up, and later writes wait for this one.
+    #[inline]
+    pub fn is_unsure(&self, ask: Ask) -> bool {
+        self.voucher.is_unsure() && self.voucher.gave_way_at(ask).is_none()
+    }
+
+    /// The error for a command that its client no longer wants.
     pub fn refusal(&self, ask: Ask) -> Error {
         self.voucher.refusal(ask)
     }
 
     /// For an attempt at a write that is not one of the pipeline's own batches.
-    pub fn clear(
-        self: &Rc<Self>,
-        course: &mut Course,
-        node: Node,
-        link: &H::Link,
-    ) -> Result<Clearance, Error> {
+    pub fn clear(self: &Rc<Self>, course: &mut Course, link: &H::Link) -> Result<Clearance, Error> {
         let number = course.origin.client.map_or((0, 0), |ask| ask.number);
         let cleared = match self.lines.borrow().get(&course.slot).map(|it| &it.turn) {
             _ if let Some(earlier) = self.obstacle_across(course) => {
@@ -303,11 +299,10 @@ impl<H: Host> Pipeline<H> {
                 }
             }
             Some(Turn::Job(claim)) if claim.number == number => {
-                self.clear_claims(course, std::slice::from_ref(claim), node, link)
+                self.clear_claims(course, std::slice::from_ref(claim), link)
             }
             _ => {
-                let cleared =
-                    self.clear_claims(course, &[Claim::new(number, Keys::any())], node, link);
+                let cleared = self.clear_claims(course, &[Claim::new(number, Keys::any())], link);
                 // It runs alone, as part of the input, which may give way while this attempt is under way.
                 let stamp = course
                     .retries
@@ -377,7 +372,6 @@ impl<H: Host> Pipeline<H> {
         self: &Rc<Self>,
         course: &mut Course,
         claims: &[Claim],
-        node: Node,
         link: &H::Link,
     ) -> Result<Clearance, Error> {
         let is_settling = (course.retries.ticket.as_ref()).is_some_and(|it| it.is_settling);
@@ -417,9 +411,14 @@ impl<H: Host> Pipeline<H> {
         if course.is_unlisted {
             until = until.min(ask.sent_after);
         }
+        // What has made an ordinary stamp late may be no obstacle to this one.
+        let is_unsure = self.is_unsure(ask) && !course.is_unlisted;
+        course.is_late &= std::mem::replace(&mut course.was_unsure, is_unsure) || !is_unsure;
         // Where no master checks the stamp, any that has expired is taken for late.
         let is_checked = course.retries.ticket.is_some() && clock.translate(time).is_some();
-        if course.is_late || !is_checked && until <= time {
+        // As below level 7, the ticks decide for a master that has no stamps.
+        let seems_hasty = is_unsure && clock.is_unable();
+        if course.is_late || !is_checked && !seems_hasty && until <= time {
             match self.voucher.judge(&self.host, ask) {
                 Verdict::Again(later) if !(course.is_unlisted && self.voucher.has_hung_up()) => {
                     until = later
@@ -453,15 +452,11 @@ impl<H: Host> Pipeline<H> {
                 (clock.translate(until).zip(clock.translate(time))).map(|(until, sent)| Stamp {
                     until,
                     sent,
-                    writer: self.id,
+                    writer: self.id | (UNSURE * u64::from(is_unsure)),
                     finishes: false,
                     waited: waited - drift(waited),
                     follows: Some(follows).filter(|&it| it != Time::NEVER),
                 });
-            if ticket.stamp.is_none() {
-                let withdrawal = (node, course.origin.caller, ticket.withdrawal());
-                (self.unstamped.borrow_mut()).insert(course.slot, withdrawal);
-            }
         }
         Ok(Clearance::Go)
     }
@@ -510,11 +505,6 @@ impl<H: Host> Pipeline<H> {
             let last = (self.next_number.get().0, u32::MAX);
             self.rest
                 .replace(Some(Rest::new(&self.order, self.id, last)));
-        }
-        for (slot, (node, caller, withdrawal)) in self.unstamped.take() {
-            if !is_patient && self.host.routes().owner(slot) == Some(node) {
-                (self.host.link(node, caller, Lane::Other)).send(withdrawal, encode_one, |_, _| {});
-            }
         }
         for (&slot, line) in self.lines.borrow_mut().iter_mut() {
             let list = |claim: &mut Claim, is_sent: bool| {
@@ -580,7 +570,6 @@ impl<H: Host> Pipeline<H> {
             change(line.get_mut());
             if !self.advance(slot, line.get_mut()) {
                 line.remove();
-                self.unstamped.borrow_mut().remove(&slot);
             }
         }
         self.tidy();
@@ -601,7 +590,8 @@ impl<H: Host> Pipeline<H> {
 
     #[inline]
     fn foresee_waiting(self: &Rc<Self>, slot: Slot, line: &mut Line<H>) {
-        if !line.waiting.is_empty() {
+        // A single request would gain one fetch, and cost a second request.
+        if line.waiting.len() > 1 {
             let singles = line.waiting.iter_mut().filter_map(|work| match work {
                 Work::Read(it) | Work::Reread(it) | Work::Write(it, _) | Work::Rewrite(it, _) => {
                     Some(it)
@@ -666,11 +656,12 @@ impl<H: Host> Pipeline<H> {
     fn send_read(self: &Rc<Self>, slot: Slot, reads: &mut Reads<H>, read: Single) {
         reads.unanswered += 1;
         let this = self.clone();
-        reads.link.send(
-            read,
-            |read, wire| encode_one(&read.command, wire),
-            move |read, outcome| this.change(slot, |line| this.end_read(slot, line, read, outcome)),
-        );
+        let then = move |read, outcome: Outcome| {
+            this.change(slot, |line| this.end_read(slot, line, read, outcome))
+        };
+        if super::sharing::send_read(&reads.link, (slot, reads.unanswered > 1), read, then) {
+            self.host.routes().counters().shared_reads.add(1);
+        }
     }
 
     fn end_read(&self, slot: Slot, line: &mut Line<H>, mut read: Single, outcome: Outcome) {
@@ -732,7 +723,7 @@ impl<H: Host> Pipeline<H> {
         let caller = routes.caller_for(slot, batch.course.origin.caller);
         let link = self.host.link(node, caller, batch.course.lane(batch.kind));
         let cleared = match batch.writes() {
-            true => self.clear_claims(&mut batch.course, &batch.claims, node, &link)?,
+            true => self.clear_claims(&mut batch.course, &batch.claims, &link)?,
             false => Clearance::Go,
         };
         let (this, mut wait) = (self.clone(), self.new_wait());

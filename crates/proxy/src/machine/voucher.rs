@@ -101,7 +101,7 @@ impl Voucher {
         if read_at - after > GRACE / 2 {
             let (now, sighting) = self.look(host);
             let data_at = read_at.min(earlier(now, sighting.since_data));
-            after = after.max(earlier(data_at, GRACE / 2));
+            after = after.max(earlier(data_at, sighting.lag.max(GRACE / 2)));
             self.input.set((after, after));
         }
         after
@@ -125,6 +125,9 @@ impl Voucher {
             (self.has_ended_in_time).set(is_with_input && silence < LOADER_PATIENCE);
         }
         self.change(|it| it.observe(now, sighting));
+        if self.is_unsure() && !host.may_be_unsure() {
+            self.presence.update(Presence::by_ticks);
+        }
         self.looked_at.set(now);
         (self.is_loader).update(|it| it || sighting.socket == Socket::Full);
         (now, sighting)
@@ -154,9 +157,13 @@ impl Voucher {
         self.presence.get().has_hung_up()
     }
 
+    pub fn is_unsure(&self) -> bool {
+        self.presence.get().is_unsure()
+    }
+
     /// For a client that has hung up: whether its writes may run although they are late.
     pub fn may_write_late(&self, host: &impl Host) -> bool {
-        self.is_loader.get() || self.is_patient(host)
+        self.is_loader.get() || self.is_unsure() || self.is_patient(host)
     }
 
     fn is_patient(&self, host: &impl Host) -> bool {

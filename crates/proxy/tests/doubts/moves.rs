@@ -224,6 +224,156 @@ fn nor_does_one_that_pops_from_several_lists() {
     });
 }
 
+/// Another client's `change` runs just before the proxy's request with this number, or else after the command.
+/// Returns the command's reply.
+fn reply_around(number: usize, [setup, change, command]: [&'static str; 3]) -> String {
+    let (gate, requests) = (Gate::default(), AtomicUsize::new(0));
+    let at_node = gate.clone();
+    let rig = Rig::with_trades(LONG_TIMEOUT, move |request, _| {
+        if (request.contains("high") || request.contains("low"))
+            && requests.fetch_add(1, SeqCst) >= number
+        {
+            at_node.pass();
+        }
+        RUN.into()
+    });
+    rig.node.port.ask(setup);
+    std::thread::scope(|scope| {
+        let mut client = rig.connect();
+        let reply = scope.spawn(move || client.ask(command, 1));
+        eventually(|| gate.0[0].load(SeqCst) || reply.is_finished());
+        rig.node.port.ask(change);
+        gate.open();
+        reply.join().unwrap()
+    })
+}
+
+#[test]
+fn a_pop_passes_over_no_list_that_is_filled_meanwhile() {
+    for_each(0..4, |number| {
+        let reply = reply_around(
+            number,
+            [
+                "RPUSH low old",
+                "RPUSH high urgent;LPUSH low new",
+                "BLPOP high low 60",
+            ],
+        );
+        assert!(
+            reply.ends_with("urgent") || reply.ends_with("old"),
+            "{reply}"
+        );
+    });
+}
+
+/// The first worker's request is held up while three more come. One of those leaves during their shared request.
+#[test]
+fn pops_share_a_request_and_it_takes_no_job_for_a_worker_that_has_left() {
+    let gates = [(); 2].map(|()| Gate::default());
+    let [first, shared] = gates.clone();
+    let rig = Rig::with_trades(LONG_TIMEOUT, move |request, _| {
+        let pops = request.matches("BLPOP").count();
+        (pops > 0).then(|| gates[0].pass());
+        if pops > 1 && !gates[1].is_open() {
+            "-TRYAGAIN"
+        } else {
+            RUN
+        }
+        .into()
+    });
+    rig.node.port.ask("RPUSH low 0 1 2 3");
+    let mut workers = Vec::from_iter((1..=4).map(|number| {
+        let mut worker = rig.connect();
+        worker.ask("BLPOP high low 60", 0);
+        eventually(|| count(&rig.seen(), "LLEN") == number);
+        sleep(Duration::from_millis(300));
+        worker
+    }));
+    let await_pops = |count| {
+        eventually(|| {
+            rig.seen()
+                .last()
+                .is_some_and(|it| it.matches("BLPOP").count() == count)
+        })
+    };
+    first.open();
+    await_pops(3);
+    workers.remove(1);
+    await_pops(2);
+    shared.open();
+    for (job, worker) in workers.iter_mut().enumerate() {
+        assert_eq!(worker.ask("PING", 2), format!("*2 $3 low $1 {job} +PONG"));
+    }
+    assert_eq!(rig.node.port.ask("LLEN low"), ":1");
+}
+
+#[test]
+fn killing_the_worker_that_sent_a_shared_request_costs_no_other_its_job() {
+    let gates = [(); 2].map(|()| Gate::default());
+    let [first, shared] = gates.clone();
+    let rig = Rig::with_trades(LONG_TIMEOUT, move |request, earlier| {
+        let is_shared = |it: &str| it.matches("BLPOP").count() > 1;
+        if earlier.iter().any(|it| is_shared(it)) {
+            gates[1].pass();
+        } else if is_shared(request) {
+            return RUN_AND_HANG_UP.into();
+        } else if request.contains("BLPOP") {
+            gates[0].pass();
+        }
+        RUN.into()
+    });
+    rig.node.port.ask("RPUSH low 0 1 2 3");
+    let mut workers = Vec::from_iter((1..=3).map(|number| {
+        let mut worker = rig.connect();
+        worker.ask(&format!("CLIENT SETNAME w{number};BLPOP high low 60"), 1);
+        eventually(|| count(&rig.seen(), "LLEN") == number);
+        sleep(Duration::from_millis(300));
+        worker
+    }));
+    first.open();
+    shared.await_arrival();
+    assert_eq!(rig.connect().ask("CLIENT KILL NAME w2", 1), ":1");
+    shared.open();
+    assert_eq!(workers[2].ask("PING", 2), "*2 $3 low $1 2 +PONG");
+    assert_eq!(rig.node.port.ask("LLEN low"), ":1");
+}
+
+#[test]
+fn client_unblock_is_answered_although_the_worker_gets_a_job() {
+    let gate = Gate::default();
+    let own = gate.clone();
+    let rig = Rig::with_trades(LONG_TIMEOUT, move |request, _| {
+        request.contains("BLPOP").then(|| own.pass());
+        RUN.into()
+    });
+    rig.node.port.ask("RPUSH low 0");
+    let (mut worker, mut admin) = (rig.connect(), rig.connect());
+    let id = worker.ask("CLIENT ID;BLPOP high low 60", 1);
+    gate.await_arrival();
+    admin.0.set_read_timeout(Some(LONG_TIMEOUT / 4)).unwrap();
+    admin.ask(&format!("PING;CLIENT UNBLOCK {}", &id[1..]), 1);
+    gate.open();
+    assert_eq!(worker.ask("PING", 2), "*2 $3 low $1 0 +PONG");
+    assert_eq!(admin.ask("PING", 2), ":1 +PONG");
+}
+
+#[test]
+fn a_read_of_several_streams_begins_in_all_of_them_at_one_instant() {
+    let change = "XADD high 2-0 n first;XADD low 2-0 n second";
+    let reply = reply_around(
+        1,
+        [
+            "XADD low 1-0 n old",
+            change,
+            "XREAD BLOCK 60000 STREAMS high low $ $",
+        ],
+    );
+    assert!(
+        reply.contains("first") && reply.contains("second"),
+        "{reply}"
+    );
+}
+
 #[test]
 fn nor_one_whose_move_is_held_up_whether_it_blocks_or_not() {
     for_each([MOVE, BLOCKING_MOVE], |it| {

@@ -1,9 +1,10 @@
 //! Roles, memory, fairness, and nodes that are out of reach.
 
 use crate::rig::{Request, Rig, stay_silent, with_users};
+use scatterback_protocol::trade::NEEDS_LEVEL;
 use std::io::{ErrorKind::WouldBlock, Write};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 #[test]
@@ -268,4 +269,83 @@ fn a_proxy_takes_no_client_until_a_node_has_told_it_the_level() {
         },
     );
     assert_eq!(rig.connect().ask("MSET a 1 b 1", 1), "+OK");
+}
+
+/// Its node is at level 7, but tells each new connection that it is at 6. It holds `MGET a`, the second part, until the gate opens.
+fn with_level_just_raised() -> (Rig, Arc<OnceLock<()>>) {
+    let gate = Arc::new(OnceLock::new());
+    let shared = gate.clone();
+    let rig = Rig::real(
+        |_| {},
+        move |it| {
+            (it.command == "MGET a").then(|| shared.wait());
+            (it.command == "CLIENT CLUSTER").then(|| "*2\r\n$3\r\nrig\r\n:6".into())
+        },
+    );
+    assert_eq!(rig.connect().ask("SET a 1;SET b 1", 2), "+OK +OK");
+    (rig, gate)
+}
+
+#[test]
+fn a_proxy_that_has_not_heard_of_the_new_level_shows_no_half_of_a_trade() {
+    let (rig, gate) = with_level_just_raised();
+    let mut client = rig.connect();
+    client.0.write_all(b"MGET a b\r\n").unwrap();
+    rig.await_request("MGET a", 0);
+    let port = rig.nodes.port.as_ref().unwrap();
+    assert_eq!(port.ask("ACROSS 0 CALL MSET a 2 b 2"), "+OK");
+    gate.set(()).unwrap();
+    assert_eq!(client.read(1), "*2 $1 2 $1 2");
+}
+
+#[test]
+fn a_proxy_that_has_not_heard_of_the_new_level_deletes_in_one_step() {
+    let (rig, _) = with_level_just_raised();
+    assert_eq!(rig.connect().ask("DEL a b", 1), ":2");
+    assert_eq!(rig.seen("CALL DEL a b").len(), 1);
+}
+
+#[test]
+fn a_request_across_slots_waits_for_a_node_that_has_not_heard_of_the_new_level() {
+    let rig = Rig::real(
+        |_| {},
+        |it| (it.command.contains("MSET") && it.repeats < 2).then(|| format!("-{NEEDS_LEVEL}")),
+    );
+    assert_eq!(rig.connect().ask("MSET a 1 b 1", 1), "+OK");
+}
+
+#[test]
+fn a_healthy_key_does_not_wait_behind_one_that_its_node_has_just_inherited() {
+    let rig = Rig::new(2, |it| {
+        it.command.contains("inherited").then(|| stay_silent())
+    });
+    let (own, inherited) = (rig.name_at(0), rig.name_at(1));
+    let [mut reader, mut writer, mut other] = [(); 3].map(|()| rig.connect());
+    other.ask("PING", 1);
+    rig.declare_dead(1);
+    while rig.stats().nodes > 1 {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    reader.ask(&format!("GET {{{inherited}}}inherited"), 0);
+    writer.ask(&format!("INCR {{{inherited}}}inherited"), 0);
+    rig.await_request("inherited", 1);
+    assert_eq!(other.ask(&format!("GET {own};INCR {own}"), 2), "+OK +OK");
+    let strict = rig.seen("NO-HOLD STRICT");
+    let is_strict = |it: &Request| strict.iter().any(|other| it.shares_connection_with(other));
+    assert!(rig.seen(&format!(" {own}")).iter().all(is_strict));
+    assert!(!rig.seen("inherited").iter().any(is_strict));
+}
+
+#[test]
+fn a_client_whose_keys_are_being_fetched_is_not_taken_for_a_slow_one() {
+    let rig = Rig::new(1, |it| {
+        (it.command.contains("cold")).then(|| std::thread::sleep(Duration::from_millis(3)));
+        (it.command == "GET {t}first" && it.repeats == 0)
+            .then(|| "-TRYAGAIN slot 1 is not ready yet".into())
+    });
+    let mut client = rig.connect();
+    client.ask("GET {t}first", 1);
+    let reads = Vec::from_iter((0..50).map(|it| format!("GET {{t}}cold{it}")));
+    client.ask(&reads.join(";"), 50);
+    assert_eq!(rig.seen("cold").len(), 50, "its link was closed");
 }

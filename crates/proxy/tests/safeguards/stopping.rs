@@ -197,19 +197,6 @@ fn a_deep_pipeline_goes_on_after_a_long_silence() {
 }
 
 #[test]
-fn a_write_that_a_node_is_holding_is_withdrawn_once_its_client_has_given_up() {
-    for commands in ["SET k old", "MULTI;SET k old;EXEC"] {
-        let rig = Rig::new(1, |it| it.command.contains("old").then(|| stay_silent()));
-        let mut client = rig.connect();
-        client.ask(commands, 0);
-        rig.await_request("old", 0);
-        sleep(Duration::from_millis(500));
-        drop(client);
-        rig.await_request("CLIENT WITHDRAW", 0);
-    }
-}
-
-#[test]
 fn a_client_that_shuts_down_its_sending_side_at_once_rides_out_a_fault() {
     let rig = Rig::new(1, |it| {
         let is_refused = it.command.starts_with("SET") && it.repeats < 2;

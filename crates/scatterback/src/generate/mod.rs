@@ -51,7 +51,8 @@ struct Generator<'a> {
 
 pub fn run(flags: &Flags, check: Check) -> Result<()> {
     let read = || {
-        let description: Description = toml::from_str(&std::fs::read_to_string(&flags.file)?)?;
+        let description: Description =
+            toml::from_slice(&scatterback_runtime::tls::read_text(&flags.file)?)?;
         anyhow::Ok((description.hosts()?, description))
     };
     let (hosts, description) = read().with_context(|| format!("in {}", flags.file.display()))?;

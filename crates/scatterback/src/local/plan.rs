@@ -17,7 +17,7 @@ const NODES_PER_CORE_MAX: usize = 8;
 /// So many nodes nap for this long for each that shares a core, if at least two do. Among so many that
 /// they yield, naps did harm.
 const NAPPING_NODES_MIN: usize = 64;
-const NAP_PER_NODE_US: usize = 200;
+const NAP_PER_NODE_US: usize = 400;
 /// A node cannot tell that it shares its cores with others, so it is told when they have fewer each.
 const CORES_PER_NODE_FOR_TWO_THREADS: usize = 4;
 

@@ -41,6 +41,8 @@ pub struct Flags {
     #[arg(long, default_value = "off", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]
     absorb_rack: bool,
     /// With on, also keep room for any one zone to fail. With three zones, that is a third of the memory
+    // It is off because of that cost. Without it a zone's loss loses nothing, but some slots wait for room, so
+    // turn it on if all keys must be served then (journal/zones.md).
     #[arg(long, default_value = "off", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]
     absorb_zone: bool,
     /// The racks of coordinators and store members whose hosts run no node, for `status`

@@ -137,8 +137,9 @@ pub struct Flags {
     yield_cpu: bool,
     /// While the machine is busy, let messages gather for this long before each turn. This is for test
     /// machines that run many nodes on each core
-    // It is off because it adds that time to each hop of a request. Among 100 busy nodes on 32 cores it
-    // shortens their waits severalfold (journal/where-requests-wait.md).
+    // It is off because it adds that time to each hop of a request. Its gain is unproven: among 100
+    // nodes on 32 cores, naps of 1.25 ms cut a read from 13 ms to 3.5, and among 1,000
+    // naps did harm (journal/backlogs.md, journal/where-requests-wait.md).
     #[arg(long, value_name = "TIME", default_value = "0s", value_parser = nap)]
     nap: Duration,
     /// Clients must authenticate as one of these users. `scatterback add-user` writes the file
@@ -245,7 +246,10 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         repair_delay: flags.repair_delay,
         timing: common.timing(),
         boot_id,
-        notes: earlier_notes.unwrap_or_default(),
+        notes: scatterback_protocol::segment::EarlierNotes {
+            are_not_kept: !has_notes,
+            ..earlier_notes.unwrap_or_default()
+        },
         seed: random_seed(),
         watch,
         clients: scatterback_commands::Config {

@@ -5,9 +5,10 @@ use crate::{flags, users};
 use anyhow::{Context, Result};
 use clap::Args;
 use scatterback_admin::web::{Outage, Site};
-use scatterback_commands::role_of;
+use scatterback_commands::{PasswordHash, find_user};
 use scatterback_protocol::Addr;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
+use scatterback_protocol::culprits::Culprits;
 use scatterback_runtime::admin::Admin;
 use scatterback_runtime::tls::{Acceptor, PeerTls};
 use std::net::TcpListener;
@@ -61,8 +62,17 @@ fn serve(site: Site, addr: Addr, tls_dir: &Path, users_file: &Path) -> Result<()
     let acceptor = acceptor.context("--page-addr needs a certificate for browsers")?;
     let accept = move || acceptor.accept();
     let users = users::follow(users_file, |_| ())?;
-    let admits =
-        move |name: &[u8], password: &[u8]| role_of(&users.get(), name, password).is_some();
+    let admits = move |name: &[u8], password: &[u8]| {
+        let user = find_user(&*users.get(), name, &PasswordHash::of(password))?.clone();
+        Some(move |culprits: &mut Culprits| {
+            for keys in [&mut culprits.hot_keys, &mut culprits.large_keys] {
+                keys.retain(|it| {
+                    user.may_read_all() || it.name.whole().is_some_and(|key| user.may_read(key))
+                });
+            }
+            (culprits.busy_clients).retain(|_| user.may_run(&[b"client", b"list"]));
+        })
+    };
     let listener = TcpListener::bind(addr).with_context(|| format!("cannot listen on {addr}"))?;
     let serve = move || site.serve_with_login(&listener, Box::new(accept), admits);
     std::thread::Builder::new()

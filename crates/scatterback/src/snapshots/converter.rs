@@ -62,14 +62,26 @@ pub fn convert(
 
 impl Converted {
     fn add(&mut self, entry: Entry, pages: &CapturedPages) -> anyhow::Result<()> {
-        let unreadable = |_| anyhow!("the value of {} cannot be decoded", quoted(entry.key));
-        if let Some(contents) = pages.contents(entry).map_err(unreadable)? {
-            let (mut record, value) = (Vec::new(), to_rdb(contents));
-            write_key(&mut record, entry.key, entry.expires_at_ms, &value);
-            self.records.write_all(&record)?;
-            self.version = self.version.max(value.version());
+        if let Some(version) = write_entry(&mut self.records, entry, pages)? {
+            self.version = self.version.max(version);
             self.keys += 1;
         }
         Ok(())
     }
+}
+
+/// Writes a key's record, unless it counts as absent, and returns the RDB version that that needs.
+pub fn write_entry(
+    out: &mut impl Write,
+    entry: Entry,
+    pages: &CapturedPages,
+) -> anyhow::Result<Option<u16>> {
+    let unreadable = |_| anyhow!("the value of {} cannot be decoded", quoted(entry.key));
+    let Some(contents) = pages.contents(entry).map_err(unreadable)? else {
+        return Ok(None);
+    };
+    let (mut record, value) = (Vec::new(), to_rdb(contents));
+    write_key(&mut record, entry.key, entry.expires_at_ms, &value);
+    out.write_all(&record)?;
+    Ok(Some(value.version()))
 }

@@ -1,14 +1,12 @@
 //! Judges what lies beside the files that `restore` loads. Whatever may hold keys stops the restore,
 //! since nobody can tell whether it is newer, older or another shard. The rest is named.
 
+use super::append_only::begins_with_commands;
 use anyhow::{Context, bail, ensure};
 use std::fs::{self, File};
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-const APPEND_ONLY: &str = "belongs to an append-only log or another list of commands, which may \
-    have later writes than the RDB file and cannot be loaded. Load it into Redis or Valkey, run \
-    SAVE, and restore that dump.rdb";
 const ADVICE: &str = "Give each file that you want as an argument, or move this away";
 
 /// `named` are the paths on the command line.
@@ -31,9 +29,10 @@ pub fn check(path: &Path, named: &[PathBuf]) -> anyhow::Result<()> {
         read.with_context(|| format!("cannot read {path:?}"))?;
         let begins = |with: &[&str]| with.iter().any(|it| start.starts_with(it.as_bytes()));
         let is_text = !start.iter().any(|&it| it < b'\t');
-        let is_command = matches!(start[..], [b'*', b'1'..=b'9', b'\r' | b'0'..=b'9', ..]);
-        if is_append_only(path) || is_command || begins(&["#TS:"]) {
-            bail!("{path:?} {APPEND_ONLY}");
+        if is_append_only(path) || begins_with_commands(&start) {
+            bail!(
+                "{path:?} is an append-only log, which may have later writes than the files beside it. {ADVICE}"
+            );
         } else if begins(&["REDIS0", "VALKEY0"]) {
             bail!("{path:?} is an RDB file, but may be an old or unfinished copy. {ADVICE}");
         }
@@ -46,14 +45,18 @@ pub fn check(path: &Path, named: &[PathBuf]) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// An append-only log begins with an RDB file, `NAME.NUMBER.base.rdb`, which looks whole.
+/// Each file of an append-only log, such as `NAME.NUMBER.base.rdb`, looks whole.
 pub fn check_for_later_writes(file: &Path) -> anyhow::Result<()> {
     let real = fs::canonicalize(file).unwrap_or(file.into());
-    let is_base = name_of(&real).ends_with(".base.rdb");
-    if let Some(folder) = real.parent().filter(|_| is_base) {
+    let is_part = [".base.rdb", ".base.aof", ".incr.aof"]
+        .iter()
+        .any(|it| name_of(&real).ends_with(it));
+    if let Some(folder) = real.parent().filter(|_| is_part) {
         let mut paths = fs::read_dir(folder)?.flatten().map(|it| it.path());
-        if let Some(rest) = paths.find(|it| is_append_only(it)) {
-            bail!("{rest:?} {APPEND_ONLY}");
+        if let Some(rest) = paths.find(|it| is_append_only(it) && *it != real) {
+            bail!(
+                "{real:?} and {rest:?} are parts of one append-only log. Give its whole folder, with its manifest"
+            );
         }
     }
     Ok(())
@@ -61,7 +64,7 @@ pub fn check_for_later_writes(file: &Path) -> anyhow::Result<()> {
 
 fn is_append_only(path: &Path) -> bool {
     let name = name_of(path);
-    name.ends_with(".aof") || name.ends_with(".aof.manifest")
+    name.ends_with(".aof") || name.ends_with(".base.rdb") || name.ends_with(".aof.manifest")
 }
 
 fn name_of(path: &Path) -> String {

@@ -1,19 +1,67 @@
 //! What a cluster can hold, as its nodes tell it.
 
+use super::loader::{has_room_for_key, largest_element, stored_bytes};
 use anyhow::{bail, ensure};
 use bytesize::ByteSize;
 use futures_util::future::join_all;
 use scatterback_client::{Client, Command, Reply, Slot};
+use scatterback_commands::has_too_many_fields;
+use scatterback_format::entry::KEY_BYTES_MAX;
+use scatterback_rdb::Value;
+use scatterback_rdb::file::KeyRecord;
 use std::collections::BTreeMap;
 
 /// Those of one node.
 pub struct Limits {
-    pub value_bytes_max: usize,
-    pub string_bytes_max: usize,
+    pub sizes: Sizes,
     capacity_bytes: u64,
     /// This leaves out the room that is kept for failures.
     data_bytes_max: u64,
     data_bytes_free: u64,
+}
+
+/// What one key may have.
+#[derive(Clone, Copy)]
+pub struct Sizes {
+    pub value_bytes_max: usize,
+    string_bytes_max: usize,
+}
+
+impl Sizes {
+    /// Those of a cluster with the default size of segments.
+    pub fn usual() -> Sizes {
+        let value_bytes_max = 1 << 20;
+        Sizes {
+            value_bytes_max,
+            string_bytes_max: scatterback_keyspace::string::BYTES_MAX,
+        }
+    }
+
+    /// Why the cluster cannot hold this key.
+    pub fn misfit(self, record: &KeyRecord) -> Option<String> {
+        let (value, most) = match &record.value {
+            Err(what) => return Some(format!("{what} are not supported")),
+            Ok(value @ Value::String(_)) => (value, self.string_bytes_max),
+            Ok(value) => (value, self.value_bytes_max),
+        };
+        Some(match largest_element(value) {
+            _ if record.database != 0 => format!("it is in database {}", record.database),
+            _ if record.key.len() > KEY_BYTES_MAX => "the key is too long".into(),
+            bytes if bytes > most => {
+                let most = ByteSize(most as u64);
+                format!("it has a string or an element of {bytes} bytes, and the limit is {most}")
+            }
+            _ if !has_room_for_key(&record.key, value, self.value_bytes_max) => {
+                "the key is too long for the cluster's segments".into()
+            }
+            _ if has_too_many_fields(value) => "it has an entry with too many fields".into(),
+            _ => return None,
+        })
+    }
+
+    pub fn stored_bytes(self, record: &KeyRecord) -> u64 {
+        (record.value.as_ref()).map_or(0, |it| stored_bytes(&record.key, it, self.value_bytes_max))
+    }
 }
 
 impl Limits {
@@ -45,8 +93,10 @@ impl Limits {
         };
         let (value_bytes_max, capacity_bytes) = (number("value-bytes-max")?, number("maxmemory")?);
         Some(Limits {
-            value_bytes_max: value_bytes_max as usize,
-            string_bytes_max: number("string-bytes-max")? as usize,
+            sizes: Sizes {
+                value_bytes_max: value_bytes_max as usize,
+                string_bytes_max: number("string-bytes-max")? as usize,
+            },
             capacity_bytes,
             data_bytes_max: number("data-bytes-max")?,
             data_bytes_free: number("data-bytes-free")?,

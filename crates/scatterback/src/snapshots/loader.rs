@@ -13,6 +13,7 @@ use super::quoted;
 use super::restore::cluster_time_ms;
 use anyhow::{Context, anyhow, bail, ensure};
 use scatterback_client::{Client, Command, Error, Reply, Slot};
+use scatterback_keyspace::Item;
 use scatterback_keyspace::collection::{ENTRY_OVERHEAD_BYTES, Type, whole_bytes_max};
 use scatterback_keyspace::sorted_set::Score;
 use scatterback_rdb::file::KeyRecord;
@@ -26,6 +27,10 @@ use std::time::Instant;
 /// node from its other clients for about a millisecond.
 const BATCH_ELEMENTS_MAX: usize = 512;
 const BATCH_BYTES_MAX: usize = 256 << 10;
+/// A node builds a sorted set thirty times as fast from one `RESTORE` as from `ZADD`s. So a collection of many elements
+/// begins with one that fits half of the default `job-memory`.
+const BULK_ELEMENTS: Range<usize> = 1 << 16..1 << 21;
+const BULK_BYTES_MAX: usize = 24 << 20;
 /// If a restore is given up for good, its staging keys go away after a day.
 const STAGING_LIFE_MS: i64 = 24 * 3600 * 1000;
 
@@ -57,12 +62,13 @@ impl Loader {
 
     pub async fn load(&self, record: KeyRecord<'_>) -> anyhow::Result<Loaded> {
         let (key, expires_at_ms) = (&record.key, record.expires_at_ms);
-        let value = record
+        let mut value = record
             .value
             .map_err(|what| anyhow!("{what} are not supported"))?;
         if self.has_expired(&value, expires_at_ms) {
             return Ok(Loaded::Expired);
         }
+        arrange(&mut value);
         let loaded = match self
             .load_at_once(key, &value, expires_at_ms)
             .await
@@ -90,15 +96,10 @@ impl Loader {
         value: &Value<'_>,
         expires_at_ms: Option<u64>,
     ) -> anyhow::Result<Option<Loaded>> {
-        if batch_from(value, 0, BATCH_ELEMENTS_MAX).end < length(value)
-            || matches!(value, Value::Stream(stream) if groups::are_large(stream))
-        {
+        if is_large(value) {
             return Ok(None);
         }
-        let restore = Command::write("RESTORE", key)
-            .number(expires_at_ms.unwrap_or(0) as i64)
-            .arg(rdb::dump(value))
-            .arg("ABSTTL");
+        let restore = restore(key, value, expires_at_ms);
         let restore = if self.replaces {
             restore.arg("REPLACE")
         } else {
@@ -190,7 +191,9 @@ impl Loader {
 
     async fn build(&self, staging: &str, value: &Value<'_>) -> anyhow::Result<()> {
         let parts = match value {
-            Value::Stream(it) if !it.groups.is_empty() => groups::take_apart(staging, it.clone()),
+            Value::Stream(it) if !it.groups.is_empty() => {
+                groups::take_apart(staging.as_bytes(), it.clone())
+            }
             _ => return self.add_elements(staging, value).await,
         };
         let restore = Command::write("RESTORE", staging).number(STAGING_LIFE_MS);
@@ -202,9 +205,16 @@ impl Loader {
 
     async fn add_elements(&self, staging: &str, value: &Value<'_>) -> anyhow::Result<()> {
         let (mut done, mut batch_max) = (0, BATCH_ELEMENTS_MAX);
+        if let Some(bulk) = bulk_of(value) {
+            let restore = Command::write("RESTORE", staging).number(STAGING_LIFE_MS);
+            match self.client.call(restore.arg(rdb::dump(&bulk))).await {
+                Err(error) if is_too_much(&error) => {}
+                reply => done = reply.map(|_| length(&bulk))?,
+            }
+        }
         while done < length(value) {
             let batch = batch_from(value, done, batch_max);
-            let mut commands = additions(staging, value, batch.clone());
+            let mut commands = additions(staging.as_bytes(), value, batch.clone());
             commands.push(Command::write("PEXPIRE", staging).number(STAGING_LIFE_MS));
             match self.client.transaction(&commands).await {
                 Ok(replies) => done = ensure_no_error(&replies).map(|()| batch.end)?,
@@ -214,17 +224,9 @@ impl Loader {
             }
         }
         if let Value::Stream(stream) = value {
-            // `RESTORE` takes histories that `XSETID` does not.
-            let entries_added = stream
-                .entries_added
-                .clamp(length(value) as u64, i64::MAX as u64);
-            let set_history = Command::write("XSETID", staging)
-                .arg(format_id(stream.last_id))
-                .arg("ENTRIESADDED")
-                .arg(entries_added.to_string())
-                .arg("MAXDELETEDID")
-                .arg(format_id(stream.max_deleted_id.min(stream.last_id)));
-            self.client.call(set_history).await?;
+            self.client
+                .call(set_history(staging.as_bytes(), stream))
+                .await?;
         }
         let found = self
             .client
@@ -247,10 +249,7 @@ impl Loader {
         staging: &str,
         fields: &[ExpiringField<'_>],
     ) -> anyhow::Result<()> {
-        let command = |(name, _, deadline): &ExpiringField| {
-            let command = Command::write("HPEXPIREAT", staging).number((*deadline)? as i64);
-            Some(command.arg("FIELDS").number(1).arg(name))
-        };
+        let command = |field: &ExpiringField| set_deadline(staging.as_bytes(), field);
         self.run_in_batches(fields, command).await
     }
 
@@ -276,6 +275,112 @@ impl Loader {
         }
         Ok(())
     }
+}
+
+/// The commands that replace a key in place, where nobody reads it and nothing expires meanwhile.
+pub fn commands_for(key: &[u8], value: &Value, expires_at_ms: Option<u64>) -> Vec<Command> {
+    if !is_large(value) {
+        return vec![restore(key, value, expires_at_ms).arg("REPLACE")];
+    }
+    let mut commands = vec![Command::write("UNLINK", key)];
+    let mut add_elements = |value: &Value| {
+        let bulk = bulk_of(value);
+        let mut done = bulk.as_ref().map_or(0, length);
+        commands.extend(bulk.map(|it| restore(key, &it, None)));
+        while done < length(value) {
+            let batch = batch_from(value, done, BATCH_ELEMENTS_MAX);
+            done = batch.end;
+            commands.extend(additions(key, value, batch));
+        }
+        match value {
+            Value::Stream(stream) => commands.push(set_history(key, stream)),
+            Value::ExpiringHash(fields) => {
+                commands.extend(fields.iter().filter_map(|it| set_deadline(key, it)))
+            }
+            _ => {}
+        }
+    };
+    match value {
+        Value::Stream(stream) if !stream.groups.is_empty() => {
+            let parts = groups::take_apart(key, stream.clone());
+            add_elements(&parts.entries);
+            commands.insert(
+                1,
+                Command::write("RESTORE", key).number(0).arg(parts.groups),
+            );
+            commands.extend(parts.commands);
+        }
+        _ => add_elements(value),
+    }
+    commands.extend(expires_at_ms.map(|it| Command::write("PEXPIREAT", key).number(it as i64)));
+    commands
+}
+
+/// The first elements of a collection that has many, without their deadlines.
+fn bulk_of<'v>(value: &Value<'v>) -> Option<Value<'v>> {
+    let mut bytes = 0;
+    let fits = |&at: &usize| {
+        bytes += element_bytes(value, at);
+        bytes <= BULK_BYTES_MAX
+    };
+    let end = (0..length(value).min(BULK_ELEMENTS.end))
+        .take_while(fits)
+        .count();
+    Some(match value {
+        _ if end < BULK_ELEMENTS.start => return None,
+        Value::String(_) | Value::Stream(_) => return None,
+        Value::List(all) => Value::List(all[..end].into()),
+        Value::Set(all) => Value::Set(all[..end].into()),
+        Value::SortedSet(all) => Value::SortedSet(all[..end].into()),
+        Value::Hash(all) => Value::Hash(all[..end].into()),
+        Value::ExpiringHash(all) => Value::Hash(
+            all[..end]
+                .iter()
+                .map(|it| (it.0.clone(), it.1.clone()))
+                .collect(),
+        ),
+    })
+}
+
+/// Puts many elements in the order in which a node keeps them, so that each batch rewrites few pages.
+pub fn arrange(value: &mut Value) {
+    let place = |name: &[u8]| Item::named(name).place();
+    match value {
+        _ if length(value) < BULK_ELEMENTS.start => {}
+        Value::Set(all) => all.sort_by_cached_key(|it| place(it)),
+        Value::Hash(all) => all.sort_by_cached_key(|it| place(&it.0)),
+        Value::ExpiringHash(all) => all.sort_by_cached_key(|it| place(&it.0)),
+        _ => {}
+    }
+}
+
+/// Whether it takes more than one short request.
+fn is_large(value: &Value) -> bool {
+    batch_from(value, 0, BATCH_ELEMENTS_MAX).end < length(value)
+        || matches!(value, Value::Stream(stream) if groups::are_large(stream))
+}
+
+fn restore(key: &[u8], value: &Value, expires_at_ms: Option<u64>) -> Command {
+    Command::write("RESTORE", key)
+        .number(expires_at_ms.unwrap_or(0) as i64)
+        .arg(rdb::dump(value))
+        .arg("ABSTTL")
+}
+
+fn set_history(key: &[u8], stream: &rdb::Stream) -> Command {
+    // `RESTORE` takes histories that `XSETID` does not.
+    let entries_added = (stream.entries_added).clamp(stream.entries.len() as u64, i64::MAX as u64);
+    Command::write("XSETID", key)
+        .arg(format_id(stream.last_id))
+        .arg("ENTRIESADDED")
+        .arg(entries_added.to_string())
+        .arg("MAXDELETEDID")
+        .arg(format_id(stream.max_deleted_id.min(stream.last_id)))
+}
+
+fn set_deadline(key: &[u8], (name, _, deadline): &ExpiringField) -> Option<Command> {
+    let command = Command::write("HPEXPIREAT", key).number((*deadline)? as i64);
+    Some(command.arg("FIELDS").number(1).arg(name))
 }
 
 /// Whether it is a hash all of whose fields have expired by this time.
@@ -405,7 +510,7 @@ fn batch_from(value: &Value, start: usize, elements_max: usize) -> Range<usize> 
 }
 
 /// The commands that add these elements.
-fn additions(key: &str, value: &Value, batch: Range<usize>) -> Vec<Command> {
+fn additions(key: &[u8], value: &Value, batch: Range<usize>) -> Vec<Command> {
     let command = |name| Command::write(name, key);
     let with_pair = |command: Command, (name, value): &(_, _)| command.arg(name).arg(value);
     match value {
@@ -451,7 +556,7 @@ fn exists(answer: Result<Reply, Error>) -> Result<bool, Error> {
 }
 
 /// Whether a request was refused, without effect, for its size.
-fn is_too_much(error: &Error) -> bool {
+pub fn is_too_much(error: &Error) -> bool {
     let reasons = ["too much", "too large", "ran for too long"];
     matches!(error, Error::Server(why) if reasons.iter().any(|it| why.contains(it)))
 }

@@ -3,7 +3,7 @@
 //! A part is `slots-FIRST-LAST.rdb` and its manifest, `slots-FIRST-LAST.json`. The manifest is
 //! written last, and a snapshot is whole only if its manifests name every slot exactly once.
 
-use super::leftovers;
+use super::{append_only, leftovers};
 use anyhow::{Context, bail, ensure};
 use scatterback_protocol::{Slot, SlotRange};
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,13 @@ pub struct Manifest {
     /// Each slot shows an instant between these two times.
     pub began: String,
     pub ended: String,
+    /// Parts with the same one hold no half of a request across slots. There is none if a part is the only one, or if
+    /// the feature level allowed no such requests.
+    #[serde(default)]
+    pub cut: Option<String>,
+    /// Some key was written together with a slot of another part.
+    #[serde(default)]
+    pub has_traded_beyond: bool,
 }
 
 /// An RDB file, with its manifest if it is a part of a snapshot.
@@ -65,7 +72,9 @@ impl Manifest {
     /// The manifests in a folder, in the order of their slots.
     pub fn all_in(folder: &Path) -> anyhow::Result<Vec<Manifest>> {
         let read = |path: &PathBuf| -> anyhow::Result<Manifest> {
-            Ok(serde_json::from_slice(&fs::read(path)?)?)
+            Ok(serde_json::from_slice(
+                &scatterback_runtime::tls::read_text(path)?,
+            )?)
         };
         let paths = files_in(folder)?;
         paths
@@ -87,10 +96,18 @@ impl Source {
                 leftovers::check_for_later_writes(&source.path)?;
             }
             if path.is_dir() {
+                let mut used = Vec::from_iter(sources.iter().map(|it| it.path.clone()));
+                for source in sources
+                    .iter()
+                    .filter(|it| append_only::is_manifest(&it.path))
+                {
+                    let log = append_only::Manifest::read(&source.path)?;
+                    used.extend([log.files, log.history].concat());
+                }
                 // The snapshot is whole, so other parts have the slots of an interrupted one.
                 let is_used = |file: &PathBuf| {
                     let is_aside = has_extension(file, "json") || has_extension(file, "unfinished");
-                    is_of_snapshot(file) && is_aside || sources.iter().any(|it| it.path == *file)
+                    is_of_snapshot(file) && is_aside || used.contains(file)
                 };
                 for file in files_in(path)?.iter().filter(|file| !is_used(file)) {
                     leftovers::check(file, paths)?;
@@ -110,7 +127,31 @@ impl Source {
         Ok(all)
     }
 
-    /// The path itself, a whole snapshot, or a folder's other RDB files.
+    /// Refuses parts that may hold half of a trade. That includes parts which are named singly, since other machines
+    /// may be loading the rest of their folder.
+    pub fn check_cuts<'s>(sources: impl Iterator<Item = &'s Source>) -> anyhow::Result<()> {
+        let parts = sources.filter(|it| is_of_snapshot(&it.path));
+        for folder in BTreeSet::from_iter(parts.map(|it| it.path.with_file_name("."))) {
+            // A file that is named singly may be all that is left of a damaged snapshot.
+            let all = Manifest::all_in(&folder).unwrap_or_default();
+            if all.iter().all(|it| it.cut == all[0].cut) {
+                continue;
+            }
+            let why = format!(
+                "the parts in {} were not taken together, so they may hold half of a request across slots",
+                folder.components().as_path().display()
+            );
+            ensure!(
+                !all.iter().any(|it| it.has_traded_beyond),
+                "{why}. If no such request ran between them, or you accept that, give --allow-separate-parts"
+            );
+            // A key that was deleted or overwritten since its trade shows no sign of it.
+            tracing::warn!("{why}, although no key shows a sign of one");
+        }
+        Ok(())
+    }
+
+    /// The path itself, a whole snapshot, or else a folder's append-only logs or RDB files.
     fn at(path: &Path) -> anyhow::Result<Vec<Source>> {
         let lone = |path| Source {
             path,
@@ -124,8 +165,17 @@ impl Source {
             return Source::of_snapshot(path)
                 .with_context(|| format!("{} is not a whole snapshot", path.display()));
         }
-        let is_rdb = |file: &PathBuf| has_extension(file, "rdb") && !file.is_dir();
-        Ok(files.into_iter().filter(is_rdb).map(lone).collect())
+        let all_with = |extension| {
+            files
+                .iter()
+                .filter(move |it| has_extension(it, extension) && !it.is_dir())
+        };
+        let kinds =
+            ["manifest", "rdb", "aof"].map(|it| Vec::from_iter(all_with(it).cloned().map(lone)));
+        Ok(kinds
+            .into_iter()
+            .find(|it| !it.is_empty())
+            .unwrap_or_default())
     }
 
     fn of_snapshot(folder: &Path) -> anyhow::Result<Vec<Source>> {

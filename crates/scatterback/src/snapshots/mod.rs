@@ -5,26 +5,30 @@
 //! |---|---|
 //! | `take` | `snapshot`: its flags and its file |
 //! | `gather` | copying all slots, and following their changes until they agree |
+//! | `meeting` | how parts that several machines take share one cut |
 //! | `slot_reader` | reading one slot as it was at one instant |
 //! | `pile` | where those copies and changes wait |
 //! | `converter` | turning them into RDB |
 //! | `manifest` | what marks a snapshot as whole |
 //! | `restore` | `restore`: checking the files, and then going through them again |
+//! | `append_only` | turning the append-only log of Redis into an RDB file |
 //! | `leftovers` | what else lies in the folders that `restore` is given |
 //! | `lanes` | how many keys of a slot are sent at once |
 //! | `loader` | writing one key, in several steps if it is large |
 
-mod converter;
-mod functions;
+mod append_only;
+pub(crate) mod converter;
+pub(crate) mod functions;
 mod gather;
 mod lanes;
 mod leftovers;
-mod limits;
-mod loader;
+pub(crate) mod limits;
+pub(crate) mod loader;
 mod manifest;
+mod meeting;
 mod pile;
 pub mod restore;
-mod slot_reader;
+pub(crate) mod slot_reader;
 pub mod take;
 
 use crate::flags::{self, ClientAccess};
@@ -41,17 +45,17 @@ use tokio::runtime::{Builder, Runtime};
 const PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Args)]
-struct ClusterFlags {
+pub(crate) struct ClusterFlags {
     /// The client addresses of some of the cluster's nodes
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...")]
-    cluster: Vec<Host>,
+    pub cluster: Vec<Host>,
     #[command(flatten)]
-    access: ClientAccess,
+    pub access: ClientAccess,
 }
 
 impl ClusterFlags {
     /// The client works only while its runtime is being run.
-    fn connect(&self) -> anyhow::Result<(Runtime, Client)> {
+    pub fn connect(&self) -> anyhow::Result<(Runtime, Client)> {
         const FIRST_CONTACT: Duration = Duration::from_secs(10);
         anyhow::ensure!(!self.cluster.is_empty(), "give --cluster HOST:PORT");
         let runtime = Builder::new_current_thread().enable_all().build()?;
@@ -74,7 +78,7 @@ impl ClusterFlags {
 }
 
 /// It is drawn only on a terminal.
-fn progress_bar(length: u64, template: &str) -> anyhow::Result<ProgressBar> {
+pub(crate) fn progress_bar(length: u64, template: &str) -> anyhow::Result<ProgressBar> {
     Ok(ProgressBar::new(length).with_style(ProgressStyle::with_template(template)?))
 }
 
@@ -99,7 +103,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 /// A key for a message: printable, and not too long.
-fn quoted(key: &[u8]) -> String {
+pub(crate) fn quoted(key: &[u8]) -> String {
     const SHOWN_BYTES_MAX: usize = 80;
     match key.split_at_checked(SHOWN_BYTES_MAX) {
         Some((start, [_, ..])) => format!("\"{}...\"", start.escape_ascii()),

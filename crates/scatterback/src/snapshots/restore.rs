@@ -1,21 +1,19 @@
 //! `scatterback restore`. It reads its files twice: first to check all of them, and then to load.
 
+use super::append_only::{self, LeftOut, Part};
 use super::lanes::Lanes;
-use super::limits::{Limits, check_room};
-use super::loader::{Loaded, Loader, has_room_for_key, largest_element, stored_bytes};
+use super::limits::{Limits, Sizes, check_room};
+use super::loader::{Loaded, Loader};
 use super::manifest::{Source, format_checksum};
 use super::{ClusterFlags, functions, progress_bar, quoted};
 use anyhow::{Context, bail, ensure};
-use bytesize::ByteSize;
 use clap::Args;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use indicatif::ProgressBar;
 use memmap2::Mmap;
 use scatterback_client::{Client, Command, Reply, Slot};
-use scatterback_commands::{glob, has_too_many_fields};
-use scatterback_format::entry::KEY_BYTES_MAX;
+use scatterback_commands::glob;
 use scatterback_proxy::UnfinishedMoves;
-use scatterback_rdb::Value;
 use scatterback_rdb::file::{FileReader, KeyRecord, Record};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
@@ -24,35 +22,35 @@ use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
 const MISFITS_SHOWN_MAX: u64 = 50;
-/// That of a cluster with the default size of segments.
-const USUAL_VALUE_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Args)]
 pub struct Flags {
     #[command(flatten)]
-    cluster: ClusterFlags,
-    /// The folder of a whole snapshot, RDB files, folders of RDB files, or - for the standard input
+    pub(crate) cluster: ClusterFlags,
+    /// The folder of a whole snapshot, RDB files, folders of RDB files, append-only files or folders, or - for the standard input
     #[arg(required = true, value_name = "FOLDER_OR_RDB_FILE")]
-    paths: Vec<PathBuf>,
+    pub paths: Vec<PathBuf>,
     /// Load only the keys that match, as in SCAN
     #[arg(long = "match", value_name = "PATTERN")]
-    pattern: Option<OsString>,
+    pub pattern: Option<OsString>,
     /// Overwrite keys that exist. Otherwise they are left as they are
     #[arg(long)]
-    replace: bool,
+    pub replace: bool,
     /// Load the rest even if the cluster cannot hold some keys
     #[arg(long)]
     skip_unsupported: bool,
+    /// Load parts of a snapshot that were not taken together, and may hold half of a request across slots
+    #[arg(long)]
+    allow_separate_parts: bool,
     /// Only check the files. Without --cluster, that assumes the default limits
     #[arg(long)]
-    dry_run: bool,
+    pub dry_run: bool,
 }
 
 /// Decides which records are loaded.
 struct Selector<'f> {
     pattern: Option<&'f [u8]>,
-    value_bytes_max: usize,
-    string_bytes_max: usize,
+    sizes: Sizes,
 }
 
 enum Choice<'v> {
@@ -82,7 +80,10 @@ struct Counts {
 
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
     const UNCHANGED: &str = "nothing was restored";
-    let files = open_all(&flags.paths).context(UNCHANGED)?;
+    let sources = Source::all_at(&flags.paths).context(UNCHANGED)?;
+    if !flags.allow_separate_parts {
+        Source::check_cuts(sources.iter()).context(UNCHANGED)?;
+    }
     let needs_cluster = !flags.dry_run || !flags.cluster.cluster.is_empty();
     let cluster = needs_cluster.then(|| flags.cluster.connect()).transpose()?;
     let limits = match &cluster {
@@ -91,17 +92,21 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     };
     let selector = Selector {
         pattern: flags.pattern.as_ref().map(|it| it.as_encoded_bytes()),
-        value_bytes_max: limits
-            .first()
-            .map_or(USUAL_VALUE_BYTES_MAX, |it| it.value_bytes_max),
-        string_bytes_max: limits.first().map_or(
-            scatterback_keyspace::string::bytes_max(USUAL_VALUE_BYTES_MAX, true),
-            |it| it.string_bytes_max,
-        ),
+        sizes: limits.first().map_or_else(Sizes::usual, |it| it.sizes),
     };
+    let (mut counts, mut moves) = (Counts::default(), UnfinishedMoves::default());
+    let mut files = Vec::new();
+    for source in sources {
+        let (file, left_out) = open_as_rdb(&source.path, selector.sizes).context(UNCHANGED)?;
+        for ((_, key), why) in left_out {
+            if selector.pattern.is_none_or(|it| glob::matches(it, &key)) {
+                counts.note_misfit(&format!("{}: {why}", quoted(&key)), &ProgressBar::hidden());
+            }
+        }
+        files.push((source, file));
+    }
     let bytes = files.iter().map(|(_, file)| file.len() as u64).sum();
     let template = "{msg} {wide_bar} {bytes}/{total_bytes}, {eta} left";
-    let (mut counts, mut moves) = (Counts::default(), UnfinishedMoves::default());
 
     let progress = progress_bar(bytes, template)?.with_message("checking");
     for (source, file) in &files {
@@ -163,17 +168,38 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn open_all(paths: &[PathBuf]) -> anyhow::Result<Vec<(Source, Mmap)>> {
-    let mut files = Vec::new();
-    for source in Source::all_at(paths)? {
-        // SAFETY: the file must not change while it is mapped. Redis and `snapshot` both write
-        // a new file and rename it, so only an operator's mistake could do that.
-        #[expect(unsafe_code, reason = "a file can be far larger than the memory")]
-        let mapped = open(&source.path).and_then(|file| unsafe { Mmap::map(&file) });
-        let mapped = mapped.with_context(|| format!("cannot read {}", source.path.display()))?;
-        files.push((source, mapped));
+/// An append-only log is first replayed.
+fn open_as_rdb(path: &Path, sizes: Sizes) -> anyhow::Result<(Mmap, LeftOut)> {
+    let paths = match append_only::is_manifest(path) {
+        true => append_only::Manifest::read(path)?.files,
+        false => vec![path.into()],
+    };
+    let files = paths.iter().map(|it| {
+        open(it)
+            .and_then(map)
+            .with_context(|| format!("cannot read {}", it.display()))
+    });
+    let mut files = files.collect::<anyhow::Result<Vec<_>>>()?;
+    if !append_only::is_manifest(path) && !append_only::is_log(path, &files[0]) {
+        return Ok((files.remove(0), LeftOut::new()));
     }
-    Ok(files)
+    eprintln!("Replaying {}.", path.display());
+    let parts = paths
+        .iter()
+        .zip(&files)
+        .map(|(path, file)| Part::of(path, file));
+    let (file, left_out) = append_only::replay(parts.collect(), sizes)
+        .with_context(|| format!("cannot replay {}", path.display()))?;
+    Ok((map(file)?, left_out))
+}
+
+fn map(file: File) -> std::io::Result<Mmap> {
+    // SAFETY: the file must not change while it is mapped. Redis and `snapshot` only append to a file, or write
+    // a new one and rename it, so only an operator's mistake could do that.
+    #[expect(unsafe_code, reason = "a file can be far larger than the memory")]
+    unsafe {
+        Mmap::map(&file)
+    }
 }
 
 /// A pipe cannot be read twice, so it is first copied to a temporary file.
@@ -235,9 +261,9 @@ fn check(
             moves.note(record);
         }
         match selector.choose(record) {
-            Choice::Load(KeyRecord { key, value, .. }) => {
-                let bytes = value.map_or(0, |it| stored_bytes(&key, &it, selector.value_bytes_max));
-                *counts.slot_bytes.entry(Slot::of(&key)).or_default() += bytes;
+            Choice::Load(record) => {
+                let bytes = selector.sizes.stored_bytes(&record);
+                *counts.slot_bytes.entry(Slot::of(&record.key)).or_default() += bytes;
                 counts.wanted += 1;
             }
             Choice::Unwanted => {}
@@ -317,29 +343,11 @@ impl Selector<'_> {
         if is_left_out && !is_of_a_move {
             return Choice::Unwanted;
         }
-        let has_room = |value| has_room_for_key(&record.key, value, self.value_bytes_max);
-        let most = match record.value {
-            Ok(Value::String(_)) => self.string_bytes_max,
-            _ => self.value_bytes_max,
-        };
-        let why = match record.value.as_ref().map(largest_element) {
-            Err(what) => format!("{what} are not supported"),
-            Ok(_) if record.database != 0 => format!("it is in database {}", record.database),
-            Ok(_) if record.key.len() > KEY_BYTES_MAX => "the key is too long".into(),
-            Ok(bytes) if bytes > most => {
-                let most = ByteSize(most as u64);
-                format!("it has a string or an element of {bytes} bytes, and the limit is {most}")
-            }
-            Ok(_) if is_of_a_move => return Choice::Unwanted,
-            Ok(_) if !record.value.as_ref().is_ok_and(has_room) => {
-                "the key is too long for the cluster's segments".into()
-            }
-            Ok(_) if record.value.as_ref().is_ok_and(has_too_many_fields) => {
-                "it has an entry with too many fields".into()
-            }
-            Ok(_) => return Choice::Load(record),
-        };
-        Choice::Misfit(format!("{}: {why}", quoted(&record.key)))
+        match self.sizes.misfit(&record) {
+            Some(why) => Choice::Misfit(format!("{}: {why}", quoted(&record.key))),
+            None if is_of_a_move => Choice::Unwanted,
+            None => Choice::Load(record),
+        }
     }
 }
 

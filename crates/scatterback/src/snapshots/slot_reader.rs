@@ -7,6 +7,7 @@ use scatterback_client::{Client, Command, Error, Reply};
 use scatterback_protocol::Slot;
 use scatterback_protocol::message::decode;
 use scatterback_protocol::trail::CopiedAt;
+use std::cell::Cell;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
@@ -21,12 +22,25 @@ pub const TOO_RESTLESS: &str = "it keeps moving, or is overwritten faster than i
 const REQUEST_BYTES_MIN: usize = 4096;
 /// How far a reader may run ahead of its rate, or catch up with it.
 const BURST: Duration = Duration::from_millis(2);
+const BREADTH_MAX: usize = 16;
 
 pub struct SlotReader {
     client: Client,
     bytes_per_second: u64,
     /// When the bytes read so far would have been read at that rate.
-    due: Instant,
+    due: Cell<Instant>,
+    /// How many slots in a row have taken only one request.
+    small_slots: Cell<usize>,
+}
+
+/// What a capture is to give out.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Form {
+    Plain,
+    /// The entries as they are stored, and a [`CopiedAt`].
+    Raw,
+    /// Plain entries, and the copy's position and time in the feed.
+    Feed,
 }
 
 impl SlotReader {
@@ -34,19 +48,27 @@ impl SlotReader {
         SlotReader {
             client,
             bytes_per_second,
-            due: Instant::now(),
+            due: Instant::now().into(),
+            small_slots: Cell::new(0),
         }
+    }
+
+    /// How many slots to read at once. A small one costs only a round trip, whereas a large one takes memory, and one
+    /// of its node's few captures.
+    pub fn breadth(&self) -> usize {
+        self.small_slots.get().clamp(1, BREADTH_MAX)
     }
 
     /// Starts again if the slot's master dies or the slot moves, and then at full speed. Only a raw copy says which
     /// state it shows.
     pub async fn read(
-        &mut self,
+        &self,
         slot: Slot,
         is_raw: bool,
         path: &Path,
         note: impl Fn(&[u8]),
     ) -> anyhow::Result<(Pile, Option<CopiedAt>)> {
+        let form = if is_raw { Form::Raw } else { Form::Plain };
         for dropped in 0..COPIES_MAX {
             let mut pile = Pile::new(path.into());
             let keep = |entries: &[u8]| {
@@ -55,29 +77,34 @@ impl SlotReader {
                 pile.add(entries)
                     .with_context(|| format!("cannot write to {}", path.display()))
             };
-            match self.try_to_read(slot, is_raw, dropped == 0, keep).await {
+            match self.try_to_read(slot, form, dropped == 0, keep).await {
                 // This node may be the last to hear of a new feature level.
                 Err(error) if is_answer(&error, "NOCAPTURE") || lacks_trades(&error) => {
                     sleep(PAUSE_BEFORE_RETRY).await
                 }
                 at => {
                     pile.close();
-                    return Ok((pile, at?));
+                    return match &at?[..] {
+                        [Reply::Bytes(at)] => Ok((pile, Some(decode(at)?))),
+                        _ => Ok((pile, None)),
+                    };
                 }
             }
         }
         bail!(TOO_RESTLESS)
     }
 
-    async fn try_to_read(
-        &mut self,
+    /// Returns what the first reply has after its entries.
+    pub async fn try_to_read(
+        &self,
         slot: Slot,
-        is_raw: bool,
+        form: Form,
         is_paced: bool,
         mut keep: impl FnMut(&[u8]) -> anyhow::Result<()>,
-    ) -> anyhow::Result<Option<CopiedAt>> {
-        let (mut words, mut copied_at) = (vec![b"0".to_vec()], None);
-        words.extend(is_raw.then(|| b"RAW".to_vec()));
+    ) -> anyhow::Result<Vec<Reply>> {
+        let (mut words, mut copied_at) = (vec![b"0".to_vec()], Vec::new());
+        words.extend((form == Form::Raw).then(|| b"RAW".to_vec()));
+        words.extend((form == Form::Feed).then(|| b"FEED".to_vec()));
         loop {
             let parts = match capture(&self.client, slot, &words).await? {
                 Reply::Array(parts) => parts,
@@ -92,10 +119,10 @@ impl SlotReader {
             else {
                 bail!("the reply to CAPTURE has an unknown form")
             };
-            if let [Reply::Bytes(at)] = rest {
-                copied_at = Some(decode(at)?);
-            }
+            copied_at.extend_from_slice(rest);
             keep(entries)?;
+            self.small_slots
+                .update(|it| if cursor == b"0" { it + 1 } else { 0 });
             // The node can keep only so many overwritten values for us.
             if is_paced && *kept == 0 {
                 self.pace(entries.len()).await;
@@ -104,18 +131,20 @@ impl SlotReader {
                 return Ok(copied_at);
             }
             words[0].clone_from(cursor);
+            words.truncate(1 + usize::from(form == Form::Raw));
         }
     }
 
-    async fn pace(&mut self, bytes: usize) {
+    async fn pace(&self, bytes: usize) {
         if self.bytes_per_second == 0 {
             return;
         }
         let seconds = bytes.max(REQUEST_BYTES_MIN) as f64 / self.bytes_per_second as f64;
         let now = Instant::now();
-        self.due = self.due.max(now - BURST) + Duration::from_secs_f64(seconds);
-        if self.due > now + BURST {
-            sleep(self.due - now).await;
+        let due = self.due.get().max(now - BURST) + Duration::from_secs_f64(seconds);
+        self.due.set(due);
+        if due > now + BURST {
+            sleep(due - now).await;
         }
     }
 }
@@ -147,6 +176,6 @@ pub fn lacks_trades(error: &anyhow::Error) -> bool {
     is_answer(error, "NOTRADES") || is_answer(error, "ERR wrong number of arguments")
 }
 
-fn is_answer(error: &anyhow::Error, start: &str) -> bool {
+pub fn is_answer(error: &anyhow::Error, start: &str) -> bool {
     matches!(error.downcast_ref(), Some(Error::Server(why)) if why.starts_with(start))
 }

@@ -15,7 +15,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, BufWriter, Seek, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::PathBuf;
-use std::sync::{Mutex, Once};
+use std::sync::Mutex;
 use std::time::SystemTime;
 
 #[derive(Args)]
@@ -25,7 +25,7 @@ pub struct Flags {
     /// The folder to write to. It is made if it does not exist
     #[arg(long, value_name = "FOLDER")]
     pub(super) to: PathBuf,
-    /// Take only these slots, so that several machines can share the work
+    /// Take only these slots, so that several machines can share the work. Start them together
     #[arg(long, default_value = "0-16383", value_name = "FIRST-LAST", value_parser = slot_range)]
     pub(super) slots: SlotRange,
     /// How many slots are read at once
@@ -36,13 +36,25 @@ pub struct Flags {
     pub(super) rate: u64,
 }
 
+/// The file, and what its manifest says of it.
+struct Written {
+    file: FileWriter<BufWriter<File>>,
+    keys: u64,
+    cut: Option<String>,
+    has_traded_beyond: bool,
+}
+
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let (folder, slots, began) = (&flags.to, flags.slots, SystemTime::now());
     let file =
         create_part(flags).with_context(|| format!("cannot write to {}", folder.display()))?;
     let unfinished = part_path(folder, slots, "unfinished");
-    let (keys, file) =
-        write_slots(flags, file).inspect_err(|_| _ = fs::remove_file(&unfinished))?;
+    let Written {
+        file,
+        keys,
+        cut,
+        has_traded_beyond,
+    } = write_slots(flags, file).inspect_err(|_| _ = fs::remove_file(&unfinished))?;
     let (file, crc64) = file.finish()?;
     file.get_ref().sync_all()?;
     let path = part_path(folder, slots, "rdb");
@@ -56,6 +68,8 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         crc64: format_checksum(crc64),
         began: time(began),
         ended: time(SystemTime::now()),
+        cut,
+        has_traded_beyond,
     };
     manifest.write(folder)?;
     let size = ByteSize(manifest.bytes);
@@ -93,8 +107,7 @@ fn create_part(flags: &Flags) -> anyhow::Result<File> {
     Ok(file)
 }
 
-/// Also returns the number of keys.
-fn write_slots(flags: &Flags, file: File) -> anyhow::Result<(u64, FileWriter<BufWriter<File>>)> {
+fn write_slots(flags: &Flags, file: File) -> anyhow::Result<Written> {
     // What an interrupted run has left is removed. The lock on the file keeps other runs away.
     let scratch = part_path(&flags.to, flags.slots, "piles.unfinished");
     _ = fs::remove_dir_all(&scratch);
@@ -106,9 +119,13 @@ fn write_slots(flags: &Flags, file: File) -> anyhow::Result<(u64, FileWriter<Buf
 
 fn write_gathered(
     flags: &Flags,
-    Gathered { cut, slots }: Gathered,
+    Gathered {
+        cut,
+        cut_name,
+        slots,
+    }: Gathered,
     file: File,
-) -> anyhow::Result<(u64, FileWriter<BufWriter<File>>)> {
+) -> anyhow::Result<Written> {
     let progress = progress_bar(
         slots.len() as u64,
         "{wide_bar} {pos}/{len} slots written, {eta} left",
@@ -118,17 +135,25 @@ fn write_gathered(
         let (runtime, client) = flags.cluster.connect()?;
         file.write_all(&runtime.block_on(super::functions::save(&client))?)?;
     }
-    let out = Mutex::new((0, file));
-    let (slots_left, warning) = (Mutex::new(slots), Once::new());
+    let out = Mutex::new(Written {
+        file,
+        keys: 0,
+        cut: cut_name,
+        has_traded_beyond: false,
+    });
+    let slots_left = Mutex::new(slots);
     let write = |(slot, copy, changes)| {
         let converted = convert(cut.patch(slot), copy, changes, flags)
             .with_context(|| format!("cannot write slot {slot}, so no snapshot was made"))?;
-        if converted.has_traded_beyond {
-            warning.call_once(|| tracing::warn!("requests have written slot {slot} together with slots beyond {}. Unless such writes are stopped, separate parts can each hold half of one", flags.slots));
-        }
         let mut records = converted.records.into_inner()?;
         records.rewind()?;
-        let (keys, file) = &mut *lock(&out);
+        let Written {
+            keys,
+            file,
+            has_traded_beyond,
+            ..
+        } = &mut *lock(&out);
+        *has_traded_beyond |= converted.has_traded_beyond;
         *keys += converted.keys;
         file.version = file.version.max(converted.version);
         io::copy(&mut records, file)
@@ -144,7 +169,7 @@ fn write_gathered(
     result.map(|()| out.into_inner().expect("no job has panicked"))
 }
 
-fn slot_range(text: &str) -> Result<SlotRange, &'static str> {
+pub(crate) fn slot_range(text: &str) -> Result<SlotRange, &'static str> {
     let slot = |text: &str| text.parse::<u16>().ok()?.try_into().ok();
     let (first, last) = text.split_once('-').unwrap_or((text, text));
     match (slot(first), slot(last)) {

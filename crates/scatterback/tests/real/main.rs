@@ -1,18 +1,24 @@
 //! Tests that start the real program. They need no privileges, and may run beside each other.
 
 mod apart;
+mod append_only;
+mod archives;
 mod browser;
+mod churn;
 mod confirmations;
+mod copies;
 mod damaged_memory;
 mod deployment;
 mod differential;
 mod examples;
 mod faults;
 mod fixture;
+mod following;
 mod hanging_up;
 mod harness;
 mod intruders;
 mod members;
+mod mirrors;
 mod monitoring;
 mod operations;
 mod overload;
@@ -30,5 +36,6 @@ mod threads;
 mod traffic;
 mod upgrades;
 mod users;
+mod valkey_cluster;
 mod watcher;
 mod woken;

@@ -48,6 +48,12 @@ fn the_page_follows_a_crash_and_remembers_it_after_every_coordinator_has_died() 
         ["node-2", "node-5"]
     );
 
+    let (markup, mut set) = ("<img src=x><b>large</b>", redis::cmd("SET"));
+    set.arg(markup).arg(vec![b'x'; 200_000]);
+    set.exec(&mut fixture.stock_client()).unwrap();
+    browser.await_text("#large-keys", markup);
+    browser.await_text("#busy-clients", "127.");
+
     fixture.cluster.kill(&["node-2"]).unwrap();
     browser.await_text(".node.bad[data-name=node-2]", "down");
     browser.await_text("#remarks", "Down: node-2");
@@ -117,7 +123,12 @@ fn the_page_has_tls_and_a_login_wherever_other_machines_can_reach_it() {
     ];
     let mut browser = Browser::start(&flags);
     let mut secured = Secured::new(Secured::settings());
+    secured.set("private-key", "value");
     let cluster = &mut secured.cluster;
+    eventually("the operator sees the key", || {
+        let large_keys = cluster.status().unwrap().culprits.large_keys;
+        large_keys.first().map(drop).ok_or("not yet")
+    });
     let dir = cluster.dir().to_owned();
     let credentials = Credentials(&dir);
     let (local, port) = (
@@ -130,6 +141,11 @@ fn the_page_has_tls_and_a_login_wherever_other_machines_can_reach_it() {
         plain(local, "/ HTTP/1.1\r\nHost: localhost")
             .unwrap()
             .contains("<title>")
+    );
+    let without_login = plain(local, "/data.json HTTP/1.1\r\nHost: localhost").unwrap();
+    assert!(
+        without_login.contains(r#""large_keys":[]"#),
+        "{without_login}"
     );
     let rebound = plain(local, "/data.json HTTP/1.1\r\nHost: evil.example").unwrap();
     assert!(rebound.starts_with("HTTP/1.1 403"), "{rebound}");
@@ -180,6 +196,7 @@ fn the_page_has_tls_and_a_login_wherever_other_machines_can_reach_it() {
     let password = std::fs::read_to_string(credentials.password_file("read-only")).unwrap();
     browser.open(&format!("https://read-only:{}@{page}/", password.trim()));
     browser.await_text("#verdict", ALL_SERVED);
+    browser.await_text("#large-keys", "private-key");
     let users = std::fs::read_to_string(credentials.users_file()).unwrap();
     std::fs::write(
         credentials.users_file(),

@@ -21,7 +21,7 @@ const FAR_FUTURE_MS: u64 = 4_000_000_000_000;
 const ACCOUNTS: u64 = 3000;
 
 /// Each key's type, expiry and contents, as ordinary commands show them.
-type Data = BTreeMap<Vec<u8>, (String, i64, Vec<String>)>;
+pub type Data = BTreeMap<Vec<u8>, (String, i64, Vec<String>)>;
 
 #[test]
 fn a_snapshot_under_load_and_across_a_crash_loads_into_valkey_and_into_a_smaller_cluster() {
@@ -128,6 +128,55 @@ fn a_snapshot_holds_no_half_of_a_trade_although_a_master_dies_and_slots_move() {
     assert_eq!((-paid, got), (count, count));
     assert!(count > saved_before as i64);
     target.check_data();
+}
+
+#[test]
+fn parts_that_are_taken_together_share_one_cut_and_others_are_refused() {
+    let mut source = Fixture::start_with_fixed_slots(Settings::default());
+    let (addrs, folder) = (source.cluster.client_addrs(), tempfile::tempdir().unwrap());
+    let take = |(slots, rate)| {
+        let mut part = tool(
+            "snapshot",
+            &addrs,
+            &["--slots", slots, "--rate", rate, "--to"],
+        );
+        part.arg(folder.path()).spawn().unwrap()
+    };
+    let (trades, is_over) = (AtomicU64::new(0), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        let _stop = OnDrop(|| is_over.store(true, Relaxed));
+        scope.spawn(|| run_market(&addrs, &trades, &is_over));
+        eventually("the market is open", || {
+            (trades.load(Relaxed) > 500).then_some(()).ok_or("")
+        });
+        let mut parts = [
+            ("0-4999", "0"),
+            ("5000-9999", "2MB"),
+            ("10000-16383", "9MB"),
+        ]
+        .map(take);
+        // The victim has the parts' notes.
+        let victim = source.owner("node-0", &Slot::at(0).some_tag());
+        std::thread::sleep(Duration::from_secs(1));
+        assert!(parts[1].try_wait().unwrap().is_none());
+        source.cluster.kill(&[&victim]).unwrap();
+        assert!(parts.iter_mut().all(|it| it.wait().unwrap().success()));
+    });
+    let target = empty_cluster(4);
+    succeed(restore(&target, &[]).arg(folder.path()));
+    let restored = read_cluster(&target);
+    let [paid, got, count] = ["purse:", "vault:", "trades:"].map(|it| sum(&restored, it));
+    assert_eq!((-paid, got), (count, count));
+    assert!(count > 500);
+
+    let part = folder.path().join("slots-00000-04999.rdb");
+    fs::remove_file(part.with_extension("json")).unwrap();
+    assert!(take(("0-4999", "0")).wait().unwrap().success());
+    for path in [folder.path(), &part] {
+        let (code, said) = run(restore(&target, &[]).arg(path));
+        assert!(code == 1 && said.contains("not taken together"), "{said}");
+    }
+    succeed(restore(&target, &["--allow-separate-parts"]).arg(folder.path()));
 }
 
 #[test]
@@ -318,7 +367,7 @@ fn the_first_keys_of_an_import_move_no_slots_but_a_new_node_still_gets_its_share
 }
 
 /// Of each type, in sizes that get each of Valkey's encodings and of ours.
-fn write_every_type(client: &mut impl ConnectionLike) {
+pub fn write_every_type(client: &mut impl ConnectionLike) {
     let mut send = |command: &redis::Cmd| eventually("a write is saved", || command.exec(client));
     for size in [1u64, 7, 100, 600, 20_000] {
         let key = |name: &str| format!("{name}:{size}");
@@ -400,7 +449,8 @@ fn write_every_type(client: &mut impl ConnectionLike) {
         }
     }
     // More is pending than one request restores, and some of that has been trimmed or deleted.
-    let backlog = "local k = KEYS[1] redis.call('XGROUP', 'CREATE', k, 'g', 0, 'MKSTREAM')
+    let backlog = "local k = KEYS[1] if redis.call('EXISTS', k) == 1 then return end
+        redis.call('XGROUP', 'CREATE', k, 'g', 0, 'MKSTREAM')
         for i = 1, 52000 do redis.call('XADD', k, i, 'f', '') end
         redis.call('XREADGROUP', 'GROUP', 'g', 'c', 'STREAMS', k, '>')
         redis.call('XTRIM', k, 'MAXLEN', 900) redis.call('XDEL', k, 51500, 52000)";
@@ -433,7 +483,7 @@ fn run_bank(addrs: &[SocketAddr], transfers: &AtomicU64, is_over: &AtomicBool) {
 }
 
 /// Each trade moves a coin from a string to a large hash, and counts itself, in three slots.
-fn run_market(addrs: &[SocketAddr], trades: &AtomicU64, is_over: &AtomicBool) {
+pub fn run_market(addrs: &[SocketAddr], trades: &AtomicU64, is_over: &AtomicBool) {
     with_client(addrs, async |client| {
         let trader = async |name: u64| {
             let mut random = fastrand::Rng::with_seed(name);
@@ -467,7 +517,7 @@ fn with_client(addrs: &[SocketAddr], work: impl AsyncFnOnce(Client)) {
 }
 
 /// Of the numbers in all strings and hashes whose keys begin so.
-fn sum(data: &Data, prefix: &str) -> i64 {
+pub fn sum(data: &Data, prefix: &str) -> i64 {
     let values = (data.iter()).filter(|(key, _)| key.starts_with(prefix.as_bytes()));
     let elements = values.flat_map(|(_, (_, _, elements))| elements);
     elements
@@ -487,7 +537,7 @@ fn audit_bank(bank: &Data) -> u64 {
     transfers as u64
 }
 
-fn empty_cluster(nodes: usize) -> Fixture {
+pub fn empty_cluster(nodes: usize) -> Fixture {
     let settings = Settings {
         nodes,
         allow_flush: true,
@@ -502,7 +552,7 @@ fn empty_cluster(nodes: usize) -> Fixture {
     fixture
 }
 
-fn keys_of(fixture: &Fixture) -> Vec<Vec<u8>> {
+pub fn keys_of(fixture: &Fixture) -> Vec<Vec<u8>> {
     let keys_at = |name| {
         eventually("a node lists its keys", || {
             fixture.ask::<Vec<Vec<u8>>>(name, cmd("KEYS").arg("*"))
@@ -516,11 +566,11 @@ fn keys_of(fixture: &Fixture) -> Vec<Vec<u8>> {
         .collect()
 }
 
-fn read_cluster(fixture: &Fixture) -> Data {
+pub fn read_cluster(fixture: &Fixture) -> Data {
     read(&mut fixture.stock_client(), keys_of(fixture))
 }
 
-fn read(client: &mut impl ConnectionLike, keys: Vec<Vec<u8>>) -> Data {
+pub fn read(client: &mut impl ConnectionLike, keys: Vec<Vec<u8>>) -> Data {
     let mut read_key = |key: &[u8]| -> redis::RedisResult<_> {
         let kind: String = cmd("TYPE").arg(key).query(client)?;
         let (name, rest, words_each): (_, &[&str], _) = match kind.as_str() {
@@ -588,7 +638,7 @@ fn words_of(reply: Value) -> Vec<String> {
 
 /// Shows only the first difference, since the values are long.
 #[track_caller]
-fn assert_same(found: &Data, expected: &Data) {
+pub fn assert_same(found: &Data, expected: &Data) {
     assert!(
         found.keys().eq(expected.keys()) && !expected.is_empty(),
         "the keys differ"
@@ -613,7 +663,7 @@ pub fn succeed(command: &mut Command) {
     assert_eq!(code, 0, "{said}");
 }
 
-fn say(client: &mut impl ConnectionLike, line: &str) {
+pub fn say(client: &mut impl ConnectionLike, line: &str) {
     let (name, args) = line.split_once(' ').unwrap_or((line, ""));
     let args: Vec<_> = args.split_whitespace().collect();
     eventually(line, || cmd(name).arg(&args).exec(client));
@@ -640,7 +690,7 @@ pub fn run(command: &mut Command) -> (i32, String) {
     (output.status.code().unwrap(), said)
 }
 
-struct OnDrop<F: Fn()>(F);
+pub struct OnDrop<F: Fn()>(pub F);
 
 impl<F: Fn()> Drop for OnDrop<F> {
     fn drop(&mut self) {
@@ -649,15 +699,21 @@ impl<F: Fn()> Drop for OnDrop<F> {
 }
 
 /// A plain server, outside any cluster.
-struct Valkey {
+pub struct Valkey {
     process: Child,
-    connection: redis::Connection,
-    dir: tempfile::TempDir,
+    pub addr: SocketAddr,
+    pub connection: redis::Connection,
+    pub dir: tempfile::TempDir,
     _ports: Ports,
 }
 
 impl Valkey {
-    fn start(rdb_file: Option<&Path>) -> Valkey {
+    pub fn start(rdb_file: Option<&Path>) -> Valkey {
+        Valkey::start_with(rdb_file, "")
+    }
+
+    /// `settings` are more words for its command line.
+    pub fn start_with(rdb_file: Option<&Path>, settings: &str) -> Valkey {
         let (ports, dir) = (Ports::claim(), tempfile::tempdir().unwrap());
         if let Some(file) = rdb_file {
             fs::copy(file, dir.path().join("dump.rdb")).unwrap();
@@ -672,26 +728,28 @@ impl Valkey {
                 "",
             ])
             .args(["--sanitize-dump-payload", "yes"])
+            .args(["--repl-diskless-sync-delay", "0", "--cluster-port"])
+            .arg((ports.first + 1).to_string())
+            .args(settings.split_whitespace())
             .current_dir(&dir)
             .stdout(Stdio::null())
             .spawn()
             .expect("scripts/install installs Valkey, or VALKEY_SERVER names it");
+        let addr = ([127, 0, 0, 1], ports.first).into();
         let connection = eventually("Valkey has loaded its file", || {
-            let mut connection = connect(
-                ([127, 0, 0, 1], ports.first).into(),
-                Duration::from_secs(30),
-            )?;
+            let mut connection = connect(addr, Duration::from_secs(30))?;
             cmd("DBSIZE").exec(&mut connection).map(|()| connection)
         });
         Valkey {
             process,
+            addr,
             connection,
             dir,
             _ports: ports,
         }
     }
 
-    fn read(&mut self) -> Data {
+    pub fn read(&mut self) -> Data {
         let keys = cmd("KEYS").arg("*").query(&mut self.connection).unwrap();
         read(&mut self.connection, keys)
     }

@@ -539,6 +539,13 @@ fn samples(level: u16) -> Vec<(String, String)> {
             )
         }));
     }
+    if level >= 7 {
+        // With so many changes left to read, the reply does not depend on the time.
+        let slot = scatterback_protocol::Slot::of(b"fed");
+        let read = format!("FEEDREAD {{fed}}{slot}-{slot}:2.0.0 COUNT 2");
+        let writes = std::iter::once("FEED ON MEMORY 25").chain(["INCR fed"; 4200]);
+        samples.extend(writes.map(|it| (it.into(), read.clone())));
+    }
     samples
 }
 

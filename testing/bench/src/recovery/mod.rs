@@ -55,6 +55,9 @@ pub struct Recovery {
     /// Send writes without ONCE; some then end with an unknown outcome
     #[arg(long)]
     plain_writes: bool,
+    /// Turn the feed of changes on first
+    #[arg(long)]
+    feed: bool,
     /// Where to write a picture of the recovery
     #[arg(long, default_value = "recovery.svg")]
     svg: PathBuf,
@@ -121,6 +124,12 @@ impl Recovery {
     /// Returns the report and its picture.
     fn measure(&self, cluster: &mut Cluster) -> Result<(Report, String)> {
         let crew = Crew::of(cluster)?;
+        if self.feed {
+            let on = scatterback_client::Command::keyless("FEED").arg("ON");
+            block_on(async {
+                anyhow::Ok(crew.connect().await?.call_node(crew.seeds[0], on).await?)
+            })?;
+        }
         let victims = choose_victims(cluster)?;
         let masters: Vec<_> = victims.iter().filter_map(|it| it.client_addr).collect();
         let data = self.load(&crew, &masters)?;

@@ -1,4 +1,4 @@
-//! As much of RESP2 as the simulated clients need.
+//! As much of RESP as the simulated clients need.
 
 use std::io::Write;
 
@@ -44,9 +44,10 @@ pub fn parse(bytes: &[u8]) -> Option<(Reply, &[u8])> {
                     .to_vec(),
             )
         }
-        b'*' => {
+        b'_' => Reply::Nil,
+        kind @ (b'*' | b'>' | b'%') => {
             let mut items = Vec::new();
-            for _ in 0..number() {
+            for _ in 0..number() << u8::from(kind == b'%') {
                 let item;
                 (item, rest) = parse(rest)?;
                 items.push(item);

@@ -454,6 +454,7 @@ impl<'a> Cluster<'a> {
                         counter,
                         incarnation,
                         figures,
+                        culprits: Default::default(),
                     },
                 );
             }

@@ -27,6 +27,8 @@ pub(super) struct Application {
     timeout: Duration,
     /// Its lone writes also write another slot.
     is_trader: bool,
+    /// It only reads the key that all write in the first slot, and does so often.
+    pub is_fan: bool,
     /// The connection that it uses, and its proxy.
     open: Option<(usize, Rc<Pipeline<Connection>>)>,
     /// The proxy at which it has last closed without waiting.
@@ -56,6 +58,7 @@ impl Application {
             slot: slots[0],
             timeout: GRACE + cx.rng.spread(cx.timeout() / 32..cx.timeout() * 4),
             is_trader,
+            is_fan: false,
             open: None,
             returns_to: None,
             round: None,
@@ -152,6 +155,7 @@ impl Application {
             Request::Write(ledger.writes.len() - 1)
         };
         let requests = match self.to_read.is_empty() {
+            true if self.is_fan => vec![Request::Read(ledger.shared_key(self.slots[0]))],
             true => Vec::from_iter((0..length).map(invent)),
             false => Vec::from_iter(self.to_read.iter().map(|&key| Request::Read(key))),
         };
@@ -219,7 +223,10 @@ impl Application {
         let mut failures = failures.iter();
         self.to_read.retain(|_| failures.next() != Some(&false));
         self.slot = cx.rng.pick(&self.slots);
-        let rest = cx.rng.up_to(cx.timeout() / 2);
+        let rest = match self.is_fan {
+            true => cx.rng.up_to(cx.timeout() / (4 << (self.index % 10))),
+            false => cx.rng.up_to(cx.timeout() / 2),
+        };
         self.sleep(cx, rest);
     }
 

@@ -68,6 +68,8 @@ struct Session {
     /// All that it has taken. The answers of the first `sent` have gone to the socket.
     taken: Vec<(Request, Option<Reply>)>,
     sent: usize,
+    /// For each of the rest, how many writes of its key were known to have run.
+    known: VecDeque<usize>,
     must_read_on: bool,
     has_seen_hang_up: bool,
 }
@@ -125,6 +127,7 @@ impl Sockets {
             },
             since_data: TICK * (ticks(now) - ticks(self.data_at)),
             since_packet: TICK * (ticks(now) - ticks(self.packet_at)),
+            lag: now - (Time(0) + TICK * ticks(now)),
             has_unacknowledged: self.answer.is_some(),
         }
     }
@@ -231,6 +234,7 @@ impl Connection {
             let writes = matches!(request, Request::Write(_));
             let place = Place(this.session.borrow().taken.len() as u64);
             this.session.borrow_mut().taken.push((request, None));
+            this.session.borrow_mut().known.push_back(key.known.len());
             let origin = Origin {
                 caller: Caller::default(),
                 arrived: this.around.now(),
@@ -275,7 +279,8 @@ impl Connection {
         let (mut session, mut sockets) = (this.session.borrow_mut(), this.sockets.borrow_mut());
         let before = session.sent;
         while let Some((request, Some(result))) = session.taken.get(session.sent) {
-            note_answer(ledger, *request, result, sockets.has_ended_input);
+            let asked = (*request, session.known[0]);
+            note_answer(ledger, asked, result, sockets.has_ended_input);
             // The oldest write of a loader that has waited behind another client runs in any case.
             if let (&Request::Write(number), true) = (request, pipeline.has_queued()) {
                 let write = &mut ledger.writes[number];
@@ -285,6 +290,7 @@ impl Connection {
             }
             sockets.replies.push(result.is_err());
             session.sent += 1;
+            session.known.pop_front();
         }
         if session.sent == before {
             return false;
@@ -300,10 +306,16 @@ impl Connection {
     }
 }
 
-fn note_answer(ledger: &mut Ledger, request: Request, result: &Reply, has_hung_up: bool) {
+fn note_answer(
+    ledger: &mut Ledger,
+    (request, known): (Request, usize),
+    result: &Reply,
+    has_hung_up: bool,
+) {
     match (request, result) {
+        (Request::Read(_), Ok(reply)) if ledger.has_loss && reply.starts_with(b"-TORN") => {}
         (Request::Read(key), Ok(reply)) => {
-            ledger.keys[key].value = frames::string(reply).unwrap_or_default().to_vec()
+            ledger.keys[key].note_read(frames::string(reply).unwrap_or_default(), known)
         }
         (Request::Read(_), Err(_)) => {}
         (Request::Write(number), _) => {
@@ -318,6 +330,9 @@ fn note_answer(ledger: &mut Ledger, request: Request, result: &Reply, has_hung_u
                 Err(Error::Unknown(_)) => Answer::InDoubt,
                 Ok(_) | Err(Error::Server(_) | Error::NoEffect(_)) => Answer::NoEffect,
             };
+            if write.answer == Answer::Done {
+                ledger.keys[write.key].known.push(number);
+            }
         }
     }
 }

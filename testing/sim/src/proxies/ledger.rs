@@ -12,6 +12,8 @@ const WRITES_MAX: usize = 48;
 pub(super) struct Ledger {
     pub keys: Vec<Key>,
     pub writes: Vec<Write>,
+    /// An operator has accepted a loss, so keys that have traded may be withheld.
+    pub has_loss: bool,
     /// The key that each application now writes in each slot. Without one, all share it.
     current: BTreeMap<(Option<usize>, Slot), usize>,
 }
@@ -22,6 +24,34 @@ pub(super) struct Key {
     writes: usize,
     /// As it was last read.
     pub value: Vec<u8>,
+    /// The numbers of its writes that clients know to have run.
+    pub known: Vec<usize>,
+    /// So many of those had run when an operator accepted a loss in its slot.
+    pub forfeited: usize,
+}
+
+impl Key {
+    fn order(&self) -> Vec<usize> {
+        let text = String::from_utf8_lossy(&self.value);
+        let numbers = text.split_terminator(',').map(str::parse::<usize>);
+        Vec::from_iter(numbers.map(|it| it.expect("only numbers are appended")))
+    }
+
+    /// So many writes were `known` when the read reached its proxy.
+    pub fn note_read(&mut self, value: &[u8], known: usize) {
+        self.value = value.to_vec();
+        let order = self.order();
+        if let Some(number) = self.known[..known]
+            .iter()
+            .skip(self.forfeited)
+            .find(|it| !order.contains(it))
+        {
+            Promise::RightAnswers.fail(format!(
+                "a later read of {} lacks write {number}",
+                self.name
+            ));
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -75,18 +105,23 @@ impl Ledger {
                 slot,
                 writes: 0,
                 value: Vec::new(),
+                known: Vec::new(),
+                forfeited: 0,
             });
         }
         keys[*current].writes += 1;
         *current
     }
 
+    pub fn shared_key(&mut self, slot: Slot) -> usize {
+        let current = self.current.get(&(None, slot)).copied();
+        current.unwrap_or_else(|| self.key_for(None, slot))
+    }
+
     pub fn check(&self) {
         let mut runs = vec![[0; 2]; self.writes.len()];
         for (index, key) in self.keys.iter().enumerate() {
-            let text = String::from_utf8_lossy(&key.value);
-            let numbers = text.split_terminator(',').map(str::parse::<usize>);
-            let order = Vec::from_iter(numbers.map(|it| it.expect("only numbers are appended")));
+            let order = key.order();
             for (position, &number) in order.iter().enumerate() {
                 runs[number][usize::from(self.writes[number].key != index)] += 1;
                 (order[..position].iter()).for_each(|&ahead| self.check_pair(index, ahead, number));

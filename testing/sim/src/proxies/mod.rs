@@ -37,6 +37,7 @@ pub(crate) struct Proxies {
     /// Applications begin nothing more, and proxies meet no more faults.
     is_calm: bool,
     has_trades: bool,
+    fans: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -49,6 +50,14 @@ pub(crate) enum ProxyEvent {
 }
 
 impl Proxies {
+    /// Reads need no longer show the writes that these slots have had so far.
+    pub fn forfeit(&mut self, slots: scatterback_protocol::SlotRange) {
+        self.ledger.has_loss = true;
+        let keys = self.ledger.keys.iter_mut();
+        keys.filter(|key| slots.contains(key.slot))
+            .for_each(|key| key.forfeited = key.known.len());
+    }
+
     pub fn handle(&mut self, around: &mut Surroundings, event: ProxyEvent) {
         match event {
             ProxyEvent::Turn(index) => self.proxies[index].take_turn(around, &mut self.ledger),
@@ -84,6 +93,11 @@ impl Proxies {
                 .push(Application::new(cx, index, &slots, self.has_trades));
             cx.schedule(Duration::ZERO, Event::Proxies(ProxyEvent::Wake));
         }
+        for _ in 0..self.fans {
+            let mut fan = Application::new(cx, self.applications.len(), &slots, false);
+            fan.is_fan = true;
+            self.applications.push(fan);
+        }
     }
 
     fn is_idle(&self) -> bool {
@@ -104,6 +118,12 @@ pub fn storm_through_proxies(world: &mut World) {
 pub fn storm_of_trades_through_proxies(world: &mut World) {
     world.proxies.has_trades = true;
     storm_through_proxies(world)
+}
+
+/// Many clients read one key, which others write.
+pub fn hot_key_through_proxies(world: &mut World) {
+    world.proxies.fans = 20;
+    through_proxies(world, |world| world.run_for(world.timeout() * 8))
 }
 
 /// Beside these faults, proxies are paused and their links stall. Afterwards every request must end, and each

@@ -16,7 +16,7 @@ use scatterback_protocol::map::Member;
 use scatterback_protocol::{Slot, Time};
 use scatterback_proxy::Counters;
 use scatterback_proxy::machine::{
-    self, ColdSlots, Instant, Lane, LinkClock, Node, Order, Outcome, Pipeline, Routes,
+    self, ColdSlots, Instant, Lane, LinkClock, Node, Order, Outcome, Pipeline, Routes, Sharing,
 };
 use scatterback_resp::frames::Scanner;
 use std::any::Any;
@@ -79,6 +79,7 @@ struct Wire {
     node: Node,
     lane: Lane,
     clock: Rc<LinkClock>,
+    sharing: Sharing,
     state: RefCell<WireState>,
 }
 
@@ -279,6 +280,7 @@ impl Surroundings {
             node,
             lane,
             clock: Rc::default(),
+            sharing: Sharing::default(),
             state: RefCell::default(),
         });
         wires.push(wire.clone());
@@ -382,6 +384,10 @@ impl machine::Link for Link {
 
     fn clock(&self) -> &Rc<LinkClock> {
         &self.wire.clock
+    }
+
+    fn sharing(&self) -> &Sharing {
+        &self.wire.sharing
     }
 }
 

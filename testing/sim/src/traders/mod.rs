@@ -7,8 +7,10 @@
 //! | `trader` | which request comes next, and what becomes of one that is not answered |
 //! | `glancer` | the reads that take no locks |
 //! | `photographer` | the snapshots |
+//! | `follower` | the reader of the feed |
 
 mod deal;
+mod follower;
 mod glancer;
 mod line;
 mod photographer;
@@ -21,6 +23,7 @@ use crate::nemesis::Nemesis;
 use crate::setup::Setup;
 use crate::world::World;
 use crate::world::network::Fate;
+use follower::Follower;
 use glancer::Glancer;
 use line::Line;
 use photographer::Photographer;
@@ -34,6 +37,8 @@ use trader::Trader;
 pub(crate) struct Traders {
     lines: Vec<Line>,
     market: Market,
+    /// It joins the others when they start.
+    follower: Option<Follower>,
 }
 
 /// What the clients share.
@@ -80,6 +85,12 @@ impl Traders {
         }
         self.lines
             .push(Line::start(cx, self.lines.len(), Box::<Glancer>::default()));
+        let index = self.lines.len();
+        (self.lines).extend(
+            self.follower
+                .take()
+                .map(|it| Line::start(cx, index, Box::new(it))),
+        );
     }
 }
 
@@ -144,6 +155,17 @@ pub fn storm_of_trades(world: &mut World) {
         });
         nemesis.storm(world, duration);
     })
+}
+
+/// The same with the feed on. A storm may set clocks wrong.
+pub fn storm_of_followed_trades(world: &mut World) {
+    add_follower(world, false);
+    storm_of_trades(world)
+}
+
+/// Gives the next traders a companion that turns the feed on, and checks all that it says.
+pub fn add_follower(world: &mut World, trusts_clocks: bool) {
+    world.traders.follower = Some(Follower::new(trusts_clocks));
 }
 
 /// After these faults, every request must end, one order must explain all replies, and nothing of any trade may be

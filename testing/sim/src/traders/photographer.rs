@@ -105,7 +105,7 @@ impl Snapshot {
     }
 
     fn judge(self, market: &mut Market) {
-        let (cut, mut values) = (self.cutter.finish(), BTreeMap::new());
+        let (cut, mut values) = (self.cutter.finish(Vec::new()), BTreeMap::new());
         for (slot, copy) in &self.copies {
             let mut patch = cut.patch(*slot);
             self.changes.get(slot).inspect(|it| patch.add_changes(it));

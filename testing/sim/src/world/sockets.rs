@@ -72,6 +72,7 @@ impl Socket {
             },
             since_data: now - self.data_at,
             since_packet: now - self.packet_at,
+            lag: Default::default(),
             has_unacknowledged: now < self.acknowledged_at,
         }
     }

@@ -10,10 +10,12 @@ use minicbor::{Decode, Decoder, Encode};
 use scatterback_coordinator::Record;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Consent, Figures};
 use scatterback_protocol::admin::{StoreBehind, StoreMember, StoreMemberState, StoreStatus};
-use scatterback_protocol::functions::{Function, Functions, FunctionsMessage, Library};
+use scatterback_protocol::definitions::{Definitions, DefinitionsMessage, UserRecord};
+use scatterback_protocol::functions::{Function, Library};
 use scatterback_protocol::level::OLDEST_PEER;
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToNode, decode, encode};
+use scatterback_protocol::quotas::Quota;
 use scatterback_protocol::segment::{Digest, SegmentInfo};
 use scatterback_protocol::store::{StoreReply, StoreRequest};
 use scatterback_protocol::trade::{self, Claim, TradeId, TradeMessage, TradeStep};
@@ -63,19 +65,37 @@ fn rare_messages() -> Vec<Message> {
         description: Some("d".into()),
         flags: vec!["no-writes".into()],
     };
-    let functions = Functions {
+    let functions = Definitions {
         revision: 2,
+        feed: Some(scatterback_protocol::feed::FeedSetting {
+            run: 1,
+            memory_percent: 2,
+        }),
         libraries: vec![Library {
             name: "new".into(),
             code: "code".into(),
             functions: vec![function],
         }],
         last_deleted: Some("old".into()),
+        quotas: vec![Quota {
+            prefix: "cache:".into(),
+            bytes: 9,
+            evicts: true,
+        }],
+        users: vec![UserRecord {
+            name: "game".into(),
+            born: 1,
+            rules: "on".into(),
+            last_change: "hash".into(),
+        }],
+        events: scatterback_protocol::events::Classes::parse(b"Ex"),
     };
     vec![
-        ToCoordinator::Functions(functions.into()).into(),
-        ToNode::Functions(FunctionsMessage::WhichRevision).into(),
-        ToNode::Functions(FunctionsMessage::Revision(2)).into(),
+        ToCoordinator::Definitions(functions.into()).into(),
+        ToNode::Definitions(DefinitionsMessage::WhichRevision).into(),
+        ToNode::Definitions(DefinitionsMessage::OwnUse(Box::default())).into(),
+        ToNode::Definitions(DefinitionsMessage::OthersUse(Box::default())).into(),
+        ToNode::Definitions(DefinitionsMessage::Revision(2)).into(),
         ToBackup::CheckPrefix { log, prefix }.into(),
         ToNode::MoveProposed.into(),
         ToBackup::KeepDirectory(Box::new(scatterback_protocol::copies::KeepDirectory {
@@ -148,6 +168,7 @@ fn trade_messages() -> impl Iterator<Item = Message> {
             loan,
             entries: bytes(),
             marks: vec![2],
+            clock_ms: Some(3),
         },
         Prepare(trade::Prepare {
             round: 2,

@@ -21,7 +21,7 @@ fn begin_load(world: &mut World, node: Id, prefix: &str, name: &str, number: i64
     listener
 }
 
-fn reply(world: &mut World, listener: usize, position: usize) -> Reply {
+pub fn reply(world: &mut World, listener: usize, position: usize) -> Reply {
     assert!(world.run_until(5 * SECOND, |it| it.heard(listener).len() > position));
     world.heard(listener)[position].clone()
 }

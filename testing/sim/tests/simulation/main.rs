@@ -2,6 +2,7 @@
 //! judge.
 
 mod bystanders;
+mod caches;
 mod calm;
 mod clocks;
 mod commits;
@@ -15,6 +16,7 @@ mod exits;
 mod failback;
 mod failed_disks;
 mod false_deaths;
+mod feed;
 mod fixtures;
 mod forks;
 mod full_size;
@@ -45,6 +47,7 @@ mod restarts;
 mod room;
 mod saturated;
 mod second_ends;
+mod sharing;
 mod slow_links;
 mod stage;
 mod stranded;

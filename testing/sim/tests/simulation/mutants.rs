@@ -3,9 +3,9 @@
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play, without_spares};
 use crate::{
-    clocks, commits, cuts, ends, events, exits, functions, handovers, hidden_pauses, jobs, juries,
-    late, limits, losses, messages, old_stores, on_demand, pulses, racks, room, second_ends,
-    stranded, torn, trades, woken,
+    clocks, commits, cuts, ends, events, exits, feed, functions, handovers, hidden_pauses, jobs,
+    juries, late, limits, losses, messages, old_stores, on_demand, pulses, racks, room,
+    second_ends, stranded, torn, trades, woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -41,6 +41,15 @@ fn script(mutant: Mutant) -> Option<Script> {
                 hidden_pauses::backups_restart_during_a_hidden_pause,
             ));
         }
+        FeedShowsUnsaved
+        | FeedPassesPromises
+        | FeedKeepsAborted
+        | FeedCopyLacksPromises
+        | FeedHidesGaps
+        | FeedIgnoresFloor => {
+            return Some((trades::setup, feed::masters_fail_while_trades_are_followed));
+        }
+        FeedForgetsPositions => feed::idle_heirs_lose_power,
         Duel => return Some((events::watched, events::coordinators_lose_touch)),
         FirstAnswersAreQuick => {
             return Some((
@@ -142,6 +151,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         IgnoreAuthor => woken::inherited_segments_are_searched_on_demand,
         WriteIgnoresReservation => return Some((jobs::setup, jobs::write_meets_a_job)),
         FunctionsAnsweredEarly => functions::one_node_gets_its_maps_late,
+        EvictDurable => crate::sharing::cache_beside_durable_keys,
         FunctionsOverwritten => functions::all_nodes_load_at_once,
         ExpireReserved => return Some((jobs::setup, jobs::key_expires_under_a_job)),
         UnfetchedDecisionIsAbsent | TidyDuringReplay | DropDecisionEarly | SweepWrittenAhead => {
@@ -300,6 +310,10 @@ fn script(mutant: Mutant) -> Option<Script> {
         MergeOvertakesFold => crate::patches::first_merge_never_gets_its_copies,
         LookupSkipsPatches => crate::patches::patches_in_many_segments_are_read_on_demand,
         ServeBeforePatched => crate::patches::recent_segments_are_replayed_and_an_old_one_is_not,
+        ProxySharesEarlierRead => scatterback_sim::hot_key_through_proxies,
+        CopiesOutliveLease => crate::caches::master_is_cut_off,
+        CopiesOutliveMove => crate::caches::slots_move,
+        CopiesOutliveTrade => crate::caches::trades_raise_the_counters,
         RunLateWrites => late::write_is_overtaken_at_its_master,
         IgnoreEarlierOwner => late::write_is_overtaken_before_a_crash,
         ForgetOldWrites => late::write_is_overtaken_long_ago,

@@ -193,6 +193,45 @@ fn the_rival_of_a_slow_copy_of_an_end_reads_from_another_disk() {
     });
 }
 
+/// Each trip to a disk stands for a sync and for a round trip between zones.
+#[test]
+fn a_long_end_is_copied_in_few_trips() {
+    let large = |seed| Setup {
+        segment_bytes: 8 << 20,
+        memory_bytes: 256 << 20,
+        disk_rate: 100_000_000,
+        ..crate::races::setup(seed)
+    };
+    play_with(large, |world| {
+        let victim = world.subject();
+        for _ in 0..14 {
+            let command = Command::Set(world.workload.values.issue(500_000));
+            let client = world.begin(&[Request {
+                key: victim.key,
+                command,
+            }]);
+            world.finish(client, SECOND).expect("it is saved");
+        }
+        let victim = world.subject_of(victim.key);
+        world.costs.disk_trip = MS * 5;
+        world.kill(victim.master);
+        world.kill(victim.backups[0]);
+        let (began, mut fetches, mut bytes) = (world.now, 0, 0);
+        world.await_sent(|packet| match &packet.message {
+            Message::Backup(ToBackup::Fetch(fetch)) if fetch.log == victim.log => {
+                (fetches, bytes) = (fetches + 1, fetch.segment.length);
+                fetch.offset + fetch.length == bytes
+            }
+            _ => false,
+        });
+        let took = world.now - began;
+        assert!(
+            bytes > 7_000_000 && fetches <= 8,
+            "{fetches} for {bytes} in {took:?}"
+        );
+    });
+}
+
 /// The keys that are read are never written, but they share their slots' wait for the others.
 #[test]
 fn a_drain_during_an_overload_makes_no_read_wait_for_seconds() {

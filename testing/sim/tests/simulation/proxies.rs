@@ -26,6 +26,11 @@ fn no_abandoned_write_follows_its_successor_through_any_proxy() {
     }
 }
 
+#[test]
+fn a_shared_read_shows_every_write_that_was_acknowledged_before_it() {
+    play(4, scatterback_sim::hot_key_through_proxies);
+}
+
 /// Each master in turn stands still for less than it takes to be declared dead.
 fn pause_each_master(world: &mut World, is_hidden: bool) {
     let duration = world.timeout() / 2;

@@ -52,14 +52,21 @@ function figure(label, tone, value, scale, note) {
   return html(`div.${tone || "plain"}`, html("dt", label), html("dd", html("b", value), " ", scale), html("dd", note));
 }
 
-export function drawRankings({ nodes, summary }) {
+export function drawRankings({ nodes, summary, culprits }) {
+  const perSecond = (value) => `${rate(value)}/s`;
+  const onNode = ({ name, node, amount }) => ({ label: [`${name} `, html("small", `on ${node}`)], value: amount });
+  const clients = culprits.busy_clients.map(({ name, amount }) => ({ label: name, value: amount }));
+  const none = () => nothing("There are none that you may see.");
+  show("hot-keys", ranking(culprits.hot_keys.map(onNode), perSecond) ?? none());
+  show("large-keys", ranking(culprits.large_keys.map(onNode), bytes) ?? none());
+  show("busy-clients", ranking(clients, perSecond) ?? none());
   const heard = nodes.filter((node) => node.figures);
   const slots = heard.filter((node) => node.figures.hottest).map(({ name, figures: { hottest: [slot, value] } }) => ({
     label: [`${slot} `, html("small", `on ${name}`)],
     value,
     standsOut: summary.hot_slots.some((it) => it.slot === slot),
   }));
-  show("hot-slots", ranking(slots, (value) => `${rate(value)}/s`) ?? nothing("There are no requests."));
+  show("hot-slots", ranking(slots, perSecond) ?? nothing("There are no requests."));
   const disks = heard.map(({ name, figures }) => ({
     label: name,
     value: figures.sync_us,

@@ -4,15 +4,13 @@
 mod changes;
 mod library;
 
-pub use changes::{Messenger, Pending};
-
 use super::server;
-use crate::arguments::{Args, Keyword, excerpt, integer, subcommand, unknown_subcommand};
+use crate::arguments::{Args, Keyword, excerpt, subcommand, unknown_subcommand};
+use crate::definitions::{self, Pending};
 use crate::glob;
 use crate::outcome::{NO_MAP, Outcome, Stop, TOO_MUCH, error, error_from};
 use crate::reply::Reply;
 use crate::request::Request;
-use crate::users::Role;
 use changes::{Change, Policy};
 use library::WORK_MAX;
 use scatterback_protocol::functions::{FUNCTIONS_BYTES_MAX, Library};
@@ -34,21 +32,10 @@ pub fn function(request: &mut Request) -> Outcome {
     if let Some(pending) = Pending::take(request.session) {
         return pending.advance(request);
     }
-    let (mut args, mut only_at) = (request.args.to_vec(), None);
-    if let [_, word, revision, _, ..] = args[..]
-        && Keyword::new(word).as_str() == "atrevision"
-    {
-        only_at = Some(integer(revision)? as u64);
-        args.drain(1..3);
-    }
+    let (args, _) = definitions::without_revision(request.args);
     let change = match subcommand(&args, SUBCOMMANDS)? {
         "help" => return server::help(&args, request.reply),
         name @ ("dump" | "list" | "stats") => return describe(request, name, &args[2..]),
-        _ if request.session.role < Some(Role::ReadWrite) => {
-            return Err(error(
-                "NOPERM a read-only user has no permissions to run this 'function' command",
-            ));
-        }
         "kill" if request.shared.jobs.kill_scripts() => {
             request.reply.ok();
             return Ok(());
@@ -56,13 +43,22 @@ pub fn function(request: &mut Request) -> Outcome {
         "kill" => return Err(error("NOTBUSY No scripts in execution right now.")),
         name => parse_change(name, &args, &mut request.tally.work)?,
     };
-    Pending::new(change, only_at, request.session).advance(request)
+    Pending::begin(change, request)
 }
 
 /// What a library counts for against the limit, or the error that loading it would get.
 pub fn measure(code: &[u8]) -> Result<usize, String> {
+    inspect(code).map(|it| it.bytes())
+}
+
+/// Its name, or that error.
+pub fn name_of(code: &[u8]) -> Result<String, String> {
+    inspect(code).map(|it| it.name)
+}
+
+fn inspect(code: &[u8]) -> Result<scatterback_protocol::functions::Library, String> {
     match library::read_all(&[code], &mut 0) {
-        Ok(libraries) => Ok(libraries[0].bytes()),
+        Ok(mut libraries) => Ok(libraries.remove(0)),
         Err(Stop::Error(why)) => Err(why.into()),
         Err(_) => unreachable!("it uses no keys"),
     }
@@ -88,7 +84,7 @@ fn parse_change(name: &str, args: Args, work: &mut usize) -> Outcome<Change> {
             } else {
                 Policy::Replace
             };
-            Ok(Change::Add(library::read_all(&[code], work)?, policy))
+            Ok(Change::Load(library::read_all(&[code], work)?, policy))
         }
         ("restore", [payload, options @ ..]) if options.len() < 2 => {
             let policy = match Keyword::new(options.first().copied().unwrap_or(b"append")).as_str()
@@ -116,9 +112,9 @@ fn parse_change(name: &str, args: Args, work: &mut usize) -> Outcome<Change> {
 }
 
 fn describe(request: &mut Request, name: &str, options: Args) -> Outcome {
-    let functions = &request.host.map().ok_or(NO_MAP)?.functions;
-    let (libraries, reply) = (&functions.libraries, &mut *request.reply);
-    request.tally.work += 4 * functions.bytes();
+    let definitions = &request.host.map().ok_or(NO_MAP)?.definitions;
+    let (libraries, reply) = (&definitions.libraries, &mut *request.reply);
+    request.tally.work += 4 * definitions.functions_bytes();
     match name {
         "dump" => reply.bulk(rdb::functions::dump(
             libraries.iter().map(|it| &it.code[..]),

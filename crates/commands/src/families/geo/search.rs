@@ -17,12 +17,13 @@ const CORNER_WORK: usize = 16;
 /// With `ANY`, at least so many members are read at a time.
 const ANY_STEP: u64 = 32;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Form {
     /// The centre and the radius come first. It says whether `STORE` is allowed.
     Radius(bool),
     /// The same around a member.
     RadiusOfMember(bool),
+    #[default]
     Search,
     SearchAndStore,
 }
@@ -35,6 +36,7 @@ enum Centre {
 
 #[derive(Default)]
 struct Search<'a> {
+    form: Form,
     centre: Option<Centre>,
     shape: Option<Shape>,
     /// In metres.
@@ -85,14 +87,15 @@ fn run(call: &mut Call, form: Form) -> Outcome {
     let source = 1 + usize::from(form == Form::SearchAndStore);
     let set = SortedSet::open(keys, args[source])?;
     let mut search = Search {
+        form,
         destination: (source > 1).then_some(args[1]),
         ..Search::default()
     };
-    let mut options = search.parse_start(keys, &set, form, &args[source + 1..])?;
+    let mut options = search.parse_start(keys, &set, &args[source + 1..])?;
     while !options.is_empty() {
-        options = search.parse_option(keys, &set, form, options)?;
+        options = search.parse_option(keys, &set, options)?;
     }
-    let mut found = match search.take_area(form, args[0])? {
+    let mut found = match search.take_area(args[0])? {
         Some(area) if set.items.exists() => search.find(keys, &set, &area)?,
         _ => Vec::new(),
     };
@@ -106,10 +109,9 @@ impl<'a> Search<'a> {
         &mut self,
         keys: &mut View<'a, 'log>,
         set: &SortedSet<'a, 'log>,
-        form: Form,
         args: Args<'a>,
     ) -> Outcome<Args<'a>> {
-        let (centre, rest) = match form {
+        let (centre, rest) = match self.form {
             Form::Search | Form::SearchAndStore => return Ok(args),
             Form::RadiusOfMember(_) if !set.items.exists() => return Ok(&args[3..]),
             Form::RadiusOfMember(_) => (place_of(keys, set, args[0])?, &args[1..]),
@@ -124,13 +126,12 @@ impl<'a> Search<'a> {
         &mut self,
         keys: &mut View<'a, 'log>,
         set: &SortedSet<'a, 'log>,
-        form: Form,
         args: Args<'a>,
     ) -> Outcome<Args<'a>> {
         use Centre::{Given, Member};
         let (option, mut rest) = (Keyword::new(args[0]), &args[1..]);
         let mut values = |count: usize| rest.split_off(..count).ok_or(SYNTAX);
-        let may_store = matches!(form, Form::Radius(true) | Form::RadiusOfMember(true));
+        let may_store = matches!(self.form, Form::Radius(true) | Form::RadiusOfMember(true));
         match (option.as_str(), self.centre, &self.shape) {
             ("withdist", ..) => self.with_distance = true,
             ("withhash", ..) => self.with_score = true,
@@ -145,8 +146,8 @@ impl<'a> Search<'a> {
             (name @ ("store" | "storedist"), ..) if may_store => {
                 (self.destination, self.stores_distance) = (Some(values(1)?[0]), name != "store");
             }
-            ("storedist", ..) if form == Form::SearchAndStore => self.stores_distance = true,
-            _ if !matches!(form, Form::Search | Form::SearchAndStore) => return Err(SYNTAX),
+            ("storedist", ..) if self.form == Form::SearchAndStore => self.stores_distance = true,
+            _ if !matches!(self.form, Form::Search | Form::SearchAndStore) => return Err(SYNTAX),
             ("bypolygon", None, None | Some(Shape::Polygon(_))) if args.len() > 2 => {
                 return self.parse_polygon(keys, &args[1..]);
             }
@@ -204,7 +205,7 @@ impl<'a> Search<'a> {
     }
 
     /// Checks that the options fit together. There is no area only if there is nothing to search.
-    fn take_area(&mut self, form: Form, command: &[u8]) -> Outcome<Option<Area>> {
+    fn take_area(&mut self, command: &[u8]) -> Outcome<Option<Area>> {
         let lacks = |options: &str| {
             let command = excerpt(command);
             Err(error_from(format!(
@@ -212,7 +213,7 @@ impl<'a> Search<'a> {
             )))
         };
         if self.destination.is_some() && self.extras() > 0 {
-            let what = match form {
+            let what = match self.form {
                 Form::SearchAndStore => "GEOSEARCHSTORE",
                 _ => "STORE option in GEORADIUS",
             };
@@ -225,7 +226,7 @@ impl<'a> Search<'a> {
                 Some(Area::new(it, shape))
             }
             (_, Some(shape @ Shape::Polygon(_))) => Some(Area::new(Place::default(), shape)),
-            _ if matches!(form, Form::RadiusOfMember(_)) => None,
+            _ if matches!(self.form, Form::RadiusOfMember(_)) => None,
             (None, _) => return lacks("FROMMEMBER or FROMLONLAT"),
             (_, None) => return lacks("BYRADIUS, BYBOX and BYPOLYGON"),
         };

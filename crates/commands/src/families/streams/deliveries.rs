@@ -5,6 +5,7 @@ use super::{Reading, open, parse_bound, parse_id, reply_with_entries, reply_with
 use crate::arguments::{Args, Keyword, excerpt, parse_integer};
 use crate::blocking;
 use crate::families::collections::End;
+use crate::families::feed;
 use crate::outcome::{Outcome, SYNTAX, error, error_from};
 use crate::request::Call;
 use crate::view::View;
@@ -77,7 +78,7 @@ pub fn xack(call: &mut Call) -> Outcome {
             count += usize::from(old.is_some());
             update.pending(&group, old, None);
         }
-        stream.update(&mut call.keys, &update)?;
+        feed::as_sent(call, "XACK", |keys| stream.update(keys, &update))?;
     }
     call.reply.integer(count);
     Ok(())

@@ -6,7 +6,10 @@ use crate::families::server;
 use crate::outcome::{Outcome, Stop, error, error_from};
 use crate::request::Call;
 use crate::view::View;
+use scatterback_keyspace::changes::{ITEMS_MAX, Teller, text, told};
+use scatterback_keyspace::notes::{self, Note};
 use scatterback_keyspace::stream::{Consumer, Group, History, Pending, Stream, StreamId, Update};
+use scatterback_protocol::events::Classes;
 
 const SUBCOMMANDS: &[(&str, i8)] = &[
     ("create", -5),
@@ -25,6 +28,9 @@ pub struct Visit<'log> {
     is_new: bool,
     group_before: Group<'log>,
     update: Update,
+    /// What the update makes pending, and the ids that it makes no longer so.
+    taken: Vec<Pending>,
+    forgotten: Vec<StreamId>,
 }
 
 /// What a stream can tell of how many entries came before a given one, without a look at any.
@@ -68,12 +74,15 @@ pub fn xgroup(call: &mut Call) -> Outcome {
             };
             let mut update = Update::default();
             update.group(&group, old.is_none());
-            stream.update(&mut call.keys, &update)?;
+            let tell = |it: &mut Teller| tell_position(it, &group, old.is_none());
+            told(&mut call.keys, key, tell, |it| stream.update(it, &update))?;
             stream.announce(&mut call.keys);
             call.reply.ok();
         }
         ("destroy", group) => {
-            group.map_or(Ok(()), |it| stream.remove_group(&mut call.keys, &it))?;
+            let tell = |it: &mut Teller| it.say_of_group("DESTROY", &[name]);
+            let remove = |keys: &mut _| group.map_or(Ok(()), |it| stream.remove_group(keys, &it));
+            told(&mut call.keys, key, tell, remove)?;
             call.reply.flag(group.is_some());
         }
         (_, None) => return Err(no_such_group(key, name)),
@@ -83,13 +92,38 @@ pub fn xgroup(call: &mut Call) -> Outcome {
         }
         (_, Some(group)) => {
             let pending = match stream.consumer(&mut call.keys, &group, call.args[4])? {
-                Some(consumer) => stream.remove_consumer(&mut call.keys, &group, &consumer)?,
+                Some(consumer) => {
+                    let tell =
+                        |it: &mut Teller| it.say_of_group("DELCONSUMER", &[name, consumer.name]);
+                    let remove = |keys: &mut _| stream.remove_consumer(keys, &group, &consumer);
+                    told(&mut call.keys, key, tell, remove)?
+                }
                 None => 0,
             };
             call.reply.integer(pending);
         }
     }
     Ok(())
+}
+
+/// Tells the feed how far a group has read.
+fn tell_position(teller: &mut Teller, group: &Group, is_new: bool) {
+    let read = text(
+        group
+            .entries_read
+            .map_or(-1, |it| it.min(i64::MAX as u64) as i64),
+    );
+    let words = [
+        group.name,
+        &text(group.last_id),
+        b"ENTRIESREAD",
+        &read,
+        b"MKSTREAM",
+    ];
+    match is_new {
+        true => teller.say_of_group("CREATE", &words),
+        false => teller.say_of_group("SETID", &words[..4]),
+    }
 }
 
 /// Whether `MKSTREAM` is given, and the value of `ENTRIESREAD`.
@@ -166,6 +200,8 @@ impl<'log> Visit<'log> {
             is_new: old.is_none(),
             group_before: group,
             update: Update::default(),
+            taken: Vec::new(),
+            forgotten: Vec::new(),
         })
     }
 
@@ -178,6 +214,7 @@ impl<'log> Visit<'log> {
             deliveries: deliveries.min(i64::MAX as u64),
         };
         self.update.pending(&self.group, old, Some(new));
+        self.taken.push(new);
     }
 
     pub fn note_activity(&mut self) {
@@ -187,6 +224,7 @@ impl<'log> Visit<'log> {
     /// Drops what is pending for an entry that has been deleted.
     pub fn forget(&mut self, old: Option<Pending>) {
         self.update.pending(&self.group, old, None);
+        self.forgotten.extend(old.map(|it| it.id));
     }
 
     pub fn end<'a>(mut self, keys: &mut View<'a, 'log>, stream: &mut Stream<'a, 'log>) -> Outcome {
@@ -195,7 +233,44 @@ impl<'log> Visit<'log> {
         }
         self.update
             .consumer(&self.group, &self.consumer, self.is_new);
-        stream.update(keys, &self.update)
+        if self.is_new {
+            let event = Note::Event(Classes::STREAM, "xgroup-createconsumer");
+            notes::of(keys).add(event, stream.items.key);
+        }
+        let key = stream.items.key;
+        let update = |keys: &mut _| stream.update(keys, &self.update);
+        told(keys, key, |it| self.tell(it), update)
+    }
+
+    /// No command could say when the consumer was seen.
+    fn tell(&self, teller: &mut Teller) {
+        let (group, consumer) = (self.group.name, self.consumer.name);
+        if self.is_new {
+            teller.say_of_group("CREATECONSUMER", &[group, consumer]);
+        }
+        for id in &self.forgotten {
+            teller.say("XACK", &[group, &text(id)]);
+        }
+        let delivery = |it: &Pending| (it.delivered_ms, it.deliveries);
+        let runs = self.taken.chunk_by(|a, b| delivery(a) == delivery(b));
+        for alike in runs.flat_map(|it| it.chunks(ITEMS_MAX)) {
+            let ids = Vec::from_iter(alike.iter().map(|it| text(it.id)));
+            let (time, count) = (text(alike[0].delivered_ms), text(alike[0].deliveries));
+            let mut words = vec![group, consumer, b"0"];
+            words.extend(ids.iter().map(Vec::as_slice));
+            words.extend::<[&[u8]; 6]>([
+                b"TIME",
+                &time,
+                b"RETRYCOUNT",
+                &count,
+                b"FORCE",
+                b"JUSTID",
+            ]);
+            teller.say("XCLAIM", &words);
+        }
+        if self.group != self.group_before {
+            tell_position(teller, &self.group, false);
+        }
     }
 }
 

@@ -2,7 +2,9 @@
 
 mod channels;
 mod compare;
+mod events;
 mod families;
+mod feed;
 mod functions;
 mod lua;
 mod script;
@@ -23,7 +25,8 @@ const EPISODES: usize = 10_000;
 /// These speak of the server itself, so the two are meant to differ.
 const NOT_COMPARED: &[&str] = &[
     "auth", "capture", "client", "cluster", "command", "config", "hello", "info", "inslots",
-    "quit", "reset", "slowlog", "time", "wait", "waitaof", "memory", "across", "object",
+    "quit", "reset", "slowlog", "time", "wait", "waitaof", "memory", "across", "object", "feed",
+    "feedread", "acl", "latency", "monitor", "role", "quota",
 ];
 
 #[test]
@@ -79,6 +82,7 @@ fn every_reply_is_valkeys_in_both_protocols_and_across_recoveries() {
             cluster.kill(&[name]).unwrap();
         }
     }
+    events::compare(&mut pair, EPISODES / 2);
     println!("{} replies agreed", pair.compared);
 }
 

@@ -63,7 +63,7 @@ fn the_slow_log_and_the_list_of_clients_show_who_has_kept_the_nodes_busy() {
     let (entries, length) = (line.ask("SLOWLOG GET -1"), line.ask("SLOWLOG LEN"));
     assert!(
         keys.iter()
-            .all(|it| entries.contains(&format!("EVAL {it} "))),
+            .all(|it| entries.contains(&format!("EVAL for i = 1, 2e6 do end 1 {it} "))),
         "{entries}"
     );
     assert!(length[1..].parse::<u32>().unwrap() >= 3);
@@ -71,7 +71,9 @@ fn the_slow_log_and_the_list_of_clients_show_who_has_kept_the_nodes_busy() {
     let emptied = line.ask("CONFIG SET slowlog-log-slower-than -1;SLOWLOG RESET;SLOWLOG LEN");
     assert_eq!(emptied, "+OK +OK :0");
     let clients = proxy.connect().ask("CLIENT LIST");
-    assert!(clients.contains(" tot-cmds=11 cmd=slowlog "), "{clients}");
+    let is_the_line =
+        |it: &str| it.contains(" cmd=slowlog ") && it.split(' ').any(|it| it == "tot-cmds=11");
+    assert!(clients.split("id=").any(is_the_line), "{clients}");
 }
 
 /// With these segments, its reply is too long for one receipt.

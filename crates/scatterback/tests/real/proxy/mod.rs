@@ -2,10 +2,15 @@
 //! crate, and random faults by `scatterback-bench chaos --proxy`.
 
 mod answers;
+mod caches;
+mod closes;
+mod culprits;
+mod events;
 mod families;
 mod games;
 mod jobs;
 pub mod rig;
+mod sharing;
 mod trades;
 
 use crate::fixture::{Fixture, Home};

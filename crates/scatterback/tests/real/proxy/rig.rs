@@ -77,6 +77,17 @@ impl Drop for Proxy {
     }
 }
 
+impl Line {
+    /// The next reply, if it begins to arrive in that time.
+    pub fn read_within(&mut self, patience: Duration) -> Option<String> {
+        let usual = self.stream.read_timeout().unwrap();
+        self.stream.set_read_timeout(Some(patience)).unwrap();
+        let has_begun = !self.unread.is_empty() || self.stream.peek(&mut [0]).is_ok();
+        self.stream.set_read_timeout(usual).unwrap();
+        has_begun.then(|| self.read(1))
+    }
+}
+
 impl<S: Read + Write> Line<S> {
     pub fn new(stream: S) -> Line<S> {
         Line {

@@ -5,10 +5,13 @@
 //! start and a fate are only counted, and the clock is read once for all of them, at the turn's
 //! end.
 
-use scatterback_commands::{Command, Keys};
+pub mod report;
+
+use crate::table::{Command, Keys};
+use report::Spikes;
 use scatterback_probes::Stopwatch;
 use scatterback_protocol::latency::Histogram;
-use scatterback_protocol::{Seq, Time};
+use scatterback_protocol::{Clock, Seq, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -18,6 +21,9 @@ const GATED_RUNS_MAX: usize = 1 << 16;
 /// A histogram for each command, and the requests that are not timed yet.
 #[derive(Default)]
 pub struct Latencies {
+    pub(crate) spikes: Spikes,
+    /// What `commands` was at the last `CONFIG RESETSTAT`.
+    at_reset: BTreeMap<usize, CommandLatency>,
     /// Their replies go out at the end of this turn.
     answered: Vec<Run>,
     /// Their replies wait until that number is saved. The numbers never fall.
@@ -72,21 +78,30 @@ impl Latencies {
 
     /// Times the requests whose replies may now be sent. Where the program has lent no clock, a
     /// turn takes no time.
-    pub fn end_turn(&mut self, began: Time, is_saved: impl Fn(Seq) -> bool) {
+    pub fn end_turn(&mut self, began: Clock, spike_ms: i64, is_saved: impl Fn(Seq) -> bool) {
+        let never_gated = self.answered.len();
         while let Some((_, run)) = self.gated.pop_front_if(|(seq, _)| is_saved(*seq)) {
             self.answered.push(run);
         }
         if self.answered.is_empty() {
             return;
         }
-        let now = Stopwatch::now().map_or(began, |reading| Time(0) + reading);
-        for run in self.answered.drain(..) {
+        let now = Stopwatch::now().map_or(began.now, |reading| Time(0) + reading);
+        for (position, run) in self.answered.drain(..).enumerate() {
             let (command, took) = (
                 self.commands.entry(run.command).or_default(),
                 now - run.since,
             );
             command.histogram.record(took, run.requests.into());
             command.total += took * run.requests;
+            let ms = took.as_millis() as u64;
+            if (1..=ms as i64).contains(&spike_ms) {
+                (self.spikes).add(
+                    usize::from(position >= never_gated),
+                    began.wall_ms / 1000,
+                    ms,
+                );
+            }
         }
     }
 
@@ -98,6 +113,23 @@ impl Latencies {
     /// The commands that have been used.
     pub fn by_command(&self) -> impl Iterator<Item = (&'static Command, CommandLatency)> {
         Command::all().filter_map(|command| Some((command, *self.commands.get(&command.number)?)))
+    }
+
+    /// The metrics go on counting, so this changes only what `LATENCY` and `INFO` show.
+    pub fn reset(&mut self) {
+        self.at_reset = self.commands.clone();
+    }
+
+    pub fn since_reset(&self) -> impl Iterator<Item = (&'static Command, Histogram)> {
+        let all = self.by_command().map(|(command, now)| {
+            let before = self
+                .at_reset
+                .get(&command.number)
+                .copied()
+                .unwrap_or_default();
+            (command, now.histogram.since(before.histogram))
+        });
+        all.filter(|it| it.1.count() > 0)
     }
 
     /// All commands that read keys, and all that write them. A transaction counts as a write.
@@ -123,18 +155,22 @@ mod tests {
         let [get, set, ping] =
             ["GET", "SET", "PING"].map(|it| Command::named(it.as_bytes()).unwrap());
         let at = |ms| Time(0) + Duration::from_millis(ms);
+        let clock = |wall_ms| Clock {
+            now: at(wall_ms),
+            wall_ms,
+        };
         let mut latencies = Latencies::default();
         latencies.note(get, at(0), None);
         latencies.note(ping, at(40), None);
         latencies.note(set, at(40), Some(Seq(1)));
         latencies.note(set, at(40), Some(Seq(2)));
-        latencies.end_turn(at(40), |_| false);
+        latencies.end_turn(clock(40), 0, |_| false);
         assert_eq!(latencies.reads_and_writes().map(|it| it.count()), [1, 0]);
 
         latencies.note(set, at(42), Some(Seq(3)));
-        latencies.end_turn(at(42), |seq| seq <= Seq(2));
+        latencies.end_turn(clock(42), 0, |seq| seq <= Seq(2));
         latencies.abandon_unsaved();
-        latencies.end_turn(at(900), |_| true);
+        latencies.end_turn(clock(900), 0, |_| true);
         let slowest = latencies.reads_and_writes().map(|it| it.quantile_us(1.0));
         assert_eq!(slowest, [Some(50_000), Some(2500)]);
         let totals = latencies.by_command().map(|(_, it)| it.total.as_millis());

@@ -1,0 +1,103 @@
+//! A Valkey cluster of three masters, of which the last has a replica.
+
+use crate::harness::eventually;
+use crate::snapshots::{Data, Valkey, say};
+use redis::cluster::{ClusterClient, ClusterConnection};
+use redis::cmd;
+use scatterback_protocol::Slot;
+use std::time::Duration;
+
+const SETTINGS: &str = "--cluster-enabled yes --cluster-node-timeout 3000 --repl-backlog-size 64mb";
+
+pub struct ValkeyCluster {
+    /// The first three are the masters, in the order of their slots.
+    pub nodes: Vec<Valkey>,
+}
+
+impl ValkeyCluster {
+    pub fn start() -> ValkeyCluster {
+        let mut nodes = Vec::from_iter((0..4).map(|_| Valkey::start_with(None, SETTINGS)));
+        for (node, slots) in nodes
+            .iter_mut()
+            .zip(["0 5000", "5001 10000", "10001 16383"])
+        {
+            say(
+                &mut node.connection,
+                &format!("CLUSTER ADDSLOTSRANGE {slots}"),
+            );
+        }
+        for port in Vec::from_iter(nodes.iter().map(|it| it.addr.port())) {
+            let meet = format!("CLUSTER MEET 127.0.0.1 {port} {}", port + 1);
+            nodes
+                .iter_mut()
+                .for_each(|it| say(&mut it.connection, &meet));
+        }
+        let replicate = format!("CLUSTER REPLICATE {}", id(&mut nodes[2]));
+        say(&mut nodes[3].connection, &replicate);
+        await_answer(
+            &mut nodes[3],
+            "INFO",
+            "replication",
+            "master_link_status:up",
+        );
+        nodes
+            .iter_mut()
+            .for_each(|it| await_answer(it, "CLUSTER", "INFO", "cluster_state:ok"));
+        ValkeyCluster { nodes }
+    }
+
+    pub fn client(&self) -> ClusterConnection {
+        let client = ClusterClient::builder([format!("redis://{}", self.nodes[0].addr)]);
+        let client = client
+            .response_timeout(Duration::from_secs(10))
+            .retries(3)
+            .build()
+            .unwrap();
+        eventually("a stock client connects", || client.get_connection())
+    }
+
+    /// Returns when its replica has taken its place.
+    pub fn kill_last_master(&mut self) {
+        self.nodes.remove(2);
+        await_answer(&mut self.nodes[2], "INFO", "replication", "role:master");
+    }
+
+    /// Moves a slot key by key, as `valkey-cli --cluster reshard` does. `before_end` runs when all keys have gone.
+    pub fn migrate(&mut self, slot: Slot, [from, to]: [usize; 2], before_end: impl FnOnce()) {
+        let [from, to] = self.nodes.get_disjoint_mut([from, to]).unwrap();
+        let (from_id, to_id, set) = (id(from), id(to), format!("CLUSTER SETSLOT {slot}"));
+        say(&mut to.connection, &format!("{set} IMPORTING {from_id}"));
+        say(&mut from.connection, &format!("{set} MIGRATING {to_id}"));
+        let keys = cmd("CLUSTER")
+            .arg(("GETKEYSINSLOT", slot.index(), 100_000))
+            .query(&mut from.connection);
+        let keys: Vec<Vec<u8>> = keys.unwrap();
+        let words = ("127.0.0.1", to.addr.port(), "", 0, 60_000, "KEYS", keys);
+        cmd("MIGRATE")
+            .arg(words)
+            .exec(&mut from.connection)
+            .unwrap();
+        before_end();
+        for node in [to, from] {
+            say(&mut node.connection, &format!("{set} NODE {to_id}"));
+        }
+    }
+
+    pub fn read(&mut self) -> Data {
+        self.nodes[..3].iter_mut().flat_map(Valkey::read).collect()
+    }
+}
+
+fn id(node: &mut Valkey) -> String {
+    cmd("CLUSTER")
+        .arg("MYID")
+        .query(&mut node.connection)
+        .unwrap()
+}
+
+pub fn await_answer(node: &mut Valkey, name: &str, word: &str, text: &str) {
+    eventually(text, || {
+        let answer: String = cmd(name).arg(word).query(&mut node.connection).unwrap();
+        answer.contains(text).then_some(()).ok_or(answer)
+    });
+}
