@@ -12,7 +12,7 @@
 //! Reading must not depend on the map, because the sender may have a newer map than the reader.
 //! The level never falls, and no process can take part at a level that its build lacks.
 //!
-//! A build runs at the last release's highest level and at its own. It reads what was stored at
+//! A build runs at every level from the highest of [`OLDEST_PEER`] on. It reads what was stored at
 //! any level from [`FeatureLevel::OLDEST_FORMAT`] on.
 
 use minicbor::{Decode, Encode};
@@ -51,13 +51,15 @@ impl FeatureLevel {
     pub const RELEASE_0_3: FeatureLevel = FeatureLevel(6);
     /// Every message, record and kind of entry that release 0.3.0 cannot read.
     pub const RELEASE_0_4: FeatureLevel = FeatureLevel(7);
+    /// Every message, record and kind of entry that release 0.4.0 cannot read.
+    pub const RELEASE_0_5: FeatureLevel = FeatureLevel(8);
 }
 
 impl FeatureLevels {
     /// `lowest` is the highest level of [`OLDEST_PEER`].
     pub const OF_THIS_BUILD: FeatureLevels = FeatureLevels {
         lowest: FeatureLevel::RELEASE_0_3,
-        highest: FeatureLevel::RELEASE_0_4,
+        highest: FeatureLevel::RELEASE_0_5,
     };
 
     /// The levels of a process of this build that acts like an older one.
