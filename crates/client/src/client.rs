@@ -10,7 +10,7 @@ use crate::watch::{Verdict, Watch};
 use crate::{Command, Error, Login, Reply, Slot, Tls};
 use scatterback_names::{Host, first_addresses};
 use scatterback_protocol::ALONE;
-use scatterback_protocol::trade::{NEEDS_LEVEL, OTHER_SLOT};
+use scatterback_protocol::trade::{NEEDS_LEVEL, OTHER_SLOT, UNREPEATABLE};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -295,24 +295,39 @@ impl Client {
         retries: bool,
     ) -> Result<Reply, Error> {
         let mut request = self.request(before, command, retries).await?;
+        let may_trade = self.map.dialer.home.is_scatterback() && !request.command.is_across();
+        if !may_trade {
+            request.do_without_trades();
+        }
         let result = request.run(&self.map).await;
-        // Only a node knows which of a command's arguments are keys.
-        let is_spread = result.as_ref().is_err_and(may_span_slots) && !request.command.is_across();
-        let across = (is_spread && retries && self.map.dialer.home.is_scatterback()).then(|| {
-            let commands = before
-                .get(1..)
-                .unwrap_or(std::slice::from_ref(&request.command));
-            Command::across(request.command.slot, &[], commands, !before.is_empty())
-        });
-        let result = match (request.end(result), across) {
-            (_, Some(across)) => {
-                let mut request = self.request(&[], across, true).await?;
-                let result = Box::pin(request.run(&self.map)).await;
-                request.end(result)
-            }
-            (result, None) => result,
+        // Only a node knows all the keys of a command.
+        let is_spread = retries && result.as_ref().is_err_and(may_span_slots);
+        let lacks_home = matches!(&result, Err(Error::Server(why)) if why == UNREPEATABLE);
+        let again = (may_trade && (is_spread || lacks_home)).then(|| request.command.clone());
+        let result = request.end(result).map_err(unless_too_old);
+        let Some(command) = again else {
+            return result;
         };
-        result.map_err(unless_too_old)
+        let commands = before.get(1..).unwrap_or(std::slice::from_ref(&command));
+        let across = Command::across(command.slot, &[], commands, !before.is_empty());
+        match Box::pin(self.run_as_it_is(&[], across, retries)).await {
+            Err(Error::NoEffect(why)) if lacks_home && why == NEEDS_LEVEL => {
+                Box::pin(self.run_as_it_is(before, command, retries)).await
+            }
+            result => result,
+        }
+    }
+
+    async fn run_as_it_is(
+        &self,
+        before: &[Command],
+        command: Command,
+        retries: bool,
+    ) -> Result<Reply, Error> {
+        let mut request = self.request(before, command, retries).await?;
+        request.do_without_trades();
+        let result = request.run(&self.map).await;
+        request.end(result).map_err(unless_too_old)
     }
 
     async fn request<'a>(

@@ -38,8 +38,9 @@ pub struct Ticket {
     /// The write is not to run any more. The node is asked what became of it instead, and answers
     /// with an array: of the saved reply, or of nothing if the write has not run and never will.
     pub is_settling: bool,
-    /// A script's first key decides where the receipt lies, so the node may refuse to keep one.
-    pub is_placed_by_script: bool,
+    /// A script's first key decides where the receipt lies, and there are no trades. If the node refuses to keep
+    /// a receipt, the write goes without this ticket.
+    pub may_be_dropped: bool,
     /// For the next attempt: until when the write's sender vouches for its client.
     pub stamp: Option<Stamp>,
     /// The four words of a `ONCE` that a proxy's client has chosen, in place of this sender's.
@@ -116,7 +117,7 @@ impl Senders {
             seq,
             sent_ms,
             is_settling: false,
-            is_placed_by_script: false,
+            may_be_dropped: false,
             stamp: None,
             given: None,
         }
@@ -198,7 +199,7 @@ impl Ticket {
     /// Whether this error says that the node cannot make the write safe to repeat. Unless an earlier
     /// attempt is in doubt, it may then be sent without a ticket.
     pub fn is_unusable(&self, error: &str) -> bool {
-        self.is_placed_by_script && error.starts_with(SLOT_MAY_VARY)
+        self.may_be_dropped && error.starts_with(SLOT_MAY_VARY)
     }
 
     /// Has a node of release 0.1 refuse the write, if that is still waiting there.

@@ -114,14 +114,18 @@ impl<'a> Request<'a> {
         }
     }
 
+    /// Where there are no trades, a script whose slot may vary can run only outside `ONCE`.
+    pub fn do_without_trades(&mut self) {
+        if let Some(ticket) = &mut self.attempts.ticket {
+            let mut commands = self.before.iter().chain([&self.command]);
+            ticket.may_be_dropped = commands.any(Command::is_script_without_keys);
+        }
+    }
+
     /// Uses the connections that all requests share.
     pub async fn run(&mut self, map: &Map) -> Result<Reply, Error> {
         // What has no ticket can keep its order only by sharing a connection.
         let lane = Lane::of(self.command.may_have_effect());
-        if let Some(ticket) = &mut self.attempts.ticket {
-            let mut commands = self.before.iter().chain([&self.command]);
-            ticket.is_placed_by_script = commands.any(Command::is_script_without_keys);
-        }
         (self.attempts).note_size(self.before.iter().chain([&self.command]));
         self.run_over(map, |node, frames| map.send(node, lane, frames))
             .await

@@ -109,7 +109,7 @@ pub fn run_once<'a, 'log>(
     body: impl FnOnce(&mut Call<'a, 'log>) -> Outcome,
 ) -> Outcome {
     let Some(id) = id else { return body(call) };
-    call.first_sent_ms = Some(id.sent_ms);
+    (call.first_sent_ms, call.is_settling) = (Some(id.sent_ms), id.is_settling);
     if call.names_no_key {
         call.script_seed = Some(id.seed());
     }

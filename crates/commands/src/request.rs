@@ -116,6 +116,10 @@ pub struct Call<'a: 'log, 'log> {
     pub role: Role,
     /// Only under `ONCE`, when its reply will be kept as a receipt.
     pub first_sent_ms: Option<u64>,
+    /// Its `ONCE` says `SETTLE`, so it runs only to find its slot.
+    pub is_settling: bool,
+    /// Its client has sent `CLIENT NO-HOLD ON`, as the proxy and the Rust client do.
+    pub is_no_hold: bool,
     /// A script is running this command.
     pub is_scripted: bool,
     /// These go out if the request takes effect, once that is saved.
@@ -330,6 +334,8 @@ impl<'a> Request<'a> {
             script_seed: None,
             role: self.session.role.unwrap_or(Role::ReadOnly),
             first_sent_ms: None,
+            is_settling: false,
+            is_no_hold: self.session.no_hold,
             is_scripted: false,
             publications: Vec::new(),
             is_repeated: false,

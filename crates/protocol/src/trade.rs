@@ -10,6 +10,9 @@ use minicbor::{Decode, Encode};
 /// effect, and may be sent again as a trade.
 pub const OTHER_SLOT: &str =
     "ERR Script attempted to access keys that do not hash to the same slot";
+/// Another attempt at this script could choose another slot, where it would not find this one's receipt. It has
+/// had no effect, and may be sent again as a trade, whose home is fixed.
+pub const UNREPEATABLE: &str = "ERR within ONCE, a script must declare a key if its first key may depend on the time or on subscribers";
 /// The refusal of a trade below its feature level.
 pub const NEEDS_LEVEL: &str =
     "CROSSSLOT requests across slots need feature level 7: run `scatterback raise-feature-level`";

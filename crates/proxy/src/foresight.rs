@@ -3,7 +3,6 @@
 use crate::clients::Charge;
 use crate::cluster::Caller;
 use crate::commands::connection::role_of;
-use crate::commands::plan::keys_changed;
 use crate::machine::Keys;
 use crate::pipeline::Pipeline;
 use crate::request::Origin;
@@ -47,13 +46,10 @@ pub fn changes_of(entry: &Entry, args: Args, note: &mut dyn FnMut(Change)) {
                 changes_of(entry, wrapped, note);
             }
         }
-        "flushall" | "flushdb" => note((None, Keys::any())),
-        "eval" | "evalsha" | "fcall" if entry.keys_in(args).next().is_none() => {
-            note((None, Keys::any()))
-        }
+        "flushall" | "flushdb" | "eval" | "evalsha" | "fcall" => note((None, Keys::any())),
         "spublish" => {}
         _ if !entry.writes => {}
-        _ => keys.for_each(|key| note((Some(Slot::of(key)), keys_changed(args[0], key)))),
+        _ => keys.for_each(|key| note((Some(Slot::of(key)), Keys::of([key])))),
     }
 }
 

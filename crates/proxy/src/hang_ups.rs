@@ -194,7 +194,7 @@ fn keep_from_harm(pipeline: &Rc<Pipeline>, departed_bytes: usize) {
     let spreads_outage = is_stuck && !output.has_declined_replies() && pipeline.is_waited_for(true);
     if does_not_read || spreads_outage {
         seat.has_given_way.set();
-        pipeline.give_way(output.next_place());
+        pipeline.give_way(seat.first_unpassed());
     }
     // In a long outage, clients that time out would take every seat.
     if client.are_departed_too_many(departed_bytes)

@@ -20,7 +20,7 @@ use std::cell::Cell;
 use std::os::fd::RawFd;
 use std::rc::Rc;
 use std::sync::Arc;
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot, watch};
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -57,6 +57,17 @@ pub struct Seat {
     /// How often it has been looked at since then, after it had hung up.
     pub stalls: Cell<u32>,
     pub trades: Semaphore,
+    /// The place of the job with a script that is under way.
+    script_at: watch::Sender<Option<Place>>,
+}
+
+/// Marks a job with a script as under way, until it is dropped.
+pub struct Scripting(Rc<Pipeline>);
+
+impl Drop for Scripting {
+    fn drop(&mut self) {
+        self.0.host.script_at.send_replace(None);
+    }
 }
 
 pub struct Alarm(AbortHandle);
@@ -89,7 +100,13 @@ impl Seat {
             is_held_up: Cell::new(false),
             stalls: Cell::new(0),
             trades: Semaphore::new(TRADES_MAX),
+            script_at: watch::Sender::new(None),
         }
+    }
+
+    /// The place of the request that the session is at.
+    pub fn first_unpassed(&self) -> Place {
+        (self.script_at.borrow()).unwrap_or_else(|| self.output.next_place())
     }
 
     /// The socket, once it has all the replies that count as sent.
@@ -223,6 +240,29 @@ impl Pipeline {
         if has_begun.get() {
             job.now_or_never();
         }
+    }
+
+    /// The next job has a script, which may use any key (rule: scripts-hold-all-keys).
+    pub fn begin_script(self: &Rc<Pipeline>) -> Scripting {
+        (self.host.script_at).send_replace(Some(self.host.output.next_place()));
+        Scripting(self.clone())
+    }
+
+    /// Returns when that job has ended.
+    pub async fn await_script(&self) {
+        drop(self.host.script_at.subscribe().wait_for(Option::is_none).await);
+    }
+
+    /// The session takes no further request. Others go on waiting for a script that it has begun.
+    pub fn end_input(self: &Rc<Pipeline>) {
+        if self.host.script_at.borrow().is_none() {
+            return self.pass(u64::MAX);
+        }
+        let this = self.clone();
+        spawn_local(async move {
+            this.await_script().await;
+            this.pass(u64::MAX);
+        });
     }
 
     /// Replies have gone to the socket.

@@ -55,8 +55,8 @@ impl Request<'_> {
     pub fn attempts<'c>(&self, cluster: &'c Cluster, origin: Origin) -> Attempts<'c> {
         let mut attempts = self.kind.attempts(cluster, self.slot, origin);
         if let (Kind::WriteAnywhere, Some(ticket)) = (self.kind, &mut attempts.retries.ticket) {
-            ticket.is_placed_by_script =
-                self.commands().iter().any(Command::is_script_without_keys);
+            ticket.may_be_dropped = !cluster.home.has_trades()
+                && self.commands().iter().any(Command::is_script_without_keys);
         }
         attempts
     }
@@ -113,7 +113,8 @@ impl<'c> Attempts<'c> {
         }
     }
 
-    async fn until_answered(&mut self, request: &Request<'_>) -> Result<Vec<u8>, Error> {
+    /// The reply holds only for the last attempt, until it is [confirmed](Self::confirm).
+    pub async fn until_answered(&mut self, request: &Request<'_>) -> Result<Vec<u8>, Error> {
         let Origin {
             caller, arrived, ..
         } = self.origin;

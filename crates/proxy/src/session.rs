@@ -2,7 +2,8 @@
 //!
 //! A command on keys goes into the [`Pipeline`], and the next is read at once. A command that waits
 //! alone, such as `SCAN`, `WATCH` or `BLPOP`, begins when all earlier ones are answered, and later
-//! ones begin after it. A script or a transaction that may publish also waits for the earlier ones, so
+//! ones begin after it. Nothing begins behind a script until that is answered, since it may use any key.
+//! A script or a transaction that may publish also waits for the earlier ones, so
 //! that its messages overtake none. If a script does not look as if it did, only its messages wait.
 
 use crate::clients::{Charge, Client};
@@ -120,7 +121,7 @@ pub async fn serve(
         _ = output.write_to(&mut writer, || pipeline.note_progress()) => None,
         () = client.killed.wait() => None,
     };
-    pipeline.pass(u64::MAX);
+    pipeline.end_input();
     // The first look dates a close that has come. For the second, the connection has ended.
     let look = || (!seat.is_idle()).then(|| pipeline.look());
     look();
@@ -640,16 +641,10 @@ impl Session {
             (true, false) => b"EVALSHA_RO",
         };
         let name = if entry.writes { "eval" } else { "eval_ro" };
-        let strays = match is_function {
-            true => proxy.scripts.has_function_strayed(words[1]),
-            false => proxy.scripts.has_strayed(words[1]),
-        };
-        if let Some(Transaction { plan, .. }) = &mut self.transaction {
-            plan.iter_mut().for_each(|it| it.strays |= strays);
+        if self.transaction.is_some() {
             return self.queue(entry, name, &words).map(Some);
         }
-        let mut plan = Plan::of(entry, &words, self.writes(entry));
-        plan.strays = strays;
+        let plan = Plan::of(entry, &words, self.writes(entry));
         self.run_plan(plan, once, origin).await
     }
 
@@ -755,7 +750,7 @@ impl Session {
                 it.null_array()
             })));
         }
-        watch.into_iter().for_each(|it| plan.guard_by(it));
+        watch.into_iter().for_each(|it| plan.guard_by(it, &self.proxy));
         self.run_plan(plan, once, origin).await
     }
 
@@ -770,7 +765,8 @@ impl Session {
     async fn start_plan(&mut self, mut plan: Plan, mut origin: Origin) -> Dispatched {
         let (slots, bytes) = (plan.slots(), plan.bytes());
         origin.caller.may_publish = plan.may_publish();
-        if origin.caller.may_publish || slots.is_empty() {
+        let uses_any_key = plan.uses_any_key();
+        if origin.caller.may_publish || slots.is_empty() || uses_any_key && plan.is_across() {
             self.await_turn().await?;
         } else if !self.output().is_all_answered() {
             plan.run_behind(self.output().next_place());
@@ -783,7 +779,12 @@ impl Session {
             }
             return self.client.unless_dismissed(run).await.map(Some);
         }
+        let scripting = uses_any_key.then(|| self.pipeline.begin_script());
+        let run = run.inspect(|_| drop(scripting));
         (self.pipeline).run_job((ask_of(origin), bytes), slots, is_indivisible, run);
+        if uses_any_key {
+            self.pipeline.await_script().await;
+        }
         Ok(None)
     }
 

@@ -17,12 +17,9 @@ use crate::view::STEP_WORK;
 use scatterback_keyspace::borrowed::MARK;
 use scatterback_lua::{Answer, Invocation, Script, Server};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::trade::OTHER_SLOT;
+use scatterback_protocol::trade::{OTHER_SLOT, UNREPEATABLE};
 
 const NO_SCRIPT: &str = "NOSCRIPT No matching script.";
-
-/// Another attempt could choose another slot, where it would not find this one's receipt.
-pub const UNREPEATABLE: &str = "ERR within ONCE, a script must declare a key if its first key may depend on the time or on subscribers";
 
 /// The codes by which a node or a proxy tells clients whether a request has had an effect, or makes
 /// them send it again. A script has run when it returns, so it may not use them.
@@ -233,8 +230,13 @@ fn run(
     call.reply.resp3 = invocation.resp3;
     let paid = call.keys.charge(work.saturating_sub(charged));
     disown_reserved_code(&mut reply);
+    let is_unrepeatable = matches!(&stop, Some(Stop::Refused(why)) if why == UNREPEATABLE);
     match outcome {
         Ok(()) => paid.map(|()| call.reply.encoded(&reply)),
+        // No attempt has got past this point, so the receipt lies where the rest of the request leads.
+        Err(_) if call.is_settling && call.slot.is_none() && is_unrepeatable => {
+            paid.map(|()| call.reply.null())
+        }
         Err(_) => Err(stop.unwrap_or(TOO_MUCH)),
     }
 }
@@ -267,7 +269,7 @@ impl Gateway<'_, '_, '_> {
 
     /// Where the proxy or the Rust client may be the sender, it can then send the request again as a trade.
     fn other_slot(&self) -> Stop {
-        match self.call.first_sent_ms.is_some() || !self.may_write {
+        match self.call.first_sent_ms.is_some() || self.call.is_no_hold || !self.may_write {
             true => refused(OTHER_SLOT),
             false => error(OTHER_SLOT),
         }

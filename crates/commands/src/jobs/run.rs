@@ -47,6 +47,8 @@ pub struct Brief {
 pub struct Setting {
     slot: Option<Slot>,
     names_no_key: bool,
+    is_settling: bool,
+    is_no_hold: bool,
     script_seed: Option<u64>,
     role: Role,
     first_sent_ms: Option<u64>,
@@ -92,6 +94,8 @@ impl Setting {
         Setting {
             slot: call.slot,
             names_no_key: call.names_no_key,
+is_settling: call.is_settling,
+is_no_hold: call.is_no_hold,
             script_seed: call.script_seed,
             role: call.role,
             first_sent_ms: call.first_sent_ms,
@@ -123,6 +127,8 @@ impl Brief {
             attempt: Attempt::default(),
             slot: setting.slot,
             names_no_key: setting.names_no_key,
+is_settling: setting.is_settling,
+is_no_hold: setting.is_no_hold,
             script_seed: setting.script_seed,
             role: setting.role,
             first_sent_ms: setting.first_sent_ms,

@@ -12,7 +12,7 @@ use crate::request::{Attempts, Body, Kind, Origin, Request};
 use crate::{Proxy, any_node};
 use scatterback_client::{Command, Error};
 use scatterback_commands::Command as Entry;
-use scatterback_protocol::trade::OTHER_SLOT;
+use scatterback_protocol::trade::{OTHER_SLOT, UNREPEATABLE};
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
@@ -35,9 +35,12 @@ pub struct Plan {
     has_effect: bool,
     /// It has a script that may write, and so may publish.
     has_script: bool,
-    /// It goes across slots whatever keys it names, since it has a `SORT` that may use others, or a script
-    /// that has been seen to.
-    pub strays: bool,
+    /// It has any script, and only running that shows which keys it uses (rule: scripts-hold-all-keys).
+    uses_any_key: bool,
+    /// It has a `SORT` that may use keys of other slots.
+    strays: bool,
+    /// It goes across slots even if it names only one.
+    is_trade: bool,
     may_publish: bool,
     /// Every `PUBLISH` and `SPUBLISH`: its position, and its channel.
     channels: Vec<(usize, Family, Vec<u8>)>,
@@ -70,7 +73,7 @@ impl Slots {
 }
 
 /// What a command that writes may change in the slot of one of its keys.
-pub fn keys_changed(name: &[u8], key: &[u8]) -> Keys {
+fn keys_changed(name: &[u8], key: &[u8]) -> Keys {
     match Keyword::new(name).as_str() {
         "eval" | "evalsha" | "fcall" => Keys::any(),
         "spublish" => Keys::default(),
@@ -135,12 +138,17 @@ impl Plan {
         self.has_effect |= has_effect;
         self.strays |= entry.strays(args);
         self.has_script |= command.is_script();
+        self.uses_any_key |= entry.is_script();
         self.may_publish |= publishes;
         self.bytes += command.bytes() + 2 * size_of::<Command>();
         self.commands.push(command);
     }
 
-    pub fn guard_by(&mut self, watch: Watch) {
+    pub fn guard_by(&mut self, watch: Watch, proxy: &Proxy) {
+        // An attempt within one slot would use up the watch, and a script may need a second.
+        self.is_trade |= self.uses_any_key
+            && !watch.tokens.is_empty()
+            && permit_across(proxy, self.has_effect).is_ok();
         self.home.get_or_insert(watch.slot);
         for slot in watch.slots() {
             self.slots.entry(slot).or_default();
@@ -167,14 +175,18 @@ impl Plan {
         self.bytes
     }
 
-    /// The slots that it touches, each with what it may change there. Empty if they could be any.
+    /// The slots that it names, each with what it may change there. Empty if it is to run alone.
     pub fn slots(&self) -> Vec<(Slot, Keys)> {
         let known = self.slots.iter().filter(|_| !self.strays);
         known.map(|(&slot, keys)| (slot, keys.clone())).collect()
     }
 
     pub fn is_across(&self) -> bool {
-        self.strays || self.slots.len() > 1
+        self.strays || self.is_trade || self.slots.len() > 1
+    }
+
+    pub fn uses_any_key(&self) -> bool {
+        self.uses_any_key
     }
 
     /// Whether its home hands its messages back. Once it has run, it must then not be stopped.
@@ -246,7 +258,12 @@ impl Plan {
         let nil = || replies::build(origin.caller.resp3, |reply| reply.null_array());
         let is_transaction = !self.is_single || self.commands.len() > 1;
         let kind = Kind::of(self.has_effect || self.once.is_some());
-        let is_unlisted = !self.is_across() && self.home.is_some();
+        let needs_trade = |reply: &[u8]| match frames::error(reply).as_deref() {
+            Some(OTHER_SLOT) => permit_across(proxy, self.has_effect).is_ok(),
+            Some(UNREPEATABLE) => cluster.home.has_trades(),
+            _ => false,
+        };
+        let mut in_doubt = false;
         if !self.is_across() {
             let request = Request {
                 slot,
@@ -264,19 +281,27 @@ impl Plan {
             self.once.iter().for_each(|it| it.name(&mut attempts));
             let reply = match watch.take() {
                 Some(watch) => watch.commit(attempts, &request).await?.unwrap_or_else(nil),
-                None => attempts.run(&request).await?,
+                None => match attempts.until_answered(&request).await? {
+                    // Settling would use up the client's name. The trade has the same name and home instead.
+                    reply if self.once.is_some() && needs_trade(&reply) => {
+                        in_doubt = attempts.retries.in_doubt;
+                        reply
+                    }
+                    reply => attempts.confirm(&request, reply).await?,
+                },
             };
-            let has_strayed = frames::error(&reply).is_some_and(|it| it == OTHER_SLOT);
-            if !has_strayed || permit_across(proxy, self.has_effect).is_err() {
+            if !needs_trade(&reply) || is_watched {
                 return Ok(reply);
             }
-            (self.commands.iter()).for_each(|it| proxy.scripts.note_strayed(it));
-            if is_watched {
-                return Ok(nil());
-            } else if let Some(ask) = origin.client.filter(|_| self.home.is_some()) {
-                pipeline.host.output.await_earlier(ask.place).await;
-                if self.has_effect {
-                    pipeline.await_departed(origin, (None, Keys::any())).await?;
+        }
+        // Within one slot, the node has kept its scripts to that slot. From here on nothing does.
+        let is_unlisted = self.uses_any_key && !self.slots().is_empty();
+        if let Some(ask) = origin.client.filter(|_| is_unlisted) {
+            pipeline.host.output.await_earlier(ask.place).await;
+            if self.has_effect {
+                match pipeline.await_departed(origin, (None, Keys::any())).await {
+                    Err(Error::NoEffect(why)) if in_doubt => return Err(Error::Unknown(why)),
+                    waited => waited?,
                 }
             }
         }
@@ -298,7 +323,7 @@ impl Plan {
         let command = Command::across(slot, tokens, &self.commands, is_transaction);
         let request = Request::new(slot, kind, &command);
         let mut attempts = attempts_across(&request, cluster, origin);
-        attempts.is_unlisted = is_unlisted;
+        (attempts.is_unlisted, attempts.retries.in_doubt) = (is_unlisted, in_doubt);
         self.once.iter().for_each(|it| it.name(&mut attempts));
         let reply = attempts.run(&request).await;
         watch.into_iter().for_each(|it| it.end(cluster));

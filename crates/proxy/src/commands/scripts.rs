@@ -9,7 +9,7 @@ use crate::any_node;
 use crate::cluster::Cluster;
 use crate::replies::{self, unless_error};
 use crate::request::{Kind, Origin, Request};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use scatterback_client::routing::SILENCE_MAX;
 use scatterback_client::{Command, Error};
 use scatterback_resp::frames;
@@ -21,8 +21,6 @@ use std::rc::Rc;
 /// For the scripts that were used lately, and as much again for those before them.
 const GENERATION_BYTES_MAX: usize = 16 << 20;
 const OVERHEAD_BYTES: usize = 128;
-/// More than a cluster can have at one time.
-const STRAY_FUNCTIONS_MAX: usize = 4096;
 
 /// Two generations make a cheap form of "least recently used".
 #[derive(Default)]
@@ -33,10 +31,6 @@ struct Generations {
     young: HashMap<Vec<u8>, Rc<[u8]>>,
     old: HashMap<Vec<u8>, Rc<[u8]>>,
     young_bytes: usize,
-    /// The texts of those that have used a slot of which they had declared no key.
-    strays: HashSet<Rc<[u8]>>,
-    /// The digests of the names of the functions that have.
-    stray_functions: HashSet<Vec<u8>>,
 }
 
 impl Scripts {
@@ -45,35 +39,6 @@ impl Scripts {
         if self.get(&name).is_none() {
             self.0.borrow_mut().insert(name, text.into());
         }
-    }
-
-    /// Does nothing unless the command is a script.
-    pub fn note_strayed(&self, command: &Command) {
-        let mut words = command.each_word();
-        if words
-            .next()
-            .is_some_and(|it| Keyword::new(it).as_str().starts_with("fcall"))
-        {
-            let names = &mut self.0.borrow_mut().stray_functions;
-            if names.len() >= STRAY_FUNCTIONS_MAX {
-                names.clear();
-            }
-            return names.extend(words.next().map(name_of));
-        }
-        let text = command
-            .each_word()
-            .nth(1)
-            .and_then(|it| self.get(&name_of(it)));
-        self.0.borrow_mut().strays.extend(text);
-    }
-
-    pub fn has_strayed(&self, text: &[u8]) -> bool {
-        self.0.borrow().strays.contains(text)
-    }
-
-    pub fn has_function_strayed(&self, name: &[u8]) -> bool {
-        let names = &self.0.borrow().stray_functions;
-        !names.is_empty() && names.contains(&name_of(name))
     }
 
     pub fn get(&self, name: &[u8]) -> Option<Rc<[u8]>> {
@@ -155,7 +120,6 @@ impl Generations {
     fn insert(&mut self, name: Vec<u8>, text: Rc<[u8]>) {
         if self.young_bytes > GENERATION_BYTES_MAX {
             (self.old, self.young_bytes) = (std::mem::take(&mut self.young), 0);
-            self.strays.retain(|it| Rc::strong_count(it) > 1);
         }
         self.young_bytes += text.len() + OVERHEAD_BYTES;
         self.young.insert(name, text);

@@ -26,7 +26,7 @@ pub struct Course {
     pub losses: Losses<Node>,
     /// It writes to all the slots of its job, and not only to this one.
     pub is_across: bool,
-    /// It writes slots in which later writes do not wait for it, so it is late wherever one has come since.
+    /// It may write slots that its job has not claimed. Later writes wait for it there as part of its client's input.
     pub is_unlisted: bool,
     /// The next attempt is made only if the client still wants it.
     pub is_late: bool,
@@ -175,7 +175,7 @@ impl Course {
             return Ok(Some(reply));
         };
         if !self.retries.in_doubt {
-            // A node runs a script whose slot may vary only outside `ONCE`, so it cannot be repeated.
+            // Without trades, a script whose slot may vary runs only outside `ONCE`, and cannot be repeated.
             let unusable = self.retries.ticket.take_if(|it| it.is_unusable(&why));
             return Ok(unusable.is_none().then_some(reply));
         }

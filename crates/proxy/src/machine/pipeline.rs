@@ -302,7 +302,7 @@ impl<H: Host> Pipeline<H> {
                     false => Err(course.abandon(waited_in_vain())),
                 }
             }
-            Some(Turn::Job(claim)) if claim.number == number => {
+            Some(Turn::Job(claim)) if claim.number == number && !course.is_unlisted => {
                 self.clear_claims(course, std::slice::from_ref(claim), node, link)
             }
             _ => {
@@ -414,16 +414,11 @@ impl<H: Host> Pipeline<H> {
             return Ok(Clearance::NeedsClock);
         }
         let mut until = self.voucher.vouch(&self.host, ask, time);
-        if course.is_unlisted {
-            until = until.min(ask.sent_after);
-        }
         // Where no master checks the stamp, any that has expired is taken for late.
         let is_checked = course.retries.ticket.is_some() && clock.translate(time).is_some();
         if course.is_late || !is_checked && until <= time {
             match self.voucher.judge(&self.host, ask) {
-                Verdict::Again(later) if !(course.is_unlisted && self.voucher.has_hung_up()) => {
-                    until = later
-                }
+                Verdict::Again(later) => until = later,
                 Verdict::Undecided if has_time => {
                     let waiters = routes.counters().waiting.get() as usize;
                     let pause = pause(now - course.origin.arrived, waiters);

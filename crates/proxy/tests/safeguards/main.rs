@@ -10,4 +10,5 @@ mod messages;
 #[path = "../doubts/port.rs"]
 mod port;
 mod rig;
+mod scripts;
 mod stopping;

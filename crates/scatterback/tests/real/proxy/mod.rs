@@ -6,6 +6,7 @@ mod families;
 mod games;
 mod jobs;
 pub mod rig;
+mod scripts;
 mod trades;
 
 use crate::fixture::{Fixture, Home};

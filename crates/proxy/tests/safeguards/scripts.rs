@@ -1,0 +1,74 @@
+//! Scripts that use keys which they have not declared (rule: scripts-hold-all-keys).
+
+use crate::giving_up::{await_clients, half_close};
+use crate::rig::Rig;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::{Duration, UNIX_EPOCH};
+
+const SET: &str = "EVAL \"return redis.call('SET', ARGV[1], ARGV[2])\"";
+
+/// What `k` holds in the end, if a client leaves `older` to a node that refuses it for now, and then sends `newer`.
+fn value_after(older: &str, newer: &str) -> String {
+    let is_over = Arc::new(AtomicBool::new(false));
+    let is_ready = is_over.clone();
+    let rig = Rig::real(|_| {}, move |it| {
+        let is_refused = it.command.contains("old") && !is_ready.load(SeqCst);
+        is_refused.then(|| "-TRYAGAIN later".into())
+    });
+    drop(half_close(rig.connect(), &format!("CLIENT REPLY OFF;{older}")));
+    rig.await_request("old", 0);
+    let mut client = rig.connect();
+    client.ask(newer, 0);
+    std::thread::sleep(Duration::from_millis(100));
+    is_over.store(true, SeqCst);
+    assert_eq!(client.read(1), "+OK");
+    drop(client);
+    assert!(await_clients(&rig, 0, 60));
+    rig.connect().ask("GET k", 1)
+}
+
+#[test]
+fn later_writes_to_any_key_wait_for_a_departed_clients_script() {
+    for older in [
+        format!("{SET} 1 a k old"),
+        format!("{SET} 2 a b k old"),
+        format!("{SET} 1 a k first;WATCH a;UNWATCH;{SET} 1 a k old"),
+        format!("MULTI;MSET a 1 b 1;{SET} 1 a k old;EXEC"),
+        format!("GET old;WATCH a;UNWATCH;{SET} 2 a b k older"),
+    ] {
+        assert_eq!(value_after(&older, "SET k new"), "$3 new", "{older}");
+    }
+}
+
+#[test]
+fn a_script_across_slots_waits_for_a_departed_clients_write_to_any_key() {
+    let newer = format!("{SET} 2 a b k new");
+    assert_eq!(value_after("SET k old", &newer), "$3 new");
+}
+
+fn losing_first_script() -> Rig {
+    let is_lost = AtomicBool::new(false);
+    Rig::real(|_| {}, move |it| {
+        (it.command.contains("EVAL") && !is_lost.swap(true, SeqCst)).then(|| it.hang_up())?
+    })
+}
+
+#[test]
+fn a_script_without_keys_that_reads_the_time_runs_once_through_a_lost_reply() {
+    let script = "EVAL \"redis.call('TIME') return redis.call('INCR', ARGV[1])\" 0 k;GET k";
+    assert_eq!(losing_first_script().connect().ask(script, 2), ":1 $1 1");
+    let rig = Rig::real(|_| {}, |it| {
+        (it.command.starts_with("ACROSS") && it.repeats == 0).then(|| it.hang_up())?
+    });
+    assert_eq!(rig.connect().ask(script, 2), ":1 $1 1");
+    assert_eq!(rig.seen("ACROSS").len(), 2);
+}
+
+#[test]
+fn a_lost_reply_does_not_use_up_a_clients_name_for_a_script_that_needs_another_slot() {
+    let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis();
+    let once = format!("ONCE me 1 0 {now_ms} EVAL \"return redis.call('INCR', ARGV[1])\" 1 a k");
+    let replies = (losing_first_script().connect()).ask(&format!("{once};{once};GET k"), 3);
+    assert_eq!(replies, ":1 :1 $1 1");
+}

@@ -1,0 +1,5 @@
+//! It only has to build.
+
+fn main() {
+    println!("{:?}", scatterback_client::Options::default());
+}
