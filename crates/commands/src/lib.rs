@@ -65,11 +65,11 @@ use scatterback_resp::{parser, reply};
 
 pub use families::channels::{NO_KEYSPACE_EVENTS, asks_for_keyspace_events};
 pub use families::dump::{has_too_many_fields, to_rdb};
-pub use scatterback_protocol::trade::UNREPEATABLE;
 pub use families::server::REDIS_VERSION;
 pub use families::transactions::{END_OF_BATCH, not_in_transaction};
 pub use host::{Access, Conditions, Host, Writes};
 pub use scatterback_keyspace::glob;
+pub use scatterback_protocol::trade::UNREPEATABLE;
 pub use scatterback_workers::Lendable;
 pub use shared::Config;
 pub use table::{Command, Keys, reference};

@@ -46,7 +46,14 @@ pub fn changes_of(entry: &Entry, args: Args, note: &mut dyn FnMut(Change)) {
                 changes_of(entry, wrapped, note);
             }
         }
-        "flushall" | "flushdb" | "eval" | "evalsha" | "fcall" => note((None, Keys::any())),
+        "flushall" | "flushdb" => note((None, Keys::any())),
+        "eval" | "evalsha" | "fcall" if entry.keys_in(args).next().is_none() => {
+            note((None, Keys::any()))
+        }
+        "eval" | "evalsha" | "fcall" => {
+            keys.for_each(|key| note((Some(Slot::of(key)), Keys::any())));
+            note((None, Keys::undeclared()))
+        }
         "spublish" => {}
         _ if !entry.writes => {}
         _ => keys.for_each(|key| note((Some(Slot::of(key)), Keys::of([key])))),

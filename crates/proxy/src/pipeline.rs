@@ -56,9 +56,11 @@ pub struct Seat {
     pub is_held_up: Cell<bool>,
     /// How often it has been looked at since then, after it had hung up.
     pub stalls: Cell<u32>,
+    /// The same since it has hung up.
+    pub looks: Cell<u32>,
     pub trades: Semaphore,
-    /// The place of the job with a script that is under way.
-    script_at: watch::Sender<Option<Place>>,
+    /// A job with a script is under way.
+    is_scripting: watch::Sender<bool>,
 }
 
 /// Marks a job with a script as under way, until it is dropped.
@@ -66,7 +68,7 @@ pub struct Scripting(Rc<Pipeline>);
 
 impl Drop for Scripting {
     fn drop(&mut self) {
-        self.0.host.script_at.send_replace(None);
+        self.0.host.is_scripting.send_replace(false);
     }
 }
 
@@ -99,14 +101,10 @@ impl Seat {
             cannot_read_on: Cell::new(false),
             is_held_up: Cell::new(false),
             stalls: Cell::new(0),
+            looks: Cell::new(0),
             trades: Semaphore::new(TRADES_MAX),
-            script_at: watch::Sender::new(None),
+            is_scripting: watch::Sender::new(false),
         }
-    }
-
-    /// The place of the request that the session is at.
-    pub fn first_unpassed(&self) -> Place {
-        (self.script_at.borrow()).unwrap_or_else(|| self.output.next_place())
     }
 
     /// The socket, once it has all the replies that count as sent.
@@ -244,18 +242,18 @@ impl Pipeline {
 
     /// The next job has a script, which may use any key (rule: scripts-hold-all-keys).
     pub fn begin_script(self: &Rc<Pipeline>) -> Scripting {
-        (self.host.script_at).send_replace(Some(self.host.output.next_place()));
+        self.host.is_scripting.send_replace(true);
         Scripting(self.clone())
     }
 
     /// Returns when that job has ended.
     pub async fn await_script(&self) {
-        drop(self.host.script_at.subscribe().wait_for(Option::is_none).await);
+        drop(self.host.is_scripting.subscribe().wait_for(|it| !it).await);
     }
 
     /// The session takes no further request. Others go on waiting for a script that it has begun.
     pub fn end_input(self: &Rc<Pipeline>) {
-        if self.host.script_at.borrow().is_none() {
+        if !*self.host.is_scripting.borrow() {
             return self.pass(u64::MAX);
         }
         let this = self.clone();

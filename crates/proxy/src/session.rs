@@ -750,7 +750,9 @@ impl Session {
                 it.null_array()
             })));
         }
-        watch.into_iter().for_each(|it| plan.guard_by(it, &self.proxy));
+        watch
+            .into_iter()
+            .for_each(|it| plan.guard_by(it, &self.proxy));
         self.run_plan(plan, once, origin).await
     }
 

@@ -20,6 +20,8 @@ use std::rc::Rc;
 
 /// In place of a key's hash.
 const ANY_KEY: u32 = 0;
+/// The same without a slot, for those that a script has not declared.
+pub(super) const UNDECLARED: u32 = 1;
 /// A write follows at most so many to one key, since one refusal has them all sent again.
 const FOLLOWED_MAX: usize = 256;
 
@@ -73,6 +75,11 @@ impl Keys {
     /// Those of a script, which may use any key of its slot.
     pub fn any() -> Keys {
         Keys(smallvec![ANY_KEY])
+    }
+
+    /// Those that a script may use in the slots that it has not named.
+    pub fn undeclared() -> Keys {
+        Keys(smallvec![UNDECLARED])
     }
 
     pub fn of<'k>(keys: impl IntoIterator<Item = &'k [u8]>) -> Keys {
@@ -130,10 +137,10 @@ impl Order {
             }
             Ok(first)
         };
-        let all = (None, ANY_KEY);
+        let all = [(None, ANY_KEY), (None, UNDECLARED)];
         if slot.is_some() && !keys.0.contains(&ANY_KEY) {
             let keys = keys.0.iter().chain([&ANY_KEY]).map(|&key| (slot, key));
-            return keys.chain([all]).try_fold(Time::NEVER, at_key);
+            return keys.chain(all).try_fold(Time::NEVER, at_key);
         }
         let next_key = |&(last_slot, key): &(Option<Slot>, u32)| {
             let (&(next_slot, next, _), _) =
@@ -141,7 +148,7 @@ impl Order {
             (slot.is_none() || next_slot == slot).then_some((next_slot, next))
         };
         let keys = std::iter::successors(Some((slot, ANY_KEY)), next_key);
-        keys.chain([all]).try_fold(Time::NEVER, at_key)
+        keys.chain(all).try_fold(Time::NEVER, at_key)
     }
 
     /// Lets the writes go on whose obstacles have moved.

@@ -44,6 +44,8 @@ pub struct Pipeline<H: Host> {
     /// Once it is patient, the number of its next command.
     next_number: Cell<Number>,
     rest: RefCell<Option<Rest>>,
+    /// Since when later writes may have gone ahead of that input's scripts, on keys that those have not declared.
+    released_at: Cell<Time>,
     /// How many of its requests the session has passed.
     passed: Cell<u64>,
     /// Only the slots on which something is under way.
@@ -86,6 +88,7 @@ impl<H: Host> Pipeline<H> {
             standing: Cell::new(Standing::Connected),
             next_number: Cell::default(),
             rest: RefCell::default(),
+            released_at: Cell::new(Time::NEVER),
             passed: Cell::new(0),
             lines: RefCell::default(),
             waits: Cell::new(0),
@@ -173,8 +176,18 @@ impl<H: Host> Pipeline<H> {
     /// Later writes stop waiting for that input, whose first request gets this place. It still runs, except where
     /// one of them has written the same key.
     pub fn give_way(&self, from: Place) {
-        self.voucher.give_way(from, self.host.routes().time());
+        let now = self.host.routes().time();
+        self.voucher.give_way(from, now);
+        self.released_at.update(|it| it.min(now));
         self.pass(u64::MAX);
+    }
+
+    /// The same only for the keys that its scripts have not declared (rule: scripts-hold-all-keys).
+    pub fn release_undeclared(&self) {
+        if (self.rest.borrow_mut().as_mut()).is_some_and(Rest::release_undeclared) {
+            (self.released_at).update(|it| it.min(self.host.routes().time()));
+        }
+        self.tidy();
     }
 
     pub fn rest_bytes(&self) -> usize {
@@ -414,6 +427,12 @@ impl<H: Host> Pipeline<H> {
             return Ok(Clearance::NeedsClock);
         }
         let mut until = self.voucher.vouch(&self.host, ask, time);
+        if course.is_unlisted && self.released_at.get() != Time::NEVER {
+            if course.is_late {
+                return Err(course.abandon(Error::NoEffect(super::GAVE_WAY.into())));
+            }
+            until = until.min(self.released_at.get());
+        }
         // Where no master checks the stamp, any that has expired is taken for late.
         let is_checked = course.retries.ticket.is_some() && clock.translate(time).is_some();
         if course.is_late || !is_checked && until <= time {

@@ -3,7 +3,7 @@
 //! All of that input has arrived, since the close has. It counts as writing everything until it has been
 //! looked through, and then each key is listed until the session has passed its last use.
 
-use super::order::{Claim, Keys, Number, Order};
+use super::order::{Claim, Keys, Number, Order, UNDECLARED};
 use foldhash::HashMap;
 use scatterback_resp::slot::Slot;
 use std::collections::VecDeque;
@@ -56,6 +56,13 @@ impl Rest {
             self.uses.pop_back_if(|last| last.1 == key);
             self.uses.push_back((request, key));
         }
+    }
+
+    /// Lets the writes go on that wait for its scripts' undeclared keys. False if there are none.
+    pub fn release_undeclared(&mut self) -> bool {
+        let key = (None, UNDECLARED);
+        self.keys.get(&key).is_some_and(|it| it.1.is_waited_for())
+            && self.keys.remove(&key).is_some()
     }
 
     pub fn note_seen(&mut self) {

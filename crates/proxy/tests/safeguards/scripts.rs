@@ -9,18 +9,28 @@ use std::time::{Duration, UNIX_EPOCH};
 const SET: &str = "EVAL \"return redis.call('SET', ARGV[1], ARGV[2])\"";
 
 /// What `k` holds in the end, if a client leaves `older` to a node that refuses it for now, and then sends `newer`.
-fn value_after(older: &str, newer: &str) -> String {
+/// If `goes_ahead`, that must be answered while the refusals last.
+fn value_after(older: &str, newer: &str, goes_ahead: bool) -> String {
     let is_over = Arc::new(AtomicBool::new(false));
     let is_ready = is_over.clone();
-    let rig = Rig::real(|_| {}, move |it| {
-        let is_refused = it.command.contains("old") && !is_ready.load(SeqCst);
-        is_refused.then(|| "-TRYAGAIN later".into())
-    });
-    drop(half_close(rig.connect(), &format!("CLIENT REPLY OFF;{older}")));
+    let rig = Rig::real(
+        |_| {},
+        move |it| {
+            let is_refused = it.command.contains("old") && !is_ready.load(SeqCst);
+            is_refused.then(|| "-TRYAGAIN later".into())
+        },
+    );
+    drop(half_close(
+        rig.connect(),
+        &format!("CLIENT REPLY OFF;{older}"),
+    ));
     rig.await_request("old", 0);
     let mut client = rig.connect();
     client.ask(newer, 0);
-    std::thread::sleep(Duration::from_millis(100));
+    match goes_ahead {
+        true => drop(client.0.peek(&mut [0]).unwrap()),
+        false => std::thread::sleep(Duration::from_millis(100)),
+    }
     is_over.store(true, SeqCst);
     assert_eq!(client.read(1), "+OK");
     drop(client);
@@ -37,30 +47,46 @@ fn later_writes_to_any_key_wait_for_a_departed_clients_script() {
         format!("MULTI;MSET a 1 b 1;{SET} 1 a k old;EXEC"),
         format!("GET old;WATCH a;UNWATCH;{SET} 2 a b k older"),
     ] {
-        assert_eq!(value_after(&older, "SET k new"), "$3 new", "{older}");
+        assert_eq!(value_after(&older, "SET k new", false), "$3 new", "{older}");
     }
 }
 
 #[test]
 fn a_script_across_slots_waits_for_a_departed_clients_write_to_any_key() {
     let newer = format!("{SET} 2 a b k new");
-    assert_eq!(value_after("SET k old", &newer), "$3 new");
+    assert_eq!(value_after("SET k old", &newer, false), "$3 new");
+}
+
+#[test]
+fn a_departed_clients_script_replaces_no_write_that_has_stopped_waiting_for_it() {
+    for older in [
+        format!("{SET} 2 a b k old"),
+        format!("GET old;WATCH a;UNWATCH;{SET} 1 a k older"),
+    ] {
+        assert_eq!(value_after(&older, "SET k new", true), "$3 new", "{older}");
+    }
+    let older = format!("{SET} 1 a k old");
+    assert_eq!(value_after(&older, "SET other new", true), "$3 old");
 }
 
 fn losing_first_script() -> Rig {
     let is_lost = AtomicBool::new(false);
-    Rig::real(|_| {}, move |it| {
-        (it.command.contains("EVAL") && !is_lost.swap(true, SeqCst)).then(|| it.hang_up())?
-    })
+    Rig::real(
+        |_| {},
+        move |it| {
+            (it.command.contains("EVAL") && !is_lost.swap(true, SeqCst)).then(|| it.hang_up())?
+        },
+    )
 }
 
 #[test]
 fn a_script_without_keys_that_reads_the_time_runs_once_through_a_lost_reply() {
     let script = "EVAL \"redis.call('TIME') return redis.call('INCR', ARGV[1])\" 0 k;GET k";
     assert_eq!(losing_first_script().connect().ask(script, 2), ":1 $1 1");
-    let rig = Rig::real(|_| {}, |it| {
-        (it.command.starts_with("ACROSS") && it.repeats == 0).then(|| it.hang_up())?
-    });
+    let rig = Rig::real(
+        |_| {},
+        |it| (it.command.starts_with("ACROSS") && it.repeats == 0).then(|| it.hang_up())?,
+    );
     assert_eq!(rig.connect().ask(script, 2), ":1 $1 1");
     assert_eq!(rig.seen("ACROSS").len(), 2);
 }

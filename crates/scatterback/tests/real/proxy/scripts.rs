@@ -65,7 +65,10 @@ async fn the_rust_client_applies_no_half_of_a_script() {
         };
         let client = (Client::connect(&fixture.cluster.client_addrs(), options).await).unwrap();
         for body in PAYMENTS {
-            for eval in [Command::write("EVAL", body), Command::keyless("EVAL").arg(body)] {
+            for eval in [
+                Command::write("EVAL", body),
+                Command::keyless("EVAL").arg(body),
+            ] {
                 client.set("a", "5").await.unwrap();
                 client.set("b", "5").await.unwrap();
                 let reply = client.call(eval.number(0).arg("a").arg("b")).await;
