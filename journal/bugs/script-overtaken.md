@@ -23,7 +23,7 @@ The Rust client promises no order between concurrent calls, and already settles 
 Now the writes outside the declared slots go ahead after 1 to 1.25 s. The client's scripts then carry that time in their stamps when they go across slots, so a master refuses one that would replace such a write.
 Stamps alone, with no wait, were considered and not built. They would drop most scripts of clients that each call one on the same keys and close.
 
-**Cost.** FIGURES
+**Cost.** One connection's pipelined scripts run one at a time. Over 5,000 slots, that is 1,200 a second where it was 28,000, and within one slot 1,300 where it was 2,400. These are single runs of the tests' build on a busy machine, where unchanged commands varied by a third.
 A client that pipelines scripts and closes with replies unread may now lose those that had not begun when the reset came, as it would behind a `PUBLISH`. None of them was confirmed.
 
 **Tests.** `a_pipeline_keeps_its_order_on_the_keys_that_a_script_has_not_declared` in `real/proxy/scripts.rs`, and the tests of departed clients in the proxy's `safeguards/scripts.rs`.
