@@ -272,8 +272,8 @@ impl Client {
         )
     }
 
-    /// Says what time it is in the cluster, in milliseconds since 1970. Each write carries the time,
-    /// and nodes refuse it if that is over five minutes ahead. By default it is this machine's.
+    /// Says what time it is in the cluster, in milliseconds since 1970. Each write carries the time.
+    /// By default it is this machine's, until a node says that that is over five minutes ahead.
     pub fn set_time(&self, now_ms: u64) {
         self.senders.set_time(now_ms);
     }

@@ -7,10 +7,11 @@
 
 use crate::{Command, Slot};
 use foldhash::HashMap;
+use scatterback_protocol::clocks::TOLERANCE_MS;
 use scatterback_protocol::late::Stamp;
 use scatterback_protocol::slot::SLOT_COUNT;
 use smallvec::SmallVec;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -25,6 +26,8 @@ pub struct Senders {
     book: Mutex<Book>,
     /// What is added to this machine's clock.
     correction_ms: AtomicI64,
+    /// Its last reading, while it is known to be fast.
+    last_fast_ms: AtomicU64,
     clock_ms: fn() -> u64,
 }
 
@@ -101,6 +104,7 @@ impl Senders {
                 sent_ms_min: HashMap::default(),
             }),
             correction_ms: AtomicI64::new(0),
+            last_fast_ms: AtomicU64::new(0),
             clock_ms,
         }
     }
@@ -124,12 +128,21 @@ impl Senders {
 
     /// Says what time it is in the cluster, in milliseconds since 1970.
     pub fn set_time(&self, now_ms: u64) {
-        let correction_ms = (now_ms as i64).saturating_sub((self.clock_ms)() as i64);
+        let own_ms = (self.clock_ms)();
+        let correction_ms = (now_ms as i64).saturating_sub(own_ms as i64);
+        self.last_fast_ms.store(own_ms, Relaxed);
         self.correction_ms.store(correction_ms, Relaxed);
     }
 
     fn now_ms(&self) -> u64 {
-        (self.clock_ms)().saturating_add_signed(self.correction_ms.load(Relaxed))
+        let own_ms = (self.clock_ms)();
+        // A fast clock that is set back has probably been mended. If not, a node will say so again.
+        if self.correction_ms.load(Relaxed) < 0
+            && self.last_fast_ms.swap(own_ms, Relaxed) > own_ms.saturating_add(TOLERANCE_MS)
+        {
+            self.correction_ms.store(0, Relaxed);
+        }
+        own_ms.saturating_add_signed(self.correction_ms.load(Relaxed))
     }
 
     fn lock(&self) -> MutexGuard<'_, Book> {
@@ -177,20 +190,27 @@ impl Ticket {
         true
     }
 
-    /// Whether this error refuses a time that [`Self::postdate`] has given the write.
+    /// Whether this error refuses the write's time, and an earlier one may pass.
     pub fn is_too_late(&self, error: &str) -> bool {
-        error.starts_with("ERR sent-ms is too far ahead")
-            && !self.is_settling
-            && self.sent_ms > self.senders.now_ms()
+        self.earlier_time(error).is_some()
     }
 
-    /// Undoes [`Self::postdate`], if this error says that the time is too late. The write may have
-    /// turned out to be on another slot. The same condition applies.
+    fn earlier_time(&self, error: &str) -> Option<u64> {
+        let rest = error.strip_prefix("ERR sent-ms is too far ahead")?;
+        let named = (rest.rsplit_once(" shows ")).and_then(|it| it.1.parse().ok());
+        let now_ms = named.unwrap_or_else(|| self.senders.now_ms());
+        (!self.is_settling && !self.is_given() && now_ms < self.sent_ms).then_some(now_ms)
+    }
+
+    /// If this error says that the write's time is too late, gives it and all later writes the
+    /// cluster's. This machine's clock may be fast, or a postdated write may have turned out to be on
+    /// another slot. The condition of [`Self::postdate`] applies.
     pub fn backdate(&mut self, error: &str) -> bool {
-        if !self.is_too_late(error) {
+        let Some(now_ms) = self.earlier_time(error) else {
             return false;
-        }
-        self.sent_ms = self.senders.now_ms();
+        };
+        self.sent_ms = now_ms;
+        self.senders.set_time(now_ms);
         self.senders.lock().sent_ms_min.remove(&self.slot);
         true
     }
@@ -255,6 +275,20 @@ impl Drop for Ticket {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_fast_clock_is_corrected_until_it_is_mended() {
+        static CLOCK_MS: AtomicU64 = AtomicU64::new(900_000);
+        let senders = Arc::new(Senders::with([0; 12], || CLOCK_MS.load(Relaxed)));
+        let take = || senders.ticket(Slot::default());
+        let refusal = "ERR sent-ms is too far ahead of this node's clock, which shows 5000";
+        let mut ticket = take();
+        assert!(ticket.backdate(refusal) && !ticket.backdate(refusal));
+        for (own_ms, expected_ms) in [(901_000, 6000), (7000, 7000)] {
+            CLOCK_MS.store(own_ms, Relaxed);
+            assert_eq!(take().sent_ms, expected_ms);
+        }
+    }
 
     #[test]
     fn no_two_tickets_share_a_sender_and_a_free_one_is_used_again() {

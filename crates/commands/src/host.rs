@@ -51,9 +51,14 @@ pub trait Host {
     /// Whether a write may be appended now.
     fn writes(&self) -> Writes;
 
-    /// False while requests that depend on the time are to be refused (rule: clocks-are-outvoted).
+    /// Since when the node has been sure of the time without a break (rule: clocks-are-outvoted).
+    fn knows_time_since(&self) -> Option<Time> {
+        Some(Time(0))
+    }
+
+    /// False while requests that depend on the time are to be refused.
     fn knows_time(&self) -> bool {
-        true
+        self.knows_time_since().is_some()
     }
 
     /// Whether this wall time has passed for every later owner of any slot, whatever its clock

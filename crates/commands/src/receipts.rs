@@ -170,7 +170,11 @@ pub fn run_once<'a, 'log>(
         // Only a node that knows the time may say so.
         && id.sent_ms > call.keys.now_ms()
     {
-        return Err(refused("ERR sent-ms is too far ahead of this node's clock"));
+        let now_ms = call.keys.now_ms();
+        return Err(Stop::Refused(
+            format!("ERR sent-ms is too far ahead of this node's clock, which shows {now_ms}")
+                .into(),
+        ));
     }
     let reply = if id.is_settling {
         answer_settling(call, GIVEN_UP);

@@ -63,7 +63,8 @@ pub struct Summary {
     /// See [`Effects::only_expiries`].
     pub only_expiries: Option<u64>,
     pub(crate) newest_seen: Seq,
-    pub(crate) first_expiry_ms: Option<u64>,
+    /// See [`Effects::first_expiry_ms`].
+    pub first_expiry_ms: Option<u64>,
     /// See [`Effects::awaited`].
     pub awaited: Vec<Vec<u8>>,
     /// Hits, misses and expired keys.

@@ -674,6 +674,11 @@ impl<'a, 'log> View<'a, 'log> {
         self.has_used_time.get()
     }
 
+    /// Counts a use of the time by a part of the request that had a view of its own.
+    pub fn count_use_of_time(&self, is_used: bool) {
+        self.has_used_time.update(|it| it || is_used);
+    }
+
     /// The longest value that one entry of the log may have.
     pub fn value_bytes_max(&self) -> usize {
         match &self.source {
@@ -763,7 +768,7 @@ impl<'a, 'log> View<'a, 'log> {
         effects.misses += job.counts[1];
         effects.expired += job.counts[2];
         effects.expired_fields += job.expired_fields;
-        self.has_used_time.update(|it| it || job.has_used_time);
+        self.count_use_of_time(job.has_used_time);
         self.rely_on(job.first_expiry_ms);
         self.may_tie = false;
     }

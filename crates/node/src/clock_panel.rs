@@ -25,6 +25,7 @@ pub struct ClockPanel {
     timing: Timing,
     /// None while the node is sure of the time.
     doubt: Option<Doubt>,
+    last_doubt_ended: Time,
     seats: BTreeMap<LogId, Seat>,
     /// The version of the map for which the seats were drawn, and whether all machines were wanted.
     drawn_for: Option<(u64, bool)>,
@@ -74,6 +75,10 @@ impl ClockPanel {
             Some(it) if now < it.since + self.timing.heartbeat() => Certainty::Asking,
             Some(_) => Certainty::Unsettled,
         }
+    }
+
+    pub fn last_doubt_ended(&self) -> Time {
+        self.last_doubt_ended
     }
 
     pub fn begin_incarnation(&mut self, now: Time) {
@@ -198,7 +203,9 @@ impl ClockPanel {
             self.round_began = None;
             return None;
         }
-        self.doubt.take_if(|_| verdict.is_some());
+        if self.doubt.take_if(|_| verdict.is_some()).is_some() {
+            self.last_doubt_ended = now;
+        }
         verdict
     }
 

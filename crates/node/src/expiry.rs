@@ -119,6 +119,10 @@ impl ExpiryClock {
         }
     }
 
+    pub fn sure_since(&self, now: Time) -> Option<Time> {
+        (self.certainty(now) == Certainty::Sure).then_some(self.panel.last_doubt_ended())
+    }
+
     /// A node that was declared dead may have been paused, with its clocks standing still.
     pub fn begin_incarnation(&mut self, now: Time) {
         self.panel.begin_incarnation(now);

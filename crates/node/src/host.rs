@@ -9,7 +9,7 @@ use scatterback_commands::{Access, Host, Writes};
 use scatterback_log::Log;
 use scatterback_master::{Master, Service};
 use scatterback_probes::{Mutant, Stopwatch};
-use scatterback_protocol::clocks::{Certainty, TOLERANCE_MS};
+use scatterback_protocol::clocks::TOLERANCE_MS;
 use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::lease::Grant;
 use scatterback_protocol::map::{ClusterMap, Member};
@@ -152,8 +152,8 @@ impl Host for NodeHost<'_> {
         }
     }
 
-    fn knows_time(&self) -> bool {
-        self.expiry.certainty(self.now) == Certainty::Sure
+    fn knows_time_since(&self) -> Option<Time> {
+        self.expiry.sure_since(self.now)
     }
 
     fn reach_expiry_watermark(&mut self, wall_ms: u64) -> bool {

@@ -87,6 +87,21 @@ fn a_later_time_is_given_up_when_it_is_refused() {
 }
 
 #[test]
+fn a_proxy_whose_clock_is_fast_dates_its_writes_by_the_clusters_time() {
+    let rig = Rig::new(LONG_TIMEOUT, |_, earlier| {
+        match earlier.iter().any(|it| it.starts_with("ONCE")) {
+            false => "-ERR sent-ms is too far ahead of this node's clock, which shows 1000000000",
+            true => ":1",
+        }
+        .into()
+    });
+    assert_eq!(rig.connect().ask("INCR a", 1), ":1");
+    assert_eq!(rig.connect().ask("INCR b", 1), ":1");
+    let times = rig.node.times.lock().unwrap();
+    assert_eq!(Vec::from_iter(times.iter().map(String::len)), [13, 10, 10]);
+}
+
+#[test]
 fn a_refused_login_says_nothing_about_a_write_that_was_sent_before() {
     let rig = Rig::with_users(|request, earlier| match request {
         "CLIENT ROLE" => "+read-write".into(),

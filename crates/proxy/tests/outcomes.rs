@@ -208,6 +208,25 @@ fn writes_that_are_in_doubt_together_are_not_tried_one_by_one_until_that_is_sett
     assert!(seen[3].command.starts_with("EXISTS") && seen[3].name == seen[1].name);
 }
 
+/// All of a job sees one time, from which the lifetime would count.
+#[test]
+fn writes_that_would_make_a_job_together_go_one_by_one() {
+    for is_in_doubt in [false, true] {
+        let rig = Rig::new(move |command, tries| match command.ends_with("EXEC") {
+            true if is_in_doubt && tries == 0 => HANG_UP.into(),
+            true if tries == usize::from(is_in_doubt) => {
+                format!("-{}", scatterback_protocol::ALONE)
+            }
+            true => "*3\r\n+job\r\n+job\r\n+job".into(),
+            false => ":1".into(),
+        });
+        let pipeline = "DEL a;SUNIONSTORE a {a}b;EXPIRE a 1";
+        assert_eq!(rig.connect().ask(pipeline, 3), ":1 :1 :1");
+        let is_probed = rig.seen().iter().any(|it| it.command.starts_with("EXISTS"));
+        assert_eq!(is_probed, is_in_doubt);
+    }
+}
+
 #[test]
 fn a_watched_transaction_is_sent_only_once() {
     for (script, expected) in [

@@ -4,7 +4,7 @@ use super::run::{Brief, Output, Report, Setting};
 use super::task::{Task, Words};
 use super::{Jobs, Ticket};
 use crate::commit::{Commit, Progress};
-use crate::host::{Access, Host};
+use crate::host::{Access, Host, Writes};
 use crate::outcome::{Cause, Outcome, Stop, refused, too_large};
 use crate::receipts::{self, RequestId};
 use crate::request::{Call, Request};
@@ -14,7 +14,7 @@ use bytesize::ByteSize;
 use scatterback_keyspace::loan::{CALLED_IN, Loan, Terms};
 use scatterback_keyspace::plan::Sizes;
 use scatterback_log::Rank;
-use scatterback_probes::Mark;
+use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::ALONE;
 use scatterback_protocol::late::LATE;
 use scatterback_protocol::machine::ClientId;
@@ -365,7 +365,7 @@ impl Job {
         let Stage::Finished(run, finished) = &mut self.stage else {
             unreachable!("it has finished")
         };
-        if is_broken {
+        if is_broken || finished.may_revive(request.host) {
             finished.commit = Err(CALLED_IN);
         }
         if finished.prepare(request.host) != Progress::Ready {
@@ -414,6 +414,15 @@ impl Job {
 }
 
 impl Finished {
+    /// Whether it has taken for alive what others may have been shown as expired. While writes were
+    /// refused, that left no tombstone (rule: only-saved-is-shown).
+    fn may_revive(&self, host: &dyn Host) -> bool {
+        let watermark_ms = host.map().map_or(0, |it| it.expiry_watermark_ms);
+        (self.output.summary.first_expiry_ms).is_some_and(|at_ms| at_ms <= watermark_ms)
+            && !matches!(host.writes(), Writes::Refused(_))
+            && !Mutant::JobIgnoresWatermark.is_on()
+    }
+
     /// An error is ready too.
     fn prepare(&mut self, host: &mut dyn Host) -> Progress {
         let prepared = self.commit.as_mut().map(|it| it.prepare(host));

@@ -68,6 +68,7 @@ pub struct Progress {
     pub runs: u32,
     /// What those have cost. Waits for faults and for other requests do not count.
     pub spent: Duration,
+    pub last_run_began: Time,
     /// While its commands are running as a job.
     pub run: Option<Arc<Run>>,
     /// With the writes of the home's own record.

@@ -14,6 +14,7 @@ use crate::receipts::{self, RequestId};
 use crate::request::{self, Request};
 use scatterback_keyspace::borrowed::{Borrowed, tie_share};
 use scatterback_log::{Kind, Write, WriteList};
+use scatterback_probes::Mutant;
 use scatterback_protocol::late::{self, LATE};
 use scatterback_protocol::message::encode;
 use scatterback_protocol::trade::{NEEDS_LEVEL, TradeId};
@@ -225,6 +226,7 @@ impl Attempt {
             let loans =
                 (progress.parties.iter()).filter_map(|(&slot, it)| Some((slot, it.loan?.1 + 1)));
             progress.runs += 1;
+            progress.last_run_began = request.clock.now;
             Arc::new(Run {
                 guesses: guesses && progress.bytes < limits.bytes / 2,
                 borrowed: progress.borrowed.clone().expect("it has begun"),
@@ -305,7 +307,11 @@ impl Attempt {
         let (ran, writes) = progress.result.as_mut().expect("it has run");
         let loan = progress.parties[&home].loan.expect("every party has lent");
         let (host, shared) = (&mut *request.host, &mut *request.shared);
-        if writes.bytes() > 0 && !shared.trades.loans.has_held(trade, home, loan, host.log()) {
+        // A doubt since its run may have changed the time (rule: clocks-are-outvoted).
+        let was_doubted = host.knows_time_since() > Some(progress.last_run_began);
+        if ran.summary.has_used_time && was_doubted && !Mutant::TradeOutlivesDoubt.is_on()
+            || writes.bytes() > 0 && !shared.trades.loans.has_held(trade, home, loan, host.log())
+        {
             progress.failure = Some(None);
             return None;
         } else if lender::is_late(

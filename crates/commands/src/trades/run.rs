@@ -93,6 +93,7 @@ impl Run {
         let mut keys = std::mem::replace(&mut call.keys, own);
         let outcome = outcome.and_then(|()| keys.charge(0));
         call.keys.count_work(keys.work());
+        call.keys.count_use_of_time(keys.has_used_time());
         let (reply, has_overflowed) = (call.reply.written().to_vec(), call.reply.overflowed());
         call.reply.rewind(0);
         // A script may write keys that it has neither named nor read.

@@ -13,7 +13,7 @@ use std::time::Duration;
 const SPIN: &str = "for i = 1, 2e6 do end";
 const JOB_BYTES: usize = 256 << 20;
 
-fn rig() -> Rig {
+pub fn rig() -> Rig {
     let jobs = jobs::Config {
         limits: Limits {
             time: Duration::from_secs(3),
@@ -31,7 +31,7 @@ fn rig() -> Rig {
     })
 }
 
-fn eval(rig: &mut Rig, client: usize, script: &str) {
+pub fn eval(rig: &mut Rig, client: usize, script: &str) {
     let script = script.replace("SPIN", SPIN);
     rig.send_bytes(client, &encode(&["EVAL", &script, "1", "{t}"]));
 }
@@ -41,7 +41,7 @@ fn add_slowly(key: &str) -> String {
     format!("local n = redis.call('GET', '{key}') or 0 {SPIN} redis.call('SET', '{key}', n + 10) ")
 }
 
-fn finish_jobs(rig: &mut Rig) {
+pub fn finish_jobs(rig: &mut Rig) {
     for _ in 0..100_000 {
         rig.wait_ms(1);
         rig.save();
@@ -53,7 +53,7 @@ fn finish_jobs(rig: &mut Rig) {
     panic!("some job never ends");
 }
 
-fn catching(mutants: &[Mutant], test: fn()) {
+pub fn catching(mutants: &[Mutant], test: fn()) {
     test();
     for &mutant in mutants {
         Mutant::activate(Some(mutant));

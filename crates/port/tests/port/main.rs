@@ -2,6 +2,7 @@
 //! served.
 
 mod blocking;
+mod clocks;
 mod collections;
 mod commits;
 mod departures;

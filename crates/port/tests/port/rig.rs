@@ -40,6 +40,7 @@ pub struct Scripted {
     /// Writes are backlogged once the log has gone beyond this.
     pub backlogged_after: Option<Seq>,
     pub inherited_until: Time,
+    pub knows_time_since: Option<Time>,
     pub requests: u64,
     /// How often it has been asked about a slot.
     pub accesses: std::cell::Cell<usize>,
@@ -105,6 +106,7 @@ impl Rig {
             writes: Writes::Open,
             backlogged_after: None,
             inherited_until: Time(0),
+            knows_time_since: Some(Time(0)),
             requests: 0,
             accesses: Default::default(),
             disk_rate: 0,
@@ -406,6 +408,14 @@ impl Host for Scripted {
 
     fn inherited_until(&self) -> Time {
         self.inherited_until
+    }
+
+    fn knows_time_since(&self) -> Option<Time> {
+        self.knows_time_since
+    }
+
+    fn reach_expiry_watermark(&mut self, wall_ms: u64) -> bool {
+        (self.map.as_ref()).is_some_and(|it| wall_ms <= it.expiry_watermark_ms)
     }
 
     fn info(&self) -> Vec<(&'static str, String)> {

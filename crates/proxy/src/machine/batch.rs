@@ -8,6 +8,7 @@ use crate::replies;
 use scatterback_client::routing::{Losses, is_lasting};
 use scatterback_client::{Command, Error};
 use scatterback_commands::END_OF_BATCH;
+use scatterback_protocol::ALONE;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use smallvec::SmallVec;
@@ -99,6 +100,10 @@ impl Batch {
     pub fn take(&mut self, host: &impl Host, node: Node, outcome: Outcome) -> Next {
         let next = match outcome {
             Ok(reply) => self.take_reply(host, reply),
+            // A job goes by the time of its start, so its first writes would use up the lifetimes of its last.
+            Err(Error::NoEffect(why)) if why == ALONE && self.is_transaction() => {
+                Ok(self.take_apart(host))
+            }
             Err(failure) => {
                 self.course.note_loss(&failure, node);
                 let failure = self.kind.weigh(failure);
@@ -140,12 +145,8 @@ impl Batch {
 
     fn take_reply(&mut self, host: &impl Host, reply: &[u8]) -> Result<Next, Error> {
         let (is_error, is_whole) = (frames::error(reply).is_some(), self.probe.is_none());
-        if is_error && is_whole && self.asks.len() > 1 {
-            if !self.course.retries.in_doubt {
-                return Ok(Next::OneByOne);
-            }
-            self.probe = Some(Command::read("EXISTS", self.course.slot.some_key()).into());
-            return Ok(Next::AttemptAt(host.routes().now()));
+        if is_error && self.is_transaction() {
+            return Ok(self.take_apart(host));
         }
         if !is_error && is_whole && !self.course.retries.in_doubt {
             return self.answer(host, reply);
@@ -155,6 +156,19 @@ impl Batch {
             Some(reply) if !is_whole && frames::items(&reply).is_none() => Ok(Next::OneByOne),
             Some(reply) => self.answer(host, &reply),
         }
+    }
+
+    fn is_transaction(&self) -> bool {
+        self.probe.is_none() && self.asks.len() > 1
+    }
+
+    /// The writes go one by one, once it is certain that the whole has not run.
+    fn take_apart(&mut self, host: &impl Host) -> Next {
+        if !self.course.retries.in_doubt {
+            return Next::OneByOne;
+        }
+        self.probe = Some(Command::read("EXISTS", self.course.slot.some_key()).into());
+        Next::AttemptAt(host.routes().now())
     }
 
     fn answer(&self, host: &impl Host, reply: &[u8]) -> Result<Next, Error> {

@@ -49,3 +49,36 @@ fn meet_a_job(world: &mut World, lifetime_ms: &str, command: &str, expected: i64
         replies => Promise::RightAnswers.fail(format!("{command} has passed a job: {replies:?}")),
     }
 }
+
+#[test]
+fn a_job_does_not_bring_back_a_key_that_expired_while_writes_were_refused() {
+    play_with(setup, key_expires_under_a_job_while_writes_are_refused);
+}
+
+pub fn key_expires_under_a_job_while_writes_are_refused(world: &mut World) {
+    let key = world.subject().key;
+    let key = world.workload.keys[key].name.clone() + ":n";
+    let owner = world.observer.owner(Slot::of(key.as_bytes()));
+    let owner = owner.expect("the slot is served");
+    let job = world.listen(owner, &format!("SET {key} 1 PX 2000"));
+    let script = ADD_SLOWLY.replace("8e5", "2e6");
+    world.say_words(job, &[b"EVAL", script.as_bytes(), b"1", key.as_bytes()]);
+    world.run_for(SECOND / 2);
+    let others = Vec::from_iter(world.nodes().filter(|&it| it != owner).take(2));
+    others.iter().for_each(|&node| world.kill(node));
+    world.run_for(SECOND * 2);
+    let reader = world.listen(owner, &format!("EXISTS {key}"));
+    world.run_for(SECOND * 2);
+    world.say(reader, &format!("EXISTS {key}"));
+    world.run_for(SECOND / 4);
+    assert_eq!(world.heard(reader).last(), Some(&Reply::Integer(0)));
+    assert_eq!(world.heard(job).len(), 1, "the job is over too soon");
+    others.iter().for_each(|&node| world.start(node));
+    world.run_for(SECOND * 25);
+    assert_eq!(world.heard(job).len(), 2, "the job has not ended");
+    world.say(reader, &format!("EXISTS {key}"));
+    world.run_for(SECOND);
+    if world.heard(reader).last() != Some(&Reply::Integer(0)) {
+        Promise::RightAnswers.fail("a job has brought back an expired key");
+    }
+}
