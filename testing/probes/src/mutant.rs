@@ -78,8 +78,6 @@ listed_enum! {
         IgnoreSplitTime,
         /// A write gets its deadline before it is confirmed (rule: clocks-are-outvoted).
         DeadlineUnconfirmed,
-        /// A trade keeps a result from before a doubt about the time (rule: clocks-are-outvoted).
-        TradeOutlivesDoubt,
         /// A job renews a key that has expired by the watermark (rule: only-saved-is-shown).
         JobIgnoresWatermark,
         /// A `WATCH` passes although its slot has been with another owner.

@@ -14,7 +14,6 @@ use crate::receipts::{self, RequestId};
 use crate::request::{self, Request};
 use scatterback_keyspace::borrowed::{Borrowed, tie_share};
 use scatterback_log::{Kind, Write, WriteList};
-use scatterback_probes::Mutant;
 use scatterback_protocol::late::{self, LATE};
 use scatterback_protocol::message::encode;
 use scatterback_protocol::trade::{NEEDS_LEVEL, TradeId};
@@ -309,7 +308,7 @@ impl Attempt {
         let (host, shared) = (&mut *request.host, &mut *request.shared);
         // A doubt since its run may have changed the time (rule: clocks-are-outvoted).
         let was_doubted = host.knows_time_since() > Some(progress.last_run_began);
-        if ran.summary.has_used_time && was_doubted && !Mutant::TradeOutlivesDoubt.is_on()
+        if ran.summary.has_used_time && was_doubted
             || writes.bytes() > 0 && !shared.trades.loans.has_held(trade, home, loan, host.log())
         {
             progress.failure = Some(None);
