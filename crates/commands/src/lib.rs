@@ -68,6 +68,7 @@ pub use families::dump::{has_too_many_fields, to_rdb};
 pub use families::server::REDIS_VERSION;
 pub use families::transactions::{END_OF_BATCH, not_in_transaction};
 pub use host::{Access, Conditions, Host, Writes};
+pub use receipts::GIVEN_UP as SETTLED_UNRUN;
 pub use scatterback_keyspace::glob;
 pub use scatterback_protocol::trade::UNREPEATABLE;
 pub use scatterback_workers::Lendable;

@@ -30,7 +30,7 @@ const REPLIES_MAX: usize = 512;
 const OVERHEAD_BYTES: usize = 42;
 const REPLY_OVERHEAD_BYTES: usize = 14;
 /// The saved reply of a request that was settled before it had run.
-const GIVEN_UP: &[u8] = b"-ERR this request was given up before it had run\r\n";
+pub const GIVEN_UP: &[u8] = b"-ERR this request was given up before it had run\r\n";
 /// A request that runs this long after it was first sent has that time noted in its receipt.
 const LATE_MS: u64 = 10_000;
 /// No reply begins with this. In a receipt, it is followed by the number of the reply's parts.

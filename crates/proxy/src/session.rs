@@ -625,7 +625,8 @@ impl Session {
             text = found.map_err(|error| self.spoil(error))?;
             match &text {
                 Some(text) => (is_by_name, words[1]) = (false, text),
-                None if self.transaction.is_some() => {}
+                None if self.transaction.is_some()
+                    || once.as_ref().is_some_and(Once::is_settling) => {}
                 None => return Err(mistake("NOSCRIPT No matching script. Please use EVAL.")),
             }
         } else if !is_function {
@@ -745,7 +746,7 @@ impl Session {
         let aborted = || mistake("EXECABORT Transaction discarded because of previous errors.");
         let mut plan = transaction.plan.ok_or_else(aborted)?;
         drop(transaction.charge);
-        if watch.as_ref().is_some_and(Watch::is_lost) {
+        if once.is_none() && watch.as_ref().is_some_and(Watch::is_lost) {
             return Ok(Some(replies::build(origin.caller.resp3, |it| {
                 it.null_array()
             })));

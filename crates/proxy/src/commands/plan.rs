@@ -1,7 +1,7 @@
 //! A transaction, a script, or a command whose keys are in several slots. Each goes whole to one master, its
 //! *home*, which runs and decides it. So the proxy only wraps it, and sends it until it has its reply.
 
-use super::once::Once;
+use super::once::{Once, Receipt};
 use super::pubsub::{Family, may_publish};
 use super::watch::Watch;
 use crate::cluster::Cluster;
@@ -11,7 +11,7 @@ use crate::replies::{self, mistake, unexpected};
 use crate::request::{Attempts, Body, Kind, Origin, Request};
 use crate::{Proxy, any_node};
 use scatterback_client::{Command, Error};
-use scatterback_commands::Command as Entry;
+use scatterback_commands::{Command as Entry, SETTLED_UNRUN};
 use scatterback_protocol::trade::{OTHER_SLOT, UNREPEATABLE};
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
@@ -156,8 +156,7 @@ impl Plan {
         self.watch = Some(watch);
     }
 
-    /// It goes under its client's own `ONCE`. Its messages are then not withheld, so anything that could have
-    /// some waits for its turn.
+    /// It goes under its client's own `ONCE`. Anything that could have messages then waits for its turn.
     pub fn name(&mut self, once: Once) -> Result<(), Error> {
         self.may_publish |= !self.is_single || self.has_script;
         self.once = Some(once);
@@ -210,6 +209,9 @@ impl Plan {
         origin: Origin,
     ) -> Result<Vec<u8>, Error> {
         let (cluster, output) = (&*proxy.cluster, &pipeline.host.output);
+        if let Some((once, home)) = self.once.clone().zip(self.home) {
+            return Box::pin(self.run_named(&once, home, (&proxy, &pipeline), origin)).await;
+        }
         let withholds = self.withholds();
         (self.commands).extend(withholds.then(|| Command::keyless("PUBSUB").arg("WITHHOLD")));
         let first_channel = self.channels.first().map(|it| Slot::of(&it.2));
@@ -218,7 +220,8 @@ impl Plan {
             None => any_node::slot(cluster, origin).await?,
         };
         let reply = self.send(&proxy, &pipeline, slot, origin);
-        let reply = replies::unless_error(output.client().unless_dismissed(reply).await?)?;
+        let reply = output.client().unless_dismissed(reply).await?;
+        let reply = replies::unless_error(reply.unwrap_or_else(|| nil(origin)))?;
         if !withholds && (self.channels.is_empty() || self.is_single) || frames::is_nil(&reply) {
             return Ok(reply);
         }
@@ -230,7 +233,7 @@ impl Plan {
                 if let Some(place) = self.behind {
                     output.await_earlier(place).await;
                 }
-                publish(message, cluster, origin).await?;
+                publish(message, None, cluster, origin).await?;
             }
         }
         // A script without keys may have taken it to any node.
@@ -247,15 +250,80 @@ impl Plan {
         }
     }
 
+    /// Under the client's own `ONCE`. The reply may be that of an attempt with other commands, so the counts of
+    /// its messages stay as they are (rule: receipts-answer-retries).
+    async fn run_named(
+        &mut self,
+        once: &Once,
+        home: Slot,
+        (proxy, pipeline): (&Proxy, &Rc<Pipeline>),
+        origin: Origin,
+    ) -> Result<Vec<u8>, Error> {
+        let (is_watched, client) = (self.watch.is_some(), pipeline.host.output.client());
+        let saved = self.obtain_receipt(once, home, (proxy, pipeline), origin);
+        let saved = client.unless_dismissed(saved).await;
+        (self.watch.take().into_iter()).for_each(|it| it.end(&proxy.cluster));
+        let mut saved = saved?.filter(|it| it != SETTLED_UNRUN);
+        let items = saved.iter().filter(|_| !self.is_single);
+        let items = Vec::from_iter(items.filter_map(|it| frames::items(it)).flatten());
+        if let [items @ .., messages, mark] = &items[..]
+            && frames::string(mark) == Some(once.digest().as_bytes())
+        {
+            (self.slots.keys()).for_each(|&slot| pipeline.note_written(slot));
+            for (number, message) in frames::items(messages).into_iter().flatten().enumerate() {
+                let step = once.step(&number.to_string());
+                publish(message, Some(step), &proxy.cluster, origin).await?;
+            }
+            saved = Some(replies::array(items));
+        }
+        Ok(match saved {
+            _ if once.is_settling() => replies::array(saved.as_slice()),
+            Some(reply) => reply,
+            None if is_watched => nil(origin),
+            None => SETTLED_UNRUN.to_vec(),
+        })
+    }
+
+    /// The node's reply. None if no attempt has run or ever will.
+    async fn obtain_receipt(
+        &mut self,
+        once: &Once,
+        mut home: Slot,
+        (proxy, pipeline): (&Proxy, &Pipeline),
+        origin: Origin,
+    ) -> Result<Option<Vec<u8>>, Error> {
+        let cluster = &*proxy.cluster;
+        // Any other request must be repeated as it was, and has only one slot or one command to go by.
+        if !self.is_single && (self.is_across() || self.watch.is_some() || !self.has_effect) {
+            match (once.locate((home, self.slots.keys().copied()), cluster, origin)).await? {
+                Receipt::At(slot) => home = slot,
+                Receipt::Final(saved) => return Ok(saved),
+            }
+            self.is_trade |= self.home.replace(home) != Some(home);
+        }
+        if self.withholds() {
+            // The second tells a retry with other commands that the saved reply has messages.
+            self.commands
+                .push(Command::keyless("PUBSUB").arg("WITHHOLD"));
+            self.commands
+                .push(Command::keyless("ECHO").arg(once.digest()));
+        }
+        let may_run = !once.is_settling() && !self.watch.as_ref().is_some_and(Watch::is_lost);
+        if may_run && let Some(reply) = self.send(proxy, pipeline, home, origin).await? {
+            return Ok(Some(reply));
+        }
+        once.settle(home, cluster, origin).await
+    }
+
+    /// None if its watch is lost, and this attempt has had no effect.
     async fn send(
         &mut self,
         proxy: &Proxy,
         pipeline: &Pipeline,
         slot: Slot,
         origin: Origin,
-    ) -> Result<Vec<u8>, Error> {
+    ) -> Result<Option<Vec<u8>>, Error> {
         let (cluster, mut watch) = (&*proxy.cluster, self.watch.take());
-        let nil = || replies::build(origin.caller.resp3, |reply| reply.null_array());
         let is_transaction = !self.is_single || self.commands.len() > 1;
         let kind = Kind::of(self.has_effect || self.once.is_some());
         let needs_trade = |reply: &[u8]| match frames::error(reply).as_deref() {
@@ -277,10 +345,10 @@ impl Plan {
                     false => Body::Command(&self.commands[0]),
                 },
             };
-            let (mut attempts, is_watched) = (request.attempts(cluster, origin), watch.is_some());
+            let mut attempts = request.attempts(cluster, origin);
             self.once.iter().for_each(|it| it.name(&mut attempts));
             let reply = match watch.take() {
-                Some(watch) => watch.commit(attempts, &request).await?.unwrap_or_else(nil),
+                Some(watch) => return watch.commit(attempts, &request).await,
                 None => match attempts.until_answered(&request).await? {
                     // Settling would use up the client's name. The trade has the same name and home instead.
                     reply if self.once.is_some() && needs_trade(&reply) => {
@@ -290,8 +358,8 @@ impl Plan {
                     reply => attempts.confirm(&request, reply).await?,
                 },
             };
-            if !needs_trade(&reply) || is_watched {
-                return Ok(reply);
+            if !needs_trade(&reply) {
+                return Ok(Some(reply));
             }
         }
         // Within one slot, the node has kept its scripts to that slot. From here on nothing does.
@@ -311,11 +379,11 @@ impl Plan {
                 .run(&self.commands[0], &pipeline.host, origin)
                 .await
         {
-            return Ok(reply);
+            return Ok(Some(reply));
         }
         // The home checks the watch by its tokens, so even a watched transaction can be sent again.
         let tokens = match &watch {
-            Some(watch) if watch.tokens.is_empty() => return Ok(nil()),
+            Some(watch) if watch.tokens.is_empty() => return Ok(None),
             Some(watch) => &watch.tokens[..],
             None => &[],
         };
@@ -327,12 +395,21 @@ impl Plan {
         self.once.iter().for_each(|it| it.name(&mut attempts));
         let reply = attempts.run(&request).await;
         watch.into_iter().for_each(|it| it.end(cluster));
-        reply
+        reply.map(Some)
     }
 }
 
+fn nil(origin: Origin) -> Vec<u8> {
+    replies::build(origin.caller.resp3, |reply| reply.null_array())
+}
+
 /// For a message that a node has handed back. Its writes have been made, so it goes out whatever the client does.
-async fn publish(message: &[u8], cluster: &Cluster, mut origin: Origin) -> Result<(), Error> {
+async fn publish(
+    message: &[u8],
+    once: Option<Once>,
+    cluster: &Cluster,
+    mut origin: Origin,
+) -> Result<(), Error> {
     let words = frames::items(message).into_iter().flatten();
     let words = Vec::from_iter(words.filter_map(frames::string));
     let request = Request {
@@ -342,6 +419,7 @@ async fn publish(message: &[u8], cluster: &Cluster, mut origin: Origin) -> Resul
     };
     (origin.caller.may_publish, origin.client) = (true, None);
     let mut attempts = request.attempts(cluster, origin);
+    once.inspect(|it| it.name(&mut attempts));
     // A refusal would say that the request has had no effect.
     attempts.retries.in_doubt = true;
     let published = attempts.run(&request).await.and_then(replies::unless_error);

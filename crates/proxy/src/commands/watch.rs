@@ -143,8 +143,7 @@ impl Watch {
         }
     }
 
-    /// Runs the transaction. None if it had no effect and never will, because a key has changed or
-    /// the watch is lost.
+    /// Runs the transaction. None if the watch is lost, and this attempt had no effect and never will.
     pub async fn commit(
         self,
         mut attempts: Attempts<'_>,
@@ -167,13 +166,12 @@ impl Watch {
             attempts.cluster.give_back(private);
         }
         let outcome = outcome.map_err(|failure| attempts.retries.unless_postdated(failure));
-        let reply = match outcome.map_err(|error| transaction.kind.weigh(error)) {
-            Ok(reply) => Some(reply),
-            Err(Error::NoEffect(why)) if !is_lasting(&why, false) => None,
-            Err(Error::Unknown(_)) => attempts.settle().await?,
-            Err(error) => return Err(error),
-        };
-        Ok(reply.filter(|reply| !frames::is_nil(reply)))
+        match outcome.map_err(|error| transaction.kind.weigh(error)) {
+            Ok(reply) => Ok(Some(reply)),
+            Err(Error::NoEffect(why)) if !is_lasting(&why, false) => Ok(None),
+            Err(Error::Unknown(_)) => attempts.settle().await,
+            Err(error) => Err(error),
+        }
     }
 }
 

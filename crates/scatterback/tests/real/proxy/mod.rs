@@ -5,6 +5,7 @@ mod answers;
 mod families;
 mod games;
 mod jobs;
+mod once;
 pub mod rig;
 mod scripts;
 mod trades;
