@@ -5,6 +5,8 @@ A hypervisor may stop all of a guest's clocks while it pauses it. A master that 
 
 Nothing on the master's machine shows such a pause. It needs something from outside that is no older than the request: a round trip, or a reading of another clock.
 
+Release 0.5.0 [deleted design A, and the use of backups' clocks](bugs/stale-read-by-stamp.md). The rest of this page is as it was written.
+
 ## The choice
 
 We built both, and use both.

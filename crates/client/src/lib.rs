@@ -62,7 +62,6 @@ mod pushed_map;
 mod reply;
 mod request;
 mod retry;
-mod stamps;
 mod watch;
 
 pub use access::{Login, Tls};
@@ -82,7 +81,6 @@ pub mod routing {
     pub use crate::retry::{
         Departures, Losses, Redirection, Retries, Retry, error_of, is_lasting, pause,
     };
-    pub use crate::stamps::{Stamps, boot_id};
 
     /// The map, as a node pushes it.
     pub mod map {

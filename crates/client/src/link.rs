@@ -4,7 +4,6 @@ use crate::access::{denied, is_denial};
 use crate::home::Home;
 use crate::once::Ticket;
 use crate::reply::Parser;
-use crate::stamps::Stamps;
 use crate::{Command, Options, Reply, connect};
 use bytes::BytesMut;
 use std::collections::VecDeque;
@@ -94,7 +93,6 @@ struct Pipeline {
     unparsed: BytesMut,
     parser: Parser,
     owed: VecDeque<Owed>,
-    stamps: Stamps,
     taken: Arc<AtomicU64>,
 }
 
@@ -277,9 +275,6 @@ impl Pipeline {
             self.taken.fetch_add(1, Relaxed);
             if job.answer.is_closed() {
                 continue;
-            }
-            if let Some(stamp) = self.stamps.renew() {
-                self.push(Frames::new([&stamp]), oneshot::channel().0);
             }
             self.push(job.frames, job.answer);
             if self.unsent.len() >= UNSENT_BYTES_MAX {

@@ -1,7 +1,6 @@
 //! What the client port needs from the node around it.
 
 use scatterback_log::Log;
-use scatterback_protocol::lease::Grant;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::takeover::{Fetch, FetchId};
 use scatterback_protocol::{Addr, Seq, Slot, Time, Timing};
@@ -33,11 +32,6 @@ pub trait Host {
     /// (rule: wait-out-the-lease).
     fn confirmed_at(&self) -> Time {
         Time::NEVER
-    }
-
-    /// The lease, if it may be judged by the clock of the machine that has this boot id.
-    fn grant_for(&self, _boot_id: u64) -> Option<Grant> {
-        None
     }
 
     /// A request waits until [`Self::confirmed_at`] has reached this ticket.

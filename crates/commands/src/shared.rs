@@ -35,8 +35,6 @@ pub struct Config {
     pub buffer_bytes_max: usize,
     /// How long after it was first sent a request in `ONCE` can be retried.
     pub receipts_kept: Duration,
-    /// A request for keys waits until the backups have confirmed the lease since it arrived.
-    pub confirms_lease: bool,
     /// If there are no users, every connection is an admin's.
     pub users: Vec<User>,
     /// Without it, only the work that a request is charged limits it, and every run repeats exactly.
@@ -124,7 +122,6 @@ impl Default for Config {
             allow_flush: false,
             buffer_bytes_max: 256 << 20,
             receipts_kept: Duration::from_secs(600),
-            confirms_lease: false,
             users: Vec::new(),
             time_limit: None,
             jobs: jobs::Config::default(),

@@ -46,8 +46,6 @@ pub struct Config {
     /// Only the simulator lowers it, so that large clusters have the juries of small ones.
     pub spares_max: usize,
     pub seed: u64,
-    /// Reads may do without a late backup, while the clocks of others show that the lease runs.
-    pub trusts_clocks: bool,
 }
 
 pub struct Master {

@@ -9,14 +9,12 @@ use scatterback_commands::{Access, Host, Writes};
 use scatterback_log::Log;
 use scatterback_master::{Master, Service};
 use scatterback_probes::{Mutant, Stopwatch};
-use scatterback_protocol::clocks::{Certainty, TOLERANCE_MS};
+use scatterback_protocol::clocks::Certainty;
 use scatterback_protocol::halves::BackupOrder;
-use scatterback_protocol::lease::Grant;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::takeover::{Fetch, FetchId};
 use scatterback_protocol::{Addr, Slot, Time, Timing};
 use scatterback_workers::Lendable;
-use std::time::Duration;
 
 const DISKS_FULL: &str = "a write needs three other machines whose disks are not nearly full";
 
@@ -114,18 +112,6 @@ impl Host for NodeHost<'_> {
         }
         let master = self.master.as_deref();
         master.map_or(Time(0), Master::lease_confirmed_at)
-    }
-
-    fn grant_for(&self, boot_id: u64) -> Option<Grant> {
-        // A sender on this machine is paused with it. That harms nobody only if all nodes are here.
-        let is_apart = boot_id != self.config.boot_id
-            || self.config.profile.peer_addr.ip().is_loopback()
-            || Mutant::TrustOwnMachinesStamps.is_on();
-        let is_trusted = is_apart && !self.config.clients.confirms_lease;
-        let mut grant = self.master.as_deref().filter(|_| is_trusted)?.grant();
-        // A pause that a long lease outlasts would still set deadlines back.
-        grant.length = grant.length.min(Duration::from_millis(TOLERANCE_MS));
-        Some(grant)
     }
 
     fn ask_confirmation(&mut self, ticket: Time) {

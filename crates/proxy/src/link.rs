@@ -8,7 +8,7 @@ use crate::cluster::Lane;
 use crate::machine::{self, Link as _, LinkClock, Outcome};
 use crate::map::{Map, Node};
 use crate::outlet::SendThreads;
-use scatterback_client::routing::{Home, Stamps, Stream, dial, is_denial};
+use scatterback_client::routing::{Home, Stream, dial, is_denial};
 use scatterback_client::{Command, Error, Login, Tls};
 use scatterback_resp::frames::Scanner;
 use std::cell::{Cell, RefCell};
@@ -75,8 +75,6 @@ struct Shared {
     /// How much longer than usual the node may be silent.
     grace: Cell<Duration>,
     has_joined: Cell<Option<bool>>,
-    /// None for a link with subscriptions, which carries no reads.
-    stamps: Option<RefCell<Stamps>>,
     clock: Rc<LinkClock>,
     /// As in [`Dial`], unless the link has subscriptions, and what the node has been told of it.
     last_loss: Rc<Cell<i64>>,
@@ -94,7 +92,6 @@ impl Link {
     pub fn open(dial: Dial) -> Link {
         let link = Link(Rc::new(Shared {
             clients: Some(dial.clients.clone()),
-            stamps: dial.take_unasked.is_none().then(RefCell::default),
             last_loss: match dial.take_unasked {
                 Some(_) => Rc::default(),
                 None => dial.last_loss.clone(),
@@ -185,10 +182,6 @@ impl machine::Link for Link {
                 )
             });
             return;
-        }
-        let stamp = (self.0.stamps.as_ref()).and_then(|it| it.borrow_mut().renew());
-        if let Some(stamp) = stamp {
-            drop(self.ask(&[stamp]));
         }
         // The node then publishes only once it can tell the subscribers' nodes who has died.
         let last_loss = self.0.last_loss.get();

@@ -442,7 +442,6 @@ fn play_node(
             ("CLIENT NO-HOLD ON" | "CLIENT SHARED ON" | "HELLO 3" | "UNWATCH", _) => "+OK".into(),
             ("CLIENT ORDERED ON" | "CLIENT CLUSTER", _) => "+OK".into(),
             ("CLIENT CLOCK" | "CLIENT CLOCK 2", _) => "+OK".into(),
-            (stamp, None) if stamp.starts_with("CLIENT STAMP ") => "+OK".into(),
             (fence, _) if fence.starts_with("CLIENT FENCE ") => "+OK".into(),
             ("MULTI", _) => {
                 queued = Some(String::new());

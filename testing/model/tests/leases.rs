@@ -1,50 +1,25 @@
-use scatterback_model::leases::{FRESH, Flaw, Judge, Leases};
-use stateright::{Checker, HasDiscoveries, Model};
-
-const THREADS: usize = 4;
+use scatterback_model::leases::{FRESH, Flaw, Leases};
+use stateright::{Checker, Model};
 
 #[test]
-fn no_read_is_stale_while_the_masters_clock_stands_still() {
-    for judge in [Judge::Nobody, Judge::Sender, Judge::Witness] {
-        let search = Leases { judge, flaw: None }
-            .checker()
-            .threads(THREADS)
-            .spawn_dfs()
-            .join();
-        println!("{judge:?}: {} states", search.unique_state_count());
-        search.assert_properties();
-    }
+fn no_read_is_stale_whichever_clocks_stand_still() {
+    let search = Leases { flaw: None }.checker().spawn_dfs().join();
+    println!("{} states", search.unique_state_count());
+    search.assert_properties();
 }
 
 #[test]
 fn each_flaw_has_a_counterexample() {
-    use {Flaw::*, Judge::*};
-    for (judge, flaw) in [
-        (Nobody, OwnClock),
-        (Nobody, EarlierQuestion),
-        (Nobody, SealedBackupConfirms),
-        (Nobody, LeaseFromTheAnswer),
-        (Sender, PausedTogether),
-        (Sender, AnySample),
-        (Sender, SampleAsOldAsTheLease),
-        (Sender, LeaseFromTheAnswer),
-        (Sender, ShortWait),
-        (Sender, ConfirmationRenews),
-        (Witness, PausedTogether),
-        (Witness, AnySample),
-        (Witness, SampleAsOldAsTheLease),
-        (Witness, EarlierQuestion),
+    use Flaw::*;
+    for flaw in [
+        OwnClock,
+        SendersClock,
+        CountsFromTheAnswer,
+        EarlierQuestion,
+        SealedBackupConfirms,
     ] {
-        let model = Leases {
-            judge,
-            flaw: Some(flaw),
-        };
-        let search = model.checker().finish_when(HasDiscoveries::AnyFailures);
-        let path = search
-            .threads(THREADS)
-            .spawn_bfs()
-            .join()
-            .assert_any_discovery(FRESH);
-        println!("{judge:?}, {flaw:?}: {:?}", path.into_actions());
+        let search = Leases { flaw: Some(flaw) }.checker().spawn_bfs().join();
+        let path = search.assert_any_discovery(FRESH);
+        println!("{flaw:?}: {:?}", path.into_actions());
     }
 }

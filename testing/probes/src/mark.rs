@@ -20,7 +20,6 @@ listed_enum! {
         RequestHeld,
         ServedWhileRestoring,
         ReadFromSaved,
-        ReadByStamp,
         WatchFailed,
         JobCommitted,
         JobBroken,
@@ -51,7 +50,6 @@ listed_enum! {
         /// The end of a log rests on the vote of a spare.
         EndProvenWithSpares,
         /// Reads did without a late backup, on the word of other backups' clocks.
-        ConfirmedByClocks,
         SmallWritePassedLarge,
         JournalFull,
         JournalReplayed,

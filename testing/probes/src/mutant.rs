@@ -111,15 +111,10 @@ listed_enum! {
         ReadUnconfirmed,
         /// The first backup's answer confirms a read (rule: wait-out-the-lease).
         ConfirmByOneBackup,
-        /// Reads do without a late backup, whatever the others' clocks show (rule: wait-out-the-lease).
-        IgnoreWitnessClocks,
         /// A backup confirms reads of a log that it has sealed (rule: wait-out-the-lease).
         SealedBackupConfirms,
         /// A backup confirms reads in its predecessor's name (rule: seal-survives-restart).
         AnyProcessConfirms,
-        /// A lease is judged by the clock of a sender on the master's own machine
-        /// (rule: wait-out-the-lease).
-        TrustOwnMachinesStamps,
         /// Half of the journal is overwritten before the files that it names are synced.
         ReuseDirtyJournal,
         /// A damaged record of the journal hides all those after it.

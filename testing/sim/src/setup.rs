@@ -65,8 +65,6 @@ pub struct Setup {
     pub replication_threads: bool,
     /// Monotonic clocks differ in rate by up to 1/64, which is all that the design allows.
     pub drifting_clocks: bool,
-    /// No read rests on any clock.
-    pub confirm_lease: bool,
     /// A firewall passes only connections.
     pub blocks_datagrams: bool,
     /// Clients also shut down their sending sides, and settle requests that got no answer. Nodes
@@ -162,7 +160,6 @@ impl Setup {
             value_bytes_max: self.value_bytes_max * scale,
             memory_bytes: self.memory_bytes * scale as u64,
             disk_rate: self.disk_rate * scale as u64,
-            confirm_lease: self.seed % 13 > 8,
             ..self
         }
     }
@@ -228,7 +225,6 @@ impl Setup {
             watchers: !rng.one_in(3),
             replication_threads: seed % 5 < 2,
             drifting_clocks: seed % 7 < 4,
-            confirm_lease: seed % 13 == 6,
             blocks_datagrams: seed % 19 < 3,
             long_requests: false,
             wide: false,
@@ -275,7 +271,6 @@ impl Setup {
             watchers: false,
             replication_threads: false,
             drifting_clocks: false,
-            confirm_lease: false,
             blocks_datagrams: false,
             long_requests: false,
             wide: false,

@@ -87,10 +87,8 @@ pub fn client(request: &mut Request) -> Outcome {
             set_info(session, attribute, value)?;
             reply.ok();
         }
-        ("stamp", &[boot_id, now, until]) => {
-            (session.freshness).stamp([boot_id, now, until], request.host, request.clock.now)?;
-            reply.ok();
-        }
+        // Clients of release 0.4.0 send their clocks, on which no answer may rest.
+        ("stamp", &[_, _, _]) => reply.ok(),
         // It is too long for a keyword.
         (_, &[switch, ..]) if request.args[1].eq_ignore_ascii_case(b"maint_notifications") => {
             let is_on = is_on(switch)?;

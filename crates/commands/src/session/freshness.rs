@@ -6,17 +6,10 @@
 //! backups anyway. Nor do the requests that had arrived behind it, whose replies wait for that one.
 //! But a write that sets a lifetime is confirmed before it is appended, since a pause would have set its
 //! deadline back (rule: clocks-are-outvoted).
-//!
-//! A sender may also *stamp* its requests with its own clock. A read that was sent before the lease
-//! ended is right however late it runs, and waits for nothing.
 
-use crate::arguments::integer;
 use crate::host::Host;
-use crate::outcome::Outcome;
 use crate::table::{Command, Run};
-use scatterback_probes::Mark;
 use scatterback_protocol::Time;
-use scatterback_protocol::lease::OtherClock;
 
 /// A request that does this much work takes about as long as a confirmation.
 const COSTLY_WORK: usize = 128 << 10;
@@ -31,16 +24,6 @@ pub struct Freshness {
     is_newest_behind_write: bool,
     /// Since then, a command that could have written has done much work and only read.
     had_costly_read: bool,
-    sender: Option<Box<Sender>>,
-}
-
-/// What the last `CLIENT STAMP` said, and what the earlier ones have shown.
-#[derive(Default)]
-struct Sender {
-    boot_id: u64,
-    clock: OtherClock,
-    /// Until the next stamp, all requests were made before its clock showed this.
-    until: Time,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -67,24 +50,6 @@ impl Freshness {
         }
     }
 
-    /// `CLIENT STAMP boot-id now until`, whose times are in microseconds. Even one that is malformed
-    /// ends the one before.
-    pub fn stamp(&mut self, args: [&[u8]; 3], host: &dyn Host, now: Time) -> Outcome {
-        let earlier = self.sender.take();
-        let [boot_id, reading, until] = args.map(integer);
-        let time = |us: i64| Time((us as u64).saturating_mul(1000));
-        let (boot_id, reading, until) = (boot_id? as u64, time(reading?), time(until?));
-        let mut sender = earlier
-            .filter(|it| it.boot_id == boot_id)
-            .unwrap_or_default();
-        (sender.boot_id, sender.until) = (boot_id, until.max(reading));
-        if let Some(grant) = host.grant_for(boot_id) {
-            sender.clock.note(reading, now, grant);
-        }
-        self.sender = Some(sender);
-        Ok(())
-    }
-
     /// Whether the front request may be answered without appending. If not, it soon may.
     #[inline]
     pub fn confirm(&mut self, host: &mut dyn Host) -> bool {
@@ -95,16 +60,6 @@ impl Freshness {
     #[inline]
     pub fn confirm_beforehand(&mut self, host: &mut dyn Host) -> bool {
         if self.newest.ticket == Time(0) {
-            return true;
-        }
-        if let Some(sender) = &mut self.sender
-            && let Some(grant) = host.grant_for(sender.boot_id)
-            && sender.clock.is_within(sender.until, grant) == Some(true)
-        {
-            Mark::ReadByStamp.hit();
-            if self.newest.ticket >= grant.renewal_due() {
-                host.ask_confirmation(grant.renewal_due());
-            }
             return true;
         }
         let confirmed_at = host.confirmed_at();

@@ -96,7 +96,6 @@ impl Chain {
         Config {
             segment_bytes,
             timing,
-            trusts_clocks,
             ..
         }: Config,
         now: Time,
@@ -111,7 +110,7 @@ impl Chain {
             },
             earlier: EarlierHeads::default(),
             lease: Lease::new(timing, now),
-            confirmations: Confirmations::new(log, timing, trusts_clocks),
+            confirmations: Confirmations::new(log, timing),
             driven: now,
             renewal_wanted: Time::NEVER,
             changes: Changes::new(log, timing, now),
@@ -150,7 +149,7 @@ impl Chain {
     }
 
     pub fn hear(&mut self, testimony: Testimony, now: Time) {
-        self.confirmations.hear(testimony, self.lease.grant(), now);
+        self.confirmations.hear(testimony, now);
         if let Some(brief) = testimony.brief {
             for head in self.earlier.ended_heads_mut().chain(&mut self.head) {
                 (head.jury).briefed(testimony.incarnation, testimony.ticket.min(now), brief);
@@ -257,7 +256,7 @@ impl Chain {
         &mut self,
         from: Addr,
         id: SegmentId,
-        (answer, reading): (Answer, Option<Time>),
+        answer: Answer,
         placement: &mut Placement,
         turn: &Turn,
     ) {
@@ -273,11 +272,10 @@ impl Chain {
             let testimony = Testimony {
                 incarnation,
                 ticket: Time(answer.ticket),
-                reading,
                 is_datagram: false,
                 brief: None,
             };
-            (self.confirmations).hear(testimony, self.lease.grant(), turn.now);
+            self.confirmations.hear(testimony, turn.now);
         }
         if let Some(took) = head.round_trip(from, answer, turn.now) {
             self.changes.hedging.note_round_trip(from, took, turn.now);
@@ -443,14 +441,14 @@ impl Chain {
     }
 
     /// Reads need the word of the backups that the lease does (rule: wait-out-the-lease).
-    pub fn confirm_reads(&mut self, now: Time) {
+    pub fn confirm_reads(&mut self) {
         let provers = self.head.as_ref().and_then(|head| {
             let counts = self.stage == Stage::Counts;
             let ended = self.earlier.ended_heads().filter(move |_| !counts);
             let are_all = counts || head.takes_writes() && self.earlier.is_complete();
             are_all.then(|| ended.chain([head]).flat_map(Head::open_backups))
         });
-        self.confirmations.count(provers, self.lease.grant(), now);
+        self.confirmations.count(provers, self.lease.grant().from);
     }
 
     /// Takes the log's new records, and joins neighbours so that a backlog goes out in few

@@ -5,28 +5,23 @@
 //! not, no clock comes into it. So when a backup is late, the spares are asked too. Each question to a
 //! jury with spares also renews the lease, which is then short.
 //!
-//! A head without spares has a long lease. If one of its backups is late, the clocks of two others may
-//! show that its last grant still runs.
+//! A head without spares needs the word of all its backups, since a recovery may have sealed only one.
 //!
 //! Any answer to an open, an append or a renewal says as much. A backup from which no datagram has
 //! come is also asked over its connection, which gets through any firewall that replication does.
 
 use super::head::Head;
-use scatterback_probes::{Mark, Mutant};
+use scatterback_probes::Mutant;
 use scatterback_protocol::copies::BackupId;
-use scatterback_protocol::lease::{Brief, Confirm, Grant, OtherClock};
+use scatterback_protocol::lease::{Brief, Confirm};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::ToBackup;
 use scatterback_protocol::{Addr, Backoff, LogId, Retry, SegmentId, Time, Timing};
 use std::time::Duration;
 
-/// With so many, a stale read takes three machines whose clocks stand still together.
-const CLOCKS_MIN: usize = 2;
-
 pub struct Confirmations {
     log: LogId,
     timing: Timing,
-    trusts_clocks: bool,
     /// The newest ticket that is confirmed, and the newest that a request waits for.
     confirmed: Time,
     wanted: Time,
@@ -57,11 +52,6 @@ struct Witness {
     asked: Time,
     asked_by_connection: Time,
     answered: Time,
-    /// What its clock showed when it last answered.
-    reading: Option<Time>,
-    clock: OtherClock,
-    /// A ticket that another has answered and it has not, and when that makes it late.
-    behind: Option<(Time, Time)>,
     answers_datagrams: bool,
     /// It has had to be asked again, and has not caught up since.
     is_late: bool,
@@ -74,22 +64,20 @@ struct Witness {
     tell: Retry,
 }
 
-/// A backup had not sealed the log when it had got this ticket, and its clock showed this.
+/// A backup had not sealed the log when it had got this ticket.
 #[derive(Clone, Copy)]
 pub struct Testimony {
     pub incarnation: LogId,
     pub ticket: Time,
-    pub reading: Option<Time>,
     pub is_datagram: bool,
     pub brief: Option<Brief>,
 }
 
 impl Confirmations {
-    pub fn new(log: LogId, timing: Timing, trusts_clocks: bool) -> Confirmations {
+    pub fn new(log: LogId, timing: Timing) -> Confirmations {
         Confirmations {
             log,
             timing,
-            trusts_clocks,
             confirmed: Time(0),
             wanted: Time(0),
             trip: Duration::ZERO,
@@ -190,7 +178,7 @@ impl Confirmations {
         (witnesses.filter(|it| it.backup.addr == peer)).for_each(|it| it.told = SegmentId(0));
     }
 
-    pub fn hear(&mut self, testimony: Testimony, grant: Grant, now: Time) {
+    pub fn hear(&mut self, testimony: Testimony, now: Time) {
         let is_first = self
             .witnesses
             .iter()
@@ -208,7 +196,6 @@ impl Confirmations {
             self.answers.by_connection += 1;
         }
         it.answered = it.answered.max(testimony.ticket.min(now));
-        it.behind.take_if(|(ticket, _)| *ticket <= it.answered);
         it.answers_datagrams |= testimony.is_datagram;
         it.is_late &= it.answered <= self.confirmed && it.answered < it.asked;
         if let Some(brief) = testimony.brief {
@@ -217,22 +204,13 @@ impl Confirmations {
                 it.tell = Retry::default();
             }
         }
-        it.reading = it.reading.max(testimony.reading);
-        if let Some(reading) = testimony.reading {
-            it.clock.note(reading, now, grant);
-        }
     }
 
     /// `provers` are all the backups that could prove the log's end, if the master knows them all.
-    /// With spares, every answer has gone into the `grant` already.
-    pub fn count(
-        &mut self,
-        provers: Option<impl Iterator<Item = BackupId>>,
-        grant: Grant,
-        now: Time,
-    ) {
+    /// With spares, every answer has gone into the time that is `granted` already.
+    pub fn count(&mut self, provers: Option<impl Iterator<Item = BackupId>>, granted: Time) {
         let before = self.confirmed;
-        self.confirmed = before.max(grant.from);
+        self.confirmed = before.max(granted);
         if self.confirmed < self.wanted && !self.has_spares {
             let answered = |backup| {
                 let witness = self.witnesses.iter().find(|it| it.backup == backup);
@@ -245,37 +223,8 @@ impl Confirmations {
             };
             self.confirmed = self.confirmed.max(by_all.unwrap_or_default());
         }
-        if self.confirmed < self.wanted && !self.has_spares && self.trusts_clocks {
-            self.do_without_the_late(grant, now);
-        }
         if self.confirmed > before {
             self.again = Retry::NEVER;
-        }
-    }
-
-    fn do_without_the_late(&mut self, grant: Grant, now: Time) {
-        // Only questions count, since an append is answered as late as its disk is slow.
-        let lead = self.witnesses.iter().map(|it| it.answered.min(it.asked));
-        let lead = lead.max().unwrap_or_default();
-        let (mut by_prompt, mut vouching) = (Time::NEVER, 0);
-        for it in &mut self.witnesses {
-            if it.answered < lead {
-                let patience = self.timing.confirmation();
-                if now >= it.behind.get_or_insert((lead, now + patience)).1 {
-                    it.answers_datagrams = false;
-                    continue;
-                }
-            }
-            by_prompt = by_prompt.min(it.answered);
-            match it.reading.and_then(|at| it.clock.is_within(at, grant)) {
-                Some(false) if !Mutant::IgnoreWitnessClocks.is_on() => return,
-                Some(_) => vouching += 1,
-                None => {}
-            }
-        }
-        if vouching >= CLOCKS_MIN && by_prompt > self.confirmed {
-            Mark::ConfirmedByClocks.hit();
-            self.confirmed = by_prompt;
         }
     }
 
@@ -333,7 +282,7 @@ impl Confirmations {
         if self.again == Retry::NEVER {
             self.again = Retry::at(now + first);
         }
-        let (question, mut due) = (self.question(now), self.again.due());
+        let question = self.question(now);
         // Spares are of no use until some backup has answered, and would only add to an overload.
         let is_ahead = |it: &Witness| it.answered > self.confirmed;
         if is_repeat && self.witnesses.iter().any(|it| it.is_backup && is_ahead(it)) {
@@ -358,10 +307,8 @@ impl Confirmations {
                 it.asked_by_connection = now;
                 out.send(it.backup.addr, question(it, false));
             }
-            let late_at = it.behind.map(|(_, at)| at).filter(|&at| at > now);
-            due = due.min(late_at.unwrap_or(Time::NEVER));
         }
-        due
+        self.again.due()
     }
 }
 
@@ -372,9 +319,6 @@ impl Witness {
             asked: Time(0),
             asked_by_connection: Time(0),
             answered: Time(0),
-            reading: None,
-            clock: OtherClock::default(),
-            behind: None,
             answers_datagrams: false,
             is_late: false,
             is_backup: false,

@@ -1,7 +1,7 @@
 //! Until when the master may answer for its slots, by its own clock (rule: wait-out-the-lease).
 //!
 //! That clock may have stood still, so it decides only when clients are sent elsewhere. A read needs a
-//! [`Grant`] that another clock vouches for, or else [`confirmation`](super::confirmation).
+//! [`confirmation`](super::confirmation).
 
 use scatterback_protocol::lease::Grant;
 use scatterback_protocol::time::drift;

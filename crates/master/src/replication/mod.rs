@@ -274,7 +274,7 @@ impl Replication {
                 is_unsynced,
                 takes_removals,
                 heard,
-                clock,
+                ..
             } if log == mine => {
                 let answer = head::Answer {
                     ticket,
@@ -286,18 +286,16 @@ impl Replication {
                     heard,
                     is_unsynced,
                 };
-                let answer = (answer, clock.map(Time));
                 self.chain
                     .acked(from, segment, answer, &mut self.placement, turn);
             }
             ToMaster::Confirmed { question, .. } if question.log == mine && question.is_trial => {
                 self.chain.passed_trial(question, turn.now)
             }
-            ToMaster::Confirmed { question, clock } if question.log == mine => {
+            ToMaster::Confirmed { question, .. } if question.log == mine => {
                 let testimony = Testimony {
                     incarnation: question.incarnation,
                     ticket: Time(question.ticket),
-                    reading: Some(Time(clock)),
                     is_datagram: question.is_datagram,
                     brief: question.brief,
                 };
@@ -349,7 +347,7 @@ impl Replication {
     /// on disk.
     pub fn count_confirmations(&mut self, log: &mut Log, now: Time) -> Vec<RevisionId> {
         self.chain.count_confirmations(log, &self.placement, now);
-        self.chain.confirm_reads(now);
+        self.chain.confirm_reads();
         if self.chain.has_saved_its_digest() {
             self.segments.take_published()
         } else {

@@ -268,7 +268,6 @@ impl Nodes {
                 ("CLIENT CLOCK" | "CLIENT CLOCK 2", None) => {
                     run().unwrap_or("-ERR unknown subcommand".into())
                 }
-                (stamp, None) if stamp.starts_with("CLIENT STAMP ") => "+OK".into(),
                 (_, None) => match command.strip_prefix("CLUSTER NEXTMAP ") {
                     Some("-1") if *self.behind.lock().unwrap() == Some(node) => {
                         self.map_without(&[])

@@ -103,12 +103,9 @@ pub struct Flags {
     /// they run [default: as much as --memory, from 512MiB up to 2GiB, or 1/16 of it if that is more]
     #[arg(long, value_name = "SIZE", value_parser = flags::job_memory)]
     job_memory: Option<u64>,
-    /// With on, no read rests on any clock: each waits for three other nodes, even if it
-    /// comes from a proxy. That is for machines that a hypervisor pauses together
-    // It is off because it adds a round trip to each read through a proxy, and lets one late backup
-    // hold up all reads (journal/hidden-pauses.md).
-    #[arg(long, default_value = "off", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]
-    confirm_lease: bool,
+    /// Has no effect, since every read is confirmed
+    #[arg(long, hide = true, value_parser = flags::on_or_off())]
+    confirm_lease: Option<bool>,
     /// Start as a backup only. The node takes no slots until some master dies, or the last node
     /// that started with slots leaves
     #[arg(long)]
@@ -222,7 +219,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         per_request,
     });
     // Without it, every start counts as a reboot, which errs on the safe side.
-    let boot_id = scatterback_client::routing::boot_id().unwrap_or_else(random_seed);
+    let boot_id = boot_id().unwrap_or_else(random_seed);
     let notes = Notes::open(&flags.data_dir, boot_id).inspect_err(|error| {
         tracing::warn!(%error, "no notes are kept, so a crash of all nodes will need `confirm-disks`");
     });
@@ -250,7 +247,6 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         watch,
         clients: scatterback_commands::Config {
             allow_flush: flags.allow_flush,
-            confirms_lease: flags.confirm_lease,
             users: users.to_vec(),
             time_limit,
             jobs,
@@ -378,4 +374,11 @@ fn pass_on_users(users: &[User], node: &Inspector<Node>) {
             None => std::thread::sleep(NEWS_PAUSE),
         }
     }
+}
+
+/// Names this start of this machine's kernel.
+fn boot_id() -> Option<u64> {
+    let uuid = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    let number = u128::from_str_radix(&uuid.trim().replace('-', ""), 16).ok()?;
+    Some((number >> 64) as u64 ^ number as u64)
 }

@@ -72,7 +72,6 @@ fn read(secured: &Secured, connections: usize, reads: usize) -> [u64; 2] {
 fn reads_are_confirmed_by_datagram_with_and_without_tls_and_a_second_thread() {
     for (tls, thread) in [(true, "on"), (true, "off"), (false, "on")] {
         let (secured, _) = cluster(tls, &["--replication-thread", thread], |_| ());
-        // A connection's first read has no stamp that can be used.
         eventually("datagrams do most of the work", || {
             match read(&secured, 20, 1) {
                 [(40..), (..20)] => Ok(()),
@@ -90,14 +89,15 @@ fn nodes_that_cannot_use_udp_confirm_reads_over_their_connections() {
 }
 
 #[test]
-fn stamps_spare_the_rust_client_most_confirmations_unless_the_node_trusts_no_clock() {
-    const READS: u64 = 20_000;
-    let answers = |secured: &Secured| read(secured, 1, READS as usize).iter().sum::<u64>();
-    let (secured, _) = cluster(false, &[], |_| ());
-    eventually("most reads need no answer", || match answers(&secured) {
-        ..READS => Ok(()),
-        answers => Err(answers),
-    });
-    let (secured, _) = cluster(false, &["--confirm-lease", "on"], |_| ());
-    assert!(answers(&secured) >= 2 * READS);
+fn each_read_of_the_rust_client_is_confirmed_whatever_confirm_lease_says() {
+    const READS: u64 = 2000;
+    for flags in [
+        &[][..],
+        &["--confirm-lease", "off"],
+        &["--confirm-lease", "on"],
+    ] {
+        let (secured, _) = cluster(false, flags, |_| ());
+        let answers: u64 = read(&secured, 1, READS as usize).iter().sum();
+        assert!(answers >= 2 * READS, "{answers} with {flags:?}");
+    }
 }

@@ -248,7 +248,7 @@ impl Client {
                 .workload
                 .encode(call.request, call.settles, &mut bytes);
         }
-        // Every other client stamps its requests, by a clock that is as slow as may be.
+        // Every other client stamps its requests, as those of release 0.4.0 do.
         if self.index % 2 == 1 {
             let (us, mut stamp) = ((now.0 / 12_000 * 11).to_string(), Vec::new());
             let us = us.as_bytes();

@@ -14,36 +14,19 @@ use std::time::Duration;
 
 const MS: Duration = Duration::from_millis(1);
 
-/// With and without a second thread, a firewall and `confirm-lease`.
+/// With and without a second thread and a firewall.
 fn varied(seed: u64) -> Setup {
     Setup {
         replication_threads: seed % 2 == 1,
         blocks_datagrams: seed % 3 == 2,
-        confirm_lease: seed >= 8,
         ..setup(seed)
-    }
-}
-
-fn by_default(seed: u64) -> Setup {
-    Setup {
-        confirm_lease: false,
-        ..varied(seed)
-    }
-}
-
-fn without_clocks(seed: u64) -> Setup {
-    Setup {
-        confirm_lease: true,
-        ..varied(seed)
     }
 }
 
 #[test]
 fn a_master_serves_no_stale_read_after_a_hidden_pause() {
     for step in [Step::Receive, Step::ReadClock, Step::Poll, Step::Send] {
-        for setup in [by_default, without_clocks] {
-            play_with(setup, |world| read_after_a_hidden_pause(world, step));
-        }
+        play_with(varied, |world| read_after_a_hidden_pause(world, step));
     }
 }
 
@@ -110,7 +93,7 @@ fn read_at_the_old_master(world: &mut World, subject: Subject) {
     world.begin_at(subject.master, world.workload.read(subject.key));
 }
 
-/// A subject whose master knows its backups' clocks.
+/// A subject whose master has heard from all its jurors.
 pub fn settled_subject(world: &mut World) -> Subject {
     let key = world.subject().key;
     world.run_for(SECOND);
@@ -143,7 +126,7 @@ pub fn all_backups_are_sealed(world: &mut World) {
 }
 
 #[test]
-fn backups_that_have_missed_the_seal_show_by_their_clocks_that_the_lease_is_over() {
+fn two_backups_that_have_missed_the_seal_confirm_no_read() {
     play_with(roomy, only_one_backup_is_sealed);
     play_with(roomy_without_spares, only_one_backup_is_sealed);
 }
@@ -169,16 +152,8 @@ fn a_backup_that_is_paused_together_with_its_master_confirms_no_read() {
 }
 
 #[test]
-fn with_confirm_lease_two_backups_may_be_paused_together_with_their_master() {
-    let setup = |seed| Setup {
-        confirm_lease: true,
-        ..roomy(seed)
-    };
-    play_with(setup, |world| paused_together(world, 2));
-    play_with(
-        |seed| without_spares(setup(seed)),
-        |world| paused_together(world, 2),
-    );
+fn two_backups_may_be_paused_together_with_a_master_that_has_no_spares() {
+    play_with(roomy_without_spares, |world| paused_together(world, 2));
 }
 
 pub fn paused_together(world: &mut World, backups: usize) {
@@ -229,30 +204,36 @@ pub fn longest_read(world: &mut World, subject: Subject, time: Duration) -> Dura
 
 #[test]
 fn reads_do_not_wait_for_a_backup_that_is_dead_cut_off_paused_or_slow() {
+    one_backup_fails(varied, MS * 10);
+}
+
+/// That backup may have sealed the log, and only a clock could say otherwise.
+#[test]
+fn without_spares_reads_wait_for_such_a_backup_only_until_its_head_is_left() {
+    one_backup_fails(|seed| without_spares(varied(seed)), MS * 200);
+}
+
+fn one_backup_fails(setup: fn(u64) -> Setup, limit: Duration) {
     let faults: [fn(&mut World, Id); 4] = [
         |world, id| world.kill(id),
         |world, id| world.isolate(&[id], FOREVER),
         |world, id| world.pause(id, Step::Receive, SECOND / 4),
         |world, id| world.obstruct(Fate::Delayed(MS * 80), FOREVER, move |it| it.from == id),
     ];
-    let setups: [fn(u64) -> Setup; 2] = [by_default, |seed| without_spares(by_default(seed))];
-    for (fault, setup) in faults
-        .into_iter()
-        .flat_map(|it| setups.map(|setup| (it, setup)))
-    {
+    for fault in faults {
         play_with(setup, |world| {
             let subject = settled_subject(world);
             world.run_for(MS * 4 * world.setup.seed as u32);
             fault(world, subject.backups[0]);
             let longest = longest_read(world, subject, SECOND / 2);
-            assert!(longest < MS * 10, "a read waited {longest:?}");
+            assert!(longest < limit, "a read waited {longest:?}");
         });
     }
 }
 
 #[test]
 fn reads_outlast_a_backups_short_pause_without_a_coordinator() {
-    play_with(by_default, |world| {
+    play_with(varied, |world| {
         let subject = settled_subject(world);
         world.coordinators().for_each(|id| world.kill(id));
         world.run_for(SECOND * 2);
@@ -278,7 +259,7 @@ fn reads_go_on_when_datagrams_are_lost() {
 
 #[test]
 fn a_write_asks_for_no_confirmation_and_one_that_changes_nothing_does() {
-    play_with(by_default, |world| {
+    play_with(varied, |world| {
         let Subject { key, master, .. } = settled_subject(world);
         let (client, name) = (world.listen(master, "PING"), &world.workload.keys[key].name);
         let other = format!("{{{}}}other", name.split(['{', '}']).nth(1).unwrap_or(name));
@@ -307,7 +288,7 @@ fn a_write_asks_for_no_confirmation_and_one_that_changes_nothing_does() {
     });
 }
 
-/// A connection that stamps its reads, as a proxy does.
+/// A connection that stamps its reads, as a proxy of release 0.4.0 does.
 struct Sender {
     listener: usize,
     boot_id: u64,
@@ -343,13 +324,16 @@ impl Sender {
         world.say(self.listener, &format!("GET {name}"));
     }
 
-    /// Whether a read makes its master ask the backups.
+    /// Whether a read waits for the backups, whose answers are held up.
     fn needs_backups(&self, world: &mut World) -> bool {
+        let master = self.subject.master;
+        world.obstruct(Fate::Delayed(MS * 3), MS * 10, move |it| it.to == master);
+        let heard = world.heard(self.listener).len();
         self.read(world);
-        let asked = world.run_until_sent(MS * 10, |it| it.message.datagram().is_some());
-        world.run_for(MS * 10);
+        let is_quick = world.run_until(MS * 2, |it| it.heard(self.listener).len() == heard + 2);
+        world.run_for(MS * 20);
         assert!(matches!(world.heard(self.listener), [.., Reply::Bulk(_)]));
-        asked.is_some()
+        !is_quick
     }
 
     fn read_after_a_hidden_pause(mut self, world: &mut World, is_paused_too: bool) {
@@ -372,48 +356,21 @@ impl Sender {
 const ELSEWHERE: u64 = 77;
 
 #[test]
-fn only_stamps_from_another_machine_spare_a_read_the_round_trip() {
-    play_with(
-        |seed| without_spares(varied(seed)),
-        |world| {
+fn no_stamp_spares_a_read_the_round_trip() {
+    let setups: [fn(u64) -> Setup; 2] = [varied, |seed| without_spares(varied(seed))];
+    for setup in setups {
+        play_with(setup, |world| {
             let subject = settled_subject(world);
-            let here = world.processes[subject.master].boot_id();
-            for (boot_id, is_spared) in [(ELSEWHERE, !world.setup.confirm_lease), (here, false)] {
+            for boot_id in [ELSEWHERE, world.processes[subject.master].boot_id()] {
                 let sender = Sender::new(world, subject, boot_id);
-                let asked = (0..10).filter(|_| sender.needs_backups(world)).count();
-                assert_eq!(asked == 0, is_spared, "{asked}");
+                assert!((0..10).all(|_| sender.needs_backups(world)));
             }
-        },
-    );
-}
-
-/// Answers take up to 3 ms, so a read that waits for three is seldom answered within 1 ms.
-#[test]
-fn stamped_reads_keep_a_short_lease_running() {
-    play_with(varied, |world| {
-        let subject = settled_subject(world);
-        let here = world.processes[subject.master].boot_id();
-        world.obstruct(Fate::Delayed(MS * 3), FOREVER, move |it| {
-            it.to == subject.master
         });
-        for (boot_id, is_spared) in [(ELSEWHERE, !world.setup.confirm_lease), (here, false)] {
-            let sender = Sender::new(world, subject, boot_id);
-            let mut slow = 0;
-            for read in 0..100 {
-                let heard = world.heard(sender.listener).len();
-                sender.read(world);
-                let is_quick =
-                    world.run_until(MS, |it| it.heard(sender.listener).len() == heard + 2);
-                slow += usize::from(read >= 5 && !is_quick);
-                world.run_for(MS * 7);
-            }
-            assert!(if is_spared { slow == 0 } else { slow > 70 }, "{slow}");
-        }
-    });
+    }
 }
 
 #[test]
-fn a_stamp_shows_a_pause_that_the_masters_clock_hides() {
+fn a_sender_whose_clock_runs_on_gets_no_stale_read() {
     play_with(roomy, |world| {
         let subject = settled_subject(world);
         Sender::new(world, subject, ELSEWHERE).read_after_a_hidden_pause(world, false);
@@ -437,22 +394,18 @@ fn a_sender_on_the_masters_machine_gets_no_stale_read() {
     play_with(roomy, sender_is_on_the_masters_machine);
 }
 
-pub fn sender_is_on_the_masters_machine(world: &mut World) {
+fn sender_is_on_the_masters_machine(world: &mut World) {
     let subject = settled_subject(world);
     let here = world.processes[subject.master].boot_id();
     Sender::new(world, subject, here).read_after_a_hidden_pause(world, true);
 }
 
-/// By default this is the limit that the guarantees state: nothing from outside the two can reach
-/// them in less than a round trip.
 #[test]
-fn with_confirm_lease_a_sender_elsewhere_may_be_paused_together_with_the_master() {
-    let setup = |seed| Setup {
-        confirm_lease: true,
-        ..roomy(seed)
-    };
-    play_with(setup, |world| {
-        let subject = settled_subject(world);
-        Sender::new(world, subject, ELSEWHERE).read_after_a_hidden_pause(world, true);
-    });
+fn a_sender_elsewhere_may_be_paused_together_with_the_master() {
+    for setup in [roomy, roomy_without_spares] {
+        play_with(setup, |world| {
+            let subject = settled_subject(world);
+            Sender::new(world, subject, ELSEWHERE).read_after_a_hidden_pause(world, true);
+        });
+    }
 }

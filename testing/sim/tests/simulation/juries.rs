@@ -241,19 +241,16 @@ fn an_idle_master_sends_its_backups_only_renewals_and_its_spares_nothing() {
 
 #[test]
 fn reads_do_not_wait_for_two_silent_backups() {
-    for confirm_lease in [false, true] {
-        let setup = |seed| Setup {
-            confirm_lease,
-            blocks_datagrams: seed % 3 == 2,
-            ..setup(seed)
-        };
-        play_with(setup, |world| {
-            let subject = settled_subject(world);
-            world.isolate(&subject.backups[..2], FOREVER);
-            let longest = longest_read(world, subject, SECOND / 2);
-            assert!(longest < MS * 10, "a read waited {longest:?}");
-        });
-    }
+    let setup = |seed| Setup {
+        blocks_datagrams: seed % 3 == 2,
+        ..setup(seed)
+    };
+    play_with(setup, |world| {
+        let subject = settled_subject(world);
+        world.isolate(&subject.backups[..2], FOREVER);
+        let longest = longest_read(world, subject, SECOND / 2);
+        assert!(longest < MS * 10, "a read waited {longest:?}");
+    });
 }
 
 #[test]

@@ -23,16 +23,10 @@ fn script(mutant: Mutant) -> Option<Script> {
         ReadUnconfirmed | SealedBackupConfirms => {
             return Some((hidden_pauses::roomy, hidden_pauses::all_backups_are_sealed));
         }
-        ConfirmByOneBackup | IgnoreWitnessClocks => {
+        ConfirmByOneBackup => {
             return Some((
                 hidden_pauses::roomy_without_spares,
                 hidden_pauses::only_one_backup_is_sealed,
-            ));
-        }
-        TrustOwnMachinesStamps => {
-            return Some((
-                hidden_pauses::roomy,
-                hidden_pauses::sender_is_on_the_masters_machine,
             ));
         }
         AnyProcessConfirms => {
