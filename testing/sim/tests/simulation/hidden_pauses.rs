@@ -324,10 +324,10 @@ impl Sender {
         world.say(self.listener, &format!("GET {name}"));
     }
 
-    /// Whether a read waits for the backups, whose answers are held up.
+    /// Whether a read waits for the backups, whose first answers are lost.
     fn needs_backups(&self, world: &mut World) -> bool {
         let master = self.subject.master;
-        world.obstruct(Fate::Delayed(MS * 3), MS * 10, move |it| it.to == master);
+        world.obstruct(Fate::Lost, MS * 2, move |it| it.to == master);
         let heard = world.heard(self.listener).len();
         self.read(world);
         let is_quick = world.run_until(MS * 2, |it| it.heard(self.listener).len() == heard + 2);
