@@ -20,7 +20,7 @@ use std::cell::Cell;
 use std::os::fd::RawFd;
 use std::rc::Rc;
 use std::sync::Arc;
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot, watch};
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -56,7 +56,20 @@ pub struct Seat {
     pub is_held_up: Cell<bool>,
     /// How often it has been looked at since then, after it had hung up.
     pub stalls: Cell<u32>,
+    /// The same since it has hung up.
+    pub looks: Cell<u32>,
     pub trades: Semaphore,
+    /// A job with a script is under way.
+    is_scripting: watch::Sender<bool>,
+}
+
+/// Marks a job with a script as under way, until it is dropped.
+pub struct Scripting(Rc<Pipeline>);
+
+impl Drop for Scripting {
+    fn drop(&mut self) {
+        self.0.host.is_scripting.send_replace(false);
+    }
 }
 
 pub struct Alarm(AbortHandle);
@@ -88,7 +101,9 @@ impl Seat {
             cannot_read_on: Cell::new(false),
             is_held_up: Cell::new(false),
             stalls: Cell::new(0),
+            looks: Cell::new(0),
             trades: Semaphore::new(TRADES_MAX),
+            is_scripting: watch::Sender::new(false),
         }
     }
 
@@ -223,6 +238,29 @@ impl Pipeline {
         if has_begun.get() {
             job.now_or_never();
         }
+    }
+
+    /// The next job has a script, which may use any key (rule: scripts-hold-all-keys).
+    pub fn begin_script(self: &Rc<Pipeline>) -> Scripting {
+        self.host.is_scripting.send_replace(true);
+        Scripting(self.clone())
+    }
+
+    /// Returns when that job has ended.
+    pub async fn await_script(&self) {
+        drop(self.host.is_scripting.subscribe().wait_for(|it| !it).await);
+    }
+
+    /// The session takes no further request. Others go on waiting for a script that it has begun.
+    pub fn end_input(self: &Rc<Pipeline>) {
+        if !*self.host.is_scripting.borrow() {
+            return self.pass(u64::MAX);
+        }
+        let this = self.clone();
+        spawn_local(async move {
+            this.await_script().await;
+            this.pass(u64::MAX);
+        });
     }
 
     /// Replies have gone to the socket.
