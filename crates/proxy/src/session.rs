@@ -257,10 +257,10 @@ impl Session {
         }
     }
 
-    /// Returns when all earlier commands are answered.
+    /// Returns when all earlier commands are answered. It fails if the client is killed before that.
     async fn await_turn(&self) -> Result<(), Error> {
         self.output().until(Output::is_all_answered).await;
-        match self.client.is_dismissed.is_set() {
+        match self.client.is_dismissed.is_set() || !self.output().is_all_answered() {
             true => Err(Error::NoEffect("its client has hung up".into())),
             false => Ok(()),
         }
@@ -469,24 +469,30 @@ impl Session {
         args: Args<'_>,
         origin: Origin,
     ) -> Dispatched {
-        let (cluster, client) = (&*self.proxy.cluster, &*self.client);
+        let (cluster, client) = (&self.proxy.cluster, &*self.client);
         self.await_turn().await?;
         let mut popped = pin!(async {
-            let are_few = entry.keys_in(args).count() <= queues::LISTS_MAX;
-            if entry.split == Some(Split::PopFirst) && are_few {
-                return queues::pop_first(entry, args, cluster, client, origin).await;
+            if !queues::is_short_pop(entry, args) {
+                permit_across(&self.proxy, entry.writes)?;
             }
-            permit_across(&self.proxy, entry.writes)?;
             for key in entry.keys_in(args).filter(|_| entry.writes) {
                 let change = (Some(Slot::of(key)), Keys::of([key]));
                 (client.unless_dismissed(self.pipeline.await_departed(origin, change))).await?;
             }
             queues::block_across(entry, args, (cluster, &self.proxy.lines), client, origin).await
         });
-        tokio::select! {
+        let popped = tokio::select! {
             biased;
             popped = &mut popped => popped,
             () = self.input.await_end(&self.client) => popped.await,
+        };
+        match popped {
+            // An attempt may see the close before the reader does. The wait ends in the same way.
+            Err(Error::Server(why)) if why.ends_with(GIVEN_UP) => {
+                client.ending.set();
+                Ok(None)
+            }
+            popped => popped,
         }
     }
 

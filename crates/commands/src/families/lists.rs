@@ -274,6 +274,13 @@ fn move_element(
     call.reply.optional(moved.first().map(|item| item.name));
     if call.args[1] != call.args[2] {
         push_onto(call, &mut destination, to, moved)?;
+    } else if from == to
+        && call.is_no_hold
+        && call.first_sent_ms.is_none()
+        && !call.attempt.is_nested()
+    {
+        // This is how a proxy waits for an element, which must break nobody's watch.
+        return Ok(());
     } else {
         // Pushing first keeps the list from being empty for an instant, and losing its expiry.
         push_onto(call, &mut source, to, moved)?;

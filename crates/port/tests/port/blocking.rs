@@ -277,3 +277,13 @@ fn odd_input_that_has_piled_up_is_parsed_to_its_end() {
         assert!(has_ended, "case {case} got {replies}");
     }
 }
+
+#[test]
+fn a_proxys_wait_for_an_element_breaks_no_watch() {
+    let mut rig = Rig::new();
+    rig.ask("RPUSH q a; WATCH q");
+    rig.send(1, "CLIENT NO-HOLD ON; BLMOVE q q LEFT LEFT 0");
+    rig.save();
+    assert!(rig.read(1).ends_with('a'));
+    assert!(rig.ask("MULTI; LLEN q; EXEC").ends_with(":1"));
+}

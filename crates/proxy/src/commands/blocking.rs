@@ -3,11 +3,13 @@
 //! A pop goes inside `ONCE` like any write. A long wait is cut into slices with a ticket each,
 //! since a node keeps receipts only for some minutes after a request was first sent.
 
+use super::plan::attempts_across;
 use crate::cluster::Cluster;
-use crate::request::{Kind, Origin, Request};
+use crate::replies::{unexpected, unless_error};
+use crate::request::{Body, Kind, Origin, Request};
 use scatterback_client::routing::Losses;
 use scatterback_client::{Command, Error};
-use scatterback_commands::Command as Entry;
+use scatterback_commands::{Command as Entry, hexadecimal_seconds};
 use scatterback_resp::frames;
 use scatterback_resp::shape::{Keys, Timeout};
 use scatterback_resp::slot::Slot;
@@ -146,7 +148,10 @@ impl Blocking {
         let word = &self.words[self.position];
         let ms = match self.entry.timeout? {
             Timeout::BlockOptionMs => parse_integer(word)? as f64,
-            _ => str::from_utf8(word).ok()?.parse::<f64>().ok()? * 1000.0,
+            _ => {
+                let decimal = str::from_utf8(word).ok()?.parse().ok();
+                (decimal.or_else(|| hexadecimal_seconds(word))? * 1000.0).ceil()
+            }
         };
         let wait = Duration::try_from_secs_f64(ms / 1000.0)
             .ok()
@@ -171,32 +176,55 @@ impl Blocking {
         Command::from_words(&words)
     }
 
-    /// Replaces each `$` by the id that it stands for now. Sent again as it is, it would skip the
-    /// entries that were added in between.
+    /// Replaces each `$` by the id that it stands for now, all at one instant. Sent again as it is, it would skip
+    /// the entries that were added in between.
     pub async fn pin_stream_ends(
         &mut self,
         cluster: &Cluster,
         origin: Origin,
     ) -> Result<(), Error> {
-        if self.entry.keys != Keys::Streams {
+        // `XREADGROUP` takes no `$`, and the node says so.
+        if self.entry.keys != Keys::Streams || self.entry.writes {
             return Ok(());
         }
         let words: Vec<_> = self.words.iter().map(Vec::as_slice).collect();
         let keys: Vec<_> = Keys::Streams.positions_in(&words).collect();
-        for &key in &keys {
-            if self.words[key + keys.len()] != b"$" {
-                continue;
-            }
-            let last = Command::read("XREVRANGE", &self.words[key])
+        let open = Vec::from_iter(
+            keys.iter()
+                .copied()
+                .filter(|it| words[it + keys.len()] == b"$"),
+        );
+        let last_of = |&key: &usize| {
+            Command::read("XREVRANGE", words[key])
                 .arg("+")
                 .arg("-")
                 .arg("COUNT")
-                .number(1);
-            let reply = Request::new(Slot::of(&self.words[key]), Kind::Read, &last)
-                .run(cluster, origin)
-                .await?;
+                .number(1)
+        };
+        let (reads, slots) = (
+            Vec::from_iter(open.iter().map(last_of)),
+            open.iter().map(|&it| Slot::of(words[it])),
+        );
+        let Some(slot) = slots.clone().next() else {
+            return Ok(());
+        };
+        let reply = if slots.into_iter().all(|it| it == slot) {
+            let (kind, body) = (Kind::Read, Body::Transaction(&reads));
+            Request { slot, kind, body }.run(cluster, origin).await?
+        } else {
+            let across = Command::across(slot, &[], &reads, true);
+            let request = Request::new(slot, Kind::Read, &across);
+            attempts_across(&request, cluster, origin)
+                .run(&request)
+                .await?
+        };
+        let reply = unless_error(reply)?;
+        for (key, last) in open
+            .into_iter()
+            .zip(frames::items(&reply).ok_or_else(unexpected)?)
+        {
             let first_item = |reply| frames::items(reply)?.next();
-            let id = first_item(&reply)
+            let id = first_item(last)
                 .and_then(first_item)
                 .and_then(frames::string);
             self.words[key + keys.len()] = id.unwrap_or(b"0-0").to_vec();

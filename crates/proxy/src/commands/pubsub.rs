@@ -1,15 +1,14 @@
 //! Publish and subscribe.
 //!
 //! The proxy subscribes once for all its clients of one user that want a channel or a pattern, at
-//! the owner of the name's slot. When that node dies it subscribes again, and what was published in
-//! between is missed. Whenever a subscription lapses for any other reason, its clients' connections
-//! are closed. A `PUBLISH` that may have gone out is never repeated.
+//! the owner of the name's slot. Whenever a subscription lapses, its clients' connections are closed, so that
+//! they know of the gap. A `PUBLISH` that may have gone out is never repeated.
 
 use super::whole;
 use crate::any_node;
 use crate::clients::{Charge, Client};
 use crate::cluster::{Caller, Cluster, UserId};
-use crate::fence::{self, Fate};
+use crate::fence;
 use crate::last_message::await_all_told;
 use crate::link::{Dial, Link, encode_all};
 use crate::machine::Link as _;
@@ -28,7 +27,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -36,6 +35,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 const SUBSCRIPTION_BYTES: usize = 2 << 10;
 /// After a node has refused a subscription for a reason that retrying will not soon cure.
 const REFUSED_PAUSE: Duration = Duration::from_secs(1);
+/// How long a topic that has lapsed remembers its messages. No node passes one on so late.
+const HEARD_KEPT: Duration = Duration::from_secs(60);
 /// How long `PUBSUB` waits for each node.
 const NODE_TIMEOUT: Duration = Duration::from_millis(500);
 /// The most pairs of bytes that are compared to count the patterns that one request matches.
@@ -55,7 +56,13 @@ pub struct Hub {
     cluster: Rc<Cluster>,
     topics: RefCell<BTreeMap<TopicKey, Weak<Topic>>>,
     feeds: RefCell<HashMap<(Node, Caller), Weak<Feed>>>,
+    /// What the topics that have lately lapsed had heard, for the clients that come back.
+    lapsed: RefCell<BTreeMap<TopicKey, (Instant, Rc<Heard>)>>,
 }
+
+/// The stamp of the last message from each node. After a change of feed, the new node may yet
+/// receive and deliver messages that the old one has delivered.
+type Heard = RefCell<BTreeMap<[u8; STAMP_NODE_BYTES], u128>>;
 
 type TopicKey = (Family, Vec<u8>, Option<UserId>);
 
@@ -67,13 +74,11 @@ struct Topic {
     listeners: RefCell<BTreeMap<u64, Listener>>,
     /// Only this feed's messages count, so a subscription that lingers elsewhere repeats none.
     feed: RefCell<Option<Rc<Feed>>>,
-    /// The stamp of the last message from each node. After a change of feed, the new node may yet
-    /// receive and deliver messages that the old one has delivered.
-    heard: RefCell<BTreeMap<[u8; STAMP_NODE_BYTES], u128>>,
+    heard: Rc<Heard>,
     /// None while it is being made.
     state: watch::Sender<Option<Result<(), Error>>>,
     /// The node has ended the subscription, because the channel's slot has left it.
-    was_ended: Rc<Notify>,
+    has_ended: watch::Sender<bool>,
     keeper: OnceCell<AbortHandle>,
 }
 
@@ -88,8 +93,6 @@ struct Feed {
     link: Link,
     /// The error that the latest command got, if any.
     error: Rc<Cell<Option<Vec<u8>>>>,
-    /// Found out once for all its topics, when the link has closed.
-    fate: tokio::sync::OnceCell<Fate>,
 }
 
 /// One client's subscriptions.
@@ -131,11 +134,12 @@ impl Hub {
             cluster,
             topics: RefCell::default(),
             feeds: RefCell::default(),
+            lapsed: RefCell::default(),
         })
     }
 
-    /// `PUBLISH` or `SPUBLISH`. A message whose answer was lost is reported as having reached
-    /// nobody, once it can no longer arrive after later ones.
+    /// `PUBLISH` or `SPUBLISH`. A message whose answer was lost is reported as in doubt,
+    /// once it can no longer arrive after later ones.
     pub async fn publish(
         &self,
         origin: Origin,
@@ -148,11 +152,14 @@ impl Hub {
             let node = attempts.next_node().await?;
             match fence::send(&self.cluster, &attempts, (node, origin.caller), &command).await {
                 Ok(Some(reply)) => break (reply, node),
-                Ok(None) if family == Family::Shard => return Ok(replies::integer(0)),
                 Ok(None) => {
-                    let told = await_all_told(&self.cluster, origin.arrived, None);
-                    attempts.in_time(Box::pin(told)).await?;
-                    return Ok(replies::integer(0));
+                    if family != Family::Shard {
+                        let told = await_all_told(&self.cluster, origin.arrived, None);
+                        attempts.in_time(Box::pin(told)).await?;
+                    }
+                    let why =
+                        "its node did not answer, so the message has gone out once or never will";
+                    return Err(Error::Unknown(why.into()));
                 }
                 Err(error) => attempts.pause_after(error, node).await?,
             }
@@ -257,38 +264,38 @@ impl Hub {
                 key: key.clone(),
                 listeners: RefCell::default(),
                 feed: RefCell::default(),
-                heard: RefCell::default(),
+                heard: (self.lapsed.borrow().get(&key)).map_or_else(Rc::default, |it| it.1.clone()),
                 state: watch::Sender::new(None),
-                was_ended: Rc::default(),
+                has_ended: watch::Sender::new(false),
                 keeper: OnceCell::new(),
             });
             self.topics
                 .borrow_mut()
                 .insert(key.clone(), Rc::downgrade(&topic));
-            let keeper = spawn_local(self.clone().keep_subscribed(key, topic.was_ended.clone()));
+            let keeper = spawn_local(self.clone().keep_subscribed(key, topic.has_ended.clone()));
             topic.keeper.get_or_init(|| keeper.abort_handle());
             topic
         })
     }
 
     /// Runs until the topic is dropped. It never holds the topic while it waits.
-    async fn keep_subscribed(self: Rc<Hub>, key: TopicKey, was_ended: Rc<Notify>) {
+    async fn keep_subscribed(self: Rc<Hub>, key: TopicKey, has_ended: watch::Sender<bool>) {
         let report = |state| self.find(&key).map(|topic| topic.state.send_replace(state));
         loop {
+            has_ended.send_replace(false);
             match self.subscribe(&key).await {
                 Ok(feed) => {
                     report(Some(Ok(())));
+                    let mut has_ended = has_ended.subscribe();
                     tokio::select! {
                         () = feed.link.closed() => {}
-                        () = was_ended.notified() => {}
+                        _ = has_ended.wait_for(|&it| it) => {}
                     }
                     report(None);
-                    if feed.link.is_closed() && self.fate_of(&feed, key.2).await != Fate::Dead {
-                        self.dismiss_listeners(&key);
-                    }
+                    self.remember_heard(&key);
+                    self.dismiss_listeners(&key);
                 }
                 Err(error) => {
-                    self.dismiss_listeners(&key);
                     report(Some(Err(error)));
                     sleep(REFUSED_PAUSE).await;
                     report(None);
@@ -297,10 +304,19 @@ impl Hub {
         }
     }
 
-    async fn fate_of(&self, feed: &Feed, user: Option<UserId>) -> Fate {
-        let (caller, deadline) = (Feed::caller(user), Instant::now() + self.cluster.timeout);
-        let find_out = || fence::fate_of(&self.cluster, feed.node, caller, deadline);
-        *feed.fate.get_or_init(find_out).await
+    fn remember_heard(self: &Rc<Hub>, key: &TopicKey) {
+        let (hub, key, now) = (self.clone(), key.clone(), Instant::now());
+        let entry = self
+            .find(&key)
+            .map(|it| (key.clone(), (now, it.heard.clone())));
+        self.lapsed.borrow_mut().extend(entry);
+        spawn_local(async move {
+            sleep(HEARD_KEPT).await;
+            let mut lapsed = hub.lapsed.borrow_mut();
+            if lapsed.get(&key).is_some_and(|it| it.0 == now) {
+                lapsed.remove(&key);
+            }
+        });
     }
 
     fn dismiss_listeners(&self, key: &TopicKey) {
@@ -357,12 +373,7 @@ impl Hub {
             take_unasked: Some(Box::new(take_unasked)),
             ..self.cluster.dial(node, caller)
         });
-        let feed = Rc::new(Feed {
-            node,
-            link,
-            error,
-            fate: Default::default(),
-        });
+        let feed = Rc::new(Feed { node, link, error });
         feeds.retain(|_, feed| feed.strong_count() > 0);
         feeds.insert((node, caller), Rc::downgrade(&feed));
         spawn_local(Feed::keep_pinging(Rc::downgrade(&feed)));
@@ -375,7 +386,7 @@ impl Hub {
         let family = match kind {
             b"message" | b"missed" => Family::Channel,
             b"pmessage" | b"pmissed" => Family::Pattern,
-            b"smessage" | b"sunsubscribe" => Family::Shard,
+            b"smessage" | b"ssubscribe" | b"sunsubscribe" => Family::Shard,
             _ => return None,
         };
         let topic = self.find(&(family, name.to_vec(), user))?;
@@ -384,8 +395,9 @@ impl Hub {
             .borrow()
             .as_ref()
             .filter(|feed| feed.node == node)?;
-        if kind == b"sunsubscribe" {
-            topic.was_ended.notify_one();
+        // The end of an earlier subscription may come before this one's confirmation.
+        if kind.ends_with(b"subscribe") {
+            topic.has_ended.send_replace(kind == b"sunsubscribe");
             return None;
         }
         if kind.ends_with(b"missed") {

@@ -2,8 +2,8 @@
 
 use super::blocking::Blocking;
 use super::plan::attempts_across;
-use crate::clients::Client;
-use crate::cluster::Cluster;
+use crate::clients::{Client, Latch};
+use crate::cluster::{Caller, Cluster};
 use crate::replies::{self, unexpected, unless_error};
 use crate::request::{Attempts, Kind, Origin, Request};
 use foldhash::HashMap;
@@ -16,13 +16,18 @@ use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
 use std::cell::RefCell;
+use std::hash::Hash;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Mutex;
+use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// A client that waits for several lists takes a connection to a node for each.
-pub const LISTS_MAX: usize = 64;
+const LISTS_MAX: usize = 64;
+/// So many clients' pops share a request across slots.
+const POPS_AT_ONCE: usize = 64;
 /// A blocking command whose client has hung up still takes an element that it can get within this time.
 const LAST_CHANCE: Duration = Duration::from_millis(250);
 /// A command for which no node can wait is tried this often.
@@ -31,50 +36,37 @@ const POLL: Duration = Duration::from_millis(50);
 /// The reply, or None if the client hung up first and nothing was popped.
 type Popped = Result<Option<Vec<u8>>, Error>;
 
-/// `BLPOP` and `BRPOP`. It pops from one list at a time, so it never gets two elements.
-pub async fn pop_first(
-    entry: &'static Entry,
-    args: Args<'_>,
+/// Whether it is a `BLPOP` or a `BRPOP` for each of whose lists a node can wait.
+pub fn is_short_pop(entry: &Entry, args: Args) -> bool {
+    entry.split == Some(Split::PopFirst) && entry.keys_in(args).count() <= LISTS_MAX
+}
+
+/// Pops from the first of these lists that has an element, without locks. Of several, it can pass over one that is
+/// filled just then. None if it has popped nothing.
+async fn pop_first(
+    (name, keys): (&[u8], Args<'_>),
     cluster: &Cluster,
     client: &Client,
-    mut origin: Origin,
+    origin: Origin,
 ) -> Popped {
-    let (keys, timeout) = (&args[1..args.len() - 1], args[args.len() - 1]);
-    let first = Blocking::new(entry, Slot::of(keys[0]), &[args[0], keys[0], timeout]);
-    let first = first.ok_or_else(unexpected)?;
-    let Some(wait) = first.wait() else {
-        // The node says what is wrong with the timeout.
-        return first.run(cluster, origin, client.ending.wait()).await;
-    };
-    let end = Instant::now() + wait;
-    let is_left = Keyword::new(args[0]).as_str() == "blpop";
+    let mut has_left = std::pin::pin!(await_departure(client, origin));
+    let is_left = Keyword::new(name).as_str() == "blpop";
+    // A rival may empty a list between the look and the pop.
     loop {
-        let mut has_left = std::pin::pin!(await_departure(client, origin));
         let filled = tokio::select! {
             biased;
-            () = has_left.as_mut() => return Ok(None),
+            () = has_left.as_mut() => None,
             filled = first_filled(keys, cluster, origin) => filled?,
         };
-        if let Some(key) = filled {
-            let pop = Command::write(if is_left { "LPOP" } else { "RPOP" }, key);
-            let pop = Request::new(Slot::of(key), Kind::Write, &pop);
-            let element = send(&pop, pop.attempts(cluster, origin), has_left).await?;
-            if let Some(element) = frames::string(&element) {
-                return Ok(Some(replies::build(false, |it| it.bulks(&[key, element]))));
-            }
+        let Some(key) = filled else { return Ok(None) };
+        let pop = Command::write(if is_left { "LPOP" } else { "RPOP" }, key);
+        let pop = Request::new(Slot::of(key), Kind::Write, &pop);
+        let reply = send(&pop, pop.attempts(cluster, origin), has_left.as_mut()).await?;
+        if let Some(element) = frames::string(&reply) {
+            return Ok(Some(replies::build(false, |it| it.bulks(&[key, element]))));
+        } else if reply.is_empty() || keys.len() == 1 {
+            return Ok(None);
         }
-        let waits = keys
-            .iter()
-            .map(|key| Box::pin(await_element(key, cluster, origin)));
-        tokio::select! {
-            biased;
-            () = client.ending.wait() => return Ok(None),
-            () = sleep_until(end) => {
-                return Ok(Some(replies::build(origin.caller.resp3, |it| it.null_array())));
-            }
-            (found, ..) = select_all(waits) => found?,
-        }
-        origin.arrived = Instant::now();
     }
 }
 
@@ -119,56 +111,233 @@ fn stay_in_place(key: &[u8], timeout: &[u8]) -> Result<Blocking, Error> {
     Ok(blocking.harmless())
 }
 
-/// For each list, the blocked moves that wait for it. Only the first waits at the node, or each new
-/// element would wake them all.
 #[derive(Default)]
-pub struct Lines(RefCell<HashMap<Vec<u8>, Weak<Mutex<()>>>>);
+pub struct Lines {
+    /// For each list, the blocked commands that wait for it. Only the first waits at the node, or each new
+    /// element would wake them all.
+    by_list: Shared<Vec<u8>, Mutex<()>>,
+    pools: Shared<(Caller, Vec<Vec<u8>>), Pool>,
+}
 
-impl Lines {
-    fn of(&self, key: &[u8]) -> Rc<Mutex<()>> {
-        let mut lines = self.0.borrow_mut();
-        if lines.len() == lines.capacity() {
-            lines.retain(|_, line| line.strong_count() > 0);
+/// Each value lasts for as long as somebody uses it.
+struct Shared<K, V>(RefCell<HashMap<K, Weak<V>>>);
+
+impl<K, V> Default for Shared<K, V> {
+    fn default() -> Self {
+        Shared(RefCell::default())
+    }
+}
+
+impl<K: Eq + Hash, V: Default> Shared<K, V> {
+    fn of(&self, key: K) -> Rc<V> {
+        let mut all = self.0.borrow_mut();
+        if all.len() == all.capacity() {
+            all.retain(|_, it| it.strong_count() > 0);
         }
-        lines.get(key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let line = Rc::default();
-            lines.insert(key.to_vec(), Rc::downgrade(&line));
-            line
+        all.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let value = Rc::default();
+            all.insert(key, Rc::downgrade(&value));
+            value
         })
     }
 }
 
-/// Any other blocking command. It is run across slots, where it does not block, until it finds something.
+/// The pops of one set of lists. Each request locks them all, so those that come meanwhile go together.
+#[derive(Default)]
+struct Pool {
+    turn: Arc<Mutex<()>>,
+    /// In the order in which they wait for that.
+    pops: RefCell<Vec<Weak<Pop>>>,
+}
+
+struct Pop {
+    command: Command,
+    has_left: Latch,
+    reply: RefCell<Option<Result<Vec<u8>, Error>>>,
+}
+
+/// A session that is killed is dropped, and has no time to say that it has left.
+struct Presence<'p>(&'p Pop);
+
+impl Drop for Presence<'_> {
+    fn drop(&mut self) {
+        self.0.has_left.set();
+    }
+}
+
+impl Pool {
+    /// As [`send`] does for the command alone.
+    async fn pop(
+        &self,
+        (home, command): (Slot, Command),
+        cluster: &Rc<Cluster>,
+        client: &Client,
+        origin: Origin,
+    ) -> Result<Vec<u8>, Error> {
+        let (has_left, reply) = Default::default();
+        let own = Rc::new(Pop {
+            command,
+            has_left,
+            reply,
+        });
+        self.pops.borrow_mut().push(Rc::downgrade(&own));
+        let _presence = Presence(&own);
+        let mut answered = std::pin::pin!(async {
+            let turn = Rc::new(self.turn.clone().lock_owned().await);
+            if own.reply.borrow().is_none()
+                && let pops = self.unanswered()
+                && pops.len() > 1
+            {
+                // It outlives this session, or the others' elements would be lost with that.
+                let (cluster, turn) = (cluster.clone(), turn.clone());
+                let shared = spawn_local(async move {
+                    pop_together(home, &pops, &cluster, origin).await;
+                    drop(turn);
+                });
+                (shared.await).map_err(|it| Error::Unknown(it.to_string()))?;
+            }
+            if let Some(reply) = own.reply.take() {
+                return reply;
+            }
+            let command = Command::across(home, &[], std::slice::from_ref(&own.command), false);
+            let request = Request::new(home, Kind::Write, &command);
+            send(
+                &request,
+                attempts_across(&request, cluster, origin),
+                own.has_left.wait(),
+            )
+            .await
+        });
+        tokio::select! {
+            biased;
+            () = await_departure(client, origin) => own.has_left.set(),
+            reply = &mut answered => return reply,
+        }
+        answered.await
+    }
+
+    fn unanswered(&self) -> Vec<Rc<Pop>> {
+        let mut pops = self.pops.borrow_mut();
+        pops.retain(|it| it.strong_count() > 0);
+        let is_wanted = |it: &Rc<Pop>| it.reply.borrow().is_none() && !it.has_left.is_set();
+        Vec::from_iter(
+            pops.iter()
+                .filter_map(Weak::upgrade)
+                .filter(is_wanted)
+                .take(POPS_AT_ONCE),
+        )
+    }
+}
+
+/// If one of their clients leaves before it has run, or it is refused, they stay unanswered.
+async fn pop_together(home: Slot, pops: &[Rc<Pop>], cluster: &Cluster, origin: Origin) {
+    let commands = Vec::from_iter(pops.iter().map(|it| it.command.clone()));
+    let command = Command::across(home, &[], &commands, true);
+    let request = Request::new(home, Kind::Write, &command);
+    let any_has_left =
+        async { _ = select_all(pops.iter().map(|it| Box::pin(it.has_left.wait()))).await };
+    let outcome = send(
+        &request,
+        attempts_across(&request, cluster, origin),
+        any_has_left,
+    )
+    .await;
+    let mut items = outcome.iter().filter_map(|it| frames::items(it)).flatten();
+    for pop in pops {
+        *pop.reply.borrow_mut() = match &outcome {
+            Ok(_) | Err(Error::Server(_)) => items.next().map(|it| unless_error(it.to_vec())),
+            Err(error) => Some(Err(error.clone())),
+        };
+    }
+}
+
+impl Lines {
+    async fn await_element(
+        &self,
+        key: &[u8],
+        cluster: &Cluster,
+        origin: Origin,
+    ) -> Result<(), Error> {
+        let (blocked, line) = (
+            cluster.counters.blocked.raise(),
+            self.by_list.of(key.to_vec()),
+        );
+        let _first = line.lock().await;
+        drop(blocked);
+        await_element(key, cluster, origin).await
+    }
+}
+
+/// The command is run across slots, where it does not block, until it finds something. So it sees all its keys at
+/// one instant.
 pub async fn block_across(
     entry: &'static Entry,
     args: Args<'_>,
-    (cluster, lines): (&Cluster, &Lines),
+    (cluster, lines): (&Rc<Cluster>, &Lines),
     client: &Client,
     mut origin: Origin,
 ) -> Popped {
-    let source = entry.keys_in(args).next().ok_or_else(unexpected)?;
-    let home = Slot::of(source);
+    let (keys, is_pop) = (
+        Vec::from_iter(entry.keys_in(args)),
+        is_short_pop(entry, args),
+    );
+    let home = Slot::of(keys.first().ok_or_else(unexpected)?);
+    if is_pop {
+        let first = Blocking::new(entry, home, &[args[0], keys[0], args[args.len() - 1]]);
+        // The node says what is wrong with the timeout.
+        if let Some(first) = first.filter(|it| it.wait().is_none()) {
+            return first.run(cluster, origin, client.ending.wait()).await;
+        }
+    }
     let mut blocking = Blocking::new(entry, home, args).ok_or_else(unexpected)?;
     blocking.pin_stream_ends(cluster, origin).await?;
     let end = Instant::now() + blocking.wait().unwrap_or_default();
     let command = Command::across(home, &[], &[blocking.waiting_for(POLL)], false);
     let request = Request::new(home, Kind::of(entry.writes), &command);
+    let lists = match entry.split {
+        _ if is_pop => &keys[..],
+        Some(Split::Move) => &keys[..1],
+        _ => &[],
+    };
+    let pool = is_pop.then(|| {
+        let mut names = Vec::from_iter(keys.iter().map(|it| it.to_vec()));
+        names.sort_unstable();
+        lines.pools.of((origin.caller, names))
+    });
     loop {
-        let attempts = attempts_across(&request, cluster, origin);
-        let reply = send(&request, attempts, await_departure(client, origin)).await?;
-        if reply.is_empty() || !frames::is_nil(&reply) {
-            return Ok(Some(reply).filter(|it| !it.is_empty()));
+        let is_trade = !is_pop || cluster.home.has_trades();
+        if is_pop {
+            // An element of the first list is the right one whatever the others hold.
+            let unlocked = if is_trade { &lists[..1] } else { lists };
+            if let Some(reply) = pop_first((args[0], unlocked), cluster, client, origin).await? {
+                return Ok(Some(reply));
+            }
+        }
+        if is_trade {
+            let reply = match &pool {
+                Some(pool) => {
+                    pool.pop((home, blocking.waiting_for(POLL)), cluster, client, origin)
+                        .await?
+                }
+                None => {
+                    let attempts = attempts_across(&request, cluster, origin);
+                    send(&request, attempts, await_departure(client, origin)).await?
+                }
+            };
+            if reply.is_empty() || !frames::is_nil(&reply) {
+                return Ok(Some(reply).filter(|it| !it.is_empty()));
+            }
         }
         let filled = async {
-            let blocked = cluster.counters.blocked.raise();
-            if entry.split != Some(Split::Move) {
+            if lists.is_empty() {
+                let _blocked = cluster.counters.blocked.raise();
                 sleep(POLL).await;
                 return Ok(());
             }
-            let line = lines.of(source);
-            let _first = line.lock().await;
-            drop(blocked);
-            await_element(source, cluster, origin).await
+            let waits = lists
+                .iter()
+                .map(|it| Box::pin(lines.await_element(it, cluster, origin)));
+            select_all(waits).await.0
         };
         tokio::select! {
             biased;

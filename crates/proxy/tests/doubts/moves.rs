@@ -364,3 +364,166 @@ fn a_move_that_stays_in_doubt_says_so_and_is_whole_or_undone() {
         assert_eq!(rig.settled(), expected, "{fates:?}");
     });
 }
+
+/// Another client's `change` runs just before the proxy's request with this number, or else after the command.
+/// Returns the command's reply.
+fn reply_around(number: usize, [setup, change, command]: [&'static str; 3]) -> String {
+    let (gate, requests) = (Gate::default(), AtomicUsize::new(0));
+    let at_node = gate.clone();
+    let rig = Rig::with_trades(LONG_TIMEOUT, move |request, _| {
+        if (request.contains("high") || request.contains("low"))
+            && requests.fetch_add(1, SeqCst) >= number
+        {
+            at_node.pass();
+        }
+        RUN.into()
+    });
+    rig.node.port.ask(setup);
+    std::thread::scope(|scope| {
+        let mut client = rig.connect();
+        let reply = scope.spawn(move || client.ask(command, 1));
+        eventually(|| gate.0[0].load(SeqCst) || reply.is_finished());
+        rig.node.port.ask(change);
+        gate.open();
+        reply.join().unwrap()
+    })
+}
+
+#[test]
+fn a_pop_passes_over_no_list_that_is_filled_meanwhile() {
+    for_each(0..4, |number| {
+        let reply = reply_around(
+            number,
+            [
+                "RPUSH low old",
+                "RPUSH high urgent;LPUSH low new",
+                "BLPOP high low 60",
+            ],
+        );
+        assert!(
+            reply.ends_with("urgent") || reply.ends_with("old"),
+            "{reply}"
+        );
+    });
+}
+
+/// The first worker's request is held up while three more come. One of those leaves during their shared request.
+#[test]
+fn pops_share_a_request_and_it_takes_no_job_for_a_worker_that_has_left() {
+    let gates = [(); 2].map(|()| Gate::default());
+    let [first, shared] = gates.clone();
+    let rig = Rig::with_trades(LONG_TIMEOUT, move |request, _| {
+        let pops = request.matches("BLPOP").count();
+        (pops > 0).then(|| gates[0].pass());
+        if pops > 1 && !gates[1].is_open() {
+            "-TRYAGAIN"
+        } else {
+            RUN
+        }
+        .into()
+    });
+    rig.node.port.ask("RPUSH low 0 1 2 3");
+    let mut workers = Vec::from_iter((1..=4).map(|number| {
+        let mut worker = rig.connect();
+        worker.ask("BLPOP high low 60", 0);
+        eventually(|| count(&rig.seen(), "LLEN") == number);
+        sleep(Duration::from_millis(300));
+        worker
+    }));
+    let await_pops = |count| {
+        eventually(|| {
+            rig.seen()
+                .last()
+                .is_some_and(|it| it.matches("BLPOP").count() == count)
+        })
+    };
+    first.open();
+    await_pops(3);
+    workers.remove(1);
+    await_pops(2);
+    shared.open();
+    for (job, worker) in workers.iter_mut().enumerate() {
+        assert_eq!(worker.ask("PING", 2), format!("*2 $3 low $1 {job} +PONG"));
+    }
+    assert_eq!(rig.node.port.ask("LLEN low"), ":1");
+}
+
+#[test]
+fn killing_the_worker_that_sent_a_shared_request_costs_no_other_its_job() {
+    let gates = [(); 2].map(|()| Gate::default());
+    let [first, shared] = gates.clone();
+    let rig = Rig::with_trades(LONG_TIMEOUT, move |request, earlier| {
+        let is_shared = |it: &str| it.matches("BLPOP").count() > 1;
+        if earlier.iter().any(|it| is_shared(it)) {
+            gates[1].pass();
+        } else if is_shared(request) {
+            return RUN_AND_HANG_UP.into();
+        } else if request.contains("BLPOP") {
+            gates[0].pass();
+        }
+        RUN.into()
+    });
+    rig.node.port.ask("RPUSH low 0 1 2 3");
+    let mut workers = Vec::from_iter((1..=3).map(|number| {
+        let mut worker = rig.connect();
+        assert_eq!(
+            worker.ask("CLIENT ID;BLPOP high low 60", 1),
+            format!(":{number}")
+        );
+        eventually(|| count(&rig.seen(), "LLEN") == number);
+        sleep(Duration::from_millis(300));
+        worker
+    }));
+    first.open();
+    shared.await_arrival();
+    assert_eq!(rig.connect().ask("CLIENT KILL ID 2", 1), ":1");
+    shared.open();
+    assert_eq!(workers[2].ask("PING", 2), "*2 $3 low $1 2 +PONG");
+    assert_eq!(rig.node.port.ask("LLEN low"), ":1");
+}
+
+#[test]
+fn a_read_of_several_streams_begins_in_all_of_them_at_one_instant() {
+    let change = "XADD high 2-0 n first;XADD low 2-0 n second";
+    let reply = reply_around(
+        1,
+        [
+            "XADD low 1-0 n old",
+            change,
+            "XREAD BLOCK 60000 STREAMS high low $ $",
+        ],
+    );
+    assert!(
+        reply.contains("first") && reply.contains("second"),
+        "{reply}"
+    );
+}
+
+#[test]
+fn a_pop_whose_element_a_rival_has_taken_tries_its_other_lists_however_late_it_is() {
+    let script = |request: &str, earlier: &[String]| match request {
+        "LLEN high" if count(earlier, "LLEN high") == 0 => {
+            sleep(Duration::from_millis(20));
+            ":1".into()
+        }
+        _ => RUN.into(),
+    };
+    for has_trades in [true, false] {
+        let rig = Rig::start(LONG_TIMEOUT, None, None, has_trades, Box::new(script));
+        rig.node.port.ask("RPUSH low job");
+        assert_eq!(
+            rig.connect().ask("BLPOP high low 0.001", 1),
+            "*2 $3 low $3 job"
+        );
+    }
+}
+
+#[test]
+fn a_pop_across_slots_takes_every_timeout_that_a_node_takes() {
+    let rig = Rig::with_trades(LONG_TIMEOUT, |_, _| RUN.into());
+    for timeout in ["0x1", "-0.0001", "1e0"] {
+        rig.node.port.ask("RPUSH low job");
+        let reply = rig.connect().ask(&format!("BLPOP high low {timeout}"), 1);
+        assert_eq!(reply, "*2 $3 low $3 job", "{timeout}");
+    }
+}

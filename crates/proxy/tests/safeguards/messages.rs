@@ -11,7 +11,7 @@ const UNGUARDED: [(&str, &str, &str); 4] = [
     ("FLUSHALL", "FLUSHALL", "+OK"),
     ("CONFIG SET disk-rate 1", "CONFIG SET", "+OK"),
     ("SCRIPT FLUSH", "SCRIPT FLUSH", "+OK"),
-    ("PUBLISH news 1", "PUBLISH", ":0"),
+    ("PUBLISH news 1", "PUBLISH", "-INDOUBT"),
 ];
 
 #[test]
@@ -20,7 +20,7 @@ fn a_lost_attempt_is_fenced_before_its_command_is_answered() {
         let rig = Rig::new(1, move |it| {
             (it.command.contains(text) && it.repeats == 0).then(|| it.hang_up())?
         });
-        assert_eq!(rig.connect().ask(command, 1), reply);
+        assert_eq!(rig.connect().ask(command, 1).split(' ').next(), Some(reply));
         let (lost, fences) = (rig.await_request(text, 0), rig.seen("CLIENT FENCE"));
         let [own, later] = [true, false].map(|is_own| {
             let mut fences = fences.iter();
@@ -101,7 +101,7 @@ fn a_node_is_told_of_the_map_that_shows_a_death_before_it_gets_the_next_message(
             client.ask(&format!("PUBLISH {} lost", rig.name_at(0)), 0);
             rig.await_request("lost", 0);
             rig.declare_dead(0);
-            assert_eq!(client.read(1), ":0");
+            assert!(client.read(1).starts_with("-INDOUBT"));
             client.ask(&next, replies);
             let mut seen = rig.seen("");
             let at = (seen.iter()).rposition(|it| it.command.contains(&(rig.name_at(1) + " 2")));
@@ -163,7 +163,11 @@ fn a_message_that_a_dead_node_may_have_sent_is_answered_once_every_node_knows_of
                 true => rig.declare_dead(2),
                 false => rig.keep_behind(None),
             }
-            assert!(!client.read(1).starts_with('-'), "{request}");
+            let reply = client.read(1);
+            match request.starts_with("PUBLISH") {
+                true => assert!(reply.contains("gone out once or never will"), "{reply}"),
+                false => assert!(!reply.starts_with('-'), "{request}"),
+            }
         }
     }
 }
@@ -257,7 +261,10 @@ fn a_message_is_passed_on_once_although_two_nodes_deliver_it() {
     deliver(&rig.await_request("subscribe name", 0), 7, 2);
     assert_eq!(subscriber.read(1), format!("*3 +message +{channel} +7.2"));
     rig.declare_dead(0);
-    let feed = rig.await_request("subscribe name", 1);
+    assert!(subscriber.is_closed_by_the_proxy());
+    let mut subscriber = rig.connect();
+    subscriber.ask(&format!("SUBSCRIBE {channel}"), 1);
+    let feed = rig.seen("subscribe name").pop().unwrap();
     deliver(&feed, 7, 2);
     deliver(&feed, 8, 1);
     assert_eq!(subscriber.read(1), format!("*3 +message +{channel} +8.1"));
@@ -303,24 +310,45 @@ fn a_subscriber_that_is_being_closed_does_not_get_its_channel_back() {
     assert!(!heard.contains("message"), "it has heard more: {heard}");
 }
 
-/// A sharded channel's messages have no stamps, and reach only one node.
 #[test]
-fn a_subscriber_stays_if_no_message_can_come_twice() {
-    for (prefix, has_heard_one) in [("", false), ("s", true)] {
+fn a_subscriber_is_closed_if_its_node_dies() {
+    for command in ["SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE"] {
         let rig = Rig::new(2, |_| None);
-        let (mut subscriber, channel) = (rig.connect(), rig.name_at(0));
-        let push = |number| push(&format!("{prefix}message"), &channel, number);
-        subscriber.ask(&format!("{prefix}subscribe {channel}"), 1);
-        if has_heard_one {
-            rig.await_request("subscribe name", 0).write(&push(1));
-            assert!(subscriber.read(1).ends_with("+1"));
-        }
+        let mut subscriber = rig.connect();
+        subscriber.ask(&format!("{command} {}", rig.name_at(0)), 1);
         rig.declare_dead(0);
-        let feed = rig.await_request("subscribe name", 1);
-        for number in 2..4 {
-            feed.write(&push(number));
-            assert!(subscriber.read(1).ends_with(&format!("+{number}")));
-        }
+        assert!(subscriber.is_closed_by_the_proxy(), "{command}");
+    }
+}
+
+#[test]
+fn a_sharded_subscriber_is_closed_if_its_slot_moves_but_not_for_an_earlier_subscriptions_end() {
+    let notice = |kind| String::from_utf8(push(kind, "news", 0)).unwrap();
+    let rig = Rig::new(1, move |it| {
+        (it.command == "ssubscribe news")
+            .then(|| notice("sunsubscribe") + notice("ssubscribe").trim_end())
+    });
+    let mut subscriber = rig.connect();
+    subscriber.ask("SSUBSCRIBE news", 1);
+    assert!(subscriber.ask("PING", 1).contains("pong"));
+    (rig.await_request("ssubscribe", 0)).write(notice("sunsubscribe").as_bytes());
+    assert!(subscriber.is_closed_by_the_proxy());
+}
+
+#[test]
+fn nothing_that_waits_for_a_killed_clients_write_goes_ahead_of_it() {
+    for next in ["PUBLISH news", "EVAL publish 1", "BLPOP jobs"] {
+        let rig = Rig::new(1, |it| {
+            it.command
+                .contains("stuck")
+                .then(|| "-TRYAGAIN later".into())
+        });
+        let (mut client, mut admin) = (rig.connect(), rig.connect());
+        client.ask(&format!("{next} 1;SET a stuck;{next} 2.5"), 1);
+        rig.await_request("stuck", 0);
+        assert_eq!(admin.ask("CLIENT KILL ID 1", 1), ":1");
+        admin.ask(&format!("{next} 3"), 1);
+        assert!(rig.seen(&format!("{next} 2.")).is_empty(), "{next}");
     }
 }
 

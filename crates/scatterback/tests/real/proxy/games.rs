@@ -182,42 +182,10 @@ fn a_recovery_causes_no_noscript() {
 }
 
 #[test]
-fn subscriptions_are_renewed_after_their_node_dies() {
+fn subscribers_are_closed_when_their_node_dies_and_can_subscribe_again() {
     let mut fixture = Fixture::start_with_fixed_slots(Settings::default());
     let proxy = Proxy::start(&fixture, "");
     let (mut line, (name, _)) = (proxy.connect(), fixture.key_on("node-1"));
-    let [mut plain, mut sharded, mut by_pattern] = [(); 3].map(|()| proxy.connect());
-    assert_eq!(
-        plain.ask(&format!("SUBSCRIBE {name};PING")),
-        format!("*3 subscribe {name} :1 *2 pong ")
-    );
-    assert!(plain.ask("GET a").starts_with("-ERR Can't execute 'get'"));
-    assert!(
-        sharded
-            .ask(&format!("HELLO 3;SSUBSCRIBE {name};GET a"))
-            .ends_with(&format!(">3 ssubscribe {name} :1 _"))
-    );
-    by_pattern.ask(&format!("PSUBSCRIBE {{{name}}}*"));
-    line.ask(&format!("SUBSCRIBE {name};RESET"));
-    assert_eq!(
-        line.ask(&format!("PUBSUB NUMSUB {name};PUBSUB CHANNELS")),
-        format!("*2 {name} :1 *1 {name}")
-    );
-
-    let mut publish_to_all = |text: &str| {
-        let replies = line.ask(&format!(
-            "PUBLISH {name} {text};SPUBLISH {name} {text};PUBLISH {{{name}}}2 {text}"
-        ));
-        assert_eq!(replies, ":1 :1 :1");
-        assert_eq!(plain.read(1), format!("*3 message {name} {text}"));
-        assert_eq!(sharded.read(1), format!(">3 smessage {name} {text}"));
-        assert_eq!(
-            by_pattern.read(1),
-            format!("*4 pmessage {{{name}}}* {{{name}}}2 {text}")
-        );
-    };
-    publish_to_all("before");
-    fixture.cluster.kill(&["node-1"]).unwrap();
     let await_subscribers = |count| {
         eventually("the nodes have so many subscriptions", || {
             let counts = proxy.connect().ask(&format!(
@@ -231,8 +199,41 @@ fn subscriptions_are_renewed_after_their_node_dies() {
             }
         })
     };
-    await_subscribers(1);
-    publish_to_all("after");
+    let mut subscribe_and_hear = |text: &str| {
+        let [mut plain, mut sharded, mut by_pattern] = [(); 3].map(|()| proxy.connect());
+        assert_eq!(
+            plain.ask(&format!("SUBSCRIBE {name};PING")),
+            format!("*3 subscribe {name} :1 *2 pong ")
+        );
+        assert!(plain.ask("GET a").starts_with("-ERR Can't execute 'get'"));
+        assert!(
+            sharded
+                .ask(&format!("HELLO 3;SSUBSCRIBE {name};GET a"))
+                .ends_with(&format!(">3 ssubscribe {name} :1 _"))
+        );
+        by_pattern.ask(&format!("PSUBSCRIBE {{{name}}}*"));
+        line.ask(&format!("SUBSCRIBE {name};RESET"));
+        assert_eq!(
+            line.ask(&format!("PUBSUB NUMSUB {name};PUBSUB CHANNELS")),
+            format!("*2 {name} :1 *1 {name}")
+        );
+        await_subscribers(1);
+        let replies = line.ask(&format!(
+            "PUBLISH {name} {text};SPUBLISH {name} {text};PUBLISH {{{name}}}2 {text}"
+        ));
+        assert_eq!(replies, ":1 :1 :1");
+        assert_eq!(plain.read(1), format!("*3 message {name} {text}"));
+        assert_eq!(sharded.read(1), format!(">3 smessage {name} {text}"));
+        assert_eq!(
+            by_pattern.read(1),
+            format!("*4 pmessage {{{name}}}* {{{name}}}2 {text}")
+        );
+        [plain, sharded, by_pattern]
+    };
+    let subscribers = subscribe_and_hear("before");
+    fixture.cluster.kill(&["node-1"]).unwrap();
+    assert_eq!(subscribers.map(|mut it| it.await_close()), [0; 3]);
+    let [mut plain, sharded, by_pattern] = subscribe_and_hear("after");
     assert_eq!(
         plain.ask("UNSUBSCRIBE;PING"),
         format!("*3 unsubscribe {name} :0 +PONG")
