@@ -20,6 +20,6 @@ These were mended with it:
 - `XREAD` looked up each `$` by itself, and could return the first of two entries and never the second. `XREADGROUP` had its `$` replaced too, where a node gives an error.
 - An attempt could see a worker's close before the session did, and the worker was sent `-LATE`. `a_worker_that_has_hung_up_during_an_outage_takes_no_later_job` failed once that way. It is unchanged.
 
-**Cost.** FIGURES
+**Cost.** With `BRPOP` of three lists, jobs in the first list go as before. From the last, one worker takes 300 a second where it took 930, and 16 workers 1,800 where they took 4,000. These are single runs of the tests' build on a busy machine.
 
 **Tests.** In the proxy's `doubts/moves.rs`: `a_pop_whose_element_a_rival_has_taken_tries_its_other_lists_however_late_it_is`, `a_pop_passes_over_no_list_that_is_filled_meanwhile` and those near them. In the port's tests: `a_proxys_wait_for_an_element_breaks_no_watch`.

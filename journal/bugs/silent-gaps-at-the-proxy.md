@@ -17,4 +17,4 @@
 **Cost.** Each stop or death of a node closes the subscribers that had a channel there, and a program that never reconnects must learn to. Publishers see an error at a failure.
 A message that dies with its *publisher's* node is still lost with no notice to subscribers, as at a node.
 
-**Tests.** `a_subscriber_is_closed_if_its_node_dies` and `a_sharded_subscriber_is_closed_if_its_slot_moves_but_not_for_an_earlier_subscriptions_end` in the proxy's `safeguards/messages.rs`. [Six older tests](../changed-fault-tests/closed-subscribers.md) demanded the silence.
+**Tests.** `a_subscriber_is_closed_if_its_node_dies` and `a_sharded_subscriber_is_closed_if_its_slot_moves_but_not_for_an_earlier_subscriptions_end` in the proxy's `safeguards/messages.rs`. [Seven older tests](../changed-fault-tests/closed-subscribers.md) demanded the silence.

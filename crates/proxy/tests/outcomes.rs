@@ -303,7 +303,11 @@ fn a_watch_that_is_too_large_fails_the_transaction() {
 #[test]
 fn a_message_that_may_have_gone_out_is_never_published_again() {
     let rig = Rig::in_turn(&["-TRYAGAIN", HANG_UP, ":5"]);
-    assert_eq!(rig.connect().ask("PUBLISH news hello", 1), ":0");
+    assert!(
+        rig.connect()
+            .ask("PUBLISH news hello", 1)
+            .starts_with("-INDOUBT")
+    );
     assert_eq!(rig.seen().len(), 2);
 }
 
