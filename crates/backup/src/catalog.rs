@@ -79,7 +79,10 @@ impl Stored {
 
 impl Catalog {
     /// Adds a file that this process is about to write.
-    pub fn begin(&mut self, key: Key, header: Header) {
+    pub fn begin(&mut self, key: Key, mut header: Header) {
+        // A damaged head goes when its copy is whole, but must not be forgotten (rule: proof-of-end).
+        header.is_replacement = (self.of_segment(key.log, key.segment))
+            .any(|(_, it)| it.replica().is_some_and(Replica::may_have_been_head));
         let stored = Stored {
             header: Some(header),
             replica: None,
@@ -131,6 +134,7 @@ impl Catalog {
             state,
             // A linked file may have the digest of the log that wrote it.
             has_digest: header.digest_length > 0 && header.log == key.log,
+            is_replacement: header.is_replacement,
         });
         header.records_start()
     }
@@ -170,6 +174,7 @@ impl Catalog {
             segment,
             state: ReplicaState::Damaged,
             has_digest: false,
+            is_replacement: false,
         });
         true
     }

@@ -64,6 +64,9 @@ pub struct Header {
     /// None in a copy.
     #[n(6)]
     pub head: Option<HeadHeader>,
+    /// A copy that was begun beside another file of its segment, which may have been a head.
+    #[cbor(n(7), default)]
+    pub is_replacement: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -279,6 +282,7 @@ impl Header {
             cluster,
             log: key.log,
             segment: key.segment,
+            is_replacement: false,
             digest_length: digest.len() as u32,
             digest_checksum: checksum(digest),
             head,

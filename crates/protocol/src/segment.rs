@@ -193,6 +193,9 @@ pub struct Replica {
     pub state: ReplicaState,
     #[n(2)]
     pub has_digest: bool,
+    /// It was made while its backup had another file of this segment, which may since be gone.
+    #[cbor(n(3), default)]
+    pub is_replacement: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -251,6 +254,11 @@ impl From<SegmentInfo> for DurableMark {
 }
 
 impl Replica {
+    /// Whether its backup may have opened this segment as a head (rule: proof-of-end).
+    pub fn may_have_been_head(&self) -> bool {
+        self.state != ReplicaState::Copy || self.has_digest || self.is_replacement
+    }
+
     /// Whether it should hold these bytes. An open replica may run past them, so only a read can
     /// tell.
     pub fn covers(&self, wanted: &SegmentInfo) -> bool {

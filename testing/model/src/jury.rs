@@ -13,6 +13,8 @@ use stateright::{Model, Property};
 
 pub const KEPT: &str = "every end that votes prove has the saved write";
 pub const KEPT_ON_DISKS: &str = "so has every end that rebooted nodes prove, two with old disks";
+pub const KEPT_BESIDE_BLANKS: &str =
+    "so has every end that they prove with any number of empty disks";
 pub const FRESH: &str = "no new owner answers while the master's lease runs";
 pub const PROVABLE: &str = "an end can be proven without the master and any two nodes";
 pub const UNAIDED: &str = "the last head is in use, with no help from a backup or the coordinator";
@@ -62,6 +64,12 @@ pub enum Flaw {
     IgnoreLaterJury,
     /// A later head that is closed and empty shows nothing.
     IgnoreEmptyClose,
+    /// An empty disk shows that its node has opened no later head.
+    BlankDiskRemembers,
+    /// A spare speaks for its head although it has a later one, if that is open and empty.
+    EmptyHeadIsPassedOver,
+    /// A spare that still has its seat needs no disk, whatever it was told.
+    ToldSpareNeedsNoDisk,
     LeaseFromTwo,
     LeaseFromNewJuryAlone,
     WaitForEarliestGrant,
@@ -203,6 +211,34 @@ impl Juries {
             false => holders != 0 && believed & whole == 0,
         };
         is_short && !has(state.write_in_digest, head) && believed & state.those(shows_more) == 0
+    }
+
+    /// Every disk that would show the write, or that the log went on, is empty, damaged or away. All
+    /// others are there, and every spare has its seat, since less could only prove fewer ends.
+    fn loses_write_beside_blanks(&self, state: &State, head: u8) -> bool {
+        let shows_more = |it: &Node| it.closed >> head > 0 || it.has_write >> head > 0;
+        let kept = !state.those(shows_more);
+        !has(state.write_in_digest, head)
+            && kept & state.those(|it| has(it.opened, head)) != 0
+            && self.is_remembered(state, head, kept)
+    }
+
+    fn is_remembered(&self, state: &State, head: u8, kept: Set) -> bool {
+        let by_disk = |it: &Node| {
+            let first_later = (head + 1..=state.head).find(|&later| has(it.opened, later));
+            has(it.backup_of, head)
+                || self.has(Flaw::EmptyHeadIsPassedOver)
+                || first_later.is_none_or(|later| self.is_remembered(state, later, kept))
+        };
+        let by_seat = |it: &Node| {
+            !has(it.backup_of, head) && (it.told <= head || self.has(Flaw::ToldSpareNeedsNoDisk))
+        };
+        let disks = match self.has(Flaw::BlankDiskRemembers) {
+            true => kept | state.those(|it| !has(it.backup_of, head)),
+            false => kept,
+        };
+        let sure = state.those(by_disk) & disks | state.those(by_seat);
+        (state.jury(head) & sure).count_ones() > self.spares[usize::from(head)]
     }
 
     fn may_answer_elsewhere(&self, state: &State, head: u8, now: u8) -> bool {
@@ -406,6 +442,10 @@ impl Model for Juries {
                         silent().any(|it| model.loses_write_after_reboots(state, head, old, it))
                     })
                 };
+                !state.is_saved || !model.possible_ends(state).any(loses)
+            }),
+            Property::<Self>::always(KEPT_BESIDE_BLANKS, |model, state| {
+                let loses = |head| model.loses_write_beside_blanks(state, head);
                 !state.is_saved || !model.possible_ends(state).any(loses)
             }),
             Property::<Self>::always(FRESH, |model, state| {

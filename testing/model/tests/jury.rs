@@ -1,5 +1,7 @@
 use scatterback_model::jury::Watched::{Renewal, Write};
-use scatterback_model::jury::{FRESH, Flaw, Juries, KEPT, KEPT_ON_DISKS, PROVABLE};
+use scatterback_model::jury::{
+    FRESH, Flaw, Juries, KEPT, KEPT_BESIDE_BLANKS, KEPT_ON_DISKS, PROVABLE,
+};
 use stateright::{Checker, HasDiscoveries, Model};
 
 const THREADS: usize = 4;
@@ -9,6 +11,7 @@ fn any_three_jurors_keep_writes_and_leases_safe() {
     for (nodes, spares, watches) in [
         (8, &[2, 2][..], Write),
         (5, &[2, 2, 2], Write),
+        (6, &[1, 1, 0], Write),
         (5, &[0, 2, 1], Write),
         (5, &[1, 0, 2], Write),
         (5, &[2, 2], Renewal),
@@ -49,6 +52,9 @@ fn each_flaw_of_a_jury_has_a_counterexample() {
         (RebootedShortest, &[2, 2], KEPT_ON_DISKS),
         (IgnoreLaterJury, &[1, 1, 0], KEPT_ON_DISKS),
         (IgnoreEmptyClose, &[1, 0, 0], KEPT_ON_DISKS),
+        (BlankDiskRemembers, &[2, 2], KEPT_BESIDE_BLANKS),
+        (ToldSpareNeedsNoDisk, &[2, 2], KEPT_BESIDE_BLANKS),
+        (EmptyHeadIsPassedOver, &[1, 1, 0], KEPT_BESIDE_BLANKS),
         (SealIsIgnored, &[2], FRESH),
         (LeaseFromTwo, &[2], FRESH),
         (WaitForEarliestGrant, &[2], FRESH),

@@ -189,6 +189,12 @@ listed_enum! {
         SeatOutlivesNotice,
         /// A spare's empty disk shows that it has opened no later head (rule: proof-of-end).
         EmptySpareVotes,
+        /// A later head that is open and empty is taken for the last (rule: proof-of-end).
+        EmptyHeadIsPassedOver,
+        /// A damaged head's file is freed above the min open segment (rule: proof-of-end).
+        DamagedHeadIsFreed,
+        /// The copy that replaces a damaged head passes for one of a side segment (rule: proof-of-end).
+        RepairForgetsHead,
         /// One rack may hold three jurors (rule: any-three-jurors).
         JuryIgnoresRacks,
         /// New owners wait only for the earliest of the jurors' grants (rule: wait-out-the-lease).

@@ -201,6 +201,7 @@ mod tests {
                 segment: segment(b"abc"),
                 state,
                 has_digest: true,
+                is_replacement: false,
             };
             let found = watermark(Some(&replica), is_open, durability).map(|it| it.is_final);
             assert_eq!(found, is_final, "{replica:?} {is_open} {durability:?}");

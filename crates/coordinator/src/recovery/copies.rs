@@ -140,6 +140,7 @@ impl Copies {
                 segment: report.segment,
                 state: ReplicaState::Copy,
                 has_digest: !transfer.order.digest.is_empty(),
+                is_replacement: false,
             };
             replica_map.add(report.backup, report.stamp, replica);
         } else {

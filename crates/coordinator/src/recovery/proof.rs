@@ -12,6 +12,7 @@ use scatterback_protocol::segment::{
     Custody, DurableMark, OpenHead, ReadOnly, Replica, ReplicaState, SegmentInfo, Spare,
 };
 use scatterback_protocol::{Addr, COPIES, NodeId, SegmentId, Time};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// An end that holds every saved write. There may be several: they differ only in unsaved ones.
@@ -290,9 +291,8 @@ fn vote(
 /// Whether no juror is silent that could show that the log went on from this head. Three have that
 /// on their disks, so an operator who vouches for the disks can stand in for two.
 fn has_jury_answered(replica_map: &ReplicaMap, terms: &OpenHead, restarted: Restarted) -> bool {
-    let spares = terms.spares.iter().map(|it| &it.node);
-    let jurors = terms.backups.iter().chain(spares);
-    let silent = jurors.filter(|&&it| !replica_map.has_answered(it)).count();
+    let silent = jurors(terms).filter(|&it| !replica_map.has_answered(it));
+    let silent = silent.count();
     silent == 0 || restarted == Restarted::Confirmed && silent < COPIES
 }
 
@@ -340,28 +340,71 @@ fn may_only_look_empty(
         && never_got_it.count() == 0
 }
 
-/// How many jurors would show it if they had given this head up. An empty or damaged disk would not,
-/// and three of those could hide that two replaced backups have an old head.
-fn disks_that_remember(
+/// Whether some juror would show it if a later head had counted, however many disks are empty or damaged.
+///
+/// Three jurors give a head up, so one of them is among any all but two. A backup shows that by its close,
+/// but a spare only by a later head, which may have been left while it was empty. So a spare speaks for
+/// this head only if the same can be said of the first later head that it has.
+fn would_be_remembered(
     replica_map: &ReplicaMap,
     (id, terms): (SegmentId, &OpenHead),
     restarted: Restarted,
-) -> usize {
-    let backups = open_replicas(replica_map, id).filter(|(answer, _, head)| {
-        head.custody != Custody::Rebooted && terms.backups.contains(&answer.node)
-    });
+) -> bool {
+    let mut may_have_helped = BTreeMap::new();
+    let later = (replica_map.replicas()).take_while(|(_, it)| it.segment.id > id);
+    let later = Vec::from_iter(later.filter(|(_, it)| it.may_have_been_head()));
+    for files in later.chunk_by(|(_, one), (_, other)| one.segment.id == other.segment.id) {
+        let mut open = open_replicas(replica_map, files[0].1.segment.id);
+        let is_last = open.next().is_some_and(|(_, head, terms)| {
+            // Only the min open segment ever passes a head that takes no writes.
+            terms.backups.len() < COPIES
+                || jury_remembers(replica_map, (head.id, terms), &may_have_helped, restarted)
+                || Mutant::EmptyHeadIsPassedOver.is_on()
+        });
+        may_have_helped.extend(files.iter().map(|(answer, _)| (answer.node, !is_last)));
+    }
+    jury_remembers(replica_map, (id, terms), &may_have_helped, restarted)
+}
+
+/// Whether all but two jurors show that they have not helped any head past this one. `may_have_helped` says
+/// that of each node that has a later head.
+fn jury_remembers(
+    replica_map: &ReplicaMap,
+    (id, terms): (SegmentId, &OpenHead),
+    may_have_helped: &BTreeMap<NodeId, bool>,
+    restarted: Restarted,
+) -> bool {
+    let is_sure = |node: NodeId| {
+        let mut open = open_replicas(replica_map, id);
+        open.any(|(answer, _, head)| answer.node == node && head.custody != Custody::Rebooted)
+            || never_got(replica_map, node, id)
+    };
     let remembers = |spare: &&Spare| {
-        let mut later = (replica_map.replicas()).take_while(|(_, it)| it.segment.id > id);
-        let is_harmed = |it: &Replica| {
-            it.state == ReplicaState::Damaged || it.state == ReplicaState::Copy && it.has_digest
-        };
         let since = replica_map.answer(spare.node).and_then(|it| it.disk_since);
         since.is_some_and(|it| it <= spare.incarnation || Mutant::EmptySpareVotes.is_on())
-            && !later.any(|(answer, it)| answer.node == spare.node && is_harmed(it))
+            && may_have_helped.get(&spare.node) != Some(&true)
             // A spare that is sure needs no disk.
             || vote(replica_map, **spare, (id, terms), restarted).is_some()
     };
-    backups.count() + terms.spares.iter().filter(remembers).count()
+    let backups = terms.backups.iter().filter(|&&it| is_sure(it)).count();
+    backups + terms.spares.iter().filter(remembers).count() > terms.spares.len()
+}
+
+/// Whether this backup has no file of a head, on a disk that is older than the head.
+fn never_got(replica_map: &ReplicaMap, node: NodeId, id: SegmentId) -> bool {
+    let Some(since) = replica_map.answer(node).and_then(|it| it.disk_since) else {
+        return false;
+    };
+    // Incarnations are numbered in the order in which they begin, whichever their nodes.
+    let dates_the_disk = |(answer, replica): (&Answer, &Replica)| match &replica.state {
+        ReplicaState::Open(head) if replica.segment.id <= id => {
+            head.spares.iter().any(|it| since <= it.incarnation)
+                || answer.node == node && head.custody != Custody::Rebooted
+        }
+        _ => false,
+    };
+    replica_map.replicas_of(id).all(|(it, _)| it.node != node)
+        && (since <= replica_map.log() || replica_map.replicas().any(dates_the_disk))
 }
 
 /// A restarted juror may have an old disk, and so may a second. A third would then show it, and if
@@ -373,7 +416,7 @@ fn by_all_backups(
     restarted: Restarted,
 ) -> Option<Proven> {
     if may_have_gone_on(replica_map, (id, terms), restarted)
-        || disks_that_remember(replica_map, (id, terms), restarted) <= terms.spares.len()
+        || !would_be_remembered(replica_map, (id, terms), restarted)
     {
         return None;
     }
@@ -390,12 +433,31 @@ fn by_all_backups(
         .filter_map(|&it| replica_map.answer(it));
     let spares = (terms.spares.iter()).filter_map(|it| replica_map.answer(it.node));
     let leases = spares.map(|it| it.came + terms.lease);
+    let leases = leases.chain(last_lease_after(replica_map, id));
     Some(Proven {
         head: Some(head),
         backups: terms.backups.clone(),
         lease: terms.lease,
         fence: backups.map(|it| it.lease_until).chain(leases).max()?,
     })
+}
+
+/// A later head may have counted while it was empty, and the master's lease then comes from its jurors.
+fn last_lease_after(replica_map: &ReplicaMap, id: SegmentId) -> Option<Time> {
+    let later = (replica_map.replicas()).take_while(|(_, it)| it.segment.id > id);
+    let leases = later.filter_map(|(_, replica)| match &replica.state {
+        ReplicaState::Open(head) => {
+            let answers = jurors(head).filter_map(|it| replica_map.answer(it));
+            answers.map(|it| it.came + head.lease).max()
+        }
+        _ => None,
+    });
+    leases.max()
+}
+
+fn jurors(terms: &OpenHead) -> impl Iterator<Item = NodeId> {
+    let spares = terms.spares.iter().map(|it| it.node);
+    terms.backups.iter().copied().chain(spares)
 }
 
 fn longest_restarted(
@@ -523,6 +585,7 @@ mod tests {
                 },
                 state,
                 has_digest: true,
+                is_replacement: false,
             };
             let inventory = Inventory {
                 replicas: Vec::from_iter(held.map(replica)),
@@ -584,6 +647,7 @@ mod tests {
                         }],
                     }),
                     has_digest: true,
+                    is_replacement: false,
                 };
                 let inventory = Inventory {
                     disk_since: Some(LogId(1)),

@@ -69,6 +69,10 @@ impl ReplicaMap {
         }
     }
 
+    pub fn log(&self) -> LogId {
+        self.log
+    }
+
     pub fn revision(&self) -> u64 {
         self.revision
     }

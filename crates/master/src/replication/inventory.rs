@@ -7,6 +7,7 @@ use super::chain::Chain;
 use super::copying::Copying;
 use super::segments::Segments;
 use crate::Turn;
+use scatterback_probes::Mutant;
 use scatterback_protocol::copies::BackupId;
 use scatterback_protocol::message::ToBackup;
 use scatterback_protocol::segment::{Inventory, ReplicaState};
@@ -18,7 +19,7 @@ use std::collections::BTreeMap;
 struct Listed {
     /// One of them holds the segment as it is in the log.
     is_sound: bool,
-    /// One of them was written as a head, and so is evidence of where the log ends.
+    /// One of them may have been written as a head, and so is evidence of where the log ends.
     is_head: bool,
 }
 
@@ -38,7 +39,11 @@ pub fn reconcile(
         let files = listed.entry(replica.segment.id).or_default();
         let segment = segments.get(replica.segment.id);
         files.is_sound |= segment.is_some_and(|segment| replica.covers(&segment.info));
-        files.is_head |= matches!(replica.state, ReplicaState::Open(_) | ReplicaState::Closed);
+        let is_too_new = chain.head().is_some_and(|it| it.id() < replica.segment.id);
+        files.is_head |= match replica.state {
+            ReplicaState::Damaged if Mutant::DamagedHeadIsFreed.is_on() => false,
+            _ => replica.may_have_been_head() && !is_too_new,
+        };
     }
     let shows = |id| listed.get(&id).is_some_and(|files| files.is_sound);
     segments.check_holder(backup, inventory.stamp, shows);

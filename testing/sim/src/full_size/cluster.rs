@@ -267,6 +267,7 @@ impl<'a> Cluster<'a> {
                     segment,
                     state,
                     has_digest,
+                    is_replacement: false,
                 });
             }
         }

@@ -74,6 +74,9 @@ fn script(mutant: Mutant) -> Option<Script> {
             ));
         }
         EmptySpareVotes => juries::all_backups_of_the_next_head_are_wiped,
+        EmptyHeadIsPassedOver => juries::head_after_an_empty_one_is_wiped,
+        DamagedHeadIsFreed => |world: &mut World| juries::spares_head_is_damaged(world, false),
+        RepairForgetsHead => |world: &mut World| juries::spares_head_is_damaged(world, true),
         SpareCountsUntold => juries::spares_hold_the_next_head_and_are_told_nothing,
         SpareCountsWithoutHead => juries::spares_are_told_and_then_all_power_is_lost,
         RuledOutByTwoJurors => juries::master_reaches_only_two_jurors,
