@@ -4,6 +4,7 @@
 //! are numbered by a *stamp*, which a master repeats when it tells the backup what to free.
 
 use scatterback_format::replica::{Header, Key};
+use scatterback_probes::Mutant;
 use scatterback_protocol::segment::{Replica, ReplicaState, SegmentInfo};
 use scatterback_protocol::{LogId, SegmentId, Time};
 use std::collections::BTreeMap;
@@ -82,7 +83,8 @@ impl Catalog {
     pub fn begin(&mut self, key: Key, mut header: Header) {
         // A damaged head goes when its copy is whole, but must not be forgotten (rule: proof-of-end).
         header.is_replacement = (self.of_segment(key.log, key.segment))
-            .any(|(_, it)| it.replica().is_some_and(Replica::may_have_been_head));
+            .any(|(_, it)| it.replica().is_some_and(Replica::may_have_been_head))
+            && !Mutant::RepairForgetsHead.is_on();
         let stored = Stored {
             header: Some(header),
             replica: None,

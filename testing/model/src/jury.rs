@@ -233,11 +233,9 @@ impl Juries {
         let by_seat = |it: &Node| {
             !has(it.backup_of, head) && (it.told <= head || self.has(Flaw::ToldSpareNeedsNoDisk))
         };
-        let disks = match self.has(Flaw::BlankDiskRemembers) {
-            true => kept | state.those(|it| !has(it.backup_of, head)),
-            false => kept,
-        };
-        let sure = state.those(by_disk) & disks | state.those(by_seat);
+        let by_blank = |it: &Node| !has(it.backup_of, head) && self.has(Flaw::BlankDiskRemembers);
+        let sure =
+            state.those(by_disk) & kept | state.those(by_blank) & !kept | state.those(by_seat);
         (state.jury(head) & sure).count_ones() > self.spares[usize::from(head)]
     }
 

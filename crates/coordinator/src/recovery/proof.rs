@@ -530,8 +530,8 @@ mod tests {
     use super::*;
     use crate::testing::{self, Driver, healthy};
     use crate::view::View;
-    use scatterback_protocol::LogId;
-    use scatterback_protocol::segment::Inventory;
+    use scatterback_protocol::segment::{Inventory, Seat};
+    use scatterback_protocol::{ClusterId, LogId};
 
     /// What one of the three backups of head 5 says of it.
     #[derive(Clone, Copy, Debug)]
@@ -666,6 +666,75 @@ mod tests {
                 is_proven.then_some(SegmentId(5))
             );
         }
+    }
+
+    fn empty_head(id: u64, backups: [u32; 3], spares: [u32; 2], lease: Duration) -> Replica {
+        let spare = |node: u32| Spare {
+            node: NodeId(node),
+            incarnation: LogId(node.into()),
+        };
+        Replica {
+            segment: SegmentInfo {
+                id: SegmentId(id),
+                ..SegmentInfo::default()
+            },
+            state: ReplicaState::Open(OpenHead {
+                backups: backups.map(NodeId).into(),
+                lease,
+                custody: Custody::Unbroken,
+                is_whole: false,
+                spares: spares.map(spare).into(),
+            }),
+            has_digest: true,
+            is_replacement: false,
+        }
+    }
+
+    /// Nodes 1 to 3 are the backups of head 5, and only the first has kept its disk. Its spares are nodes 4
+    /// and 5, and those that are `told` know of head 6. Returns the oldest end, and how long new owners wait.
+    fn end_beside(files: &[(u32, Replica)], told: &[u32]) -> Option<(u64, Duration)> {
+        let (store, mut driver) = (testing::store(7), Driver::new());
+        let (detector, log) = (driver.detector(&store, healthy), LogId(7));
+        let mut replica_map = ReplicaMap::new(log, driver.now);
+        let first = [(1, empty_head(5, [1, 2, 3], [4, 5], Duration::ZERO))];
+        for node in 1..=6 {
+            let own = first.iter().chain(files).filter(|it| it.0 == node);
+            let seat = Seat {
+                cluster: ClusterId::UNKNOWN,
+                log,
+                incarnation: LogId(node.into()),
+                open_head: SegmentId(6),
+            };
+            let inventory = Inventory {
+                disk_since: (![2, 3].contains(&node)).then_some(LogId(node.into())),
+                replicas: own.map(|it| it.1.clone()).collect(),
+                seats: Vec::from_iter(told.contains(&node).then_some(seat)),
+                ..inventory(log, node)
+            };
+            replica_map.take(inventory, View::new(&store, &detector), &driver.turn());
+        }
+        let record = &store.committed().logs[&log];
+        let end = by_open_heads(&replica_map, record, Restarted::Believed).last()?;
+        Some((end.head?.id.0, end.fence - driver.now))
+    }
+
+    #[test]
+    fn a_spare_with_a_torn_head_counts_by_its_seat() {
+        let later = empty_head(6, [4, 5, 6], [1, 2], Duration::ZERO);
+        let torn = Replica {
+            state: ReplicaState::Damaged,
+            ..later.clone()
+        };
+        let files = [(4, torn), (5, later)];
+        assert_eq!(end_beside(&files, &[5]), Some((5, Duration::ZERO)));
+        assert_eq!(end_beside(&files, &[4, 5]), Some((6, Duration::ZERO)));
+    }
+
+    #[test]
+    fn new_owners_wait_for_the_lease_of_a_later_head_that_is_empty() {
+        let lease = Duration::from_millis(250);
+        let files = [(4, empty_head(6, [4, 5, 6], [1, 2], lease))];
+        assert_eq!(end_beside(&files, &[4]), Some((5, lease)));
     }
 
     #[test]

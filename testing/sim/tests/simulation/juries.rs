@@ -4,7 +4,8 @@ use crate::coordinators_away::OUTAGES;
 use crate::ends::{lose_reports_of_progress, start_all_but};
 use crate::hidden_pauses::{longest_read, settled_subject};
 use crate::races::{have_wrongly_declared_dead, setup, watch_leases};
-use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with, try_play};
+use scatterback_probes::Mutant;
 use scatterback_coordinator::ConfirmDisks;
 use scatterback_protocol::LogId;
 use scatterback_protocol::admin::AdminRequest;
@@ -12,7 +13,7 @@ use scatterback_protocol::message::Message::{Backup, Master};
 use scatterback_protocol::message::{ToBackup, ToMaster};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::Fate;
-use scatterback_sim::{Setup, World};
+use scatterback_sim::{Promise, Setup, World};
 use std::time::Duration;
 
 const MS: Duration = Duration::from_millis(1);
@@ -126,6 +127,98 @@ pub fn all_backups_of_the_next_head_are_wiped(world: &mut World) {
         world.wipe(node);
     }
     world.end_faults();
+    world.operator().demand_recovery(true);
+}
+
+#[test]
+fn an_empty_head_on_a_spare_hides_no_later_one() {
+    play_with(setup, head_after_an_empty_one_is_wiped);
+}
+
+/// The idle master replaces one backup again and again, until it has left both spares with empty heads.
+/// Returns the backups of the head that then gets a write.
+fn write_after_empty_heads(world: &mut World, subject: Subject) -> Vec<Id> {
+    lose_reports_of_progress(world);
+    let (first_jury, mut left) = (world.jury_of(subject.log), subject.backups[0]);
+    while first_jury.contains(&left) {
+        cut(world, subject.master, &[left]);
+        world.run_for(SECOND);
+        let mut backups = world.jury_of(subject.log).into_iter().take(3);
+        left = backups.find(|it| !subject.backups.contains(it)).unwrap();
+    }
+    world.set(subject.key);
+    world.jury_of(subject.log)[..3].to_vec()
+}
+
+pub fn head_after_an_empty_one_is_wiped(world: &mut World) {
+    let subject = world.subject();
+    let backups = write_after_empty_heads(world, subject);
+    world.kill(subject.master);
+    backups.into_iter().for_each(|it| world.wipe(it));
+    world.end_faults();
+    world.operator().demand_recovery(true);
+}
+
+/// The master goes on behind a cut with all that it needs, so a second owner would split the key's history.
+#[test]
+fn an_empty_head_on_a_spare_gives_a_living_master_no_rival() {
+    play_with(with_notes, master_lives_on_after_an_empty_head);
+    let broken = Mutant::EmptyHeadIsPassedOver
+        .during(|| try_play(with_notes, master_lives_on_after_an_empty_head));
+    println!("{broken:?}");
+    assert!(broken.is_err_and(|(_, it)| it.broken != Promise::NoPanic));
+}
+
+fn master_lives_on_after_an_empty_head(world: &mut World) {
+    let subject = world.subject();
+    let mut island = write_after_empty_heads(world, subject);
+    island.push(subject.master);
+    world.isolate(&island, FOREVER);
+    world.await_death(subject.log);
+    world.run_for(SECOND * 5);
+    (world.operator()).ask(&AdminRequest::ConfirmDisks(vec![subject.log]));
+    read_in_a_while(world, subject);
+}
+
+/// The key may be unavailable, but must not have an old value.
+fn read_in_a_while(world: &mut World, subject: Subject) {
+    world.run_for(SECOND * 10);
+    let owner = (world.observer).owner(world.workload.keys[subject.key].slot);
+    world.try_get_at(owner.unwrap(), subject.key);
+    world.check_history();
+}
+
+#[test]
+fn a_spare_whose_head_was_damaged_hides_no_write() {
+    for is_repaired_in_place in [false, true] {
+        play_with(setup, |it| spares_head_is_damaged(it, is_repaired_in_place));
+    }
+}
+
+pub fn spares_head_is_damaged(world: &mut World, is_repaired_in_place: bool) {
+    let subject @ Subject { log, backups, .. } = world.subject();
+    let spare = world.jury_of(log)[3];
+    lose_reports_of_progress(world);
+    cut(world, subject.master, &backups[..2]);
+    world.set(subject.key);
+    world.obstruct(Fate::Lost, FOREVER, move |it| {
+        matches!(&it.message, Backup(ToBackup::Copy(order)) if order.log == log)
+            && (it.to == spare) != is_repaired_in_place
+    });
+    let head = world.observer.head(log).unwrap().open.segment;
+    world.stop(spare);
+    assert!(world.run_until(SECOND * 20, |it| !it.is_running(spare)));
+    let mut disk = world.copy_disk(spare);
+    disk.truncate(&format!("{log}-{head}.head").into(), 0);
+    world.replace_disk(spare, disk);
+    world.start(spare);
+    world.run_for(SECOND * 20);
+
+    world.kill(subject.master);
+    let witnesses = [backups[0], backups[1], spare];
+    (world.nodes().filter(|it| !witnesses.contains(it))).for_each(|it| world.wipe(it));
+    world.end_faults();
+    read_in_a_while(world, subject);
     world.operator().demand_recovery(true);
 }
 
@@ -345,10 +438,7 @@ fn next_head_is_lost(world: &mut World, away: usize, harm: fn(&mut World, Id)) {
     if world.setup.confirm_disks == ConfirmDisks::InDoubt {
         world.operator().ask(&confirmation);
     }
-    world.run_for(SECOND * 10);
-    let owner = (world.observer).owner(world.workload.keys[subject.key].slot);
-    world.try_get_at(owner.unwrap(), subject.key);
-    world.check_history();
+    read_in_a_while(world, subject);
 }
 
 #[test]
