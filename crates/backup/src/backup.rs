@@ -45,6 +45,7 @@ pub struct Backup {
     /// None until the cluster has admitted this process, and again once it is stopping.
     membership: Option<Membership>,
     is_stopping: bool,
+    records_stop: bool,
     identity: IdentityFile,
     startup: Startup,
     catalog: Catalog,
@@ -78,6 +79,7 @@ impl Backup {
         Backup {
             membership: None,
             is_stopping: false,
+            records_stop: false,
             identity: IdentityFile::new(config.notes.counter, config.durability),
             startup: Startup::new(config.durability, timing.disk_retry()),
             catalog: Catalog::default(),
@@ -122,6 +124,7 @@ impl Backup {
             fence_version: self.fenced.version,
             is_draining: self.membership.is_some_and(Membership::is_draining),
             has_stopped: self.is_stopping && self.is_synced() && !self.identity.awaits_last_save(),
+            records_stop: self.records_stop,
             disk: DiskStats {
                 rate: self.scheduler.rate(),
                 charged: self.scheduler.charged(),
@@ -330,7 +333,8 @@ impl Backup {
         (self.membership, self.is_stopping) = (None, true);
         let (heads, mut cx) = self.heads(now);
         heads.give_up(|_| true, &mut cx);
-        if self.is_loaded() {
+        self.records_stop = self.is_loaded();
+        if self.records_stop {
             let seats = self.seats.end_all(self.identity().cluster);
             self.identity.keep_seats(seats);
             self.identity.stop();

@@ -37,6 +37,7 @@ use active::Active;
 use membership::{Pulses, RecentExits};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status, StoreMember, StoreStatus};
+use scatterback_protocol::detour::{Detours, End};
 use scatterback_protocol::fence::InquiryId;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::site::Domain;
@@ -102,6 +103,7 @@ pub struct Coordinator {
     deposed: (u32, Ticks),
     recent_exits: RecentExits,
     pulses: Pulses,
+    detours: Detours,
     /// The cluster and the leader that its own pulse was last told of.
     pulse_knows: (ClusterId, Option<Addr>),
     /// The last inquiry that each node has answered, if any.
@@ -127,6 +129,7 @@ struct Turn<'a> {
     config: &'a Config,
     store_members: &'a [StoreMember],
     pulses: &'a Pulses,
+    detours: &'a mut Detours,
     rng: &'a mut fastrand::Rng,
     out: &'a mut Outbox,
 }
@@ -170,6 +173,7 @@ impl Coordinator {
             deposed: (0, 0),
             recent_exits: RecentExits::default(),
             pulses: Pulses::new(config.timing),
+            detours: Detours::new(config.timing, End::Coordinator),
             pulse_knows: (ClusterId::UNKNOWN, None),
             inquiries: BTreeMap::new(),
             store_members: Vec::new(),
@@ -220,6 +224,7 @@ impl Coordinator {
                 config: &self.config,
                 store_members: &self.store_members,
                 pulses: &self.pulses,
+                detours: &mut self.detours,
                 rng: &mut self.rng,
                 out,
             },
@@ -404,7 +409,12 @@ impl Machine for Coordinator {
     fn handle(&mut self, now: Time, input: Input, out: &mut Outbox) {
         self.clock.now = now;
         let sent = out.messages.len();
-        match input {
+        match self.detours.unpack(input, self.cluster, now) {
+            Input::Message {
+                from,
+                message: Message::Node(ToNode::ProbeAnswered { .. }),
+                ..
+            } => self.detours.close(from),
             Input::Message {
                 from,
                 cluster,
@@ -456,6 +466,7 @@ impl Machine for Coordinator {
             | Input::BackupStatus(_) => {}
         }
         self.name_inquiries(&mut out.messages[sent..]);
+        self.detours.repeat(out, sent, self.clock.now);
     }
 
     fn poll(&mut self, clock: Clock, out: &mut Outbox) -> Time {
@@ -483,6 +494,7 @@ impl Machine for Coordinator {
             (Role::Active(active), mut turn) => active.poll(is_tick, &mut turn),
         };
         self.name_inquiries(&mut out.messages[sent..]);
+        self.detours.repeat(out, sent, self.clock.now);
         deadline.min(self.tick_at)
     }
 

@@ -4,6 +4,7 @@ use crate::membership::{Detector, Pulses};
 use crate::store::{Change, LogRecord, Process, State, Store};
 use crate::{Config, Ticks, Turn};
 use bytes::Bytes;
+use scatterback_protocol::detour::{Detours, End};
 use scatterback_protocol::health::Health;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{Assignment, Duty, MapChange, Member, Profile};
@@ -19,6 +20,7 @@ pub struct Driver {
     pub ticks: Ticks,
     pub out: Outbox,
     pulses: Pulses,
+    detours: Detours,
     rng: fastrand::Rng,
 }
 
@@ -40,6 +42,7 @@ impl Driver {
         };
         Driver {
             pulses: Pulses::new(config.timing),
+            detours: Detours::new(config.timing, End::Coordinator),
             config,
             now: Time(0),
             ticks: 0,
@@ -56,6 +59,7 @@ impl Driver {
             config: &self.config,
             store_members: &[],
             pulses: &self.pulses,
+            detours: &mut self.detours,
             rng: &mut self.rng,
             out: &mut self.out,
         }

@@ -4,11 +4,12 @@
 
 use crate::early_opens::EarlyOpens;
 use scatterback_backup::Backup;
+use scatterback_protocol::detour::{Detours, End};
 use scatterback_protocol::halves::{BackupOrder, BackupStatus};
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, MapChange};
 use scatterback_protocol::message::{Message, ToBackup};
-use scatterback_protocol::{Clock, ClusterId, Time};
+use scatterback_protocol::{Clock, ClusterId, Time, Timing};
 use std::time::Duration;
 
 /// The figures that the serving half has are at most this old.
@@ -29,6 +30,7 @@ pub struct BackupHalf {
     backup: Backup,
     early_opens: EarlyOpens,
     map: ClusterMap,
+    detours: Detours,
     told: BackupStatus,
     next_status: Time,
 }
@@ -43,13 +45,14 @@ impl BackupLink {
         }
     }
 
-    pub fn split_off(&mut self) -> BackupHalf {
+    pub fn split_off(&mut self, timing: Timing) -> BackupHalf {
         let backup = self.here.take().expect("a node is divided only once");
         assert!(!backup.is_loaded(), "it is divided before its first turn");
         BackupHalf {
             backup,
             early_opens: EarlyOpens::default(),
             map: ClusterMap::default(),
+            detours: Detours::new(timing, End::Node),
             told: self.told,
             next_status: Time(0),
         }
@@ -129,7 +132,8 @@ impl BackupLink {
 
 impl Machine for BackupHalf {
     fn handle(&mut self, now: Time, input: Input, out: &mut Outbox) {
-        match input {
+        let sent = out.messages.len();
+        match self.detours.unpack(input, self.cluster(), now) {
             Input::BackupOrder(BackupOrder::FollowMap {
                 is_whole,
                 version,
@@ -151,15 +155,18 @@ impl Machine for BackupHalf {
                 out,
             ),
         }
+        self.detours.repeat(out, sent, now);
     }
 
     fn poll(&mut self, Clock { now, .. }: Clock, out: &mut Outbox) -> Time {
+        let sent = out.messages.len();
         let due = poll(
             (&mut self.backup, &mut self.early_opens),
             now,
             &self.map,
             out,
         );
+        self.detours.repeat(out, sent, now);
         let status = self.backup.status(now);
         // What the files show of the cluster counts only once they have all been seen.
         if status == self.told || !(status.is_loaded || status.has_stopped) {

@@ -281,6 +281,9 @@ pub struct NodeStatus {
     /// From its last answer in this incarnation.
     #[n(3)]
     pub health: Option<Figures>,
+    /// The coordinator hears it only through another node.
+    #[cbor(n(4), default)]
+    pub is_link_cut: bool,
 }
 
 /// What `status` and the metrics show of a node. The coordinator decides nothing by it.

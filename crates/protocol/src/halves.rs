@@ -10,6 +10,7 @@
 //!   has heard from the serving half, the backup half knows too.
 //! - To the serving half, the other thread is part of the network: a message may be late.
 
+use crate::detour::{Cargo, Detour};
 use crate::fence::FencedLogs;
 use crate::machine::Input;
 use crate::map::MapChange;
@@ -62,6 +63,8 @@ pub struct BackupStatus {
     pub is_draining: bool,
     /// It has carried out [`BackupOrder::Stop`].
     pub has_stopped: bool,
+    /// It had read its folder when that came, and so leaves on its disk all that its notes prove.
+    pub records_stop: bool,
     pub disk: DiskStats,
 }
 
@@ -105,6 +108,14 @@ impl Input {
                 message: Message::Backup(ToBackup::Retired { .. }),
                 ..
             } => (None, Some(self)),
+            Input::Message {
+                message: Message::Detour(Detour::From(_, ref cargo)),
+                ..
+            } => match **cargo {
+                Cargo::Backup(ToBackup::Retired { .. }) => (None, Some(self)),
+                Cargo::Backup(_) => (Some(self), None),
+                _ => (None, Some(self)),
+            },
             Input::Message {
                 message: Message::Backup(_),
                 ..

@@ -10,6 +10,7 @@ mod build;
 pub mod checksum;
 pub mod clocks;
 pub mod copies;
+pub mod detour;
 pub mod disk;
 pub mod exit;
 pub mod fence;

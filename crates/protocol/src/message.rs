@@ -6,8 +6,13 @@
 //! reader skips a field that it does not know, and drops a message of a variant that it does not
 //! know. `docs/compatibility.md` has the rules for changing any of these types.
 
+mod lanes;
+
+pub use lanes::{Datagram, Lane};
+
 use crate::admin::{AdminReply, AdminRequest};
 use crate::clocks::ClockReading;
+use crate::detour::Detour;
 use crate::disk::DiskClass;
 use crate::exit::{ExitSecret, Watch};
 use crate::fence::{Fence, InquiryId};
@@ -29,10 +34,6 @@ use std::time::Duration;
 /// field or a new message leaves it as it is.
 pub const WIRE_VERSION: u16 = 4;
 
-/// Entries and directories that clients wait for go back on the connection that asked for them,
-/// unless they are so large that they would delay appends and renewals.
-const URGENT_BYTES_MAX: usize = 32 << 10;
-
 /// The largest message is a whole segment.
 pub const MESSAGE_BYTES_MAX: usize = SEGMENT_BYTES_MAX + (1 << 20);
 
@@ -52,6 +53,9 @@ pub enum Message {
     PubSub(#[n(0)] PubSubMessage),
     #[n(6)]
     Pulse(#[n(0)] PulseMessage),
+    /// From feature level 8 on.
+    #[n(7)]
+    Detour(#[n(0)] Detour),
 }
 
 impl Message {
@@ -71,24 +75,6 @@ impl Message {
             _ => None,
         }
     }
-}
-
-/// Each lane is a connection of its own, so that bulk transfers never delay an append or a renewal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Lane {
-    Urgent,
-    Bulk,
-}
-
-/// A message that uses no lane, but is sent as a datagram by the thread that made it. It may be
-/// overtaken, and a firewall may drop all such messages.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Datagram {
-    Question,
-    /// It goes straight to the thread that asked.
-    Answer,
-    /// It goes to the thread of the receiver's [pulse](crate::pulse).
-    Pulse,
 }
 
 /// What the new owners of slots may not have known. A node that has lost slots needs this to tell a
@@ -851,37 +837,6 @@ impl Fetch {
             .checked_add(self.length)
             .filter(|&end| end <= self.segment.length)?;
         Some(self.offset as usize..end as usize)
-    }
-}
-
-impl Message {
-    pub fn datagram(&self) -> Option<Datagram> {
-        match self {
-            Message::Backup(ToBackup::Confirm(it)) if it.is_datagram => Some(Datagram::Question),
-            Message::Master(ToMaster::Confirmed { question, .. }) if question.is_datagram => {
-                Some(Datagram::Answer)
-            }
-            Message::Pulse(it) => Some(it.datagram()),
-            _ => None,
-        }
-    }
-
-    pub fn lane(&self) -> Lane {
-        match self {
-            Message::Master(
-                ToMaster::Found { entry: bytes, .. }
-                | ToMaster::Directory(DirectoryRuns { runs: bytes, .. }),
-            ) if bytes.len() > URGENT_BYTES_MAX => Lane::Bulk,
-            Message::Master(ToMaster::Chunk(_) | ToMaster::MigrationChunk(_))
-            | Message::PubSub(PubSubMessage::Deliver { .. })
-            | Message::Backup(ToBackup::Fetched { .. } | ToBackup::KeepDirectory(_)) => Lane::Bulk,
-            Message::Node(ToNode::Trade(it))
-                if it.iter().map(TradeMessage::bytes).sum::<usize>() > URGENT_BYTES_MAX =>
-            {
-                Lane::Bulk
-            }
-            _ => Lane::Urgent,
-        }
     }
 }
 

@@ -80,6 +80,8 @@ impl Timing {
         probe = 3;
         /// Between the coordinator's pings to each node.
         heartbeat = 16;
+        /// Each time that a node has left its pings unanswered for this long, another detour is tried.
+        detour = 8;
         /// Between the [pulses](crate::pulse) of a process that has been punctual.
         pulse = 1 / 5;
         /// How soon a late pulse counts for half as much.

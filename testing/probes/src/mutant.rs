@@ -197,6 +197,10 @@ listed_enum! {
         DamagedHeadIsFreed,
         /// The copy that replaces a damaged head passes for one of a side segment (rule: proof-of-end).
         RepairForgetsHead,
+        /// The coordinator reaches a node only by their own link.
+        NoDetours,
+        /// Slots return to a woken master from an heir whose first head has yet to count.
+        ReturnFromNewHeir,
         /// One rack may hold three jurors (rule: any-three-jurors).
         JuryIgnoresRacks,
         /// New owners wait only for the earliest of the jurors' grants (rule: wait-out-the-lease).

@@ -299,6 +299,7 @@ pub mod tests {
                 load_time: None,
             };
             NodeStatus {
+                is_link_cut: false,
                 member,
                 slots,
                 slots_served: slots,

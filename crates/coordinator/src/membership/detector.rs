@@ -17,7 +17,7 @@ use scatterback_protocol::admin::Figures;
 use scatterback_protocol::health::Health;
 use scatterback_protocol::map::Member;
 use scatterback_protocol::message::{ToNode, decode};
-use scatterback_protocol::{Addr, LogId, NodeId, Timing};
+use scatterback_protocol::{Addr, FeatureLevel, LogId, NodeId, Timing};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -292,6 +292,7 @@ impl Detector {
             .into_iter()
             .for_each(|node| self.ping(node, state, turn));
         ping_the_dead(state, turn);
+        self.review_detours(state, turn);
         if to_check.is_empty() {
             return;
         }
@@ -310,6 +311,34 @@ impl Detector {
                 };
                 turn.out
                     .send(state.map.members[&helper].profile.peer_addr, check);
+            }
+        }
+    }
+
+    /// A node that is silent, but that no other node misses, may lack only its link to this coordinator.
+    fn review_detours(&mut self, state: &State, turn: &mut Turn) {
+        if state.map.feature_level < FeatureLevel::RELEASE_0_5 || Mutant::NoDetours.is_on() {
+            return;
+        }
+        let addr = |node: &NodeId| state.map.members[node].profile.peer_addr;
+        if turn.is_due(Timing::heartbeat) {
+            // An answer ends the detour.
+            (turn.detours.peers()).for_each(|peer| turn.out.send(peer, ToNode::Probe));
+        }
+        let patience = turn.config.ticks_in(Timing::detour);
+        let needs_one =
+            |asked| turn.ticks > asked && Ticks::is_multiple_of(turn.ticks - asked, patience);
+        let silent = (self.contacts.iter()).filter(|(_, it)| it.asked.is_some_and(needs_one));
+        let silent = Vec::from_iter(silent.map(|(&node, _)| node));
+        if silent.is_empty() {
+            return;
+        }
+        let well = self.contacts.keys().filter(|&&it| self.is_responsive(it));
+        let well = Vec::from_iter(well.map(addr).filter(|&it| !turn.detours.leads_to(it)));
+        for node in silent {
+            if let Some(&via) = turn.rng.choice(&well) {
+                turn.detours.open(addr(&node), via, turn.now);
+                self.ping(node, state, turn);
             }
         }
     }

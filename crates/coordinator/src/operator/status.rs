@@ -42,7 +42,7 @@ impl Standbys {
 
 pub fn status(inputs: Inputs, turn: &Turn) -> Status {
     let (view, recoveries) = (inputs.view, inputs.recoveries);
-    let (map, nodes) = (&view.state.map, nodes(view));
+    let (map, nodes) = (&view.state.map, nodes(view, turn));
     let assignments: Vec<&Assignment> = map.assignments().collect();
     let is_live = |source: &Source| view.state.live_log(source.log).is_some();
     let is_lent = |source: &Source| recoveries.get(source.log).is_some_and(|it| it.is_lent);
@@ -82,7 +82,7 @@ pub fn status(inputs: Inputs, turn: &Turn) -> Status {
     }
 }
 
-fn nodes(View { state, detector }: View) -> Vec<NodeStatus> {
+fn nodes(View { state, detector }: View, turn: &Turn) -> Vec<NodeStatus> {
     let map = &state.map;
     // Each node's slots, and those of them that have a dead source.
     let mut slots: BTreeMap<NodeId, (usize, usize)> = BTreeMap::new();
@@ -103,6 +103,7 @@ fn nodes(View { state, detector }: View) -> Vec<NodeStatus> {
             slots,
             slots_served: trusted.map_or(0, |health| slots_served(health, slots, inherited)),
             health: detector.figures(member.id),
+            is_link_cut: trusted.is_some() && turn.detours.leads_to(member.profile.peer_addr),
         }
     };
     map.members.values().map(node).collect()

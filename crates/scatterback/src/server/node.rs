@@ -319,7 +319,10 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     } = profile;
     tracing::info!(name, machine, %peer_addr, %client_addr, has_replication_thread, "node started");
     Stopwatch::lend_clock(|| clock::now() - Time(0));
-    let bequest = driver.run()?.take_bequest();
+    let (has_recorded_stop, bequest) = {
+        let mut node = driver.run()?;
+        (node.has_recorded_stop(clock::now()), node.take_bequest())
+    };
     if let Some(it) = bequest {
         match keeper::leave(&flags.data_dir, it.lasts, |out| it.write_image(out)) {
             Ok(()) => tracing::info!("a keeper holds this node's memory for its next process"),
@@ -329,7 +332,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         }
     }
     // After a clean stop, the heads' own files prove all that the notes did.
-    if has_notes {
+    if has_notes && has_recorded_stop {
         std::fs::remove_file(Notes::path_for(&flags.data_dir)?).ok();
     }
     Ok(())

@@ -270,6 +270,34 @@ fn everything_killed_at_once_comes_back() {
 }
 
 #[test]
+fn nodes_that_are_stopped_while_they_load_keep_the_proof_of_their_disks() {
+    let mut fixture = Fixture::start(Settings::default());
+    let everything = [Role::Node, Role::Coordinator]
+        .map(|role| fixture.names(role))
+        .concat();
+    fixture.cluster.kill(&everything).unwrap();
+    let nodes = fixture.cluster.nodes().to_vec();
+    for node in &nodes {
+        let mut slow = node.argv.clone();
+        let seek = slow.iter().position(|it| it == "--disk-seek").unwrap();
+        slow[seek + 1] = "100ms".into();
+        std::fs::write(node.log_path(), "").unwrap();
+        fixture.cluster.restart_with(&node.name, slow).unwrap();
+        eventually("it begins to load", || {
+            let log = std::fs::read_to_string(node.log_path()).unwrap();
+            log.contains("node started").then_some(()).ok_or(log)
+        });
+        assert!(fixture.cluster.terminate(&node.name).unwrap().success());
+    }
+    for node in nodes {
+        fixture.cluster.restart_with(&node.name, node.argv).unwrap();
+    }
+    fixture.restart(&fixture.names(Role::Coordinator));
+    fixture.wait_until_ready();
+    fixture.check_data();
+}
+
+#[test]
 fn all_nodes_come_back_at_new_addresses() {
     restart_nodes_at(|old| {
         let moved = |(host, addr): (u8, &Addr)| ([127, 76, 0, host], addr.port()).into();

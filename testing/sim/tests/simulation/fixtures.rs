@@ -10,6 +10,7 @@ use minicbor::{Decode, Decoder, Encode};
 use scatterback_coordinator::Record;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Consent, Figures};
 use scatterback_protocol::admin::{StoreBehind, StoreMember, StoreMemberState, StoreStatus};
+use scatterback_protocol::detour::{Cargo, Detour};
 use scatterback_protocol::functions::{Function, Functions, FunctionsMessage, Library};
 use scatterback_protocol::level::OLDEST_PEER;
 use scatterback_protocol::map::MapChange;
@@ -57,6 +58,7 @@ fn rare_messages() -> Vec<Message> {
         master_is_off: false,
         later_writes: true,
     };
+    let seal = || Box::new(Cargo::Backup(ToBackup::Seal { log }));
     let (prefix, incarnation, matches) = (segment, LogId(9), true);
     let function = Function {
         name: "f".into(),
@@ -78,6 +80,8 @@ fn rare_messages() -> Vec<Message> {
         ToNode::Functions(FunctionsMessage::Revision(2)).into(),
         ToBackup::CheckPrefix { log, prefix }.into(),
         ToNode::MoveProposed.into(),
+        Message::Detour(Detour::To(member.addr, seal())),
+        Message::Detour(Detour::From(member.addr, seal())),
         ToBackup::KeepDirectory(Box::new(scatterback_protocol::copies::KeepDirectory {
             log,
             segment,

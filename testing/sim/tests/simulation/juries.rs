@@ -5,8 +5,8 @@ use crate::ends::{lose_reports_of_progress, start_all_but};
 use crate::hidden_pauses::{longest_read, settled_subject};
 use crate::races::{have_wrongly_declared_dead, setup, watch_leases};
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with, try_play};
-use scatterback_probes::Mutant;
 use scatterback_coordinator::ConfirmDisks;
+use scatterback_probes::Mutant;
 use scatterback_protocol::LogId;
 use scatterback_protocol::admin::AdminRequest;
 use scatterback_protocol::message::Message::{Backup, Master};
@@ -163,8 +163,9 @@ pub fn head_after_an_empty_one_is_wiped(world: &mut World) {
 #[test]
 fn an_empty_head_on_a_spare_gives_a_living_master_no_rival() {
     play_with(with_notes, master_lives_on_after_an_empty_head);
-    let broken = Mutant::EmptyHeadIsPassedOver
-        .during(|| try_play(with_notes, master_lives_on_after_an_empty_head));
+    Mutant::activate(Some(Mutant::EmptyHeadIsPassedOver));
+    let broken = try_play(with_notes, master_lives_on_after_an_empty_head);
+    Mutant::activate(None);
     println!("{broken:?}");
     assert!(broken.is_err_and(|(_, it)| it.broken != Promise::NoPanic));
 }

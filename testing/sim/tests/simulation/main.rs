@@ -7,6 +7,7 @@ mod clocks;
 mod commits;
 mod coordinators_away;
 mod copysets;
+mod cut_links;
 mod cuts;
 mod drains;
 mod ends;

@@ -334,3 +334,26 @@ fn a_master_is_mistaken_for_dead_again_and_again() {
         }
     });
 }
+
+#[test]
+fn slots_do_not_return_from_an_heir_whose_log_could_not_be_recovered() {
+    play_with(races::setup, heir_dies_before_its_first_head_counts);
+}
+
+pub fn heir_dies_before_its_first_head_counts(world: &mut World) {
+    let subject = world.subject();
+    let jury = world.jury_of(subject.log);
+    let is_bystander = |it: &Id| *it != subject.master && !jury.contains(it);
+    let heir = world.nodes().find(is_bystander).unwrap();
+    world.kill(heir);
+    world.run_for(SECOND * 20);
+    world.obstruct(Fate::Lost, FOREVER, move |it| match it.message {
+        Coordinator(ToCoordinator::RaiseMinOpenSegment { .. }) => it.from == heir,
+        _ => false,
+    });
+    world.start(heir);
+    world.run_for(SECOND / 2);
+    races::have_wrongly_declared_dead(world, subject);
+    world.run_for(SECOND);
+    world.kill(heir);
+}

@@ -1,0 +1,96 @@
+//! The node as its driver sees it: what it does with each input, and in each turn.
+
+use super::Node;
+use crate::halves;
+use crate::leaving::Next;
+use scatterback_master::Master;
+use scatterback_protocol::machine::{Input, Machine, Outbox};
+use scatterback_protocol::{Clock, ClusterId, Time};
+
+impl Machine for Node {
+    fn handle(&mut self, now: Time, input: Input, out: &mut Outbox) {
+        let sent = out.messages.len();
+        let input = self.detours.unpack(input, self.cluster(), now);
+        if !halves::is_only_for_backup(&input) {
+            self.serving_due = Time(0);
+        }
+        match input {
+            Input::Message {
+                from,
+                cluster,
+                message,
+            } => self.receive(now, from, cluster, message, out),
+            Input::Disconnected { peer, refused } => {
+                self.backup.handle(now, input, self.link.map(), out);
+                self.disconnected(now, peer, refused);
+            }
+            Input::Disk(_) => self.backup.handle(now, input, self.link.map(), out),
+            Input::BackupStatus(status) => self.backup.note_status(*status),
+            Input::Pages(pages) => {
+                if let Some(master) = &mut self.master {
+                    master.log().page_pool(pages);
+                }
+            }
+            Input::Pulse(standing) => self.loss = standing.loss,
+            Input::Store(_) | Input::BackupOrder(_) => {}
+            Input::Stop => {
+                let slots_kept = self.master.as_ref().map(Master::slots_kept);
+                if self.leaving.begin(now, slots_kept) == Next::StopServing {
+                    self.stop_serving(now);
+                }
+            }
+        }
+        self.backup.send_orders(out);
+        self.detours.repeat(out, sent, now);
+    }
+
+    fn poll(&mut self, clock: Clock, out: &mut Outbox) -> Time {
+        let sent = out.messages.len();
+        let (now, window) = (clock.now, self.config.timing.traffic_window());
+        // A backup needs two turns for each batch of writes, since another thread writes it.
+        if now < self.serving_due && !self.clients.has_news() {
+            self.lend_to_jobs();
+            let backup = self.backup.poll(now, self.link.map(), out);
+            self.detours.repeat(out, sent, now);
+            return backup.min(self.serving_due);
+        }
+        self.end_incarnation_if_dead();
+        if std::mem::take(&mut self.has_new_coordinators) {
+            self.order_pulse(self.backup.cluster(), out);
+        }
+        let was_walked = self.is_recent(self.clients.last_walked(), now);
+        let was_isolated = self.is_isolated();
+        let serving = self.serve(clock, out);
+        if !was_walked && self.is_recent(self.clients.last_walked(), now)
+            || !was_isolated && self.is_isolated()
+        {
+            self.report_unasked(now, out);
+        }
+        let backup = self.backup.poll(now, self.link.map(), out);
+        self.traffic.poll(now, window, self.clients.latencies());
+        let membership = match self.leaving.has_begun() {
+            true => self.leave(now, out),
+            false => self.stay_joined(now, out),
+        };
+        let deadlines = [
+            serving,
+            membership,
+            self.indirect_probes.poll(now, out),
+            self.poll_gossip(now, out),
+            self.poll_offer(now, out),
+            self.free_remains(now),
+        ];
+        self.backup.send_orders(out);
+        self.detours.repeat(out, sent, now);
+        let due = deadlines.into_iter().fold(Time::NEVER, Time::min);
+        // Joining and leaving wait for the backup.
+        let is_settled = self.master.is_some() && !self.leaving.has_begun();
+        self.serving_due = if is_settled { due } else { Time(0) };
+        self.lend_to_jobs();
+        due.min(backup)
+    }
+
+    fn cluster(&self) -> ClusterId {
+        self.backup.cluster()
+    }
+}

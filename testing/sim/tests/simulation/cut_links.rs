@@ -1,0 +1,114 @@
+//! Single links stay cut, between processes that reach all others. Each scene checks progress while the cut lasts.
+
+use crate::hidden_pauses::settled_subject;
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
+use scatterback_protocol::message::Message;
+use scatterback_sim::world::Id;
+use scatterback_sim::world::network::Fate;
+use scatterback_sim::{Promise, Setup, World};
+
+fn setup(seed: u64) -> Setup {
+    Setup {
+        replication_threads: seed % 4 >= 2,
+        ..crate::races::setup(seed)
+    }
+}
+
+fn cut(world: &mut World, one: Id, others: &[Id]) {
+    let others = others.to_vec();
+    let (outward, inward) = (world.setup.seed % 3 != 1, world.setup.seed % 3 != 2);
+    world.obstruct(Fate::Lost, FOREVER, move |it| {
+        outward && it.from == one && others.contains(&it.to)
+            || inward && it.to == one && others.contains(&it.from)
+    });
+}
+
+fn must_be_written_within_2_s(world: &mut World, key: usize) {
+    let write = world.new_value(key);
+    let client = world.begin(&[write]);
+    if !world.run_until(SECOND * 2, |it| it.is_done(client)) {
+        Promise::Recovery.fail("a key is away for over 2 s");
+    }
+}
+
+#[test]
+fn a_coordinator_that_has_lost_three_links_recovers_a_crash() {
+    play_with(
+        setup,
+        master_crashes_while_three_jurors_lack_the_coordinator,
+    );
+}
+
+pub fn master_crashes_while_three_jurors_lack_the_coordinator(world: &mut World) {
+    let subject = settled_subject(world);
+    cut(world, world.active_coordinator(), &subject.backups);
+    world.run_for(SECOND * 5 * (world.setup.seed as u32 % 2));
+    world.kill(subject.master);
+    must_be_written_within_2_s(world, subject.key);
+}
+
+#[test]
+fn a_master_without_its_link_to_the_coordinator_replaces_three_backups() {
+    play_with(setup, |world| {
+        let subject = settled_subject(world);
+        cut(world, world.active_coordinator(), &[subject.master]);
+        world.run_for(SECOND * 5);
+        for backup in subject.backups {
+            world.kill(backup);
+            world.start(backup);
+        }
+        must_be_written_within_2_s(world, subject.key);
+    });
+}
+
+fn replicas_must_be_freed(world: &mut World, subject: Subject) {
+    let used = |world: &World| -> u64 {
+        let disks = world.nodes().map(|it| &world.processes[it].disk);
+        disks.map(|it| it.used_bytes()).sum()
+    };
+    let (before, heads) = (used(world), 200);
+    world.fill_heads(subject, heads);
+    world.run_for(SECOND * 5);
+    let grown = used(world).saturating_sub(before);
+    if grown > heads * world.setup.segment_bytes as u64 {
+        Promise::Limits.fail(format!("replicas pile up: {grown} bytes for one key"));
+    }
+}
+
+#[test]
+fn a_master_without_its_link_to_the_coordinator_frees_replicas() {
+    play_with(setup, |world| {
+        let subject = settled_subject(world);
+        cut(world, world.active_coordinator(), &[subject.master]);
+        replicas_must_be_freed(world, subject);
+    });
+}
+
+#[test]
+#[should_panic = "replicas pile up"]
+fn known_bug_no_replica_is_freed_while_all_coordinators_are_down() {
+    play_with(setup, |world| {
+        let subject = settled_subject(world);
+        world.coordinators().for_each(|it| world.kill(it));
+        replicas_must_be_freed(world, subject);
+    });
+}
+
+#[test]
+fn the_status_names_a_cut_link_and_its_detour_ends_once_it_is_mended() {
+    let cut_links = |world: &mut World| {
+        let nodes = world.operator().status().unwrap().nodes;
+        nodes.iter().filter(|it| it.is_link_cut).count()
+    };
+    play_with(setup, |world| {
+        let subject = settled_subject(world);
+        cut(world, world.active_coordinator(), &[subject.master]);
+        world.run_for(SECOND * 5);
+        assert_eq!(cut_links(world), 1);
+        world.heal_network();
+        world.run_for(SECOND * 5);
+        assert_eq!(cut_links(world), 0);
+        let sent = world.run_until_sent(SECOND * 2, |it| matches!(it.message, Message::Detour(_)));
+        assert!(sent.is_none() && !world.observer.deaths.contains(&subject.log));
+    });
+}
