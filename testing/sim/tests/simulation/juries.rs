@@ -162,9 +162,14 @@ pub fn head_after_an_empty_one_is_wiped(world: &mut World) {
 /// The master goes on behind a cut with all that it needs, so a second owner would split the key's history.
 #[test]
 fn an_empty_head_on_a_spare_gives_a_living_master_no_rival() {
-    play_with(with_notes, master_lives_on_after_an_empty_head);
+    let setup = |seed| Setup {
+        nodes: 12,
+        machines: 12,
+        ..with_notes(seed)
+    };
+    play_with(setup, master_lives_on_after_an_empty_head);
     Mutant::activate(Some(Mutant::EmptyHeadIsPassedOver));
-    let broken = try_play(with_notes, master_lives_on_after_an_empty_head);
+    let broken = try_play(setup, master_lives_on_after_an_empty_head);
     Mutant::activate(None);
     println!("{broken:?}");
     assert!(broken.is_err_and(|(_, it)| it.broken != Promise::NoPanic));
@@ -173,6 +178,18 @@ fn an_empty_head_on_a_spare_gives_a_living_master_no_rival() {
 fn master_lives_on_after_an_empty_head(world: &mut World) {
     let subject = world.subject();
     let mut island = write_after_empty_heads(world, subject);
+    for _ in 0..2 {
+        let newest = *island
+            .iter()
+            .find(|it| !subject.backups.contains(it))
+            .unwrap();
+        cut(world, subject.master, &[newest]);
+        world.wipe(newest);
+        world.start(newest);
+        world.set(subject.key);
+        world.run_for(SECOND);
+        island = world.jury_of(subject.log)[..3].to_vec();
+    }
     island.push(subject.master);
     world.isolate(&island, FOREVER);
     world.await_death(subject.log);
@@ -207,8 +224,11 @@ pub fn spares_head_is_damaged(world: &mut World, is_repaired_in_place: bool) {
             && (it.to == spare) != is_repaired_in_place
     });
     let head = world.observer.head(log).unwrap().open.segment;
-    world.stop(spare);
-    assert!(world.run_until(SECOND * 20, |it| !it.is_running(spare)));
+    // After this restart, the journal can no longer mend the file.
+    world.kill(spare);
+    world.start(spare);
+    world.run_for(SECOND * 5);
+    world.kill(spare);
     let mut disk = world.copy_disk(spare);
     disk.truncate(&format!("{log}-{head}.head").into(), 0);
     world.replace_disk(spare, disk);

@@ -353,7 +353,8 @@ pub fn heir_dies_before_its_first_head_counts(world: &mut World) {
     });
     world.start(heir);
     world.run_for(SECOND / 2);
-    races::have_wrongly_declared_dead(world, subject);
+    world.isolate(&[subject.master], SECOND / 2);
+    world.await_death(subject.log);
     world.run_for(SECOND);
     world.kill(heir);
 }
