@@ -244,6 +244,11 @@ impl Backup {
                     .check_prefix(&self.catalog, parties, (log, prefix))
             }
             ToBackup::Read(read) => self.serve_read(now, from, read, out),
+            ToBackup::TestLink(ticket) => {
+                // That is more than a jumbo frame.
+                let padding = bytes::Bytes::from_static(&[0; 10_000]);
+                out.send(from, ToMaster::LinkTested { ticket, padding });
+            }
             // The serving half checks this, and gives an order.
             ToBackup::Retired { .. } => {}
         }

@@ -433,6 +433,7 @@ impl Master {
             ToMaster::Found { ticket, entry } => {
                 self.takeovers.take_found(from, ticket, entry, turn.now)
             }
+            ToMaster::LinkTested { ticket, .. } => self.takeovers.link_tested(from, ticket),
             ToMaster::Unreadable(read) => self.takeovers.note_unreadable(from, &read, turn.now),
             ToMaster::MigrationChunk(chunk) => {
                 // Only the first chunk has that, and its master had stopped writing before it.

@@ -360,6 +360,14 @@ pub enum ToMaster {
     Pull(#[n(0)] Pull),
     #[n(15)]
     MigrationChunk(#[n(0)] MigrationChunk),
+    /// The answer to [`ToBackup::TestLink`].
+    #[n(22)]
+    LinkTested {
+        #[n(0)]
+        ticket: Ticket,
+        #[cbor(n(1), with = "blob")]
+        padding: Bytes,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -426,6 +434,9 @@ pub enum ToBackup {
     },
     #[n(13)]
     Read(#[n(0)] Read),
+    /// From a new owner whose reads go unanswered, from feature level 8 on.
+    #[n(22)]
+    TestLink(#[n(0)] Ticket),
     /// The store records that nothing needs this log any more. The serving half reads this, since it
     /// answers inquiries (rule: store-never-goes-back).
     #[n(12)]
@@ -594,7 +605,7 @@ pub enum ToCoordinator {
         reached: Vec<LogId>,
     },
     /// The assignment's owner has no memory left for it, or gets no answer from its migration
-    /// source.
+    /// source, or from any holder of a segment.
     #[n(17)]
     CannotReplay {
         #[n(0)]

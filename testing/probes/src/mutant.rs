@@ -194,6 +194,8 @@ listed_enum! {
         RepairForgetsHead,
         /// The coordinator reaches a node only by their own link.
         NoDetours,
+        /// A new owner waits for ever for backups that it cannot hear.
+        HeirTestsNoLink,
         /// Slots return to a woken master from an heir whose first head has yet to count.
         ReturnFromNewHeir,
         /// One rack may hold three jurors (rule: any-three-jurors).

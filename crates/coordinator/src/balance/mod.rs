@@ -38,7 +38,7 @@ use freshness::Freshness;
 use load::{ClusterLoad, MOVES_PER_LEAVER_MAX, NodeLoad, Reason};
 use preferred_owners::PreferredOwners;
 use returns::Returns;
-use scatterback_probes::Mark;
+use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::map::{Assignment, ClusterMap, Source};
 use scatterback_protocol::message::{SlotLoad, ToNode};
 use scatterback_protocol::{AssignmentId, LogId, NodeId, Penalties, SlotRange};
@@ -129,7 +129,7 @@ impl Balancer {
         // A log that has no min open segment yet cannot be a source.
         let record = store.draft().live_log(offer.log);
         let Some(node) = record
-            .filter(|it| it.has_min_open_segment())
+            .filter(|it| it.has_min_open_segment() || Mutant::ReturnFromNewHeir.is_on())
             .map(|it| it.node)
         else {
             return;

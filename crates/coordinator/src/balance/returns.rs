@@ -91,11 +91,5 @@ fn returnable(
         return Vec::new();
     }
     let with_epoch = |it: &Assignment| Some((it.epoch_of_return(earlier, woken)?, it.clone()));
-    // The heir becomes a source, and a log without a min open segment is never recovered.
-    let can_be_source = |it: &&Assignment| {
-        draft.logs[&it.log].has_min_open_segment() || Mutant::ReturnFromNewHeir.is_on()
-    };
-    (map.assignments().filter(can_be_source))
-        .filter_map(with_epoch)
-        .collect()
+    map.assignments().filter_map(with_epoch).collect()
 }

@@ -7,7 +7,9 @@ use super::Budget;
 use super::locator::Locator;
 use super::lookups::{Place, Search};
 use super::pace::Pace;
+use super::reach::Reach;
 use super::schedule::{Ask, Schedule};
+use crate::Turn;
 use bytes::Buf;
 use scatterback_format::directory::{KeyHash, Runs};
 use scatterback_log::{Log, ReplayError};
@@ -19,7 +21,7 @@ use scatterback_protocol::message::ToBackup;
 use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::takeover::{Chunk, DirectoryRuns, Manifest, Read, ReadPart, Ticket};
 use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Seq, Slot, SlotRange};
-use scatterback_protocol::{Time, Timing};
+use scatterback_protocol::{FeatureLevel, Time, Timing};
 use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -72,6 +74,7 @@ pub struct DeadLog {
     tally: Tally,
     loss: String,
     pace: Pace,
+    pub reach: Reach,
 }
 
 struct Segment {
@@ -182,6 +185,7 @@ impl DeadLog {
                  see `scatterback status`"
             ),
             pace: Pace::new(now, timing),
+            reach: Reach::default(),
         }
     }
 
@@ -593,6 +597,22 @@ impl DeadLog {
         deadline
             .min(chunks_due)
             .min(pause_ends.unwrap_or(Time::NEVER))
+    }
+
+    /// Asks the holders of a segment that does not come whether they can be heard at all.
+    pub fn test_links(&mut self, timing: Timing, turn: &mut Turn) {
+        if turn.map.feature_level < FeatureLevel::RELEASE_0_5 || Mutant::HeirTestsNoLink.is_on() {
+            return;
+        }
+        let late = || {
+            let stalled =
+                (self.directories.stalled(turn.now)).or_else(|| self.chunks.stalled(turn.now));
+            let holders = stalled.map(|it| self.backups.up(&self.segments[it].holders));
+            Vec::from_iter(holders.iter().flatten().map(|&it| self.backups.addrs[it]))
+        };
+        for &holder in self.reach.poll(late, turn.now, timing) {
+            turn.out.send(holder, ToBackup::TestLink(self.ticket));
+        }
     }
 
     /// The log may have had the slot under another slot epoch, whose deletions are elsewhere

@@ -26,6 +26,10 @@ fn cut(world: &mut World, one: Id, others: &[Id]) {
 fn must_be_written_within_2_s(world: &mut World, key: usize) {
     let write = world.new_value(key);
     let client = world.begin(&[write]);
+    must_end_within_2_s(world, client);
+}
+
+fn must_end_within_2_s(world: &mut World, client: usize) {
     if !world.run_until(SECOND * 2, |it| it.is_done(client)) {
         Promise::Recovery.fail("a key is away for over 2 s");
     }
@@ -111,4 +115,20 @@ fn the_status_names_a_cut_link_and_its_detour_ends_once_it_is_mended() {
         let sent = world.run_until_sent(SECOND * 2, |it| matches!(it.message, Message::Detour(_)));
         assert!(sent.is_none() && !world.observer.deaths.contains(&subject.log));
     });
+}
+
+#[test]
+fn an_heir_that_cannot_read_the_log_hands_its_slots_on() {
+    play_with(setup, heir_lacks_its_links_to_the_heads_backups);
+}
+
+pub fn heir_lacks_its_links_to_the_heads_backups(world: &mut World) {
+    let subject = settled_subject(world);
+    world.kill(subject.master);
+    let heir = world.await_recovery_master(subject);
+    if !subject.backups.contains(&heir) {
+        cut(world, heir, &subject.backups);
+    }
+    let client = world.begin(&[world.workload.read(subject.key)]);
+    must_end_within_2_s(world, client);
 }

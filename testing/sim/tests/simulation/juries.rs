@@ -171,7 +171,6 @@ fn an_empty_head_on_a_spare_gives_a_living_master_no_rival() {
     Mutant::activate(Some(Mutant::EmptyHeadIsPassedOver));
     let broken = try_play(setup, master_lives_on_after_an_empty_head);
     Mutant::activate(None);
-    println!("{broken:?}");
     assert!(broken.is_err_and(|(_, it)| it.broken != Promise::NoPanic));
 }
 
