@@ -109,4 +109,4 @@ We first asked for two such backups, so that an old disk could not deceive it. A
 ## A sure spare with a torn file
 
 Two of a head's backups lost their disks, and both spares restarted. One spare had only its disk. The other had its note, but a crash had torn the file of the next head. Each of the two proofs thus counted two jurors, and the log stayed unavailable.
-The proof by disks now also counts a spare that the other proof would. A seed found this, and the model does not have the mixed count.
+The proof by disks now also counts a spare that the other proof would. A seed found this. The model and a test got the mixed count only [later](bugs/empty-head-hides-writes.md#the-model).

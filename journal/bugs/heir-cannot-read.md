@@ -1,0 +1,18 @@
+# An heir that could not read the dead log kept its slots
+
+**State:** fixed. The script is `failover/heir_cannot_read`.
+
+**Who found it.** An independent test of failure handling, at 6d0e8037.
+
+**How it showed.** After one crash, 43 of 200 keys got `-TRYAGAIN` for as long as anyone waited. Their heir had lost its links to one segment's three holders, or its switch dropped packets of over 1,400 bytes.
+
+**The cause.** An heir complained only of a silent live source, or of a lack of memory. Silent backups were asked again for ever.
+
+**The fix.** When answers have stopped and all holders of a segment are late, the heir asks them a question that needs no disk. The answer has 10 kB. After seven questions without any answer, 0.7 s, it has its slots handed on.
+
+**What we rejected,** by reasoning. A plain timeout on the reads cannot tell a cut link from slow disks, where every hand-over would add work. A small probe passes a link that drops large packets.
+An answer on the connection for bulk data would wait behind segments on a slow link.
+
+**The test.** `an_heir_that_cannot_read_the_log_hands_its_slots_on`, which fails with the mutant `HeirTestsNoLink`.
+
+**The cost.** Two new messages, at feature level 8. A stalled replay gets 300 kB a second of answers. If no master at all hears the holders, the slots are handed on up to twelve times in vain.
