@@ -8,7 +8,9 @@
 
 **The cause.** An heir complained only of a silent live source, or of a lack of memory. Silent backups were asked again for ever.
 
-**The fix.** When answers have stopped and all holders of a segment are late, the heir asks them a question that needs no disk. The answer has 10 kB. After seven questions without any answer, 0.7 s, it has its slots handed on.
+**The fix.** When answers have stopped and none of an awaited segment's holders has been heard, the heir asks them a question that needs no disk. The answer has 10 kB. After seven questions without any answer, 0.7 s, it has its slots handed on.
+
+**What failed.** The first form, bbbcaec0, waited until each holder had been asked for something and was late. Holders are tried one after another, so in one of twelve seeds the complaint came only after 1.65 s, and the key missed its 2 s.
 
 **What we rejected,** by reasoning. A plain timeout on the reads cannot tell a cut link from slow disks, where every hand-over would add work. A small probe passes a link that drops large packets.
 An answer on the connection for bulk data would wait behind segments on a slow link.

@@ -74,7 +74,7 @@ pub struct DeadLog {
     tally: Tally,
     loss: String,
     pace: Pace,
-    pub reach: Reach,
+    reach: Reach,
 }
 
 struct Segment {
@@ -338,6 +338,7 @@ impl DeadLog {
         let Some((position, backup)) = self.locate(answer.segment, from) else {
             return;
         };
+        self.reach.hear(backup);
         if self.directories.is_done(position) {
             return;
         }
@@ -366,6 +367,7 @@ impl DeadLog {
         let Some((position, backup)) = self.locate(chunk.segment, from) else {
             return;
         };
+        self.reach.hear(backup);
         if !has_room && self.next_in_order() != Some(position) {
             self.chunks.refused(position, backup, now);
         } else if !self.chunks.is_done(position) {
@@ -604,15 +606,20 @@ impl DeadLog {
         if turn.map.feature_level < FeatureLevel::RELEASE_0_5 || Mutant::HeirTestsNoLink.is_on() {
             return;
         }
-        let late = || {
-            let stalled =
-                (self.directories.stalled(turn.now)).or_else(|| self.chunks.stalled(turn.now));
-            let holders = stalled.map(|it| self.backups.up(&self.segments[it].holders));
-            Vec::from_iter(holders.iter().flatten().map(|&it| self.backups.addrs[it]))
-        };
-        for &holder in self.reach.poll(late, turn.now, timing) {
-            turn.out.send(holder, ToBackup::TestLink(self.ticket));
+        let schedules = [&self.directories, &self.chunks];
+        for &holder in self.reach.poll(schedules, turn.now, timing) {
+            (turn.out).send(self.backups.addrs[holder], ToBackup::TestLink(self.ticket));
         }
+    }
+
+    pub fn link_tested(&mut self, from: Addr) {
+        if let Some(&backup) = self.backups.indexes.get(&from) {
+            self.reach.hear(backup);
+        }
+    }
+
+    pub fn is_out_of_reach(&self) -> bool {
+        self.reach.is_lost()
     }
 
     /// The log may have had the slot under another slot epoch, whose deletions are elsewhere

@@ -134,18 +134,15 @@ impl Schedule {
         fresh.map(|request| self.items[request.item].bytes).sum()
     }
 
-    /// While no answers come: the first segment that is asked for and has only late holders.
-    pub fn stalled(&self, now: Time) -> Option<usize> {
-        let is_old = |since: Time| now >= since + self.timing.retry();
-        let is_late = |&holder: &usize| {
-            let oldest = self.backups[holder].requests.first();
-            oldest.is_some_and(|it| is_old(it.first_sent))
-        };
-        let backups = self.backups.iter().filter(|_| is_old(self.last_answer));
-        let asked = backups.flat_map(|it| &it.requests).map(|it| it.item);
-        asked
-            .filter(|&it| self.items[it].holders.iter().all(is_late))
-            .min()
+    pub fn last_answer(&self) -> Time {
+        self.last_answer
+    }
+
+    /// The holders of each segment that was asked for by then, and has not come.
+    pub fn awaited_since(&self, then: Time) -> impl Iterator<Item = &[usize]> {
+        let requests = self.backups.iter().flat_map(|it| &it.requests);
+        let old = requests.filter(move |it| it.first_sent <= then);
+        old.map(|it| &self.items[it.item].holders[..])
     }
 
     pub fn answered(&mut self, segment: usize, backup: usize, now: Time) {

@@ -349,6 +349,7 @@ pub fn heir_dies_before_its_first_head_counts(world: &mut World) {
     world.run_for(SECOND * 20);
     world.obstruct(Fate::Lost, FOREVER, move |it| match it.message {
         Coordinator(ToCoordinator::RaiseMinOpenSegment { .. }) => it.from == heir,
+        Master(ToMaster::Pull(_)) => it.to == heir,
         _ => false,
     });
     world.start(heir);
