@@ -33,6 +33,8 @@ mod sums;
 mod sweeping;
 mod time_limit;
 mod torn;
+mod trade_outcomes;
+mod trade_progress;
 mod trades;
 mod transactions;
 

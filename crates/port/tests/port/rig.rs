@@ -40,6 +40,7 @@ pub struct Scripted {
     /// Writes are backlogged once the log has gone beyond this.
     pub backlogged_after: Option<Seq>,
     pub inherited_until: Time,
+    pub expiry_watermark_ms: u64,
     pub requests: u64,
     /// How often it has been asked about a slot.
     pub accesses: std::cell::Cell<usize>,
@@ -105,6 +106,7 @@ impl Rig {
             writes: Writes::Open,
             backlogged_after: None,
             inherited_until: Time(0),
+            expiry_watermark_ms: 0,
             requests: 0,
             accesses: Default::default(),
             disk_rate: 0,
@@ -161,23 +163,29 @@ impl Rig {
 
     pub fn serve(&mut self) -> Time {
         loop {
-            let mut wake = self.clients.serve(self.clock, &mut self.host);
-            if let Some(map) = &self.host.map {
-                wake = wake.min(self.clients.tell(&mut Peers {
-                    now: self.clock.now,
-                    timing: Timing::default(),
-                    cluster: self.cluster,
-                    map,
-                    myself: &self.host.myself,
-                    lease_until: self.clock.now,
-                    out: &mut Outbox::default(),
-                }));
-            }
-            self.look();
+            let wake = self.turn();
             if wake > self.clock.now && !self.clients.has_news() {
                 return wake;
             }
         }
+    }
+
+    /// Returns when the port wants the next.
+    pub fn turn(&mut self) -> Time {
+        let mut wake = self.clients.serve(self.clock, &mut self.host);
+        if let Some(map) = &self.host.map {
+            wake = wake.min(self.clients.tell(&mut Peers {
+                now: self.clock.now,
+                timing: Timing::default(),
+                cluster: self.cluster,
+                map,
+                myself: &self.host.myself,
+                lease_until: self.clock.now,
+                out: &mut Outbox::default(),
+            }));
+        }
+        self.look();
+        wake
     }
 
     /// As a driver does, looks at the sockets that the port asks about.
@@ -406,6 +414,10 @@ impl Host for Scripted {
 
     fn inherited_until(&self) -> Time {
         self.inherited_until
+    }
+
+    fn reach_expiry_watermark(&mut self, wall_ms: u64) -> bool {
+        wall_ms <= self.expiry_watermark_ms
     }
 
     fn info(&self) -> Vec<(&'static str, String)> {

@@ -23,7 +23,7 @@ const COMMANDS: [&str; 4] = [
     "ZADD K P+;ZADD K P+;ZUNIONSTORE K 2 K K;ZRANGESTORE K K 0 200;ZRANGE K 0 -1 WITHSCORES;ZREM K V",
 ];
 
-fn ask(rig: &mut Rig, client: usize, command: &str) -> String {
+pub fn ask(rig: &mut Rig, client: usize, command: &str) -> String {
     rig.send_bytes(client, &encode(&Vec::from_iter(command.split(' '))));
     rig.save();
     rig.read(client)
@@ -290,9 +290,8 @@ fn a_glance_shows_every_change_of_its_keys_and_their_expiry() {
     assert!(newest > saved, "the earlier owner may still be writing");
 }
 
-#[test]
-fn a_lent_key_is_free_as_soon_as_the_map_shows_that_its_home_has_been_replaced() {
-    let rig = &mut Rig::new();
+/// Locks a key for an old trade at another master, which is not heard from again.
+pub fn lend(rig: &mut Rig, key: &[u8], life_ms: u32) {
     let borrow = |round| TradeMessage {
         trade: TradeId {
             began_ms: 1,
@@ -301,16 +300,16 @@ fn a_lent_key_is_free_as_soon_as_the_map_shows_that_its_home_has_been_replaced()
             home: Slot::at(0),
             losses: 0,
         },
-        slot: Slot::of(b"a"),
+        slot: Slot::of(key),
         step: TradeStep::Borrow(Borrow {
             round,
-            keys: WriteList::from_iter([Write::tombstone(b"a")])
+            keys: WriteList::from_iter([Write::tombstone(key)])
                 .into_bytes()
                 .into(),
             may_write: true,
             needs_strings: true,
             new_ids: 0,
-            life_ms: 1000,
+            life_ms,
             claim: Claim {
                 writer: 1,
                 overdue_ns: None,
@@ -324,6 +323,12 @@ fn a_lent_key_is_free_as_soon_as_the_map_shows_that_its_home_has_been_replaced()
             .hear_of_trades(vec![borrow(round)], rig.clock.now);
         rig.serve();
     }
+}
+
+#[test]
+fn a_lent_key_is_free_as_soon_as_the_map_shows_that_its_home_has_been_replaced() {
+    let rig = &mut Rig::new();
+    lend(rig, b"a", 1000);
     rig.send(0, "GET a");
     rig.wait_ms(100);
     assert_eq!([rig.read(0), ask(rig, 1, "INCR {a}2")], ["", ":1"]);

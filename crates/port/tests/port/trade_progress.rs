@@ -1,0 +1,278 @@
+//! Trades end, and hold up no node, however wide they are and however slow their masters.
+
+use crate::rig::{Rig, encode};
+use crate::trade_outcomes::maintain;
+use crate::trades::{ask, lend};
+use scatterback_commands::jobs::Pace;
+use scatterback_commands::{Access, Config, Writes};
+use scatterback_log::SlotState;
+use scatterback_protocol::machine::{ClientId, ClientPort};
+use scatterback_protocol::{Seq, Slot, SlotRange};
+use std::time::Duration;
+
+/// Its home is the slot of `a`.
+const ACROSS: &str = "ACROSS 15495";
+const ENQUEUE: &str = "for i = 1, 50 do \
+    redis.call('HSET', KEYS[1] .. redis.call('XADD', KEYS[1], '*', 'n', i), 'state', 'new') end return 50";
+
+/// A job takes a short step in each millisecond.
+fn rig_with_slow_jobs() -> Rig {
+    let mut config = Config::default();
+    config.jobs.limits.time *= 60;
+    config.jobs.pace = Pace::Stepped {
+        checks: 128,
+        pause: Duration::from_millis(1),
+    };
+    Rig::with(config)
+}
+
+fn receive(rig: &mut Rig, client: usize, words: &str, script: &str) {
+    let words = words.split(' ').map(|it| it.replace("SCRIPT", script));
+    (rig.clients).receive(ClientId(client), &encode(&Vec::from_iter(words)));
+}
+
+/// One turn, which takes so long. Then all is saved.
+fn turn(rig: &mut Rig, ms: u64) {
+    rig.turn();
+    rig.clock.now = rig.clock.now + Duration::from_millis(ms);
+    rig.clock.wall_ms += ms;
+    while let Some(appended) = rig.host.log.take_appended(usize::MAX) {
+        rig.host.log.mark_saved(appended.last_seq);
+    }
+}
+
+/// The client's reply, if it comes within so many turns of a millisecond.
+fn reply_within(rig: &mut Rig, client: usize, turns: usize) -> String {
+    let mut replies = (0..turns).map(|_| {
+        turn(rig, 1);
+        rig.read(client)
+    });
+    replies.find(|it| !it.is_empty()).unwrap_or_default()
+}
+
+/// Allocations stand for the time, since each key takes some in every step, and they can be counted exactly.
+#[test]
+fn no_turn_goes_through_all_the_keys_of_a_wide_transaction() {
+    const KEYS: u64 = 200_000;
+    for slots in [1, 2000] {
+        let mut config = Config::default();
+        (config.jobs.limits.time, config.jobs.limits.bytes) = (Duration::from_secs(60), 1 << 30);
+        let rig = &mut Rig::with(config);
+        let mut packed = b"$4\r\nEXEC\r\n".to_vec();
+        for it in 0..KEYS {
+            packed.extend(&encode(&["3", "SET", &format!("{{{}}}{it}", it % slots), "v"])[4..]);
+        }
+        let request = encode(&[b"ACROSS", &b"0"[..], b"PACKED", &packed]);
+        rig.clients.receive(ClientId(0), &request);
+        let mut most = 0;
+        for _ in 0..20_000 {
+            let it = allocation_counter::measure(|| turn(rig, 0));
+            most = most.max((2 * it.count_total).saturating_add_signed(-it.count_current));
+        }
+        assert!(rig.read(0).starts_with(&format!("*{KEYS} +OK")));
+        assert!(most < KEYS / 2, "{most} in one turn, with {slots} slots");
+    }
+}
+
+#[test]
+fn a_wide_trade_takes_no_longer_for_the_other_keys_that_are_watched_or_awaited() {
+    let time = |command: Option<&str>| {
+        let rig = &mut Rig::new();
+        for (client, command) in (4..14).zip(command.iter().cycle()) {
+            let keys = String::from_iter((0..1000).map(|it| format!(" {{t}}{client}:{it}")));
+            rig.clients.open(ClientId(client));
+            assert!(!ask(rig, client, &command.replace(" @", &keys)).starts_with('-'));
+        }
+        let pairs = String::from_iter((0..3000).map(|it| format!(" {it} v")));
+        let times = (0..3).map(|_| {
+            let began = crate::expensive::processor_time();
+            assert_eq!(ask(rig, 0, &format!("{ACROSS} CALL MSET{pairs}")), "+OK");
+            crate::expensive::processor_time() - began
+        });
+        times.min().unwrap()
+    };
+    let [alone, watched, awaited] = [None, Some("WATCH @"), Some("BLPOP @ 0")].map(time);
+    assert!(
+        watched.max(awaited) < 4 * alone,
+        "{watched:?} and {awaited:?} against {alone:?}"
+    );
+}
+
+#[test]
+fn wide_trades_that_queue_behind_each_other_are_not_begun_again() {
+    let (rig, clients) = (&mut Rig::new(), 4..68);
+    for client in clients.clone() {
+        let pairs = String::from_iter((0..300).map(|it| format!(" {client}:{it} v")));
+        rig.clients.open(ClientId(client));
+        receive(rig, client, &format!("{ACROSS} CALL MSET{pairs}"), "");
+    }
+    (0..1500).for_each(|_| turn(rig, 5));
+    assert_eq!(rig.clients.stats().trade_counts.repeated, 0);
+    clients.for_each(|it| assert_eq!(rig.read(it), "+OK"));
+}
+
+#[test]
+fn a_trade_waits_for_slow_backups_as_a_plain_write_does() {
+    let rig = &mut Rig::new();
+    rig.host.writes = Writes::Backlogged;
+    rig.send(0, &format!("{ACROSS} CALL MSET a 1 b 1"));
+    // The promise and then the verdict each wait to be appended, and to be saved.
+    for _ in 0..2 {
+        rig.wait_ms(3000);
+        rig.host.writes = Writes::Open;
+        rig.wait_ms(3000);
+        rig.host.writes = Writes::Backlogged;
+        assert!(rig.save_one_record());
+    }
+    assert_eq!(rig.read(0), "+OK");
+    assert_eq!(rig.clients.stats().trade_counts.repeated, 0);
+}
+
+#[test]
+fn a_removal_of_more_than_can_be_saved_in_a_minute_ends() {
+    let rig = &mut Rig::new();
+    let keys = Vec::from_iter((0..100).map(|it| format!("{{b}}{it}")));
+    for key in &keys {
+        ask(rig, 0, &format!("SET {key} {}", "v".repeat(100_000)));
+    }
+    rig.send(0, &format!("{ACROSS} CALL DEL {}", keys.join(" ")));
+    while rig.save_one_record() {
+        rig.wait_ms(700);
+    }
+    assert_eq!(rig.read(0), ":100");
+}
+
+#[test]
+fn a_trade_that_gets_nowhere_is_refused_in_time_and_frees_its_keys() {
+    for value_bytes in [1, 500_000] {
+        let rig = &mut Rig::new();
+        rig.host.writes = Writes::Backlogged;
+        let value = "v".repeat(value_bytes);
+        receive(rig, 0, &format!("{ACROSS} CALL MSET a 1 b {value}"), "");
+        rig.wait_ms(31_000);
+        assert!(rig.read(0).starts_with("-TRYAGAIN"));
+        assert_eq!(ask(rig, 1, "GET b"), "$-1");
+    }
+}
+
+/// Clients 1 and 2 each write one of the keys, and do so again as soon as they are answered.
+fn reply_beside_trades(rig: &mut Rig, keys: [&str; 2], words: &str, script: &str) -> String {
+    for round in 0..1500 {
+        for (client, key) in (1..).zip(keys) {
+            if round == 2 * client || !rig.read(client).is_empty() {
+                let trade = format!("{ACROSS} CALL MSET {{a}}{client} 1 {key} 1");
+                receive(rig, client, &trade, "");
+            }
+        }
+        if round == 50 {
+            receive(rig, 0, words, script);
+        }
+        turn(rig, 1);
+    }
+    assert!(rig.clients.stats().trade_counts.finished > 100);
+    rig.read(0)
+}
+
+#[test]
+fn a_job_waits_for_the_trade_that_has_its_key_and_is_not_run_again() {
+    for last in ["'STRLEN', '{t}busy'", "'DEL', '{t}busy'"] {
+        let rig = &mut rig_with_slow_jobs();
+        let script = format!("for i = 1, 2e6 do end return redis.call({last})");
+        let reply = reply_beside_trades(rig, ["{t}busy"; 2], "EVAL SCRIPT 1 t", &script);
+        assert_eq!(reply, ":1");
+        assert_eq!(rig.clients.stats().job_counts.repeated, 0);
+    }
+}
+
+#[test]
+fn a_job_waits_for_a_locked_key_no_longer_than_a_short_request() {
+    let rig = &mut rig_with_slow_jobs();
+    lend(rig, b"t", 60_000);
+    let script = "redis.call('INCR', '{t}2') for i = 1, 2e6 do end return redis.call('GET', 't')";
+    receive(rig, 0, "EVAL SCRIPT 1 t", script);
+    assert!(reply_within(rig, 0, 2500).starts_with("-TRYAGAIN"));
+    assert_eq!(ask(rig, 1, "INCR {t}2"), ":1");
+}
+
+#[test]
+fn a_job_and_a_trade_that_need_each_others_keys_both_end() {
+    let script = |first, then| {
+        format!(
+            "redis.call('INCR', '{{t}}{first}') for i = 1, 2e6 do end return redis.call('INCR', '{{t}}{then}')"
+        )
+    };
+    for older in 0..2 {
+        let rig = &mut rig_with_slow_jobs();
+        let requests = [
+            ("EVAL SCRIPT 1 {t}1".into(), script(1, 2)),
+            (format!("{ACROSS} CALL EVAL SCRIPT 1 {{t}}2"), script(2, 1)),
+        ];
+        for client in [older, 1 - older] {
+            receive(rig, client, &requests[client].0, &requests[client].1);
+            (0..8).for_each(|_| turn(rig, 1));
+        }
+        assert_eq!(reply_within(rig, older, 1500), ":1");
+        assert_eq!(reply_within(rig, 1 - older, 1500), ":2");
+    }
+}
+
+#[test]
+fn a_script_that_names_keys_after_the_time_ends_across_slots() {
+    let rig = &mut Rig::new();
+    receive(rig, 0, &format!("{ACROSS} CALL EVAL SCRIPT 1 a"), ENQUEUE);
+    assert_eq!(reply_within(rig, 0, 1000), ":50");
+    assert_eq!(rig.ask("XLEN a;DBSIZE"), ":50 :51");
+}
+
+#[test]
+fn a_script_that_names_keys_after_the_time_ends_during_a_replay() {
+    for setting in ["PING", "CLIENT NO-HOLD ON"] {
+        let rig = &mut Rig::new();
+        rig.ask(setting);
+        rig.host.log.set_state(SlotRange::ALL, SlotState::Replaying);
+        receive(rig, 0, "EVAL SCRIPT 1 {t}", ENQUEUE);
+        for progress in 0..200 {
+            rig.host.access = Access::Restoring {
+                final_above: Seq(0),
+                progress,
+                blocked: None,
+            };
+            turn(rig, 1);
+            for key in std::mem::take(&mut rig.host.fetches) {
+                rig.host.log.settle(Slot::of(b"t"), &key, None);
+            }
+        }
+        assert_eq!(rig.read(0), ":50");
+    }
+}
+
+#[test]
+fn a_collection_stays_whole_under_a_trade_that_outlasts_it() {
+    let rig = &mut rig_with_slow_jobs();
+    let items = String::from_iter((0..3000).map(|it| format!(" {it:0100}")));
+    ask(rig, 0, &format!("RPUSH b{items}"));
+    rig.ask("PEXPIRE b 200");
+    let script = "redis.call('TIME') for i = 1, 150 do redis.call('GET', i) end \
+        return #redis.call('LRANGE', 'b', 0, -1)";
+    receive(rig, 0, &format!("{ACROSS} CALL EVAL_RO SCRIPT 1 b"), script);
+    for round in 0..2000 {
+        // The log looks for expired keys only now and then.
+        rig.clock.wall_ms += if round > 100 { 1000 } else { 0 };
+        rig.host.log.maintain(rig.clock.wall_ms, true);
+        turn(rig, 1);
+    }
+    assert_eq!(rig.read(0), ":3000");
+    maintain(rig);
+    assert_eq!(rig.ask("DBSIZE"), ":0");
+}
+
+#[test]
+fn script_kill_ends_a_script_that_is_still_finding_its_keys() {
+    let rig = &mut Rig::new();
+    let script = "redis.call('SET', 'a', 1) for i = 1, 500 do redis.call('INCR', i) end";
+    receive(rig, 0, &format!("{ACROSS} CALL EVAL SCRIPT 1 a"), script);
+    assert_eq!(reply_within(rig, 0, 100), "");
+    assert_eq!(ask(rig, 1, "SCRIPT KILL"), "+OK");
+    assert!(rig.read(0).starts_with("-ERR Script killed"));
+    assert_eq!(rig.ask("GET a;GET 1"), "$-1 $-1");
+}
