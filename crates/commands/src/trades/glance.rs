@@ -19,7 +19,8 @@ pub fn run(request: &mut Request) -> Outcome {
     let command = Command::named(name).filter(|it| it.split.is_some() && !it.writes);
     let (command, mut newest) = (command.ok_or(SYNTAX)?, Seq(0));
     let version = request.host.map().ok_or(NO_MAP)?.version;
-    let expired = request.shared.stats.expired;
+    let expiries = |it: &Request| it.shared.stats.expired + it.shared.stats.expired_fields;
+    let expired = expiries(request);
     let mut is_moving = false;
     request.reply.array(keys.len() + 4);
     for some in keys.chunks(16) {
@@ -36,8 +37,8 @@ pub fn run(request: &mut Request) -> Outcome {
         }
     }
     let saved = request.host.log().saved_up_to().max(request.tally.shown);
-    // While writes are refused, a key can expire without a tombstone.
-    if is_moving || request.shared.stats.expired != expired {
+    // While writes are refused, a key, or the last field of a hash, can expire without a tombstone.
+    if is_moving || expiries(request) != expired {
         newest = saved.next();
     }
     for number in [super::own_log(request.host).0, version, newest.0, saved.0] {

@@ -204,7 +204,7 @@ pub fn apply(
     {
         if *step == TradeStep::Unknown {
             takes_removals(host).then_some(())?;
-            return host.log().give_up_promise(slot, commit, in_doubt).ok();
+            return (host.log().give_up_promise(slot, commit, in_doubt)).then_some(());
         }
         let kind = if is_commit {
             Kind::Decision

@@ -12,7 +12,7 @@
 
 use super::Log;
 use crate::memory::AppendError;
-use crate::observers::{CaptureStep, CommitKey, decision_key};
+use crate::observers::{CaptureStep, CommitKey, Traces, decision_key};
 use crate::store::{PLACE_STEP, SlotState};
 use scatterback_format::entry::{Encoded, Entry, Kind, Write};
 use scatterback_format::intent::{Intent, WriteList};
@@ -27,6 +27,8 @@ use std::sync::Arc;
 const PART_BYTES_MAX: usize = 48 << 10;
 /// Other writes are saved after so many such records at most, which take a disk of 100 MB/s 2 ms.
 const UNSAVED_PARTS_MAX: usize = 4;
+/// A trade leaves a small commit in each of its slots, and a turn tidies up after so many.
+const COMMITS_A_TURN: usize = 32;
 
 /// A commit that may yet be decided. Dropping it before that undoes it.
 pub struct RunningCommit {
@@ -268,29 +270,38 @@ impl Log {
         first.map_or(Ok(WriteList::default()), |commit| self.tidy(commit, amend))
     }
 
-    /// The same for all of one commit, whose intents came in one record, and whose verdict is lost.
+    /// The same for a commit whose verdict is lost. Returns false if it has to be called again. The promise goes
+    /// last, and an intent that came back after that would pass for an aborted one.
     pub fn give_up_promise(
         &mut self,
         slot: Slot,
         id: u64,
         amend: fn(Slot, Write) -> Write,
-    ) -> Result<(), AppendError> {
+    ) -> bool {
         while self.observers.commits.all.contains_key(&(slot, id)) {
-            self.tidy((slot, id), amend)?;
+            if !self.is_whole(slot) || !self.takes_part() || self.tidy((slot, id), amend).is_err() {
+                return false;
+            }
         }
-        Ok(())
+        true
     }
 
     /// Tidies up after a small commit that has just been settled, so that all its records share one sync.
     pub fn tidy_at_once(&mut self, slot: Slot, id: u64) {
         let may_tidy = |log: &Log| {
-            let commits = &log.observers.commits;
-            (commits.all.get(&(slot, id))).is_some_and(|it| !it.is_running() && !it.is_promised)
-                && !commits.are_disks_full
+            (log.observers.commits.all.get(&(slot, id))).is_some_and(|it| log.may_tidy(slot, it))
                 && log.has_few_unsaved()
-                && log.is_whole(slot)
         };
         while may_tidy(self) && self.tidy((slot, id), |_, write| write).is_ok() {}
+    }
+
+    /// Tidying takes room on the disks before it frees any. Full disks have that only for what frees much, as for
+    /// any removal.
+    fn may_tidy(&self, slot: Slot, commit: &Traces) -> bool {
+        !commit.is_running()
+            && !commit.is_promised
+            && (!self.observers.commits.are_disks_full || commit.holds_much_garbage())
+            && self.is_whole(slot)
     }
 
     /// After a loss, the next owner may find less than this one has, and must still see the intents.
@@ -301,16 +312,19 @@ impl Log {
 
     /// Returns whether there is more to do at once.
     pub(super) fn tidy_turn(&mut self) -> bool {
-        let commits = &self.observers.commits;
-        if commits.all.is_empty() || commits.are_disks_full || !self.takes_part() {
+        if !self.takes_part() {
             return false;
         }
-        let mut ended = commits
-            .all
-            .iter()
-            .filter(|(_, it)| !it.is_running() && !it.is_promised);
-        let next = ended.find(|&(&(slot, _), _)| self.is_whole(slot));
-        (next.map(|(&commit, _)| commit)).is_some_and(|it| self.tidy(it, |_, write| write).is_ok())
+        let commits = self.observers.commits.all.iter();
+        let ended = commits.filter(|&(&(slot, _), it)| self.may_tidy(slot, it));
+        let ended = Vec::from_iter(ended.map(|it| *it.0).take(COMMITS_A_TURN));
+        let unsaved_max = self.unsaved_bytes() + self.part_bytes() / 2;
+        for &commit in &ended {
+            if self.unsaved_bytes() <= unsaved_max && self.tidy(commit, |_, write| write).is_err() {
+                return false;
+            }
+        }
+        !ended.is_empty()
     }
 
     /// Replaces some of a commit's intents. If it has none, deletes its decision and forgets it.

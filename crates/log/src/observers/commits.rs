@@ -4,7 +4,7 @@
 //! slot is in memory.
 
 use crate::store::{KeyHash, Observer, hidden_tag};
-use scatterback_format::entry::{Encoded, Entry, Kind};
+use scatterback_format::entry::{Encoded, Entry, Kind, Write};
 use scatterback_format::intent::Intent;
 use scatterback_protocol::losses::Losses;
 use scatterback_protocol::{Seq, Slot, SlotRange};
@@ -41,6 +41,8 @@ pub(crate) struct Traces {
     pub intents: u64,
     /// How many of its intents are clients' keys before it is decided, and after.
     keys: [u64; 2],
+    /// What their versions from before it take, and those from after.
+    bytes: [u64; 2],
     pub is_decided: bool,
     /// Another slot's owner decides it, and has yet to say how.
     pub is_promised: bool,
@@ -98,8 +100,11 @@ impl Commits {
             let traces = self.all.entry((entry.slot, intent.commit)).or_default();
             traces.hashes.extend(arrival);
             traces.intents = traces.intents.strict_add_signed(change);
-            for (count, version) in traces.keys.iter_mut().zip(intent.versions) {
-                *count = count.strict_add_signed(change * i64::from(version.kind.is_key()));
+            for (side, version) in intent.versions.into_iter().enumerate() {
+                let add = |sum: &mut u64, it: i64| *sum = sum.strict_add_signed(change * it);
+                add(&mut traces.keys[side], version.kind.is_key().into());
+                let bytes = Write::from(version).encoded_bytes();
+                add(&mut traces.bytes[side], bytes as i64);
             }
         } else if entry.kind == Kind::Verdict {
             match arrival {
@@ -123,6 +128,11 @@ impl Commits {
 impl Traces {
     pub fn is_running(&self) -> bool {
         self.runner.strong_count() > 0
+    }
+
+    /// Whether the versions that do not count take at least an eighth as much as those that do.
+    pub fn holds_much_garbage(&self) -> bool {
+        8 * self.bytes[usize::from(!self.is_decided)] >= self.bytes[usize::from(self.is_decided)]
     }
 }
 

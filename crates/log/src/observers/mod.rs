@@ -8,8 +8,8 @@ mod receipts;
 mod trail;
 
 pub use capture::CaptureStep;
-pub(crate) use commits::CommitKey;
 pub use commits::decision_key;
+pub(crate) use commits::{CommitKey, Traces};
 pub use due::{DueCursor, DueHashes};
 pub use orphans::{OrphanCandidate, OrphanCandidates};
 pub use receipts::ReceiptCursor;
