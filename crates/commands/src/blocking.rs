@@ -347,7 +347,7 @@ impl Waiters {
     }
 
     /// Those that anybody waits for.
-    pub fn awaited(&self) -> impl Iterator<Item = &[u8]> {
+    pub fn awaited(&self) -> impl ExactSizeIterator<Item = &[u8]> {
         self.by_key.keys().map(Vec::as_slice)
     }
 

@@ -29,6 +29,8 @@ pub enum Progress {
     Again,
     /// It waits for the backups, the cleaner, the lease, or keys that are being fetched.
     Waiting,
+    /// It waits for the outcome of a trade that has promised one of its keys.
+    Locked,
     /// The last record may be appended, in this turn.
     Ready,
 }
@@ -80,6 +82,7 @@ impl Commit {
         let (parts, intents) = match self.plan.ahead.is_empty() {
             false => (&mut self.plan.ahead, None),
             true => match stage(running, &self.plan.staged[0], slot, final_above, host)? {
+                None if final_above.is_none() => return Ok(Progress::Locked),
                 None => return Ok(Progress::Waiting),
                 intents => (&mut self.plan.staged, intents),
             },
@@ -114,7 +117,6 @@ impl Commit {
     }
 
     /// To be called once the last record is appended, which is when the staged keys have changed.
-    /// Those may be millions, so this goes through the keys that anybody watches or waits for.
     pub fn decided(self, log: &Log, shared: &mut Shared) {
         let (slot, Some(running)) = (self.plan.slot, self.running) else {
             return;
@@ -126,17 +128,26 @@ impl Commit {
     }
 }
 
-/// Tells whoever watches or waits for the keys of a commit's intents that those now count.
-pub(crate) fn announce(log: &Log, slot: Slot, commit: u64, shared: &mut Shared) {
+/// Tells whoever watches or waits for the keys of a commit's intents that those now count. Either the intents or
+/// those keys may be very many, so it goes through the fewer. Returns how many that was.
+pub(crate) fn announce(log: &Log, slot: Slot, commit: u64, shared: &mut Shared) -> usize {
     shared.new_keys.lose_track();
-    let wanted = shared.watches.keys().chain(shared.waiters.awaited());
-    let staged = wanted
-        .filter(|key| Slot::of(key) == slot)
-        .filter_map(|key| Intent::of(&log.get(slot, key)?))
-        .filter(|it| it.commit == commit);
-    let writes = Vec::from_iter(staged.map(|it| Write::from(it.current(true))));
-    shared.watches.note(&writes);
-    shared.waiters.note(&writes);
+    let wanted = shared.watches.keys().len() + shared.waiters.awaited().len();
+    let staged = log.intent_count(slot, commit);
+    let intents = match staged <= wanted {
+        true => log.intents(slot, commit),
+        false => (shared.watches.keys().chain(shared.waiters.awaited()))
+            .filter(|key| Slot::of(key) == slot)
+            .filter_map(|key| Intent::of(&log.get(slot, key)?))
+            .filter(|it| it.commit == commit)
+            .collect(),
+    };
+    for intent in intents {
+        let writes = [intent.current(true).into()];
+        shared.watches.note(&writes);
+        shared.waiters.note(&writes);
+    }
+    staged.min(wanted)
 }
 
 /// The intents for the first of these writes, as many as make one record. None if what some of the

@@ -16,6 +16,7 @@ use crate::session::refusals::Refusals;
 use crate::shared::Shared;
 use crate::stats::Stats;
 use crate::table::{Command, Run};
+use crate::trades::Trades;
 use crate::users::Role;
 use crate::view::{Effects, FRESH_BYTE_WORK, STEP_WORK, View};
 use crate::written::{Overwrites, Written};
@@ -95,6 +96,8 @@ pub struct Tally {
     pub began_fetch: bool,
     /// What became of the keys that it stopped for: the first look-up that has not ended, if any.
     pub fetch: Option<Fetch>,
+    /// See [`View::has_used_time`].
+    pub has_used_time: bool,
     /// It is a command that blocks if it finds nothing.
     pub may_block: bool,
     /// It has published, or it repeats a request that may have.
@@ -131,7 +134,7 @@ pub struct Call<'a: 'log, 'log> {
     pub(crate) sandbox: &'log mut Option<scatterback_lua::Sandbox>,
     pub(crate) stats: &'log mut Stats,
     /// For `SCRIPT KILL`, unless this is a job itself.
-    pub(crate) jobs: Option<&'log Jobs>,
+    pub(crate) jobs: Option<(&'log Jobs, &'log mut Trades)>,
     /// For `ONCE`.
     pub(crate) ledger: &'log mut Ledger,
     pub(crate) receipts_kept: Duration,
@@ -159,10 +162,9 @@ impl<'a> Request<'a> {
                 self.dispatch(command)
             }
             Err(Stop::Held(slot, Cause::Locked)) => {
-                self.shared
-                    .trades
-                    .waiters
-                    .insert((slot, self.session.origin.client));
+                if (self.shared.trades.waiters).insert((slot, self.session.origin.client)) {
+                    self.session.reruns.note_locked_out();
+                }
                 Err(Stop::Held(slot, Cause::Locked))
             }
             outcome => outcome.map(|()| failovers::announce(self)),
@@ -238,6 +240,7 @@ impl<'a> Request<'a> {
         let has_used_time = call.keys.has_used_time();
         let (effects, publications) = (call.keys.into_effects(), call.publications);
         self.tally.work += effects.work;
+        self.tally.has_used_time |= has_used_time;
         if has_used_time && !self.host.knows_time() {
             return Err(try_again(TIME_UNKNOWN));
         }
@@ -320,7 +323,7 @@ impl<'a> Request<'a> {
             pubsub: Reach::Here(&mut self.shared.pubsub),
             scripts: Reach::Here(&mut self.shared.scripts),
             sandbox: &mut self.shared.sandbox,
-            jobs: Some(&self.shared.jobs),
+            jobs: Some((&self.shared.jobs, &mut self.shared.trades)),
             stats: &mut self.shared.stats,
             ledger: &mut self.shared.ledger,
             receipts_kept: self.shared.config.receipts_kept,

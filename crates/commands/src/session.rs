@@ -8,7 +8,7 @@ use crate::families::client::{Generation, Inquiry};
 use crate::families::functions::Pending;
 use crate::families::listing::Listing;
 use crate::families::transactions::Transaction;
-use crate::jobs::Ticket;
+use crate::jobs::{Reruns, Ticket};
 use crate::pubsub::Subscribed;
 use crate::shared::{Config, Shared};
 use crate::table::Command;
@@ -47,6 +47,7 @@ pub struct Session {
     pub transaction: Option<Arc<Transaction>>,
     /// If the front request has become a job.
     pub job: Option<Ticket>,
+    pub reruns: Reruns,
     /// Dropping it ends the trade that the front request has begun.
     pub trade: Option<Arc<TradeId>>,
     pub watched: Watched,

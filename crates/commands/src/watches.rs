@@ -49,7 +49,7 @@ impl Watches {
         }
     }
 
-    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
+    pub fn keys(&self) -> impl ExactSizeIterator<Item = &[u8]> {
         self.counts.keys().map(Vec::as_slice)
     }
 

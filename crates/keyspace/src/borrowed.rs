@@ -61,6 +61,11 @@ impl Borrowed {
         self.entries.insert(key, copy);
     }
 
+    /// Each step frees one copy.
+    pub fn free(self) -> impl Iterator<Item = ()> {
+        self.entries.into_iter().map(drop)
+    }
+
     /// Where a key that the view lacks is stored.
     pub fn place_of(&self, key: &[u8]) -> (Slot, Vec<u8>) {
         self.place(key, &BTreeMap::new())

@@ -69,32 +69,49 @@ impl Loan {
         (loan, terms)
     }
 
-    /// The node waits for `use_it`, which must be short. With a key, that is reserved first.
-    pub(crate) fn with_log<T>(
+    /// The node waits for `use_it`, which must be short.
+    pub(crate) fn with_log<T>(&self, use_it: impl FnOnce(&mut Log) -> T) -> Outcome<T> {
+        let attempt = self
+            .log
+            .with(|log| self.terms.hold(log).then(|| use_it(log)));
+        attempt.flatten().ok_or(CALLED_IN)
+    }
+
+    /// The same with a client's key, which is reserved first. It waits for an older job that has the key, and for
+    /// a trade that has locked or promised it.
+    pub(crate) fn with_key<T>(
         &self,
-        key: Option<&[u8]>,
-        mut use_it: impl FnMut(&mut Log) -> T,
+        key: &[u8],
+        is_written: bool,
+        mut use_it: impl FnMut(&mut Log) -> Outcome<T>,
     ) -> Outcome<T> {
         let Terms { rank, slot, .. } = self.terms;
         loop {
-            let attempt = self.log.with(|log| {
-                if !self.terms.hold(log) {
-                    return Err(Denial::Broken);
+            let attempt = self.with_log(|log| {
+                // If it reserved the key, the trade could not write it.
+                let attempt = match log.locks.forbid(key, is_written) {
+                    true => Ok(Err(Stop::Held(slot, Cause::Locked))),
+                    false => (log.reservations.reserve(rank, slot, key)).map(|()| use_it(log)),
+                };
+                let is_locked = matches!(attempt, Ok(Err(Stop::Held(_, Cause::Locked))));
+                log.reservations.set_awaited(rank, is_locked.then_some(key));
+                if is_locked {
+                    Err(Denial::Taken)
+                } else {
+                    attempt
                 }
-                key.map_or(Ok(()), |key| log.reservations.reserve(rank, slot, key))?;
-                Ok(use_it(log))
-            });
+            })?;
             match attempt {
-                Some(Ok(result)) => return Ok(result),
-                Some(Err(Denial::Taken)) => workers::park(),
-                Some(Err(Denial::Broken)) | None => return Err(CALLED_IN),
+                Ok(outcome) => return outcome,
+                Err(Denial::Taken) => workers::park(),
+                Err(Denial::Broken) => return Err(CALLED_IN),
             }
         }
     }
 
     /// A sequence number that no entry gets. All that the job writes will have higher ones.
     pub(crate) fn take_id(&mut self) -> Seq {
-        let taken = self.with_log(None, |log| log.new_collection_id(self.terms.slot));
+        let taken = self.with_log(|log| log.new_collection_id(self.terms.slot));
         // Without the log it cannot commit, and needs only a number that it does not use otherwise.
         let id = taken.unwrap_or(Seq((1 << 56) - 1 - self.new_ids.len() as u64));
         self.new_ids.push(id.0);
@@ -114,11 +131,11 @@ impl<'a> Copies<'a> {
     ) -> Outcome<Option<Entry<'a>>> {
         let arena = reader.effects.writes.bump();
         // A page is reached only through its collection's key, which is written with every change.
-        let reserved = Some(key).filter(|it| !it.starts_with(&hidden_tag(reader.slot)));
-        self.find_or_make(seed, key, || {
-            loan.with_log(reserved, |log| {
-                Ok(reader.find(log, key)?.map(|it| copy(it, key, arena)))
-            })?
+        let is_hidden = key.starts_with(&hidden_tag(reader.slot));
+        let find = |log: &mut Log| Ok(reader.find(log, key)?.map(|it| copy(it, key, arena)));
+        self.find_or_make(seed, key, || match is_hidden {
+            true => loan.with_log(find)?,
+            false => loan.with_key(key, false, find),
         })
     }
 

@@ -708,12 +708,9 @@ impl<'a, 'log> View<'a, 'log> {
         let (loan, writes) = (&source.0, &mut self.effects.writes);
         let mut has_intent = false;
         for write in (writes.iter()).filter(|it| !it.key.starts_with(&hidden_tag(self.slot))) {
-            has_intent |= loan.with_log(Some(write.key), |log| {
-                match log.locks.forbid(write.key, true) {
-                    true => Err(Stop::Held(self.slot, Cause::Locked)),
-                    false => Ok(log.is_intent(self.slot, write.key)),
-                }
-            })??;
+            has_intent |= loan.with_key(write.key, true, |log| {
+                Ok(log.is_intent(self.slot, write.key))
+            })?;
         }
         let may_tie = self.may_tie && self.togetherness == Togetherness::Needed;
         let is_quick = writes.len() + self.inherited.len() <= TIED_IN_LOG_MAX;
@@ -727,8 +724,8 @@ impl<'a, 'log> View<'a, 'log> {
             )
         };
         match is_quick {
-            true => loan.with_log(None, |log| tie(Some(log), log.last_seq()))?,
-            false => tie(None, loan.with_log(None, |log| log.last_seq())?),
+            true => loan.with_log(|log| tie(Some(log), log.last_seq()))?,
+            false => tie(None, loan.with_log(|log| log.last_seq())?),
         };
         // Tidying may yet write that key's old value with a number that would pass for this request's.
         for write in writes

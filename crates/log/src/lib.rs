@@ -55,7 +55,7 @@ mod turn;
 pub use cut::{Cut, Cutter, Patch};
 pub use disk_log::{Revision, RevisionId, SideBuffer};
 pub use far_ties::FarTies;
-pub use locks::Locks;
+pub use locks::{Grip, Locks};
 pub use log::{Config, Gap, Log, Prefix, RunningCommit, image};
 pub use memory::{AppendError, Usage};
 pub use observers::{

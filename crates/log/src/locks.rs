@@ -2,21 +2,32 @@
 
 use scatterback_protocol::trade::TradeId;
 use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
-/// For each key, the trades that hold it, and whether each may write it.
+/// For each key, the trades that hold it.
 #[derive(Default)]
 pub struct Locks {
-    holders: BTreeMap<Vec<u8>, Vec<(TradeId, bool)>>,
+    holders: BTreeMap<Vec<u8>, Vec<Holder>>,
     /// The trade whose own record is being appended.
     pub running: Option<TradeId>,
+}
+
+/// Dropping it frees all the keys that were locked with it, however many they are.
+#[derive(Default)]
+pub struct Grip(Arc<()>);
+
+struct Holder {
+    trade: TradeId,
+    may_write: bool,
+    grip: Weak<()>,
 }
 
 impl Locks {
     /// The trades that keep others from reading this key, or from writing it.
     pub fn in_the_way(&self, key: &[u8], of_write: bool) -> impl Iterator<Item = TradeId> {
-        let holders = self.holders.get(key).into_iter().flatten();
-        let rivals = holders.filter(move |it| (of_write || it.1) && Some(it.0) != self.running);
-        rivals.map(|it| it.0)
+        let holders = self.holders_of(key);
+        let rivals = holders.filter(move |it| of_write || it.may_write);
+        (rivals.map(|it| it.trade)).filter(|&it| Some(it) != self.running)
     }
 
     /// Whether there are any such.
@@ -25,22 +36,32 @@ impl Locks {
         !self.holders.is_empty() && self.in_the_way(key, a_write).next().is_some()
     }
 
-    /// No other trade may be in the way.
-    pub fn add(&mut self, key: &[u8], trade: TradeId, may_write: bool) {
+    /// No other trade may be in the way. Returns false if this one has the key already.
+    pub fn add(&mut self, key: &[u8], trade: TradeId, may_write: bool, grip: &Grip) -> bool {
+        if self.holders_of(key).any(|it| it.trade == trade) {
+            return false;
+        }
         assert!(!self.forbid(key, may_write), "a key is lent to one writer");
-        self.holders
-            .entry(key.into())
-            .or_default()
-            .push((trade, may_write));
+        self.holders.entry(key.into()).or_default().push(Holder {
+            trade,
+            may_write,
+            grip: Arc::downgrade(&grip.0),
+        });
+        true
     }
 
-    /// Does nothing unless the trade holds the key.
-    pub fn remove(&mut self, key: &[u8], trade: TradeId) {
+    /// Frees the memory of this key's locks whose grips have been dropped.
+    pub fn forget(&mut self, key: &[u8]) {
         if let Some(holders) = self.holders.get_mut(key) {
-            holders.retain(|it| it.0 != trade);
+            holders.retain(|it| it.grip.strong_count() > 0);
             if holders.is_empty() {
                 self.holders.remove(key);
             }
         }
+    }
+
+    fn holders_of(&self, key: &[u8]) -> impl Iterator<Item = &Holder> {
+        let holders = self.holders.get(key).into_iter().flatten();
+        holders.filter(|it| it.grip.strong_count() > 0)
     }
 }

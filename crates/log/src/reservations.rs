@@ -3,6 +3,8 @@
 //! A key is reserved by at most one job, and that covers its pages. Nothing else may write it, and it does
 //! not expire. Where two requests meet, the younger waits and the older *breaks* the younger's
 //! reservations, so that none deadlocks or starves. A broken job has had no effect, and runs again.
+//!
+//! A job that comes to a key that a trade has *awaits* it, and no younger trade gets that key first.
 
 use hashbrown::HashTable;
 use scatterback_protocol::{Slot, Time};
@@ -40,6 +42,7 @@ struct Holder {
     slot: Slot,
     /// Keys with the same hash only wait for each other.
     hashes: [HashTable<u64>; TABLES],
+    awaited: Option<u64>,
 }
 
 impl Reservations {
@@ -53,7 +56,12 @@ impl Reservations {
     /// Lets a job reserve keys of this slot.
     pub fn open(&mut self, rank: Rank, slot: Slot) {
         let hashes = std::array::from_fn(|_| HashTable::new());
-        self.holders.push(Holder { rank, slot, hashes });
+        self.holders.push(Holder {
+            rank,
+            slot,
+            hashes,
+            awaited: None,
+        });
     }
 
     /// Frees a job's keys.
@@ -110,6 +118,40 @@ impl Reservations {
         Ok(())
     }
 
+    /// The same for a trade, whose client had sent it by that time. Returns false if it must wait. It breaks only
+    /// a younger job that awaits a key, since that may be one of its own.
+    pub fn admit_trade<'k>(
+        &mut self,
+        sent_by: Time,
+        slot: Slot,
+        keys: impl Iterator<Item = &'k [u8]>,
+    ) -> bool {
+        if !self.holders.iter().any(|it| it.slot == slot) {
+            return true;
+        }
+        let hashes = Vec::from_iter(keys.map(|it| self.hasher.hash(it)));
+        let has_one = |it: &Holder| it.slot == slot && hashes.iter().any(|&hash| it.has(hash));
+        let is_ahead = |it: &Holder| match it.awaited {
+            None => has_one(it),
+            Some(hash) => it.rank.began <= sent_by && (has_one(it) || hashes.contains(&hash)),
+        };
+        let may_pass = !self.holders.iter().any(is_ahead);
+        self.holders.retain(|it| !(may_pass && has_one(it)));
+        may_pass
+    }
+
+    /// Says which key of a trade the job waits for, if any.
+    pub fn set_awaited(&mut self, rank: Rank, key: Option<&[u8]>) {
+        for own in self.holders.iter_mut().filter(|it| it.rank == rank) {
+            own.awaited = key.map(|it| self.hasher.hash(it));
+        }
+    }
+
+    /// The jobs that wait for trades, each with a number that stands for its key.
+    pub fn awaited(&self) -> impl Iterator<Item = (Rank, u64)> {
+        (self.holders.iter()).filter_map(|it| Some((it.rank, it.awaited?)))
+    }
+
     /// The job that has this key.
     pub fn holder(&self, slot: Slot, key: &[u8]) -> Option<Rank> {
         self.holders.iter().find(|it| it.slot == slot)?;
@@ -117,10 +159,14 @@ impl Reservations {
     }
 
     fn holder_of_hash(&self, slot: Slot, hash: u64) -> Option<Rank> {
-        let has_it = |it: &&Holder| {
-            it.slot == slot && (it.hashes[table_of(hash)].find(hash, |&it| it == hash)).is_some()
-        };
+        let has_it = |it: &&Holder| it.slot == slot && it.has(hash);
         self.holders.iter().find(has_it).map(|it| it.rank)
+    }
+}
+
+impl Holder {
+    fn has(&self, hash: u64) -> bool {
+        (self.hashes[table_of(hash)].find(hash, |&it| it == hash)).is_some()
     }
 }
 

@@ -18,6 +18,7 @@ use scatterback_commands::lookahead::{self, DRY_RUN_WORK};
 use scatterback_commands::request::{self, Request, Standing, Tally};
 use scatterback_commands::session::{Session, refusals::Refusals};
 use scatterback_commands::shared::Shared;
+use scatterback_commands::trades::WAITED_IN_VAIN;
 use scatterback_commands::{Access, Command, Conditions, Host, Role};
 use scatterback_keyspace::outcome::{Cause, Outcome, Stop, refused};
 use scatterback_keyspace::read_ahead::read_ahead;
@@ -275,9 +276,7 @@ impl Connection {
                         Some(_) => &format!("TRYAGAIN slot {slot} is not ready yet"),
                         None => NOT_JOINED,
                     },
-                    Cause::Locked | Cause::Trading => {
-                        "TRYAGAIN a request across slots is waiting for another master"
-                    }
+                    Cause::Locked | Cause::Trading => WAITED_IN_VAIN,
                     _ => "TRYAGAIN writes are backed up",
                 };
                 self.refuse(text, tally, context);
@@ -322,6 +321,7 @@ impl Connection {
         }
         (self.session.requests, self.session.wait) = (self.session.requests + 1, None);
         (self.session.listing, self.session.job, self.session.trade) = (None, None, None);
+        self.session.reruns = Default::default();
         self.input.pop()
     }
 

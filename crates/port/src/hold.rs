@@ -35,7 +35,9 @@ pub fn retry_at(cause: Cause, since: Time, session: &Session, now: Time) -> Opti
         Cause::OwnJob | Cause::Reserved => Time::NEVER,
         Cause::Claimed if session.has_hung_up => since + FOR_BACKLOG,
         Cause::Claimed if session.no_hold => now,
-        Cause::NotReady if session.no_hold => since + FOR_ONE_FETCH,
+        Cause::NotReady if session.no_hold && !session.reruns.has_come_far() => {
+            since + FOR_ONE_FETCH
+        }
         _ => since + HOLD_MAX,
     };
     (now < deadline).then(|| match cause {

@@ -89,6 +89,9 @@ pub enum TradeStep {
     /// Keep all the trade's loans for so many milliseconds more.
     #[n(10)]
     Hold(#[n(0)] u32),
+    /// An answer of this master waits only for its turn, or for the backups. It needs feature level 8.
+    #[n(11)]
+    Busy,
 }
 
 /// Lock these keys, and send their entries.
@@ -124,7 +127,7 @@ pub struct Prepare {
     pub writes: Bytes,
     #[n(3)]
     pub is_last: bool,
-    /// With the last, the keys that write commands have named.
+    /// Some of the keys that write commands have named. Below feature level 8, all come with the last.
     #[cbor(n(4), with = "blob")]
     pub named: Bytes,
     #[n(5)]
@@ -155,7 +158,7 @@ impl TradeMessage {
         use TradeStep::*;
         match self.step {
             Borrow(_) | Prepare(_) | Hold(_) | Commit | Abort | Unknown => self.slot,
-            Lent { .. } | Yes(_) | No(_) | Ask | Done => self.trade.home,
+            Lent { .. } | Yes(_) | No(_) | Ask | Done | Busy => self.trade.home,
         }
     }
 

@@ -408,6 +408,8 @@ listed_enum! {
         WriteIgnoresReservation,
         /// The log expires a key that a job has (rule: reserved-keys-stay).
         ExpireReserved,
+        /// The log expires a key that is lent to a trade (rule: trades-lock-first).
+        ExpireLent,
         /// The scrubber leaves a missing or wrong directory as it is
         /// (rule: directories-are-scrubbed).
         NoDirectoryScrubbing,

@@ -6,7 +6,6 @@
 
 use super::server::help;
 use crate::arguments::{Args, Keyword, integer};
-use crate::jobs::Jobs;
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error, refused, wrong_arity};
 use crate::request::Call;
 use crate::request::RESERVED_NAME;
@@ -127,8 +126,13 @@ pub fn script(call: &mut Call) -> Outcome {
             cache.with(ScriptCache::flush)?;
             call.reply.ok();
         }
-        ("kill", []) if call.jobs.is_some_and(Jobs::kill_scripts) => call.reply.ok(),
-        ("kill", []) => return Err(error("NOTBUSY No scripts in execution right now.")),
+        ("kill", []) => {
+            let long = call.jobs.as_mut();
+            if !long.is_some_and(|(jobs, trades)| jobs.kill_scripts() | trades.kill_scripts()) {
+                return Err(error("NOTBUSY No scripts in execution right now."));
+            }
+            call.reply.ok();
+        }
         (name @ ("load" | "exists" | "show" | "kill"), _) => {
             return Err(wrong_arity(&format!("script|{name}")));
         }

@@ -2,18 +2,19 @@
 
 use super::run::{Brief, Output, Report, Setting};
 use super::task::{Task, Words};
-use super::{Jobs, Ticket};
+use super::{Jobs, Ticket, reruns};
 use crate::commit::{Commit, Progress};
 use crate::host::{Access, Host};
 use crate::outcome::{Cause, Outcome, Stop, refused, too_large};
 use crate::receipts::{self, RequestId};
 use crate::request::{Call, Request};
 use crate::shared::Shared;
+use crate::trades::WAITED_IN_VAIN;
 use crate::view::FRESH_BYTE_WORK;
 use bytesize::ByteSize;
 use scatterback_keyspace::loan::{CALLED_IN, Loan, Terms};
 use scatterback_keyspace::plan::Sizes;
-use scatterback_log::Rank;
+use scatterback_log::{Log, Rank};
 use scatterback_probes::Mark;
 use scatterback_protocol::ALONE;
 use scatterback_protocol::late::LATE;
@@ -26,7 +27,9 @@ use std::time::Duration;
 /// The stamp of a long request has expired by its end, so its sender may have to vouch for it again.
 /// That must not take another run, whose stamp would expire too.
 const KEPT_FOR_NEW_STAMP: Duration = Duration::from_millis(250);
-const KILLED: Stop = refused("ERR Script killed by user with SCRIPT KILL, and has had no effect");
+/// A job waits for one key of a trade as long as a short request is held for it.
+const LOCKED_OUT_MAX: Duration = Duration::from_secs(2);
+pub const KILLED: &str = "ERR Script killed by user with SCRIPT KILL, and has had no effect";
 
 pub struct Job {
     /// It keeps this through all its runs, and so in the end is the oldest.
@@ -42,6 +45,8 @@ pub struct Job {
     kept_for: Option<KeptFor>,
     /// It runs again only after the writes of some clients that have hung up.
     is_behind_departed: bool,
+    /// What stands for the key of a trade that it waits for, and since when.
+    locked_out: Option<(u64, Time)>,
 }
 
 /// A job was refused as late, and another attempt at its request may take it over.
@@ -87,6 +92,20 @@ pub fn perform<'a>(
     id: Option<RequestId>,
     task: Task<'a, '_>,
 ) -> Outcome {
+    let present_ms = request.clock.wall_ms;
+    request.clock.wall_ms = request.session.reruns.wall_ms().unwrap_or(present_ms);
+    let outcome = perform_on_either_thread(request, slot, id, task);
+    request.clock.wall_ms = present_ms;
+    outcome.map_err(|stop| reruns::note(request, task, stop))
+}
+
+#[inline]
+fn perform_on_either_thread<'a>(
+    request: &mut Request<'a>,
+    slot: Option<Slot>,
+    id: Option<RequestId>,
+    task: Task<'a, '_>,
+) -> Outcome {
     // The rest of a split write asks who else has written each key, which only this thread knows.
     let config = &request.shared.config.jobs;
     let must_stay = request.standing.stamp.finishes || config.limits.time.is_zero();
@@ -94,7 +113,8 @@ pub fn perform<'a>(
     if let Some(id) = id.filter(|_| request.session.job.is_none()) {
         request.session.job = take_over(&mut request.shared.jobs, slot, id);
     }
-    if request.session.job.is_none() && (must_stay || task.bytes() <= short_work / 2) {
+    let is_short = || task.bytes() <= short_work / 2 && !request.session.reruns.is_starved(task);
+    if request.session.job.is_none() && (must_stay || is_short()) {
         let outcome = request.on_slot(slot, |call| {
             if !must_stay {
                 call.keys.work_max = short_work;
@@ -136,7 +156,9 @@ fn perform_as_job<'a>(
     };
     job.client = request.session.origin.client;
     request.tally.found_slot = job.slot.filter(|_| slot.is_none());
+    request.tally.slot = job.slot.or(request.tally.slot);
     let outcome = match job.stage {
+        _ if job.has_waited_in_vain(request.clock.now) => Err(refused(WAITED_IN_VAIN)),
         Stage::Queued | Stage::Starting(..) => job.start(request, id, task),
         Stage::Running(_) => Err(job.held()),
         Stage::Finished(..) => job.conclude(request, id),
@@ -180,6 +202,7 @@ impl Job {
             ticket: Arc::downgrade(&ticket),
             kept_for: None,
             is_behind_departed: false,
+            locked_out: None,
         };
         request.session.job = Some(Ticket(ticket));
         jobs.has_changed = true;
@@ -203,6 +226,18 @@ impl Job {
     /// Whether no request will come for it any more.
     pub fn is_abandoned(&self, now: Time) -> bool {
         self.ticket.strong_count() == 0 && self.kept_for.as_ref().is_none_or(|it| it.until <= now)
+    }
+
+    /// Notes whether it waits for a trade, in its run or with this progress of its commit.
+    pub fn follow_wait(&mut self, progress: Option<Progress>, now: Time, log: &Log) {
+        let awaited = log.reservations.awaited().find(|it| it.0 == self.rank);
+        let key = (awaited.map(|it| it.1)).or((progress == Some(Progress::Locked)).then_some(0));
+        let same = self.locked_out.filter(|it| Some(it.0) == key);
+        self.locked_out = same.or(key.map(|it| (it, now)));
+    }
+
+    pub fn has_waited_in_vain(&self, now: Time) -> bool {
+        (self.locked_out).is_some_and(|it| it.1 + LOCKED_OUT_MAX <= now)
     }
 
     /// Whether something that it has read may have changed (rule: reserved-keys-stay).
@@ -330,7 +365,7 @@ impl Job {
             |what: String| Stop::Refused(format!("ERR {what}, and has had no effect").into());
         let is_too_much = it.plan.as_ref().is_err_and(Stop::is_too_much);
         let plan = match it.halt.or(is_too_much.then_some(Halt::Memory)) {
-            Some(Halt::Told) => Err(KILLED),
+            Some(Halt::Told) => Err(refused(KILLED)),
             Some(Halt::Time) => {
                 counts.over_time += 1;
                 let limit = format!("--job-time {:?}", limits.time);
@@ -389,12 +424,6 @@ impl Job {
                 self.is_behind_departed = true;
                 request.shared.jobs.counts.repeated += 1;
                 request.shared.jobs.end_run(self, request.host.log());
-            }
-            // That trade may be waiting for its keys.
-            (Err(Stop::Held(_, Cause::Locked)), _) => {
-                request.shared.jobs.counts.repeated += 1;
-                request.shared.jobs.end_run(self, request.host.log());
-                request.session.job = None;
             }
             (Err(stop @ (Stop::Unfinished | Stop::Held(_, Cause::NotReady))), Err(_)) => {
                 // Nothing would announce the keys that have come back while it ran.

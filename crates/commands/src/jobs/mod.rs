@@ -10,15 +10,19 @@
 //! | file | concept |
 //! |---|---|
 //! | `course` | one request's way through all that: start here |
+//! | `reruns` | what keeps a request from being held and run again for ever |
 //! | `task` | what a request is to do, on either thread |
 //! | `run` | what happens on the job's thread |
 //! | this one | all of a node's jobs: whose turn it is, and who waits for them |
 
 mod course;
+mod reruns;
 mod run;
 mod task;
 
+pub(crate) use course::KILLED;
 pub use course::perform;
+pub use reruns::Reruns;
 pub use run::Reach;
 pub use scatterback_workers::{Limits, Pace};
 pub use task::Task;
@@ -175,6 +179,11 @@ impl Jobs {
         })
     }
 
+    /// A trade has let go of some keys.
+    pub(crate) fn note_unlocked(&mut self, log: &Log) {
+        self.has_changed |= log.reservations.awaited().next().is_some();
+    }
+
     /// Stops the running jobs that have scripts, and returns whether there were any.
     pub(crate) fn kill_scripts(&self) -> bool {
         let workers = self.started.values().filter_map(|job| match &job.stage {
@@ -277,10 +286,15 @@ fn poll_some(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
             shared.jobs.counts.repeated += 1;
             shared.jobs.end_run(&mut job, host.log());
         }
-        match job.commit(host, shared) {
+        let progress = job.commit(host, shared);
+        match progress {
             Some(Progress::Again) => wake = now,
             Some(Progress::Ready) => shared.jobs.woken.push(job.client),
-            Some(Progress::Waiting) | None => {}
+            Some(Progress::Waiting | Progress::Locked) | None => {}
+        }
+        job.follow_wait(progress, now, host.log());
+        if job.has_waited_in_vain(now) {
+            shared.jobs.woken.push(job.client);
         }
         shared.jobs.put(job);
     }

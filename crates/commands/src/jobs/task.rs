@@ -66,7 +66,16 @@ impl<'a> Task<'a, '_> {
         match self {
             Task::Command(command, ..) => command.is_script(),
             Task::Transaction(queued, ..) => queued.has_script(),
-            Task::Trade(_, args) => crate::trades::has_script(args),
+            Task::Trade(run, _) => run.has_script,
+        }
+    }
+
+    /// Whether it may need several keys that trades can have.
+    pub(super) fn may_have_several_keys(self) -> bool {
+        match self {
+            Task::Command(it, args, _) => it.is_script() || it.keys_in(args).nth(1).is_some(),
+            Task::Transaction(..) => true,
+            Task::Trade(..) => false,
         }
     }
 

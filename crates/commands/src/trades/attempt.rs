@@ -1,7 +1,9 @@
 //! What a home says to the participants of one attempt at a trade. Each has one message under way at a time.
 
+use super::order::Needs;
 use super::run::{Ran, Run};
-use super::{BATCH_BYTES, PATIENCE};
+use super::{BATCH_BYTES, FREED_A_TURN, KEY_WORK, MESSAGE_WORK, PATIENCE, PATIENCE_MAX, TURN_WORK};
+use crate::jobs::KILLED;
 use scatterback_keyspace::borrowed::Borrowed;
 use scatterback_log::{Write, WriteList};
 use scatterback_protocol::late::Stamp;
@@ -16,11 +18,23 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 const KEYS_AT_ONCE: usize = 256;
+/// A message that has writes tells for so many keys whether commands have named them.
+pub const NAMED_AT_ONCE: usize = TURN_WORK / KEY_WORK;
+/// A few commands on deep trees need no more runs.
+const FEW_RUNS: u32 = 16;
 /// About what a copy takes beyond its own bytes.
 const COPY_BYTES: usize = 128;
 
 #[derive(Default)]
-pub struct Attempts(pub BTreeMap<TradeId, Box<Attempt>>);
+pub struct Attempts {
+    /// All but the one whose request is being run.
+    pub held: BTreeMap<TradeId, Box<Attempt>>,
+    pub spent_copies: SpentCopies,
+}
+
+/// Copies that are no longer needed. They are too many to be freed in one turn.
+#[derive(Default)]
+pub struct SpentCopies(Vec<Box<dyn Iterator<Item = ()> + Send>>);
 
 pub struct Attempt {
     pub id: TradeId,
@@ -34,10 +48,15 @@ pub struct Attempt {
     /// Its client had sent it by then.
     pub sent_by: Time,
     pub terms: Terms,
+    pub began: Time,
+    /// When it was last known to be getting on.
+    pub alive_at: Time,
+    /// Its request is held for something that may be waiting for its keys, so its loans end with its deadline.
+    pub gives_way: bool,
     /// Its request is run again then, unless a participant has been heard from.
     pub deadline: Time,
     pub next_hold: Time,
-    /// The slots for which the last attempt waited in vain. No other key is locked until they have lent.
+    /// Some slots for which the last attempt waited in vain. No other key is locked until they have lent.
     pub slow: BTreeSet<Slot>,
     pub progress: Progress,
 }
@@ -45,9 +64,11 @@ pub struct Attempt {
 /// What one attempt passes on to the next.
 #[derive(Clone, Copy)]
 pub struct Terms {
-    pub may_write: bool,
-    pub needs_strings: bool,
+    pub needs: Needs,
     pub new_ids: u32,
+    pub named_at_once: usize,
+    /// When the first attempt failed.
+    pub failing_since: Option<Time>,
     /// For how long it waits for a participant.
     pub patience: Duration,
 }
@@ -55,6 +76,8 @@ pub struct Terms {
 #[derive(Default)]
 pub struct Progress {
     pub parties: BTreeMap<Slot, Party>,
+    /// Those that are to be asked in a later turn.
+    pub unasked: VecDeque<Slot>,
     pub awaited: BTreeSet<Slot>,
     /// Those that are sent writes.
     pub written: BTreeSet<Slot>,
@@ -62,7 +85,7 @@ pub struct Progress {
     lenders: BTreeMap<LogId, Slot>,
     pub borrowed: Option<Arc<Borrowed>>,
     pub bytes: usize,
-    pub marks: BTreeMap<Vec<u8>, u64>,
+    pub marks: Arc<BTreeMap<Vec<u8>, u64>>,
     /// A participant has said no, perhaps with an error for the client.
     pub failure: Option<Option<String>>,
     pub runs: u32,
@@ -81,15 +104,54 @@ pub struct Party {
     heard_at: Time,
     /// It has lent keys since it was last asked anything.
     is_unjudged: bool,
-    keys: Vec<Vec<u8>>,
+    /// Those that it has lent, until it is told whether they are named.
+    keys: WriteList,
     round: u32,
-    pub wanted: VecDeque<Vec<u8>>,
+    pub wanted: WriteList,
     pub unsent: VecDeque<WriteList>,
 }
 
 impl Attempts {
     pub fn number_of(&self, trade: TradeId) -> Option<u64> {
-        self.0.get(&trade).map(|it| it.number)
+        self.held.get(&trade).map(|it| it.number)
+    }
+
+    /// Whether some work waits only for the next turn.
+    pub fn has_more(&self) -> bool {
+        !self.spent_copies.0.is_empty() || self.held.values().any(|it| it.progress.has_to_ask())
+    }
+
+    /// Returns their clients.
+    pub fn kill_scripts(&mut self) -> impl Iterator<Item = ClientId> {
+        let scripts = self
+            .held
+            .values_mut()
+            .filter(|it| it.terms.needs.has_script);
+        let is_long = |it: &Progress| it.has_run_often() || it.run.is_some();
+        let running =
+            scripts.filter(move |it| is_long(&it.progress) && it.progress.result.is_none());
+        running.map(|it| {
+            it.progress.failure = Some(Some(KILLED.into()));
+            it.client
+        })
+    }
+
+    /// An answer counts as a sign of life when it arrives, however long it then waits for its turn.
+    pub fn note_arrival(&mut self, message: &TradeMessage, now: Time) {
+        use TradeStep::{Busy, Lent, Yes};
+        if matches!(message.step, Lent { .. } | Yes(_) | Busy)
+            && let Some(attempt) = self.held.get_mut(&message.trade)
+            && attempt.progress.is_waiting()
+        {
+            attempt.note_alive(now);
+            let lenders = &mut attempt.progress.lenders;
+            // Its loan has the life of when it was asked for, which may have been short.
+            if let Lent { loan, .. } = message.step
+                && lenders.insert(loan.0, message.slot).is_none()
+            {
+                attempt.next_hold = attempt.next_hold.min(now + PATIENCE / 2);
+            }
+        }
     }
 
     /// Takes in a participant's answer. Returns the client if its request can now go on. The copies of all
@@ -100,10 +162,13 @@ impl Attempts {
         (now, bytes_max): (Time, usize),
         out: &mut Vec<TradeMessage>,
     ) -> Option<ClientId> {
-        let own_bytes = self.0.get(&message.trade)?.progress.bytes;
-        let older = self.0.range(..=message.trade).map(|it| it.1.progress.bytes);
+        let own_bytes = self.held.get(&message.trade)?.progress.bytes;
+        let older = self
+            .held
+            .range(..=message.trade)
+            .map(|it| it.1.progress.bytes);
         let is_crowded = own_bytes > BATCH_BYTES && older.sum::<usize>() > bytes_max;
-        let attempt = self.0.get_mut(&message.trade)?;
+        let attempt = self.held.get_mut(&message.trade)?;
         if is_crowded {
             let code = if own_bytes > bytes_max {
                 "ERR"
@@ -115,11 +180,9 @@ impl Attempts {
         } else if attempt.progress.hear(message, now)? {
             attempt.ask(message.slot, now, out);
         }
-        attempt.deadline = now + attempt.terms.patience;
-        let Progress {
-            failure, awaited, ..
-        } = &attempt.progress;
-        (failure.is_some() || awaited.is_empty()).then_some(attempt.client)
+        attempt.note_alive(now);
+        let progress = &attempt.progress;
+        (progress.failure.is_some() || !progress.is_waiting()).then_some(attempt.client)
     }
 
     /// Wakes those that have waited too long, prolongs the loans of the others, and ends those whose requests have
@@ -131,7 +194,10 @@ impl Attempts {
         out: &mut Vec<TradeMessage>,
         woken: &mut Vec<ClientId>,
     ) {
-        self.0.retain(|&trade, it| {
+        self.spent_copies.free_some();
+        let mut work = 0;
+        self.held.retain(|&trade, it| {
+            it.ask_some(&mut work, now, out);
             let lender = |slot| it.progress.parties[slot].loan.map(|it| it.0);
             let has_moved = |map| {
                 it.progress
@@ -143,11 +209,11 @@ impl Attempts {
                 it.deadline = it.deadline.min(now + PATIENCE);
             }
             if it.ticket.strong_count() == 0 || it.deadline + super::PARKED_MAX <= now {
-                it.abort(out);
+                it.abort(out, &mut self.spent_copies);
                 return false;
-            } else if it.deadline <= now {
-                woken.push(it.client);
-            } else if it.next_hold <= now {
+            }
+            woken.extend((it.deadline <= now).then_some(it.client));
+            if it.next_hold <= now && (now < it.deadline || !it.gives_way) {
                 it.next_hold = now + it.terms.patience / 2;
                 out.extend(it.progress.lenders.values().map(|&slot| TradeMessage {
                     trade,
@@ -160,6 +226,16 @@ impl Attempts {
     }
 }
 
+impl SpentCopies {
+    fn free_some(&mut self) {
+        let mut left = FREED_A_TURN;
+        while let Some(copies) = self.0.last_mut().filter(|_| left > 0) {
+            left -= copies.take(left).count();
+            self.0.pop_if(|_| left > 0);
+        }
+    }
+}
+
 impl Terms {
     /// A loan outlasts its home's silence by so much.
     fn life_ms(self) -> u32 {
@@ -168,6 +244,28 @@ impl Terms {
 }
 
 impl Progress {
+    pub fn is_waiting(&self) -> bool {
+        !self.awaited.is_empty() || !self.unasked.is_empty()
+    }
+
+    pub fn has_run_often(&self) -> bool {
+        self.runs > FEW_RUNS
+    }
+
+    pub fn discard_copies(&mut self, SpentCopies(spent): &mut SpentCopies) {
+        // If a job still has them, they are freed on its thread.
+        self.run = None;
+        let copies = self.borrowed.take().and_then(Arc::into_inner);
+        let marks = Arc::into_inner(std::mem::take(&mut self.marks)).unwrap_or_default();
+        if let Some(copies) = copies {
+            spent.push(Box::new(copies.free().chain(marks.into_iter().map(drop))));
+        }
+    }
+
+    fn has_to_ask(&self) -> bool {
+        !self.unasked.is_empty() && self.failure.is_none()
+    }
+
     /// Returns whether that participant is to be asked again. None if the answer is not the one that is awaited.
     fn hear(
         &mut self,
@@ -183,36 +281,61 @@ impl Progress {
                 ref marks,
             } if round == party.round => {
                 if *party.loan.get_or_insert(loan) != loan {
-                    self.failure = Some(None);
+                    self.failure.get_or_insert(None);
                 }
                 party.heard_at = now;
-                self.lenders.insert(loan.0, slot);
                 self.bytes += entries.len() + marks.len() * COPY_BYTES;
-                party.is_unjudged = party
-                    .wanted
-                    .iter()
-                    .take(marks.len())
-                    .any(|it| Slot::of(it) == slot);
+                party.is_unjudged = false;
                 for (entry, &mark) in WriteList::checked(entries)?.iter().zip(marks) {
                     Arc::make_mut(self.borrowed.as_mut()?).add(slot, entry);
-                    (self.marks).extend((mark != 0).then(|| (entry.key.into(), mark)));
-                    let key = party.wanted.pop_front();
-                    party.keys.extend(key.filter(|it| Slot::of(it) == slot));
+                    if mark != 0 {
+                        Arc::make_mut(&mut self.marks).insert(entry.key.into(), mark);
+                    }
+                    party.wanted.drop_first(1);
+                    if Slot::of(entry.key) == slot {
+                        party.keys.push(Write::tombstone(entry.key));
+                        party.is_unjudged = true;
+                    }
                 }
             }
             TradeStep::Yes(round) if round == party.round => {}
-            TradeStep::No(ref refusal) => self.failure = Some(refusal.clone()),
+            TradeStep::No(ref refusal) => {
+                self.failure = Some(self.failure.take().flatten().or(refusal.clone()))
+            }
             _ => return None,
         }
         self.awaited.remove(&slot);
-        Some(self.failure.is_none() && party.wanted.len() + party.unsent.len() > 0)
+        Some(self.failure.is_none() && party.wanted.bytes() + party.unsent.len() > 0)
     }
 }
 
 impl Attempt {
+    /// The longer it has run, the more it has to lose.
+    pub fn note_alive(&mut self, now: Time) {
+        self.be_patient(now - self.began);
+        (self.alive_at, self.deadline) = (now, now + self.terms.patience);
+    }
+
+    pub fn be_patient(&mut self, patience: Duration) {
+        self.terms.patience = patience.clamp(self.terms.patience, PATIENCE_MAX);
+    }
+
+    /// Asks further participants, until the turn has done enough `work`.
+    pub fn ask_some(&mut self, work: &mut usize, now: Time, out: &mut Vec<TradeMessage>) {
+        if !self.progress.has_to_ask() {
+            return;
+        }
+        while *work < TURN_WORK
+            && let Some(slot) = self.progress.unasked.pop_front()
+        {
+            *work += self.ask(slot, now, out);
+        }
+        self.note_alive(now);
+    }
+
     /// Asks a participant for the next of the keys that are wanted, or once the commands have run, sends it the
-    /// next of its writes.
-    pub fn ask(&mut self, slot: Slot, now: Time, out: &mut Vec<TradeMessage>) {
+    /// next of its writes. Returns the work.
+    fn ask(&mut self, slot: Slot, now: Time, out: &mut Vec<TradeMessage>) -> usize {
         let (
             claim,
             Progress {
@@ -221,27 +344,41 @@ impl Attempt {
         ) = (self.claim(slot, now), &mut self.progress);
         let party = parties.get_mut(&slot).expect("it has been listed");
         party.round += 1;
+        let mut count = 0;
         let step = match result {
             None => {
                 let mut keys = WriteList::default();
                 for key in party.wanted.iter().take(KEYS_AT_ONCE) {
-                    (keys.bytes() < BATCH_BYTES).then(|| keys.push(Write::tombstone(key)));
+                    (keys.bytes() < BATCH_BYTES).then(|| keys.push(key));
+                    count += 1;
                 }
                 TradeStep::Borrow(Borrow {
                     round: party.round,
                     keys: keys.into_bytes().into(),
-                    may_write: self.terms.may_write,
-                    needs_strings: self.terms.needs_strings,
+                    may_write: self.terms.needs.may_write,
+                    needs_strings: self.terms.needs.strings,
                     new_ids: self.terms.new_ids,
                     life_ms: self.terms.life_ms(),
                     claim,
                 })
             }
             Some((ran, _)) => {
-                let writes = party.unsent.pop_front().unwrap_or_default();
-                let is_last = party.unsent.is_empty();
-                let named = party.keys.iter().filter(|it| is_last && ran.named.has(it));
-                let named = WriteList::from_iter(named.map(|it| Write::tombstone(it)));
+                let mut named = WriteList::default();
+                let is_at_end = party.unsent.len() <= 1;
+                let (mut keys, most) = (party.keys.iter(), self.terms.named_at_once);
+                while is_at_end
+                    && count.max(named.bytes() / KEY_WORK) < most
+                    && let Some(key) = keys.next()
+                {
+                    ran.named.has(key.key).then(|| named.push(key));
+                    count += 1;
+                }
+                drop(keys);
+                party.keys.drop_first(count);
+                // The last of the writes bring the promise, and so wait for the last of the names.
+                let is_last = is_at_end && party.keys.bytes() == 0;
+                let writes = party.unsent.pop_front_if(|_| is_last || !is_at_end);
+                let writes = writes.unwrap_or_default();
                 TradeStep::Prepare(Prepare {
                     round: party.round,
                     loan: party.loan.expect("every party has lent"),
@@ -254,19 +391,17 @@ impl Attempt {
             }
         };
         let trade = self.id;
-        out.push(TradeMessage { trade, slot, step });
         self.progress.awaited.insert(slot);
-        self.deadline = now + self.terms.patience;
+        let message = out.push_mut(TradeMessage { trade, slot, step });
+        MESSAGE_WORK / 4 + message.bytes() + count * KEY_WORK
     }
 
     /// For a run that takes long. An empty round has the participants judge the stamp while they still remember
     /// the writes of its time.
-    pub fn have_judged(&mut self, now: Time, out: &mut Vec<TradeMessage>) {
+    pub fn have_judged(&mut self) {
         let parties = self.progress.parties.iter();
         let open = parties.filter(|(_, it)| it.is_unjudged && it.heard_at >= self.stamp.until);
-        for slot in Vec::from_iter(open.map(|it| *it.0)) {
-            self.ask(slot, now, out);
-        }
+        self.progress.unasked = open.map(|it| *it.0).collect();
     }
 
     /// The request's stamp, in a form that needs no other node's clock.
@@ -280,8 +415,10 @@ impl Attempt {
         }
     }
 
-    pub fn abort(&self, out: &mut Vec<TradeMessage>) {
-        out.extend(self.progress.parties.keys().map(|&slot| TradeMessage {
+    pub fn abort(&mut self, out: &mut Vec<TradeMessage>, spent: &mut SpentCopies) {
+        self.progress.discard_copies(spent);
+        let asked = self.progress.parties.iter().filter(|it| it.1.round > 0);
+        out.extend(asked.map(|(&slot, _)| TradeMessage {
             trade: self.id,
             slot,
             step: TradeStep::Abort,

@@ -1,11 +1,14 @@
 //! A trade's way at its home. The request is held at the front of its connection, and each time that it is
 //! run it takes the next step.
 
-use super::attempt::{Attempt, Progress, Terms};
-use super::order::Order;
+use super::attempt::{Attempt, NAMED_AT_ONCE, Progress, Terms};
+use super::order::{Needs, home_of};
 use super::run::{Finding, Ran, Run};
 use super::settling::{tell_verdict, verdict_key};
-use super::{BATCH_BYTES, PATIENCE, TIME_FOR_EACH, lender, own_log};
+use super::{
+    BACKLOG_MAX, BATCH_BYTES, PATIENCE, PATIENCE_MAX, TIME_FOR_EACH, Trades, WAITED_IN_VAIN,
+    lender, own_log,
+};
 use crate::arguments::{Args, Keyword};
 use crate::families::transactions;
 use crate::jobs::{self, Task};
@@ -22,12 +25,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Each attempt waits twice as long as the one before, up to so many times as long as the first.
-const PATIENCES_MAX: u32 = 32;
+/// An attempt that has been getting on for so long is not held up by a fault.
+const LONG: Duration = Duration::from_secs(1);
+/// An attempt first asks so many of the slots for which the last one has waited in vain.
+const SLOW_MAX: usize = 16;
 /// A first attempt may make so many collections in each slot.
 const NEW_IDS: u32 = 64;
-/// A few commands on deep trees need no more.
-const RUNS_WITHOUT_GUESSES: u32 = 16;
 /// What each further run counts for against the limit on time, besides its work.
 const ROUND_TRIP: Duration = Duration::from_micros(250);
 
@@ -57,25 +60,37 @@ pub fn run<'a>(request: &mut Request<'a>, args: Args<'a>, id: Option<RequestId>)
     let mut attempt = match session
         .trade
         .as_ref()
-        .and_then(|it| trades.attempts.0.remove(it))
+        .and_then(|it| trades.attempts.held.remove(it))
     {
         Some(attempt) if attempt.request == session.requests => attempt,
         _ if session.is_shared && id.is_none_or(|it| !it.is_settling) => {
             return Err(refused(ALONE));
         }
         left_over => {
-            left_over.inspect(|it| it.abort(&mut trades.outbox));
-            Attempt::first(request, &Order::parse(args, session.role, request.arena)?)
+            if let Some(mut it) = left_over {
+                it.end(trades);
+            }
+            Attempt::first(request, home_of(args)?)
         }
     };
     let outcome = (request.admit(attempt.id.home)).and_then(|_| attempt.advance(request, args, id));
-    let trades = &mut request.shared.trades;
-    match outcome {
-        Err(Stop::Held(..) | Stop::Unfinished) => {
-            drop(trades.attempts.0.insert(attempt.id, attempt))
+    let (trades, now) = (&mut request.shared.trades, request.clock.now);
+    attempt.gives_way = match outcome {
+        Err(Stop::Held(_, Cause::Trading | Cause::OwnJob) | Stop::Unfinished) => false,
+        Err(Stop::Held(_, Cause::Backlog | Cause::Cleaner)) => {
+            attempt.note_alive(now);
+            false
         }
-        _ => attempt.abort(&mut trades.outbox),
-    }
+        Err(Stop::Held(..)) => true,
+        _ => {
+            attempt.end(trades);
+            return outcome;
+        }
+    };
+    let mut work = 0;
+    attempt.ask_some(&mut work, now, &mut trades.outbox);
+    request.tally.work += work;
+    trades.attempts.held.insert(attempt.id, attempt);
     outcome
 }
 
@@ -101,19 +116,21 @@ fn too_late(request: &Request) -> Stop {
 }
 
 impl Attempt {
-    fn first(request: &mut Request, order: &Order) -> Box<Attempt> {
+    fn first(request: &mut Request, home: Slot) -> Box<Attempt> {
+        let may_split = request.shared.feature_level >= Some(FeatureLevel::RELEASE_0_5);
         let terms = Terms {
-            may_write: order.writes(),
-            needs_strings: order.needs_strings(),
+            needs: Needs::default(),
             new_ids: NEW_IDS,
-            patience: PATIENCE + TIME_FOR_EACH * order.keys().count() as u32,
+            named_at_once: if may_split { NAMED_AT_ONCE } else { usize::MAX },
+            failing_since: None,
+            patience: PATIENCE,
         };
         let age_ms = (request.clock.now - sent_by(request)).as_millis() as u64;
         let began_ms = request.clock.wall_ms.saturating_sub(age_ms);
-        Box::new(Attempt::begin(request, order.home, began_ms, terms))
+        Box::new(Attempt::begin(request, home, began_ms, terms))
     }
 
-    fn begin(request: &mut Request, home: Slot, began_ms: u64, mut terms: Terms) -> Attempt {
+    fn begin(request: &mut Request, home: Slot, began_ms: u64, terms: Terms) -> Attempt {
         let id = TradeId {
             began_ms,
             log: own_log(request.host),
@@ -123,8 +140,7 @@ impl Attempt {
         };
         let (now, mut progress) = (request.clock.now, Progress::default());
         progress.borrowed = Some(Borrowed::new(home, request.host.log()).into());
-        terms.patience = terms.patience.min(PATIENCE * PATIENCES_MAX);
-        request.session.job = None;
+        (request.session.job, request.session.reruns) = Default::default();
         Attempt {
             id,
             client: request.session.origin.client,
@@ -134,6 +150,9 @@ impl Attempt {
             stamp: request.standing.stamp,
             sent_by: sent_by(request),
             terms,
+            began: now,
+            alive_at: now,
+            gives_way: false,
             deadline: now + terms.patience,
             next_hold: now + terms.patience / 2,
             slow: BTreeSet::new(),
@@ -150,10 +169,11 @@ impl Attempt {
         (self.stamp, self.number) = (request.standing.stamp, request.standing.number);
         loop {
             let progress = &mut self.progress;
-            let is_waiting = !progress.awaited.is_empty();
+            let is_waiting = progress.is_waiting();
+            let is_long = progress.bytes > BATCH_BYTES || self.began + LONG <= self.alive_at;
             // A long one has much to lose. A death still frees its keys, by the next map.
             if progress.bytes > BATCH_BYTES {
-                self.terms.patience = PATIENCE * PATIENCES_MAX;
+                self.terms.patience = PATIENCE_MAX;
             }
             match progress.failure.take() {
                 Some(Some(refusal)) if refusal == LATE && request.standing.is_forwarded => {
@@ -161,19 +181,22 @@ impl Attempt {
                 }
                 // This node is its sender, and looks whether the client is still there.
                 Some(Some(refusal)) if refusal == LATE => {
-                    self.begin_again(request);
+                    self.begin_again(request)?;
                     return Err(Stop::Held(self.id.home, Cause::Late));
                 }
                 Some(Some(refusal)) => return Err(Stop::Refused(refusal.into())),
                 Some(None) => {
                     progress.awaited.clear();
-                    self.begin_again(request)
+                    self.begin_again(request)?
                 }
-                None if is_waiting && self.deadline <= request.clock.now => {
-                    self.begin_again(request)
+                None if is_waiting
+                    && progress.unasked.is_empty()
+                    && self.deadline <= request.clock.now =>
+                {
+                    self.begin_again(request)?
                 }
-                // Like a job, one that moves much data uses up none of the time for which it may be held.
-                None if is_waiting && progress.bytes > BATCH_BYTES => {
+                // Like a job, a long one uses up none of the time for which it may be held.
+                None if is_waiting && is_long => {
                     return Err(Stop::Held(self.id.home, Cause::OwnJob));
                 }
                 None if is_waiting => return Err(Stop::Held(self.id.home, Cause::Trading)),
@@ -188,20 +211,22 @@ impl Attempt {
                     Some(Finding::Lacks(wanted, work)) => {
                         // A unit of work takes about a nanosecond.
                         self.progress.spent += ROUND_TRIP + Duration::from_nanos(work as u64);
-                        self.borrow(request, wanted)
+                        self.borrow(wanted)
                     }
                     Some(Finding::LacksIds(count)) => {
                         self.terms.new_ids = count;
-                        self.begin_again(request)
+                        self.begin_again(request)?
                     }
                     // A read has found a key expired, and must write that.
                     Some(Finding::Ran(_, shares))
-                        if !shares.is_empty() && !self.terms.may_write =>
+                        if !shares.is_empty() && !self.terms.needs.may_write =>
                     {
-                        self.terms.may_write = true;
-                        self.begin_again(request)
+                        self.terms.needs.may_write = true;
+                        self.begin_again(request)?
                     }
-                    Some(Finding::Ran(ran, shares)) => self.prepare(request, ran, shares),
+                    Some(Finding::Ran(ran, shares)) => {
+                        self.prepare(&mut request.shared.trades, ran, shares)
+                    }
                 },
             }
         }
@@ -215,7 +240,7 @@ impl Attempt {
     ) -> Outcome<Option<Finding>> {
         let (progress, count) = (&mut self.progress, u64::from(self.terms.new_ids));
         let limits = request.shared.config.jobs.limits;
-        let guesses = progress.runs > RUNS_WITHOUT_GUESSES;
+        let guesses = progress.has_run_often();
         if guesses && progress.spent > limits.time {
             let limit = format!("--job-time {:?}", limits.time);
             let text = format!("ERR the request ran for too long ({limit}), and has had no effect");
@@ -233,6 +258,7 @@ impl Attempt {
                     .map(|(slot, first)| (slot, first..first + count))
                     .collect(),
                 receipt: id.map(|it| (it.client.into(), it.seq)),
+                has_script: self.terms.needs.has_script,
                 finding: Default::default(),
             })
         });
@@ -240,33 +266,37 @@ impl Attempt {
         match jobs::perform(request, Some(self.id.home), id, Task::Trade(&run, args)) {
             Err(Stop::Held(_, Cause::Trading)) => {
                 request.session.job = None;
-                Ok(Some(run.take_finding().expect("it is held with a finding")))
+                let (needs, finding) = run.take_finding().expect("it is held with a finding");
+                let may_write = needs.may_write || self.terms.needs.may_write;
+                self.terms.needs = Needs { may_write, ..needs };
+                self.be_patient(PATIENCE + TIME_FOR_EACH * needs.keys as u32);
+                Ok(Some(finding))
             }
             outcome => {
                 progress.run = Some(run);
                 if let Err(Stop::Held(_, Cause::OwnJob)) = outcome {
-                    self.terms.patience = PATIENCE * PATIENCES_MAX;
-                    self.have_judged(request.clock.now, &mut request.shared.trades.outbox);
+                    self.terms.patience = PATIENCE_MAX;
+                    self.have_judged();
                 }
                 outcome.map(|()| None)
             }
         }
     }
 
-    fn borrow(&mut self, request: &mut Request, mut wanted: BTreeMap<Slot, Vec<Vec<u8>>>) {
+    fn borrow(&mut self, mut wanted: BTreeMap<Slot, WriteList>) {
         let slow = std::mem::take(&mut self.slow);
         if wanted.keys().any(|it| slow.contains(it)) {
             wanted.retain(|it, _| slow.contains(it));
         }
         for (slot, keys) in wanted {
-            self.progress.parties.entry(slot).or_default().wanted = keys.into();
-            self.ask(slot, request.clock.now, &mut request.shared.trades.outbox);
+            self.progress.parties.entry(slot).or_default().wanted = keys;
+            self.progress.unasked.push_back(slot);
         }
     }
 
     fn prepare(
         &mut self,
-        request: &mut Request,
+        trades: &mut Trades,
         mut ran: Box<Ran>,
         mut shares: BTreeMap<Slot, VecDeque<WriteList>>,
     ) {
@@ -285,16 +315,14 @@ impl Attempt {
         // The home's own record shows that its locks have held. Without one, it votes like the others.
         let must_vote =
             |slot: &Slot| *slot != home || writes.bytes() == 0 || shares.contains_key(slot);
-        let voters = Vec::from_iter(self.progress.parties.keys().copied().filter(must_vote));
         let progress = &mut self.progress;
-        (progress.result, progress.borrowed) = (Some((ran, writes)), None);
+        progress.unasked = progress.parties.keys().copied().filter(must_vote).collect();
+        progress.result = Some((ran, writes));
+        progress.discard_copies(&mut trades.attempts.spent_copies);
         progress.bytes = shares.values().flatten().map(WriteList::bytes).sum();
         for (slot, parts) in shares {
             progress.written.insert(slot);
             progress.parties.entry(slot).or_default().unsent = parts;
-        }
-        for slot in voters {
-            self.ask(slot, request.clock.now, &mut request.shared.trades.outbox);
         }
     }
 
@@ -343,7 +371,7 @@ impl Attempt {
             request.reply.adopt(std::mem::take(&mut ran.reply));
             // Other slots have gone on from the instant of its run, so no read may come before it any more.
             (writes.bytes() > 0).then(|| log.note_expiry_seen(0));
-            trades.loans.end(trade, home, log);
+            trades.loans.end(trade, home);
             trades.note_freed(home);
             trades.counts.finished += 1;
             let written = std::mem::take(&mut progress.written);
@@ -354,13 +382,25 @@ impl Attempt {
         Some(outcome)
     }
 
-    fn begin_again(&mut self, request: &mut Request) {
-        self.abort(&mut request.shared.trades.outbox);
+    fn end(&mut self, trades: &mut Trades) {
+        self.abort(&mut trades.outbox, &mut trades.attempts.spent_copies);
+    }
+
+    /// Each attempt waits twice as long as the one before.
+    fn begin_again(&mut self, request: &mut Request) -> Outcome {
+        let now = request.clock.now;
+        if *self.terms.failing_since.get_or_insert(now) + BACKLOG_MAX <= now {
+            return Err(refused(WAITED_IN_VAIN));
+        }
+        self.end(&mut request.shared.trades);
         request.shared.trades.counts.repeated += 1;
-        self.terms.patience *= 2;
+        self.be_patient(2 * self.terms.patience);
+        let awaited = self.progress.awaited.iter().copied();
+        let stride = awaited.len() / SLOW_MAX + 1;
         *self = Attempt {
-            slow: std::mem::take(&mut self.progress.awaited),
+            slow: awaited.step_by(stride).collect(),
             ..Attempt::begin(request, self.id.home, self.id.began_ms, self.terms)
         };
+        Ok(())
     }
 }

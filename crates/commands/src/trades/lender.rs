@@ -1,12 +1,14 @@
 //! A participant's part in a trade, up to its vote.
 
-use super::{BATCH_BYTES, Heard, own_log};
+use super::{BATCH_BYTES, FREED_A_TURN, Heard, own_log};
 use crate::commit::{Obstacle, current, stage};
 use crate::host::{Host, Writes};
 use crate::outcome::{OUT_OF_MEMORY, Outcome, Stop, refused, too_large};
 use crate::shared::Shared;
 use scatterback_keyspace::borrowed::tie_share;
-use scatterback_log::{AppendError, Kind, Log, RunningCommit, Write, WriteList, decision_key};
+use scatterback_log::{
+    AppendError, Grip, Kind, Log, RunningCommit, Write, WriteList, decision_key,
+};
 use scatterback_probes::Mutant;
 use scatterback_protocol::late::{self, LATE, Stamp};
 use scatterback_protocol::message::encode;
@@ -18,23 +20,30 @@ use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
-/// For each trade, when its loans end unless its home is heard from again.
+/// So many of a slot's keys are kept for the repeat of a trade that is late.
+const KEPT_MAX: usize = 4096;
+
 #[derive(Default)]
-pub struct Loans(BTreeMap<TradeId, (Time, BTreeMap<Slot, Loan>)>);
+pub struct Loans {
+    /// For each trade, when its loans end unless its home is heard from again.
+    open: BTreeMap<TradeId, (Time, BTreeMap<Slot, Loan>)>,
+    /// The keys of ended loans, whose locks still take memory.
+    ended: Vec<WriteList>,
+}
 
 /// The keys of one slot that one trade has locked.
 #[derive(Default)]
 struct Loan {
     id: LoanId,
     assignment: Option<AssignmentId>,
-    /// With whether each existed. The log expires keys whether they are locked or not.
-    keys: BTreeMap<Vec<u8>, bool>,
+    keys: WriteList,
+    grip: Grip,
     /// That of the last message that it has answered.
     round: u32,
     /// The keys of the last round, and when they were lent.
     unjudged: (WriteList, Time),
     /// Those that others have written since the trade's stamp.
-    late: Vec<Vec<u8>>,
+    late: WriteList,
     commit: Option<RunningCommit>,
     /// What is left of the writes of the message that it is at.
     unstaged: Option<WriteList>,
@@ -42,62 +51,76 @@ struct Loan {
 
 impl Loans {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.open.is_empty()
+    }
+
+    pub fn has_ended(&self) -> bool {
+        !self.ended.is_empty()
     }
 
     pub fn id_of(&self, trade: TradeId, slot: Slot) -> Option<LoanId> {
-        Some(self.0.get(&trade)?.1.get(&slot)?.id)
+        Some(self.open.get(&trade)?.1.get(&slot)?.id)
     }
 
-    /// Whether no key of this loan has changed since it was lent.
+    /// Whether no key of this loan has changed since it was lent. A key that is locked does not even expire.
     pub fn has_held(&self, trade: TradeId, slot: Slot, id: LoanId, log: &Log) -> bool {
-        let is_gone = |key: &[u8]| (log.get(slot, key)).is_none_or(|it| it.kind == Kind::Tombstone);
-        let loan = self.0.get(&trade).and_then(|it| it.1.get(&slot));
-        loan.is_some_and(|loan| {
-            loan.id == id
-                && loan.assignment == log.assignment(slot)
-                && !(loan.keys.iter()).any(|(key, &existed)| existed && is_gone(key))
-        })
+        let loan = self.open.get(&trade).and_then(|it| it.1.get(&slot));
+        loan.is_some_and(|it| it.id == id && it.assignment == log.assignment(slot))
     }
 
     pub fn prolong(&mut self, trade: TradeId, until: Time) {
-        self.0.entry(trade).and_modify(|it| it.0 = until);
+        self.open.entry(trade).and_modify(|it| it.0 = until);
     }
 
-    pub fn end(&mut self, trade: TradeId, slot: Slot, log: &mut Log) {
-        let Some((_, loans)) = self.0.get_mut(&trade) else {
+    pub fn end(&mut self, trade: TradeId, slot: Slot) {
+        let Some((_, loans)) = self.open.get_mut(&trade) else {
             return;
         };
-        (loans.remove(&slot).iter_mut()).for_each(|it| it.unlock(trade, log));
+        self.ended.extend(loans.remove(&slot).map(|it| it.keys));
         if loans.is_empty() {
-            self.0.remove(&trade);
+            self.open.remove(&trade);
         }
     }
 
-    /// Also ends those of an earlier log, and those of trades that are `is_over`.
+    /// Also ends those of an earlier log, and those of trades that are `is_over`. Returns whether there were any.
     pub fn expire(
         &mut self,
         now: Time,
-        host: &mut dyn Host,
+        host: &dyn Host,
         is_over: impl Fn(TradeId, &dyn Host) -> bool,
-    ) {
-        let own = own_log(host);
-        let over = self.0.extract_if(.., |&trade, (until, loans)| {
+    ) -> bool {
+        let (own, before) = (own_log(host), self.ended.len());
+        let over = self.open.extract_if(.., |&trade, (until, loans)| {
             *until <= now || loans.values().take(1).any(|it| it.id.0 != own) || is_over(trade, host)
         });
-        for (trade, (_, mut loans)) in Vec::from_iter(over) {
-            (loans.values_mut()).for_each(|it| it.unlock(trade, host.log()));
+        let loans = over.flat_map(|(_, (_, loans))| loans.into_values());
+        self.ended.extend(loans.map(|it| it.keys));
+        self.ended.len() > before
+    }
+
+    /// Frees the memory of a turn's worth of locks.
+    pub fn forget_ended(&mut self, log: &mut Log) {
+        let mut left = FREED_A_TURN;
+        while let Some(keys) = self.ended.last_mut().filter(|_| left > 0) {
+            let some = keys.iter().take(left);
+            let count = some.inspect(|it| log.locks.forget(it.key)).count();
+            keys.drop_first(count);
+            left -= count;
+            self.ended.pop_if(|it| it.bytes() == 0);
+        }
+    }
+
+    /// Frees the keys, although the loan goes on.
+    fn unlock(&mut self, trade: TradeId, slot: Slot) {
+        if let Some(loan) = self.get(trade, slot) {
+            loan.grip = Grip::default();
+            let keys = std::mem::take(&mut loan.keys);
+            self.ended.push(keys);
         }
     }
 
     fn get(&mut self, trade: TradeId, slot: Slot) -> Option<&mut Loan> {
-        self.0.get_mut(&trade)?.1.get_mut(&slot)
-    }
-}
-
-impl Loan {
-    fn unlock(&mut self, trade: TradeId, log: &mut Log) {
-        (std::mem::take(&mut self.keys).keys()).for_each(|key| log.locks.remove(key, trade));
+        self.open.get_mut(&trade)?.1.get_mut(&slot)
     }
 }
 
@@ -109,20 +132,16 @@ pub fn mark_of(key: &[u8], host: &mut dyn Host, shared: &Shared) -> u64 {
     })
 }
 
-/// Whether one of the keys that are `is_named` was written by another between the trade's stamp and its loan
-/// (rule: no-late-writes). Each message of the home tells that for the keys that were lent before it, so it
-/// is known before the writes of that time are forgotten, however long the trade takes.
-pub fn is_late(
+/// Notes which keys were written by another between the trade's stamp and their loan (rule: no-late-writes). Each
+/// message of the home tells that for the keys that were lent before it, so it is known before the writes of that
+/// time are forgotten, however long the trade takes. Returns the stamp, unless the loan has ended.
+fn judge(
     (trade, slot): (TradeId, Slot),
     claim: Claim,
-    is_named: impl Fn(&[u8]) -> bool,
-    now: Time,
     host: &dyn Host,
     shared: &mut Shared,
-) -> bool {
-    let (Some(loan), written) = (shared.trades.loans.get(trade, slot), &mut shared.written) else {
-        return false;
-    };
+) -> Option<Stamp> {
+    let (loan, written) = (shared.trades.loans.get(trade, slot)?, &mut shared.written);
     let (keys, lent_at) = std::mem::take(&mut loan.unjudged);
     let stamp = Stamp {
         until: Time(lent_at.0.saturating_sub(claim.overdue_ns.unwrap_or(0))),
@@ -134,16 +153,35 @@ pub fn is_late(
         written.begin_request();
         written.name(key, false);
         if written.conflicts(stamp) || stamp.until < host.inherited_until() {
-            loan.late.push(key.into());
+            loan.late.push(Write::tombstone(key));
         }
     }
     written.begin_request();
-    (loan.late.iter().filter(|it| is_named(it))).for_each(|it| written.name(it, false));
-    let is_late = written.has_named() && !Mutant::RunLateWrites.is_on();
+    Some(stamp)
+}
+
+/// Whether one of the keys that are `is_named` is [judged](judge) to be late.
+pub fn is_late(
+    (trade, slot): (TradeId, Slot),
+    claim: Claim,
+    is_named: impl Fn(&[u8]) -> bool,
+    now: Time,
+    host: &dyn Host,
+    shared: &mut Shared,
+) -> bool {
+    let Some(stamp) = judge((trade, slot), claim, host, shared) else {
+        return false;
+    };
+    let loan = shared
+        .trades
+        .loans
+        .get(trade, slot)
+        .expect("it was just judged");
+    let is_late = loan.late.iter().any(|it| is_named(it.key)) && !Mutant::RunLateWrites.is_on();
     if is_late {
-        written.begin_request();
-        (loan.keys.keys().filter(|it| is_named(it))).for_each(|it| written.name(it, false));
-        written.keep_for_repeat(stamp, now);
+        let named = loan.keys.iter().filter(|it| is_named(it.key));
+        (named.take(KEPT_MAX)).for_each(|it| shared.written.name(it.key, false));
+        shared.written.keep_for_repeat(stamp, now);
     }
     is_late
 }
@@ -173,7 +211,8 @@ pub fn lend(
     let Some(keys) = WriteList::checked(&borrow.keys).filter(|_| earlier < round) else {
         return Ok(true);
     };
-    let Some(entries) = read(&keys, borrow.needs_strings, slot, final_above, host)? else {
+    let work = &mut shared.trades.work;
+    let Some(entries) = read(&keys, borrow.needs_strings, slot, final_above, host, work)? else {
         return Ok(false);
     };
     // A page is reached only through its collection's key.
@@ -184,22 +223,22 @@ pub fn lend(
     // A home that has yet to hear of a loss here would write ties that are already broken.
     if log.losses().has_struck(slot, trade.losses)
         || rivals.iter().any(|&it| it < trade)
-        || visible().any(|it| log.reservations.holder(slot, it.key).is_some())
         || may_write && must_give_way(heard, claim, visible(), now, shared)
+        || !(log.reservations).admit_trade(sent_by(heard, claim), slot, visible().map(|it| it.key))
     {
         return Ok(false);
     }
-    is_late((trade, slot), claim, |_| false, now, host, shared);
+    judge((trade, slot), claim, host, shared);
     let (log, loans) = (host.log(), &mut shared.trades.loans);
-    rivals.into_iter().for_each(|it| loans.end(it, slot, log));
+    rivals.into_iter().for_each(|it| loans.end(it, slot));
     // The trade comes after the unsaved requests that have written these keys, or if it writes, that have read
     // them. So no read may come before those any more.
     if may_write || visible().any(|it| log.is_unsaved(slot, it.key) || log.is_intent(slot, it.key))
     {
         log.note_expiry_seen(0);
     }
-    let (until, loans) = loans.0.entry(trade).or_default();
-    *until = now + Duration::from_millis(borrow.life_ms.into());
+    let (until, loans) = loans.open.entry(trade).or_default();
+    *until = (now + Duration::from_millis(borrow.life_ms.into())).max(*until);
     // The numbers that follow a loan's own are the ids of the collections that its trade may make.
     let loan = loans.entry(slot).or_insert_with(|| Loan {
         id: (own, log.reserve_numbers(1 + u64::from(borrow.new_ids)).0),
@@ -208,11 +247,10 @@ pub fn lend(
     });
     (loan.round, loan.unjudged.1) = (round, now);
     for entry in visible() {
-        loan.keys.entry(entry.key.into()).or_insert_with(|| {
-            log.locks.add(entry.key, trade, may_write);
+        if log.locks.add(entry.key, trade, may_write, &loan.grip) {
+            loan.keys.push(Write::tombstone(entry.key));
             loan.unjudged.0.push(Write::tombstone(entry.key));
-            entry.kind.is_key()
-        });
+        }
     }
     let step = TradeStep::Lent {
         round,
@@ -222,6 +260,11 @@ pub fn lend(
     };
     (shared.trades.outbox).push(TradeMessage { trade, slot, step });
     Ok(true)
+}
+
+/// The trade's client had sent it by then.
+fn sent_by(heard: &Heard, claim: Claim) -> Time {
+    late::earlier(heard.at, Duration::from_nanos(claim.age_ns))
 }
 
 /// Whether a write of these keys would wait for a client that has hung up, or for another's repeat
@@ -236,13 +279,16 @@ fn must_give_way<'k>(
     let (written, TradeMessage { trade, slot, .. }) = (&mut shared.written, &heard.message);
     written.begin_request();
     keys.for_each(|it| written.name(it.key, false));
-    let sent_by = || late::earlier(heard.at, Duration::from_nanos(claim.age_ns));
     // At its home, its own client may be in that line.
-    let number = shared.trades.attempts.number_of(*trade).or(heard.number);
-    let is_behind = |number| shared.departed.ahead_of(number, Some(*slot)).is_some();
+    let number = shared
+        .trades
+        .attempts
+        .number_of(*trade)
+        .unwrap_or(heard.number);
+    let is_behind = || shared.departed.ahead_of(number, Some(*slot)).is_some();
     written.has_named()
-        && (number.is_some_and(is_behind) && !Mutant::OvertakeDeparted.is_on()
-            || written.is_kept(claim.writer, sent_by, now))
+        && (is_behind() && !Mutant::OvertakeDeparted.is_on()
+            || written.is_kept(claim.writer, || sent_by(heard, claim), now))
 }
 
 /// Appends some of the trade's writes as intents, and with the last of all their promise. Returns false if it has
@@ -261,7 +307,7 @@ pub fn prepare(
         &mut shared.trades,
     );
     if Mutant::VoteWithoutLoan.is_on() {
-        let loans = trades.loans.0.entry(trade).or_default();
+        let loans = trades.loans.open.entry(trade).or_default();
         loans.1.entry(slot).or_default();
     } else if !trades.loans.has_held(trade, slot, part.loan, host.log()) {
         trades.outbox.push(answer(TradeStep::No(None)));
@@ -278,12 +324,17 @@ pub fn prepare(
         return Err(refused(LATE));
     }
     let (trades, has_writes) = (&mut shared.trades, !part.writes.is_empty());
-    let ends_at = trades.loans.0[&trade].0;
+    let ends_at = trades.loans.open[&trade].0;
     let loan = trades.loans.get(trade, slot).expect("it was just found");
     if has_writes && !append(loan, part, (trade, slot), final_above, host)? {
         return Ok(false);
     }
     loan.round = part.round;
+    let written = &mut shared.written;
+    written.begin_request();
+    written.note_sent_by(sent_by(heard, part.claim));
+    named.iter().for_each(|it| written.name(it, false));
+    written.end_request(part.claim.writer, now);
     let vote = answer(TradeStep::Yes(part.round));
     if !part.is_last {
         trades.outbox.push(vote);
@@ -296,21 +347,13 @@ pub fn prepare(
     }
     // The home's loan is what lets the trade be decided.
     match slot == trade.home && has_writes {
-        true => loan.unlock(trade, host.log()),
-        false => trades.loans.end(trade, slot, host.log()),
+        true => trades.loans.unlock(trade, slot),
+        false => trades.loans.end(trade, slot),
     }
     match Mutant::VoteBeforeSaved.is_on() {
         true => trades.outbox.push(vote),
         false => trades.send_when_safe(vote, has_writes, host),
     }
-    let written = &mut shared.written;
-    written.begin_request();
-    written.note_sent_by(late::earlier(
-        heard.at,
-        Duration::from_nanos(part.claim.age_ns),
-    ));
-    named.iter().for_each(|it| written.name(it, false));
-    written.end_request(part.claim.writer, now);
     Ok(true)
 }
 
@@ -380,6 +423,7 @@ fn read(
     slot: Slot,
     final_above: Option<Seq>,
     host: &mut dyn Host,
+    work: &mut usize,
 ) -> Outcome<Option<WriteList>> {
     let log = &*whole(host.log(), slot)?;
     let (mut entries, mut obstacles, mut bytes) = (WriteList::default(), Vec::new(), 0);
@@ -399,6 +443,8 @@ fn read(
             break;
         }
     }
+    // The log checks all of a value, even if none of it is sent.
+    *work += bytes / 4;
     for obstacle in &obstacles {
         if let Obstacle::Unsettled(key) = obstacle {
             host.fetch(slot, key)

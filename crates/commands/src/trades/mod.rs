@@ -11,12 +11,16 @@
 //! A reader that meets an intent with a promise waits. A writer that does not read need not, even at a new
 //! owner that has yet to find the intent, since it comes after the instant of step 2 in any case.
 //!
+//! A home gives an attempt up when it has heard nothing for a while, since that frees the keys that it has. A master
+//! that is only slow therefore keeps saying that it is *busy*.
+//!
 //! | file | concept |
 //! |---|---|
 //! | `order` | the arguments of `ACROSS` |
 //! | `home` | steps 1, 2 and 4, which are the request's: start here |
 //! | `attempt` | the home's messages to the participants |
 //! | `run` | step 2, which is a job if it takes long |
+//! | `inbox` | the order in which messages are dealt with |
 //! | `lender` | the participant's side of steps 1 and 3 |
 //! | `settling` | step 5 on both sides, which any later owner carries on |
 //! | `glance` | reads across slots that need no trade |
@@ -24,40 +28,51 @@
 mod attempt;
 mod glance;
 mod home;
+mod inbox;
 mod lender;
 mod order;
 mod run;
 mod settling;
 
 pub use home::{across, run};
-pub use order::has_script;
 pub use run::Run;
 
-use crate::host::{Access, Host};
+use crate::host::{Access, Host, Writes};
 use crate::outcome::Stop;
 use crate::pubsub::Peers;
 use crate::shared::Shared;
+use inbox::{Heard, Inbox};
 use scatterback_log::Log;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::ToNode;
 use scatterback_protocol::trade::{TradeId, TradeMessage, TradeStep};
-use scatterback_protocol::{LogId, Seq, Slot, Time};
+use scatterback_protocol::{FeatureLevel, LogId, Seq, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// After this long without an answer, a home tries anew, and whoever waits for an outcome asks again.
 const PATIENCE: Duration = Duration::from_millis(20);
+/// That grows with what is at stake and with the time that has passed, up to this.
+const PATIENCE_MAX: Duration = Duration::from_millis(640);
 /// A message that cannot be dealt with for this long is dropped. Its sender has given up by then.
 const PARKED_MAX: Duration = Duration::from_secs(1);
+/// A trade waits for the backups, or for an attempt to get through, as long as a plain write waits for the backups.
+const BACKLOG_MAX: Duration = Duration::from_secs(30);
 /// Every wait for an answer is longer by this much for each key or slot that has to answer.
 const TIME_FOR_EACH: Duration = Duration::from_micros(40);
 /// While any trade is under way, its timeouts are looked at this often.
 const POLL: Duration = Duration::from_millis(5);
 /// Messages, and the entries in one, go together up to about this size.
 const BATCH_BYTES: usize = 256 << 10;
-/// A turn deals with so many small messages, which takes about a millisecond.
-const MESSAGES_A_TURN: usize = 256;
+/// Work is counted in the bytes of messages. A turn does so much of each kind, which takes about a millisecond.
+const TURN_WORK: usize = 256 << 10;
+const MESSAGE_WORK: usize = 1 << 10;
+const KEY_WORK: usize = 128;
+/// A turn frees the memory of so many locks and so many copies, which is more than it can make.
+const FREED_A_TURN: usize = 4 * TURN_WORK / KEY_WORK;
+/// The refusal of a request that has waited too long in a trade, or for one.
+pub const WAITED_IN_VAIN: &str = "TRYAGAIN a request across slots is waiting for another master";
 
 /// All that one node keeps in memory about trades.
 #[derive(Default)]
@@ -65,7 +80,12 @@ pub struct Trades {
     attempts: attempt::Attempts,
     loans: lender::Loans,
     doubts: settling::Doubts,
-    inbox: Vec<Heard>,
+    inbox: Inbox,
+    /// What messages have cost beyond their own size.
+    work: usize,
+    polled_at: Time,
+    /// When to tell homes again that this node is busy.
+    next_notice: Time,
     /// In the order of the log.
     gated: Vec<Gated>,
     /// Each is for the owner of its destination, which may be this node.
@@ -93,16 +113,10 @@ pub struct Counts {
     pub promises: usize,
 }
 
-struct Heard {
-    message: TradeMessage,
-    at: Time,
-    /// Its place among the clients that have hung up, from the turn in which it came.
-    number: Option<u64>,
-}
-
 /// A message that shows what is in the log, and so waits as a reply to a client does.
 struct Gated {
     message: TradeMessage,
+    since: Time,
     log: LogId,
     shown: Seq,
     /// It is not needed after a write (rule: wait-out-the-lease).
@@ -112,22 +126,22 @@ struct Gated {
 impl Trades {
     pub fn hear(&mut self, messages: impl IntoIterator<Item = TradeMessage>, at: Time) {
         for message in messages {
+            self.attempts.note_arrival(&message, at);
             match message.step {
                 TradeStep::Hold(ms) => {
-                    (self.loans).prolong(message.trade, at + Duration::from_millis(ms.into()))
+                    let until = at + Duration::from_millis(ms.into());
+                    self.loans.prolong(message.trade, until);
+                    self.doubts.note_running(message.trade, until);
                 }
-                _ => self.inbox.push(Heard {
-                    message,
-                    at,
-                    number: None,
-                }),
+                TradeStep::Busy => {}
+                _ => self.inbox.add(message, at),
             }
         }
     }
 
     /// Sends all that is for one master together. Returns whether this one has to be polled again at once.
     pub fn tell(&mut self, peers: &mut Peers) -> bool {
-        let (mut batches, had) = (BTreeMap::<_, (Vec<_>, usize)>::new(), self.inbox.len());
+        let mut batches = BTreeMap::<_, (Vec<_>, usize)>::new();
         for message in std::mem::take(&mut self.outbox) {
             let assignment = peers.map.assignment_of(message.destination());
             let Some(owner) = assignment.and_then(|it| peers.map.owner(it)) else {
@@ -147,7 +161,42 @@ impl Trades {
         for (to, (batch, _)) in batches.into_iter().filter(|it| it.1.1 > 0) {
             peers.out.send(to, ToNode::Trade(batch));
         }
-        self.inbox.len() > had || self.has_freed
+        self.has_more() || self.has_freed
+    }
+
+    /// Ends the long scripts that are yet to find all their keys, and returns whether there were any.
+    pub(crate) fn kill_scripts(&mut self) -> bool {
+        let before = self.woken.len();
+        self.woken.extend(self.attempts.kill_scripts());
+        self.woken.len() > before
+    }
+
+    /// Whether some work waits only for the next turn.
+    fn has_more(&self) -> bool {
+        self.inbox.has_untried() || self.attempts.has_more() || self.loans.has_ended()
+    }
+
+    /// Tells the homes of the trades that wait only for this node's turns or its backups. One that waits for a key is
+    /// not told, since it may have another that the holder needs.
+    fn say_busy(&mut self, now: Time, host: &dyn Host) {
+        let is_saving =
+            |slot| is_served(slot, host) && !matches!(host.writes(), Writes::Refused(_));
+        let [queued, parked] = self.inbox.firsts();
+        let staging = parked.filter(|it| is_staging(&it.message, host));
+        let heard = queued.chain(staging).map(|it| (&it.message, it.at));
+        let is_vote = |it: &&Gated| matches!(it.message.step, TradeStep::Yes(_));
+        let votes = (self
+            .gated
+            .chunk_by(|a, b| a.message.trade == b.message.trade))
+        .filter_map(|it| it.iter().find(is_vote))
+        .filter(|it| now < it.since + BACKLOG_MAX && is_saving(it.message.slot));
+        let all = heard.chain(votes.map(|it| (&it.message, it.since)));
+        let slow = all.filter(|it| it.1 + POLL <= now);
+        for (trade, slot) in BTreeMap::from_iter(slow.map(|it| (it.0.trade, it.0.slot))) {
+            let step = TradeStep::Busy;
+            self.outbox.push(TradeMessage { trade, slot, step });
+        }
+        self.next_notice = now + POLL;
     }
 
     fn note_freed(&mut self, slot: Slot) {
@@ -176,6 +225,7 @@ impl Trades {
         let (log, shown) = (own_log(host), host.log().last_seq());
         self.gated.push(Gated {
             message,
+            since: self.polled_at,
             log,
             shown,
             ticket,
@@ -187,61 +237,38 @@ impl Trades {
 pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
     settling::follow_losses(host);
     let trades = &mut shared.trades;
+    trades.polled_at = now;
     let is_idle = trades.inbox.is_empty()
+        && !trades.has_more()
+        && !trades.has_freed
         && trades.gated.is_empty()
         && trades.attempts.0.is_empty()
         && trades.loans.is_empty()
         && trades.doubts.is_empty();
     if is_idle && !host.log().has_trades() {
         trades.waiters.clear();
-        trades.has_freed = false;
         return Time::NEVER;
     }
     let version = host.map().map_or(trades.map_version, |it| it.version);
     let is_map_new = std::mem::replace(&mut trades.map_version, version) != version;
     let is_over = |trade, host: &dyn Host| is_map_new && has_lost_its_home(trade, host);
-    trades.loans.expire(now, host, is_over);
+    trades.has_freed |= trades.loans.expire(now, host, is_over);
+    trades.inbox.begin_turn(|| shared.departed.number_at(now));
     if is_map_new {
         trades.doubts.ask_anew();
+        trades.inbox.withdraw_all(|it| is_over(it, host));
     }
-    let mut inbox = std::mem::take(&mut trades.inbox);
-    let is_borrow = |it: &Heard| matches!(it.message.step, TradeStep::Borrow(_));
-    // What frees keys goes first, and then the oldest borrower.
-    inbox.sort_by_key(|it| is_borrow(it).then_some(it.message.trade));
-    let aborts = inbox
-        .iter()
-        .filter(|it| it.message.step == TradeStep::Abort);
-    let aborted = BTreeSet::from_iter(aborts.map(|it| (it.message.trade, it.message.slot)));
-    let mut count = 0;
-    inbox.retain_mut(|heard| {
-        let TradeMessage { trade, slot, .. } = heard.message;
-        (heard.number).get_or_insert_with(|| shared.departed.number_at(now));
-        let is_void = match heard.message.step {
-            TradeStep::Borrow(_) | TradeStep::Prepare(_) => {
-                aborted.contains(&(trade, slot)) || is_over(trade, host)
-            }
-            _ => false,
-        };
-        if is_void || now >= heard.at + PARKED_MAX {
-            return false;
-        } else if count >= MESSAGES_A_TURN
-            || is_borrow(heard) && shared.trades.yielded.contains(&slot)
-        {
-            return true;
-        }
-        let sent = shared.trades.outbox.len();
-        if handle(heard, now, host, shared).is_none() {
-            return true;
-        }
-        let both = shared.trades.outbox[sent..].iter().chain([&heard.message]);
-        count += 1 + both.map(TradeMessage::bytes).sum::<usize>() * MESSAGES_A_TURN / BATCH_BYTES;
-        if let TradeStep::Prepare(_) | TradeStep::Commit | TradeStep::Abort = heard.message.step {
-            shared.trades.note_freed(slot);
-        }
-        false
-    });
+    work_off(|it| it.take_queued(false), now, host, shared);
+    let has_more_parked = work_off(Inbox::take_parked, now, host, shared);
+    work_off(|it| it.take_queued(true), now, host, shared);
     let trades = &mut shared.trades;
-    (trades.inbox, trades.has_freed) = (inbox, false);
+    if std::mem::take(&mut trades.has_freed) {
+        shared.jobs.note_unlocked(host.log());
+    }
+    trades.loans.forget_ended(host.log());
+    if trades.next_notice <= now && shared.feature_level >= Some(FeatureLevel::RELEASE_0_5) {
+        trades.say_busy(now, host);
+    }
     let new_map = host.map().filter(|_| is_map_new);
     (trades.attempts).poll(now, new_map, &mut trades.outbox, &mut trades.woken);
     trades.doubts.poll(now, host, &mut trades.outbox);
@@ -266,8 +293,68 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
             .extract_if(..saved, is_safe)
             .map(|it| it.message),
     );
-    let has_more = !std::mem::take(&mut trades.yielded).is_empty() || count >= MESSAGES_A_TURN;
-    if has_more { now } else { now + POLL }
+    let has_more = !std::mem::take(&mut trades.yielded).is_empty() || has_more_parked;
+    if has_more || trades.has_more() {
+        now
+    } else {
+        now + POLL
+    }
+}
+
+/// Deals with a turn's worth of messages. Returns whether some got further, and there may be more.
+fn work_off(
+    next: impl Fn(&mut Inbox) -> Option<Heard>,
+    now: Time,
+    host: &mut dyn Host,
+    shared: &mut Shared,
+) -> bool {
+    let (mut work, mut has_advanced) = (0, false);
+    while work < TURN_WORK {
+        let Some(mut heard) = next(&mut shared.trades.inbox) else {
+            return false;
+        };
+        let (message, slot) = (&heard.message, heard.message.slot);
+        let (sent, unsaved) = (shared.trades.outbox.len(), host.log().unsaved_bytes());
+        let yields =
+            matches!(message.step, TradeStep::Borrow(_)) && shared.trades.yielded.contains(&slot);
+        let is_done = !yields && handle(&heard, now, host, shared).is_some();
+        let (trades, appended) = (&mut shared.trades, host.log().unsaved_bytes() - unsaved);
+        let both = trades.outbox[sent..].iter().chain([message]);
+        work += MESSAGE_WORK + both.map(work_of).sum::<usize>();
+        work += appended + std::mem::take(&mut trades.work);
+        if is_done || appended > 0 {
+            (has_advanced, heard.stuck_since) = (true, None);
+        }
+        let stuck_for = now - *heard.stuck_since.get_or_insert(now);
+        if is_done {
+            use TradeStep::{Abort, Commit, Prepare, Unknown};
+            if let Prepare(_) | Commit | Abort | Unknown = message.step {
+                trades.note_freed(slot);
+            }
+        } else if stuck_for >= BACKLOG_MAX && is_staging(message, host) {
+            let step = TradeStep::No(Some("TRYAGAIN writes are backed up".into()));
+            trades.outbox.push(TradeMessage { step, ..*message });
+        } else if stuck_for < PARKED_MAX || is_staging(message, host) {
+            trades.inbox.park(heard);
+        }
+    }
+    has_advanced
+}
+
+fn work_of(message: &TradeMessage) -> usize {
+    match &message.step {
+        TradeStep::Lent { marks, .. } => message.bytes() + marks.len() * KEY_WORK,
+        _ => message.bytes(),
+    }
+}
+
+/// Whether a message that has to wait has writes, for which the log is not ready.
+fn is_staging(message: &TradeMessage, host: &dyn Host) -> bool {
+    matches!(message.step, TradeStep::Prepare(_)) && is_served(message.slot, host)
+}
+
+fn is_served(slot: Slot, host: &dyn Host) -> bool {
+    matches!(host.access(slot), Access::Open | Access::Restoring { .. })
 }
 
 /// Such a trade can no longer be decided.

@@ -22,16 +22,33 @@ pub struct Order<'a> {
     is_transaction: bool,
 }
 
-pub fn has_script(args: Args) -> bool {
-    Order::parse(args, Some(Role::Admin), &Bump::new())
-        .is_ok_and(|it| it.commands.iter().any(|it| it.0.is_script()))
+/// What its home needs to know of an order, which it would take too long to parse there.
+#[derive(Clone, Copy, Default)]
+pub struct Needs {
+    pub may_write: bool,
+    /// False if it only replaces keys, or asks whether they exist.
+    pub strings: bool,
+    pub has_script: bool,
+    pub keys: usize,
+}
+
+pub fn home_of(args: Args) -> Outcome<Slot> {
+    let number = u16::try_from(integer(args[1])?).ok();
+    number.and_then(|it| it.try_into().ok()).ok_or(SYNTAX)
+}
+
+/// What [`Order::parse`] costs at most.
+pub fn parsing_work(args: Args) -> usize {
+    match *args {
+        // One of many short words is then parsed by a job.
+        [_, _, word, packed] if Keyword::new(word).as_str() == "packed" => 8 * packed.len(),
+        _ => 64 * args.len(),
+    }
 }
 
 impl<'a> Order<'a> {
     pub fn parse(args: Args<'a>, role: Option<Role>, arena: &'a Bump) -> Outcome<Order<'a>> {
-        let home = u16::try_from(integer(args[1])?)
-            .ok()
-            .and_then(|it| it.try_into().ok());
+        let home = home_of(args)?;
         let (mut rest, mut watched, mut all) = (&args[2..], Vec::new(), Vec::new());
         if let [word, packed] = *rest
             && Keyword::new(word).as_str() == "packed"
@@ -71,7 +88,7 @@ impl<'a> Order<'a> {
             it => Ok((it, args)),
         };
         Ok(Order {
-            home: home.ok_or(SYNTAX)?,
+            home,
             watched,
             commands: all.into_iter().map(find).collect::<Outcome<_>>()?,
             is_transaction,
@@ -84,15 +101,16 @@ impl<'a> Order<'a> {
         named.chain(self.watched.iter().map(|it| it.0))
     }
 
-    pub fn writes(&self) -> bool {
-        self.commands.iter().any(|it| it.0.writes)
-    }
-
-    /// False if it only replaces keys, or asks whether they exist.
-    pub fn needs_strings(&self) -> bool {
-        !self.commands.iter().all(|&(command, args)| {
+    pub fn needs(&self) -> Needs {
+        let is_blind = |&(command, args): &(&Command, Args)| {
             Overwrites::of(command, args).is_some() || command.name().as_str() == "exists"
-        })
+        };
+        Needs {
+            may_write: self.commands.iter().any(|it| it.0.writes),
+            strings: !self.commands.iter().all(is_blind),
+            has_script: self.commands.iter().any(|it| it.0.is_script()),
+            keys: self.keys().count(),
+        }
     }
 
     /// Writes the whole reply. `mark_of` gives a watched key's mark as it is now.

@@ -1,7 +1,7 @@
 //! One run of a trade's commands on the copies of its keys. If that takes long, it is a job like any other.
 
 use super::BATCH_BYTES;
-use super::order::Order;
+use super::order::{Needs, Order, parsing_work};
 use crate::arguments::Args;
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused, too_large};
 use crate::pubsub::Publication;
@@ -10,7 +10,7 @@ use crate::request::{Call, RESERVED_NAME};
 use crate::view::{LOOKUP_WORK, Summary, View};
 use crate::written::Named;
 use scatterback_keyspace::borrowed::{Borrowed, MARK};
-use scatterback_log::{KEY_BYTES_MAX, Kind, WriteList};
+use scatterback_log::{KEY_BYTES_MAX, Kind, Write, WriteList};
 use scatterback_protocol::Slot;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -21,19 +21,21 @@ const GUESSES_MAX: usize = 4096;
 /// What a run needs, on either thread, and where it leaves what it has found.
 pub struct Run {
     pub(super) borrowed: Arc<Borrowed>,
-    pub(super) marks: BTreeMap<Vec<u8>, u64>,
+    pub(super) marks: Arc<BTreeMap<Vec<u8>, u64>>,
     /// For each slot that has lent, the ids that its new collections may have.
     pub(super) new_ids: BTreeMap<Slot, Range<u64>>,
     /// The client and the number that `ONCE` has given.
     pub(super) receipt: Option<(Vec<u8>, u64)>,
     /// It has been run so often that it also asks for the neighbours of a page that it lacks.
     pub(super) guesses: bool,
-    pub(super) finding: Mutex<Option<Finding>>,
+    /// As far as earlier runs have shown. The first runs no command.
+    pub has_script: bool,
+    pub(super) finding: Mutex<Option<(Needs, Finding)>>,
 }
 
 pub enum Finding {
     /// These keys are yet to be borrowed, as so much work has shown.
-    Lacks(BTreeMap<Slot, Vec<Vec<u8>>>, usize),
+    Lacks(BTreeMap<Slot, WriteList>, usize),
     /// It needs so many ids for new collections.
     LacksIds(u32),
     /// With each slot's writes, in parts that fit a message.
@@ -53,13 +55,16 @@ pub struct Ran {
 impl Run {
     /// It never takes effect by itself, and is held for [`Cause::Trading`] if it has a finding.
     pub fn perform<'a>(&self, call: &mut Call<'a, '_>, args: Args<'a>) -> Outcome {
+        call.keys.charge(parsing_work(args))?;
         let order = Order::parse(args, Some(call.role), call.keys.arena())?;
+        let needs = order.needs();
+        call.keys.charge(needs.keys * LOOKUP_WORK)?;
         let finding = self.find(call, &order)?;
-        *self.finding.lock().expect("nothing panics under it") = Some(finding);
+        *self.finding.lock().expect("nothing panics under it") = Some((needs, finding));
         Err(Stop::Held(order.home, Cause::Trading))
     }
 
-    pub(super) fn take_finding(&self) -> Option<Finding> {
+    pub(super) fn take_finding(&self) -> Option<(Needs, Finding)> {
         self.finding.lock().ok()?.take()
     }
 
@@ -75,10 +80,11 @@ impl Run {
             if !self.new_ids.contains_key(&order.home) {
                 wanted.entry(order.home).or_default();
             }
-            for keys in wanted.values_mut() {
+            let wanted = BTreeMap::from_iter(wanted.into_iter().map(|(slot, mut keys)| {
                 keys.sort_unstable();
                 keys.dedup();
-            }
+                (slot, keys.iter().map(|it| Write::tombstone(it)).collect())
+            }));
             Ok((!wanted.is_empty()).then_some(Finding::Lacks(wanted, work)))
         };
         if order.keys().any(|it| it.starts_with(&MARK)) {

@@ -1,9 +1,9 @@
 //! Brings a trade's outcome to its participants. All of it goes by what is in the log, so whoever owns a slot
 //! carries on with its promises and verdicts.
 
-use super::{PATIENCE, POLL, TIME_FOR_EACH, Trades};
+use super::{KEY_WORK, PATIENCE, PATIENCE_MAX, POLL, TIME_FOR_EACH, Trades, is_served};
 use crate::commit::{announce, settled};
-use crate::host::{Access, Host, Writes};
+use crate::host::{Host, Writes};
 use crate::shared::Shared;
 use scatterback_keyspace::check::in_doubt;
 use scatterback_log::{Gap, Kind, Log, Write, decision_key, hidden_tag};
@@ -12,15 +12,37 @@ use scatterback_protocol::message::{decode, encode};
 use scatterback_protocol::trade::{TradeId, TradeMessage, TradeStep};
 use scatterback_protocol::{Seq, Slot, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 #[derive(Default)]
 pub struct Doubts {
     /// By their slots and commits: since when each is known to be there, and when to ask about it.
-    pub promises: BTreeMap<(Slot, u64), (Time, Time)>,
+    pub promises: BTreeMap<(Slot, u64), (Time, Reminder)>,
     /// By their keys: the participants that have yet to save it, and when to tell them.
-    verdicts: BTreeMap<Vec<u8>, (BTreeSet<Slot>, Time)>,
+    verdicts: BTreeMap<Vec<u8>, (BTreeSet<Slot>, Reminder)>,
+    /// Until when these trades' homes need not be asked, since they have said that they are still at it.
+    running: BTreeMap<TradeId, Time>,
     /// A pass over them all is too dear for every turn.
     next_pass: Time,
+}
+
+/// When to send a message again. The pauses grow, or repeats would crowd out the answers of a master that is busy.
+#[derive(Clone, Copy, Default)]
+pub struct Reminder {
+    due: Time,
+    pause: Duration,
+}
+
+impl Reminder {
+    fn at(due: Time) -> Reminder {
+        let pause = Duration::ZERO;
+        Reminder { due, pause }
+    }
+
+    fn note_sent(&mut self, count: usize, now: Time) {
+        self.pause = (self.pause * 5 / 4).clamp(PATIENCE, PATIENCE_MAX / 2);
+        self.due = now + self.pause + TIME_FOR_EACH * count as u32;
+    }
 }
 
 /// The value of a verdict is the list of the slots that have promised.
@@ -30,16 +52,24 @@ pub fn verdict_key(trade: TradeId) -> Vec<u8> {
 
 impl Doubts {
     pub fn is_empty(&self) -> bool {
-        self.promises.is_empty() && self.verdicts.is_empty()
+        self.promises.is_empty() && self.verdicts.is_empty() && self.running.is_empty()
     }
 
     pub fn add(&mut self, slot: Slot, commit: u64, now: Time, ask_at: Time) {
-        self.promises.insert((slot, commit), (now, ask_at));
+        self.promises
+            .insert((slot, commit), (now, Reminder::at(ask_at)));
+    }
+
+    pub fn note_running(&mut self, trade: TradeId, until: Time) {
+        self.running.insert(trade, until);
     }
 
     /// A home may have been replaced, and its heir can say at once what has become of its trades.
     pub fn ask_anew(&mut self) {
-        self.promises.values_mut().for_each(|it| it.1 = Time(0));
+        self.promises
+            .values_mut()
+            .for_each(|it| it.1 = Reminder::default());
+        self.running.clear();
         self.next_pass = Time(0);
     }
 
@@ -52,9 +82,11 @@ impl Doubts {
     }
 
     pub fn note_done(&mut self, message: &TradeMessage) {
-        if let Some((left, due)) = self.verdicts.get_mut(&verdict_key(message.trade)) {
+        if let Some((left, reminder)) = self.verdicts.get_mut(&verdict_key(message.trade)) {
             left.remove(&message.slot);
-            *due = if left.is_empty() { Time(0) } else { *due };
+            if left.is_empty() {
+                *reminder = Reminder::default();
+            }
         }
     }
 
@@ -63,35 +95,38 @@ impl Doubts {
             return;
         }
         self.next_pass = now + POLL + TIME_FOR_EACH * self.promises.len() as u32 / 16;
-        let is_served = |host: &dyn Host, slot| {
-            matches!(host.access(slot), Access::Open | Access::Restoring { .. })
-        };
+        self.running.retain(|_, until| now < *until);
         let known = std::mem::take(&mut self.promises);
         for place @ (slot, commit) in Vec::from_iter(host.log().promises(SlotRange::ALL)) {
-            let (since, mut due) = known.get(&place).copied().unwrap_or_default();
-            if due <= now && is_served(host, slot) {
-                let ask = |trade| TradeMessage {
-                    trade,
-                    slot,
-                    step: TradeStep::Ask,
-                };
-                out.extend(promised_to(host.log(), slot, commit).map(ask));
-                due = now + PATIENCE;
+            let (since, mut reminder) = known.get(&place).copied().unwrap_or_default();
+            if reminder.due <= now
+                && is_served(slot, host)
+                && let Some(trade) = promised_to(host.log(), slot, commit)
+            {
+                if let Some(&until) = self.running.get(&trade) {
+                    reminder.due = until;
+                } else {
+                    let step = TradeStep::Ask;
+                    out.push(TradeMessage { trade, slot, step });
+                    reminder.note_sent(0, now);
+                }
             }
-            self.promises.insert(place, (since, due));
+            self.promises.insert(place, (since, reminder));
         }
         let mut known = std::mem::take(&mut self.verdicts);
         for (home, key) in Vec::from_iter(host.log().verdicts().cloned()) {
             let listed = || decode(host.log().get(home, &key)?.value).ok();
-            let Some((left, mut due)) = known.remove(&key).or_else(|| Some(({ listed }()?, now)))
+            let Some((left, mut reminder)) = known
+                .remove(&key)
+                .or_else(|| Some(({ listed }()?, Reminder::at(now))))
             else {
                 continue;
             };
             let may_tell = |host: &mut dyn Host| {
-                is_served(host, home)
+                is_served(home, host)
                     && (!host.log().is_unsaved(home, &key) || Mutant::TellCommitBeforeSaved.is_on())
             };
-            if due <= now
+            if reminder.due <= now
                 && may_tell(host)
                 && let Ok(trade) = decode(&key[4..])
             {
@@ -105,9 +140,9 @@ impl Doubts {
                     // If the log has no room for this now, it is tried again.
                     _ = host.log().append_removal(home, &[Write::tombstone(&key)]);
                 }
-                due = now + PATIENCE + TIME_FOR_EACH * left.len() as u32;
+                reminder.note_sent(left.len(), now);
             }
-            self.verdicts.insert(key, (left, due));
+            self.verdicts.insert(key, (left, reminder));
         }
     }
 }
@@ -141,8 +176,9 @@ pub fn tell_verdict(
         }
     }
     if !slots.is_empty() && !Mutant::ForgetVerdictEarly.is_on() {
-        let again_at = now + PATIENCE + TIME_FOR_EACH * slots.len() as u32;
-        (trades.doubts.verdicts).insert(verdict_key(trade), (slots, again_at));
+        let mut reminder = Reminder::default();
+        reminder.note_sent(slots.len(), now);
+        (trades.doubts.verdicts).insert(verdict_key(trade), (slots, reminder));
     }
 }
 
@@ -187,7 +223,7 @@ pub fn apply(
     shared: &mut Shared,
 ) -> Option<()> {
     let (is_commit, log) = (*step == TradeStep::Commit, host.log());
-    shared.trades.loans.end(trade, slot, log);
+    shared.trades.loans.end(trade, slot);
     let is_its = |&(_, commit): &(Slot, u64)| promised_to(log, slot, commit) == Some(trade);
     let (found, mut has_written) = (
         log.promises(SlotRange {
@@ -217,7 +253,7 @@ pub fn apply(
         }];
         takes_removals(host).then(|| host.log().append_removal(slot, &outcome).ok())??;
         if is_commit {
-            announce(host.log(), slot, commit, shared);
+            shared.trades.work += announce(host.log(), slot, commit, shared) * KEY_WORK;
         }
         host.log().tidy_at_once(slot, commit);
         has_written = true;

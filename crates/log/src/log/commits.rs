@@ -129,6 +129,34 @@ impl Log {
                 .is_some_and(|it| it.kind == Kind::Intent)
     }
 
+    /// How many look-ups [`Self::intents`] takes.
+    pub fn intent_count(&self, slot: Slot, id: u64) -> usize {
+        (self.observers.commits.all.get(&(slot, id))).map_or(0, |it| it.hashes.len())
+    }
+
+    /// The intents that a commit still has, some of them more than once.
+    pub fn intents(&self, slot: Slot, id: u64) -> Vec<Intent<'_>> {
+        let (commit, mut found) = (self.observers.commits.all.get(&(slot, id)), Vec::new());
+        for &hash in commit.into_iter().flat_map(|it| &it.hashes) {
+            self.visit_intents((slot, id), hash, |it| found.push(it));
+        }
+        found
+    }
+
+    /// Those of a commit that are at this hash's place in the index.
+    fn visit_intents<'a>(
+        &'a self,
+        (slot, id): CommitKey,
+        hash: u32,
+        mut visit: impl FnMut(Intent<'a>),
+    ) {
+        self.store.scan(slot, hash - hash % PLACE_STEP, 1, |entry| {
+            if let Some(intent) = Intent::of(&entry.decode()).filter(|it| it.commit == id) {
+                visit(intent);
+            }
+        });
+    }
+
     /// A number that is not below that of the key's last change.
     pub fn last_change(&self, slot: Slot, key: &[u8]) -> Seq {
         match self.store.get(slot, key) {
@@ -340,10 +368,7 @@ impl Log {
         let lowest = left.saturating_sub(self.part_bytes().div_ceil(256));
         while !is_done && left > lowest && record.bytes() < self.part_bytes() {
             let (hash, mut has_more) = (traces.hashes[left - 1], false);
-            self.store.scan(slot, hash - hash % PLACE_STEP, 1, |entry| {
-                let Some(intent) = Intent::of(&entry.decode()).filter(|it| it.commit == id) else {
-                    return;
-                };
+            self.visit_intents(commit, hash, |intent| {
                 let write = amend(slot, intent.current(traces.is_decided).into());
                 if record.bytes() == 0
                     || record.bytes() + write.encoded_bytes() <= self.part_bytes()

@@ -82,7 +82,9 @@ pub fn sweep_turn(log: &mut Log, wall_ms: u64, may_append: bool, write_waits: bo
         )
     {
         let is_free = log.reservations.holder(slot, &key).is_none();
-        let may_append = may_append && (is_free || Mutant::ExpireReserved.is_on());
+        // (rule: trades-lock-first)
+        let is_lent = log.locks.forbid(&key, true) && !Mutant::ExpireLent.is_on();
+        let may_append = may_append && !is_lent && (is_free || Mutant::ExpireReserved.is_on());
         if may_append {
             turn.append();
         }

@@ -166,6 +166,7 @@ fn trade_messages() -> impl Iterator<Item = Message> {
         Abort,
         Done,
         Unknown,
+        Busy,
     ];
     steps
         .into_iter()
