@@ -285,7 +285,7 @@ fn must_give_way<'k>(
         .attempts
         .number_of(*trade)
         .unwrap_or(heard.number);
-    let is_behind = || shared.departed.ahead_of(number, Some(*slot)).is_some();
+    let mut is_behind = || shared.departed.ahead_of(number, Some(*slot)).is_some();
     written.has_named()
         && (is_behind() && !Mutant::OvertakeDeparted.is_on()
             || written.is_kept(claim.writer, || sent_by(heard, claim), now))

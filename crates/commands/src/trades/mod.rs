@@ -242,7 +242,7 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
         && !trades.has_more()
         && !trades.has_freed
         && trades.gated.is_empty()
-        && trades.attempts.0.is_empty()
+        && trades.attempts.held.is_empty()
         && trades.loans.is_empty()
         && trades.doubts.is_empty();
     if is_idle && !host.log().has_trades() {

@@ -40,7 +40,6 @@ pub struct Scripted {
     /// Writes are backlogged once the log has gone beyond this.
     pub backlogged_after: Option<Seq>,
     pub inherited_until: Time,
-    pub expiry_watermark_ms: u64,
     pub requests: u64,
     /// How often it has been asked about a slot.
     pub accesses: std::cell::Cell<usize>,
@@ -106,7 +105,6 @@ impl Rig {
             writes: Writes::Open,
             backlogged_after: None,
             inherited_until: Time(0),
-            expiry_watermark_ms: 0,
             requests: 0,
             accesses: Default::default(),
             disk_rate: 0,
@@ -417,7 +415,7 @@ impl Host for Scripted {
     }
 
     fn reach_expiry_watermark(&mut self, wall_ms: u64) -> bool {
-        wall_ms <= self.expiry_watermark_ms
+        (self.map.as_ref()).is_some_and(|it| wall_ms <= it.expiry_watermark_ms)
     }
 
     fn info(&self) -> Vec<(&'static str, String)> {

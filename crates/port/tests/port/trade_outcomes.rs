@@ -78,7 +78,7 @@ fn a_glance_shows_that_a_hash_has_ended_with_its_last_field_although_nothing_is_
     let rig = &mut Rig::new();
     rig.ask("HSETEX a PX 10 FIELDS 1 f v");
     rig.host.writes = Writes::Refused("too few machines");
-    rig.host.expiry_watermark_ms = u64::MAX;
+    rig.host.map.as_mut().unwrap().expiry_watermark_ms = u64::MAX;
     for (exists, has_changed) in [(1, false), (0, true)] {
         let reply = rig.ask("ACROSS 0 GLANCE EXISTS a");
         let numbers = Vec::from_iter(reply.split(" :").flat_map(str::parse::<u64>));

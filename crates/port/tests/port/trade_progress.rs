@@ -1,11 +1,12 @@
 //! Trades end, and hold up no node, however wide they are and however slow their masters.
 
-use crate::rig::{Rig, encode};
+use crate::rig::{Rig, catching, encode};
 use crate::trade_outcomes::maintain;
 use crate::trades::{ask, lend};
 use scatterback_commands::jobs::Pace;
 use scatterback_commands::{Access, Config, Writes};
 use scatterback_log::SlotState;
+use scatterback_probes::Mutant;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::{Seq, Slot, SlotRange};
 use std::time::Duration;
@@ -78,7 +79,7 @@ fn no_turn_goes_through_all_the_keys_of_a_wide_transaction() {
 fn a_wide_trade_takes_no_longer_for_the_other_keys_that_are_watched_or_awaited() {
     let time = |command: Option<&str>| {
         let rig = &mut Rig::new();
-        for (client, command) in (4..14).zip(command.iter().cycle()) {
+        for (client, command) in (4..34).zip(command.iter().cycle()) {
             let keys = String::from_iter((0..1000).map(|it| format!(" {{t}}{client}:{it}")));
             rig.clients.open(ClientId(client));
             assert!(!ask(rig, client, &command.replace(" @", &keys)).starts_with('-'));
@@ -185,6 +186,13 @@ fn a_job_waits_for_the_trade_that_has_its_key_and_is_not_run_again() {
 }
 
 #[test]
+fn a_short_request_gets_keys_that_trades_never_leave_free_together() {
+    let rig = &mut Rig::new();
+    let reply = reply_beside_trades(rig, ["{t}1", "{t}2"], "EXISTS {t}1 {t}2", "");
+    assert_eq!((&*reply, rig.clients.stats().job_counts.begun), (":2", 1));
+}
+
+#[test]
 fn a_job_waits_for_a_locked_key_no_longer_than_a_short_request() {
     let rig = &mut rig_with_slow_jobs();
     lend(rig, b"t", 60_000);
@@ -248,22 +256,24 @@ fn a_script_that_names_keys_after_the_time_ends_during_a_replay() {
 
 #[test]
 fn a_collection_stays_whole_under_a_trade_that_outlasts_it() {
-    let rig = &mut rig_with_slow_jobs();
-    let items = String::from_iter((0..3000).map(|it| format!(" {it:0100}")));
-    ask(rig, 0, &format!("RPUSH b{items}"));
-    rig.ask("PEXPIRE b 200");
-    let script = "redis.call('TIME') for i = 1, 150 do redis.call('GET', i) end \
+    catching(&[Mutant::ExpireLent], |_| {
+        let rig = &mut rig_with_slow_jobs();
+        let items = String::from_iter((0..3000).map(|it| format!(" {it:0100}")));
+        ask(rig, 0, &format!("RPUSH b{items}"));
+        rig.ask("PEXPIRE b 200");
+        let script = "redis.call('TIME') for i = 1, 150 do redis.call('GET', i) end \
         return #redis.call('LRANGE', 'b', 0, -1)";
-    receive(rig, 0, &format!("{ACROSS} CALL EVAL_RO SCRIPT 1 b"), script);
-    for round in 0..2000 {
-        // The log looks for expired keys only now and then.
-        rig.clock.wall_ms += if round > 100 { 1000 } else { 0 };
-        rig.host.log.maintain(rig.clock.wall_ms, true);
-        turn(rig, 1);
-    }
-    assert_eq!(rig.read(0), ":3000");
-    maintain(rig);
-    assert_eq!(rig.ask("DBSIZE"), ":0");
+        receive(rig, 0, &format!("{ACROSS} CALL EVAL_RO SCRIPT 1 b"), script);
+        for round in 0..2000 {
+            // The log looks for expired keys only now and then.
+            rig.clock.wall_ms += if round > 100 { 1000 } else { 0 };
+            rig.host.log.maintain(rig.clock.wall_ms, true);
+            turn(rig, 1);
+        }
+        assert_eq!(rig.read(0), ":3000");
+        maintain(rig);
+        assert_eq!(rig.ask("DBSIZE"), ":0");
+    });
 }
 
 #[test]

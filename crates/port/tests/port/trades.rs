@@ -358,9 +358,12 @@ fn a_trade_publishes_only_once_its_verdict_is_saved_and_never_for_an_attempt_tha
     let stamp = expiring_stamp(rig);
     rig.ask("SET b 5");
     assert!(forward(rig, 1, stamp, trade).starts_with("-LATE"));
-    // Its first attempt gets no vote in time, since nothing is saved.
+    // Its first attempt gets no vote in time, since nothing can be saved.
     rig.send(2, trade);
-    rig.wait_ms(30);
+    rig.host.writes = scatterback_commands::Writes::Refused("too few machines");
+    rig.wait_ms(19);
+    rig.host.writes = scatterback_commands::Writes::Open;
+    rig.wait_ms(11);
     assert!(rig.clients.stats().trade_counts.repeated > 0);
     let is_verdict = |bytes: &[u8]| Encoded::parse(bytes).unwrap().kind() == Kind::Verdict;
     while !entries(&rig.saved).any(|it| is_verdict(it.unwrap().bytes)) {

@@ -143,6 +143,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         WriteIgnoresReservation => return Some((jobs::setup, jobs::write_meets_a_job)),
         FunctionsAnsweredEarly => functions::one_node_gets_its_maps_late,
         FunctionsOverwritten => functions::all_nodes_load_at_once,
+        ExpireLent => return Some((jobs::setup, trades::list_expires_under_a_trade)),
         ExpireReserved => return Some((jobs::setup, jobs::key_expires_under_a_job)),
         UnfetchedDecisionIsAbsent | TidyDuringReplay | DropDecisionEarly | SweepWrittenAhead => {
             return Some((commits::setup, commits::master_dies_at_each_step));
