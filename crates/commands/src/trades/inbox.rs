@@ -45,6 +45,8 @@ impl Inbox {
 
     /// Puts what has arrived in line, with its [`Heard::number`].
     pub fn begin_turn(&mut self, mut number: impl FnMut() -> u64) {
+        let last = self.parked.last_key_value().map(|it| *it.0);
+        self.last_retried.take_if(|it| Some(*it) >= last);
         for (message, at) in std::mem::take(&mut self.arrived) {
             let TradeMessage { trade, slot, .. } = message;
             if message.step == TradeStep::Abort {

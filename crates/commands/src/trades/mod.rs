@@ -320,7 +320,13 @@ fn work_off(
         let is_done = !yields && handle(&heard, now, host, shared).is_some();
         let (trades, appended) = (&mut shared.trades, host.log().unsaved_bytes() - unsaved);
         let both = trades.outbox[sent..].iter().chain([message]);
-        work += MESSAGE_WORK + both.map(work_of).sum::<usize>();
+        // One that still has to wait is hardly looked at.
+        let most = if is_done || heard.stuck_since.is_none() {
+            usize::MAX
+        } else {
+            8 * MESSAGE_WORK
+        };
+        work += MESSAGE_WORK + both.map(work_of).sum::<usize>().min(most);
         work += appended + std::mem::take(&mut trades.work);
         if is_done || appended > 0 {
             (has_advanced, heard.stuck_since) = (true, None);
