@@ -93,7 +93,7 @@ pub fn perform<'a>(
     task: Task<'a, '_>,
 ) -> Outcome {
     let present_ms = request.clock.wall_ms;
-    request.clock.wall_ms = request.session.reruns.wall_ms().unwrap_or(present_ms);
+    request.clock.wall_ms = reruns::wall_ms(request);
     let outcome = perform_on_either_thread(request, slot, id, task);
     request.clock.wall_ms = present_ms;
     outcome.map_err(|stop| reruns::note(request, task, stop))

@@ -8,7 +8,7 @@
 use super::task::Task;
 use crate::outcome::{Cause, Stop, refused};
 use crate::request::Request;
-use scatterback_protocol::ALONE;
+use scatterback_protocol::{ALONE, Clock};
 
 /// Most scripts that use the time have their keys after fewer runs, and so see the time of their last.
 const RUNS_WITH_NEW_TIME: u8 = 3;
@@ -21,7 +21,8 @@ pub struct Reruns {
     lacking: u8,
     /// Those that have met a trade, although one had just let go of keys in the slot.
     locked_out: u8,
-    wall_ms: Option<u64>,
+    /// The time of all further runs, and when it was read.
+    kept: Option<Clock>,
 }
 
 impl Reruns {
@@ -38,12 +39,21 @@ impl Reruns {
     pub(super) fn is_starved(&self, task: Task) -> bool {
         self.locked_out >= MANY_RUNS && task.may_have_several_keys()
     }
+}
 
-    /// The time of all further runs.
-    #[inline]
-    pub(super) fn wall_ms(&self) -> Option<u64> {
-        self.wall_ms
-    }
+/// The time by which the request is to run.
+#[inline]
+pub(super) fn wall_ms(request: &mut Request) -> u64 {
+    let (kept, host) = (&mut request.session.reruns.kept, &*request.host);
+    // A doubt may have changed the time (rule: clocks-are-outvoted). And keys up to the watermark may have been shown
+    // as expired, without a tombstone (rule: only-saved-is-shown).
+    kept.take_if(|it| {
+        host.knows_time_since().is_none_or(|since| since > it.now)
+            || host
+                .map()
+                .is_some_and(|map| map.expiry_watermark_ms > it.wall_ms)
+    });
+    kept.unwrap_or(request.clock).wall_ms
 }
 
 /// Counts a run that has ended so, and returns what is to become of the request.
@@ -57,14 +67,14 @@ pub(super) fn note(request: &mut Request, task: Task, stop: Stop) -> Stop {
     if !has_lacked || !request.tally.has_used_time || !task.has_script() {
         return stop;
     }
-    let (session, wall_ms) = (&mut *request.session, request.clock.wall_ms);
+    let session = &mut *request.session;
     session.reruns.lacking = session.reruns.lacking.saturating_add(1);
     // The run would have been refused if the time were in doubt. A pause must show too (rule: clocks-are-outvoted).
     if session.reruns.lacking >= RUNS_WITH_NEW_TIME
-        && session.reruns.wall_ms.is_none()
+        && session.reruns.kept.is_none()
         && session.freshness.confirm_beforehand(request.host)
     {
-        session.reruns.wall_ms = Some(wall_ms);
+        session.reruns.kept = Some(request.clock);
     }
     match session.is_shared && session.reruns.has_come_far() {
         true => refused(ALONE),

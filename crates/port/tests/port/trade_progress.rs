@@ -277,6 +277,26 @@ fn a_collection_stays_whole_under_a_trade_that_outlasts_it() {
 }
 
 #[test]
+fn a_script_keeps_no_time_from_before_a_doubt_or_from_below_the_watermark() {
+    let changes: [fn(&mut Rig); 3] = [
+        |_| {},
+        |rig| rig.host.knows_time_since = Some(rig.clock.now),
+        |rig| rig.host.map.as_mut().unwrap().expiry_watermark_ms = rig.clock.wall_ms,
+    ];
+    let replies = changes.map(|change| {
+        let rig = &mut Rig::new();
+        rig.ask("SET b 1 PX 30");
+        let script = "redis.call('TIME') for i = 1, 50 do redis.call('GET', i) end \
+            return redis.call('PERSIST', 'b')";
+        receive(rig, 0, &format!("{ACROSS} CALL EVAL SCRIPT 0"), script);
+        assert_eq!(reply_within(rig, 0, 50), "");
+        change(rig);
+        reply_within(rig, 0, 500)
+    });
+    assert_eq!(replies, [":1", ":0", ":0"]);
+}
+
+#[test]
 fn script_kill_ends_a_script_that_is_still_finding_its_keys() {
     let rig = &mut Rig::new();
     let script = "redis.call('SET', 'a', 1) for i = 1, 500 do redis.call('INCR', i) end";
