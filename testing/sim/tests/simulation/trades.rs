@@ -56,22 +56,21 @@ fn a_collection_does_not_expire_under_a_trade() {
 
 /// The trade has the list's header long before it asks for the pages.
 pub fn list_expires_under_a_trade(world: &mut World) {
-    let fill = "for i = 1, 100 do redis.call('RPUSH', KEYS[1], string.rep('x', 99)) end \
-        return redis.call('PEXPIRE', KEYS[1], 1000)";
-    let count = "for i = 1, 8e5 do end return #redis.call('LRANGE', KEYS[1], 0, -1)";
-    let count =
-        format!("redis.call('TIME') for i = 1, 9 do redis.call('GET', KEYS[1] .. i) end {count}");
+    let fill = "for i = 1, 100 do redis.call('RPUSH', KEYS[1], string.rep('x', 99)) end";
+    let count = "redis.call('TIME') for i = 1, 9 do redis.call('GET', KEYS[1] .. i) end \
+        for i = 1, 6e5 do end return #redis.call('LRANGE', KEYS[1], 0, -1)";
     let key = world.subject().key;
     let key = world.workload.keys[key].name.clone() + ":n";
     let slot = Slot::of(key.as_bytes());
     let owner = world.observer.owner(slot).expect("the slot is served");
     let (client, home) = (world.listen(owner, "PING"), slot.to_string());
     world.say_words(client, &["EVAL", fill, "1", &key].map(str::as_bytes));
+    world.say_words(client, &["PEXPIRE", &key, "1000"].map(str::as_bytes));
     let trade = ["ACROSS", &home, "CALL", "EVAL_RO", &count, "1", &key];
     world.say_words(client, &trade.map(str::as_bytes));
     world.run_for(SECOND * 20);
     match world.heard(client) {
-        [_, Reply::Integer(1), Reply::Integer(100)] => {}
+        [_, _, Reply::Integer(1), Reply::Integer(100)] => {}
         replies => Promise::RightAnswers.fail(format!("a trade has lost pages: {replies:?}")),
     }
 }
