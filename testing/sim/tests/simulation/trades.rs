@@ -66,7 +66,7 @@ pub fn list_expires_under_a_trade(world: &mut World) {
     let (client, home) = (world.listen(owner, "PING"), slot.to_string());
     world.say_words(client, &["EVAL", fill, "1", &key].map(str::as_bytes));
     world.say_words(client, &["PEXPIRE", &key, "1000"].map(str::as_bytes));
-    let trade = ["ACROSS", &home, "CALL", "EVAL_RO", &count, "1", &key];
+    let trade = ["ACROSS", &home, "CALL", "EVAL_RO", count, "1", &key];
     world.say_words(client, &trade.map(str::as_bytes));
     world.run_for(SECOND * 20);
     match world.heard(client) {
