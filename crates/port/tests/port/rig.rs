@@ -163,23 +163,29 @@ impl Rig {
 
     pub fn serve(&mut self) -> Time {
         loop {
-            let mut wake = self.clients.serve(self.clock, &mut self.host);
-            if let Some(map) = &self.host.map {
-                wake = wake.min(self.clients.tell(&mut Peers {
-                    now: self.clock.now,
-                    timing: Timing::default(),
-                    cluster: self.cluster,
-                    map,
-                    myself: &self.host.myself,
-                    lease_until: self.clock.now,
-                    out: &mut Outbox::default(),
-                }));
-            }
-            self.look();
+            let wake = self.turn();
             if wake > self.clock.now && !self.clients.has_news() {
                 return wake;
             }
         }
+    }
+
+    /// Returns when the port wants the next.
+    pub fn turn(&mut self) -> Time {
+        let mut wake = self.clients.serve(self.clock, &mut self.host);
+        if let Some(map) = &self.host.map {
+            wake = wake.min(self.clients.tell(&mut Peers {
+                now: self.clock.now,
+                timing: Timing::default(),
+                cluster: self.cluster,
+                map,
+                myself: &self.host.myself,
+                lease_until: self.clock.now,
+                out: &mut Outbox::default(),
+            }));
+        }
+        self.look();
+        wake
     }
 
     /// As a driver does, looks at the sockets that the port asks about.
