@@ -7,20 +7,23 @@ use crate::map::Map;
 use crate::request::Request;
 use crate::{Error, Slot};
 use futures_util::future::try_join_all;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::time::timeout_at;
 
-/// The slot, which is None if only a node can know it, and a number.
+/// The slot, which is None unless there is just one and it is known, and a number.
 type Id = (Option<Slot>, u64);
 /// Whoever holds the lock is settling it. It is None once that is done.
 type Write = Arc<tokio::sync::Mutex<Option<Request<'static>>>>;
 
+/// The slots that a write without a single one may use. None if they could be any.
+type Reach = Option<BTreeSet<Slot>>;
+
 #[derive(Default)]
 pub struct Abandoned {
-    writes: Mutex<BTreeMap<Id, Write>>,
+    writes: Mutex<BTreeMap<Id, (Write, Reach)>>,
     /// How many those are, so that other writes need not take the lock.
     count: AtomicUsize,
     next_number: AtomicU64,
@@ -53,12 +56,25 @@ impl Abandoned {
     }
 
     async fn settle_before(&self, later: &Request<'_>, map: &Map) -> Result<(), Error> {
+        let own: Reach =
+            (later.slot().map(|slot| [slot].into())).or_else(|| later.command.possible_slots());
+        let if_in_the_way = |(id, (write, reach)): (&Id, &(Write, Reach))| {
+            let meets = match (&own, id.0, reach) {
+                (Some(own), Some(slot), _) => own.contains(&slot),
+                (Some(own), None, Some(reach)) => !own.is_disjoint(reach),
+                _ => true,
+            };
+            meets.then(|| (*id, write.clone()))
+        };
         let earlier: Vec<_> = {
-            let (writes, copy) = (self.lock(), |(id, it): (&Id, &Write)| (*id, it.clone()));
+            let writes = self.lock();
             let in_slot = |slot| writes.range((slot, 0)..=(slot, u64::MAX));
             match later.slot() {
-                None => writes.iter().map(copy).collect(),
-                slot => in_slot(None).chain(in_slot(slot)).map(copy).collect(),
+                None => writes.iter().filter_map(if_in_the_way).collect(),
+                slot => in_slot(None)
+                    .chain(in_slot(slot))
+                    .filter_map(if_in_the_way)
+                    .collect(),
             }
         };
         let (deadline, retries) = (later.attempts.deadline, later.retries);
@@ -79,7 +95,7 @@ impl Abandoned {
             .map(drop)
     }
 
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<Id, Write>> {
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<Id, (Write, Reach)>> {
         self.writes.lock().expect("nothing panics under this lock")
     }
 }
@@ -100,7 +116,8 @@ impl Drop for Tracked<'_> {
         {
             let id = (slot, self.abandoned.next_number.fetch_add(1, SeqCst));
             self.abandoned.count.fetch_add(1, SeqCst);
-            (self.abandoned.lock()).insert(id, Arc::new(Some(settlement).into()));
+            let reach = self.request.command.possible_slots();
+            (self.abandoned.lock()).insert(id, (Arc::new(Some(settlement).into()), reach));
         }
     }
 }

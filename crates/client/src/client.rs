@@ -256,8 +256,16 @@ impl Client {
     /// Sends a command once to one node, wherever its key may belong. It is meant for `INFO` and
     /// the like.
     pub async fn call_node(&self, node: SocketAddr, command: Command) -> Result<Reply, Error> {
-        let (map, frames) = (&self.map, || Frames::new([&command]));
+        let (map, wait) = (&self.map, command.wait().unwrap_or_default());
+        let frames = || {
+            let mut frames = Frames::new([&command]);
+            frames.wait = wait;
+            frames
+        };
         let answer = async {
+            if !wait.is_zero() {
+                return map.send_alone(node, frames()).await;
+            }
             match map.send(node, Lane::of(command.writes), frames()).await {
                 Outcome::Answered(Reply::Error(why)) if why == ALONE => {
                     map.send_alone(node, frames()).await
@@ -265,7 +273,7 @@ impl Client {
                 outcome => outcome,
             }
         };
-        let outcome = timeout(self.options.timeout, answer).await;
+        let outcome = timeout(self.options.timeout + wait, answer).await;
         result_of(
             outcome.unwrap_or_else(|_| Outcome::Lost(format!("{node} did not answer"))),
             command.may_have_effect(),
@@ -294,6 +302,20 @@ impl Client {
         command: Command,
         retries: bool,
     ) -> Result<Reply, Error> {
+        let across = |command: &Command| {
+            let commands = before.get(1..).unwrap_or(std::slice::from_ref(command));
+            Command::across(command.slot, &[], commands, !before.is_empty())
+        };
+        // Otherwise its receipt could be found only by running it again, and all later writes would wait for that.
+        if command.writes
+            && before
+                .iter()
+                .chain([&command])
+                .any(Command::is_script_without_keys)
+            && self.map.dialer.home.has_trades()
+        {
+            return Box::pin(self.run_as_it_is(&[], across(&command), retries)).await;
+        }
         let mut request = self.request(before, command, retries).await?;
         let may_trade = self.map.dialer.home.is_scatterback() && !request.command.is_across();
         if !may_trade {
@@ -308,9 +330,7 @@ impl Client {
         let Some(command) = again else {
             return result;
         };
-        let commands = before.get(1..).unwrap_or(std::slice::from_ref(&command));
-        let across = Command::across(command.slot, &[], commands, !before.is_empty());
-        match Box::pin(self.run_as_it_is(&[], across, retries)).await {
+        match Box::pin(self.run_as_it_is(&[], across(&command), retries)).await {
             Err(Error::NoEffect(why)) if lacks_home && why == NEEDS_LEVEL => {
                 Box::pin(self.run_as_it_is(before, command, retries)).await
             }

@@ -1,6 +1,11 @@
 //! A command, and its form on the wire.
 
 use crate::Slot;
+use crate::shape::{first_key_of, timeout_of};
+use scatterback_resp::shape::Keys;
+use scatterback_resp::words::Keyword;
+use std::collections::BTreeSet;
+use std::time::Duration;
 
 /// A command with its arguments. Its constructor says where it goes, and whether it may be repeated
 /// freely.
@@ -174,11 +179,42 @@ impl Command {
 
     /// The slot that it writes, unless only a node can know.
     pub(crate) fn written_slot(&self) -> Option<Slot> {
-        match self.is_script() {
-            true if self.is_script_without_keys() => None,
-            true => self.each_word().nth(3).map(Slot::of),
-            false => Some(self.slot).filter(|_| self.writes && !self.is_across()),
-        }
+        let mut words = self.each_word();
+        let key = match first_key_of(words.next()?) {
+            _ if !(self.writes || self.is_script()) || self.is_across() => None,
+            Keys::First => words.next(),
+            keys => keys
+                .positions_in(&Vec::from_iter(self.each_word()))
+                .next()
+                .and_then(|at| words.nth(at - 1)),
+        };
+        key.map(Slot::of)
+    }
+
+    /// For a request across slots, those that it may write, taking each word for a key. None if they could be any.
+    pub(crate) fn possible_slots(&self) -> Option<BTreeSet<Slot>> {
+        let slot_of = |word| match Keyword::new(word).as_str() {
+            "eval" | "evalsha" | "fcall" | "packed" => None,
+            _ => Some(Slot::of(word)),
+        };
+        self.is_across()
+            .then(|| self.each_word().map(slot_of).collect())?
+    }
+
+    /// How long it asks to block.
+    pub(crate) fn wait(&self) -> Option<Duration> {
+        let timeout = timeout_of(self.each_word().next()?)?;
+        let words = Vec::from_iter(self.each_word());
+        timeout.parse(words[timeout.position_in(&words)?])
+    }
+
+    /// The same command with another [wait](Self::wait).
+    pub(crate) fn waiting_for(&self, wait: Duration) -> Option<Command> {
+        let timeout = timeout_of(self.each_word().next()?)?;
+        let (text, mut words) = (timeout.text(wait), Vec::from_iter(self.each_word()));
+        let position = timeout.position_in(&words)?;
+        words[position] = text.as_bytes();
+        Some(Command::from_words(&words))
     }
 
     /// Its name and its arguments.

@@ -19,6 +19,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 /// How long the attempts that are under way have to themselves, before another joins them.
 const STAGGER: Duration = Duration::from_millis(100);
 const ATTEMPTS_MAX: usize = 10;
+/// A connection is closed once the node's machine has taken none of its data or probes for this long.
+const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(10);
 
 /// A connection, with or without TLS.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -86,6 +88,7 @@ async fn meet(
     // After a plain close, a node runs the requests that it has received. After a reset it drops
     // them, so that those which were given up do not run late.
     socket.set_zero_linger()?;
+    close_when_dead(&socket)?;
     let shake_hands = async {
         let mut stream: Box<dyn Stream> = match tls {
             None => Box::new(socket),
@@ -95,6 +98,16 @@ async fn meet(
         Ok((stream, identity, level))
     };
     timeout(handshake_timeout, shake_hands).await?
+}
+
+/// A request may block or run for minutes, and a firewall may forget its connection meanwhile. Only TCP can
+/// tell the two apart.
+fn close_when_dead(socket: &TcpStream) -> io::Result<()> {
+    let socket = socket2::SockRef::from(socket);
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
+    let probes = socket2::TcpKeepalive::new().with_time(UNACKNOWLEDGED_MAX / 2);
+    socket.set_tcp_keepalive(&probes.with_interval(UNACKNOWLEDGED_MAX / 10))
 }
 
 /// The login and the question share one round trip. It also returns the feature level.

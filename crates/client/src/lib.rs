@@ -37,6 +37,9 @@
 //! write that is being saved. They may take effect in any order; await one request before making
 //! another that depends on it.
 //!
+//! A command that blocks, such as `BLPOP`, has a connection to itself, and its wait does not count toward the
+//! timeout. Dropping its future ends the wait. An element that it has popped by then is lost.
+//!
 //! Since connections are shared, never send `MULTI` or `WATCH` yourself: use
 //! [`Client::transaction`] and [`Client::watch`]. For a condition on one string, `SET ... IFEQ` and
 //! `DELIFEQ` are cheaper.
@@ -62,6 +65,7 @@ mod pushed_map;
 mod reply;
 mod request;
 mod retry;
+mod shape;
 mod watch;
 
 pub use access::{Login, Tls};
@@ -81,6 +85,7 @@ pub mod routing {
     pub use crate::retry::{
         Departures, Losses, Redirection, Retries, Retry, error_of, is_lasting, pause,
     };
+    pub use crate::shape::{first_key_of, timeout_of};
 
     /// The map, as a node pushes it.
     pub mod map {

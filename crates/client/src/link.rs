@@ -51,6 +51,8 @@ pub struct Dialer {
 pub struct Frames {
     wire: Vec<u8>,
     count: usize,
+    /// How long they may block.
+    pub wait: Duration,
 }
 
 #[derive(Debug)]
@@ -63,9 +65,9 @@ pub enum Outcome {
 
 /// The outcome of frames that were handed to a link.
 pub struct Answer {
-    /// The connection, if the request has it to itself.
-    pub spare: Option<Box<(SocketAddr, Link)>>,
     outcome: oneshot::Receiver<Outcome>,
+    /// The connection, if the request has it to itself. It is dropped second, and so finds that nobody waits.
+    pub spare: Option<Box<(SocketAddr, Link)>>,
     is_queued: bool,
     number: u64,
     taken: Arc<AtomicU64>,
@@ -79,6 +81,7 @@ struct Job {
 /// A job that has been sent.
 struct Owed {
     replies: usize,
+    wait: Duration,
     first_error: Option<Reply>,
     answer: oneshot::Sender<Outcome>,
 }
@@ -103,7 +106,11 @@ impl Frames {
             .into_iter()
             .map(|command| command.encode(&mut wire))
             .count();
-        Frames { wire, count }
+        Frames {
+            wire,
+            count,
+            wait: Duration::ZERO,
+        }
     }
 
     /// Adds a command, inside `ONCE` if it has a ticket.
@@ -120,6 +127,7 @@ impl Frames {
         Frames {
             wire: [&Frames::new([first]).wire[..], &self.wire].concat(),
             count: self.count + 1,
+            wait: self.wait,
         }
     }
 }
@@ -259,7 +267,7 @@ impl Pipeline {
                 },
                 _ = seconds.tick(), if !self.owed.is_empty() => {
                     silent_seconds += 1;
-                    if silent_seconds > options.timeout.as_secs() + 1 {
+                    if silent_seconds > (options.timeout + self.owed[0].wait).as_secs() + 1 {
                         return Err(io::Error::other("it is silent"));
                     }
                 }
@@ -288,6 +296,7 @@ impl Pipeline {
         self.is_sending = true;
         self.owed.push_back(Owed {
             replies: frames.count,
+            wait: frames.wait,
             first_error: None,
             answer,
         });

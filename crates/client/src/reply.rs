@@ -39,8 +39,8 @@ enum Chunk {
     ArrayOf(usize),
 }
 
-/// Deeper than any real reply, and shallow enough for the stack when the reply is dropped.
-const DEPTH_MAX: usize = 16;
+/// Deeper than a script's reply may be, and shallow enough for the stack when the reply is dropped.
+const DEPTH_MAX: usize = 1024;
 
 impl Reply {
     /// The value, if this is one.

@@ -22,6 +22,10 @@ pub struct Request<'a> {
     pub losses: Losses<SocketAddr>,
     /// The attempt that is under way, and who owned its slot when it was sent.
     under_way: Option<(Answer, SocketAddr)>,
+    /// That is the abandoned write itself, and no question about it.
+    awaits_original: bool,
+    /// When its own timeout ends, if it blocks.
+    blocks_until: Option<Instant>,
 }
 
 impl<'a> Request<'a> {
@@ -34,7 +38,11 @@ impl<'a> Request<'a> {
         let options = &map.dialer.options;
         let mut attempts = Retries::new(Instant::now(), options.timeout);
         (attempts.ticket, attempts.outwait_unavailable) = (ticket, options.outwait_unavailable);
+        let blocks_until = command.wait().map(|wait| Instant::now() + wait);
+        attempts.is_alone = blocks_until.is_some();
         Request {
+            blocks_until,
+            awaits_original: false,
             before: before.into(),
             command,
             attempts,
@@ -63,29 +71,31 @@ impl<'a> Request<'a> {
             .ticket
             .insert(self.attempts.ticket.take()?)
             .is_settling = true;
-        let (before, command, losses) = match slot {
-            Some(slot) => (
-                Vec::new(),
-                Command::write("EXISTS", slot.some_tag()),
-                Losses::default(),
-            ),
-            // The node has to run the script to find its slot, and that may be what kills masters.
-            None => (
-                self.before.to_vec(),
-                self.command.clone(),
-                std::mem::take(&mut self.losses),
-            ),
-        };
+        let (before, command, losses) =
+            match slot.or(self.command.is_across().then_some(self.command.slot)) {
+                Some(slot) => (
+                    Vec::new(),
+                    Command::write("EXISTS", slot.some_tag()),
+                    Losses::default(),
+                ),
+                // The node has to run the script to find its slot, and that may be what kills masters.
+                None => (
+                    self.before.to_vec(),
+                    self.command.clone(),
+                    std::mem::take(&mut self.losses),
+                ),
+            };
         Some(Request {
             before: before.into(),
             command,
             attempts,
             retries: true,
             losses,
-            under_way: self
-                .under_way
-                .take()
-                .filter(|it| !self.attempts.in_doubt && it.0.seems_sent()),
+            // A connection of its own is reset instead, so that the node drops the request.
+            under_way: (self.under_way.take())
+                .filter(|it| !self.attempts.in_doubt && it.0.seems_sent() && it.0.spare.is_none()),
+            awaits_original: true,
+            blocks_until: None,
         })
     }
 
@@ -93,12 +103,13 @@ impl<'a> Request<'a> {
     /// called again.
     pub async fn settle(&mut self, map: &Map) -> Result<(), String> {
         // Otherwise every write would take two round trips for callers that give up after less.
-        if self.under_way.is_some() {
+        if self.awaits_original && self.under_way.is_some() {
             let outcome = self.await_under_way(map, &mut None).await;
             if !matches!(outcome, Outcome::Lost(_)) {
                 return Ok(());
             }
         }
+        (self.awaits_original, self.under_way) = (false, None);
         // Asking has no effect of its own, so a lasting refusal need not be waited out.
         self.attempts.in_doubt = false;
         let mut send = |node, frames| map.send(node, Lane::Writes, frames);
@@ -213,7 +224,20 @@ impl<'a> Request<'a> {
     }
 
     pub fn frames(&self) -> Frames {
-        Frames::new(&*self.before).then(&self.command, self.attempts.ticket.as_ref())
+        let wait = self.wait_left();
+        let shortened = self
+            .blocks_until
+            .and_then(|_| self.command.waiting_for(wait));
+        let command = shortened.as_ref().unwrap_or(&self.command);
+        let mut frames = Frames::new(&*self.before).then(command, self.attempts.ticket.as_ref());
+        frames.wait = wait;
+        frames
+    }
+
+    fn wait_left(&self) -> Duration {
+        (self.blocks_until).map_or(Duration::ZERO, |it| {
+            it.saturating_duration_since(Instant::now())
+        })
     }
 
     pub async fn await_answer<'m>(
@@ -233,17 +257,27 @@ impl<'a> Request<'a> {
         map: &'m Map,
         worry: &mut Option<Worry<'m>>,
     ) -> Outcome {
+        let wait = self.wait_left();
         let &mut (ref mut answer, owner) = self.under_way.as_mut().expect("one has been sent");
         if let Ok(outcome) = timeout(OVERDUE, &mut *answer).await {
             return self.end_attempt(map, outcome);
         }
-        worry.get_or_insert_with(|| map.worry());
+        // A blocked request is in no trouble, and Scatterback pushes its map unasked.
+        if wait.is_zero() || !map.dialer.home.is_scatterback() {
+            worry.get_or_insert_with(|| map.worry());
+        } else {
+            *worry = None;
+        }
         let outcome = tokio::select! {
             biased;
             outcome = answer => outcome,
             () = map.outlived(self.command.slot, owner) => Outcome::Lost(format!("{owner} left the cluster without answering")),
-            () = sleep_until(self.attempts.deadline) => Outcome::Lost(format!("{owner} did not answer")),
+            () = sleep_until(self.attempts.deadline + wait) => Outcome::Lost(format!("{owner} did not answer")),
         };
+        if !matches!(outcome, Outcome::NotSent(_)) {
+            let blocked = wait.saturating_sub(self.wait_left());
+            self.attempts.deadline += blocked;
+        }
         self.end_attempt(map, outcome)
     }
 

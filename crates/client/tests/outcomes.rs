@@ -430,6 +430,107 @@ async fn a_script_in_doubt_is_settled_before_a_write_to_any_slot_that_it_may_use
     }
 }
 
+#[tokio::test]
+async fn a_write_whose_first_argument_is_no_key_settles_and_is_settled_in_its_keys_slot() {
+    let plain = || Command::write("SET", "k").arg("1");
+    for words in [
+        "MSETEX 1 k v",
+        "BITOP NOT k k",
+        "XGROUP DESTROY k g",
+        "BLMPOP 1 1 k LEFT",
+    ] {
+        let words = Vec::from_iter(words.split(' '));
+        let unrouted =
+            || (words[2..].iter()).fold(Command::write(words[0], words[1]), Command::arg);
+        for [old, new] in [[plain(), unrouted()], [unrouted(), plain()]] {
+            let (_, seen) = against(Options::default(), &[HANG_UP, "*0", ":1"], async |client| {
+                client.try_call(old).await.unwrap_err();
+                client.call(new).await
+            })
+            .await;
+            assert_settles(&seen[1], &seen[0]);
+            assert_eq!(Slot::of(&seen[1][6]), Slot::of(b"k"));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_question_that_was_dropped_and_refused_settles_nothing() {
+    let script = [HANG_UP, "-TRYAGAIN", ":1", "*0", "+OK"];
+    let (_, seen) = against(Options::default(), &script, async |client| {
+        client
+            .try_call(Command::write("INCR", "k"))
+            .await
+            .unwrap_err();
+        let mut second = Box::pin(client.set("k", "second"));
+        assert!((&mut second).now_or_never().is_none());
+        // It follows on the same connection, so its end shows that the question has been refused.
+        client.delete("other").await.unwrap();
+        drop(second);
+        client.set("k", "new").await
+    })
+    .await;
+    assert_eq!(commands(&seen), ["INCR", "EXISTS", "DEL", "EXISTS", "SET"]);
+}
+
+#[tokio::test]
+async fn a_write_across_slots_that_is_in_doubt_holds_up_only_the_slots_that_it_names() {
+    let across = |[a, b]: [&str; 2]| {
+        Command::across(
+            Slot::of(a.as_bytes()),
+            &[],
+            &[Command::write("DEL", a).arg(b)],
+            false,
+        )
+    };
+    let script = [HANG_UP, ":1", ":1", "*0", "+OK"];
+    let (_, seen) = against(Options::default(), &script, async |client| {
+        client.try_call(across(["a", "b"])).await.unwrap_err();
+        client.delete("c").await.unwrap();
+        client.call(across(["c", "d"])).await.unwrap();
+        client.set("b", "new").await
+    })
+    .await;
+    assert_eq!(
+        commands(&seen),
+        ["ACROSS", "DEL", "ACROSS", "EXISTS", "SET"]
+    );
+    assert_settles(&seen[3], &seen[0]);
+    assert_eq!(Slot::of(&seen[3][6]), Slot::of(b"a"));
+}
+
+#[tokio::test]
+async fn the_deepest_reply_of_a_script_is_understood() {
+    let deep: &str = ("*1\r\n".repeat(1002) + ":1").leak();
+    let get = async |client: Client| client.call(Command::read("GET", "k")).await;
+    assert!(against(Options::default(), &[deep], get).await.0.is_ok());
+}
+
+#[tokio::test]
+async fn a_connection_whose_data_is_not_taken_closes_by_itself() {
+    use scatterback_client::routing::{Home, dial};
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (addr, patience) = (listener.local_addr().unwrap(), Duration::from_secs(40));
+    accept(listener, |stream| {
+        converse(stream, |_| {
+            loop {
+                std::thread::park()
+            }
+        })
+    });
+    let mut stream = dial(addr, &Home::new(&[]), None, None, patience)
+        .await
+        .unwrap();
+    let pings = b"*1\r\n$4\r\nPING\r\n".repeat(10_000);
+    let flood = async {
+        while tokio::io::AsyncWriteExt::write_all(&mut stream, &pings)
+            .await
+            .is_ok()
+        {}
+    };
+    assert!(tokio::time::timeout(patience, flood).await.is_ok());
+}
+
 fn assert_settles(question: &Words, write: &Words) {
     assert!(question[..3] == write[..3] && question[3] == b"SETTLE" && question[4] == write[4]);
 }

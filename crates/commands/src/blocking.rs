@@ -22,7 +22,7 @@ use scatterback_log::{Kind, Log, Write};
 use scatterback_probes::Mark;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::{AssignmentId, Slot, Time};
-use scatterback_resp::shape::{Keys, stream_option};
+use scatterback_resp::shape::{Keys, hexadecimal_seconds, stream_option};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -214,12 +214,6 @@ pub fn timeout_in_seconds(call: &mut Call, text: &[u8]) -> Outcome<Option<Durati
     let seconds = parse_double(&mut call.keys, text)?.or_else(|| hexadecimal_seconds(text));
     let seconds = seconds.ok_or(error("ERR timeout is not a float or out of range"))?;
     timeout(call, (seconds * 1000.0).ceil() as i64)
-}
-
-/// As in Valkey, a timeout may be written like `0x1e`.
-pub fn hexadecimal_seconds(text: &[u8]) -> Option<f64> {
-    let digits = str::from_utf8(text.strip_prefix(b"0x")?).ok()?;
-    Some(u64::from_str_radix(digits, 16).ok()? as f64)
 }
 
 pub fn timeout_in_ms(call: &Call, text: &[u8]) -> Outcome<Option<Duration>> {

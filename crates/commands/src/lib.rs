@@ -63,7 +63,6 @@ use scatterback_keyspace::{outcome, view};
 use scatterback_pubsub as pubsub;
 use scatterback_resp::{parser, reply};
 
-pub use blocking::hexadecimal_seconds;
 pub use families::channels::{NO_KEYSPACE_EVENTS, asks_for_keyspace_events};
 pub use families::dump::{has_too_many_fields, to_rdb};
 pub use families::server::REDIS_VERSION;

@@ -3,6 +3,12 @@
 
 use crate::words::{Args, Keyword, parse_integer};
 use std::ops::Range;
+use std::time::Duration;
+
+/// Stands for any longer wait.
+const FOR_EVER: Duration = Duration::from_secs(20 * 365 * 24 * 3600);
+/// A node refuses a longer timeout, as Redis does.
+const TIMEOUT_MS_MAX: f64 = 9e18;
 
 /// How many arguments of `ONCE`, its name among them, come before the command that it wraps.
 pub const ONCE_PREFIX_ARGS: usize = 5;
@@ -148,6 +154,40 @@ impl Timeout {
         };
         (position < args.len()).then_some(position)
     }
+
+    /// How long this argument asks to wait. None if it is malformed.
+    pub fn parse(self, word: &[u8]) -> Option<Duration> {
+        let ms = match self {
+            Timeout::BlockOptionMs => parse_integer(word)? as f64,
+            _ => {
+                let decimal = str::from_utf8(word).ok()?.parse().ok();
+                (decimal.or_else(|| hexadecimal_seconds(word))? * 1000.0).ceil()
+            }
+        };
+        let wait = Duration::try_from_secs_f64(ms / 1000.0)
+            .ok()
+            .filter(|_| ms < TIMEOUT_MS_MAX)?;
+        Some(if ms == 0.0 {
+            FOR_EVER
+        } else {
+            wait.min(FOR_EVER)
+        })
+    }
+
+    /// The argument for this wait. It is never 0, which would mean for ever.
+    pub fn text(self, wait: Duration) -> String {
+        let ms = wait.as_micros().div_ceil(1000).max(1);
+        match self {
+            Timeout::BlockOptionMs => ms.to_string(),
+            _ => format!("{}.{:03}", ms / 1000, ms % 1000),
+        }
+    }
+}
+
+/// As in Valkey, a timeout may be written like `0x1e`.
+pub fn hexadecimal_seconds(text: &[u8]) -> Option<f64> {
+    let digits = str::from_utf8(text.strip_prefix(b"0x")?).ok()?;
+    Some(u64::from_str_radix(digits, 16).ok()? as f64)
 }
 
 /// The position of the value that the last such option of `XREAD` or `XREADGROUP` has.

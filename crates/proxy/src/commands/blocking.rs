@@ -9,7 +9,7 @@ use crate::replies::{unexpected, unless_error};
 use crate::request::{Body, Kind, Origin, Request};
 use scatterback_client::routing::Losses;
 use scatterback_client::{Command, Error};
-use scatterback_commands::{Command as Entry, hexadecimal_seconds};
+use scatterback_commands::Command as Entry;
 use scatterback_resp::frames;
 use scatterback_resp::shape::{Keys, Timeout};
 use scatterback_resp::slot::Slot;
@@ -24,10 +24,6 @@ const SLICE_MIN: Duration = Duration::from_millis(1);
 /// A command that a node has had for this long is taken to have been waiting, and not to have
 /// killed that node.
 const INNOCENT_AFTER: Duration = Duration::from_secs(2);
-/// Stands for any longer wait.
-const FOR_EVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
-/// The node refuses a longer timeout, as Redis does.
-const TIMEOUT_MS_MAX: f64 = 9e18;
 
 pub struct Blocking {
     entry: &'static Entry,
@@ -145,32 +141,13 @@ impl Blocking {
 
     /// None if the timeout is malformed. It is then sent as it is, and the node gives the error.
     pub fn wait(&self) -> Option<Duration> {
-        let word = &self.words[self.position];
-        let ms = match self.entry.timeout? {
-            Timeout::BlockOptionMs => parse_integer(word)? as f64,
-            _ => {
-                let decimal = str::from_utf8(word).ok()?.parse().ok();
-                (decimal.or_else(|| hexadecimal_seconds(word))? * 1000.0).ceil()
-            }
-        };
-        let wait = Duration::try_from_secs_f64(ms / 1000.0)
-            .ok()
-            .filter(|_| ms < TIMEOUT_MS_MAX)?;
-        Some(if ms == 0.0 {
-            FOR_EVER
-        } else {
-            wait.min(FOR_EVER)
-        })
+        self.entry.timeout?.parse(&self.words[self.position])
     }
 
     pub fn waiting_for(&self, wait: Duration) -> Command {
-        let ms = wait.as_micros().div_ceil(1000);
-        let timeout = match self.entry.timeout {
-            Some(Timeout::BlockOptionMs) => ms.to_string(),
-            _ => format!("{}.{:03}", ms / 1000, ms % 1000),
-        };
+        let timeout = self.wait().and(self.entry.timeout).map(|it| it.text(wait));
         let mut words: Vec<_> = self.words.iter().map(Vec::as_slice).collect();
-        if self.wait().is_some() {
+        if let Some(timeout) = &timeout {
             words[self.position] = timeout.as_bytes();
         }
         Command::from_words(&words)

@@ -22,6 +22,7 @@ mod proxy;
 mod pulses;
 mod restoring;
 mod rust_client;
+mod rust_giving_up;
 mod secure;
 mod settings;
 mod snapshots;

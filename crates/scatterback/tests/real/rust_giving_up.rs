@@ -1,0 +1,84 @@
+//! The Rust client's requests that block, or that their callers drop.
+
+use crate::fixture::Fixture;
+use scatterback::local::Settings;
+use scatterback_client::{Client, Command, Options, Reply, Slot};
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+const PATIENCE: Duration = Duration::from_secs(20);
+
+async fn start(timeout: Duration) -> (Fixture, Client) {
+    let fixture = Fixture::start_with_fixed_slots(Settings::default());
+    let options = Options {
+        timeout,
+        ..Options::default()
+    };
+    let client = Client::connect(&fixture.cluster.client_addrs(), options).await;
+    (fixture, client.unwrap())
+}
+
+async fn await_blocked(client: &Client, count: usize) {
+    let (node, line) = (
+        client.owner(Slot::of(b"q")),
+        format!("blocked_clients:{count}"),
+    );
+    let is_so = async || {
+        let info = client
+            .call_node(node, Command::keyless("INFO").arg("clients"))
+            .await;
+        let info = info.ok().and_then(Reply::into_bytes).unwrap_or_default();
+        String::from_utf8_lossy(&info).contains(&line)
+    };
+    let wait = async {
+        while !is_so().await {
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    timeout(PATIENCE, wait).await.expect(&line);
+}
+
+#[tokio::test]
+async fn a_blocked_command_holds_up_no_other_and_outlasts_the_timeout() {
+    let (_fixture, client) = start(Options::default().timeout).await;
+    let pop = client.call(Command::write("BLPOP", "q").arg("0"));
+    let push = async {
+        await_blocked(&client, 1).await;
+        client.set("{q}other", "1").await.unwrap();
+        sleep(Options::default().timeout + Duration::from_millis(2500)).await;
+        client
+            .call(Command::write("RPUSH", "q").arg("job"))
+            .await
+            .unwrap();
+    };
+    let job = ["q", "job"].map(|it| Reply::Bytes(it.into()));
+    assert_eq!(tokio::join!(pop, push).0, Ok(Reply::Array(job.into())));
+}
+
+#[tokio::test]
+async fn a_dropped_pop_takes_no_later_element() {
+    let (_fixture, client) = start(3 * PATIENCE).await;
+    tokio::select! {
+        reply = client.call(Command::write("BLPOP", "q").arg("0")) => panic!("{reply:?}"),
+        () = await_blocked(&client, 1) => {}
+    }
+    await_blocked(&client, 0).await;
+    client
+        .call(Command::write("RPUSH", "q").arg("job"))
+        .await
+        .unwrap();
+    assert_eq!(
+        client.call(Command::read("LLEN", "q")).await,
+        Ok(Reply::Integer(1))
+    );
+}
+
+#[tokio::test]
+async fn an_endless_script_that_was_dropped_is_not_run_again_to_settle_it() {
+    let (_fixture, client) = start(PATIENCE).await;
+    let endless = client.call(Command::write("EVAL", "while true do end").number(0));
+    timeout(Duration::from_millis(500), endless)
+        .await
+        .unwrap_err();
+    assert_eq!(client.set("k", "1").await, Ok(()));
+}
