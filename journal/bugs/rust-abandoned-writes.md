@@ -8,7 +8,7 @@
 |---|---|---|---|
 | `rust_dropped_settle` | A write that had ended in `Unknown` replaced a later, confirmed one. | A write in between was dropped while it asked about the first. The next took that question for the original attempt, and its refusal for the write's end. | Only the original's own answer spares the question. |
 | `rust_unrouted_write` | A dropped script replaced a confirmed `MSETEX`. | The client took each write's first argument for its key, and settled that slot. | It knows the writes for which that is wrong, and a test compares the list with the servers' table. `routed_by` now only routes. |
-| `rust_one_doubt_stops_all` | After one abandoned write across slots, or one endless script without keys, every write failed. | Both were filed under all slots, and the script was run again to find its receipt. | A write across slots is filed under the slots of all its words, and settled at its home. A writing script without keys goes across slots at once, so that it has a home. |
+| `rust_one_doubt_stops_all` | After one abandoned write across slots, or one endless script without keys, every write failed. | Both were filed under all slots, and the script was run again to find its receipt. | A write across slots is filed under the slots of all its arguments, and settled at its home. A writing script without keys goes across slots at once, so that it has a home. |
 | `rust_deep_reply` | A reply of 17 nested arrays failed, and so did each later write to its slot. | The parser stopped at 16 levels, and each `SETTLE` fetched the same reply. | It takes 1,024, and a script can make 1,000. |
 
 `rust_read_script_strays` was mended with [the timed scripts](timed-script-half-applied.md).

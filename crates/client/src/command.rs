@@ -3,7 +3,7 @@
 use crate::Slot;
 use crate::shape::{first_key_of, timeout_of};
 use scatterback_resp::shape::Keys;
-use scatterback_resp::words::Keyword;
+use scatterback_resp::words::{Keyword, parse_integer};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -191,14 +191,30 @@ impl Command {
         key.map(Slot::of)
     }
 
-    /// For a request across slots, those that it may write, taking each word for a key. None if they could be any.
+    /// For a request across slots, those that it may write, taking each argument for a key. None if they could be any.
     pub(crate) fn possible_slots(&self) -> Option<BTreeSet<Slot>> {
-        let slot_of = |word| match Keyword::new(word).as_str() {
-            "eval" | "evalsha" | "fcall" | "packed" => None,
-            _ => Some(Slot::of(word)),
+        let mut words = self.each_word().skip(2).filter(|_| self.is_across());
+        let is_transaction = loop {
+            match words.next()? {
+                b"WATCHED" => _ = words.nth(1),
+                b"CALL" => break false,
+                b"EXEC" => break true,
+                _ => return None,
+            }
         };
-        self.is_across()
-            .then(|| self.each_word().map(slot_of).collect())?
+        let (mut words, mut slots) = (words.peekable(), BTreeSet::new());
+        while words.peek().is_some() {
+            let count = match is_transaction {
+                true => usize::try_from(parse_integer(words.next()?)?).ok()?,
+                false => usize::MAX,
+            };
+            let mut command = words.by_ref().take(count);
+            if let "eval" | "evalsha" | "fcall" = Keyword::new(command.next()?).as_str() {
+                return None;
+            }
+            slots.extend(command.map(Slot::of));
+        }
+        Some(slots)
     }
 
     /// How long it asks to block.
