@@ -7,7 +7,7 @@ use crate::balance::{self, Balancer, Offer, Reserve};
 use crate::membership::admission::{self, Admission, JoinRequest};
 use crate::membership::witnesses::Newcomers;
 use crate::membership::{
-    Detector, Membership, duty, expiry_watermark, feature_level, min_open_segment,
+    Detector, Membership, clocks, duty, expiry_watermark, feature_level, min_open_segment,
 };
 use crate::operator::{self, EventLog, Severity, Standbys};
 use crate::publisher::Publisher;
@@ -334,6 +334,7 @@ impl Active {
             let movers = self.source_drops.propose(&mut self.store);
             self.balancer.moves_end(movers, self.store.draft());
             duty::note_disks(&self.detector, &mut self.store);
+            clocks::record_step(&self.detector, &mut self.store);
             expiry_watermark::advance(&self.detector, &mut self.store);
             expiry_watermark::bring_back(&self.detector, &mut self.store);
             let (balancer, store, inputs) = self.balancing();
@@ -480,13 +481,17 @@ impl Active {
         }
     }
 
-    fn administer(&mut self, request: AdminRequest, turn: &Turn) -> AdminReply {
+    fn administer(&mut self, request: AdminRequest, turn: &mut Turn) -> AdminReply {
         let levels = turn.config.feature_levels;
         let outcome = match request {
             AdminRequest::Status => return AdminReply::Status(self.status(turn).into()),
             AdminRequest::Store => return AdminReply::Store(*self.status(turn).store),
             AdminRequest::FeatureLevels => return AdminReply::FeatureLevels(levels),
             AdminRequest::Drain { node, cancel } => duty::drain(&node, cancel, &mut self.store),
+            AdminRequest::AcceptTime(wall_ms) => {
+                clocks::accept(wall_ms, &self.store.committed().map, turn);
+                Ok(())
+            }
             AdminRequest::RaiseFeatureLevel(level) => {
                 feature_level::raise(&mut self.store, levels, level)
             }

@@ -9,13 +9,15 @@
 
 use scatterback_probes::Mutant;
 use scatterback_protocol::clocks::{
-    Ballot, Certainty, ClockReading, Patience, Vote, machine_count, speakers,
+    Ballot, Certainty, ClockReading, Patience, Vote, WORD_MS, machine_count, speakers,
 };
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::ToNode;
-use scatterback_protocol::{Addr, LogId, Retry, Time, Timing};
+use scatterback_protocol::{Addr, FeatureLevel, LogId, Retry, Time, Timing};
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 const PANEL_SEATS: usize = 8;
 const CENSUSES_PER_ROUND: usize = 3;
@@ -44,6 +46,10 @@ pub struct ClockPanel {
     is_called: bool,
     /// The last round was one, and found the time split.
     is_split: bool,
+    /// These two are for the [`Ballot`].
+    accepted: Option<RangeInclusive<i64>>,
+    recorded_step: Option<i64>,
+    accepted_until: Time,
 }
 
 struct Doubt {
@@ -96,6 +102,16 @@ impl ClockPanel {
         self.round_began = None;
     }
 
+    /// An operator vouches for this time (rule: steps-need-a-word).
+    pub fn accept(&mut self, now: Time, wall_ms: u64) {
+        let (time, margin) = (Vote::new(now, wall_ms, None).wall, WORD_MS as i64);
+        self.accepted = Some(time.saturating_sub(margin)..=time.saturating_add(margin));
+        if now >= self.accepted_until {
+            (self.is_called, self.round_began) = (true, None);
+        }
+        self.accepted_until = now + Duration::from_millis(WORD_MS);
+    }
+
     pub fn heard(&mut self, reading: ClockReading) {
         self.arrived.push(reading);
     }
@@ -122,6 +138,15 @@ impl ClockPanel {
         (me, map): (&Member, &ClusterMap),
         out: &mut Outbox,
     ) -> (Option<i64>, Time) {
+        if map.feature_level < FeatureLevel::RELEASE_0_5 || Mutant::FollowAnyStep.is_on() {
+            self.accepted = Some(i64::MIN..=i64::MAX);
+        } else if now >= self.accepted_until {
+            self.accepted = None;
+        }
+        let step_ms = map
+            .clock_step_ms
+            .filter(|_| !Mutant::ForgetClockStep.is_on());
+        self.recorded_step = step_ms.map(|it| Vote::new(now, it, None).wall);
         let heartbeat = self.timing.heartbeat();
         let mut verdict = self
             .count_arrivals(now)
@@ -177,6 +202,8 @@ impl ClockPanel {
             asked: self.seats.len() + 1,
             is_census: self.seats.len() == self.others,
             machines: self.machines,
+            accepted: self.accepted.clone(),
+            recorded_step: self.recorded_step,
         };
         if is_over && ballot.is_census {
             ballot.asked = ballot.votes.len();
@@ -292,7 +319,6 @@ mod tests {
     use crate::fixtures::{map_of, member};
     use scatterback_protocol::map::MapChange;
     use scatterback_protocol::message::Message;
-    use std::time::Duration;
 
     const HOUR_MS: i64 = 3_600_000;
     const NODES: usize = 1000;
@@ -318,8 +344,9 @@ mod tests {
                 wall: wall(it),
                 kept: None,
             };
+            let members = (0..NODES).map(|it| MapChange::Member(member(it as u16)));
             Cluster {
-                map: map_of((0..NODES).map(|it| MapChange::Member(member(it as u16)))),
+                map: map_of(members.chain([MapChange::FeatureLevel(FeatureLevel::RELEASE_0_5)])),
                 panels: (0..NODES).map(panel).collect(),
                 votes: (0..NODES).map(vote).collect(),
                 due: vec![now; NODES],
@@ -433,6 +460,19 @@ mod tests {
         }
         cluster.run(3, &[0, -HOUR_MS]);
         assert!(cluster.all_keep(-HOUR_MS));
+    }
+
+    #[test]
+    fn a_thousand_nodes_follow_a_step_ahead_only_on_an_operators_word() {
+        let mut cluster = Cluster::new(|_| 0);
+        cluster.run(1, &[0]);
+        cluster.votes.iter_mut().for_each(|it| it.wall = HOUR_MS);
+        cluster.run(3, &[0]);
+        assert!(cluster.run(8, &[0]) <= 11 * PANEL_SEATS && cluster.all_keep(0));
+        let wall_ms = cluster.now.0 / 1_000_000 + HOUR_MS as u64;
+        (cluster.panels.iter_mut()).for_each(|it| it.accept(cluster.now, wall_ms));
+        cluster.run(1, &[0, HOUR_MS]);
+        assert!(cluster.all_keep(HOUR_MS));
     }
 
     /// Only so many of the machines stay up, and all of those but the last drift an hour ahead. Returns

@@ -2,7 +2,7 @@
 //!
 //! That is its own wall clock for as long as the other machines agree with it. A jump of that clock
 //! shows against the monotonic one, and is taken off again in the same turn. So it has no effect
-//! unless a vote shows that most clocks have jumped too.
+//! unless a vote shows that most clocks have jumped back too, or an operator accepts their step ahead.
 
 use scatterback_protocol::Clock;
 use scatterback_protocol::clocks::{TOLERANCE_MS, agree};

@@ -128,6 +128,10 @@ impl ExpiryClock {
         self.panel.begin_incarnation(now);
     }
 
+    pub fn accept(&mut self, now: Time, wall_ms: u64) {
+        self.panel.accept(now, wall_ms);
+    }
+
     pub fn heard(&mut self, reading: ClockReading) {
         self.panel.heard(reading);
     }

@@ -9,10 +9,13 @@ use crate::{COPIES, LogId, Time, Timing};
 use minicbor::{Decode, Encode};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// Clocks that are no further apart than this agree.
 pub const TOLERANCE_MS: u64 = 2000;
+/// An operator's word holds for clocks that are this near the time that it names, and for this long.
+pub const WORD_MS: u64 = 10_000;
 
 /// A node's answer to [`ToNode::AskTime`](crate::message::ToNode::AskTime).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -90,6 +93,10 @@ pub struct Ballot {
     pub is_census: bool,
     /// See [`machine_count`].
     pub machines: usize,
+    /// The times to which the wall clocks may step, by an operator's word.
+    pub accepted: Option<RangeInclusive<i64>>,
+    /// See [`ClusterMap::clock_step_ms`].
+    pub recorded_step: Option<i64>,
 }
 
 /// Times the wait for machines that do not answer. It begins anew whenever more have answered.
@@ -97,6 +104,14 @@ pub struct Ballot {
 pub struct Patience {
     most_heard: usize,
     since: Time,
+}
+
+impl ClockStatus {
+    /// Whether the nodes may be waiting for an operator to accept the time of their wall clocks.
+    pub fn may_need_word(&self) -> bool {
+        self.lacks_majority && self.wrong.iter().any(|it| it.ahead_ms > 0)
+            || !self.unsettled.is_empty()
+    }
 }
 
 impl ClockReading {
@@ -137,8 +152,10 @@ impl Ballot {
     pub fn verdict(&self, asker: Vote) -> Option<i64> {
         let (walls, own) = (self.walls(), asker.kept);
         let is_outvoted = is_most(walls.len() - agreeing(&walls, asker.wall), self.machines);
-        let by_walls =
-            majority(walls, self.machines).map(|it| if is_outvoted { it } else { asker.wall });
+        let by_walls = match majority(walls, self.machines) {
+            Some(time) if !self.may_follow(time) => return self.time_before_step(own),
+            time => time.map(|it| if is_outvoted { it } else { asker.wall }),
+        };
         by_walls.or_else(|| {
             let kept = median(self.kept())?;
             let left = own.filter(|&it| !agree(it, kept));
@@ -157,6 +174,37 @@ impl Ballot {
             };
             (is_most(supporters, machines) && is_unopposed).then_some(kept)
         })
+    }
+
+    /// Whether wall clocks that agree on this time may set it (rule: steps-need-a-word).
+    fn may_follow(&self, time: i64) -> bool {
+        let kept = self.kept();
+        let behind = kept.iter().filter(|&&it| it < time && !agree(it, time));
+        match self.accepted.as_ref().is_some_and(|it| it.contains(&time)) {
+            true => true,
+            // A machine that has yet to answer may keep a time.
+            false if kept.is_empty() => {
+                self.is_complete_census() && self.recorded_step.is_none_or(|it| time < it)
+            }
+            false => behind.count() * 2 <= kept.len(),
+        }
+    }
+
+    /// The time from which the wall clocks have stepped ahead. Machines that stood still and were then put
+    /// right keep such a time too, so a few of them settle nothing.
+    fn time_before_step(&self, own: Option<i64>) -> Option<i64> {
+        let (kept, time) = (self.kept(), median(self.kept())?);
+        let keepers = kept.iter().filter(|&&it| agree(it, time)).count();
+        let is_unopposed = keepers == kept.len()
+            && is_most(keepers, self.asked - usize::from(own.is_none()))
+            && (!self.is_census || self.is_complete_census());
+        // Errors of measurement would add up if each node took the median in each round.
+        (is_unopposed || is_most(keepers, self.machines))
+            .then(|| own.filter(|&it| agree(it, time)).unwrap_or(time))
+    }
+
+    fn is_complete_census(&self) -> bool {
+        self.is_census && self.votes.len() == self.asked
     }
 
     /// Whether some machine keeps another time than most, which its wall clock bears out, and which the
@@ -193,9 +241,10 @@ impl Ballot {
         let are_enough = self.votes.len() >= self.machines.min(COPIES);
         let time = match self.votes.len() >= self.machines || !walls.iter().any(may_win) {
             true => (median(self.kept()).or_else(|| median(walls))).filter(|_| are_enough),
-            false => walls.iter().copied().find(is_half),
+            false => (walls.iter().copied().find(is_half)).filter(|&it| self.may_follow(it)),
         };
-        time.filter(|_| self.is_census)
+        // A majority that has given no verdict has stepped.
+        time.filter(|_| self.is_census && majority(self.walls(), self.machines).is_none())
     }
 
     /// Whether the machines that have not answered could give this one of the `walls` a majority.
@@ -286,6 +335,8 @@ mod tests {
                 asked: 2,
                 is_census: true,
                 machines,
+                accepted: None,
+                recorded_step: None,
             };
             ballot.last_resort(are_given_up)
         };
@@ -308,6 +359,8 @@ mod tests {
                 asked: 5,
                 is_census: true,
                 machines: 7,
+                accepted: None,
+                recorded_step: None,
             };
             assert_eq!(ballot.verdict(vote(0)), Some(0));
         }

@@ -22,6 +22,9 @@ pub struct ClusterMap {
     pub members: BTreeMap<NodeId, Member>,
     /// A wall time that has passed for every node, whatever its own clock says.
     pub expiry_watermark_ms: u64,
+    /// Most wall clocks have stepped ahead of the cluster's time, to at least this. It tells nodes that have all
+    /// restarted not to believe them (rule: steps-need-a-word).
+    pub clock_step_ms: Option<u64>,
     pub losses: Losses,
     pub functions: Arc<Functions>,
     /// By first slot. Empty until the cluster has formed; from then on every slot is in exactly
@@ -252,6 +255,9 @@ pub enum MapChange {
     /// It needs feature level 7.
     #[n(6)]
     Functions(#[n(0)] Functions),
+    /// It needs [`FeatureLevel::RELEASE_0_5`].
+    #[n(20)]
+    ClockStep(#[n(0)] Option<u64>),
 }
 
 impl Profile {
@@ -322,6 +328,7 @@ impl ClusterMap {
             MapChange::Member(member) => drop(self.members.insert(member.id, member)),
             MapChange::Assignment(assignment) => self.assign(assignment),
             MapChange::ExpiryWatermark { wall_ms } => self.expiry_watermark_ms = wall_ms,
+            MapChange::ClockStep(wall_ms) => self.clock_step_ms = wall_ms,
         }
     }
 
@@ -343,6 +350,7 @@ impl ClusterMap {
                 (self.functions.revision > 0)
                     .then(|| MapChange::Functions((*self.functions).clone())),
             )
+            .chain(self.clock_step_ms.map(|it| MapChange::ClockStep(Some(it))))
             .chain([MapChange::ExpiryWatermark {
                 wall_ms: self.expiry_watermark_ms,
             }])

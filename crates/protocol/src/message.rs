@@ -214,6 +214,9 @@ pub enum ToNode {
         #[cbor(n(2), default)]
         is_split: bool,
     },
+    /// The coordinator passes on [`AdminRequest::AcceptTime`].
+    #[n(23)]
+    AcceptTime(#[n(0)] u64),
     #[n(46)]
     Trade(#[n(0)] Vec<TradeMessage>),
     #[n(70)]

@@ -4,8 +4,8 @@
 mod flag_list;
 
 use crate::{
-    accept_loss, certs, config, confirm_disks, drain, generate, local, logging, raise_level,
-    server, snapshots, status, store_member, users,
+    accept_loss, accept_time, certs, config, confirm_disks, drain, generate, local, logging,
+    raise_level, server, snapshots, status, store_member, users,
 };
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
@@ -68,6 +68,9 @@ enum Command {
     /// Vouch for the disks after a power cut, so that recoveries which wait because of the
     /// coordinators' --confirm-disks go on
     ConfirmDisks(confirm_disks::Flags),
+    /// Let the cluster's time follow the machines' clocks, after most of them have stepped ahead.
+    /// Keys expire that much sooner
+    AcceptTime(accept_time::Flags),
     /// End an upgrade: let the cluster use newer formats, which older builds cannot read
     RaiseFeatureLevel(raise_level::Flags),
     /// Run a member of the coordinators' etcd, guarded so that an old or empty disk cannot undo a
@@ -150,6 +153,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Restore(flags) => snapshots::restore::run(&flags)?,
         Command::ConfirmDisks(flags) => confirm_disks::run(&flags)?,
         Command::AcceptLoss(flags) => accept_loss::run(&flags)?,
+        Command::AcceptTime(flags) => accept_time::run(&flags)?,
         Command::RaiseFeatureLevel(flags) => raise_level::run(&flags)?,
         Command::StoreMember(flags) => store_member::run(flags)?,
         Command::Generate(flags) => generate::run(&flags, &check_settings)?,

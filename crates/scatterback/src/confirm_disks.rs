@@ -1,14 +1,13 @@
 //! `scatterback confirm-disks`: an operator's word that no disk has gone back in time
 //! (rule: proof-of-end).
 
-use crate::flags::Target;
+use crate::flags::{self, Target};
 use anyhow::{bail, ensure};
 use clap::Args;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, StoreStatus};
 use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_runtime::admin::Admin;
 use std::collections::BTreeSet;
-use std::io::Write;
 use std::time::{Duration, Instant};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -160,17 +159,7 @@ fn await_logs(admin: &mut Admin) {
 }
 
 fn ask_operator(flags: &Flags) -> anyhow::Result<()> {
-    if !flags.yes {
-        print!("Type \"intact\" to go on: ");
-        std::io::stdout().flush()?;
-        let mut answer = String::new();
-        std::io::stdin().read_line(&mut answer)?;
-        ensure!(
-            answer.trim() == "intact",
-            "not confirmed, so nothing was done"
-        );
-    }
-    Ok(())
+    flags::demand_word(flags.yes, "intact")
 }
 
 #[cfg(test)]

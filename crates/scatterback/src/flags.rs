@@ -144,6 +144,18 @@ pub fn some_addresses(hosts: &[Host]) -> anyhow::Result<Vec<Addr>> {
     Ok(found)
 }
 
+/// Fails unless the operator types this word, or has given `--yes`.
+pub fn demand_word(is_given: bool, word: &str) -> anyhow::Result<()> {
+    if !is_given {
+        print!("Type \"{word}\" to go on: ");
+        std::io::Write::flush(&mut std::io::stdout())?;
+        let mut answer = String::new();
+        std::io::stdin().read_line(&mut answer)?;
+        anyhow::ensure!(answer.trim() == word, "not confirmed, so nothing was done");
+    }
+    Ok(())
+}
+
 pub fn on_or_off() -> impl TypedValueParser<Value = bool> {
     PossibleValuesParser::new(["on", "off"]).map(|word| word == "on")
 }

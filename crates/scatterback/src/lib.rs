@@ -7,6 +7,7 @@
 extern crate anstream;
 
 mod accept_loss;
+mod accept_time;
 mod certs;
 pub mod cli;
 mod config;

@@ -25,6 +25,9 @@ pub struct Clocks {
     pub paused: usize,
     /// Each node asks all machines, and while any is set back, one that is up is right in all ways.
     pub one_is_sound: bool,
+    /// Once all nodes have the time, any number of clocks may step ahead (rule: steps-need-a-word). The step is
+    /// recorded before the last node that knows better crashes.
+    pub has_bad_server: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -46,6 +49,10 @@ pub enum Flaw {
     LetTheRestDecide,
     /// The time that most keep counts, whatever the others keep.
     IgnoreSplit,
+    /// Most wall clocks set the time, even if they have stepped ahead.
+    FollowAnyStep,
+    /// They do once all nodes have restarted.
+    ForgetStep,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -85,6 +92,7 @@ impl Clocks {
         node: usize,
         [asked, answered]: [Set; 2],
         are_given_up: bool,
+        has_word: bool,
     ) -> Option<i8> {
         let (me, ms) = (state[node], |hours: i8| i64::from(hours) * HOUR_MS);
         let heard = (0..state.len())
@@ -103,6 +111,12 @@ impl Clocks {
                 Some(Flaw::PanelDecides) => asked.count_ones() as usize,
                 _ => self.machines,
             },
+            accepted: match self.flaw {
+                Some(Flaw::FollowAnyStep) => Some(i64::MIN..=i64::MAX),
+                _ => has_word.then_some(0..=0),
+            },
+            recorded_step: (self.has_bad_server && self.flaw != Some(Flaw::ForgetStep))
+                .then_some(HOUR_MS),
         };
         let are_given_up = are_given_up && self.flaw != Some(Flaw::AwaitForEver);
         let last_resort = || ballot.last_resort(are_given_up).filter(|_| !me.is_sure);
@@ -122,13 +136,16 @@ impl Clocks {
         (verdict.map(|it| (it / HOUR_MS) as i8)).or(flawed.filter(|_| me.kept.is_none()))
     }
 
-    /// What each node that is up would find if all that are up answered it.
+    /// What each node that is up would find if all that are up answered it. A clock that is put right after a
+    /// pause looks like one that has stepped, so that may take an operator's word.
     fn censuses(&self, state: &[Machine], are_given_up: bool) -> Vec<(Machine, Option<i8>)> {
         let nodes = (0..state.len()).filter(|&it| state[it].is_up);
+        let keepers = |time| state.iter().filter(|it| it.kept == Some(time)).count();
+        let has_word = keepers(-1) > keepers(0);
         Vec::from_iter(nodes.map(|it| {
             (
                 state[it],
-                self.count(state, it, [up(state); 2], are_given_up),
+                self.count(state, it, [up(state); 2], are_given_up, has_word),
             )
         }))
     }
@@ -141,10 +158,10 @@ impl Model for Clocks {
 
     fn init_states(&self) -> Vec<Vec<Machine>> {
         let machine = Machine {
-            is_up: false,
+            is_up: self.has_bad_server,
             wall: 0,
-            kept: None,
-            is_sure: false,
+            kept: self.has_bad_server.then_some(0),
+            is_sure: self.has_bad_server,
         };
         vec![vec![machine; self.machines]]
     }
@@ -192,7 +209,7 @@ impl Model for Clocks {
                 answered,
             } => {
                 // To give up the missing machines only adds verdicts, so they always are.
-                let time = self.count(state, node, [asked, answered], true)?;
+                let time = self.count(state, node, [asked, answered], true, false)?;
                 (next[node].kept, next[node].is_sure) = (Some(time), true);
             }
         }
@@ -200,7 +217,7 @@ impl Model for Clocks {
         let is_paused = |it: &&Machine| it.kept == Some(-1) && !it.is_sure;
         let wrong = next
             .iter()
-            .filter(|it| it.wall != 0 || is_paused(it))
+            .filter(|it| it.wall < 0 || it.wall > 0 && !self.has_bad_server || is_paused(it))
             .count();
         let paused = next.iter().filter(is_paused).count();
         let has_sound = next.iter().any(|it| it.wall == 0 && it.kept == Some(0));
@@ -215,7 +232,9 @@ impl Model for Clocks {
             }),
             Property::always(ALL_LEARN, |model: &Clocks, state: &Vec<Machine>| {
                 let found = model.censuses(state, false);
-                found.len() < model.machines || found.iter().all(|it| it.1 == Some(0))
+                let knowing = found.iter().filter(|it| it.0.kept.is_some()).count();
+                let may_wait = model.has_bad_server && !is_most(knowing, model.machines);
+                found.len() < model.machines || may_wait || found.iter().all(|it| it.1 == Some(0))
             }),
             Property::always(GOES_ON, |model: &Clocks, state: &Vec<Machine>| {
                 let found = model.censuses(state, true);

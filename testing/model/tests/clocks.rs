@@ -6,7 +6,13 @@ const THREE_OF_SEVEN: Clocks = Clocks {
     wrong: 3,
     paused: 0,
     one_is_sound: false,
+    has_bad_server: false,
     flaw: None,
+};
+const BAD_SERVER: Clocks = Clocks {
+    wrong: 0,
+    has_bad_server: true,
+    ..THREE_OF_SEVEN
 };
 const THREE_PAUSED: Clocks = Clocks {
     paused: 3,
@@ -55,6 +61,15 @@ fn one_sound_machine_keeps_any_minority_that_was_paused_from_deciding() {
     check(THREE_PAUSED);
 }
 
+#[test]
+fn a_step_ahead_of_any_number_of_clocks_misleads_no_node() {
+    check(BAD_SERVER);
+    check(Clocks {
+        machines: 6,
+        ..BAD_SERVER
+    });
+}
+
 /// This is the limit that docs/guarantees.md states.
 #[test]
 fn paused_machines_and_slow_clocks_can_decide_if_no_sound_machine_has_a_time() {
@@ -74,6 +89,8 @@ fn each_flaw_in_counting_the_clocks_has_a_counterexample() {
         (Flaw::TakeAnyKeptTime, ONE_PAUSED, RIGHT_TIME),
         (Flaw::IgnoreSplit, THREE_PAUSED, RIGHT_TIME),
         (Flaw::NoDoubtAfterPause, ONE_PAUSED, RIGHT_TIME),
+        (Flaw::FollowAnyStep, BAD_SERVER, RIGHT_TIME),
+        (Flaw::ForgetStep, BAD_SERVER, RIGHT_TIME),
         (Flaw::AwaitForEver, TWO_OF_SIX, GOES_ON),
         (Flaw::LetTheRestDecide, THREE_OF_SEVEN, RIGHT_TIME),
     ] {

@@ -78,6 +78,10 @@ listed_enum! {
         IgnoreSplitTime,
         /// A write gets its deadline before it is confirmed (rule: clocks-are-outvoted).
         DeadlineUnconfirmed,
+        /// The time follows most wall clocks when they step ahead (rule: steps-need-a-word).
+        FollowAnyStep,
+        /// It does so once all nodes have restarted (rule: steps-need-a-word).
+        ForgetClockStep,
         /// A job renews a key that has expired by the watermark (rule: only-saved-is-shown).
         JobIgnoresWatermark,
         /// A `WATCH` passes although its slot has been with another owner.

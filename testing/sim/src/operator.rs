@@ -7,7 +7,7 @@ use crate::memory::MemoryAudit;
 use crate::upgrade::{Builds, NEW};
 use crate::world::network::{OPERATOR, id_of};
 use crate::world::store::Store;
-use crate::world::{Id, World};
+use crate::world::{Id, WALL_ORIGIN_MS, World};
 use scatterback_coordinator::ConfirmDisks;
 use scatterback_format::replica::{Block, IDENTITY_FILE, Identity};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, IncompleteLog, Status};
@@ -45,6 +45,14 @@ impl<'a> Operator<'a> {
     pub fn drain(&mut self, node: Id, cancel: bool) {
         let node = self.world.processes[node].name.clone();
         self.tell(AdminRequest::Drain { node, cancel });
+    }
+
+    /// Vouches for a time that is this far from the true one, and does not wait for an answer.
+    pub fn accept_time(&mut self, error_ms: i64) {
+        let true_ms = WALL_ORIGIN_MS + self.world.now.0 / 1_000_000;
+        self.tell(AdminRequest::AcceptTime(
+            true_ms.saturating_add_signed(error_ms),
+        ));
     }
 
     pub fn status(&mut self) -> Option<Status> {
@@ -142,6 +150,10 @@ impl<'a> Operator<'a> {
         loop {
             self.call_everyone_back();
             let status = self.status();
+            // Clocks that were slow have stepped ahead when they were mended.
+            if status.as_ref().is_some_and(|it| it.clocks.may_need_word()) {
+                self.accept_time(0);
+            }
             let Err(complaint) = health::check(self.world, status.as_ref()) else {
                 return;
             };

@@ -58,7 +58,7 @@ impl Refusals {
         }
         if !status.clocks.unsettled.is_empty() {
             causes.push(format!(
-                "the time is unknown on {}, so no lifetimes are set: start the nodes that are down, or drain them",
+                "the time is unknown on {}, so no lifetimes are set: start the nodes that are down, or drain them. After a step of the clocks, mend those or run `scatterback accept-time`",
                 some_of(&status.clocks.unsettled)
             ));
         }

@@ -3,10 +3,14 @@
 
 use super::Detector;
 use crate::Turn;
+use crate::store::{Change, Store};
+use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::clocks::{
-    Certainty, ClockStatus, WrongClock, agree, is_most, machine_count, median,
+    Certainty, ClockStatus, TOLERANCE_MS, WrongClock, agree, is_most, machine_count, median,
+    speakers,
 };
-use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::map::{ClusterMap, MapChange};
+use scatterback_protocol::message::ToNode;
 use std::collections::BTreeSet;
 
 pub fn status(map: &ClusterMap, detector: &Detector, turn: &Turn) -> ClockStatus {
@@ -31,4 +35,46 @@ pub fn status(map: &ClusterMap, detector: &Detector, turn: &Turn) -> ClockStatus
         status.wrong.push(WrongClock { name, ahead_ms });
     }
     status
+}
+
+/// Keeps [`ClusterMap::clock_step_ms`] up to date.
+pub fn record_step(detector: &Detector, store: &mut Store) {
+    let map = &store.draft().map;
+    let is_ahead = |node| {
+        detector
+            .health(node)
+            .is_some_and(|it| it.clock_ahead_ms > 0)
+    };
+    if map.feature_level < FeatureLevel::RELEASE_0_5
+        || map.clock_step_ms.is_none() && !map.up().any(|it| is_ahead(it.id))
+    {
+        return;
+    }
+    let reports = speakers(map)
+        .into_iter()
+        .filter_map(|it| detector.health(it.id));
+    let (ahead, others): (Vec<_>, Vec<_>) = reports
+        .filter(|it| it.certainty == Some(Certainty::Sure))
+        .partition(|it| it.clock_ahead_ms > 0);
+    let machines = machine_count(map);
+    // Half of the machines can set the time after a restart.
+    let step_ms = match map.clock_step_ms {
+        None if ahead.len() * 2 >= machines => (ahead
+            .iter()
+            .map(|it| it.wall_ms.saturating_sub(TOLERANCE_MS)))
+        .min(),
+        Some(_) if is_most(others.len(), machines) => None,
+        _ => return,
+    };
+    store.propose(Change::Map(MapChange::ClockStep(step_ms)));
+}
+
+/// Passes an operator's word on. Below its feature level, nodes follow any step.
+pub fn accept(wall_ms: u64, map: &ClusterMap, turn: &mut Turn) {
+    if map.feature_level >= FeatureLevel::RELEASE_0_5 {
+        tracing::warn!(wall_ms, "an operator vouches for the time");
+        for member in map.up() {
+            (turn.out).send(member.profile.peer_addr, ToNode::AcceptTime(wall_ms));
+        }
+    }
 }

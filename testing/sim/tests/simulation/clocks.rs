@@ -54,7 +54,7 @@ pub fn expect_its_whole_life_and_no_more(world: &mut World, key: usize) {
     assert!(!exists(world, key), "it has not expired");
 }
 
-fn clock_status(world: &mut World) -> ClockStatus {
+pub fn clock_status(world: &mut World) -> ClockStatus {
     world.operator().status().expect("one is active").clocks
 }
 

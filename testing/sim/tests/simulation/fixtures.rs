@@ -78,6 +78,8 @@ fn rare_messages() -> Vec<Message> {
         ToNode::Functions(FunctionsMessage::Revision(2)).into(),
         ToBackup::CheckPrefix { log, prefix }.into(),
         ToNode::MoveProposed.into(),
+        ToNode::AcceptTime(9).into(),
+        ToCoordinator::Admin(AdminRequest::AcceptTime(9)).into(),
         ToBackup::KeepDirectory(Box::new(scatterback_protocol::copies::KeepDirectory {
             log,
             segment,

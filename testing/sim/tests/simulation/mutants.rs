@@ -102,6 +102,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         IgnoreLaterTime => clocks::master_is_paused_unawares_and_not_missed,
         IgnoreSplitTime => clocks::fast_clocks_creep_while_right_machines_are_down,
         DeadlineUnconfirmed => clocks::master_wakes_to_a_write_with_a_lifetime,
+        FollowAnyStep => crate::clock_steps::time_server_errs_while_nodes_restart_in_turn,
+        ForgetClockStep => crate::clock_steps::everything_restarts_after_a_step,
         TrustOwnClock => clocks::master_jumps_either_way,
         ServeWithoutTime => clocks::all_restart_and_one_is_fast,
         WatchOutlivesAssignment => races::watched_slot_leaves_and_returns,

@@ -513,6 +513,7 @@ pub fn all_clocks_but_one_run_ahead_while_writes_are_refused(world: &mut World) 
     for id in world.everyone().filter(|&id| Some(id) != is_right) {
         world.set_wall_clock(world.processes[id].machine, 120_000);
     }
+    world.operator().accept_time(120_000);
     world.run_for(TIME_TO_FOLLOW_CLOCKS);
     for _ in 0..3 {
         assert!(
@@ -535,6 +536,7 @@ pub fn set_all_clocks(world: &mut World, error_ms: i64) {
     for id in world.everyone() {
         world.set_wall_clock(world.processes[id].machine, error_ms);
     }
+    world.operator().accept_time(error_ms);
     world.run_for(TIME_TO_FOLLOW_CLOCKS);
 }
 

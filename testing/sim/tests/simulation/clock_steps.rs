@@ -1,0 +1,96 @@
+//! One time server sets most wall clocks ahead (rule: steps-need-a-word).
+
+use crate::clocks::{
+    HOUR_MS, clock_status, exists, expect_its_whole_life_and_no_more, expiring_subject,
+    set_expiring, stray,
+};
+use crate::races::setup;
+use crate::stage::{SECOND, Stage, play, play_with};
+use scatterback_sim::World;
+
+/// Returns a key that has ten minutes to live. So many nodes keep their right clocks.
+fn step(world: &mut World, spared: usize) -> usize {
+    let key = expiring_subject(world).key;
+    set_expiring(world, key, SECOND * 600);
+    for node in world.nodes().skip(spared) {
+        stray(world, node, HOUR_MS);
+        world.run_for(SECOND / 5 * (world.setup.seed % 3) as u32);
+    }
+    world.run_for(SECOND * 3);
+    assert!(exists(world, key), "it has expired early");
+    assert!(clock_status(world).may_need_word());
+    key
+}
+
+fn mend(world: &mut World) {
+    world.nodes().for_each(|node| stray(world, node, 0));
+}
+
+pub fn time_server_errs_while_nodes_restart_in_turn(world: &mut World) {
+    let key = step(world, world.setup.seed as usize % 2);
+    for node in world.nodes().take(9) {
+        world.kill(node);
+        world.start(node);
+        world.run_for(SECOND * 3);
+        assert!(exists(world, key), "it has expired early");
+    }
+    set_expiring(world, key, SECOND * 20);
+    expect_its_whole_life_and_no_more(world, key);
+    set_expiring(world, key, SECOND * 20);
+    mend(world);
+    expect_its_whole_life_and_no_more(world, key);
+    assert_eq!(clock_status(world), Default::default());
+}
+
+#[test]
+fn a_step_of_most_clocks_changes_no_lifetime() {
+    for nodes in [4, 9, 13] {
+        play(nodes, time_server_errs_while_nodes_restart_in_turn);
+    }
+}
+
+fn restart_after_a_step(world: &mut World, survivors: usize) -> usize {
+    let key = step(world, 0);
+    (world.everyone().skip(survivors)).for_each(|id| world.kill(id));
+    world.everyone().for_each(|id| world.start(id));
+    world.run_for(SECOND * 15);
+    world.nodes().for_each(|it| drop(world.try_get_at(it, key)));
+    world.check_history();
+    key
+}
+
+fn restart_and_mend(world: &mut World, survivors: usize) {
+    let key = restart_after_a_step(world, survivors);
+    mend(world);
+    world.run_for(SECOND * 4);
+    assert!(exists(world, key), "it has expired early");
+    assert_eq!(world.observer.map.clock_step_ms, None);
+}
+
+pub fn everything_restarts_after_a_step(world: &mut World) {
+    restart_and_mend(world, 0);
+}
+
+#[test]
+fn nodes_that_restart_together_do_not_follow_the_step() {
+    for survivors in [0, 1, 4] {
+        play_with(setup, |world| restart_and_mend(world, survivors));
+    }
+}
+
+#[test]
+fn the_step_is_followed_once_an_operator_vouches_for_its_time() {
+    for survivors in [0, 1, usize::MAX] {
+        play_with(setup, |world| {
+            let key = restart_after_a_step(world, survivors);
+            for (error_ms, is_held) in [(0, true), (2 * HOUR_MS, true), (HOUR_MS, false)] {
+                world.operator().accept_time(error_ms);
+                world.run_for(SECOND * 4);
+                assert_eq!(clock_status(world).may_need_word(), is_held);
+            }
+            world.workload.lifetimes.note_clock_error(HOUR_MS);
+            assert!(!exists(world, key), "it has not expired");
+            assert_eq!(world.observer.map.clock_step_ms, None);
+        });
+    }
+}
