@@ -87,6 +87,7 @@ pub fn member(node: u32) -> Member {
             peer_addr: addr(node),
             client_addr: addr(node),
             memory_bytes: 0,
+            boot_id: None,
             starts_empty: false,
             feature_levels: FeatureLevels::OF_THIS_BUILD,
             rack: None,

@@ -17,6 +17,7 @@ pub fn member(number: u16) -> Member {
             peer_addr: addr(number),
             client_addr: addr(number),
             memory_bytes: 0,
+            boot_id: None,
             starts_empty: false,
             feature_levels: FeatureLevels::OF_THIS_BUILD,
             rack: None,

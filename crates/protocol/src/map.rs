@@ -69,6 +69,10 @@ pub struct Profile {
     /// to share its rack with no other. The name may also give [a zone](site).
     #[n(7)]
     pub rack: Option<String>,
+    /// That of its kernel, if `machine` is only its host's name, which differs between containers.
+    #[n(8)]
+    #[serde(skip)]
+    pub boot_id: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]

@@ -281,6 +281,7 @@ pub mod tests {
                 peer_addr: addr,
                 client_addr: addr,
                 memory_bytes: 10 * GB,
+                boot_id: None,
                 starts_empty: false,
                 rack: None,
             };

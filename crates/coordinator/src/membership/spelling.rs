@@ -5,9 +5,10 @@
 //! since its master would then take its own machine for another.
 
 use crate::store::State;
+use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::map::Profile;
 use scatterback_protocol::map::site::{Domain, Site};
-use scatterback_protocol::map::spelling::{key, visible};
+use scatterback_protocol::map::spelling::{is_one_machine, key, visible};
 
 /// Respells the machine, the zone and the rack of a node that asks to join.
 pub fn unify(profile: &mut Profile, state: &State) {
@@ -19,24 +20,39 @@ pub fn unify(profile: &mut Profile, state: &State) {
     let machines = members()
         .map(|it| (&it.name, &*it.machine))
         .chain(witnesses);
-    respell(&mut profile.machine, &profile.name, machines);
+    respell(
+        &mut profile.machine,
+        &profile.name,
+        machines,
+        is_one_machine,
+    );
+    (profile.boot_id).take_if(|_| state.map.feature_level < FeatureLevel::RELEASE_0_5);
+    let shares_kernel = |it: &&Profile| it.boot_id.is_some() && it.boot_id == profile.boot_id;
+    if let Some(neighbour) = members().find(shares_kernel) {
+        profile.machine.clone_from(&neighbour.machine);
+    }
     if let Some(rack) = &mut profile.rack {
         if let Some(mut zone) = Site::of(Some(rack)).name(Domain::Zone).map(String::from) {
             let zones = members().filter_map(|it| Some((&it.name, it.site().name(Domain::Zone)?)));
             let place = ..zone.len();
-            respell(&mut zone, &profile.name, zones);
+            respell(&mut zone, &profile.name, zones, str::eq);
             rack.replace_range(place, &zone);
         }
         let racks = members().filter_map(|it| Some((&it.name, it.rack.as_deref()?)));
-        respell(rack, &profile.name, racks);
+        respell(rack, &profile.name, racks, str::eq);
     }
 }
 
 /// A store of release 0.1.0 may have several spellings. All then move to the least, whose own node
 /// keeps it, so one is left once each node has restarted.
-fn respell<'a>(name: &mut String, node: &str, known: impl Iterator<Item = (&'a String, &'a str)>) {
+fn respell<'a>(
+    name: &mut String,
+    node: &str,
+    known: impl Iterator<Item = (&'a String, &'a str)>,
+    are_alike: fn(&str, &str) -> bool,
+) {
     let wanted = key(name);
-    let alike = Vec::from_iter(known.filter(|(_, spelling)| key(spelling) == wanted));
+    let alike = Vec::from_iter(known.filter(|(_, spelling)| are_alike(&key(spelling), &wanted)));
     let least = alike.iter().map(|(_, spelling)| *spelling).min();
     let is_shared = alike.iter().any(|(other, _)| *other != node);
     *name = (least.filter(|_| is_shared).map(String::from)).unwrap_or_else(|| visible(name));
@@ -52,6 +68,7 @@ mod tests {
             &mut name,
             node,
             known.iter().map(|(node, it)| (node, &**it)),
+            is_one_machine,
         );
         name
     }
@@ -67,11 +84,43 @@ mod tests {
             "kv2.",
             "\"kv2\"",
             "kv2\u{a0}",
+            "\u{ff4b}v2",
+            "kv2.example.com",
         ] {
             assert_eq!(join(&known, "b", spelling), "Kv2");
         }
         assert_eq!(join(&known, "b", "kv20\r"), "kv20");
         assert_eq!(join(&known, "a", "kv2"), "kv2");
+    }
+
+    #[test]
+    fn a_short_name_joins_a_full_one_but_two_full_ones_stay_apart() {
+        let known = [
+            ("a".into(), "kv2.east".into()),
+            ("b".into(), "10.0.0.1".into()),
+        ];
+        let joined = ["kv2", "kv2.west", "10"].map(|it| join(&known, "c", it));
+        assert_eq!(joined, ["kv2.east", "kv2.west", "10"]);
+    }
+
+    #[test]
+    fn containers_that_share_a_kernel_are_one_machine() {
+        let mut state = crate::testing::store(1).draft().clone();
+        state.map.feature_level = FeatureLevel::RELEASE_0_5;
+        let first = &mut state.map.members.values_mut().next().unwrap().profile;
+        first.boot_id = Some(7);
+        let first = first.clone();
+        for (boot_id, expected) in [(Some(7), &*first.machine), (Some(8), "own"), (None, "own")] {
+            let (name, machine) = ("second".into(), "own".into());
+            let mut second = Profile {
+                name,
+                machine,
+                boot_id,
+                ..first.clone()
+            };
+            unify(&mut second, &state);
+            assert_eq!(second.machine, expected);
+        }
     }
 
     #[test]

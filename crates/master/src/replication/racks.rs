@@ -153,6 +153,7 @@ mod tests {
             peer_addr: addr,
             client_addr: addr,
             memory_bytes: 0,
+            boot_id: None,
             starts_empty: false,
             feature_levels: FeatureLevels::OF_THIS_BUILD,
             rack: (rack != '-').then(|| rack.into()),

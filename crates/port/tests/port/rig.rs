@@ -304,6 +304,7 @@ pub fn member(node: u32) -> Member {
         peer_addr,
         client_addr,
         memory_bytes: 0,
+        boot_id: None,
         starts_empty: false,
         rack: None,
     };

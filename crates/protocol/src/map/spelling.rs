@@ -12,8 +12,25 @@ pub fn visible(name: &str) -> String {
 /// Is equal for all spellings of one name. Taking two machines for one costs only choice, but taking
 /// one for two puts two copies on it.
 pub fn key(name: &str) -> String {
-    let name = visible(name)
+    let narrow = |it: char| match it {
+        '\u{ff01}'..='\u{ff5e}' => char::from((u32::from(it) - 0xfee0) as u8),
+        '\u{3002}' | '\u{ff61}' => '.',
+        '\u{2010}'..='\u{2015}' | '\u{2212}' => '-',
+        '\u{2018}'..='\u{201f}' => '"',
+        _ => it,
+    };
+    let name = String::from_iter(visible(name).chars().map(narrow))
         .to_lowercase()
         .replace(char::is_whitespace, "");
     name.trim_matches(['"', '\'', '.']).into()
+}
+
+/// Whether these are [`key`]s of one machine, which also has a short name and a full one.
+pub fn is_one_machine(one: &str, other: &str) -> bool {
+    let is_short_for = |short: &str, full: &str| {
+        full.strip_prefix(short)
+            .is_some_and(|it| it.starts_with('.'))
+            && full.parse::<std::net::IpAddr>().is_err()
+    };
+    one == other || is_short_for(one, other) || is_short_for(other, one)
 }

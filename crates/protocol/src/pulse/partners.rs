@@ -96,6 +96,7 @@ mod tests {
                 peer_addr: ([10, 0, 0, 1], id as u16).into(),
                 client_addr: ([10, 0, 0, 2], id as u16).into(),
                 memory_bytes: 0,
+                boot_id: None,
                 starts_empty: false,
                 feature_levels: FeatureLevels::OF_THIS_BUILD,
                 rack: Some(rack(id).to_string()),

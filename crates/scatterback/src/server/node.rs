@@ -44,7 +44,7 @@ pub struct Flags {
     #[command(flatten)]
     common: Common,
     /// The name of this node's machine. Nodes on one machine may fail together, so they never back
-    /// each other up [default: the hostname]
+    /// each other up. Without this, containers that share a kernel are one machine [default: the hostname]
     #[arg(long, value_parser = NonEmptyStringValueParser::new())]
     machine: Option<String>,
     /// The name of this machine's rack, or ZONE/RACK if the racks are in zones. A master and its three
@@ -173,6 +173,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     );
     let profile = Profile {
         name: common.name(),
+        boot_id: scatterback_client::routing::boot_id().filter(|_| flags.machine.is_none()),
         machine: flags.machine.unwrap_or_else(hostname),
         peer_addr: common.public_peer_addr()?,
         client_addr: public_addr(

@@ -306,6 +306,7 @@ impl<'a> Cluster<'a> {
                 peer_addr: addr,
                 client_addr: addr,
                 memory_bytes: self.scenario.live_bytes + self.scenario.free_bytes,
+                boot_id: None,
                 starts_empty: false,
                 rack: None,
             },
