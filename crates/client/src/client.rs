@@ -1,11 +1,11 @@
 //! The handle that applications hold.
 
 use crate::abandoned::{Abandoned, Tracked};
-use crate::connect::survey_seeds;
 use crate::link::{Frames, Outcome};
 use crate::map::{Lane, Map};
 use crate::once::Senders;
 use crate::request::{Request, result_of};
+use crate::survey::survey_seeds;
 use crate::watch::{Verdict, Watch};
 use crate::{Command, Error, Login, Reply, Slot, Tls};
 use scatterback_names::{Host, first_addresses};
@@ -63,7 +63,7 @@ impl Default for Options {
 
 impl Client {
     /// Reads the cluster's map from any of these nodes. A refused login or certificate is reported
-    /// at once, and so are nodes of more than one cluster.
+    /// at once, and so are nodes of more than one cluster. Some may be down, but most must be nodes of the cluster.
     pub async fn connect(seeds: &[SocketAddr], options: Options) -> Result<Client, Error> {
         Client::connect_to(&Vec::from_iter(seeds.iter().map(|&it| it.into())), options).await
     }
@@ -95,7 +95,18 @@ impl Client {
             options.login.as_ref(),
         );
         let survey = timeout(options.timeout, survey).await;
-        survey.unwrap_or(Ok(())).map_err(Error::NoEffect)?;
+        let undecided = |_| {
+            let why = map
+                .dialer
+                .home
+                .last_refusal()
+                .map(|why| format!(" ({why})"));
+            Err(format!(
+                "no cluster is serving at {first}{}",
+                why.unwrap_or_default()
+            ))
+        };
+        survey.unwrap_or_else(undecided).map_err(Error::NoEffect)?;
         let mut map_reader = JoinSet::new();
         map_reader.spawn(map.clone().keep_fresh());
         let read = timeout(options.timeout, map.first_read())

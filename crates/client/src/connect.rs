@@ -14,7 +14,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 
 /// How long the attempts that are under way have to themselves, before another joins them.
 const STAGGER: Duration = Duration::from_millis(100);
@@ -40,42 +40,7 @@ pub async fn dial(
     Ok(stream)
 }
 
-/// Asks all seeds at once, and fails if they are of more than one cluster, or if one is too old. One that does not
-/// answer has no say.
-pub async fn survey_seeds(
-    home: &Home,
-    tls: Option<&Tls>,
-    login: Option<&Login>,
-) -> Result<(), String> {
-    // A name never loses its last address, so there is one from here on.
-    while home.seeds().is_empty() {
-        tokio::time::sleep(STAGGER).await;
-    }
-    let (mut meetings, patience) = (JoinSet::new(), STAGGER * ATTEMPTS_MAX as u32);
-    for seed in home.seeds() {
-        let (tls, login) = (tls.cloned(), login.cloned());
-        meetings.spawn(async move {
-            let met = meet(seed, tls.as_ref(), login.as_ref(), patience).await;
-            (seed, met.map(|(_, identity, _)| identity))
-        });
-    }
-    let (mut answers, mut deadline) = (Vec::new(), Instant::now() + patience);
-    while let Ok(Some(met)) = timeout_at(deadline, meetings.join_next()).await {
-        match met {
-            Ok((seed, Ok(identity))) => {
-                answers.push((seed, identity));
-                deadline = deadline.min(Instant::now() + 2 * STAGGER);
-            }
-            Ok((seed, Err(error))) if error.kind() == io::ErrorKind::Unsupported => {
-                return Err(format!("the node at {seed} was refused, because {error}"));
-            }
-            _ => {}
-        }
-    }
-    home.settle(answers)
-}
-
-async fn meet(
+pub(crate) async fn meet(
     node: SocketAddr,
     tls: Option<&Tls>,
     login: Option<&Login>,
@@ -116,7 +81,11 @@ async fn greet(stream: &mut impl Stream, login: Option<&Login>) -> io::Result<(I
 
 /// Sends so many requests, and reads their replies. An error from any but the last is a refused
 /// login.
-async fn ask(stream: &mut impl Stream, wire: &[u8], count: usize) -> io::Result<Vec<Reply>> {
+pub(crate) async fn ask(
+    stream: &mut impl Stream,
+    wire: &[u8],
+    count: usize,
+) -> io::Result<Vec<Reply>> {
     stream.write_all(wire).await?;
     stream.flush().await?;
     let (mut parser, mut bytes, mut replies) = (Parser::default(), BytesMut::new(), Vec::new());
@@ -153,6 +122,7 @@ async fn staggered<T: Send + 'static, F: Future<Output = io::Result<T>> + Send +
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tokio::time::Instant;
 
     /// When a connection is made, if attempts take so long and all that begin during the cut are
     /// lost.

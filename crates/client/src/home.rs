@@ -1,4 +1,4 @@
-//! Keeps a client or a proxy to the cluster that it first met.
+//! Keeps a client or a proxy to the cluster that its seeds belong to.
 //!
 //! Addresses are reused, so each new connection asks its node which cluster it is of. Nothing else
 //! is sent or believed until the answer is the right one.
@@ -17,7 +17,7 @@ const OUTDATED: &str = "ERR unknown subcommand or wrong number of arguments for 
 /// The cluster that a set of connections keeps to.
 #[derive(Debug)]
 pub struct Home {
-    seeds: Vec<Host>,
+    pub(crate) seeds: Vec<Host>,
     known: Mutex<Known>,
 }
 
@@ -65,7 +65,7 @@ impl Identity {
 }
 
 impl Home {
-    /// It becomes the cluster of the first node that answers.
+    /// It has no cluster until the seeds have been surveyed.
     pub fn new(seeds: &[Host]) -> Home {
         Home {
             seeds: seeds.to_vec(),
@@ -98,9 +98,13 @@ impl Home {
         matches!(self.known().cluster, Some(Identity::Named(_)))
     }
 
-    /// Why a node was last taken for one of another cluster.
+    /// Why a node was last taken for one of another cluster, or why no cluster has been chosen yet.
     pub fn last_refusal(&self) -> Option<String> {
         self.known().last_refusal.clone()
+    }
+
+    pub(crate) fn note_refusal(&self, why: Option<String>) {
+        self.known().last_refusal = why;
     }
 
     pub(crate) fn admit(&self, node: SocketAddr, theirs: Identity) -> io::Result<()> {
@@ -114,19 +118,6 @@ impl Home {
             return Err(io::Error::other(why));
         }
         Ok(())
-    }
-
-    /// Fails if these answers of the seeds are of more than one cluster.
-    pub(crate) fn settle(&self, answers: Vec<(SocketAddr, Identity)>) -> Result<(), String> {
-        if let [(first, ours), rest @ ..] = &answers[..]
-            && let Some((seed, theirs)) = rest.iter().find(|(_, theirs)| theirs != ours)
-        {
-            return Err(format!(
-                "the addresses name two clusters: {first} belongs to {ours}, and {seed} to {theirs}"
-            ));
-        }
-        let admit = |(seed, theirs)| self.admit(seed, theirs).map_err(|why| why.to_string());
-        answers.into_iter().try_for_each(admit)
     }
 
     fn known(&self) -> MutexGuard<'_, Known> {
@@ -162,20 +153,5 @@ mod tests {
         let answers = [named("a"), named("b"), OtherProduct, named("a")];
         let admitted = answers.map(|theirs| home.admit(at(1), theirs).is_ok());
         assert_eq!(admitted, [true, false, false, true]);
-    }
-
-    #[test]
-    fn seeds_of_two_clusters_are_refused_in_either_order() {
-        for (one, other, agree) in [
-            (named("a"), named("a"), true),
-            (named("a"), named("b"), false),
-            (named("a"), OtherProduct, false),
-        ] {
-            let mut answers = vec![(at(1), one), (at(2), other)];
-            for _ in 0..2 {
-                assert_eq!(Home::new(&[]).settle(answers.clone()).is_ok(), agree);
-                answers.reverse();
-            }
-        }
     }
 }

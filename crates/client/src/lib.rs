@@ -63,6 +63,7 @@ mod reply;
 mod request;
 mod retry;
 mod stamps;
+mod survey;
 mod watch;
 
 pub use access::{Login, Tls};
@@ -75,7 +76,7 @@ pub use scatterback_protocol::Slot;
 /// The parts of the client on which Scatterback's proxy is built too. Applications need none of them.
 pub mod routing {
     pub use crate::access::is_denial;
-    pub use crate::connect::{Stream, dial, survey_seeds};
+    pub use crate::connect::{Stream, dial};
     pub use crate::home::Home;
     pub use crate::informants::{Follower, Informants, OVERDUE, SILENCE_MAX, next_map};
     pub use crate::once::{Senders, Ticket};
@@ -83,6 +84,7 @@ pub mod routing {
         Departures, Losses, Redirection, Retries, Retry, error_of, is_lasting, pause,
     };
     pub use crate::stamps::{Stamps, boot_id};
+    pub use crate::survey::survey_seeds;
 
     /// The map, as a node pushes it.
     pub mod map {

@@ -15,6 +15,9 @@ use scatterback_protocol::late::STAMP_VERSION;
 use scatterback_protocol::{Addr, LogId, Time};
 use std::collections::BTreeSet;
 
+/// For `CLIENT CLUSTER`.
+const ADDRESSES_MAX: usize = 16_384;
+
 /// One `CLIENT LIST` shows, and one `CLIENT KILL` closes, at most so many connections.
 pub const SELECTED_MAX: usize = 10_000;
 
@@ -76,6 +79,15 @@ pub fn client(request: &mut Request) -> Outcome {
             reply.array(2);
             reply.bulk(cluster.to_string());
             reply.integer(request.host.map().map_or(0, |map| map.feature_level.0));
+        }
+        ("cluster", addrs) if addrs.len() <= ADDRESSES_MAX => {
+            let members = request.host.map().ok_or(NO_MAP)?.members.values();
+            let known = BTreeSet::from_iter(members.map(|it| it.profile.client_addr));
+            reply.array(addrs.len());
+            for addr in addrs {
+                let addr = str::from_utf8(addr).ok().and_then(|it| it.parse().ok());
+                reply.integer(u8::from(known.contains(&addr.ok_or(SYNTAX)?)));
+            }
         }
         ("role", []) => reply.optional(session.role.map(|role| role.name().as_bytes())),
         ("getname", []) => reply.optional(Some(&session.name[..]).filter(|name| !name.is_empty())),

@@ -92,6 +92,28 @@ async fn nothing_is_asked_of_another_cluster() {
     assert_eq!(client.nodes()[0], our_node);
 }
 
+#[tokio::test]
+async fn the_only_seed_that_answers_is_believed_only_if_it_knows_the_others() {
+    let (mut ours, theirs) = (start(), start());
+    let (our_nodes, their_node) = (
+        ours.cluster.client_addrs(),
+        theirs.cluster.client_addrs()[0],
+    );
+    ours.cluster.kill(&["node-0"]).unwrap();
+    let connect = async |other, seconds| {
+        let options = Options {
+            timeout: Duration::from_secs(seconds),
+            ..Options::default()
+        };
+        Client::connect(&[our_nodes[0], other], options).await
+    };
+    assert!(
+        connect(their_node, 2).await.is_err(),
+        "it has joined another cluster"
+    );
+    connect(our_nodes[1], 60).await.unwrap();
+}
+
 #[test]
 fn status_fails_while_too_few_machines_take_writes() {
     let mut fixture = start();
