@@ -33,6 +33,7 @@ mod heads;
 mod housekeeping;
 mod inventory;
 mod journal;
+mod lapses;
 mod membership;
 mod pace;
 mod replicas;
