@@ -333,6 +333,7 @@ impl Active {
             self.renew_reserve(turn);
             let movers = self.source_drops.propose(&mut self.store);
             self.balancer.moves_end(movers, self.store.draft());
+            self.detector.review_copies(self.store.committed());
             duty::note_disks(&self.detector, &mut self.store);
             clocks::record_step(&self.detector, &mut self.store);
             expiry_watermark::advance(&self.detector, &mut self.store);

@@ -9,7 +9,7 @@ use scatterback_port::{ClientStats, CommandLatency};
 use scatterback_protocol::admin::Figures;
 use scatterback_protocol::halves::{BackupStatus, DiskStats};
 use scatterback_protocol::health::Health;
-use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::pulse::Loss;
 use scatterback_protocol::room::SLOTS_REPORTED;
 use scatterback_protocol::{Build, Time};
@@ -20,11 +20,31 @@ pub struct Report {
     pub figures: Option<Figures>,
     pub usage: Option<Usage>,
     pub is_stopping: bool,
+    /// All data in the cluster has had its copies, at some time since this node last became a backup.
+    pub has_seen_all_copied: bool,
     /// How far the wall clock is ahead of the cluster's time. 0 while they agree.
     pub clock_ahead_ms: i64,
     pub disk: DiskStats,
     pub clients: ClientStats,
     pub latencies: Vec<(&'static Command, CommandLatency)>,
+}
+
+/// Whether the cluster has made up for the node's last absence, so that another node may go.
+#[derive(Default)]
+pub struct Repairs {
+    /// A version of the map from after its return.
+    returned_by: Option<u64>,
+    pub are_done: bool,
+}
+
+impl Repairs {
+    /// A coordinator has sent these two versions of the map. `me` is the node's entry, while it is up.
+    pub fn hear(&mut self, me: Option<&Member>, present: u64, copied_as_of: u64) {
+        match me.is_some_and(|it| it.up && !it.is_disk_failed) {
+            true => self.are_done |= copied_as_of >= *self.returned_by.get_or_insert(present),
+            false => *self = Repairs::default(),
+        }
+    }
 }
 
 /// What the figures of a node that has joined are taken from.
@@ -56,6 +76,8 @@ impl Sources<'_> {
                 inherited_bytes += bytes;
             }
         }
+        let own = self.master.health(now);
+        let is_short = self.master.figures(self.map).segments_short > 0;
         Health {
             is_disk_low: self.backup.disk.is_disk_low,
             is_disk_failed: self.backup.disk.is_disk_failed,
@@ -71,11 +93,11 @@ impl Sources<'_> {
             largest_slots,
             inherited_bytes,
             loss: self.loss,
-            has_short_segments: self.loss > Loss(0)
-                && self.master.figures(self.map).segments_short > 0,
+            has_short_segments: self.loss > Loss(0) && is_short,
+            is_copied: own.takes_writes && !is_short,
             is_walked: self.is_walked,
             is_out_of_memory: self.is_out_of_memory,
-            ..self.master.health(now)
+            ..own
         }
     }
 

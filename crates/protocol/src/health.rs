@@ -99,6 +99,9 @@ pub struct Health {
     /// It has slots of its earlier log in memory, and is asking for them.
     #[cbor(n(40), default)]
     pub has_dormant_slots: bool,
+    /// It takes writes, and none of its segments lacks a copy.
+    #[cbor(n(33), default)]
+    pub is_copied: bool,
 }
 
 impl Health {

@@ -162,6 +162,9 @@ pub enum ToNode {
         heard_inquiry: InquiryId,
         #[n(11)]
         heirs: Option<Box<Heirs>>,
+        /// No segment lacked a copy when all masters had at least this version of the map.
+        #[cbor(n(12), default)]
+        copied_as_of: u64,
     },
     /// The coordinator cannot reach this peer, and wants this node to probe it.
     #[n(2)]

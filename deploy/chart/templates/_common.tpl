@@ -105,7 +105,6 @@ env:
 {{/* It takes the port for metrics. */}}
 {{- define "scatterback.probes" -}}
 ports: [{name: metrics, containerPort: {{ . }}}]
-readinessProbe: {httpGet: {path: /ready, port: {{ . }}}, periodSeconds: 2, timeoutSeconds: 3}
 # The cluster notices a hung process by itself, so the restart need not be quick.
 livenessProbe: {httpGet: {path: /health, port: {{ . }}}, periodSeconds: 10, timeoutSeconds: 5, failureThreshold: 12}
 {{- end }}

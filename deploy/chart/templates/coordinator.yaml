@@ -20,3 +20,4 @@
           resources: {requests: {cpu: 500m, memory: 512Mi}}
           volumeMounts: [{name: secrets, mountPath: /run/scatterback, readOnly: true}]
           {{- include "scatterback.probes" 7301 | nindent 10 }}
+          readinessProbe: {httpGet: {path: /ready, port: 7301}, periodSeconds: 2, timeoutSeconds: 3}

@@ -39,3 +39,5 @@
             - {name: data, mountPath: /var/lib/scatterback}
             - {name: notes, mountPath: /dev/shm}
           {{- include "scatterback.probes" 7300 | nindent 10 }}
+          # The budget lets no other node go until the copies that this one took with it are back.
+          readinessProbe: {httpGet: {path: /copied, port: 7300}, periodSeconds: 2, timeoutSeconds: 3}

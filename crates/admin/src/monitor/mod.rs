@@ -20,6 +20,11 @@ pub trait Snapshot: Send + 'static {
 
     /// Whether it is doing its whole job, and if not, why.
     fn readiness(&self) -> Result<(), &'static str>;
+
+    /// Whether the cluster is still making up for its last absence.
+    fn awaits_copies(&self) -> bool {
+        false
+    }
 }
 
 /// Answers HTTP requests for ever. `take_snapshot` returns None if the serving thread is stuck.
@@ -33,7 +38,9 @@ pub fn serve<S: Snapshot>(
     let answer = move |request: &Request| {
         answer(&request.path, &take_snapshot, &expiry)
             .or_else(|| Some(site.as_ref()?.answer_on_loopback(request)))
-            .unwrap_or_else(|| Response::text(NOT_FOUND, "try /metrics, /health or /ready"))
+            .unwrap_or_else(|| {
+                Response::text(NOT_FOUND, "try /metrics, /health, /ready or /copied")
+            })
     };
     http::serve(listener, None, answer);
 }
@@ -45,7 +52,10 @@ fn answer<S: Snapshot>(
 ) -> Option<Response> {
     let answer: &dyn Fn(S) -> Response = match path {
         "/health" => &|_| Response::text(OK, "running"),
-        "/ready" => &|snapshot| match snapshot.readiness() {
+        "/ready" | "/copied" => &|snapshot| match snapshot.readiness() {
+            Ok(()) if path == "/copied" && snapshot.awaits_copies() => {
+                Response::text(UNAVAILABLE, "some data in the cluster still lacks a copy")
+            }
             Ok(()) => Response::text(OK, "ready"),
             Err(why) => Response::text(UNAVAILABLE, why),
         },

@@ -51,6 +51,10 @@ impl Snapshot for Report {
         metrics.gauge("node_hottest_slot_request_rate", hottest, "Requests a second to its busiest slot");
     }
 
+    fn awaits_copies(&self) -> bool {
+        !self.has_seen_all_copied
+    }
+
     /// Slots that it is taking over do not count against it: it serves its others meanwhile.
     fn readiness(&self) -> Result<(), &'static str> {
         match self.figures {

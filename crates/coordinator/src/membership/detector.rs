@@ -13,8 +13,10 @@ use crate::store::State;
 use crate::{Ticks, Turn};
 use bytes::Bytes;
 use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::admin::Figures;
 use scatterback_protocol::health::Health;
+use scatterback_protocol::map::Assignment;
 use scatterback_protocol::map::Member;
 use scatterback_protocol::message::{ToNode, decode};
 use scatterback_protocol::{Addr, LogId, NodeId, Timing};
@@ -41,6 +43,8 @@ pub struct Detector {
     reserve: Option<Reserve>,
     /// Each ping also tells its node whether the store answers.
     can_record: bool,
+    /// And when all data last had its copies.
+    copied_as_of: u64,
     pub walks: Walks,
 }
 
@@ -84,12 +88,37 @@ impl Detector {
             slow_answers: BTreeMap::new(),
             reserve: None,
             can_record: true,
+            copied_as_of: 0,
             walks: Walks::default(),
         }
     }
 
     pub fn set_reserve(&mut self, reserve: Reserve) {
         self.reserve = Some(reserve);
+    }
+
+    /// Notes whether all data has its copies. No master speaks for a dead log, so none may be needed.
+    pub fn review_copies(&mut self, state: &State) {
+        let map = &state.map;
+        let as_of = map.up().map(|member| {
+            // A node of release 0.4.0 does not say.
+            let can_say = member
+                .profile
+                .feature_levels
+                .contains(FeatureLevel::RELEASE_0_5);
+            let health = self.health(member.id).filter(|it| it.is_copied || !can_say);
+            health.map_or(0, |it| it.map_version)
+        });
+        let as_of = as_of.min().unwrap_or(0);
+        if as_of > self.copied_as_of {
+            let living = BTreeSet::from_iter(map.up().map(|it| it.log));
+            let is_living = |it: &Assignment| {
+                living.contains(&it.log) && it.sources.iter().all(|it| living.contains(&it.log))
+            };
+            if map.assignments().all(is_living) {
+                self.copied_as_of = as_of;
+            }
+        }
     }
 
     pub fn set_can_record(&mut self, can_record: bool) {
@@ -439,6 +468,7 @@ impl Detector {
             inquiry: None,
             heard_inquiry: Default::default(),
             heirs: Some(Box::new(heirs)),
+            copied_as_of: self.copied_as_of,
         };
         turn.out
             .send(state.map.members[&node].profile.peer_addr, ping);
@@ -508,6 +538,7 @@ fn ping_the_dead(state: &State, turn: &mut Turn) {
             inquiry: None,
             heard_inquiry: Default::default(),
             heirs: true.then(Box::default),
+            copied_as_of: 0,
         };
         turn.out.send(dead.profile.peer_addr, ping);
     }

@@ -475,6 +475,7 @@ fn ping(
         grown_bytes_max: None,
         walked_since: None,
         heirs: Some(Box::default()),
+        copied_as_of: 0,
         can_tell_time: true,
         fence: fence.cloned().map(Box::new),
         can_record: false,

@@ -832,6 +832,7 @@ impl Move {
             walked_since: None,
             can_tell_time: true,
             heirs: Some(Box::default()),
+            copied_as_of: 0,
             fence: None,
             inquiry: None,
             heard_inquiry: *news.message.heard_inquiry().expect("it is a map"),
