@@ -136,6 +136,17 @@ def start(what, some):
     eventually(f"all probes pass after {what}", lambda: all(it.passes_probes() for it in pods if it.ip))
 
 
+def check_rendering():
+    Path("numbers.yaml").write_text("{node: {memory: 4294967296, disk: 51539607552}, image: {tag: 20270109}}")
+    rendered = run("helm", "template", "kv", DEPLOY / "chart", "--values=numbers.yaml", "--set-json", APPLICATION)
+    assert "--memory=4294967296" in rendered and not re.search(r"\de\+\d", rendered), "a number has an exponent"
+    assert "$(POD_IP):" not in rendered, "an address of IPv6 would lack its brackets"
+    sets = [it["spec"] for it in yaml.safe_load_all(rendered) if it["kind"] == "StatefulSet"]
+    assert [it.get("updateStrategy", {}).get("type") for it in sets] == ["OnDelete"] * 3, "a rollout ignores the budget"
+    containers = {it["name"]: it for each in sets for it in each["template"]["spec"]["containers"]}
+    assert containers["node"]["readinessProbe"]["httpGet"]["path"] == "/copied", "the budget outruns the repair"
+
+
 def check():
     named = {pod.name.removeprefix("kv-"): pod for pod in pods}
     password, rounds = Path("passwords/game").read_text().strip(), itertools.count()
@@ -182,6 +193,7 @@ def main():
     os.environ["PATH"] = f"{Path(sys.argv[1]).resolve().parent}:{DEPLOY}:{os.environ['PATH']}"
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home:
         os.chdir(home)
+        check_rendering()
         run("mount", "--mkdir", "-t", "tmpfs", "none", "memory")
         Path("hosts").touch()
         run("mount", "--bind", "hosts", "/etc/hosts")

@@ -151,7 +151,18 @@ impl FromStr for Host {
             (!name.is_empty() && name.bytes().all(is_fit))
                 .then(|| Host::Name(intern(format!("{}:{port}", name.to_ascii_lowercase()))))
         };
-        (text.parse().ok().map(Host::Address).or_else(name)).ok_or("expected HOST:PORT".into())
+        // A template that is to serve both families puts brackets around any address.
+        let bracketed = || {
+            let (ip, port) = text.strip_prefix('[')?.split_once("]:")?;
+            Some(SocketAddr::new(ip.parse().ok()?, port.parse().ok()?))
+        };
+        (text
+            .parse()
+            .ok()
+            .or_else(bracketed)
+            .map(Host::Address)
+            .or_else(name))
+        .ok_or("expected HOST:PORT".into())
     }
 }
 
@@ -179,6 +190,7 @@ mod tests {
         let parse = |text: &str| text.parse::<Host>().map(|it| it.to_string());
         assert_eq!(parse(" KV1.test:07000\r").unwrap(), "kv1.test:7000");
         assert_eq!(parse("[::1]:1").unwrap(), "[::1]:1");
+        assert_eq!(parse("[10.0.0.1]:1").unwrap(), "10.0.0.1:1");
         for text in ["kv1", ":1", "kv1:70000", "a/b:1", "a b:1", "http://a:1"] {
             assert!(parse(text).is_err(), "{text}");
         }

@@ -10,6 +10,9 @@
 {app.kubernetes.io/name: scatterback, app.kubernetes.io/instance: {{ (first .).Release.Name | quote }}, app.kubernetes.io/component: {{ last . }}}
 {{- end }}
 
+{{/* It takes a value. Helm reads a number in a file as a float, and would print a large one with an exponent. */}}
+{{- define "scatterback.text" }}{{ if kindIs "float64" . }}{{ toJson . }}{{ else }}{{ . }}{{ end }}{{ end }}
+
 {{/* A pod's host name. The list also has its number. */}}
 {{- define "scatterback.host" -}}
 {{ include "scatterback.name" (initial .) }}-{{ last . }}.{{ include "scatterback.domain" (initial .) }}
@@ -49,14 +52,15 @@ spec:
   serviceName: {{ $name }}
   replicas: {{ get (dict "node" $values.node.count "coordinator" 3 "store" 5) (last .) }}
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # A rolling update ignores the budget, and would take a pod while another is down. The script `roll` evicts them.
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
   selector: {matchLabels: {{ $labels }}}
   {{- with get (dict "node" $values.node.disk "store" "4Gi") (last .) }}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:
         accessModes: [ReadWriteOnce]
-        resources: {requests: {storage: {{ . | quote }}}}
+        resources: {requests: {storage: {{ include "scatterback.text" . | quote }}}}
         {{- with $values.storageClass }}
         storageClassName: {{ . | quote }}
         {{- end }}
@@ -89,7 +93,7 @@ spec:
 {{- define "scatterback.container" -}}
 {{- $root := first . -}}
 name: {{ last . }}
-image: {{ printf "%s:%v" $root.Values.image.repository ($root.Values.image.tag | default $root.Chart.AppVersion) | quote }}
+image: {{ printf "%s:%s" $root.Values.image.repository ($root.Values.image.tag | default $root.Chart.AppVersion | include "scatterback.text") | quote }}
 securityContext:
   runAsUser: 10001
   runAsNonRoot: true

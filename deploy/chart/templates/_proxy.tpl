@@ -10,7 +10,7 @@ args:
   - --ca-file=/run/scatterback/client-ca.pem
   - {{ print "--user=" .Values.proxy.user | quote }}
   - {{ print "--password-file=/run/scatterback/" .Values.proxy.user | quote }}
-  - --metrics-addr=$(POD_IP):7302
+  - --metrics-addr=[$(POD_IP)]:7302
   - --public-metrics
   {{- range .Values.proxy.flags }}
   - {{ quote . }}

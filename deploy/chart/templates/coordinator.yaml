@@ -7,8 +7,8 @@
           args:
             - coordinator
             - --name=$(POD_NAME)
-            - --peer-addr=$(POD_IP):7200
-            - --metrics-addr=$(POD_IP):7301
+            - --peer-addr=[$(POD_IP)]:7200
+            - --metrics-addr=[$(POD_IP)]:7301
             - --public-metrics
             - --initial-nodes={{ .Values.node.count }}
             {{- range until 5 }}

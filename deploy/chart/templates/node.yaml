@@ -18,22 +18,22 @@
           args:
             - node
             - --name=$(POD_NAME)
-            - --peer-addr=$(POD_IP):7100
-            - --client-addr=$(POD_IP):7000
-            - --metrics-addr=$(POD_IP):7300
+            - --peer-addr=[$(POD_IP)]:7100
+            - --client-addr=[$(POD_IP)]:7000
+            - --metrics-addr=[$(POD_IP)]:7300
             - --public-metrics
             - --coordinators={{ include "scatterback.coordinators" . }}
             # The path names its notes in /dev/shm, which the nodes of other clusters may share.
             - --data-dir=/var/lib/scatterback/{{ .Release.Namespace }}.$(POD_NAME)
-            - --memory={{ .Values.node.memory }}
+            - --memory={{ include "scatterback.text" .Values.node.memory }}
             - --tls-dir=/run/scatterback
             - --users-file=/run/scatterback/users.toml
             {{- range .Values.node.flags }}
             - {{ quote . }}
             {{- end }}
           resources:
-            requests: {cpu: {{ quote .Values.node.cpu }}, memory: {{ quote .Values.node.containerMemory }}}
-            limits: {memory: {{ quote .Values.node.containerMemory }}}
+            requests: {cpu: {{ quote .Values.node.cpu }}, memory: {{ include "scatterback.text" .Values.node.containerMemory | quote }}}
+            limits: {memory: {{ include "scatterback.text" .Values.node.containerMemory | quote }}}
           volumeMounts:
             - {name: secrets, mountPath: /run/scatterback, readOnly: true}
             - {name: data, mountPath: /var/lib/scatterback}

@@ -14,7 +14,8 @@
             - {{ quote . }}
             {{- end }}
             - --
-            - --listen-metrics-urls=http://$(POD_IP):2381
+            # For etcd, this means the addresses of both families.
+            - --listen-metrics-urls=http://0.0.0.0:2381
           resources: {requests: {cpu: 250m, memory: 512Mi}}
           volumeMounts:
             - {name: secrets, mountPath: /run/scatterback, readOnly: true}
