@@ -96,6 +96,11 @@ impl Place {
         self.feature_levels
     }
 
+    /// What the monitoring port shows, if a node runs here.
+    pub fn report(&mut self, now: Time) -> Option<scatterback_node::Report> {
+        self.process.as_mut()?.report(now)
+    }
+
     pub fn wall_ms(&self, now: Time) -> u64 {
         self.wall_origin_ms + now.0 / 1_000_000
     }

@@ -88,7 +88,8 @@ fn the_step_is_followed_once_an_operator_vouches_for_its_time() {
                 world.run_for(SECOND * 4);
                 assert_eq!(clock_status(world).may_need_word(), is_held);
             }
-            world.workload.lifetimes.note_clock_error(HOUR_MS);
+            // This excuses the early expiry.
+            world.set_wall_clock(world.processes[0].machine, HOUR_MS);
             assert!(!exists(world, key), "it has not expired");
             assert_eq!(world.observer.map.clock_step_ms, None);
         });

@@ -2,10 +2,11 @@
 
 use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
 use scatterback_protocol::admin::Figures;
+use scatterback_protocol::message::{Message, ToBackup};
 use scatterback_sim::clients::KeyKind;
 use scatterback_sim::world::Id;
 use scatterback_sim::world::disk::DiskTrouble::{self, Dead, Hung, Slow};
-use scatterback_sim::world::network::peer_addr;
+use scatterback_sim::world::network::{Fate, peer_addr};
 use scatterback_sim::{Promise, Setup, World};
 use std::time::Duration;
 
@@ -267,5 +268,36 @@ fn a_disk_that_can_write_but_not_read_stays_failed() {
         assert!(world.run_until(SECOND * 30, |world| is_failed(world, 0)));
         let returns = world.run_until(SECOND * 30, |world| !is_failed(world, 0));
         assert!(!returns, "it counts as a copy again");
+    });
+}
+
+/// The chart's budget lets the next machine go once this one passes its probe.
+#[test]
+fn a_node_with_a_new_disk_passes_its_probe_only_once_the_copies_are_back() {
+    play_with(patient, |world| {
+        let node = world.subject().backups[0];
+        let passes = |world: &mut World| {
+            let report = world.processes[node].report(world.now);
+            report.is_some_and(|it| it.has_seen_all_copied)
+        };
+        world.run_for(SECOND * 3);
+        assert!(passes(world));
+        world.obstruct(Fate::Lost, FOREVER, |it| {
+            matches!(it.message, Message::Backup(ToBackup::Copy(_)))
+        });
+        if world.setup.seed % 2 == 0 {
+            world.stop(node);
+            world.run_for(SECOND * 5);
+        }
+        world.wipe(node);
+        world.start(node);
+        for _ in 0..100 {
+            world.run_for(SECOND / 5);
+            assert!(!passes(world), "the next machine may go too soon");
+        }
+        world.end_faults();
+        world.operator().demand_recovery(false);
+        world.run_for(SECOND * 3);
+        assert!(passes(world));
     });
 }
