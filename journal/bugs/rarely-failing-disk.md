@@ -1,0 +1,18 @@
+# A disk that failed one sync in a hundred counted as a copy
+
+**State:** fixed.
+
+**Found by** the tests of [an earlier fix](flaky-disk-counts.md), which left it open (K18, W26).
+
+**How it showed.** Over an hour, such a disk was never declared failed.
+
+**The cause.** Only probes were counted, and 64 good ones wiped the record. A failed sync of real data merely led to a probe, which nearly always passed.
+
+**The fix.** Each failed sync of any job is a *lapse*. Eight are a failure, and the record is wiped only after an hour without one. The disk counts again after a run of good syncs that is eight times as long as its median run between lapses, and the next lapse puts it out again.
+Failures with no success between them are one lapse, so a brief outage is not punished for long. So are those of one file that never syncs.
+
+A fixed number of good probes would not do: a disk that fails one in a hundred passes 64 of them about half of the time, and would keep coming and going.
+
+**The cost.** After it has mended, that disk stays out for 11 minutes, and one that failed more rarely for up to an hour. A restart of its node wipes the record. Each job with a sync costs one small allocation.
+
+**The tests** are `a_disk_that_fails_one_sync_in_a_hundred_counts_only_once_it_has_mended`, which was the expected failure, and `rare_failures_of_other_jobs_syncs_condemn_the_disk_unless_one_bad_file_has_them_all`.
