@@ -58,11 +58,12 @@ pub fn record_step(detector: &Detector, store: &mut Store) {
         .partition(|it| it.clock_ahead_ms > 0);
     let machines = machine_count(map);
     // Half of the machines can set the time after a restart.
+    let least_ms =
+        (ahead.iter().map(|it| it.wall_ms).min()).filter(|_| ahead.len() * 2 >= machines);
     let step_ms = match map.clock_step_ms {
-        None if ahead.len() * 2 >= machines => (ahead
-            .iter()
-            .map(|it| it.wall_ms.saturating_sub(TOLERANCE_MS)))
-        .min(),
+        recorded if let Some(ms) = least_ms.filter(|&ms| recorded.is_none_or(|it| ms < it)) => {
+            Some(ms.saturating_sub(TOLERANCE_MS))
+        }
         Some(_) if is_most(others.len(), machines) => None,
         _ => return,
     };

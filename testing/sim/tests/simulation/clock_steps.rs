@@ -50,6 +50,10 @@ fn a_step_of_most_clocks_changes_no_lifetime() {
 }
 
 fn restart_after_a_step(world: &mut World, survivors: usize) -> usize {
+    if world.setup.seed % 2 == 1 {
+        world.nodes().for_each(|it| stray(world, it, 2 * HOUR_MS));
+        world.run_for(SECOND * 3);
+    }
     let key = step(world, 0);
     (world.everyone().skip(survivors)).for_each(|id| world.kill(id));
     world.everyone().for_each(|id| world.start(id));
