@@ -62,7 +62,6 @@ mod pushed_map;
 mod reply;
 mod request;
 mod retry;
-mod stamps;
 mod survey;
 mod watch;
 
@@ -83,7 +82,6 @@ pub mod routing {
     pub use crate::retry::{
         Departures, Losses, Redirection, Retries, Retry, error_of, is_lasting, pause,
     };
-    pub use crate::stamps::{Stamps, boot_id};
     pub use crate::survey::survey_seeds;
 
     /// The map, as a node pushes it.

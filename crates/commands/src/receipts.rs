@@ -30,7 +30,7 @@ const REPLIES_MAX: usize = 512;
 const OVERHEAD_BYTES: usize = 42;
 const REPLY_OVERHEAD_BYTES: usize = 14;
 /// The saved reply of a request that was settled before it had run.
-const GIVEN_UP: &[u8] = b"-ERR this request was given up before it had run\r\n";
+pub const GIVEN_UP: &[u8] = b"-ERR this request was given up before it had run\r\n";
 /// A request that runs this long after it was first sent has that time noted in its receipt.
 const LATE_MS: u64 = 10_000;
 /// No reply begins with this. In a receipt, it is followed by the number of the reply's parts.
@@ -109,7 +109,7 @@ pub fn run_once<'a, 'log>(
     body: impl FnOnce(&mut Call<'a, 'log>) -> Outcome,
 ) -> Outcome {
     let Some(id) = id else { return body(call) };
-    call.first_sent_ms = Some(id.sent_ms);
+    (call.first_sent_ms, call.is_settling) = (Some(id.sent_ms), id.is_settling);
     if call.names_no_key {
         call.script_seed = Some(id.seed());
     }
