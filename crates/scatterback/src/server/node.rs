@@ -170,7 +170,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     );
     let profile = Profile {
         name: common.name(),
-        boot_id: scatterback_client::routing::boot_id().filter(|_| flags.machine.is_none()),
+        boot_id: boot_id().filter(|_| flags.machine.is_none()),
         machine: flags.machine.unwrap_or_else(hostname),
         peer_addr: common.public_peer_addr()?,
         client_addr: public_addr(
