@@ -505,7 +505,7 @@ fn right_machines_crash(world: &mut World, error_ms: i64) {
     expect_its_whole_life_and_no_more(world, key);
 }
 
-pub fn right_machines_crash_beside_fast_ones(world: &mut World) {
+fn right_machines_crash_beside_fast_ones(world: &mut World) {
     world.nodes().skip(7).for_each(|node| retire(world, node));
     right_machines_crash(world, 2 * HOUR_MS);
 }
@@ -712,8 +712,16 @@ fn only_wrong_clocks_are_left(world: &mut World, error_ms: i64) -> usize {
     key
 }
 
+pub fn fast_clocks_are_alone_after_a_restart(world: &mut World) {
+    let key = only_wrong_clocks_are_left(world, 2 * HOUR_MS);
+    world.run_for(SECOND * 20);
+    (0..4).for_each(|node| drop(world.try_get_at(node, key)));
+    world.check_history();
+}
+
 #[test]
 fn a_minority_of_clocks_expires_nothing_however_long_it_is_alone() {
+    play_with(setup, fast_clocks_are_alone_after_a_restart);
     for error_ms in EITHER_WAY_MS {
         play_with(setup, |world| {
             let key = only_wrong_clocks_are_left(world, error_ms);

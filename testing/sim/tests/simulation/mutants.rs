@@ -92,7 +92,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         ExpiryWithoutWrite => races::key_expires_and_its_next_master_has_a_slower_clock,
         IgnoreExpiryWatermark => races::key_expires_while_writes_are_refused_and_the_clocks_go_back,
         LowerExpiryWatermarkAtOnce => clocks::watermark_runs_into_the_future,
-        CountOnlyClocksThatAreUp => clocks::right_machines_crash_beside_fast_ones,
+        CountOnlyClocksThatAreUp => clocks::fast_clocks_are_alone_after_a_restart,
         IgnoreLaterTime => clocks::master_is_paused_unawares_and_not_missed,
         IgnoreSplitTime => clocks::fast_clocks_creep_while_right_machines_are_down,
         DeadlineUnconfirmed => clocks::master_wakes_to_a_write_with_a_lifetime,
