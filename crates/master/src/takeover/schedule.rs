@@ -134,6 +134,17 @@ impl Schedule {
         fresh.map(|request| self.items[request.item].bytes).sum()
     }
 
+    pub fn last_answer(&self) -> Time {
+        self.last_answer
+    }
+
+    /// The holders of each segment that was asked for by then, and has not come.
+    pub fn awaited_since(&self, then: Time) -> impl Iterator<Item = &[usize]> {
+        let requests = self.backups.iter().flat_map(|it| &it.requests);
+        let old = requests.filter(move |it| it.first_sent <= then);
+        old.map(|it| &self.items[it.item].holders[..])
+    }
+
     pub fn answered(&mut self, segment: usize, backup: usize, now: Time) {
         self.last_answer = now;
         if let Some(request) = self.request(segment, backup) {
