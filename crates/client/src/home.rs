@@ -83,6 +83,11 @@ impl Home {
         self.known().level >= FeatureLevel::RELEASE_0_4.0.into()
     }
 
+    /// Whether its nodes know the stamps of writes that yield.
+    pub fn has_yielding_writes(&self) -> bool {
+        self.known().level >= FeatureLevel::RELEASE_0_5.0.into()
+    }
+
     /// Whether all the nodes that it has met had no map yet, and so could not tell the level.
     pub fn lacks_level(&self) -> bool {
         self.is_scatterback() && self.known().level == 0

@@ -541,7 +541,9 @@ impl<'a> Request<'a> {
         }
         if written.conflicts(stamp) && !Mutant::RunLateWrites.is_on() {
             written.keep_for_repeat(stamp, now);
-        } else if stamp.until >= self.host.inherited_until() || Mutant::IgnoreEarlierOwner.is_on() {
+        } else if !stamp.is_from_before(self.host.inherited_until())
+            || Mutant::IgnoreEarlierOwner.is_on()
+        {
             return Ok(());
         }
         Err(match self.standing.is_forwarded {

@@ -7,13 +7,16 @@
 //!
 //! On a hot key, every repeat of a late write would be late again. So its keys are then kept for it, and
 //! the writes that are sent later wait. Earlier ones need not, since its client was still there after them.
+//!
+//! A write that yields is late only for another sender's, and not if both can stand: a count is not dropped
+//! for another count, nor a field for another field.
 
 use crate::arguments::{Args, Keyword};
 use crate::table::Command;
 use foldhash::fast::FixedState;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{GRACE, Stamp};
+use scatterback_protocol::late::{GRACE, Stamp, sender_of};
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash};
 use std::ops::Range;
@@ -25,14 +28,16 @@ const OVERWRITTEN: u64 = 1;
 /// Whatever a sender claims, a reading of the clock still fits a reply.
 const LOST_NS_MAX: u64 = 1 << 60;
 
-/// The keys and the members that a job has named.
-pub struct Named([Vec<u64>; 2]);
+/// The keys and the members that a job has named, and whether it may undo any write to those keys.
+pub struct Named([Vec<u64>; 2], bool);
 
 #[derive(Default)]
 pub struct Written {
     keys: Ring,
-    /// The fields and members that were overwritten. However many they are, they make no write late.
+    /// The fields and members that were written by name.
     members: Ring,
+    /// The running request does more than add to its keys, and write members by name.
+    may_undo_any: bool,
     /// Any key may have been written before this.
     flushed_until: Time,
     /// For each key, the late writes for whose repeats it is kept, the oldest first.
@@ -54,6 +59,8 @@ struct Ring {
     /// How many entries have left it, all of them from before `known_since`.
     dropped: usize,
     known_since: Time,
+    /// Who made those, and when they ran.
+    forgotten: Writers,
     index: foldhash::HashMap<u64, Writers>,
     /// The entries that the index covers, counted from the first that there ever was.
     indexed: Range<usize>,
@@ -67,10 +74,11 @@ struct Entry {
     sent_by: Time,
 }
 
-/// The last write of a key, and the time of the last by anyone else.
+/// The last write of a key, and the time of the last by anyone else and by another sender.
 struct Writers {
     last: (u64, Time),
     other: Option<Time>,
+    other_sender: Option<Time>,
 }
 
 struct Keeper {
@@ -159,37 +167,64 @@ impl Written {
     pub fn begin_request(&mut self) {
         self.keys.named.clear();
         self.members.named.clear();
-        self.sent_by = None;
+        (self.sent_by, self.may_undo_any) = (None, false);
     }
 
     #[inline]
     pub fn name(&mut self, key: &[u8], is_overwritten: bool) {
         self.keys.named.push(hash(key) | u64::from(is_overwritten));
+        self.may_undo_any = true;
     }
 
     /// For a write command that has run.
     #[inline]
     pub fn name_all(&mut self, command: &Command, args: Args, overwrites: Option<Overwrites>) {
-        let of_keys = overwrites.is_some_and(|it| !it.of_members);
-        (command.keys_in(args)).for_each(|key| self.name(key, of_keys));
-        if let Some(it) = overwrites.filter(|it| it.of_members) {
+        let Some(it) = overwrites else {
+            return self.name_changed(command, args);
+        };
+        let keys = command.keys_in(args).map(hash);
+        if it.of_members {
             let (key, members) = (hash(args[1]), args[2 + it.name..].iter().step_by(it.stride));
-            (self.members.named).extend(members.map(|member| hash((key, member))));
+            (self.members.named).extend(members.map(|member| hash((key, member)) | OVERWRITTEN));
+            self.keys.named.extend(keys);
+        } else {
+            self.keys.named.extend(keys.map(|key| key | OVERWRITTEN));
+            self.may_undo_any = true;
         }
+    }
+
+    /// The same for any command but a plain overwrite.
+    fn name_changed(&mut self, command: &Command, args: Args) {
+        let is_condition =
+            |word: &&[u8]| matches!(Keyword::new(word).as_str(), "nx" | "xx" | "ifeq");
+        let mut flag = 0;
+        match command.name().as_str() {
+            "incr" | "incrby" | "incrbyfloat" | "decr" | "decrby" | "append" | "lpush"
+            | "rpush" | "lpushx" | "rpushx" | "xadd" | "pfadd" => {}
+            "hincrby" | "hincrbyfloat" => self.members.named.push(hash((hash(args[1]), args[2]))),
+            "zincrby" => self.members.named.push(hash((hash(args[1]), args[3]))),
+            "set" if args[3..].iter().any(is_condition) => self.may_undo_any = true,
+            "set" | "getset" | "getdel" => (self.may_undo_any, flag) = (true, OVERWRITTEN),
+            // A script's commands speak for themselves.
+            _ => self.may_undo_any |= !command.is_script(),
+        }
+        (self.keys.named).extend(command.keys_in(args).map(|key| hash(key) | flag));
     }
 
     /// For a job or a trade, which takes effect later. A script may name one a million times.
     pub fn take_named(&mut self) -> Named {
-        Named([&mut self.keys, &mut self.members].map(|ring| {
+        let named = [&mut self.keys, &mut self.members].map(|ring| {
             let mut named = std::mem::take(&mut ring.named);
             named.sort_unstable();
             named.dedup();
             named
-        }))
+        });
+        Named(named, self.may_undo_any)
     }
 
     /// The running request names all that its job has.
-    pub fn adopt_named(&mut self, Named([keys, members]): &Named) {
+    pub fn adopt_named(&mut self, Named([keys, members], may_undo_any): &Named) {
+        self.may_undo_any |= may_undo_any;
         self.keys.named.extend_from_slice(keys);
         // More would only pass through the ring.
         (self.members.named).extend(members.iter().take(ENTRIES_MAX));
@@ -230,21 +265,39 @@ impl Written {
         self.has_forgotten(time) || self.keys.entries.back().is_some_and(|it| it.ran_at >= time)
     }
 
-    /// Whether another writer may have written a key of the running request since its stamp.
+    /// Whether the running request could undo a write that this node has run since its stamp.
     pub fn conflicts(&mut self, stamp: Stamp) -> bool {
-        if self.has_forgotten(stamp.until) {
-            return true;
+        self.conflicts_if(self.may_undo_any, stamp)
+    }
+
+    /// The same, or one that the slot's earlier owner has run by that time.
+    pub fn is_late(&mut self, stamp: Stamp, inherited_until: Time) -> bool {
+        self.conflicts(stamp) || stamp.is_from_before(inherited_until)
+    }
+
+    /// Whether it is late even if it only adds to its keys.
+    pub fn is_addition_late(&mut self, stamp: Stamp, inherited_until: Time) -> bool {
+        self.conflicts_if(false, stamp) || stamp.is_from_before(inherited_until)
+    }
+
+    fn conflicts_if(&mut self, may_undo_any: bool, stamp: Stamp) -> bool {
+        if stamp.yields.is_none() {
+            return self.has_forgotten(stamp.until) || self.keys.has_rival(|_| true, stamp);
         }
-        self.keys.index_since(stamp.until);
-        let both = |key: &u64| [key & !OVERWRITTEN, key | OVERWRITTEN];
-        (self.keys.named.iter().flat_map(both)).any(|key| self.keys.has_other_writer(key, stamp))
+        let is_late = |ring: &mut Ring, undoes: &dyn Fn(u64) -> bool| {
+            let forgotten = ring.forgotten.last_rival(stamp).unwrap_or_default();
+            !ring.named.is_empty()
+                && (stamp.is_from_before(forgotten) || ring.has_rival(undoes, stamp))
+        };
+        is_late(&mut self.keys, &|_| may_undo_any)
+            || is_late(&mut self.members, &|member| member & OVERWRITTEN != 0)
     }
 
     /// The running request is late. If it is a repeat that became so on its way, its keys are kept for the
     /// next. That lasts longer the longer it has waited, so a slow sender gets its turn too.
     pub fn keep_for_repeat(&mut self, stamp: Stamp, now: Time) {
         self.release(stamp.writer, now);
-        if stamp.until < stamp.sent || stamp.waited.is_zero() {
+        if stamp.until < stamp.sent || stamp.waited.is_zero() || stamp.yields.is_some() {
             return;
         }
         let end = now + GRACE + (stamp.waited / 8).min(GRACE * 50);
@@ -306,7 +359,8 @@ impl Written {
         let left = groups
             .chunks(it.stride)
             .filter(|group| match it.of_members {
-                true => !(self.members).has_other_writer(hash((key, group[it.name])), stamp),
+                true => !(self.members)
+                    .has_other_writer(hash((key, group[it.name])) | OVERWRITTEN, stamp),
                 false => !is_lost(group[0]),
             });
         let args = Vec::from_iter(front.iter().chain(left.flatten()).copied());
@@ -315,6 +369,10 @@ impl Written {
 }
 
 impl Named {
+    pub fn only_adds(&self) -> bool {
+        !self.1 && self.0[1].iter().all(|member| member & OVERWRITTEN == 0)
+    }
+
     pub fn has(&self, key: &[u8]) -> bool {
         let is_there = |it| self.0[0].binary_search(&it).is_ok();
         is_there(hash(key)) || is_there(hash(key) | OVERWRITTEN)
@@ -329,6 +387,7 @@ impl Default for Ring {
             entries: VecDeque::with_capacity(ENTRIES_MAX),
             dropped: 0,
             known_since: Time(0),
+            forgotten: Writers::new(0, Time(0)),
             index: Default::default(),
             indexed: 0..0,
         }
@@ -345,6 +404,7 @@ impl Ring {
                 self.dropped += 1;
                 if !Mutant::ForgetOldWrites.is_on() {
                     self.known_since = Time(oldest.ran_at.0 + 1);
+                    self.forgotten.add(oldest.writer, self.known_since);
                 }
             }
             self.entries.push_back(Entry {
@@ -356,11 +416,18 @@ impl Ring {
         }
     }
 
-    fn has_other_writer(&self, key: u64, stamp: Stamp) -> bool {
-        self.index.get(&key).is_some_and(|it| match it.last {
-            (writer, _) if writer == stamp.writer => it.other >= Some(stamp.until),
-            (_, at) => at >= stamp.until,
+    /// Whether a rival has overwritten something that is named since the stamp, or has made any write to
+    /// something whose writes the request `undoes`.
+    fn has_rival(&mut self, undoes: impl Fn(u64) -> bool, stamp: Stamp) -> bool {
+        self.index_since(stamp.until);
+        self.named.iter().any(|&it| {
+            self.has_other_writer(it | OVERWRITTEN, stamp)
+                || undoes(it) && self.has_other_writer(it & !OVERWRITTEN, stamp)
         })
+    }
+
+    fn has_other_writer(&self, key: u64, stamp: Stamp) -> bool {
+        (self.index.get(&key)).is_some_and(|it| it.last_rival(stamp) >= Some(stamp.until))
     }
 
     fn index_since(&mut self, time: Time) {
@@ -371,22 +438,41 @@ impl Ring {
         }
         for position in (first..self.indexed.start).chain(self.indexed.end..end) {
             let entry = self.entries[position - self.dropped];
-            let (last, other) = ((entry.writer, entry.sent_by), None);
-            (self
-                .index
-                .entry(entry.key)
-                .or_insert(Writers { last, other }))
-            .add(last.0, last.1);
+            let writers = self.index.entry(entry.key);
+            (writers.or_insert(Writers::new(entry.writer, entry.sent_by)))
+                .add(entry.writer, entry.sent_by);
         }
         self.indexed = self.indexed.start.min(first)..end;
     }
 }
 
 impl Writers {
+    fn new(writer: u64, at: Time) -> Writers {
+        Writers {
+            last: (writer, at),
+            other: None,
+            other_sender: None,
+        }
+    }
+
+    /// The time of the last write that counts against this stamp.
+    fn last_rival(&self, stamp: Stamp) -> Option<Time> {
+        match (self.last, stamp.yields) {
+            ((writer, _), None) if writer == stamp.writer => self.other,
+            ((writer, _), Some(_)) if sender_of(writer) == sender_of(stamp.writer) => {
+                self.other_sender
+            }
+            ((_, at), _) => Some(at),
+        }
+    }
+
     /// Writes may be added in any order.
     fn add(&mut self, writer: u64, at: Time) {
         if writer != self.last.0 {
             self.other = self.other.max(Some(at.min(self.last.1)));
+        }
+        if sender_of(writer) != sender_of(self.last.0) {
+            self.other_sender = self.other_sender.max(Some(at.min(self.last.1)));
         }
         if at > self.last.1 {
             self.last = (writer, at);
@@ -420,15 +506,46 @@ mod tests {
         let (mut rng, mut written) = (fastrand::Rng::with_seed(1), Written::default());
         let mut all = Vec::new();
         for now in (0..6000u64).map(|step| step / 3) {
-            let (key, writer) = (rng.usize(..8), rng.u64(..3));
+            let (key, writer) = (rng.usize(..8), rng.u64(..3) << 32 | rng.u64(..2));
             if rng.u8(..8) == 0 {
                 let until = now.saturating_sub(rng.u64(..12));
                 let is_other = |&(k, w, at): &_| k == key && w != writer && at >= until;
                 let found = conflicts(&mut written, key, writer, until);
                 assert_eq!(found, all.iter().any(is_other));
+                let yielding = Stamp {
+                    until: Time(until),
+                    writer,
+                    yields: Some(scatterback_protocol::late::Yield::ToKnown),
+                    ..Stamp::default()
+                };
+                let is_foreign = |it| is_other(it) && sender_of(it.1) != sender_of(writer);
+                assert_eq!(written.conflicts(yielding), all.iter().any(is_foreign));
             }
             write(&mut written, key, writer, now);
             all.push((key, writer, now));
+        }
+    }
+
+    #[test]
+    fn forgotten_writes_count_against_one_that_yields_only_in_doubt_and_if_they_were_another_senders()
+     {
+        use scatterback_protocol::late::Yield::{ToKnown, ToPossible};
+        let mut written = Written::default();
+        (0..=ENTRIES_MAX).for_each(|key| write(&mut written, key, 1 << 32, key as u64));
+        for (sender, yields, is_late) in [
+            (1, ToPossible, false),
+            (2, ToKnown, false),
+            (2, ToPossible, true),
+        ] {
+            written.begin_request();
+            written.name(b"other", true);
+            let stamp = Stamp {
+                writer: sender << 32 | 7,
+                yields: Some(yields),
+                ..Stamp::default()
+            };
+            assert_eq!(written.conflicts(stamp), is_late);
+            assert_eq!(written.is_late(stamp, Time(1)), yields == ToPossible);
         }
     }
 

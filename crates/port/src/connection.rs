@@ -4,6 +4,7 @@ use crate::hold;
 use crate::input::{Input, WINDOW_BYTES};
 use crate::latency::Latencies;
 use crate::output::Output;
+use crate::retries::Retries;
 use crate::sender::Sender;
 use bumpalo::Bump;
 use scatterback_commands::arguments::{Args, Keyword};
@@ -28,6 +29,7 @@ use scatterback_protocol::{Clock, Slot, Time};
 use scatterback_resp::parser::{Parsed, Parser};
 
 const NOT_JOINED: &str = "TRYAGAIN this node has not joined the cluster; after a power cut, an operator must run `scatterback confirm-disks`";
+const CANNOT_READ_ON: &str = "TRYAGAIN another client has written this key, and the node lacks the buffer memory to see whether this one has given up";
 /// What parsing and answering a request costs, in bytes copied.
 const REQUEST_WORK: usize = 1024;
 /// What scouting a window of small requests costs.
@@ -40,6 +42,7 @@ pub struct Connection {
     pub session: Session,
     pub sender: Sender,
     refusals: Option<Box<Refusals>>,
+    retries: Option<Box<Retries>>,
 }
 
 /// What a connection's turn needs from outside.
@@ -234,6 +237,12 @@ impl Connection {
                     || self.session.has_hung_up && self.bear_with_stall(context).is_none() =>
             {
                 self.refuse(&request::late(now), tally, context)
+            }
+            // Only reading on would show whether a close is stuck behind it.
+            Stop::Held(_, Cause::Late)
+                if !self.session.has_hung_up && is_memory_short(context.shared) =>
+            {
+                self.refuse(CANNOT_READ_ON, tally, context)
             }
             // Otherwise all later writes to its slot would wait for a client that has timed out.
             Stop::Held(_, Cause::OwnJob | Cause::Reserved)
@@ -565,10 +574,11 @@ impl Connection {
             scope: None,
             tally: Tally::default(),
         };
-        let outcome = if request.args.is_empty() {
-            Ok(())
-        } else {
-            request.run()
+        (self.retries).take_if(|it| it.are_over(context.clock.now));
+        let outcome = match &mut self.retries {
+            _ if request.args.is_empty() => Ok(()),
+            Some(retries) if request.session.transaction.is_none() => retries.run(&mut request),
+            _ => request.run(),
         };
         (outcome, request.tally)
     }
@@ -576,8 +586,7 @@ impl Connection {
     #[inline]
     fn stamp(&mut self, context: &Context) -> Stamp {
         let mut until = self.sender.vouch(context.clock.now);
-        let cannot_read_on = || self.input.has_read_on() || is_memory_short(context.shared);
-        if until <= context.clock.now && !self.session.has_hung_up && cannot_read_on() {
+        if until <= context.clock.now && !self.session.has_hung_up && self.input.has_read_on() {
             until = Time::NEVER;
         }
         Stamp {
@@ -648,6 +657,10 @@ impl Connection {
                 .is_some_and(|it| it.writes || !it.fits_transaction());
             text = refusals.add(tally.slot, may_write, text);
             refusals.is_read_up = false;
+            if text.starts_with("TRYAGAIN ") {
+                let args = self.input.args(context.arena);
+                (self.retries.get_or_insert_default()).expect(args, context.clock.now);
+            }
             // The client may act as soon as the error has begun to arrive.
             (refusals.input_end, refusals.output_end) =
                 (self.input.ends().1, self.output.ends().1 + 1);

@@ -26,6 +26,7 @@ mod latency;
 mod line;
 mod output;
 mod queue;
+mod retries;
 mod scheduler;
 mod sender;
 

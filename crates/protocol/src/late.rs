@@ -8,8 +8,12 @@
 //!
 //! A client that has waited can give up at any moment, so a repeat is vouched for only until it is sent.
 //! If it is late even so, the master keeps its keys for the next repeat.
+//!
+//! A client that hangs up without a visible wait may have given up too, or may want no reply. Its writes
+//! *yield*: they are refused only where they would undo what another sender has written since the close.
 
 use crate::Time;
+use minicbor::{Decode, Encode};
 use std::time::Duration;
 
 /// No client is taken to give up sooner than this.
@@ -40,13 +44,42 @@ pub struct Stamp {
     /// The write must run behind others that were sent on its connection from this time on. It is refused if
     /// any of those may have been.
     pub follows: Option<Time>,
+    /// Its client hung up at `until`, and its sender has kept the order of its own writes since.
+    pub yields: Option<Yield>,
+}
+
+/// To which writes of other senders a write yields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Yield {
+    /// Those that the master remembers.
+    #[n(0)]
+    ToKnown,
+    /// Also those that it may have forgotten, and those of the slot's earlier owner.
+    #[n(1)]
+    ToPossible,
+}
+
+/// The writers of one proxy share this part of their numbers.
+pub fn sender_of(writer: u64) -> u32 {
+    (writer >> 32) as u32
 }
 
 impl Stamp {
+    /// Whether the write is late because nothing is known of those before that time.
+    pub fn is_from_before(&self, known_since: Time) -> bool {
+        self.until < known_since && self.yields != Some(Yield::ToKnown)
+    }
+
     /// The last two fields are left out if they are empty.
     #[inline]
     pub fn encode(&self, mut append: impl FnMut(&[u8])) {
-        append(&[b':', self.finishes.into()]);
+        let mode = match self.yields {
+            None => self.finishes.into(),
+            Some(Yield::ToKnown) => 2,
+            Some(Yield::ToPossible) => 3,
+        };
+        append(&[b':', mode]);
         append(
             [self.until.0, self.sent.0, self.writer]
                 .map(u64::to_le_bytes)
@@ -63,7 +96,7 @@ impl Stamp {
         let Some(start) = word.iter().position(|&byte| byte == b':') else {
             return Some((word, None));
         };
-        let (digits, [_, mode @ (0 | 1), numbers @ ..]) = word.split_at(start) else {
+        let (digits, [_, mode @ 0..=3, numbers @ ..]) = word.split_at(start) else {
             return None;
         };
         let (numbers @ ([_, _, _] | [_, _, _, _, _]), []) = numbers.as_chunks() else {
@@ -77,44 +110,20 @@ impl Stamp {
             finishes: *mode == 1,
             waited: Duration::from_nanos(number(3).unwrap_or(0)),
             follows: number(4).map(Time).filter(|&it| it != Time::NEVER),
+            yields: match mode {
+                2 => Some(Yield::ToKnown),
+                3 => Some(Yield::ToPossible),
+                _ => None,
+            },
         };
         Some((digits, Some(stamp)))
     }
 }
 
-/// A master's clock, as a sender knows it. Any delay of a reading makes stamps early, which costs a round
-/// trip at worst.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct NodeClock {
-    reading: Time,
-    learnt_at: Time,
-}
-
-impl NodeClock {
-    /// `now` is the sender's time, from after the reply with that `reading` had arrived.
-    pub fn learn(&mut self, reading: Time, now: Time) {
-        (self.reading, self.learnt_at) = (reading, now);
-    }
-
-    /// The sender's time of the last reading.
-    pub fn learnt_at(&self) -> Time {
-        self.learnt_at
-    }
-
-    /// From the sender's clock to the master's.
-    pub fn translate(&self, own: Time) -> Time {
-        if own == Time::NEVER {
-            return own;
-        }
-        let later = self.reading + (own - self.learnt_at);
-        Time((later.0).saturating_sub(self.learnt_at.0.saturating_sub(own.0)))
-    }
-
-    /// The reading in the text of an error, if that refuses a late write.
-    pub fn reading_in(error: &str) -> Option<Time> {
-        let rest = error.strip_prefix(LATE)?.strip_prefix(' ')?;
-        rest.split(' ').next()?.parse().ok().map(Time)
-    }
+/// The reading of the master's clock in the text of an error, if that refuses a late write.
+pub fn reading_in(error: &str) -> Option<Time> {
+    let rest = error.strip_prefix(LATE)?.strip_prefix(' ')?;
+    rest.split(' ').next()?.parse().ok().map(Time)
 }
 
 /// What one look at a client's socket shows.
@@ -175,7 +184,9 @@ enum State {
     Emptied,
     /// It has hung up after a wait. The flag says that a reply has been sent since.
     Suspect(bool),
-    /// It has hung up, and wants all its writes. That does not expire, or loaders would lose theirs.
+    /// It has hung up without a wait that shows. The flag is the same.
+    Hasty(bool),
+    /// It has hung up, and has taken a reply since. That does not expire, or loaders would lose their writes.
     Patient,
     Gone,
 }
@@ -199,7 +210,7 @@ impl Presence {
     pub fn note_reply(&mut self, now: Time, is_deep: bool) {
         self.replied_at = now;
         self.is_deep |= is_deep;
-        if let State::Suspect(has_reply) = &mut self.state {
+        if let State::Suspect(has_reply) | State::Hasty(has_reply) = &mut self.state {
             *has_reply = true;
         }
     }
@@ -228,7 +239,7 @@ impl Presence {
     }
 
     pub fn observe(&mut self, now: Time, sighting: Sighting) {
-        use State::{Emptied, Full, Gone, Open, Patient, Suspect};
+        use State::{Emptied, Full, Gone, Hasty, Open, Patient, Suspect};
         // The last data was sent before any close, and the socket had room until then.
         self.note_poll(earlier(now, sighting.since_data));
         match sighting.socket {
@@ -241,7 +252,8 @@ impl Presence {
             (Open | Emptied | Full, Socket::Full) => Full,
             (Open | Emptied | Full, _) => self.judge_close(now, sighting),
             (Suspect(_), Socket::Reset) => Gone,
-            (Suspect(true), _) if !sighting.has_unacknowledged => Patient,
+            (Hasty(_), Socket::Reset) => Hasty(false),
+            (Suspect(true) | Hasty(true), _) if !sighting.has_unacknowledged => Patient,
             (settled, _) => settled,
         };
         self.note_poll(now);
@@ -274,7 +286,7 @@ impl Presence {
         }
         match () {
             // A tick that comes late makes the wait seem shorter.
-            () if closed_at + GRACE / 4 < since + GRACE => State::Patient,
+            () if closed_at + GRACE / 4 < since + GRACE => State::Hasty(false),
             () if is_reset => State::Gone,
             () => State::Suspect(false),
         }
@@ -286,7 +298,20 @@ impl Presence {
     }
 
     pub fn has_hung_up(&self) -> bool {
-        matches!(self.state, State::Suspect(_) | State::Patient | State::Gone)
+        matches!(
+            self.state,
+            State::Suspect(_) | State::Hasty(_) | State::Patient | State::Gone
+        )
+    }
+
+    /// Whether it has hung up, and has shown since that it still reads.
+    pub fn still_reads(&self) -> bool {
+        self.state == State::Patient
+    }
+
+    /// It had not closed by then.
+    pub fn seen_at(&self) -> Time {
+        self.seen_at
     }
 
     /// Whether it may have given up, so that another look could change what is vouched for.
@@ -303,14 +328,14 @@ impl Presence {
                 self.seen_at.max(wait_began + GRACE)
             }
             State::Suspect(_) | State::Gone => self.seen_at,
-            State::Patient => Time::NEVER,
+            State::Hasty(_) | State::Patient => Time::NEVER,
         }
     }
 
     /// This follows a look.
     pub fn after_late(&self, now: Time) -> Verdict {
         match self.state {
-            State::Patient => Verdict::Again(Time::NEVER),
+            State::Hasty(_) | State::Patient => Verdict::Again(Time::NEVER),
             State::Open => Verdict::Again(self.seen_at),
             State::Full | State::Emptied if now < self.vouch(Time(0)) => Verdict::Again(now),
             State::Full | State::Emptied | State::Suspect(true) => Verdict::Undecided,
@@ -396,15 +421,6 @@ mod tests {
             let close = (seen.socket, earlier(now, seen.since_packet));
             assert_eq!(close, (Socket::HungUp, at(150)));
         }
-    }
-
-    #[test]
-    fn times_are_translated_on_both_sides_of_a_reading() {
-        let mut clock = NodeClock::default();
-        clock.learn(NodeClock::reading_in("LATE 50000000 why").unwrap(), at(900));
-        let own = [at(0), at(890), at(910), Time::NEVER];
-        let theirs = [at(0), at(40), at(60), Time::NEVER];
-        assert_eq!(own.map(|it| clock.translate(it)), theirs);
     }
 
     #[test]

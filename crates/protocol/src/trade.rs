@@ -150,6 +150,12 @@ pub struct Claim {
     /// It has been late before, so its keys are kept for it if it is late again.
     #[n(3)]
     pub is_repeat: bool,
+    /// As in the stamp. It is set only from feature level 8 on.
+    #[n(4)]
+    pub yields: Option<crate::late::Yield>,
+    /// Its commands have run, and only add to what their keys hold.
+    #[cbor(n(5), default)]
+    pub only_adds: bool,
 }
 
 impl TradeMessage {

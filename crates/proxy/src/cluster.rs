@@ -3,7 +3,7 @@
 use crate::clients::Clients;
 use crate::hang_ups::HangUps;
 use crate::link::{Dial, Link};
-use crate::machine::{ColdSlots, Coldness, Order, Routes};
+use crate::machine::{ColdSlots, Coldness, LinkClock, Order, Routes};
 use crate::map::{Map, Node};
 use crate::outlet::SendThreads;
 use crate::stats::Counters;
@@ -58,6 +58,7 @@ pub struct Cluster {
     pub last_loss_at: Cell<Option<Instant>>,
     pub loss_told_to_all: tokio::sync::Mutex<Option<Instant>>,
     cold: ColdSlots,
+    clocks: RefCell<HashMap<Node, LinkClock>>,
     shared: RefCell<HashMap<(Node, Caller, Lane), Rc<Link>>>,
     /// The links of [`Lane::Alone`]. One is in use for as long as anybody else has it.
     alone: RefCell<HashMap<(Node, Caller), Pool>>,
@@ -153,6 +154,10 @@ impl Routes for Cluster {
     fn cold(&self) -> &ColdSlots {
         &self.cold
     }
+
+    fn has_yielding_writes(&self) -> bool {
+        self.home.has_yielding_writes()
+    }
 }
 
 impl Follower for Cluster {
@@ -219,6 +224,7 @@ impl Cluster {
             last_loss_at: Cell::new(None),
             loss_told_to_all: Default::default(),
             cold: ColdSlots::default(),
+            clocks: RefCell::default(),
             shared: RefCell::default(),
             alone: RefCell::default(),
             spares: RefCell::default(),
@@ -243,9 +249,9 @@ impl Cluster {
         let _ = timeout_at(at, self.await_map(|map| map.owner(slot) != owner)).await;
     }
 
-    /// Sets a client apart from those of all other proxies.
+    /// Sets a client apart from those of all other proxies. The upper half stands for the proxy.
     pub fn id_of_client(&self, number: u64) -> u64 {
-        (self.id as u64).wrapping_add(number)
+        ((self.id as u64) << 32).wrapping_add(number)
     }
 
     pub fn adopt(&self, map: Arc<Map>) {
@@ -279,7 +285,12 @@ impl Cluster {
             .borrow_mut()
             .retain(|&(node, _), _| !map.has_lost(node));
         (self.alone.borrow_mut()).retain(|&(node, _), _| !map.has_lost(node));
+        (self.clocks.borrow_mut()).retain(|&node, _| !map.has_lost(node));
         self.maps.send_replace(map);
+    }
+
+    pub fn clock_of(&self, node: Node) -> LinkClock {
+        self.clocks.borrow_mut().entry(node).or_default().clone()
     }
 
     pub fn ticket_for_any_slot(&self) -> Ticket {
@@ -404,6 +415,7 @@ impl Cluster {
         let login = |UserId(position)| self.logins.borrow()[position as usize].clone();
         Dial {
             node,
+            clock: self.clock_of(node),
             home: self.home.clone(),
             tls: self.access.get().tls.clone(),
             login: caller.user.map(login),

@@ -4,9 +4,9 @@ use crate::machine::Ask;
 use crate::pipeline::Pipeline;
 use foldhash::{HashMap, HashSet};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::Verdict;
-use scatterback_runtime::{Calendar, has_gone, has_hung_up};
-use std::cell::RefCell;
+use scatterback_protocol::late::{GRACE, Verdict};
+use scatterback_runtime::{Arrival, Calendar, clock, has_gone, has_hung_up};
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::RawFd;
@@ -14,7 +14,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// How often the clients that have hung up are looked at, for any that must give way or be dismissed.
 const BETWEEN_DISMISSALS: Duration = Duration::from_millis(250);
@@ -38,6 +38,8 @@ pub struct HangUps {
     /// The closes that this look has yet to tell. Telling one may begin another look.
     untold: RefCell<VecDeque<u64>>,
     calendar: RefCell<Calendar>,
+    /// Every close that had arrived by then has been told.
+    told_until: Cell<Instant>,
 }
 
 impl HangUps {
@@ -53,6 +55,7 @@ impl HangUps {
             deferred: RefCell::default(),
             untold: RefCell::default(),
             calendar: RefCell::default(),
+            told_until: Cell::new(Instant::now()),
         })
     }
 
@@ -96,6 +99,17 @@ impl HangUps {
             };
     }
 
+    /// A close that has not been told came after this.
+    pub fn told_until(&self) -> Instant {
+        self.told_until.get()
+    }
+
+    /// When a TCP socket's last data arrived. `last` is the arrival of what was last read.
+    pub fn date_last_data(&self, socket: RawFd, last: Arrival) -> Option<Instant> {
+        let date = self.calendar.borrow_mut().date_close(socket, last).ok()?;
+        Instant::now().checked_sub(clock::now() - date)
+    }
+
     /// It never returns.
     pub async fn follow(&self) {
         let dismiss = async {
@@ -105,7 +119,17 @@ impl HangUps {
                 self.dismiss_the_harmful();
             }
         };
+        // The kernel dates no close, so only these looks show how late one is seen.
+        let keep_watch = async {
+            loop {
+                sleep(GRACE / 4).await;
+                let began = Instant::now();
+                self.look(false);
+                self.told_until.set(began);
+            }
+        };
         let _ = tokio::join!(
+            keep_watch,
             dismiss,
             self.sockets.async_io(Interest::READABLE, |_| self.drain())
         );

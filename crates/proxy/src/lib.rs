@@ -32,6 +32,7 @@ mod last_message;
 mod link;
 mod listener;
 pub mod machine;
+mod node_clocks;
 mod outlet;
 mod output;
 mod pipeline;
@@ -172,6 +173,7 @@ impl Proxy {
         tokio::select! {
             () = serve => Ok(()),
             () = self.cluster.hang_ups.follow() => Ok(()),
+            () = node_clocks::follow(&self.cluster) => Ok(()),
             failure = follow => failure,
         }
     }
@@ -186,13 +188,21 @@ impl Proxy {
     /// It never returns.
     async fn follow_level(&self) {
         let (cluster, home) = (&self.cluster, &self.cluster.home);
-        while home.is_scatterback() && !home.has_trades() {
-            sleep(LEVEL_POLL).await;
-            self.ask_level().await;
-        }
-        if home.has_trades() && self.config.splits_writes == Some(true) {
-            transit::settle_abandoned(cluster).await;
-        }
+        let follow = async {
+            while home.is_scatterback() && !home.has_yielding_writes() {
+                sleep(LEVEL_POLL).await;
+                self.ask_level().await;
+            }
+        };
+        let settle = async {
+            while home.is_scatterback() && !home.has_trades() {
+                sleep(LEVEL_POLL).await;
+            }
+            if home.has_trades() && self.config.splits_writes == Some(true) {
+                transit::settle_abandoned(cluster).await;
+            }
+        };
+        tokio::join!(follow, settle);
         std::future::pending().await
     }
 

@@ -38,6 +38,7 @@ pub type TakeUnasked = Box<dyn Fn(&[u8]) -> bool>;
 /// What it takes to open a link.
 pub struct Dial {
     pub node: Node,
+    pub clock: LinkClock,
     pub home: Rc<Home>,
     pub tls: Option<Tls>,
     pub login: Option<Login>,
@@ -92,6 +93,7 @@ impl Link {
     pub fn open(dial: Dial) -> Link {
         let link = Link(Rc::new(Shared {
             clients: Some(dial.clients.clone()),
+            clock: Rc::new(dial.clock.clone()),
             last_loss: match dial.take_unasked {
                 Some(_) => Rc::default(),
                 None => dial.last_loss.clone(),

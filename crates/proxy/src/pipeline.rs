@@ -13,6 +13,7 @@ use crate::replies;
 use futures_util::FutureExt;
 use scatterback_client::Error;
 use scatterback_client::routing::pause;
+use scatterback_protocol::Time;
 use scatterback_protocol::late::{Sighting, Socket, Verdict};
 use scatterback_resp::slot::Slot;
 use scatterback_runtime::{Arrival, has_gone, sight, unacknowledged_bytes};
@@ -165,9 +166,24 @@ impl Host for Seat {
         self.awaits_input.get() && self.output.is_all_answered()
     }
 
+    fn is_short_of_memory(&self) -> bool {
+        !self.output.client().is_memory_ample()
+    }
+
+    fn date_close(&self) -> (Time, Option<Time>) {
+        let (hang_ups, time_of) = (&self.cluster.hang_ups, |it| self.cluster.time_of(it));
+        let tcp = self.socket.get().zip(self.arrival.as_ref());
+        let last_data = tcp.and_then(|(socket, last)| hang_ups.date_last_data(socket, last.get()));
+        (time_of(hang_ups.told_until()), last_data.map(time_of))
+    }
+
     /// A Unix socket shows whether its client has closed it, or only ended its input.
+    fn still_reads(&self) -> bool {
+        !self.is_tcp() && !self.socket.get().is_none_or(has_gone)
+    }
+
     fn may_have_given_up(&self) -> bool {
-        self.output.is_awaited() && (self.is_tcp() || self.socket.get().is_none_or(has_gone))
+        self.output.is_awaited() && !self.still_reads()
     }
 
     fn has_sent_all_before(&self, place: Place) -> bool {

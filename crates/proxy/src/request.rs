@@ -156,7 +156,8 @@ impl<'c> Attempts<'c> {
     pub async fn clear(&mut self, node: Node, link: &Link) -> Result<Result<(), Error>, Error> {
         while let Some(pipeline) = &self.pipeline {
             let (sender, receiver) = oneshot::channel();
-            match pipeline.clear(&mut self.course, node, link)? {
+            let cleared = pipeline.clear(&mut self.course, node, link);
+            match cleared.inspect_err(|it| self.note_failed(it))? {
                 Clearance::Go => break,
                 Clearance::NotBefore(at) => sleep_until(at).await,
                 Clearance::Behind(earlier) => {
@@ -215,7 +216,8 @@ impl<'c> Attempts<'c> {
     /// Where the next attempt goes. While the slot has no owner, it waits for a map that names one.
     pub async fn next_node(&mut self) -> Result<Node, Error> {
         loop {
-            match self.course.next_node(self.cluster)? {
+            let next = self.course.next_node(self.cluster);
+            match next.inspect_err(|it| self.note_failed(it))? {
                 Some(node) => return Ok(node),
                 None => self.pause_until(self.retries.deadline, None).await,
             }
@@ -234,11 +236,18 @@ impl<'c> Attempts<'c> {
     /// Returns when it is time for the next attempt, or fails if there is to be none.
     pub async fn pause_after(&mut self, failure: Error, node: Node) -> Result<(), Error> {
         let (cluster, slot) = (self.cluster, self.slot);
-        let at = self.course.after(cluster, failure, node)?;
+        let at = self.course.after(cluster, failure, node);
+        let at = at.inspect_err(|it| self.note_failed(it))?;
         if at > Instant::now() {
             self.pause_until(at, cluster.owner(slot)).await;
         }
         Ok(())
+    }
+
+    fn note_failed(&self, error: &Error) {
+        self.pipeline
+            .iter()
+            .for_each(|it| it.note_failed(self, error));
     }
 
     async fn pause_until(&self, at: Instant, owner: Option<Node>) {

@@ -278,6 +278,8 @@ impl Attempt {
             overdue_ns: heard_at.0.checked_sub(stamp.until.0),
             age_ns: now.0 - self.sent_by.0,
             is_repeat: stamp.until >= stamp.sent && !stamp.waited.is_zero(),
+            yields: stamp.yields,
+            only_adds: (self.progress.result.as_ref()).is_some_and(|it| it.0.named.only_adds()),
         }
     }
 

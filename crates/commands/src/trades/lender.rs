@@ -33,8 +33,8 @@ struct Loan {
     round: u32,
     /// The keys of the last round, and when they were lent.
     unjudged: (WriteList, Time),
-    /// Those that others have written since the trade's stamp.
-    late: Vec<Vec<u8>>,
+    /// Those that others have written since the trade's stamp, and whether even adding to them is late.
+    late: Vec<(Vec<u8>, bool)>,
     commit: Option<RunningCommit>,
     /// What is left of the writes of the message that it is at.
     unstaged: Option<WriteList>,
@@ -128,17 +128,20 @@ pub fn is_late(
         until: Time(lent_at.0.saturating_sub(claim.overdue_ns.unwrap_or(0))),
         writer: claim.writer,
         waited: Duration::from_nanos(claim.age_ns) * claim.is_repeat.into(),
+        yields: claim.yields,
         ..Stamp::default()
     };
     for Write { key, .. } in keys.iter().take_while(|_| claim.overdue_ns.is_some()) {
         written.begin_request();
         written.name(key, false);
-        if written.conflicts(stamp) || stamp.until < host.inherited_until() {
-            loan.late.push(key.into());
+        if written.is_late(stamp, host.inherited_until()) {
+            let is_addition_late = written.is_addition_late(stamp, host.inherited_until());
+            loan.late.push((key.into(), is_addition_late));
         }
     }
     written.begin_request();
-    (loan.late.iter().filter(|it| is_named(it))).for_each(|it| written.name(it, false));
+    let late = loan.late.iter().filter(|it| it.1 || !claim.only_adds);
+    (late.filter(|it| is_named(&it.0))).for_each(|it| written.name(&it.0, false));
     let is_late = written.has_named() && !Mutant::RunLateWrites.is_on();
     if is_late {
         written.begin_request();

@@ -258,3 +258,22 @@ fn a_held_request_does_not_run_again_when_other_keys_come() {
     rig.serve();
     assert_eq!(rig.read(0), "$-1");
 }
+
+/// The second write of each pipeline was still on the network when the first was refused.
+#[test]
+fn a_refused_write_that_has_been_overtaken_is_not_run_when_it_returns() {
+    for (second, is_overtaken) in [("SET a new", true), ("SET {a}b 1", false), ("GET a", false)] {
+        let mut rig = Rig::new();
+        rig.host.writes = Writes::Refused("few");
+        assert_eq!(rig.ask("SET a old"), "-TRYAGAIN few");
+        rig.host.writes = Writes::Open;
+        assert!(!rig.ask(second).starts_with('-'));
+        let reply = rig.ask("SET a old");
+        if is_overtaken {
+            assert!(reply.starts_with("-UNAVAILABLE"), "{reply}");
+            assert_eq!(rig.ask("GET a"), "$3 new");
+            assert_eq!(rig.ask("SET a old"), "+OK", "its client has been told");
+        }
+        assert_eq!(rig.ask("GET a"), "$3 old");
+    }
+}

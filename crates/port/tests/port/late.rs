@@ -4,7 +4,7 @@
 use crate::rig::{Rig, START_MS, encode};
 use scatterback_commands::{Access, Config, Writes};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{NodeClock, READ_ON_BYTES, Sighting, Socket, Stamp};
+use scatterback_protocol::late::{READ_ON_BYTES, Sighting, Socket, Stamp, reading_in};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use std::time::Duration;
 
@@ -112,7 +112,7 @@ fn an_expired_stamp_is_refused_only_if_another_has_written_its_key() {
         "it has a receipt"
     );
     let refusal = forward(&mut rig, 3, stamp, "APPEND k 3");
-    assert_eq!(NodeClock::reading_in(&refusal[1..]), Some(rig.clock.now));
+    assert_eq!(reading_in(&refusal[1..]), Some(rig.clock.now));
     assert_eq!(forward(&mut rig, 4, stamp, "GET k"), "$3 new");
     let until = rig.clock.now + Duration::from_millis(20);
     assert_eq!(
@@ -225,7 +225,10 @@ fn nor_does_one_whose_node_is_paused_just_before_it_sees_the_close() {
 
 /// Client 1 has filled its socket during a backlog, and client 0 then writes first.
 fn stall_deep_pipeline(backlog_ms: u64) -> Rig {
-    let mut rig = rig();
+    stall_deep_pipeline_at(rig(), backlog_ms)
+}
+
+fn stall_deep_pipeline_at(mut rig: Rig, backlog_ms: u64) -> Rig {
     let full = Sighting {
         socket: Socket::Full,
         ..Sighting::default()
@@ -263,6 +266,19 @@ fn if_there_is_none_the_loader_loses_no_write() {
     rig.wait_ms(5);
     rig.save();
     assert_eq!(rig.ask("STRLEN k"), ":21003");
+}
+
+#[test]
+fn a_node_without_the_memory_to_read_on_refuses_the_write() {
+    let mut rig = Rig::with(Config {
+        buffer_bytes_max: 32 << 20,
+        ..Config::default()
+    });
+    rig.wait_ms(1000);
+    rig.ask("SETRANGE large 1000000 v");
+    rig.send(3, &["GET large"; 9].join(";"));
+    let mut rig = stall_deep_pipeline_at(rig, 1000);
+    assert!(rig.read(1).starts_with("-TRYAGAIN"));
 }
 
 #[test]

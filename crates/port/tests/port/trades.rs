@@ -316,6 +316,8 @@ fn a_lent_key_is_free_as_soon_as_the_map_shows_that_its_home_has_been_replaced()
                 overdue_ns: None,
                 age_ns: 0,
                 is_repeat: false,
+                yields: None,
+                only_adds: false,
             },
         }),
     };

@@ -46,6 +46,8 @@ pub(super) struct Batch {
 pub(super) enum Next {
     AttemptAt(Instant),
     Answered,
+    /// The same, with an error that may pass.
+    Failed(Error),
     /// The writes have had no effect and never will, but may fare better one by one: together they may be
     /// too much, a deletion may pass where the rest gets `-OOM`, and only one of them may be late.
     OneByOne,
@@ -122,7 +124,7 @@ impl Batch {
             Error::Server(_) if self.asks.len() > 1 => Next::OneByOne,
             error => {
                 (self.asks.iter()).for_each(|ask| host.answer(ask.place, Err(error.clone())));
-                Next::Answered
+                Next::Failed(error)
             }
         }
     }

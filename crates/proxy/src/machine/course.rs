@@ -7,7 +7,7 @@ use super::{Kind, Lane, Node, Origin, Routes};
 use scatterback_client::Error;
 use scatterback_client::routing::{Losses, Retries};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::NodeClock;
+use scatterback_protocol::late::reading_in;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use std::net::SocketAddr;
@@ -30,6 +30,8 @@ pub struct Course {
     pub is_unlisted: bool,
     /// The next attempt is made only if the client still wants it.
     pub is_late: bool,
+    /// Its last attempt yielded to the writes of other senders.
+    pub(super) has_yielded: bool,
     /// When its first attempt was cleared. All its commands had arrived by then.
     pub(super) first_sent: Time,
     /// It has waited for the write of a client that has hung up.
@@ -57,6 +59,7 @@ impl Course {
             is_across: false,
             is_unlisted: false,
             is_late: false,
+            has_yielded: false,
             first_sent: Time::NEVER,
             has_queued: false,
             is_waiting: false,
@@ -84,6 +87,11 @@ impl Course {
         };
         let permitted = self.losses.permit(&node, &routes.departures().borrow());
         permitted.map(|()| Some(node))
+    }
+
+    /// The next attempt is made only if the client is shown to be there.
+    pub(super) fn demand_proof(&mut self) {
+        (self.is_late, self.has_yielded) = (true, true);
     }
 
     /// Sends the next attempt where the last was meant to go, since that was never made.
@@ -129,8 +137,7 @@ impl Course {
         failure: Error,
         node: Node,
     ) -> Result<Instant, Error> {
-        self.is_late |=
-            matches!(&failure, Error::NoEffect(why) if NodeClock::reading_in(why).is_some());
+        self.is_late |= matches!(&failure, Error::NoEffect(why) if reading_in(why).is_some());
         routes
             .cold()
             .note_failure(self.slot, &failure, routes.time());

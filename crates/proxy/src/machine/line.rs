@@ -2,7 +2,9 @@
 
 use super::batch::{Batch, Single};
 use super::order::Claim;
-use super::{Host, Lane, Node};
+use super::{Ask, Host, Lane, Node};
+use foldhash::HashMap;
+use scatterback_resp::slot::Slot;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
@@ -49,4 +51,17 @@ pub(super) enum Work {
     Rewrite(Single, Claim),
     /// Each slot that it waits for holds a reference to it, and the last to come free starts it.
     Job(Rc<Box<dyn FnOnce()>>, Claim),
+}
+
+/// What the job of this command may change, in each of the slots that it has.
+pub(super) fn claims_of<H: Host>(
+    lines: &HashMap<Slot, Line<H>>,
+    ask: Ask,
+) -> impl Iterator<Item = (Slot, &Claim)> {
+    lines
+        .iter()
+        .filter_map(move |(&slot, line)| match &line.turn {
+            Turn::Job(it) if it.number == ask.number && !it.keys.is_empty() => Some((slot, it)),
+            _ => None,
+        })
 }

@@ -1,53 +1,93 @@
-//! A master's clock, as one link knows it. What it makes of the proxy's times is never later than that
+//! A master's clock, as the proxy knows it. What it makes of the proxy's times is never later than that
 //! clock would show had it kept running, since a stamp that is too early costs only a round trip.
+//!
+//! The proxy's own clock may have stood still, so a time is translated only by a reading from before it. A
+//! later reading would move it forward by the length of the pause (rule: no-late-writes).
 
+use super::request::encode_one;
+use super::{Kind, Link};
 use scatterback_client::routing::error_of;
 use scatterback_client::{Command, Error};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{NodeClock, STAMP_VERSION};
+use scatterback_protocol::late::{STAMP_VERSION, earlier, reading_in};
 use scatterback_protocol::time::drift;
 use scatterback_resp::frames;
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
-/// While a link carries writes. In that time, the allowance for drift takes a fifth of a write's grace.
-const BETWEEN_READINGS: Duration = Duration::from_millis(250);
+/// In that time, the allowance for drift takes a fifth of a write's grace.
+pub const BETWEEN_READINGS: Duration = Duration::from_millis(250);
+/// Beyond so many, every other one of the older half is dropped.
+const READINGS_MAX: usize = 256;
+
+/// One link's handle. Its clones are for other links to the same node, and share what it knows.
+#[derive(Clone, Default)]
+pub struct LinkClock(Rc<Knowledge>);
 
 #[derive(Default)]
-pub struct LinkClock {
-    knowledge: Cell<Knowledge>,
-    asked_at: Cell<Time>,
+struct Knowledge {
+    /// The oldest first.
+    readings: RefCell<Vec<Reading>>,
+    /// The node takes no stamps.
+    is_unable: Cell<bool>,
+    asked_at: Cell<Option<Time>>,
 }
 
-#[derive(Clone, Copy, Default)]
-enum Knowledge {
-    #[default]
-    Nothing,
-    /// The node takes no stamps.
-    Unable,
-    Reading(NodeClock),
+/// The master's clock had reached `theirs` when the proxy's showed `own`.
+#[derive(Clone, Copy)]
+struct Reading {
+    theirs: Time,
+    own: Time,
+}
+
+/// Asks the node for its clock. A failure says nothing of any write, so it is never `Unknown`.
+pub fn read_clock(
+    link: &impl Link,
+    now: impl Fn() -> Time + 'static,
+    then: impl FnOnce(Result<(), Error>) + 'static,
+) {
+    let clock = link.clock().clone();
+    link.send(clock.ask(now()), encode_one, move |_, outcome| {
+        let learnt = outcome.and_then(|answer| clock.note_answer(answer, now()));
+        then(learnt.map_err(|error| Kind::Question.weigh(error)))
+    });
 }
 
 impl LinkClock {
     pub(super) fn is_known(&self) -> bool {
-        !matches!(self.knowledge.get(), Knowledge::Nothing)
+        self.0.is_unable.get() || self.takes_stamps()
     }
 
-    pub(super) fn is_due(&self, now: Time) -> bool {
-        self.reading().is_some() && now - self.asked_at.get() >= BETWEEN_READINGS
+    pub(super) fn takes_stamps(&self) -> bool {
+        !self.0.readings.borrow().is_empty()
     }
 
-    pub(super) fn ask(&self, now: Time) -> Command {
-        self.asked_at.set(now);
+    pub fn is_due(&self, now: Time) -> bool {
+        !self.0.is_unable.get()
+            && self
+                .asked_at()
+                .is_none_or(|at| now - at >= BETWEEN_READINGS)
+    }
+
+    pub fn asked_at(&self) -> Option<Time> {
+        self.0.asked_at.get()
+    }
+
+    fn ask(&self, now: Time) -> Command {
+        self.0.asked_at.set(Some(now));
         Command::keyless("CLIENT").arg("CLOCK").arg(STAMP_VERSION)
     }
 
     /// Takes the answer to that.
-    pub(super) fn note_answer(&self, answer: &[u8], now: Time) -> Result<(), Error> {
+    fn note_answer(&self, answer: &[u8], now: Time) -> Result<(), Error> {
         match (frames::integer(answer), frames::error(answer)) {
             (Some(reading), _) => self.learn(Time(reading as u64), now),
             (_, Some(text)) if !text.starts_with("ERR") => return Err(error_of(text.into())),
-            _ => self.knowledge.set(Knowledge::Unable),
+            (_, Some(text)) if text.starts_with("ERR max number") => {
+                return Err(Error::NoEffect(text.into()));
+            }
+            _ => self.0.is_unable.set(!self.takes_stamps()),
         }
         Ok(())
     }
@@ -55,37 +95,57 @@ impl LinkClock {
     /// A write that is refused as late brings a reading too.
     pub fn note_failure(&self, failure: &Error, now: Time) {
         if let Error::NoEffect(why) = failure
-            && let Some(reading) = NodeClock::reading_in(why)
+            && let Some(reading) = reading_in(why)
         {
             self.learn(reading, now);
         }
     }
 
-    /// From the proxy's clock to the master's. None unless the node takes stamps.
-    pub(super) fn translate(&self, own: Time) -> Option<Time> {
-        let clock = self.reading()?;
-        let distance = Duration::from_nanos(own.0.abs_diff(clock.learnt_at().0));
-        Some(match clock.translate(own) {
-            Time::NEVER => Time::NEVER,
-            Time(theirs) => Time(theirs.saturating_sub(drift(distance).as_nanos() as u64)),
-        })
+    /// A time that the master's clock had reached when `later` had passed since the proxy's showed `own`.
+    pub(super) fn translate(&self, own: Time, later: Duration) -> Time {
+        let readings = self.0.readings.borrow();
+        match readings.iter().rfind(|it| it.own <= own) {
+            _ if own == Time::NEVER => own,
+            Some(it) => earlier(it.at(own + later), drift(own + later - it.own)),
+            None => Time(0),
+        }
+    }
+
+    /// The likeliest translation, for where one that is too early would cost a write. It allows for no drift,
+    /// and takes the quickest of a few readings. If none is old enough, it goes by the first.
+    pub(super) fn estimate(&self, own: Time) -> Time {
+        let readings = self.0.readings.borrow();
+        let older = readings.iter().rev().filter(|it| it.own <= own).take(4);
+        let best = older.map(|it| it.at(own)).max();
+        (best.or(readings.first().map(|it| it.at(own)))).unwrap_or_default()
     }
 
     /// A reading that has waited behind other replies does not replace a better one. Nor does one of a
     /// clock that has stood still, since the next stamp is to show that to the node.
-    fn learn(&self, reading: Time, now: Time) {
-        if self.translate(now) <= Some(reading) {
-            let mut clock = NodeClock::default();
-            clock.learn(reading, now);
-            self.knowledge.set(Knowledge::Reading(clock));
+    fn learn(&self, theirs: Time, own: Time) {
+        if self.translate(own, Duration::ZERO) > theirs {
+            return;
         }
+        let mut readings = self.0.readings.borrow_mut();
+        if matches!(readings[..], [.., before, last] if last.own - before.own < BETWEEN_READINGS / 2)
+        {
+            readings.pop();
+        }
+        if readings.len() == READINGS_MAX {
+            let mut places = 0..;
+            readings.retain(|_| {
+                places
+                    .next()
+                    .is_some_and(|it| it % 2 == 0 || it >= READINGS_MAX / 2)
+            });
+        }
+        readings.push(Reading { theirs, own });
     }
+}
 
-    fn reading(&self) -> Option<NodeClock> {
-        match self.knowledge.get() {
-            Knowledge::Reading(clock) => Some(clock),
-            Knowledge::Nothing | Knowledge::Unable => None,
-        }
+impl Reading {
+    fn at(&self, own: Time) -> Time {
+        earlier(self.theirs + (own - self.own), self.own - own)
     }
 }
 
@@ -95,11 +155,15 @@ mod tests {
 
     const MS: u64 = 1_000_000;
 
+    fn translation(clock: &LinkClock, own_ms: u64) -> u64 {
+        clock.translate(Time(own_ms * MS), Duration::ZERO).0 / MS
+    }
+
     fn translation_after(reading_ms: u64) -> u64 {
         let clock = LinkClock::default();
         clock.learn(Time(5000 * MS), Time(0));
         clock.learn(Time(reading_ms * MS), Time(128 * MS));
-        clock.translate(Time(128 * MS)).unwrap().0 / MS
+        translation(&clock, 128)
     }
 
     #[test]
@@ -108,5 +172,20 @@ mod tests {
             [5128, 5070, 5010].map(translation_after),
             [5128, 5126, 5126]
         );
+    }
+
+    /// The proxy's clock stands still for 10 s when it shows 200 ms. Another link then reads on for an hour.
+    #[test]
+    fn a_hidden_pause_of_the_proxy_moves_no_earlier_time() {
+        let clock = LinkClock::default();
+        clock.learn(Time(5100 * MS), Time(100 * MS));
+        let other_link = clock.clone();
+        for own_ms in (200..3_600_000).step_by(250) {
+            other_link.learn(Time((15_000 + own_ms) * MS), Time(own_ms * MS));
+            assert_eq!([99, 164].map(|it| translation(&clock, it)), [0, 5163]);
+            assert_eq!(clock.estimate(Time(164 * MS)), Time(5164 * MS));
+            assert_eq!(translation(&clock, own_ms), 15_000 + own_ms);
+        }
+        assert!(clock.0.readings.borrow().len() <= READINGS_MAX);
     }
 }

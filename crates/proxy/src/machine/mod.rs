@@ -11,13 +11,16 @@
 //! | `batch` | writes to one slot that go together |
 //! | `pipeline` | one client's line for each slot |
 //! | `voucher` | until when a client wanted its writes, and whether it has given up |
+//! | `failures` | what a client's failed writes mean for its later ones |
 //! | `link_clock` | a master's clock, in which stamps are written |
 //! | `order` | the writes of clients that have hung up, which later ones must not overtake |
 //! | `rest` | those of them that the session has yet to take |
 
 mod batch;
+mod clearance;
 mod cold;
 mod course;
+mod failures;
 mod line;
 mod link_clock;
 mod order;
@@ -28,11 +31,12 @@ mod voucher;
 
 pub use crate::cluster::{Caller, Lane};
 pub use crate::map::Node;
+pub use clearance::{Clearance, waited_in_vain};
 pub use cold::{ColdSlots, Coldness};
 pub use course::Course;
-pub use link_clock::LinkClock;
+pub use link_clock::{BETWEEN_READINGS, LinkClock, read_clock};
 pub use order::{Keys, Order};
-pub use pipeline::{Clearance, Pipeline, waited_in_vain};
+pub use pipeline::Pipeline;
 pub use request::{Ask, Body, Kind, Origin, Place, Request, unless_refused};
 pub use tokio::time::Instant;
 pub use voucher::{GAVE_WAY, GIVEN_UP, LOADER_PATIENCE};
@@ -65,6 +69,8 @@ pub trait Routes {
     fn counters(&self) -> &Counters;
     fn ticket(&self, slot: Slot) -> Ticket;
     fn cold(&self) -> &ColdSlots;
+    /// Whether the nodes know the stamps of writes that yield.
+    fn has_yielding_writes(&self) -> bool;
 
     /// Whose links a request for this slot shares.
     fn caller_for(&self, slot: Slot, caller: Caller) -> Caller {
@@ -107,6 +113,17 @@ pub trait Host: 'static {
     /// Has the client's input read ahead of its turn, since a close may be stuck behind it. False if there
     /// is no room for more.
     fn read_on(&self) -> bool;
+    /// Whether that room is less than a close may be stuck behind.
+    fn is_short_of_memory(&self) -> bool {
+        false
+    }
+    /// For a close that has just been found: a time before it at which the proxy looked for closes, and the
+    /// exact arrival of the client's last data, if the kernel knows that.
+    fn date_close(&self) -> (Time, Option<Time>);
+    /// For a client that has hung up: whether its socket shows that it has only ended its input.
+    fn still_reads(&self) -> bool {
+        false
+    }
     /// Whether its socket holds replies that its machine has not taken.
     fn has_replies_in_socket(&self) -> bool;
     /// Whether all that has been read from the client is answered.

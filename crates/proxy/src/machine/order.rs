@@ -50,6 +50,9 @@ pub struct Order {
     /// They are called only when no pipeline is in the middle of a change.
     woken: RefCell<VecDeque<Waiter>>,
     is_waking: Cell<bool>,
+    /// How often writes were let past one that counted on this order. To the masters, the proxy is another
+    /// sender each time, so that that one yields to them.
+    pub(super) breaches: Cell<u32>,
     /// When a session last took a request from long input that its client had left.
     pub(super) advanced_at: Cell<Option<Instant>>,
 }
@@ -97,6 +100,12 @@ impl Keys {
     /// Each hash, also by itself.
     pub(super) fn each(&self) -> impl Iterator<Item = (u32, Keys)> {
         self.0.iter().map(|&hash| (hash, Keys(smallvec![hash])))
+    }
+
+    /// Whether one of them may be among those with these hashes.
+    pub(super) fn meet(&self, others: &foldhash::HashSet<u32>) -> bool {
+        let is_among = |it| others.contains(it) || others.contains(&ANY_KEY);
+        !others.is_empty() && self.0.iter().any(|it| *it == ANY_KEY || is_among(it))
     }
 
     pub fn is_empty(&self) -> bool {

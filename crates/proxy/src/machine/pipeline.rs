@@ -12,13 +12,16 @@
 //! Every attempt at a write, also by a job, is first [cleared](Pipeline::clear).
 
 use super::batch::{Batch, Next, Single};
-use super::line::{Line, Reads, Turn, Wait, Work};
+use super::clearance::{Clearance, waited_in_vain};
+use super::failures::Failures;
+use super::line::{Line, Reads, Turn, Wait, Work, claims_of};
 use super::order::{Claim, Keys, Listed, Number, Order};
-use super::request::unless_refused;
+use super::request::{encode_one, unless_refused};
 use super::rest::Rest;
 use super::voucher::Voucher;
 use super::{
     Ask, Caller, Course, Host, Kind, Lane, Link, LinkClock, Node, Origin, Outcome, Place, Routes,
+    read_clock,
 };
 use foldhash::HashMap;
 use scatterback_client::routing::{Losses, pause};
@@ -40,6 +43,9 @@ pub struct Pipeline<H: Host> {
     id: u64,
     order: Rc<Order>,
     voucher: Voucher,
+    failures: Failures,
+    /// A write that only its client's input holds a place for has been sent as one that yields.
+    has_yielded_alone: Cell<bool>,
     standing: Cell<Standing>,
     /// Once it is patient, the number of its next command.
     next_number: Cell<Number>,
@@ -66,17 +72,6 @@ enum Standing {
     Dismissed,
 }
 
-/// Whether an attempt at a write may be made now. If not, it is to be cleared again later.
-pub enum Clearance {
-    /// Its ticket has its stamp.
-    Go,
-    /// The link must first [ask for the node's clock](Pipeline::ask_clock).
-    NeedsClock,
-    Behind(Rc<Listed>),
-    /// It is not yet known whether the client has given up.
-    NotBefore(Instant),
-}
-
 impl<H: Host> Pipeline<H> {
     pub fn new(host: H, id: u64, order: Rc<Order>, connected_at: Instant) -> Rc<Pipeline<H>> {
         let voucher = Voucher::new(host.routes().time_of(connected_at));
@@ -85,6 +80,8 @@ impl<H: Host> Pipeline<H> {
             id,
             order,
             voucher,
+            failures: Failures::default(),
+            has_yielded_alone: Cell::new(false),
             standing: Cell::new(Standing::Connected),
             next_number: Cell::default(),
             rest: RefCell::default(),
@@ -178,16 +175,21 @@ impl<H: Host> Pipeline<H> {
     pub fn give_way(&self, from: Place) {
         let now = self.host.routes().time();
         self.voucher.give_way(from, now);
-        self.released_at.update(|it| it.min(now));
+        self.note_release(now);
         self.pass(u64::MAX);
     }
 
     /// The same only for the keys that its scripts have not declared (rule: scripts-hold-all-keys).
     pub fn release_undeclared(&self) {
         if (self.rest.borrow_mut().as_mut()).is_some_and(Rest::release_undeclared) {
-            (self.released_at).update(|it| it.min(self.host.routes().time()));
+            self.note_release(self.host.routes().time());
         }
         self.tidy();
+    }
+
+    fn note_release(&self, now: Time) {
+        self.released_at.update(|it| it.min(now));
+        (self.order.breaches).update(|it| it.wrapping_add(self.has_yielded_alone.take().into()));
     }
 
     pub fn rest_bytes(&self) -> usize {
@@ -290,7 +292,7 @@ impl<H: Host> Pipeline<H> {
 
     /// Whether the client still wants a command for which it is not vouched.
     pub fn judge(&self, ask: Ask) -> Verdict {
-        let verdict = self.voucher.judge(&self.host, ask);
+        let verdict = self.voucher.judge(&self.host, ask, false);
         self.tidy();
         verdict
     }
@@ -308,6 +310,12 @@ impl<H: Host> Pipeline<H> {
         link: &H::Link,
     ) -> Result<Clearance, Error> {
         let number = course.origin.client.map_or((0, 0), |ask| ask.number);
+        if let Some(ask) = course.origin.client.filter(|_| self.voucher.has_hung_up())
+            && !course.retries.in_doubt
+            && claims_of(&self.lines.borrow(), ask).any(|(slot, it)| self.failures.bar(slot, it))
+        {
+            course.demand_proof();
+        }
         let cleared = match self.lines.borrow().get(&course.slot).map(|it| &it.turn) {
             _ if let Some(earlier) = self.obstacle_across(course) => {
                 match self.host.routes().now() < course.retries.deadline {
@@ -330,6 +338,7 @@ impl<H: Host> Pipeline<H> {
                 if let Some(stamp) = stamp.filter(|it| it.until == Time::NEVER) {
                     stamp.until = stamp.sent;
                 }
+                self.has_yielded_alone.set(course.has_yielded);
                 cleared
             }
         };
@@ -339,15 +348,21 @@ impl<H: Host> Pipeline<H> {
 
     fn obstacle_across(&self, course: &Course) -> Option<Rc<Listed>> {
         let ask = course.origin.client.filter(|_| course.is_across)?;
-        self.lines
-            .borrow()
+        claims_of(&self.lines.borrow(), ask)
+            .find_map(|(slot, it)| self.obstacle_of(ask, Some(slot), &it.keys))
+    }
+
+    /// Such a write has ended with an error that may pass.
+    pub fn note_failed(&self, course: &Course, error: &Error) {
+        let (lines, any) = (self.lines.borrow(), Keys::any());
+        let claims = course
+            .origin
+            .client
             .iter()
-            .find_map(|(&slot, line)| match &line.turn {
-                Turn::Job(claim) if claim.number == ask.number && !claim.keys.is_empty() => {
-                    self.obstacle_of(ask, Some(slot), &claim.keys)
-                }
-                _ => None,
-            })
+            .flat_map(|&ask| claims_of(&lines, ask));
+        let mut keys = claims.map(|(slot, it)| (slot, &it.keys)).peekable();
+        let unclaimed = keys.peek().is_none().then_some((course.slot, &any));
+        (self.failures).note(error, self.voucher.has_hung_up(), keys.chain(unclaimed));
     }
 
     /// Such an attempt is on its link, so later writes may follow it there.
@@ -370,19 +385,13 @@ impl<H: Host> Pipeline<H> {
         }
     }
 
-    /// A failure says nothing of any write, so it is never `Unknown`.
     pub fn ask_clock(
         self: &Rc<Self>,
         link: &H::Link,
         then: impl FnOnce(Result<(), Error>) + 'static,
     ) {
-        let (this, clock) = (self.clone(), link.clock().clone());
-        let question = clock.ask(self.host.routes().time());
-        link.send(question, encode_one, move |_, outcome| {
-            let now = this.host.routes().time();
-            let learnt = outcome.and_then(|answer| clock.note_answer(answer, now));
-            then(learnt.map_err(|error| Kind::Question.weigh(error)))
-        });
+        let this = self.clone();
+        read_clock(link, move || this.host.routes().time(), then);
     }
 
     /// The one rule for every write.
@@ -411,6 +420,9 @@ impl<H: Host> Pipeline<H> {
         if course.has_queued && !has_time {
             return Err(course.abandon(waited_in_vain()));
         }
+        if !course.retries.in_doubt && claims.iter().any(|it| self.failures.bar(course.slot, it)) {
+            course.demand_proof();
+        }
         let (mut follows, way) = (Time::NEVER, Some(clock));
         for claim in claims {
             match self.admit(ask, Some(course.slot), &claim.keys, way) {
@@ -434,9 +446,11 @@ impl<H: Host> Pipeline<H> {
             until = until.min(self.released_at.get());
         }
         // Where no master checks the stamp, any that has expired is taken for late.
-        let is_checked = course.retries.ticket.is_some() && clock.translate(time).is_some();
+        let is_checked = course.retries.ticket.is_some() && clock.takes_stamps();
+        let has_yielded = course.is_late && course.has_yielded;
+        let is_excused = course.is_late && !has_yielded;
         if course.is_late || !is_checked && until <= time {
-            match self.voucher.judge(&self.host, ask) {
+            match self.voucher.judge(&self.host, ask, has_yielded) {
                 Verdict::Again(later) => until = later,
                 Verdict::Undecided if has_time => {
                     let waiters = routes.counters().waiting.get() as usize;
@@ -463,15 +477,18 @@ impl<H: Host> Pipeline<H> {
             }
             course.first_sent = course.first_sent.min(time);
             let waited = time - course.first_sent;
-            ticket.stamp =
-                (clock.translate(until).zip(clock.translate(time))).map(|(until, sent)| Stamp {
-                    until,
-                    sent,
-                    writer: self.id,
-                    finishes: false,
-                    waited: waited - drift(waited),
-                    follows: Some(follows).filter(|&it| it != Time::NEVER),
-                });
+            let (until, yields) =
+                (self.voucher).stamp(&self.host, clock, ask, (until, time), is_excused);
+            course.has_yielded = yields.is_some();
+            ticket.stamp = clock.takes_stamps().then(|| Stamp {
+                until,
+                sent: clock.translate(time, Default::default()),
+                writer: self.failures.writer(self.id) ^ u64::from(self.order.breaches.get()) << 32,
+                finishes: false,
+                waited: waited - drift(waited),
+                follows: Some(follows).filter(|&it| it != Time::NEVER),
+                yields,
+            });
             if ticket.stamp.is_none() {
                 let withdrawal = (node, course.origin.caller, ticket.withdrawal());
                 (self.unstamped.borrow_mut()).insert(course.slot, withdrawal);
@@ -834,6 +851,11 @@ impl<H: Host> Pipeline<H> {
                 let wait = self.pause_until(batch.course.slot, at);
                 line.turn = Turn::Batch(batch, wait);
             }
+            Next::Failed(error) => {
+                let keys = batch.claims.iter().map(|it| (batch.course.slot, &it.keys));
+                self.failures.note(&error, self.voucher.has_hung_up(), keys);
+                batch.course.end(routes)
+            }
             Next::Answered => batch.course.end(routes),
             Next::OneByOne => {
                 batch.course.end(routes);
@@ -861,13 +883,4 @@ impl<H: Host> Pipeline<H> {
             _alarm: None,
         }
     }
-}
-
-pub fn waited_in_vain() -> Error {
-    Error::NoEffect("it waited for the writes of a client that has hung up".into())
-}
-
-fn encode_one(command: &Command, wire: &mut Vec<u8>) -> usize {
-    command.encode(wire);
-    1
 }

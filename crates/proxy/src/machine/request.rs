@@ -139,3 +139,8 @@ pub fn unless_refused<R: AsRef<[u8]>>(reply: R) -> Result<R, Error> {
         Some(refusal) => Err(refusal),
     }
 }
+
+pub(super) fn encode_one(command: &Command, wire: &mut Vec<u8>) -> usize {
+    command.encode(wire);
+    1
+}

@@ -2,12 +2,16 @@
 //! written one of its keys since then, and only then does it matter whether the client has given up.
 //!
 //! The judgement of the client's socket is [`Presence`], as at a node. This decides when to look.
+//! That judgement rests on the kernel's ticks, and may take a client that has given up for one that has not. So
+//! whatever runs on its word alone yields to the writes that have come since the close (rule: no-late-writes).
 
-use super::{Ask, Host, Place, Routes};
+use super::{Ask, Host, LinkClock, Place, Routes};
 use scatterback_client::Error;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{GRACE, LATE, Presence, Sighting, Socket, Verdict, earlier, look};
+use scatterback_protocol::late::{
+    GRACE, LATE, Presence, Sighting, Socket, Verdict, Yield, earlier, look,
+};
 use std::cell::Cell;
 use std::time::Duration;
 
@@ -42,6 +46,10 @@ pub(super) struct Voucher {
     held_back_at: Cell<Time>,
     /// Later writes have not waited for its requests from this place on, since this time.
     gave_way: Cell<Option<(Place, Time)>>,
+    /// The client was there then. Its socket may have been full since, and it has had no reply.
+    stuck_since: Cell<Time>,
+    /// It has hung up after this time, and its writes yield in this way.
+    close: Cell<Option<(Time, Yield)>>,
 }
 
 impl Voucher {
@@ -58,6 +66,8 @@ impl Voucher {
             has_ended_in_time: Cell::default(),
             held_back_at: Cell::default(),
             gave_way: Cell::default(),
+            stuck_since: Cell::new(Time::NEVER),
+            close: Cell::default(),
         }
     }
 
@@ -92,6 +102,9 @@ impl Voucher {
     pub fn note_replies(&self, now: Time, is_deep: bool) {
         self.change(|it| it.note_reply(now, is_deep));
         self.replied_at.set(now);
+        if !self.has_hung_up() {
+            self.stuck_since.set(Time::NEVER);
+        }
     }
 
     /// A time before which the client did not send the last input. If the socket has not been read for a
@@ -124,10 +137,82 @@ impl Voucher {
             let is_with_input = sighting.since_data < sighting.since_packet + GRACE;
             (self.has_ended_in_time).set(is_with_input && silence < LOADER_PATIENCE);
         }
+        let before = self.presence.get();
         self.change(|it| it.observe(now, sighting));
+        if sighting.socket == Socket::Full {
+            (self.stuck_since).update(|it| it.min(self.presence.get().seen_at()));
+        }
+        if self.has_hung_up() && !before.has_hung_up() {
+            self.note_close(host, before.is_open(), now);
+        }
         self.looked_at.set(now);
         (self.is_loader).update(|it| it || sighting.socket == Socket::Full);
         (now, sighting)
+    }
+
+    /// Only the proxy's own clock can show that a close is new, and so that no wait is hidden before it.
+    fn note_close(&self, host: &impl Host, had_room: bool, now: Time) {
+        let (looked_at, last_data) = host.date_close();
+        let is_new = now - looked_at < GRACE;
+        let after = match last_data {
+            _ if !had_room => self.presence.get().seen_at(),
+            Some(at) => at.max(looked_at),
+            None if is_new => now,
+            None => looked_at,
+        };
+        let yields = if is_new {
+            Yield::ToKnown
+        } else {
+            Yield::ToPossible
+        };
+        (self.close).set(Some((after.min(self.stuck_since.get()), yields)));
+    }
+
+    /// Puts the time that is vouched for on the master's clock, and says whether the write is to yield.
+    /// `is_excused` says that it was late, and runs again although it has not been tried in that way.
+    pub fn stamp(
+        &self,
+        host: &impl Host,
+        clock: &LinkClock,
+        ask: Ask,
+        (until, now): (Time, Time),
+        is_excused: bool,
+    ) -> (Time, Option<Yield>) {
+        let presence = self.presence.get();
+        let doubt = match self.close.get() {
+            Some(_) if presence.still_reads() || host.still_reads() => None,
+            Some(close) => (until == Time::NEVER || is_excused).then_some(close),
+            None if is_excused && presence.is_in_doubt() => {
+                Some((presence.seen_at(), Yield::ToKnown))
+            }
+            None => None,
+        };
+        let Some((since, yields)) = doubt.filter(|_| host.routes().has_yielding_writes()) else {
+            let seen_at = presence.seen_at();
+            // A hidden pause may lie between any two times, so a grace is counted from its start.
+            let until = match until {
+                Time::NEVER => until,
+                _ if presence.has_hung_up() && until == seen_at => {
+                    clock.translate(until.min(self.stuck_since.get()), Duration::ZERO)
+                }
+                _ if until == ask.sent_after + GRACE => (clock.translate(ask.sent_after, GRACE))
+                    .max(clock.translate(seen_at.min(until), Duration::ZERO)),
+                _ => clock.translate(until, Duration::ZERO),
+            };
+            return (until, None);
+        };
+        let began = ask.sent_after.min(since);
+        match yields {
+            // Its stamp may be a little early, and a write that nothing has held up must not suffer for that.
+            Yield::ToKnown if !is_excused && now < began + GRACE => {
+                (clock.translate(began, GRACE), None)
+            }
+            Yield::ToKnown => (clock.estimate(since), Some(yields)),
+            Yield::ToPossible => (
+                clock.estimate(since).min(clock.translate(since, GRACE)),
+                Some(yields),
+            ),
+        }
     }
 
     /// One of its writes waits for another client's. That is no excuse for an earlier silence.
@@ -176,8 +261,8 @@ impl Voucher {
         until()
     }
 
-    /// Whether the client still wants a command that is late.
-    pub fn judge(&self, host: &impl Host, ask: Ask) -> Verdict {
+    /// Whether the client still wants a command that is late. If that `has_yielded`, only proof will do.
+    pub fn judge(&self, host: &impl Host, ask: Ask, has_yielded: bool) -> Verdict {
         let (now, sighting) = self.look(host);
         let (is_reset, is_next) = (
             sighting.socket == Socket::Reset,
@@ -186,17 +271,27 @@ impl Voucher {
         let may_wait_on = self.has_queued.get() && !self.has_hung_up()
             || self.has_ended_in_time.get()
             || now - self.replied_at.get() < LOADER_PATIENCE;
-        match self.presence.get().after_late(now) {
+        let verdict = match self.presence.get() {
+            it if it.has_hung_up() && host.still_reads() => Verdict::Again(Time::NEVER),
+            it if has_yielded && it.has_hung_up() && !it.still_reads() => Verdict::GivenUp,
+            it => it.after_late(now),
+        };
+        match verdict {
             _ if Mutant::ProxyRefusesUnseen.is_on() => Verdict::GivenUp,
             _ if self.gave_way_at(ask).is_some() => Verdict::GivenUp,
             again @ Verdict::Again(_) => again,
-            _ if self.has_hung_up() && self.is_patient(host) => Verdict::Again(Time::NEVER),
+            _ if !has_yielded && self.has_hung_up() && self.is_patient(host) => {
+                Verdict::Again(Time::NEVER)
+            }
             verdict if is_reset => verdict,
             _ if sighting.has_unacknowledged => Verdict::Undecided,
             // It has no room for them. A close with replies unread would have been a reset.
             _ if host.has_replies_in_socket() => Verdict::Again(now),
-            _ if is_next && self.is_loader.get() && may_wait_on => Verdict::Again(now),
+            _ if !has_yielded && is_next && self.is_loader.get() && may_wait_on => {
+                Verdict::Again(now)
+            }
             _ if !self.has_hung_up() && host.read_on() || !is_next => Verdict::Undecided,
+            _ if has_yielded && host.is_short_of_memory() => Verdict::GivenUp,
             // Only the reply to this command can show whether a close is stuck.
             _ if !self.has_hung_up() => Verdict::Again(now),
             verdict => verdict,

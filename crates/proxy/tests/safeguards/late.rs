@@ -13,28 +13,28 @@ use std::thread::sleep;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 /// Far longer than the wait after which a close counts as giving up.
-const PATIENCE: Duration = Duration::from_millis(200);
-const NEW: &str = "$3 new";
+pub const PATIENCE: Duration = Duration::from_millis(200);
+pub const NEW: &str = "$3 new";
 
 /// A node that holds back the requests with `old` in them, until its fault ends.
-struct Node {
-    rig: Rig,
-    is_over: Arc<AtomicBool>,
+pub struct Node {
+    pub rig: Rig,
+    pub is_over: Arc<AtomicBool>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Fault {
+pub enum Fault {
     Refuses,
     /// They are on their way for that long.
     Delays,
 }
 
 impl Node {
-    fn new(fault: Fault) -> Node {
+    pub fn new(fault: Fault) -> Node {
         Node::with(fault, |_| {})
     }
 
-    fn with(fault: Fault, adjust: impl FnOnce(&mut Config)) -> Node {
+    pub fn with(fault: Fault, adjust: impl FnOnce(&mut Config)) -> Node {
         let is_over = Arc::new(AtomicBool::new(false));
         let is_ready = is_over.clone();
         let adjust = |it: &mut Config| {
@@ -54,7 +54,7 @@ impl Node {
     }
 
     /// A client that has sent these commands, and has read what is answered at once.
-    fn waiting(&self, commands: &str) -> Connection {
+    pub fn waiting(&self, commands: &str) -> Connection {
         let (mut client, earlier) = (self.rig.connect(), self.rig.seen("old").len());
         client.ask(commands, 0);
         self.rig.await_request("old", earlier);
@@ -67,7 +67,7 @@ impl Node {
     }
 
     /// The close leaves with the requests, even on a busy machine.
-    fn close_at_once(&self, commands: &str) {
+    pub fn close_at_once(&self, commands: &str) {
         let mut client = self.rig.connect();
         SockRef::from(&client.0).set_tcp_cork(true).unwrap();
         client.ask(commands, 0);
@@ -77,14 +77,14 @@ impl Node {
         self.rig.connect().ask("GET other", 1);
     }
 
-    fn write_elsewhere(&self, commands: &str) {
+    pub fn write_elsewhere(&self, commands: &str) {
         let other = self.rig.other_proxy();
         let replies = other.connect().ask(commands, commands.split(';').count());
         assert!(!replies.contains('-'), "{replies}");
     }
 
     /// Ends the fault, and asks once the proxy has done all that its clients have left.
-    fn finally(&self, command: &str) -> String {
+    pub fn finally(&self, command: &str) -> String {
         self.is_over.store(true, SeqCst);
         assert!(await_clients(&self.rig, 0, 60));
         self.rig.connect().ask(command, 1)
@@ -107,13 +107,13 @@ impl Node {
 }
 
 /// Sends until the sockets are full, so that a close cannot leave the client's machine.
-fn fill(client: &mut Connection) {
+pub fn fill(client: &mut Connection) {
     client.0.set_write_timeout(Some(PATIENCE)).unwrap();
     let more = format!("SET k {}\r\n", "later".repeat(200)).repeat(100);
     while client.0.write_all(more.as_bytes()).is_ok() {}
 }
 
-fn once(seq: u64, command: &str) -> String {
+pub fn once(seq: u64, command: &str) -> String {
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
     format!("ONCE me {seq} {} {} {command}", seq - 1, now.as_millis())
 }
@@ -512,7 +512,7 @@ fn a_client_that_writes_and_closes_at_once_rides_out_an_outage_even_on_a_contest
     let node = Node::new(Fault::Refuses);
     node.close_at_once("APPEND k old");
     sleep(PATIENCE * 5);
-    node.write_elsewhere("SET k new");
+    node.write_elsewhere("APPEND k new");
     assert_eq!(node.finally("GET k"), "$6 newold");
 }
 
@@ -602,7 +602,7 @@ fn a_loader_that_ends_its_input_at_once_loses_no_write_to_a_contested_key_by_a_l
     let rest = format!(";SET {{k}}b {}", "v".repeat(200)).repeat(3000);
     let mut loader = half_close(loader, &format!("APPEND k old{rest}"));
     sleep(PATIENCE * 3);
-    node.write_elsewhere("SET k new");
+    node.write_elsewhere("APPEND k new");
     node.is_over.store(true, SeqCst);
     let replies = loader.read(3001);
     assert!(

@@ -12,3 +12,4 @@ mod port;
 mod rig;
 mod scripts;
 mod stopping;
+mod yielding;

@@ -8,6 +8,7 @@ use scatterback_resp::parser::{Parsed, Parser};
 use scatterback_resp::slot::{SLOT_COUNT, Slot};
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::sync::{mpsc, oneshot};
@@ -37,6 +38,7 @@ pub struct Nodes {
     behind: Mutex<Option<usize>>,
     /// In the order in which they arrived.
     seen: Mutex<Vec<Request>>,
+    clock_readings: AtomicUsize,
 }
 
 /// A command without its `ONCE`. A transaction's commands are joined by commas.
@@ -89,6 +91,7 @@ impl Rig {
             dead: Mutex::default(),
             behind: Mutex::default(),
             seen: Mutex::default(),
+            clock_readings: AtomicUsize::new(0),
         });
         for (node, listener) in listeners.into_iter().enumerate() {
             let nodes = nodes.clone();
@@ -179,12 +182,30 @@ impl Rig {
 
     /// Waits for the request with this text that comes after so many others with it.
     pub fn await_request(&self, text: &str, earlier: usize) -> Request {
-        let began = Instant::now();
-        while self.seen(text).len() <= earlier {
-            assert!(began.elapsed() < PATIENCE, "no node got {text}");
-            std::thread::sleep(Duration::from_millis(1));
-        }
+        await_that(&format!("no node got {text}"), || {
+            self.seen(text).len() > earlier
+        });
         self.seen(text).swap_remove(earlier)
+    }
+
+    pub fn await_clock_readings(&self, count: usize) {
+        await_that("no clock was read", || {
+            self.nodes.clock_readings.load(SeqCst) >= count
+        });
+    }
+
+    /// Waits until the real port has answered so many.
+    pub fn await_writes(&self, count: usize) {
+        let port = self.nodes.port.as_ref().unwrap();
+        await_that("too few writes have run", || port.writes() >= count);
+    }
+}
+
+fn await_that(failure: &str, is_so: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !is_so() {
+        assert!(began.elapsed() < PATIENCE, "{failure}");
+        std::thread::sleep(Duration::from_millis(1));
     }
 }
 
@@ -266,7 +287,9 @@ impl Nodes {
                     "+QUEUED".into()
                 }
                 ("CLIENT CLOCK" | "CLIENT CLOCK 2", None) => {
-                    run().unwrap_or("-ERR unknown subcommand".into())
+                    let answer = run().unwrap_or("-ERR unknown subcommand".into());
+                    self.clock_readings.fetch_add(1, SeqCst);
+                    answer
                 }
                 (_, None) => match command.strip_prefix("CLUSTER NEXTMAP ") {
                     Some("-1") if *self.behind.lock().unwrap() == Some(node) => {

@@ -347,6 +347,11 @@ impl Host for Connection {
         true
     }
 
+    /// This kernel's ticks never stand still, so no wait is hidden from the proxy.
+    fn date_close(&self) -> (Time, Option<Time>) {
+        (self.around.time(), None)
+    }
+
     fn has_replies_in_socket(&self) -> bool {
         self.sockets.borrow().answer.is_some()
     }

@@ -55,6 +55,8 @@ pub(super) struct Surroundings {
     owners: RefCell<BTreeMap<Slot, Option<Node>>>,
     departures: RefCell<Departures<Node>>,
     cold: ColdSlots,
+    clocks: RefCell<BTreeMap<(SocketAddr, Option<u64>), LinkClock>>,
+    has_yielding_writes: bool,
     counters: Counters,
     senders: Arc<Senders>,
     /// Otherwise no request would be refused for being long.
@@ -108,6 +110,8 @@ impl Proxy {
             owners: RefCell::new(slots.iter().map(|&slot| (slot, None)).collect()),
             departures: RefCell::default(),
             cold: ColdSlots::default(),
+            clocks: RefCell::default(),
+            has_yielding_writes: !cx.setup.mixed_builds,
             counters: Counters::default(),
             senders: Arc::new(Senders::with([index as u8; 12], || 0)),
             has_long_requests: cx.setup.long_requests,
@@ -278,7 +282,13 @@ impl Surroundings {
         let wire = Rc::new(Wire {
             node,
             lane,
-            clock: Rc::default(),
+            clock: Rc::new(
+                self.clocks
+                    .borrow_mut()
+                    .entry((node.addr, node.log))
+                    .or_default()
+                    .clone(),
+            ),
             state: RefCell::default(),
         });
         wires.push(wire.clone());
@@ -352,6 +362,10 @@ impl Routes for Surroundings {
 
     fn cold(&self) -> &ColdSlots {
         &self.cold
+    }
+
+    fn has_yielding_writes(&self) -> bool {
+        self.has_yielding_writes
     }
 
     fn departures(&self) -> &RefCell<Departures<Node>> {

@@ -132,6 +132,8 @@ fn trade_messages() -> impl Iterator<Item = Message> {
         overdue_ns: Some(2),
         age_ns: 3,
         is_repeat: true,
+        yields: None,
+        only_adds: false,
     };
     let steps = [
         Borrow(trade::Borrow {

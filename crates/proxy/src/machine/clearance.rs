@@ -1,0 +1,21 @@
+//! What an attempt at a write must wait for.
+
+use super::order::Listed;
+use scatterback_client::Error;
+use std::rc::Rc;
+use tokio::time::Instant;
+
+/// Whether an attempt at a write may be made now. If not, it is to be cleared again later.
+pub enum Clearance {
+    /// Its ticket has its stamp.
+    Go,
+    /// The link must first [ask for the node's clock](Pipeline::ask_clock).
+    NeedsClock,
+    Behind(Rc<Listed>),
+    /// It is not yet known whether the client has given up.
+    NotBefore(Instant),
+}
+
+pub fn waited_in_vain() -> Error {
+    Error::NoEffect("it waited for the writes of a client that has hung up".into())
+}

@@ -1,0 +1,178 @@
+//! Clients that hang up without showing that they have given up. Their writes run, unless they would undo a
+//! newer one (rule: no-late-writes).
+
+use crate::late::{Fault, NEW, Node, PATIENCE, fill, once};
+use crate::rig::Connection;
+use socket2::SockRef;
+use std::io::Write;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread::sleep;
+
+/// A node without a fault, and a client that has written to it.
+fn healthy() -> (Node, Connection) {
+    let node = Node::new(Fault::Refuses);
+    node.is_over.store(true, SeqCst);
+    let mut client = node.rig.connect();
+    assert_eq!(client.ask("SET k first", 1), "+OK");
+    (node, client)
+}
+
+/// The close leaves with the requests, which is also what a wait looks like while the kernel's ticks stand still.
+fn send_and_close(mut client: Connection, commands: &str) {
+    SockRef::from(&client.0).set_tcp_cork(true).unwrap();
+    client.ask(commands, 0);
+}
+
+/// Each case has an older write that is held up, a newer one at another proxy, a read, and its reply.
+fn close_at_once_and_go_on(cases: &[[&str; 4]]) {
+    std::thread::scope(|scope| {
+        for &[older, newer, read, expected] in cases {
+            for fault in [Fault::Refuses, Fault::Delays] {
+                scope.spawn(move || {
+                    let node = Node::new(fault);
+                    node.close_at_once(older);
+                    sleep(PATIENCE);
+                    node.write_elsewhere(newer);
+                    assert_eq!(node.finally(read), expected, "{older}");
+                });
+            }
+        }
+    });
+}
+
+#[test]
+fn a_client_that_has_closed_at_once_can_go_on_at_another_proxy() {
+    let script = "EVAL \"return redis.call('SET', 'k', 'old')\" 0";
+    close_at_once_and_go_on(&[
+        ["SET k old", "SET k new", "GET k", NEW],
+        ["SET k old", "APPEND k new", "GET k", NEW],
+        ["SET k old", "DEL k", "GET k", "$-1"],
+        ["APPEND k old", "SET k new KEEPTTL", "GET k", NEW],
+        ["DEL k {k}old", "SET k new", "GET k", NEW],
+        ["MSET k old a 1", "SET k new", "GET k", NEW],
+        ["MSET a old k 1", "SET k new", "GET k", NEW],
+        ["CLIENT REPLY OFF;SET k old", "SET k new", "GET k", NEW],
+        ["MULTI;INCR {k}n;SET k old;EXEC", "SET k new", "GET k", NEW],
+        [script, "SET k new", "GET k", NEW],
+        ["HSET k f old", "HSET k f new", "HGET k f", NEW],
+        ["HSET k f old", "HINCRBY k f 1", "HGET k f", "$1 1"],
+    ]);
+}
+
+#[test]
+fn it_loses_no_write_that_undoes_nothing() {
+    let across = "MULTI;RPUSH k old;RPUSH a 1;EXEC";
+    close_at_once_and_go_on(&[
+        ["SET k old", "SET {k}b new", "GET k", "$3 old"],
+        ["SET k old;SET {k}b 1", "SET k new", "GET {k}b", "$1 1"],
+        ["RPUSH k old", "RPUSH k 1 2;LPOP k", "LLEN k", ":2"],
+        ["HSET k f old", "HSET k g new", "HLEN k", ":2"],
+        [across, "RPUSH k 1;RPUSH a 1", "LLEN k", ":2"],
+    ]);
+}
+
+#[test]
+fn a_wait_that_a_paused_proxy_cannot_see_lets_no_write_replace_a_newer_one() {
+    for says_quit in [true, false] {
+        let (node, mut client) = healthy();
+        node.rig.while_paused(|| {
+            if says_quit {
+                client.ask("SET k old", 0);
+                sleep(PATIENCE);
+            }
+            send_and_close(client, if says_quit { "QUIT" } else { "SET k old" });
+            node.write_elsewhere("SET k new");
+        });
+        node.rig.await_request("old", 0);
+        assert_eq!(node.finally("GET k"), NEW);
+    }
+}
+
+#[test]
+fn an_uncontested_write_whose_client_closes_at_a_paused_proxy_runs() {
+    for is_proxy_new in [true, false] {
+        let node = Node::new(Fault::Refuses);
+        let first = if is_proxy_new { "PING" } else { "SET a 1" };
+        node.rig.connect().ask(first, 1);
+        node.rig.await_clock_readings(1);
+        sleep(PATIENCE);
+        node.write_elsewhere("SET k first;SET n 0");
+        sleep(PATIENCE * 5);
+        node.rig.while_paused(|| {
+            for commands in ["SET k 1", "INCR n", "SET k 2", "INCR n", "SET last 1"] {
+                send_and_close(node.rig.connect(), commands);
+            }
+            sleep(PATIENCE);
+        });
+        node.rig.await_request("last", 0);
+        assert_eq!(node.finally("MGET k n last"), "*3 $1 2 $1 2 $1 1");
+    }
+}
+
+/// A full socket drops packets, and the client's machine sends them again long after the close.
+#[test]
+fn a_large_value_whose_end_comes_after_the_pause_replaces_no_newer_one() {
+    let (node, mut client) = healthy();
+    let value = "old".repeat(15_000);
+    let request = format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$45000\r\n{value}");
+    node.rig.while_paused(|| {
+        client.0.write_all(request.as_bytes()).unwrap();
+        sleep(PATIENCE);
+        node.write_elsewhere("SET k new");
+    });
+    sleep(PATIENCE);
+    send_and_close(client, "");
+    assert_eq!(node.finally("STRLEN k"), ":3");
+}
+
+#[test]
+fn a_proxy_that_has_no_room_to_look_for_a_stuck_close_lets_the_newer_value_stand() {
+    let node = Node::with(Fault::Delays, |it| it.buffer_bytes_max = 4 << 20);
+    let mut client = node.waiting("SET k old");
+    fill(&mut client);
+    drop(client);
+    node.write_elsewhere("SET k new");
+    assert_eq!(node.finally("GETRANGE k 0 9"), NEW);
+}
+
+#[test]
+fn a_pipeline_that_is_sent_again_after_a_refusal_keeps_its_order() {
+    for (shared, has_waited) in [("{k}shared", true), ("far", true), ("{k}shared", false)] {
+        let node = Node::new(Fault::Refuses);
+        let first = once(1, &format!("MSET {shared} 1 k old"));
+        let pipeline = format!("{first};{}", once(2, "SET k new").replace(" 2 1 ", " 2 0 "));
+        match has_waited {
+            true => drop(node.waiting(&pipeline)),
+            false => node.close_at_once(&pipeline),
+        }
+        sleep(PATIENCE);
+        node.write_elsewhere(&format!("SET {shared} 2"));
+        node.finally("PING");
+        assert_eq!(node.rig.connect().ask(&pipeline, 2), "+OK +OK");
+        assert_eq!(node.finally("GET k"), NEW, "{shared} {has_waited}");
+    }
+}
+
+#[test]
+fn a_write_in_doubt_replaces_no_later_one_of_its_own_connection() {
+    for older in ["SET k old", "MULTI;SET k old;EXEC"] {
+        let node = Node::with(Fault::Delays, |it| it.timeout = PATIENCE * 10);
+        let mut client = node.rig.connect();
+        let replies = client.ask(older, older.split(';').count());
+        assert!(replies.contains("-INDOUBT"), "{replies}");
+        // Under the name that the older write has left free, it would bar that by itself.
+        assert_eq!(client.ask(&once(1, "SET k new"), 1), "+OK");
+        node.is_over.store(true, SeqCst);
+        node.rig.await_writes(node.rig.seen("old").len() + 1);
+        assert_eq!(client.ask("GET k", 1), NEW, "{older}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the flush has run last")]
+fn known_bug_a_client_that_has_closed_at_once_behind_a_flush_cannot_go_on_at_another_proxy() {
+    let node = Node::new(Fault::Refuses);
+    node.close_at_once("GET old;FLUSHALL");
+    node.write_elsewhere("SET k new");
+    assert_eq!(node.finally("GET k"), NEW, "the flush has run last");
+}
