@@ -283,6 +283,8 @@ impl Written {
     fn conflicts_if(&mut self, may_undo_any: bool, stamp: Stamp) -> bool {
         if stamp.yields.is_none() {
             return self.has_forgotten(stamp.until) || self.keys.has_rival(|_| true, stamp);
+        } else if Mutant::NeverYield.is_on() {
+            return false;
         }
         let is_late = |ring: &mut Ring, undoes: &dyn Fn(u64) -> bool| {
             let forgotten = ring.forgotten.last_rival(stamp).unwrap_or_default();

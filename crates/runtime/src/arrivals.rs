@@ -140,6 +140,20 @@ fn receive<Byte>(
 mod tests {
     use super::*;
 
+    /// The ticks cannot tell on which side of so small a step a date lies.
+    #[test]
+    #[should_panic(expected = "the later close counts first")]
+    fn known_bug_a_small_step_of_the_wall_clock_reverses_two_closes() {
+        let (lead, tick, ms) = (1_u64 << 60, Time(5_000_000_000), 1_000_000);
+        let mut calendar = Calendar { leads: [lead; 2] };
+        calendar.follow(lead - 2 * ms);
+        let date = |at, lead| calendar.translate(Arrival(tick.0 + at + lead), (tick, tick));
+        assert!(
+            date(ms, lead) < date(2 * ms, lead - 2 * ms),
+            "the later close counts first"
+        );
+    }
+
     /// Both closes fall into one tick.
     #[test]
     fn a_step_of_the_wall_clock_does_not_reverse_two_closes() {

@@ -4,6 +4,8 @@
 //! The sender may stand still at any point, its attempts take any time, and a close may be stuck behind a
 //! full socket. The master remembers one write, and the slot may change its owner. A stranger may write
 //! the key once. The network does not delay the client's own packets, since no server could tell.
+//!
+//! The sender's clock may stand still too, and it may take the close for one that came without a wait.
 
 use stateright::{Model, Property};
 
@@ -42,6 +44,10 @@ pub enum Flaw {
     DeadlineAlone,
     /// A repeat gets a grace of its own.
     GraceForRepeat,
+    /// A time is translated by a reading of the master's clock from after a pause that the sender's has hidden.
+    LaterReading,
+    /// A write whose client seems to have closed at once yields to nothing.
+    TrustTicks,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
@@ -56,6 +62,10 @@ pub struct State {
     seen_at: u8,
     /// How far its idea of the master's clock is ahead of that.
     lead: i8,
+    /// For how long its clock has stood still since that look.
+    hidden: u8,
+    /// It has found the close, and no wait before it.
+    seems_hasty: bool,
     write: Write,
     /// The master's memory: the key's last write, and the time before which it knows nothing.
     remembered: Option<u8>,
@@ -78,6 +88,9 @@ enum Write {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
     Tick,
+    /// The sender's clock misses it.
+    HiddenTick,
+    MisjudgeClose,
     GiveUp,
     /// The flag says whether that changes the key.
     Rewrite(bool),
@@ -138,6 +151,11 @@ impl Model for Late {
         let mut add = |step, is_possible: bool| steps.extend(is_possible.then_some(step));
         let may_rewrite = state.has_given_up && state.rewritten_at.is_none();
         add(Step::Tick, state.now < TICKS);
+        add(Step::HiddenTick, state.now < TICKS);
+        add(
+            Step::MisjudgeClose,
+            state.has_given_up && !state.is_socket_full,
+        );
         add(Step::GiveUp, state.now >= GRACE);
         add(Step::Rewrite(true), may_rewrite);
         add(Step::Rewrite(false), may_rewrite);
@@ -158,6 +176,8 @@ impl Model for Late {
         let (mut next, now) = (state.clone(), state.now);
         match (step, state.write) {
             (Step::Tick, _) => next.now += 1,
+            (Step::HiddenTick, _) => (next.now, next.hidden) = (now + 1, state.hidden + 1),
+            (Step::MisjudgeClose, _) => next.seems_hasty = true,
             (Step::GiveUp, _) => next.has_given_up = true,
             (Step::Rewrite(changes), _) => {
                 next.rewritten_at = Some(now);
@@ -169,14 +189,18 @@ impl Model for Late {
                 (next.has_stranger_written, next.remembered) = (true, Some(now))
             }
             (Step::ReadOn, _) => next.is_socket_full = false,
-            (Step::Look, _) => next.seen_at = now,
+            (Step::Look, _) => (next.seen_at, next.hidden) = (now, 0),
+            (Step::Send, _) if state.seems_hasty && self.has(Flaw::TrustTicks) => {
+                next.write = Write::Stamped(u8::MAX)
+            }
             (Step::Send, _) => {
                 let seen_at = if self.has(Flaw::StampAtSending) {
                     now
                 } else {
                     state.seen_at
                 };
-                let until = seen_at.max(GRACE);
+                let until =
+                    seen_at.max(GRACE) + state.hidden * u8::from(self.has(Flaw::LaterReading));
                 next.write = Write::Stamped(until.saturating_add_signed(state.lead));
             }
             (Step::Arrive, Write::Stamped(until)) if self.is_late(state, until) => {

@@ -19,6 +19,8 @@ fn each_flaw_has_a_counterexample() {
         (Flaw::OnlyChangesCount, NEWER_STAYS),
         (Flaw::OnlyLaterTicks, NEWER_STAYS),
         (Flaw::GraceForRepeat, NEWER_STAYS),
+        (Flaw::LaterReading, NEWER_STAYS),
+        (Flaw::TrustTicks, NEWER_STAYS),
         (Flaw::DropWithoutLook, NONE_DROPPED),
     ] {
         let search = Late { flaw: Some(flaw) }.checker().spawn_bfs().join();

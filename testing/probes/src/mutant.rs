@@ -415,6 +415,8 @@ listed_enum! {
         FunctionsAnsweredEarly,
         /// The coordinator takes a second proposal for one revision (rule: functions-reach-all).
         FunctionsOverwritten,
+        /// A write that is to yield replaces another sender's (rule: no-late-writes).
+        NeverYield,
         /// A proxy vouches for every write for ever (rule: no-late-writes).
         ProxyVouchesForEver,
         /// A proxy takes a full socket for an open one (rule: no-late-writes).

@@ -3,7 +3,7 @@
 use crate::holding::restore;
 use crate::late::{expiring_stamp, forward, rig};
 use crate::rig::Rig;
-use scatterback_protocol::late::{GRACE, Stamp};
+use scatterback_protocol::late::{GRACE, Stamp, Yield};
 
 #[test]
 #[should_panic(expected = "the healthy key has waited for over a second")]
@@ -31,5 +31,23 @@ fn known_bug_a_masters_hidden_pause_lets_a_write_on_its_way_replace_a_direct_one
     let until = stamp.sent + GRACE;
     assert_eq!(rig.ask("SET k new"), "+OK");
     forward(&mut rig, 1, Stamp { until, ..stamp }, "SET k old");
+    assert_eq!(rig.ask("GET k"), "$3 new", "the older value has come back");
+}
+
+/// The proxy has seen the close come at once, so it does not have the write dropped for what is merely possible.
+#[test]
+#[should_panic(expected = "the older value has come back")]
+fn known_bug_a_client_that_has_closed_at_once_replaces_a_write_that_the_master_has_forgotten() {
+    let mut rig = rig();
+    let (writer, yields) = (1 << 32, Some(Yield::ToKnown));
+    let stamp = Stamp {
+        writer,
+        yields,
+        ..expiring_stamp(&mut rig)
+    };
+    assert_eq!(rig.ask("SET k new"), "+OK");
+    assert!(forward(&mut rig, 1, stamp, "SET k old").starts_with("-LATE"));
+    (0..140).for_each(|_| drop(rig.ask(&format!("DEL{}", " x".repeat(1000)))));
+    forward(&mut rig, 2, stamp, "SET k old");
     assert_eq!(rig.ask("GET k"), "$3 new", "the older value has come back");
 }

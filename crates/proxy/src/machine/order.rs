@@ -102,12 +102,6 @@ impl Keys {
         self.0.iter().map(|&hash| (hash, Keys(smallvec![hash])))
     }
 
-    /// Whether one of them may be among those with these hashes.
-    pub(super) fn meet(&self, others: &foldhash::HashSet<u32>) -> bool {
-        let is_among = |it| others.contains(it) || others.contains(&ANY_KEY);
-        !others.is_empty() && self.0.iter().any(|it| *it == ANY_KEY || is_among(it))
-    }
-
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

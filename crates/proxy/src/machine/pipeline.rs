@@ -310,10 +310,7 @@ impl<H: Host> Pipeline<H> {
         link: &H::Link,
     ) -> Result<Clearance, Error> {
         let number = course.origin.client.map_or((0, 0), |ask| ask.number);
-        if let Some(ask) = course.origin.client.filter(|_| self.voucher.has_hung_up())
-            && !course.retries.in_doubt
-            && claims_of(&self.lines.borrow(), ask).any(|(slot, it)| self.failures.bar(slot, it))
-        {
+        if self.failures.bar(course, || self.slots_of(course)) {
             course.demand_proof();
         }
         let cleared = match self.lines.borrow().get(&course.slot).map(|it| &it.turn) {
@@ -354,15 +351,16 @@ impl<H: Host> Pipeline<H> {
 
     /// Such a write has ended with an error that may pass.
     pub fn note_failed(&self, course: &Course, error: &Error) {
-        let (lines, any) = (self.lines.borrow(), Keys::any());
-        let claims = course
-            .origin
-            .client
-            .iter()
-            .flat_map(|&ask| claims_of(&lines, ask));
-        let mut keys = claims.map(|(slot, it)| (slot, &it.keys)).peekable();
-        let unclaimed = keys.peek().is_none().then_some((course.slot, &any));
-        (self.failures).note(error, self.voucher.has_hung_up(), keys.chain(unclaimed));
+        self.failures.note(error);
+        if self.voucher.has_hung_up() {
+            self.failures.note_unseen(course, self.slots_of(course));
+        }
+    }
+
+    fn slots_of(&self, course: &Course) -> Vec<Slot> {
+        let lines = self.lines.borrow();
+        let claims = (course.origin.client.iter()).flat_map(|&ask| claims_of(&lines, ask));
+        claims.map(|it| it.0).chain([course.slot]).collect()
     }
 
     /// Such an attempt is on its link, so later writes may follow it there.
@@ -419,9 +417,6 @@ impl<H: Host> Pipeline<H> {
         let (time, has_time) = (routes.time_of(now), now < course.retries.deadline);
         if course.has_queued && !has_time {
             return Err(course.abandon(waited_in_vain()));
-        }
-        if !course.retries.in_doubt && claims.iter().any(|it| self.failures.bar(course.slot, it)) {
-            course.demand_proof();
         }
         let (mut follows, way) = (Time::NEVER, Some(clock));
         for claim in claims {
@@ -852,8 +847,7 @@ impl<H: Host> Pipeline<H> {
                 line.turn = Turn::Batch(batch, wait);
             }
             Next::Failed(error) => {
-                let keys = batch.claims.iter().map(|it| (batch.course.slot, &it.keys));
-                self.failures.note(&error, self.voucher.has_hung_up(), keys);
+                self.failures.note(&error);
                 batch.course.end(routes)
             }
             Next::Answered => batch.course.end(routes),

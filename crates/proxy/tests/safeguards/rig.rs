@@ -8,6 +8,8 @@ use scatterback_resp::parser::{Parsed, Parser};
 use scatterback_resp::slot::{SLOT_COUNT, Slot};
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self as unix, UnixListener, UnixStream};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -125,7 +127,8 @@ impl Rig {
         let (addr, (stats, questions)) = (proxy.local_addr().unwrap(), mpsc::unbounded_channel());
         let brake = Arc::<Mutex<()>>::default();
         let shared = brake.clone();
-        std::thread::spawn(move || run_proxy(proxy, config, questions, shared));
+        let local = UnixListener::bind_addr(&unix_addr(addr)).unwrap();
+        std::thread::spawn(move || run_proxy((proxy, local), config, questions, shared));
         Rig {
             proxy: addr,
             nodes,
@@ -138,6 +141,10 @@ impl Rig {
         let socket = TcpStream::connect(self.proxy).unwrap();
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         Connection(socket)
+    }
+
+    pub fn connect_locally(&self) -> UnixStream {
+        UnixStream::connect_addr(&unix_addr(self.proxy)).unwrap()
     }
 
     /// As by SIGTERM.
@@ -366,21 +373,29 @@ impl Nodes {
     }
 }
 
+fn unix_addr(proxy: SocketAddr) -> unix::SocketAddr {
+    unix::SocketAddr::from_abstract_name(format!("proxy-{}-{proxy}", std::process::id())).unwrap()
+}
+
 fn bind() -> TcpListener {
     TcpListener::bind("127.0.0.1:0").unwrap()
 }
 
 fn run_proxy(
-    listener: TcpListener,
+    (listener, local): (TcpListener, UnixListener),
     config: Config,
     mut questions: mpsc::UnboundedReceiver<oneshot::Sender<Stats>>,
     brake: Arc<Mutex<()>>,
 ) {
     listener.set_nonblocking(true).unwrap();
+    local.set_nonblocking(true).unwrap();
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.enable_all().build().unwrap();
     tokio::task::LocalSet::new().block_on(&runtime, async {
-        let listeners = vec![Listener::Tcp(listener.try_into().unwrap())];
+        let listeners = vec![
+            Listener::Unix(local.try_into().unwrap()),
+            Listener::Tcp(listener.try_into().unwrap()),
+        ];
         let proxy = Proxy::new(config).unwrap();
         let until_the_test_ends = async {
             while let Some(question) = questions.recv().await {

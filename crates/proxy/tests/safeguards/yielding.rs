@@ -4,7 +4,9 @@
 use crate::late::{Fault, NEW, Node, PATIENCE, fill, once};
 use crate::rig::Connection;
 use socket2::SockRef;
-use std::io::Write;
+use std::io::{Read, Write};
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread::sleep;
 
@@ -85,6 +87,30 @@ fn a_wait_that_a_paused_proxy_cannot_see_lets_no_write_replace_a_newer_one() {
         });
         node.rig.await_request("old", 0);
         assert_eq!(node.finally("GET k"), NEW);
+    }
+}
+
+fn accepted_locally(node: &Node) -> UnixStream {
+    let mut client = node.rig.connect_locally();
+    client.write_all(b"PING\r\n").unwrap();
+    client.read_exact(&mut [0; 7]).unwrap();
+    client
+}
+
+#[test]
+fn nor_does_one_on_a_unix_socket_and_its_uncontested_write_runs() {
+    for is_accepted in [true, false] {
+        let (node, _) = healthy();
+        let client = is_accepted.then(|| accepted_locally(&node));
+        node.rig.while_paused(|| {
+            let mut client = client.unwrap_or_else(|| node.rig.connect_locally());
+            client.write_all(b"SET k old\r\nSET a 1\r\n").unwrap();
+            sleep(PATIENCE);
+            drop(client);
+            node.write_elsewhere("SET k new");
+        });
+        node.rig.await_request("old", 0);
+        assert_eq!(node.finally("MGET k a"), "*2 $3 new $1 1");
     }
 }
 
@@ -175,4 +201,22 @@ fn known_bug_a_client_that_has_closed_at_once_behind_a_flush_cannot_go_on_at_ano
     node.close_at_once("GET old;FLUSHALL");
     node.write_elsewhere("SET k new");
     assert_eq!(node.finally("GET k"), NEW, "the flush has run last");
+}
+
+#[test]
+#[should_panic(expected = "the closes have counted in the wrong order")]
+fn known_bug_a_half_close_on_a_unix_socket_can_overtake_a_close_over_tcp() {
+    let (node, _) = healthy();
+    let mut newer = accepted_locally(&node);
+    node.rig.while_paused(|| {
+        send_and_close(node.rig.connect(), "SET k old");
+        newer.write_all(b"SET k new\r\n").unwrap();
+        newer.shutdown(Shutdown::Write).unwrap();
+    });
+    assert_eq!(std::io::read_to_string(newer).unwrap(), "+OK\r\n");
+    assert_eq!(
+        node.finally("GET k"),
+        NEW,
+        "the closes have counted in the wrong order"
+    );
 }

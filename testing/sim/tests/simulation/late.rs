@@ -2,7 +2,7 @@
 //! (rule: refusals-are-not-overtaken).
 
 use crate::stage::{SECOND, Stage, Subject, play, play_with};
-use scatterback_protocol::late::Stamp;
+use scatterback_protocol::late::{Stamp, Yield};
 use scatterback_protocol::{Slot, Time};
 use scatterback_sim::clients::Reply;
 use scatterback_sim::world::Id;
@@ -59,6 +59,7 @@ fn stamps(world: &mut World, paused: Option<Id>) -> Vec<Time> {
 }
 
 /// Sends `SET key old` to the subject's owner, as a proxy would whose client was last seen at those times.
+/// It is sent again as if the proxy had seen the close too late to tell whether the client had waited.
 fn forward(world: &mut World, subject: Subject, key: &str, stamps: &[Time]) {
     ask(world, subject, &format!("GET {key}"));
     let owner = world
@@ -72,23 +73,26 @@ fn forward(world: &mut World, subject: Subject, key: &str, stamps: &[Time]) {
     let Reply::Bulk(seconds) = &time[0] else {
         panic!("that is no time");
     };
-    let stamp = Stamp {
-        until: stamps[owner],
-        sent: stamps[owner],
-        writer: u64::MAX,
-        ..Stamp::default()
-    };
-    let (key, mut sent_ms) = (key.as_bytes(), [seconds, &b"000"[..]].concat());
-    stamp.encode(|bytes| sent_ms.extend(bytes));
-    world.say_words(
-        listener,
-        &[b"ONCE", key, b"1", b"0", &sent_ms, b"SET", key, b"old"],
-    );
-    let reply = await_replies(world, listener, 2).unwrap();
-    assert!(
-        reply.is_error("LATE") || reply == Reply::Status("OK".into()),
-        "{reply:?}"
-    );
+    for (replies, yields) in [(2, None), (3, Some(Yield::ToPossible))] {
+        let stamp = Stamp {
+            until: stamps[owner],
+            sent: stamps[owner],
+            writer: u64::MAX,
+            yields,
+            ..Stamp::default()
+        };
+        let (key, mut sent_ms) = (key.as_bytes(), [seconds, &b"000"[..]].concat());
+        stamp.encode(|bytes| sent_ms.extend(bytes));
+        world.say_words(
+            listener,
+            &[b"ONCE", key, b"1", b"0", &sent_ms, b"SET", key, b"old"],
+        );
+        let reply = await_replies(world, listener, replies).unwrap();
+        assert!(
+            reply.is_error("LATE") || reply == Reply::Status("OK".into()),
+            "{reply:?}"
+        );
+    }
 }
 
 fn write_is_overtaken(world: &mut World, meanwhile: impl Fn(&mut World, Subject)) {
