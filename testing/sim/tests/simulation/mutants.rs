@@ -68,6 +68,12 @@ fn script(mutant: Mutant) -> Option<Script> {
             ));
         }
         EmptySpareVotes => juries::all_backups_of_the_next_head_are_wiped,
+        EmptyHeadIsPassedOver => juries::head_after_an_empty_one_is_wiped,
+        DamagedHeadIsFreed => |world: &mut World| juries::spares_head_is_damaged(world, false),
+        RepairForgetsHead => |world: &mut World| juries::spares_head_is_damaged(world, true),
+        NoDetours => crate::cut_links::master_crashes_while_three_jurors_lack_the_coordinator,
+        ReturnFromNewHeir => woken::heir_dies_before_its_first_head_counts,
+        HeirTestsNoLink => crate::cut_links::heir_lacks_its_links_to_the_heads_backups,
         SpareCountsUntold => juries::spares_hold_the_next_head_and_are_told_nothing,
         SpareCountsWithoutHead => juries::spares_are_told_and_then_all_power_is_lost,
         RuledOutByTwoJurors => juries::master_reaches_only_two_jurors,
@@ -137,6 +143,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         WriteIgnoresReservation => return Some((jobs::setup, jobs::write_meets_a_job)),
         FunctionsAnsweredEarly => functions::one_node_gets_its_maps_late,
         FunctionsOverwritten => functions::all_nodes_load_at_once,
+        ExpireLent => return Some((jobs::setup, trades::list_expires_under_a_trade)),
         JobIgnoresWatermark => {
             return Some((
                 jobs::setup,
