@@ -44,6 +44,8 @@ struct Loan {
     unjudged: (WriteList, Time),
     /// Those that others have written since the trade's stamp.
     late: WriteList,
+    /// Those of them to which it may not even add.
+    late_to_add: WriteList,
     commit: Option<RunningCommit>,
     /// What is left of the writes of the message that it is at.
     unstaged: Option<WriteList>,
@@ -147,13 +149,17 @@ fn judge(
         until: Time(lent_at.0.saturating_sub(claim.overdue_ns.unwrap_or(0))),
         writer: claim.writer,
         waited: Duration::from_nanos(claim.age_ns) * claim.is_repeat.into(),
+        yields: claim.yields,
         ..Stamp::default()
     };
     for Write { key, .. } in keys.iter().take_while(|_| claim.overdue_ns.is_some()) {
         written.begin_request();
         written.name(key, false);
-        if written.conflicts(stamp) || stamp.until < host.inherited_until() {
+        if written.is_late(stamp, host.inherited_until()) {
             loan.late.push(Write::tombstone(key));
+            if written.is_addition_late(stamp, host.inherited_until()) {
+                loan.late_to_add.push(Write::tombstone(key));
+            }
         }
     }
     written.begin_request();
@@ -177,7 +183,12 @@ pub fn is_late(
         .loans
         .get(trade, slot)
         .expect("it was just judged");
-    let is_late = loan.late.iter().any(|it| is_named(it.key)) && !Mutant::RunLateWrites.is_on();
+    let late = if claim.only_adds {
+        &loan.late_to_add
+    } else {
+        &loan.late
+    };
+    let is_late = late.iter().any(|it| is_named(it.key)) && !Mutant::RunLateWrites.is_on();
     if is_late {
         let named = loan.keys.iter().filter(|it| is_named(it.key));
         (named.take(KEPT_MAX)).for_each(|it| shared.written.name(it.key, false));

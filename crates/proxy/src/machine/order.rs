@@ -50,6 +50,9 @@ pub struct Order {
     /// They are called only when no pipeline is in the middle of a change.
     woken: RefCell<VecDeque<Waiter>>,
     is_waking: Cell<bool>,
+    /// How often writes were let past one that counted on this order. To the masters, the proxy is another
+    /// sender each time, so that that one yields to them.
+    pub(super) breaches: Cell<u32>,
     /// When a session last took a request from long input that its client had left.
     pub(super) advanced_at: Cell<Option<Instant>>,
 }
