@@ -14,7 +14,9 @@
 - A node refuses the whole of a script that needs a second slot if the connection has said `CLIENT NO-HOLD ON`, as all of ours do. That covers what still goes bare: feature level 6, and the Rust client with `exactly_once` off or `Command::keyless`. Those two halved any script across slots.
 - `SETTLE` of such a script used to meet the same refusal, so a lost *refusal* stayed in doubt for good. No attempt can have got past that point of the script. So the settling run ends the script there, and looks for the receipt where the rest of the request leads.
 
-Sending every script without keys as a trade would have spared the last point, but would have slowed down all those that stay in one slot.
+That first broke such a script if it used `SPUBLISH`, which only a trade's home can deliver. The refusal now names the channel's slot, and the trade is sent again with that home.
+
+Sending every script without keys as a trade would have spared the proxy the change to `SETTLE`, but would have slowed down all those that stay in one slot.
 
 **Cost.** Such a script is now a trade, with its locks. With `--split-writes=off` it may span slots, since only a trade can run it exactly once. At level 6, which has no trades, a lost reply still gives `-INDOUBT`.
 

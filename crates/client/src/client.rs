@@ -10,7 +10,7 @@ use crate::watch::{Verdict, Watch};
 use crate::{Command, Error, Login, Reply, Slot, Tls};
 use scatterback_names::{Host, first_addresses};
 use scatterback_protocol::ALONE;
-use scatterback_protocol::trade::{NEEDS_LEVEL, OTHER_SLOT, UNREPEATABLE};
+use scatterback_protocol::trade::{NEEDS_LEVEL, OTHER_SLOT, UNREPEATABLE, home_asked_for};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -313,10 +313,6 @@ impl Client {
         command: Command,
         retries: bool,
     ) -> Result<Reply, Error> {
-        let across = |command: &Command| {
-            let commands = before.get(1..).unwrap_or(std::slice::from_ref(command));
-            Command::across(command.slot, &[], commands, !before.is_empty())
-        };
         // Otherwise its receipt could be found only by running it again, and all later writes would wait for that.
         if command.writes
             && before
@@ -325,7 +321,7 @@ impl Client {
                 .any(Command::is_script_without_keys)
             && self.map.dialer.home.has_trades()
         {
-            return Box::pin(self.run_as_it_is(&[], across(&command), retries)).await;
+            return Box::pin(self.run_across(before, &command, retries)).await;
         }
         let mut request = self.request(before, command, retries).await?;
         let may_trade = self.map.dialer.home.is_scatterback() && !request.command.is_across();
@@ -341,10 +337,27 @@ impl Client {
         let Some(command) = again else {
             return result;
         };
-        match Box::pin(self.run_as_it_is(&[], across(&command), retries)).await {
+        match Box::pin(self.run_across(before, &command, retries)).await {
             Err(Error::NoEffect(why)) if lacks_home && why == NEEDS_LEVEL => {
                 Box::pin(self.run_as_it_is(before, command, retries)).await
             }
+            result => result,
+        }
+    }
+
+    async fn run_across(
+        &self,
+        before: &[Command],
+        command: &Command,
+        retries: bool,
+    ) -> Result<Reply, Error> {
+        let commands = before.get(1..).unwrap_or(std::slice::from_ref(command));
+        let run_at = |home| {
+            let across = Command::across(home, &[], commands, !before.is_empty());
+            self.run_as_it_is(&[], across, retries)
+        };
+        match run_at(command.slot).await {
+            Err(Error::Server(why)) if let Some(home) = home_asked_for(&why) => run_at(home).await,
             result => result,
         }
     }

@@ -13,9 +13,23 @@ pub const OTHER_SLOT: &str =
 /// Another attempt at this script could choose another slot, where it would not find this one's receipt. It has
 /// had no effect, and may be sent again as a trade, whose home is fixed.
 pub const UNREPEATABLE: &str = "ERR within ONCE, a script must declare a key if its first key may depend on the time or on subscribers";
+/// Only a trade's home can deliver a sharded message.
+pub const FOREIGN_CHANNEL: &str =
+    "ERR across slots, SPUBLISH needs a channel in the slot of the first key";
 /// The refusal of a trade below its feature level.
 pub const NEEDS_LEVEL: &str =
     "CROSSSLOT requests across slots need feature level 7: run `scatterback raise-feature-level`";
+
+/// The refusal of a trade that names no key, and so may be sent again with its channel's slot as its home.
+pub fn asking_for_home(home: Slot) -> String {
+    format!("{FOREIGN_CHANNEL}, or the home {home}")
+}
+
+/// The slot in such a refusal.
+pub fn home_asked_for(refusal: &str) -> Option<Slot> {
+    let digits = refusal.strip_prefix(FOREIGN_CHANNEL)?.rsplit(' ').next()?;
+    digits.parse::<u16>().ok()?.try_into().ok()
+}
 
 /// One attempt at a trade. It is stored in promises and verdicts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]

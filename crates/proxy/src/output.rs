@@ -1,6 +1,7 @@
 //! A client's replies, put back in the order of its requests and written to its socket.
 
 use crate::clients::{Charge, Client};
+use crate::commands::pubsub::MESSAGE_LOST;
 use crate::link::SPARE_BYTES;
 use crate::machine::{GAVE_WAY, GIVEN_UP, Place};
 use scatterback_resp::frames;
@@ -10,6 +11,7 @@ use std::io;
 use std::rc::Rc;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 /// The most requests of one client that may be under way.
 const WINDOW_MAX: usize = 512;
@@ -32,6 +34,8 @@ pub struct Output {
     /// A request has been answered, or replies have been sent.
     progress: Notify,
     is_progress_awaited: Cell<bool>,
+    /// When a request last ended that may yet take effect, whether or not the client wanted its reply.
+    pub doubted_at: Cell<Option<Instant>>,
 }
 
 /// Which replies the client wants, as `CLIENT REPLY` says.
@@ -91,6 +95,7 @@ impl Output {
             has_unsent: Notify::new(),
             progress: Notify::new(),
             is_progress_awaited: Cell::new(false),
+            doubted_at: Cell::new(None),
         }
     }
 
@@ -134,6 +139,11 @@ impl Output {
         let Pending::Request { bytes, is_wanted } = state.pending[position] else {
             panic!("a request was answered twice");
         };
+        if reply.starts_with(b"-INDOUBT ")
+            && !frames::error(reply).is_some_and(|it| it.contains(MESSAGE_LOST))
+        {
+            self.doubted_at.set(Some(Instant::now()));
+        }
         // Any later reply would pass for a sign that this request has run.
         if !is_wanted && self.is_for_hanging_up(reply) {
             self.client.kill();

@@ -50,6 +50,9 @@ const LINGER_POLL: Duration = Duration::from_millis(20);
 
 const DISMISSED: &str = "its client has hung up while it waited, and the proxy is short of room, so no later command is run";
 
+const AFTER_DOUBT: &str =
+    "ERR this command was not run, since an earlier one of this connection is in doubt";
+
 /// The reply, or None if the pipeline gives it later.
 type Dispatched = Result<Option<Vec<u8>>, Error>;
 
@@ -368,6 +371,14 @@ impl Session {
         if matches!(name, "exec" | "publish" | "spublish") || entry.is_script() {
             self.output().put_messages_behind_next();
         }
+        if matches!(name, "wait" | "waitaof") {
+            self.await_turn().await?;
+            // The doubt never ends, so no later `WAIT` on this connection could be answered either.
+            if self.output().doubted_at.get().is_some() {
+                self.client.ending.set();
+                return Err(mistake(AFTER_DOUBT));
+            }
+        }
         let is_subscriber = !origin.caller.resp3 && !self.subscriptions.is_empty();
         let reply = match (name, &args[1..]) {
             ("quit", _) => {
@@ -505,6 +516,10 @@ impl Session {
     ) -> Dispatched {
         self.await_turn().await?;
         let (pipeline, client) = (self.pipeline.clone(), self.client.clone());
+        // Its client has sent it without knowing that the write which it announces may be unsaved.
+        if name.ends_with("publish") && self.output().doubted_at.get() > Some(origin.arrived) {
+            return Err(mistake(AFTER_DOUBT));
+        }
         // These cannot go inside `ONCE`, so no master checks whether they are late.
         let subcommand = Keyword::new(args.get(1).copied().unwrap_or_default());
         let is_unchecked = matches!(

@@ -252,6 +252,7 @@ fn disown_reserved_code(reply: &mut Vec<u8>) {
     let code = text.split(u8::is_ascii_whitespace).next();
     if RESERVED_CODES.iter().any(|it| Some(it.as_bytes()) == code)
         || RESERVED_TEXTS.iter().any(|it| text.starts_with(it))
+        || text.starts_with(scatterback_protocol::trade::FOREIGN_CHANNEL.as_bytes())
         || text.trim_ascii_end() == OTHER_SLOT.as_bytes()
     {
         reply.splice(1..1, *b"ERR ");

@@ -12,6 +12,7 @@ use crate::written::Named;
 use scatterback_keyspace::borrowed::{Borrowed, MARK};
 use scatterback_log::{KEY_BYTES_MAX, Kind, Write, WriteList};
 use scatterback_protocol::Slot;
+use scatterback_protocol::trade::{FOREIGN_CHANNEL, asking_for_home};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
@@ -131,10 +132,11 @@ impl Run {
             Ok(()) => {}
         }
         let is_foreign = |it: &Publication| it.is_sharded() && Slot::of(it.channel()) != order.home;
-        if call.publications.iter().any(is_foreign) {
-            return Err(refused(
-                "ERR across slots, SPUBLISH needs a channel in the slot of the first key",
-            ));
+        if let Some(foreign) = call.publications.iter().find(|it| is_foreign(it)) {
+            return Err(match order.keys().next() {
+                Some(_) => refused(FOREIGN_CHANNEL),
+                None => Stop::Refused(asking_for_home(Slot::of(foreign.channel())).into()),
+            });
         }
         keys.set_aside(
             2 * keys

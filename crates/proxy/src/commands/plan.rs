@@ -12,7 +12,7 @@ use crate::request::{Attempts, Body, Kind, Origin, Request};
 use crate::{Proxy, any_node};
 use scatterback_client::{Command, Error};
 use scatterback_commands::{Command as Entry, SETTLED_UNRUN};
-use scatterback_protocol::trade::{OTHER_SLOT, UNREPEATABLE};
+use scatterback_protocol::trade::{OTHER_SLOT, UNREPEATABLE, home_asked_for};
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
@@ -387,7 +387,7 @@ impl Plan {
             Some(watch) => &watch.tokens[..],
             None => &[],
         };
-        let _turn = pipeline.host.trades.acquire().await;
+        let turn = pipeline.host.trades.acquire().await;
         let command = Command::across(slot, tokens, &self.commands, is_transaction);
         let request = Request::new(slot, kind, &command);
         let mut attempts = attempts_across(&request, cluster, origin);
@@ -395,7 +395,15 @@ impl Plan {
         self.once.iter().for_each(|it| it.name(&mut attempts));
         let reply = attempts.run(&request).await;
         watch.into_iter().for_each(|it| it.end(cluster));
-        reply.map(Some)
+        let reply = reply?;
+        match frames::error(&reply).and_then(|it| home_asked_for(&it)) {
+            Some(home) if self.home.is_none() => {
+                (self.home, self.is_trade) = (Some(home), true);
+                drop((turn, attempts));
+                Box::pin(self.send(proxy, pipeline, home, origin)).await
+            }
+            _ => Ok(Some(reply)),
+        }
     }
 }
 

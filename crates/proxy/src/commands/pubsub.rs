@@ -31,6 +31,8 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{Instant, sleep, timeout_at};
 
+pub const MESSAGE_LOST: &str =
+    "its node did not answer, so the message has gone out once or never will";
 /// What a subscription costs besides its name.
 const SUBSCRIPTION_BYTES: usize = 2 << 10;
 /// After a node has refused a subscription for a reason that retrying will not soon cure.
@@ -157,9 +159,7 @@ impl Hub {
                         let told = await_all_told(&self.cluster, origin.arrived, None);
                         attempts.in_time(Box::pin(told)).await?;
                     }
-                    let why =
-                        "its node did not answer, so the message has gone out once or never will";
-                    return Err(Error::Unknown(why.into()));
+                    return Err(Error::Unknown(MESSAGE_LOST.into()));
                 }
                 Err(error) => attempts.pause_after(error, node).await?,
             }

@@ -432,3 +432,28 @@ fn a_write_does_not_wait_behind_another_clients_message() {
         assert_eq!(rig.stats().counters.retries.get(), 0, "{publish}");
     }
 }
+
+#[test]
+fn neither_wait_nor_a_message_vouches_for_a_write_that_is_in_doubt() {
+    for (commands, replies) in [
+        ("SET a lost;WAIT 3 0", 2),
+        (
+            "CLIENT REPLY OFF;SET a lost;CLIENT REPLY ON;WAITAOF 0 3 0",
+            2,
+        ),
+        ("SET a lost;MULTI;WAIT 3 0", 3),
+        ("SET a lost;PUBLISH news saved", 2),
+    ] {
+        let rig = Rig::new(1, |it| {
+            it.command.contains("lost").then(|| "-FORGOTTEN".into())
+        });
+        let mut client = rig.connect();
+        let answers = client.ask(commands, replies);
+        assert!(answers.ends_with("is in doubt"), "{commands} got {answers}");
+        assert!(rig.seen("WAIT").is_empty() && rig.seen("PUBLISH").is_empty());
+        match commands.contains("WAIT") {
+            true => assert!(client.is_closed_by_the_proxy()),
+            false => assert_eq!(client.ask("PUBLISH news later", 1), "+OK"),
+        }
+    }
+}

@@ -78,3 +78,16 @@ async fn the_rust_client_applies_no_half_of_a_script() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_script_without_keys_that_goes_across_slots_may_use_a_sharded_channel() {
+    let (fixture, proxy, _) = start();
+    let body = "redis.call('TIME') redis.call('SPUBLISH', 'k', 1) return redis.call('INCR', 'k')";
+    assert_eq!(proxy.connect().ask(&format!("EVAL \"{body}\" 0")), ":1");
+    let client = Client::connect(&fixture.cluster.client_addrs(), Options::default()).await;
+    let reply = client
+        .unwrap()
+        .call(Command::write("EVAL", body).number(0))
+        .await;
+    assert_eq!(reply, Ok(Reply::Integer(2)));
+}
