@@ -1,6 +1,6 @@
 //! Every command: the one table behind dispatch, `COMMAND`, the proxy and `docs/commands.md`.
 
-use crate::arguments::{Args, Keyword, excerpt, fits_arity};
+use crate::arguments::{Args, Keyword, excerpt, fits_arity, subcommand};
 use crate::families::streams::{deliveries, groups, reports};
 use crate::families::{
     algebra, auth, bits, capture, channels, client, cluster, dump, expiry, field_expiry, functions,
@@ -42,6 +42,8 @@ pub struct Command {
     /// The function that runs it.
     pub run: Run,
     needs: Needs,
+    /// Each with its arity. Those of a command that fits a transaction must be checked before it is queued.
+    subcommands: &'static [(&'static str, i8)],
 }
 
 /// Who may run a command.
@@ -255,8 +257,10 @@ static FAMILIES: &[(&str, &[Command])] = &[
         write(-6, First, deliveries::xclaim,
             "XCLAIM key group consumer idle-ms id [id ...] [IDLE ms] [TIME unix-ms] [RETRYCOUNT count] [FORCE] [JUSTID] [LASTID id]"),
         write(-2, Keys::Second, groups::xgroup,
-            "XGROUP CREATE key group <id | $> [MKSTREAM] [ENTRIESREAD count] | SETID key group <id | $> [ENTRIESREAD count] | DESTROY key group | CREATECONSUMER key group consumer | DELCONSUMER key group consumer"),
-        read(-2, Keys::Second, reports::xinfo, "XINFO STREAM key [FULL [COUNT count]] | GROUPS key | CONSUMERS key group"),
+            "XGROUP CREATE key group <id | $> [MKSTREAM] [ENTRIESREAD count] | SETID key group <id | $> [ENTRIESREAD count] | DESTROY key group | CREATECONSUMER key group consumer | DELCONSUMER key group consumer")
+            .with(groups::SUBCOMMANDS),
+        read(-2, Keys::Second, reports::xinfo, "XINFO STREAM key [FULL [COUNT count]] | GROUPS key | CONSUMERS key group")
+            .with(reports::SUBCOMMANDS),
         read(-3, First, reports::xpending, "XPENDING key group [[IDLE idle-ms] start end count [consumer]]"),
         write(-7, Keys::Streams, deliveries::xreadgroup,
             "XREADGROUP GROUP group consumer [COUNT count] [BLOCK ms] [NOACK] STREAMS key [key ...] id [id ...]").blocking(Timeout::BlockOptionMs),
@@ -289,8 +293,8 @@ static FAMILIES: &[(&str, &[Command])] = &[
         write(-2, All, keys::del, "DEL key [key ...]").split(Split::Sum),
         read(2, First, dump::dump, "DUMP key"),
         read(-2, All, keys::exists, "EXISTS key [key ...]").split(Split::Sum),
-        read(-2, Keys::Second, dump::memory, "MEMORY USAGE key [SAMPLES count]"),
-        read(-2, Keys::Second, dump::object, "OBJECT ENCODING key | REFCOUNT key"),
+        read(-2, Keys::Second, dump::memory, "MEMORY USAGE key [SAMPLES count]").with(dump::MEMORY_SUBCOMMANDS),
+        read(-2, Keys::Second, dump::object, "OBJECT ENCODING key | REFCOUNT key").with(dump::OBJECT_SUBCOMMANDS),
         write(3, FirstTwo, keys::rename, "RENAME key new-key").split(Split::Rename),
         write(3, FirstTwo, keys::renamenx, "RENAMENX key new-key").split(Split::Rename),
         write(-2, Keys::FirstAndStore, sort::sort,
@@ -327,7 +331,8 @@ static FAMILIES: &[(&str, &[Command])] = &[
         write(-3, NumKeys(2), scripts::evalsha, "EVALSHA digest count [key ...] [argument ...]").for_any_user().flagged(SCRIPT),
         read(-3, NumKeys(2), scripts::eval_ro, "EVAL_RO script count [key ...] [argument ...]").flagged(READING_SCRIPT),
         read(-3, NumKeys(2), scripts::evalsha_ro, "EVALSHA_RO digest count [key ...] [argument ...]").flagged(READING_SCRIPT),
-        read(-2, Keys::None, scripts::script, "SCRIPT LOAD script | EXISTS digest [digest ...] | SHOW digest | FLUSH [ASYNC | SYNC] | KILL").flagged(SCRIPT),
+        read(-2, Keys::None, scripts::script, "SCRIPT LOAD script | EXISTS digest [digest ...] | SHOW digest | FLUSH [ASYNC | SYNC] | KILL").flagged(SCRIPT)
+            .with(scripts::SUBCOMMANDS),
     ]),
     ("Functions", &[
         write(-3, NumKeys(2), scripts::fcall, "FCALL function count [key ...] [argument ...]").for_any_user().flagged(SCRIPT),
@@ -443,11 +448,13 @@ impl Command {
                 "ERR unknown command '{name}', with args beginning with: {quoted}"
             )));
         };
-        if command.takes(args.len()) {
-            Ok(command)
-        } else {
-            Err(wrong_arity(command.name().as_str()))
+        if !fits_arity(args.len(), command.arity) {
+            return Err(wrong_arity(command.name().as_str()));
         }
+        if !command.subcommands.is_empty() {
+            subcommand(args, command.subcommands)?;
+        }
+        Ok(command)
     }
 
     /// The same for the proxy, with the text of the error.
@@ -458,9 +465,13 @@ impl Command {
         })
     }
 
-    /// Whether it may have so many arguments, its name among them.
-    pub fn takes(&self, count: usize) -> bool {
-        fits_arity(count, self.arity)
+    /// Whether these arguments name a command, and one of its subcommands if it has such.
+    pub fn exists(args: Args) -> bool {
+        Command::named(args[0]).is_some_and(|command| {
+            let mut known = command.subcommands.iter();
+            let given = args.get(1).filter(|_| known.len() > 0);
+            given.is_none_or(|given| known.any(|it| given.eq_ignore_ascii_case(it.0.as_bytes())))
+        })
     }
 
     /// The first word of its usage, in lower case.
@@ -536,6 +547,13 @@ impl Command {
         Command { flags, ..self }
     }
 
+    const fn with(self, subcommands: &'static [(&'static str, i8)]) -> Command {
+        Command {
+            subcommands,
+            ..self
+        }
+    }
+
     const fn routed_by(self, keys: Keys) -> Command {
         Command { keys, ..self }
     }
@@ -593,6 +611,7 @@ const fn command(arity: i8, keys: Keys, run: Run, usage: &'static str) -> Comman
         split: None,
         run,
         needs: Needs::User,
+        subcommands: &[],
     }
 }
 

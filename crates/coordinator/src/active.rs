@@ -4,6 +4,7 @@
 use crate::Turn;
 use crate::assignment::{self, Assigner, SourceDrops};
 use crate::balance::{self, Balancer, Offer, Reserve};
+use crate::functions::Registrar;
 use crate::membership::admission::{self, Admission, JoinRequest};
 use crate::membership::witnesses::Newcomers;
 use crate::membership::{
@@ -41,6 +42,7 @@ pub struct Active {
     publisher: Publisher,
     event_log: EventLog,
     standbys: Standbys,
+    functions: Registrar,
 }
 
 impl Active {
@@ -65,6 +67,7 @@ impl Active {
             publisher: Publisher::default(),
             event_log,
             standbys: Standbys::default(),
+            functions: Registrar::default(),
         };
         active.committed(turn);
         active
@@ -142,7 +145,7 @@ impl Active {
                 self.membership.presume_exit(from, &mut self.store);
             }
             ToCoordinator::Exited { secret } => self.record_exits(&[secret.hash()].into(), turn),
-            ToCoordinator::Functions(it) => crate::functions::change(*it, &mut self.store),
+            ToCoordinator::Functions(it) => self.functions.change(*it, &mut self.store),
             ToCoordinator::Leave { log, load_time } => {
                 duty::let_leave(log, load_time, &mut self.store)
             }

@@ -6,16 +6,38 @@ use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::functions::{FUNCTIONS_BYTES_MAX, Functions};
 use scatterback_protocol::map::MapChange;
 
-/// Takes only the next revision, so a message that is late, repeated or overtaken undoes nothing. The
-/// node learns the outcome from the map (rule: functions-reach-all).
-pub fn change(functions: Functions, store: &mut Store) {
-    let map = &store.draft().map;
-    let is_next = functions.revision == map.functions.revision + 1
-        || functions.revision == map.functions.revision && Mutant::FunctionsOverwritten.is_on();
-    if is_next
-        && map.feature_level >= FeatureLevel::RELEASE_0_4
-        && functions.bytes() <= FUNCTIONS_BYTES_MAX
-    {
-        store.propose(Change::Map(MapChange::Functions(functions)));
+/// For so many revisions after a new set of libraries has come too late, nothing may overtake its next try.
+const CONTESTED_REVISIONS: u64 = 32;
+
+#[derive(Default)]
+pub struct Registrar {
+    contested_until: u64,
+}
+
+impl Registrar {
+    /// Takes other libraries only as the next revision, so a message that is late, repeated or overtaken
+    /// undoes nothing. The node learns the outcome from the map (rule: functions-reach-all).
+    pub fn change(&mut self, proposal: Functions, store: &mut Store) {
+        let map = &store.draft().map;
+        let (present, receipt) = (&map.functions, proposal.receipts.last());
+        if map.feature_level < FeatureLevel::RELEASE_0_4
+            || proposal.bytes() > FUNCTIONS_BYTES_MAX
+            || receipt.is_some_and(|it| present.receipt(it.id).is_some())
+        {
+            return;
+        }
+        let is_next = proposal.revision == present.revision + 1
+            || proposal.revision == present.revision && Mutant::FunctionsOverwritten.is_on();
+        // A cluster client sends one change to all masters at once, and those need not take turns.
+        let may_be_late = present.revision >= self.contested_until
+            && present.remembers_since(proposal.revision.saturating_sub(1));
+        match receipt.filter(|_| proposal.libraries == present.libraries) {
+            Some(receipt) if is_next || may_be_late => {
+                store.propose(Change::Map(MapChange::FunctionsKept(receipt.clone())))
+            }
+            Some(_) => {}
+            None if is_next => store.propose(Change::Map(MapChange::Functions(proposal))),
+            None => self.contested_until = present.revision + CONTESTED_REVISIONS,
+        }
     }
 }

@@ -9,6 +9,9 @@ use minicbor::{Decode, Encode};
 pub const FUNCTIONS_BYTES_MAX: usize = 256 << 10;
 /// What a library or a function counts for beyond its texts.
 const OVERHEAD_BYTES: usize = 64;
+/// Enough for about a thousand receipts.
+const RECEIPTS_BYTES_MAX: usize = 16 << 10;
+const RECEIPT_BYTES: usize = 16;
 
 /// All of a cluster's libraries.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -22,6 +25,19 @@ pub struct Functions {
     /// The name of the library that was deleted last. Deleting it again is no error.
     #[n(2)]
     pub last_deleted: Option<String>,
+    /// One for each of the latest revisions, the oldest first. They need feature level 8.
+    #[cbor(n(3), default)]
+    pub receipts: Vec<Receipt>,
+}
+
+/// Says which request has made a revision (rule: functions-change-once).
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Receipt {
+    #[n(0)]
+    pub id: u64,
+    /// The request's answer, if it has failed.
+    #[n(1)]
+    pub error: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -57,6 +73,27 @@ pub enum FunctionsMessage {
 }
 
 impl Functions {
+    pub fn receipt(&self, id: u64) -> Option<&Receipt> {
+        self.receipts.iter().find(|it| it.id == id)
+    }
+
+    /// Whether it has the receipts of all revisions after this one.
+    pub fn remembers_since(&self, revision: u64) -> bool {
+        self.revision.saturating_sub(revision) <= self.receipts.len() as u64
+    }
+
+    /// Becomes the next revision.
+    pub fn record(&mut self, receipt: Receipt) {
+        self.revision += 1;
+        self.receipts.push(receipt);
+        let mut bytes = 0;
+        let last_without_room = self.receipts.iter().rposition(|it| {
+            bytes += RECEIPT_BYTES + it.error.as_ref().map_or(0, String::len);
+            bytes > RECEIPTS_BYTES_MAX
+        });
+        (self.receipts).drain(..last_without_room.map_or(0, |it| it + 1));
+    }
+
     /// What counts against [`FUNCTIONS_BYTES_MAX`].
     pub fn bytes(&self) -> usize {
         self.libraries

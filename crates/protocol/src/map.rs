@@ -4,7 +4,7 @@ pub mod copysets;
 pub mod site;
 pub mod spelling;
 
-use crate::functions::Functions;
+use crate::functions::{Functions, Receipt};
 use crate::losses::Losses;
 use crate::{Addr, AssignmentId, FeatureLevel, FeatureLevels, LogId, NodeId, Slot, SlotRange};
 use minicbor::{Decode, Encode};
@@ -252,6 +252,9 @@ pub enum MapChange {
     /// It needs feature level 7.
     #[n(6)]
     Functions(#[n(0)] Functions),
+    /// A revision that leaves the libraries as they are. It needs feature level 8.
+    #[n(12)]
+    FunctionsKept(#[n(0)] Receipt),
 }
 
 impl Profile {
@@ -319,6 +322,7 @@ impl ClusterMap {
             MapChange::FeatureLevel(level) => self.feature_level = level,
             MapChange::Losses(after, slots) => self.losses.add(after, &slots),
             MapChange::Functions(functions) => self.functions = functions.into(),
+            MapChange::FunctionsKept(receipt) => Arc::make_mut(&mut self.functions).record(receipt),
             MapChange::Member(member) => drop(self.members.insert(member.id, member)),
             MapChange::Assignment(assignment) => self.assign(assignment),
             MapChange::ExpiryWatermark { wall_ms } => self.expiry_watermark_ms = wall_ms,

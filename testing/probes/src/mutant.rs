@@ -415,6 +415,8 @@ listed_enum! {
         FunctionsAnsweredEarly,
         /// The coordinator takes a second proposal for one revision (rule: functions-reach-all).
         FunctionsOverwritten,
+        /// A change to the functions counts as made when nothing is left to change (rule: functions-change-once).
+        FunctionsWithoutReceipts,
         /// A proxy vouches for every write for ever (rule: no-late-writes).
         ProxyVouchesForEver,
         /// A proxy takes a full socket for an open one (rule: no-late-writes).

@@ -4,7 +4,7 @@
 use super::server::help;
 use super::streams;
 use crate::arguments::{Args, Keyword, integer, parse_integer, subcommand};
-use crate::outcome::{Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from, wrong_arity};
+use crate::outcome::{Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from};
 use crate::parser::ARGUMENTS_MAX;
 use crate::request::Call;
 use scatterback_keyspace::Item;
@@ -70,9 +70,10 @@ pub fn restore(call: &mut Call) -> Outcome {
     Ok(())
 }
 
+pub const MEMORY_SUBCOMMANDS: &[(&str, i8)] = &[("help", 2), ("usage", -3)];
+
 pub fn memory(call: &mut Call) -> Outcome {
     let key = match (Keyword::new(call.args[1]).as_str(), &call.args[2..]) {
-        ("usage", []) => return Err(wrong_arity("memory|usage")),
         ("usage", [key]) => key,
         // The answer is exact without samples.
         ("usage", [key, option, count])
@@ -94,15 +95,16 @@ pub fn memory(call: &mut Call) -> Outcome {
     Ok(())
 }
 
+pub const OBJECT_SUBCOMMANDS: &[(&str, i8)] = &[
+    ("encoding", 3),
+    ("freq", 3),
+    ("help", 2),
+    ("idletime", 3),
+    ("refcount", 3),
+];
+
 pub fn object(call: &mut Call) -> Outcome {
-    let names = [
-        ("encoding", 3),
-        ("freq", 3),
-        ("help", 2),
-        ("idletime", 3),
-        ("refcount", 3),
-    ];
-    let (name, &[_, _, key]) = (subcommand(call.args, &names)?, call.args) else {
+    let (name, &[_, _, key]) = (subcommand(call.args, OBJECT_SUBCOMMANDS)?, call.args) else {
         return help(call.args, call.reply);
     };
     match (name, call.keys.get(key)?) {

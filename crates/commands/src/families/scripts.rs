@@ -7,7 +7,7 @@
 use super::server::help;
 use crate::arguments::{Args, Keyword, integer};
 use crate::jobs::Jobs;
-use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error, refused, wrong_arity};
+use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error, refused};
 use crate::request::Call;
 use crate::request::RESERVED_NAME;
 use crate::script_cache::{Origin, ScriptCache};
@@ -18,6 +18,15 @@ use scatterback_keyspace::borrowed::MARK;
 use scatterback_lua::{Answer, Invocation, Script, Server};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::trade::{OTHER_SLOT, UNREPEATABLE};
+
+pub const SUBCOMMANDS: &[(&str, i8)] = &[
+    ("exists", -3),
+    ("flush", -2),
+    ("help", 2),
+    ("kill", 2),
+    ("load", 3),
+    ("show", 3),
+];
 
 const NO_SCRIPT: &str = "NOSCRIPT No matching script.";
 
@@ -126,9 +135,6 @@ pub fn script(call: &mut Call) -> Outcome {
         }
         ("kill", []) if call.jobs.is_some_and(Jobs::kill_scripts) => call.reply.ok(),
         ("kill", []) => return Err(error("NOTBUSY No scripts in execution right now.")),
-        (name @ ("load" | "exists" | "show" | "kill"), _) => {
-            return Err(wrong_arity(&format!("script|{name}")));
-        }
         _ => return help(call.args, call.reply),
     }
     Ok(())
@@ -169,6 +175,10 @@ fn run_cached(call: &mut Call, may_write: bool) -> Outcome {
 }
 
 fn run_function(call: &mut Call, may_write: bool) -> Outcome {
+    // Its first key would decide where the receipt lies, and the next attempt may meet other code.
+    if call.slot.is_none() && call.first_sent_ms.is_some() && !call.is_settling {
+        return Err(refused(UNREPEATABLE));
+    }
     let name = call.args[1];
     let (library, writes) = ScriptCache::function(&mut call.scripts, name, &mut call.keys)?;
     integer(call.args[2]).map_err(|_| error("ERR Bad number of keys provided"))?;
@@ -277,13 +287,10 @@ impl Gateway<'_, '_, '_> {
 
     /// An error is a reply for the script. Any other stop ends it.
     fn dispatch(&mut self, args: Args) -> Outcome {
-        let command =
-            Command::named(args[0]).ok_or(error("ERR Unknown command called from script"))?;
-        if !command.takes(args.len()) {
-            return Err(error(
-                "ERR Wrong number of args calling command from script",
-            ));
-        }
+        let command = Command::find(args).map_err(|_| match Command::exists(args) {
+            true => error("ERR Wrong number of args calling command from script"),
+            false => error("ERR Unknown command called from script"),
+        })?;
         if !command.fits_transaction() || command.flags.contains(&"noscript") {
             return Err(error("ERR This Valkey command is not allowed from script"));
         }
@@ -371,7 +378,7 @@ impl Server for Gateway<'_, '_, '_> {
     }
 
     fn permits(&self, args: &[&[u8]]) -> Option<bool> {
-        let command = Command::named(args[0]).filter(|it| it.takes(args.len()))?;
+        let command = Command::find(args).ok()?;
         Some(command.role_needed(args) <= Some(self.call.role))
     }
 }

@@ -168,7 +168,9 @@ pub fn help(args: Args, reply: &mut Reply) -> Outcome {
 }
 
 fn keys_of(args: Args<'_>) -> Outcome<Vec<&[u8]>> {
-    Command::named(args[0]).ok_or(error("ERR Invalid command specified"))?;
+    if !Command::exists(args) {
+        return Err(error("ERR Invalid command specified"));
+    }
     let command = Command::find(args)
         .map_err(|_| error("ERR Invalid number of arguments specified for command"))?;
     let keys: Vec<_> = command.keys_in(args).collect();

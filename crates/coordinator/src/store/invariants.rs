@@ -33,7 +33,10 @@ pub fn check(state: &State, change: &Change) {
             assert_eq!(*after, state.map.losses.count(), "losses are only added")
         }
         Change::Map(
-            MapChange::Coordinator(_) | MapChange::Functions(_) | MapChange::ExpiryWatermark { .. },
+            MapChange::Coordinator(_)
+            | MapChange::Functions(_)
+            | MapChange::FunctionsKept(_)
+            | MapChange::ExpiryWatermark { .. },
         )
         | Change::Witness(..) => {}
         Change::Log(log, record) => check_log(state, *log, record),

@@ -2,7 +2,7 @@
 
 use crate::expensive::processor_time;
 use crate::rig::{Rig, START_MS, encode};
-use scatterback_protocol::functions::{FUNCTIONS_BYTES_MAX, Function, Functions, Library};
+use scatterback_protocol::functions::{FUNCTIONS_BYTES_MAX, Function, Functions, Library, Receipt};
 use scatterback_protocol::map::MapChange;
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ fn with_function(body: &str) -> Rig {
     let functions = Functions {
         revision: 1,
         libraries: vec![library],
-        last_deleted: None,
+        ..Functions::default()
     };
     let mut rig = Rig::new();
     (rig.host.map.as_mut().unwrap()).apply(MapChange::Functions(functions));
@@ -89,4 +89,30 @@ fn no_library_holds_up_the_node_that_loads_it() {
             "{body:.40}"
         );
     }
+}
+
+#[test]
+fn no_receipt_lies_where_the_code_of_a_function_has_put_it() {
+    let mut rig = with_function("return server.call('INCR', 'n')");
+    let refusal = format!("-{}", scatterback_commands::UNREPEATABLE);
+    let once = format!("ONCE me 1 0 {START_MS}");
+    assert_eq!(rig.ask(&format!("{once} FCALL f 0")), refusal);
+    assert!((rig.ask(&format!("MULTI; FCALL f 0; {once} EXEC"))).ends_with(&refusal));
+    assert_eq!(rig.ask(&format!("FCALL f 0; {once} FCALL f 1 n")), ":1 :2");
+    // The code that an earlier attempt has run may be gone.
+    assert_eq!(rig.ask(&format!("{once} FCALL gone 0")), refusal);
+}
+
+#[test]
+fn an_attempt_whose_receipt_may_have_been_dropped_is_in_doubt() {
+    let mut rig = Rig::new();
+    for id in 1..=2000 {
+        let receipt = Receipt { id, error: None };
+        (rig.host.map.as_mut().unwrap()).apply(MapChange::FunctionsKept(receipt));
+    }
+    assert!((rig.ask("FUNCTION ATREVISION 0 ID 1 FLUSH")).starts_with("-INDOUBT"));
+    assert_eq!(
+        rig.ask("FUNCTION ATREVISION 1500 ID 0 FLUSH"),
+        "-REVISION 2000"
+    );
 }

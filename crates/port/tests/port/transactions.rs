@@ -135,3 +135,22 @@ fn nor_does_it_after_a_watch_of_two_slots_or_of_too_much() {
         );
     }
 }
+
+#[test]
+fn a_mistake_in_a_subcommand_discards_the_transaction() {
+    let mut rig = Rig::new();
+    for mistake in [
+        "XGROUP CREATE {t}s workers",
+        "XGROUP CRAETE {t}s workers 0",
+        "XINFO GROUPS",
+        "OBJECT ENCODING",
+        "MEMORY USAGE",
+        "MEMORY USE {t}s",
+        "SCRIPT LOAD",
+        "SCRIPT LAOD x",
+    ] {
+        let replies = rig.ask(&format!("MULTI; INCR {{t}}n; {mistake}; EXEC"));
+        assert!(replies.contains("-EXECABORT"), "{mistake} got {replies}");
+    }
+    assert_eq!(rig.ask("EXISTS {t}n"), ":0");
+}

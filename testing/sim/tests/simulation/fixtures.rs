@@ -71,6 +71,10 @@ fn rare_messages() -> Vec<Message> {
             functions: vec![function],
         }],
         last_deleted: Some("old".into()),
+        receipts: vec![scatterback_protocol::functions::Receipt {
+            id: 7,
+            error: Some("ERR".into()),
+        }],
     };
     vec![
         ToCoordinator::Functions(functions.into()).into(),

@@ -2,7 +2,7 @@
 
 use crate::races::setup;
 use crate::stage::{SECOND, play_with};
-use scatterback_protocol::message::{Message, ToNode};
+use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_sim::clients::Reply;
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::Fate;
@@ -121,5 +121,115 @@ fn a_library_outlives_random_faults() {
         assert!(matches!(load(world, node, 1), Reply::Bulk(_)));
         storms(world);
         assert_everywhere(world, "f", 1);
+    });
+}
+
+fn delay_proposals(world: &mut World, node: Id, delay: Duration) {
+    world.obstruct(Fate::Delayed(delay), 2 * SECOND, move |it| {
+        it.from == node
+            && matches!(
+                it.message,
+                Message::Coordinator(ToCoordinator::Functions(_))
+            )
+    });
+}
+
+fn ask(world: &mut World, node: Id, command: &str) -> Reply {
+    let listener = world.listen(node, command);
+    reply(world, listener, 0)
+}
+
+#[test]
+fn a_change_in_doubt_does_not_follow_a_load_that_changes_nothing() {
+    play_with(setup, a_change_in_doubt_is_taken_back);
+}
+
+pub fn a_change_in_doubt_is_taken_back(world: &mut World) {
+    let node = world.nodes().start;
+    load(world, node, 1);
+    delay_proposals(world, node, 3 * SECOND);
+    assert!(load(world, node, 2).is_error("INDOUBT"));
+    assert!(matches!(load(world, node + 1, 1), Reply::Bulk(_)));
+    world.run_for(5 * SECOND);
+    assert_everywhere(world, "f", 1);
+}
+
+#[test]
+fn a_load_in_doubt_does_not_follow_a_delete_that_has_found_nothing() {
+    play_with(setup, |world| {
+        let node = world.nodes().start;
+        delay_proposals(world, node, 3 * SECOND);
+        assert!(load(world, node, 1).is_error("INDOUBT"));
+        assert!(ask(world, node + 1, "FUNCTION DELETE f").is_error("ERR Library not found"));
+        world.run_for(5 * SECOND);
+        assert!(ask(world, node, "FCALL f 0").is_error("ERR Function not found"));
+    });
+}
+
+#[test]
+fn a_change_whose_client_has_left_does_not_follow_a_later_one() {
+    play_with(setup, |world| {
+        let node = world.nodes().start;
+        world.obstruct(Fate::Lost, SECOND, move |it| {
+            it.from == node
+                && matches!(
+                    it.message,
+                    Message::Coordinator(ToCoordinator::Functions(_))
+                )
+        });
+        let given_up = begin_load(world, node, "", "f", 1);
+        world.run_for(SECOND / 2);
+        world.hang_up(given_up);
+        world.run_for(SECOND / 5);
+        assert!(matches!(load(world, node + 1, 2), Reply::Bulk(_)));
+        world.run_for(2 * SECOND);
+        assert_everywhere(world, "f", 2);
+    });
+}
+
+#[test]
+fn a_repeated_attempt_gets_the_answer_of_the_first_and_undoes_nothing() {
+    play_with(setup, |world| {
+        let node = world.nodes().start;
+        for node in [node, node + 1] {
+            let failed = ask(world, node, "FUNCTION ATREVISION 0 ID 6 DELETE f");
+            assert!(failed.is_error("ERR Library not found"));
+            let attempt = begin_load(world, node, "ATREVISION 1 ID 7", "f", 1);
+            assert!(matches!(reply(world, attempt, 1), Reply::Bulk(_)));
+            if node == world.nodes().start {
+                load(world, node, 2);
+            }
+            assert_everywhere(world, "f", 2);
+        }
+    });
+}
+
+#[test]
+fn a_delete_succeeds_although_its_node_first_hears_of_a_later_one() {
+    play_with(setup, |world| {
+        let node = world.nodes().start;
+        all_nodes_load_at_once(world);
+        world.obstruct(Fate::Lost, SECOND / 5, move |it| {
+            it.to == node && matches!(it.message, Message::Node(ToNode::Map { .. }))
+        });
+        let deletes = [node, node + 1].map(|it| {
+            let listener = world.listen(it, &format!("FUNCTION DELETE f{it}"));
+            world.run_for(SECOND / 20);
+            listener
+        });
+        for listener in deletes {
+            let reply = reply(world, listener, 0);
+            assert!(!reply.is_error(""), "{reply:?}");
+        }
+    });
+}
+
+#[test]
+fn hundreds_of_clients_can_load_one_library_at_once() {
+    play_with(setup, |world| {
+        let nodes = world.nodes().cycle().take(300);
+        for listener in Vec::from_iter(nodes.map(|it| begin_load(world, it, "", "f", 1))) {
+            assert!(matches!(reply(world, listener, 1), Reply::Bulk(_)));
+        }
     });
 }

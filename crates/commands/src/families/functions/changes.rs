@@ -1,17 +1,21 @@
 //! A change's way through the cluster (rule: functions-reach-all).
 //!
 //! The node works out all libraries as they would be after the change, and proposes them to the
-//! coordinators as the next revision, until its map shows that there is nothing left to change. It then
+//! coordinators as the next revision, until its map has the request's receipt. It then
 //! asks all other nodes for their revisions, until each has that one. Meanwhile the request is held.
 //!
 //! Cluster libraries send each change to every master. So a change that has been made already succeeds.
+//! It takes a revision all the same, as does one that fails, so that no earlier proposal can follow it
+//! (rule: functions-change-once).
 
 use super::library::too_large;
 use crate::outcome::{Cause, NO_MAP, Outcome, Stop, error, error_from, refused};
 use crate::request::Request;
 use crate::session::Session;
 use scatterback_probes::Mutant;
-use scatterback_protocol::functions::{FUNCTIONS_BYTES_MAX, Functions, FunctionsMessage, Library};
+use scatterback_protocol::functions::{
+    FUNCTIONS_BYTES_MAX, Functions, FunctionsMessage, Library, Receipt,
+};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{ToCoordinator, ToNode};
@@ -21,14 +25,16 @@ use std::time::Duration;
 
 /// It is less than a request may be held for, since a refusal would deny the change's effect.
 const PATIENCE: Duration = Duration::from_millis(1500);
-/// For a proposal, and for a question.
-const REPEAT_AFTER: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(5)];
+const PROPOSE_AGAIN_AFTER: Duration = Duration::from_millis(100);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(5);
 const IN_DOUBT: Stop = error(
     "INDOUBT a coordinator or a node does not answer, so the change may or may not take effect: send it again",
 );
 const LEVEL_TOO_LOW: Stop = refused(
     "ERR functions need feature level 7: finish the upgrade, and run `scatterback raise-feature-level`",
 );
+/// An error may quote a name of any length.
+const ERROR_CHARS_MAX: usize = 256;
 
 pub enum Change {
     Add(Vec<Library>, Policy),
@@ -47,26 +53,38 @@ pub enum Policy {
 pub struct Pending {
     request: u64,
     change: Change,
+    terms: Terms,
+    /// The revision to which it was last proposed.
+    proposed_at: Option<u64>,
+    propose_again_at: Time,
+    /// A revision that has it, and its error if it has failed.
+    made_by: Option<(u64, Option<String>)>,
+}
+
+/// What a proxy says of its attempt.
+#[derive(Default)]
+pub struct Terms {
     /// It may be made only to this revision. So a copy that a proxy has left behind undoes no later change.
-    only_at: Option<u64>,
-    is_proposed: bool,
-    /// A revision that has it.
-    made_by: Option<u64>,
+    pub only_at: Option<u64>,
+    /// What all attempts put in the receipt.
+    pub id: Option<u64>,
 }
 
 /// Sends what the pending changes need to have sent.
 #[derive(Default)]
 pub struct Messenger {
-    proposal: Option<Functions>,
+    proposals: Vec<Functions>,
     awaited: Option<u64>,
-    /// The revision that was last proposed, and that which was last asked about, and when.
-    sent: [(u64, Time); 2],
+    /// The revision that was last asked about, and when.
+    asked: (u64, Time),
     /// What each other node has said. One that restarts gets a map that is no older.
     revisions: BTreeMap<Addr, u64>,
+    /// The revision that a change last met here, and when the first did.
+    met: (u64, Time),
 }
 
 impl Change {
-    /// The next revision, or None if there is nothing to change.
+    /// The functions with this change, or None if there is nothing to change.
     fn apply(&self, old: &Functions) -> Outcome<Option<Functions>> {
         let mut all = BTreeMap::from_iter(old.libraries.iter().map(|it| (it.name.as_bytes(), it)));
         let mut last_deleted = old.last_deleted.clone();
@@ -100,7 +118,8 @@ impl Change {
             )));
         }
         let new = Functions {
-            revision: old.revision + 1,
+            revision: old.revision,
+            receipts: old.receipts.clone(),
             libraries: all.into_values().cloned().collect(),
             last_deleted,
         };
@@ -109,15 +128,27 @@ impl Change {
             _ => Err(too_large()),
         }
     }
+
+    /// The next revision, whose receipt says what has become of this change.
+    fn propose(&self, old: &Functions, id: u64) -> Outcome<Functions> {
+        let (changed, error) = match self.apply(old) {
+            Err(Stop::Error(why)) => (None, Some(why.chars().take(ERROR_CHARS_MAX).collect())),
+            changed => (changed?, None),
+        };
+        let mut new = changed.unwrap_or_else(|| old.clone());
+        new.record(Receipt { id, error });
+        Ok(new)
+    }
 }
 
 impl Pending {
-    pub fn new(change: Change, only_at: Option<u64>, session: &Session) -> Box<Pending> {
+    pub fn new(change: Change, terms: Terms, session: &Session) -> Box<Pending> {
         Box::new(Pending {
             request: session.requests,
             change,
-            only_at,
-            is_proposed: false,
+            terms,
+            proposed_at: None,
+            propose_again_at: Time(0),
             made_by: None,
         })
     }
@@ -130,12 +161,13 @@ impl Pending {
     pub fn advance(mut self: Box<Self>, request: &mut Request) -> Outcome {
         let has_waited =
             (request.session.began).is_some_and(|it| it + PATIENCE <= request.clock.now);
-        if self.is_proposed && has_waited {
+        let may_have_effect = self.proposed_at.is_some() || self.made_by.is_some();
+        if may_have_effect && has_waited {
             return Err(IN_DOUBT);
         }
         match self.step(request) {
             Ok(()) => {}
-            Err(Stop::Refused(_)) if self.is_proposed => return Err(IN_DOUBT),
+            Err(Stop::Refused(_)) if may_have_effect => return Err(IN_DOUBT),
             stop => {
                 request.session.function_change =
                     matches!(stop, Err(Stop::Held(..))).then_some(self);
@@ -160,44 +192,84 @@ impl Pending {
         if !request.session.freshness.confirm_beforehand(request.host) {
             return Err(Stop::Held(Slot::default(), Cause::OldMap));
         }
-        let (map, myself) = request
-            .host
-            .map()
-            .zip(request.host.myself())
-            .ok_or(NO_MAP)?;
-        let (messenger, revision) = (&mut request.shared.functions, map.functions.revision);
         if self.made_by.is_none() {
-            request.tally.work += 8 * map.functions.bytes();
-            match self.change.apply(&map.functions)? {
-                None => self.made_by = Some(revision),
-                Some(_) if map.feature_level < FeatureLevel::RELEASE_0_4 => {
-                    return Err(LEVEL_TOO_LOW);
-                }
-                Some(_) if self.only_at.is_some_and(|it| it != revision) => {
-                    return Err(error_from(format!("REVISION {revision}")));
-                }
-                proposal => (messenger.proposal, self.is_proposed) = (proposal, true),
-            }
+            self.find_or_propose(request)?;
         }
-        if let Some(revision) = self.made_by {
+        let (map, myself) = (request.host.map().zip(request.host.myself())).ok_or(NO_MAP)?;
+        let messenger = &mut request.shared.functions;
+        if let Some((revision, error)) = &self.made_by {
             request.tally.work += 128 * map.members.len();
             let is_everywhere = messenger
-                .behind(revision, map, myself.profile.peer_addr)
+                .behind(*revision, map, myself.profile.peer_addr)
                 .next()
                 .is_none();
             if is_everywhere || Mutant::FunctionsAnsweredEarly.is_on() {
-                return Ok(());
+                return error.clone().map_or(Ok(()), |it| Err(error_from(it)));
             }
-            messenger.awaited = messenger.awaited.max(self.made_by);
+            messenger.awaited = messenger.awaited.max(Some(*revision));
         }
         Err(Stop::Held(Slot::default(), Cause::OldMap))
+    }
+
+    fn find_or_propose(&mut self, request: &mut Request) -> Outcome {
+        let (map, myself) = (request.host.map().zip(request.host.myself())).ok_or(NO_MAP)?;
+        let (old, revision) = (&*map.functions, map.functions.revision);
+        if self.proposed_at == Some(revision) && request.clock.now < self.propose_again_at {
+            return Ok(());
+        }
+        request.tally.work += 8 * old.bytes() + 64 * old.receipts.len();
+        let names = [myself.log.0, myself.nonce, request.session.id, self.request];
+        let mix = |hash: u64, it| fastrand::Rng::with_seed(hash ^ it).u64(..);
+        let id = (self.terms.id).unwrap_or_else(|| names.into_iter().fold(0, mix));
+        let has_receipts = map.feature_level >= FeatureLevel::RELEASE_0_5
+            && !Mutant::FunctionsWithoutReceipts.is_on();
+        if let Some(receipt) = old.receipt(id) {
+            self.made_by = Some((revision, receipt.error.clone()));
+            return Ok(());
+        }
+        let proposal = if has_receipts {
+            let tried_at = self.terms.id.and(self.terms.only_at).or(self.proposed_at);
+            if tried_at.is_some_and(|it| !old.remembers_since(it)) {
+                return Err(IN_DOUBT);
+            }
+            self.change.propose(old, id)?
+        } else if self.terms.id.is_some() {
+            // The proxy has met a newer map.
+            return Ok(());
+        } else if let Some(new) = self.change.apply(old)? {
+            let revision = revision + 1;
+            Functions { revision, ..new }
+        } else {
+            self.made_by = Some((revision, None));
+            return Ok(());
+        };
+        match self.terms.only_at.filter(|&it| it != revision) {
+            Some(u64::MAX) if has_receipts => {
+                return Err(error_from(format!("REVISION {revision} ID")));
+            }
+            Some(_) => return Err(error_from(format!("REVISION {revision}"))),
+            None => {}
+        }
+        let messenger = &mut request.shared.functions;
+        if messenger.met.0 != revision {
+            messenger.met = (revision, request.clock.now);
+        }
+        // Its client may have given up, and made this revision since (rule: no-late-writes).
+        let is_late = request.standing.stamp.until < messenger.met.1;
+        if has_receipts && is_late && self.proposed_at != Some(revision) {
+            return Err(Stop::Held(Slot::default(), Cause::Late));
+        }
+        messenger.proposals.push(proposal);
+        self.proposed_at = Some(revision);
+        self.propose_again_at = request.clock.now + PROPOSE_AGAIN_AFTER;
+        Ok(())
     }
 }
 
 impl Messenger {
     #[inline]
     pub fn has_messages(&self) -> bool {
-        self.proposal.is_some() || self.awaited.is_some()
+        !self.proposals.is_empty() || self.awaited.is_some()
     }
 
     /// `myself` is this node's address.
@@ -208,13 +280,7 @@ impl Messenger {
         (myself, coordinators): (Addr, &[Addr]),
         out: &mut Outbox,
     ) {
-        let mut is_due = |revision: u64, kind: usize| {
-            let last = &mut self.sent[kind];
-            (last.0 != revision || last.1 + REPEAT_AFTER[kind] <= now)
-                .then(|| *last = (revision, now))
-                .is_some()
-        };
-        if let Some(functions) = (self.proposal.take()).filter(|it| is_due(it.revision, 0)) {
+        for functions in self.proposals.drain(..) {
             for &coordinator in coordinators {
                 out.send(
                     coordinator,
@@ -222,7 +288,9 @@ impl Messenger {
                 );
             }
         }
-        if let Some(revision) = self.awaited.take().filter(|&it| is_due(it, 1)) {
+        let is_due = |it: &u64| *it != self.asked.0 || self.asked.1 + ASK_AGAIN_AFTER <= now;
+        if let Some(revision) = self.awaited.take().filter(is_due) {
+            self.asked = (revision, now);
             for node in self.behind(revision, map, myself) {
                 out.send(node, ToNode::Functions(FunctionsMessage::WhichRevision));
             }

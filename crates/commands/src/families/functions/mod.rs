@@ -13,7 +13,7 @@ use crate::outcome::{NO_MAP, Outcome, Stop, TOO_MUCH, error, error_from};
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::users::Role;
-use changes::{Change, Policy};
+use changes::{Change, Policy, Terms};
 use library::WORK_MAX;
 use scatterback_protocol::functions::{FUNCTIONS_BYTES_MAX, Library};
 use scatterback_rdb as rdb;
@@ -34,12 +34,15 @@ pub fn function(request: &mut Request) -> Outcome {
     if let Some(pending) = Pending::take(request.session) {
         return pending.advance(request);
     }
-    let (mut args, mut only_at) = (request.args.to_vec(), None);
-    if let [_, word, revision, _, ..] = args[..]
-        && Keyword::new(word).as_str() == "atrevision"
-    {
-        only_at = Some(integer(revision)? as u64);
-        args.drain(1..3);
+    let (mut args, mut terms) = (request.args.to_vec(), Terms::default());
+    for (name, term) in [("atrevision", &mut terms.only_at), ("id", &mut terms.id)] {
+        match args[..] {
+            [_, word, number, _, ..] if Keyword::new(word).as_str() == name => {
+                *term = Some(integer(number)? as u64);
+                args.drain(1..3);
+            }
+            _ => break,
+        }
     }
     let change = match subcommand(&args, SUBCOMMANDS)? {
         "help" => return server::help(&args, request.reply),
@@ -56,7 +59,7 @@ pub fn function(request: &mut Request) -> Outcome {
         "kill" => return Err(error("NOTBUSY No scripts in execution right now.")),
         name => parse_change(name, &args, &mut request.tally.work)?,
     };
-    Pending::new(change, only_at, request.session).advance(request)
+    Pending::new(change, terms, request.session).advance(request)
 }
 
 /// What a library counts for against the limit, or the error that loading it would get.

@@ -8,7 +8,7 @@ use crate::request::Call;
 use crate::view::View;
 use scatterback_keyspace::stream::{Consumer, Group, History, Pending, Stream, StreamId, Update};
 
-const SUBCOMMANDS: &[(&str, i8)] = &[
+pub const SUBCOMMANDS: &[(&str, i8)] = &[
     ("create", -5),
     ("setid", -5),
     ("destroy", 4),

@@ -12,7 +12,8 @@ use crate::request::Call;
 use scatterback_keyspace::stream::{Group, Pending, Stream, StreamId};
 use std::collections::BTreeMap;
 
-const SUBCOMMANDS: &[(&str, i8)] = &[("consumers", 4), ("groups", 3), ("help", 2), ("stream", -3)];
+pub const SUBCOMMANDS: &[(&str, i8)] =
+    &[("consumers", 4), ("groups", 3), ("help", 2), ("stream", -3)];
 /// A search for idle entries reads at least so many at a time.
 const SEARCH_STEP: u64 = 256;
 
