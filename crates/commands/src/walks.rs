@@ -5,7 +5,8 @@
 //! which it was given out. But each master's scan begins at cursor 0, so nothing that a client sends
 //! tells when it visited the others. One rule covers that: **a node that has lost slots tells each
 //! client to begin again, unless a coordinator has said that the new owners knew before any walk.**
-//! A node that begins a new log has lost the slots of its last one.
+//! A node that begins a new log has lost the slots of its last one. A walk that has been elsewhere
+//! since it was here may come after any pause, so no loss is forgotten until a walk has come.
 
 use crate::host::Host;
 use crate::outcome::{Outcome, error};
@@ -41,6 +42,8 @@ pub struct Walks {
     heirs: Heirs,
     /// Until then, the coordinator's word stands that some node is being walked.
     walked_until: Time,
+    /// Some node has been walked since this one was.
+    is_awaited: bool,
 }
 
 /// The last time that this node lost slots, or began a new log.
@@ -73,6 +76,9 @@ impl Walks {
     /// Notes what maps and pings have changed. `last_connection` is the newest one's id.
     pub fn follow(&mut self, host: &dyn Host, last_connection: u64, now: Time) {
         self.follow_map(host, last_connection);
+        // A step here is in this node's reports for one pause, and the last ping about it stands for another.
+        let echo = || host.timing().walk_pause() * 2 + host.timing().heartbeat() * 4;
+        self.is_awaited = self.walked_until > self.last_step.map_or(Time(0), |it| it + echo());
         let Some(loss) = &mut self.loss else {
             return;
         };
@@ -84,7 +90,7 @@ impl Walks {
         if unwalked_until.unwrap_or(0) < loss.version {
             loss.counts_until = self.walked_until;
             loss.asked_at.take_if(|_| now < self.walked_until);
-        } else if now >= loss.counts_until {
+        } else if now >= loss.counts_until && !self.is_awaited {
             self.loss = None;
         }
     }
@@ -150,6 +156,10 @@ impl Walks {
     /// the ping that answers that, and may spare it the error.
     pub fn must_wait(&mut self, now: Time, timing: Timing) -> bool {
         self.last_step = Some(now);
+        let was_awaited = std::mem::take(&mut self.is_awaited);
+        if let Some(loss) = self.loss.as_mut().filter(|_| was_awaited) {
+            loss.counts_until = loss.counts_until.max(now + timing.walk_pause());
+        }
         let undecided = self.loss.as_mut().filter(|it| now >= it.counts_until);
         undecided.is_some_and(|it| now < *it.asked_at.get_or_insert(now) + timing.heartbeat() / 2)
     }

@@ -1,5 +1,6 @@
 //! The log's interface, one behaviour at a time.
 
+use scatterback_format::entry::Encoded;
 use scatterback_log::{
     AppendError, Config, Kind, Log, ReplayError, SlotState, Ties, Write, whole_records,
 };
@@ -240,4 +241,63 @@ fn an_entry_of_a_later_builds_kind_is_neither_damage_nor_skipped() {
     assert_eq!(new.replay(rest, usize::MAX), Err(ReplayError::UnknownKind));
     rest[KIND_AT] = 201;
     assert_eq!(new.replay(rest, usize::MAX), Err(ReplayError::Corrupt));
+}
+
+#[test]
+fn what_a_live_source_drops_after_sending_it_contradicts_no_look_up() {
+    let hidden = |rest: &[u8]| [&scatterback_log::hidden_tag(SLOT)[..], rest].concat();
+    let (anchor, page, receipts) = (
+        hidden(b"a\x64\0\0\0\0\0\0\0"),
+        hidden(b"p\x64\x01"),
+        hidden(b"rme"),
+    );
+    let deleted_page = hidden(b"p\x64\x00");
+    let writes = [
+        Write {
+            kind: Kind::Anchor,
+            ..set(&anchor, b"no such key")
+        },
+        Write {
+            kind: Kind::Page,
+            ..set(&page, b"dead")
+        },
+        Write {
+            kind: Kind::Receipts,
+            ..set(&receipts, b"old")
+        },
+        Write {
+            expires_at_ms: Some(1),
+            ..set(b"expired", b"value")
+        },
+        Write::tombstone(b"deleted"),
+        Write::tombstone(&deleted_page),
+    ];
+    // The source has made the collection during a takeover of its own, and hands the slot on.
+    let (mut source, mut heir) = (log(1 << 20, 4096), log(1 << 20, 4096));
+    source.set_state(SlotRange::ALL, SlotState::Replaying);
+    heir.adopt(SlotRange::ALL, AssignmentId(2), SlotState::Replaying);
+    source.append(SLOT, &writes).unwrap();
+    save(&mut source, usize::MAX);
+    let mut chunk = Vec::new();
+    assert_eq!(source.export(SLOT, 0, 100, &mut chunk), None);
+    (1..100).for_each(|hour| _ = source.maintain(hour * 3_600_000, true));
+
+    for Write { key, .. } in writes {
+        let answer = source.export_key(SLOT, key);
+        assert_eq!(
+            answer.is_none(),
+            key == deleted_page,
+            "{}",
+            key.escape_ascii()
+        );
+        heir.settle(SLOT, key, answer.map(|it| Encoded::checked(it).unwrap()));
+    }
+    assert_eq!(heir.replay(&chunk, usize::MAX), Ok(chunk.len()));
+    assert!(!heir.take_contradiction());
+
+    // A tombstone that hides a value which has been served is still noticed.
+    source.append(SLOT, &[Write::tombstone(&page)]).unwrap();
+    heir.replay(&save(&mut source, usize::MAX).concat(), usize::MAX)
+        .unwrap();
+    assert!(heir.take_contradiction());
 }

@@ -20,6 +20,7 @@ mod code;
 mod compiler;
 mod emitter;
 mod heap;
+mod holes;
 mod lexer;
 mod library;
 mod meter;

@@ -32,14 +32,19 @@ pub fn trim(mut text: &[u8]) -> &[u8] {
 /// Reads a decimal or hexadecimal number, with spaces around it.
 pub fn parse(text: &[u8]) -> Option<f64> {
     let text = trim(text);
-    let (sign, unsigned) = match text {
-        [b'-', rest @ ..] => (-1.0, rest),
-        [b'+', rest @ ..] => (1.0, rest),
-        _ => (1.0, text),
-    };
+    let (is_negative, unsigned) = split_sign(text);
+    let sign = if is_negative { -1.0 } else { 1.0 };
     match unsigned {
         [b'0', b'x' | b'X', digits @ ..] => Some(sign * parse_hexadecimal(digits)?),
         _ => str::from_utf8(text).ok()?.parse().ok(),
+    }
+}
+
+/// Whether it is negative, and what follows its sign.
+pub fn split_sign(text: &[u8]) -> (bool, &[u8]) {
+    match text {
+        [sign @ (b'-' | b'+'), rest @ ..] => (*sign == b'-', rest),
+        _ => (false, text),
     }
 }
 
@@ -53,19 +58,27 @@ pub fn parse_digits(digits: &[u8], base: u32) -> Option<u64> {
 }
 
 /// As C's `strtod`, which rounds only once.
-fn parse_hexadecimal(digits: &[u8]) -> Option<f64> {
-    digits.first()?;
-    let (mut leading, mut scale) = (0u64, 1.0);
-    for &digit in digits {
+fn parse_hexadecimal(text: &[u8]) -> Option<f64> {
+    let mut parts = text.splitn(2, |it| it.eq_ignore_ascii_case(&b'p'));
+    let mut halves = parts.next()?.splitn(2, |&it| it == b'.');
+    let (whole, fraction) = (halves.next()?, halves.next().unwrap_or_default());
+    whole.first().or(fraction.first())?;
+    let (is_negative, power) = split_sign(parts.next().unwrap_or(b"0"));
+    let power = parse_digits(power, 10)?.min(1 << 60) as i64;
+    let mut power = if is_negative { -power } else { power } - 4 * fraction.len() as i64;
+    let mut leading = 0u64;
+    for &digit in whole.iter().chain(fraction) {
         let digit = u64::from(char::from(digit).to_digit(16)?);
         if leading >> 60 == 0 {
             leading = leading << 4 | digit;
         } else {
             // The lowest bit lies beyond a double's, and tells a tie from what is just above it.
-            (leading, scale) = (leading | u64::from(digit > 0), scale * 16.0);
+            (leading, power) = (leading | u64::from(digit > 0), power + 4);
         }
     }
-    Some(leading as f64 * scale)
+    // In two steps, since the power alone may lie beyond a double.
+    let power = power.clamp(-2000, 2000) as i32;
+    Some(leading as f64 * 2f64.powi(power / 2) * 2f64.powi(power - power / 2))
 }
 
 /// The number, if `tostring` prints it as plain digits.

@@ -59,8 +59,7 @@ fn read_table(heap: &mut Heap, reply: &mut &[u8], kind: u8, count: usize) -> Res
                     heap.set(table, first, value)?;
                 }
             }
-            _ if first.is_nil() => {}
-            // As in a constructor, the nils before an item count toward the length.
+            // As in a constructor, nils may count toward the length.
             _ => {
                 let (items, mut context) = heap.open(table);
                 items.set_list(position, &[first], &mut context)?;

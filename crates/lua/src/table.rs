@@ -11,8 +11,11 @@ const ENTRY_BYTES: usize = 64;
 
 #[derive(Default)]
 pub struct Table {
-    /// Its last item is never nil, and no entry has a value for the key after that.
+    /// It never shrinks, so that a key keeps its place in a traversal. No entry has a value for the key after
+    /// its last.
     array: Vec<Value>,
+    /// What `#` gives. That item is not nil, and the next is.
+    length: usize,
     /// A deleted entry keeps its key, so that a traversal can go on from it.
     entries: Vec<Entry>,
     /// Positions in `entries` plus one, found by linear probing. It is at most half full.
@@ -38,7 +41,7 @@ pub struct UnknownKey;
 
 impl Table {
     pub fn len(&self) -> usize {
-        self.array.len()
+        self.length
     }
 
     #[inline]
@@ -58,7 +61,7 @@ impl Table {
         match array_position(key) {
             Some(at) if at < self.array.len() => {
                 self.array[at] = value;
-                self.trim();
+                self.adjust_length();
                 return Ok(());
             }
             Some(at) if at == self.array.len() && !value.is_nil() => {
@@ -93,7 +96,10 @@ impl Table {
                 None => self.push(Some(item), context)?,
             }
         }
-        self.trim();
+        self.length = match self.array.last() {
+            Some(Value::Nil) => bisect(0, self.array.len(), |key| !self.array[key - 1].is_nil()),
+            _ => self.array.len(),
+        };
         self.absorb_successors(context)
     }
 
@@ -138,11 +144,19 @@ impl Table {
     /// The items from 1 to the length, for functions that rearrange them. The last must not become
     /// nil.
     pub fn items_mut(&mut self) -> &mut [Value] {
-        &mut self.array
+        &mut self.array[..self.length]
     }
 
-    fn trim(&mut self) {
-        while self.array.pop_if(|item| item.is_nil()).is_some() {}
+    fn adjust_length(&mut self) {
+        while self.array.get(self.length).is_some_and(|it| !it.is_nil()) {
+            self.length += 1;
+        }
+        while self.array[..self.length]
+            .last()
+            .is_some_and(|it| it.is_nil())
+        {
+            self.length -= 1;
+        }
     }
 
     /// Lengthens the array by `item`, or by the value that the entries have for that key.
@@ -158,6 +172,7 @@ impl Table {
             moved = std::mem::take(&mut self.entries[at].value);
         }
         self.array.push(item.unwrap_or(moved));
+        self.adjust_length();
         Ok(())
     }
 
@@ -236,6 +251,17 @@ impl Table {
         }
         Ok(())
     }
+}
+
+/// Lua's search for a length, between a key that is 0 or has a value, and one that has none.
+pub fn bisect(mut present: usize, mut absent: usize, has_value: impl Fn(usize) -> bool) -> usize {
+    while absent - present > 1 {
+        match present.midpoint(absent) {
+            key if has_value(key) => present = key,
+            key => absent = key,
+        }
+    }
+    present
 }
 
 #[inline]

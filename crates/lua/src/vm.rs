@@ -10,6 +10,7 @@ use crate::library::{Args, Libraries, Settings};
 use crate::meter::{Halt, STEP};
 use crate::value::{Str, Value};
 use crate::{Server, operators};
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 /// These two limits are Lua's own.
@@ -52,6 +53,8 @@ pub struct Thread {
     pub frames: Vec<Frame>,
     /// The most memory that the two have taken, which is paid for.
     paid_bytes: usize,
+    /// For each library function that is running, how many frames lie below it.
+    natives: Vec<usize>,
 }
 
 pub enum Coroutine {
@@ -169,8 +172,22 @@ impl<'r> Vm<'r> {
             .map_or_else(Fault::Halt, Fault::Error)
     }
 
-    /// The chunk and line of the running Lua function, or of one that is `up` calls further out.
-    pub fn position(&self, up: usize) -> Option<String> {
+    /// The chunk and line of the running Lua function or of a library function's caller, or of one that is `up`
+    /// calls further out. Library functions count among those, and have no position.
+    pub fn position(&self, mut up: usize) -> Option<String> {
+        let (depth, natives) = (self.thread.frames.len(), &self.thread.natives[..]);
+        for below in natives
+            .strip_suffix(&[depth])
+            .unwrap_or(natives)
+            .iter()
+            .rev()
+        {
+            match up.cmp(&(depth - below)) {
+                Ordering::Less => break,
+                Ordering::Equal => return None,
+                Ordering::Greater => up -= 1,
+            }
+        }
         let (chunk, prototype, pc) = self.running(up)?;
         Some(format!("{}:{}", chunk.name, prototype.lines[pc]))
     }
@@ -232,7 +249,10 @@ impl<'r> Vm<'r> {
             count: self.thread.stack.len() - function - 1,
             wanted,
         };
-        let results = (native.run)(self, args)?;
+        self.thread.natives.push(self.thread.frames.len());
+        let results = (native.run)(self, args);
+        self.thread.natives.pop();
+        let results = results?;
         self.deliver(self.thread.stack.len() - results, function, wanted);
         Ok(false)
     }
@@ -247,6 +267,7 @@ impl<'r> Vm<'r> {
             stack,
             frames,
             paid_bytes,
+            ..
         } = &mut self.thread;
         let (mut base, fixed_end) = (function + 1, function + 1 + prototype.parameters);
         self.heap.meter.note(2 * prototype.parameters);

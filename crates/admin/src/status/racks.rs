@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 pub struct Racks<'a> {
     #[serde(skip)]
     domain: Domain,
-    /// Every node that is up names its rack, and no segment has all its backups in one.
+    /// Every node that is up names its rack, every log is reported on, and no segment has all its backups in one.
     pub can_lose_by_copies: bool,
     /// The other racks have room for each slot of any one rack.
     pub can_lose_by_memory: bool,
@@ -26,6 +26,8 @@ pub struct Racks<'a> {
     /// Segments that could be spread over more racks, and soon will be.
     pub segments_crowded: u64,
     pub nodes_without_rack: usize,
+    /// Nobody has said where their segments are, since their masters are dead or silent.
+    pub logs_unreported: usize,
     /// What else the loss of a rack would break, as sentences.
     pub warnings: Vec<String>,
     pub all: Vec<Rack<'a>>,
@@ -86,9 +88,15 @@ impl<'a> Racks<'a> {
         });
         let unplaced = expected().filter(|node| node.member.up && rack_of(node).is_none());
         let nodes_without_rack = unplaced.count();
+        let dead = status.recoveries.iter().filter(|it| it.copied.is_none());
+        let up = expected().filter(|node| node.member.up).count();
+        let logs_unreported = dead.count() + up.saturating_sub(heard.len());
         (!all.is_empty()).then(|| Racks {
             domain,
-            can_lose_by_copies: segments_exposed == 0 && nodes_without_rack == 0,
+            can_lose_by_copies: segments_exposed == 0
+                && nodes_without_rack == 0
+                && logs_unreported == 0,
+            logs_unreported,
             can_lose_by_memory: all.iter().all(|rack| rack.fits_elsewhere),
             can_write_without_any: all.iter().all(|rack| rack.machines_elsewhere > COPIES),
             segments_exposed,
@@ -109,6 +117,10 @@ impl<'a> Racks<'a> {
             },
         );
         let by_copies = match (self.nodes_without_rack, self.segments_exposed) {
+            (0, 0) if self.logs_unreported > 0 => format!(
+                "UNKNOWN, {} logs are being recovered or have not been reported on",
+                self.logs_unreported
+            ),
             (0, 0) => "yes".into(),
             (0, count) => format!("NO, {count} segments have all their backups in one"),
             (count, _) => format!("UNKNOWN, {count} nodes name no {noun}"),
@@ -226,6 +238,15 @@ mod tests {
         // Each half has 36 GB live, and 24 free.
         assert_says(&in_racks(2, "", "01"), "By memory: NO");
         assert!(!render(&made_up(12), false).contains("Racks"));
+    }
+
+    #[test]
+    fn no_rack_is_said_to_be_dispensable_while_a_dead_log_is_needed() {
+        let mut status = in_racks(4, "00112", "001");
+        status.recoveries.push(Default::default());
+        assert_says(&status, "By copies: UNKNOWN, 1 logs");
+        status.recoveries.last_mut().unwrap().copied = Some(Default::default());
+        assert_says(&status, "By copies: yes");
     }
 
     #[test]

@@ -5,8 +5,12 @@
 //! The order gives three things: a table may have any size, so it grows in small steps and stays
 //! full; it is rebuilt or split in one pass that reads no keys; and a hash is a cursor that
 //! survives both.
+//!
+//! The second lowest bit of the hash gives way to one that makes the cell's parity even. Every cell that
+//! decides anything is checked, since a flipped bit could hide its key or a neighbour.
 
 use super::buffers::Location;
+use super::damage;
 use super::region::prefetch;
 use scatterback_probes::Stopwatch;
 
@@ -63,13 +67,13 @@ impl Table {
         let start = self.lower_bound(tag);
         let cells = (start..).zip(&self.cells[start..]);
         cells
-            .take_while(|&(_, &cell)| cell != EMPTY && self.tag_of(cell) == tag)
+            .take_while(|&(_, &cell)| verified(cell) != EMPTY && self.tag_of(cell) == tag)
             .map(|(position, &cell)| (position, self.location_of(cell)))
             .find(|&(_, location)| accept(location))
     }
 
     pub fn replace(&mut self, position: usize, location: Location) {
-        self.cells[position] = self.tag_of(self.cells[position]) | location.0;
+        self.cells[position] = self.cell(self.tag_of(verified(self.cells[position])), location);
     }
 
     /// While its share of the `expected` hashes is still to come, it grows sooner and in larger
@@ -96,7 +100,7 @@ impl Table {
             });
         }
         let tag = self.tag(hash);
-        let mut carried = tag | location.0;
+        let mut carried = self.cell(tag, location);
         self.count += 1;
         let start = self.lower_bound(tag);
         let estimate = (start >= self.home(tag) + PILE_CELLS).then(|| {
@@ -115,7 +119,7 @@ impl Table {
 
     pub fn remove(&mut self, mut position: usize) {
         while let Some(&next) = self.cells.get(position + 1)
-            && next != EMPTY
+            && verified(next) != EMPTY
             && self.home(self.tag_of(next)) <= position
         {
             self.cells[position] = next;
@@ -151,7 +155,9 @@ impl Table {
     /// The hashes, as far as they are kept, and locations in order: from `hash` on, or all.
     pub fn iter_from(&self, hash: Option<u32>) -> impl Iterator<Item = (u32, Location)> {
         let start = hash.map_or(0, |hash| self.lower_bound(self.tag(hash)));
-        let cells = self.cells[start..].iter().filter(|&&cell| cell != EMPTY);
+        let cells = self.cells[start..]
+            .iter()
+            .filter(|&&cell| verified(cell) != EMPTY);
         cells.map(|&cell| ((self.tag_of(cell) >> 32) as u32, self.location_of(cell)))
     }
 
@@ -178,7 +184,7 @@ impl Table {
             ..*self
         };
         let mut next = 0;
-        for &cell in cells.iter().filter(|&&cell| cell != EMPTY) {
+        for &cell in cells.iter().filter(|&&cell| verified(cell) != EMPTY) {
             next = next.max(table.home(table.tag_of(cell)));
             match table.cells.get_mut(next) {
                 Some(place) => *place = cell,
@@ -202,7 +208,7 @@ impl Table {
         let home = self.home(tag);
         home + self.cells[home..]
             .iter()
-            .take_while(|&&cell| cell < tag)
+            .take_while(|&&cell| verified(cell) & !self.parity_bit() < tag)
             .count()
     }
 
@@ -216,10 +222,48 @@ impl Table {
     }
 
     fn tag_of(&self, cell: u64) -> u64 {
-        cell >> self.location_bits << self.location_bits
+        (cell >> self.location_bits << self.location_bits) & !self.parity_bit()
+    }
+
+    fn parity_bit(&self) -> u64 {
+        2 << self.location_bits
+    }
+
+    fn cell(&self, tag: u64, location: Location) -> u64 {
+        let bits = tag | location.0;
+        bits | (u64::from(bits.count_ones() & 1) * self.parity_bit())
     }
 
     fn location_of(&self, cell: u64) -> Location {
-        Location(cell ^ self.tag_of(cell))
+        Location(cell & !(u64::MAX << self.location_bits))
+    }
+}
+
+#[inline]
+fn verified(cell: u64) -> u64 {
+    if cell.count_ones() & 1 == 0 {
+        cell
+    } else {
+        damage::stop()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flipped_bit_in_a_cell_stops_the_process_and_hides_no_key() {
+        let hashes = || (1..=6u32).map(|it| it.wrapping_mul(0x9e37_79b9));
+        for (hash, bit) in hashes().flat_map(|it| (0..64).map(move |bit| (it, bit))) {
+            let mut table = Table::new(36);
+            hashes().for_each(|it| _ = table.insert(it, Location(it.into()), 0));
+            let find = |table: &Table| table.find(hash, |it| it.0 == u64::from(hash));
+            let (position, _) = find(&table).unwrap();
+            table.cells[position] ^= 1 << bit;
+            damage::tests::assert_stops(bit, || _ = find(&table));
+            damage::tests::assert_stops(bit, || _ = table.iter_from(None).count());
+            damage::tests::assert_stops(bit, || _ = table.split());
+        }
     }
 }

@@ -242,11 +242,16 @@ fn tonumber(vm: &mut Vm, args: Args) -> Run<usize> {
         base @ 2..=36 => {
             let text = args.string(vm, 1)?;
             let text = vm.heap.copy(text, 2 * STEP)?.to_ascii_lowercase();
-            let digits = match number::trim(&text) {
+            let (is_negative, unsigned) = number::split_sign(number::trim(&text));
+            let digits = match unsigned {
                 [b'0', b'x', digits @ ..] if base == 16 => digits,
                 digits => digits,
             };
-            number::parse_digits(digits, base as u32).map(|it| it as f64)
+            // As in C's `strtoul`, a negative number wraps around unless it is too large.
+            number::parse_digits(digits, base as u32).map(|it| match is_negative && it < u64::MAX {
+                true => it.wrapping_neg() as f64,
+                false => it as f64,
+            })
         }
         _ => return Err(args.bad(vm, 2, "base out of range")),
     };

@@ -2,7 +2,8 @@
 
 use super::format::take_while;
 use super::{Args, Native, give, give_string, native};
-use crate::meter::STEP;
+use crate::heap::{Function, Heap};
+use crate::meter::{Halt, STEP};
 use crate::value::{Str, TableId, Value};
 use crate::vm::{Fault, Run, Vm};
 use crate::{number, operators};
@@ -103,10 +104,48 @@ fn encode_sparse_array(vm: &mut Vm, args: Args) -> Run<usize> {
         + limit(vm, args, 3, |it| &mut it.sparse_safe)?)
 }
 
-/// A script's settings are its own already, so it needs no second instance.
+pub fn add_constants(heap: &mut Heap, library: TableId) -> Result<(), Halt> {
+    for (name, text) in [("_NAME", "cjson"), ("_VERSION", "2.1.0")] {
+        let text = heap.string(text)?;
+        heap.set_field(library, name, text)?;
+    }
+    heap.set_field(library, "null", Value::Null)
+}
+
+/// A copy of the library with settings of its own.
 fn new(vm: &mut Vm, _: Args) -> Run<usize> {
-    let library = vm.heap.field(vm.libraries.globals, "cjson");
-    give(vm, [library])
+    static CALL_IN_COPY: Native = native("cjson", call_in_copy);
+    vm.heap.meter.charge(32 * STEP * FUNCTIONS.len())?;
+    vm.heap.meter.allocate(2 * size_of::<Settings>())?;
+    let (library, copy) = (vm.heap.new_table()?, vm.settings.json_copies.len());
+    vm.settings.json_copies.push(Settings::default());
+    for (number, function) in (copy * FUNCTIONS.len()..).zip(FUNCTIONS) {
+        let bound = (vm.heap).new_function(Function::Bound(&CALL_IN_COPY, number.into()))?;
+        vm.heap.set_field(library, function.name, bound)?;
+    }
+    add_constants(vm.heap, library)?;
+    give(vm, [Value::Table(library)])
+}
+
+/// Its hidden first argument says which copy and which function.
+fn call_in_copy(vm: &mut Vm, args: Args) -> Run<usize> {
+    let number = args.integer(vm, 1)? as usize;
+    let (copy, function) = (
+        number / FUNCTIONS.len(),
+        &FUNCTIONS[number % FUNCTIONS.len()],
+    );
+    let swap =
+        |vm: &mut Vm| std::mem::swap(&mut vm.settings.json, &mut vm.settings.json_copies[copy]);
+    let args = Args {
+        name: function.name,
+        function: args.function + 1,
+        count: args.count - 1,
+        ..args
+    };
+    swap(vm);
+    let results = (function.run)(vm, args);
+    swap(vm);
+    results
 }
 
 fn encode(vm: &mut Vm, args: Args) -> Run<usize> {

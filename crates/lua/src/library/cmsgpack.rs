@@ -187,7 +187,11 @@ fn read(vm: &mut Vm, rest: &mut Str, depth: usize) -> Run<Value> {
                 }
             }
             let (list, mut context) = vm.heap.open(table);
-            list.set_list(0, &items, &mut context)?;
+            let length = crate::holes::length(&items, context.meter)?;
+            list.set_list(0, &items[..length], &mut context)?;
+            for (key, &item) in (1usize..).zip(&items).skip(length) {
+                list.set(key.into(), item, &mut context)?;
+            }
             Value::Table(table)
         }
         _ => return Err(vm.error("Bad data format in input.")),

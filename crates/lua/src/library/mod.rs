@@ -54,6 +54,8 @@ pub struct Settings {
     pub resp3: bool,
     random: math::Random,
     json: cjson::Settings,
+    /// Those of each `cjson.new()`.
+    json_copies: Vec<cjson::Settings>,
 }
 
 impl Settings {
@@ -62,6 +64,7 @@ impl Settings {
             resp3: false,
             random: math::Random::new(seed),
             json: cjson::Settings::default(),
+            json_copies: Vec::new(),
         }
     }
 }
@@ -81,7 +84,7 @@ impl Libraries {
         add(heap, "struct", structs::FUNCTIONS)?;
         add(heap, "table", table::FUNCTIONS)?;
         let cjson = add(heap, "cjson", cjson::FUNCTIONS)?;
-        heap.set_field(cjson, "null", Value::Null)?;
+        cjson::add_constants(heap, cjson)?;
         let math = add(heap, "math", math::FUNCTIONS)?;
         heap.set_field(math, "pi", Value::Number(std::f64::consts::PI))?;
         heap.set_field(math, "huge", Value::Number(f64::INFINITY))?;

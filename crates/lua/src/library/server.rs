@@ -37,11 +37,16 @@ pub fn add_constants(heap: &mut Heap, library: TableId) -> Result<(), Halt> {
         ("REPL_SLAVE", 2),
         ("REPL_ALL", 3),
         ("REDIS_VERSION_NUM", 0x07_02_04),
+        ("VALKEY_VERSION_NUM", 0x09_01_00),
     ];
     for (name, number) in numbers {
         heap.set_field(library, name, Value::from(number))?;
     }
-    for (name, text) in [("REDIS_VERSION", "7.2.4"), ("SERVER_NAME", "scatterback")] {
+    for (name, text) in [
+        ("REDIS_VERSION", "7.2.4"),
+        ("VALKEY_VERSION", "9.1.0"),
+        ("SERVER_NAME", "scatterback"),
+    ] {
         let text = heap.string(text)?;
         heap.set_field(library, name, text)?;
     }

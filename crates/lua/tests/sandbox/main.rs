@@ -35,12 +35,52 @@ fn scripts_that_once_differed_give_valkeys_answers() {
         ("local function f(a, ...) return {arg.n, #arg, arg[1]} end return f(1, 2, nil, 4)", "*3 :3 :3 :2"),
         ("local function f(...) return (function() return arg.n end)() end return f()", ":0"),
         ("local arg = 1 local function f(...) return {type(arg), ...} end return f(7)", "*2 $3 nil :7"),
+        ("local j = cjson.new() j.encode_number_precision(3) return j.encode(1234) .. cjson.encode(1234) .. j.new().encode(1234)", "$16 1.23e+0312341234"),
+        ("local t, n = {1, 2, 3, a = 1, b = 2}, 0 for k, v in pairs(t) do n = n + 1 t[k] = nil if k == 3 then t[k] = v end end return n", ":5"),
+        ("return {tonumber('+11', 2), tostring(tonumber('-0xff', 16)), tostring(tonumber('- 1', 2))}", "*3 :3 $18 1.844674407371e+19 $3 nil"),
+        ("return {0x1p4, 4 * tonumber('0x1.8p-1'), tostring(tonumber('0x1p') or tonumber('0x.'))}", "*3 :16 :3 $3 nil"),
+        ("return tonumber('0x1p-1074') .. tonumber('0x1p99999999999')", "$23 4.9406564584125e-324inf"),
+        ("return {server.VALKEY_VERSION_NUM, cjson._NAME}", "*2 :590080 $5 cjson"),
+        ("return {select(2, pcall(error, 'x'))}", "*1 $1 x"),
+        ("return {select(2, pcall(function() error('x', 2) end))}", "*1 $1 x"),
+        ("return {select(2, pcall(function() error('x', 3) end))}", "*1 $16 user_script:1: x"),
     ];
     for (script, expected) in cases {
         let found = reply(&mut sandbox, script);
         wrong.extend((found != expected).then_some((script, found)));
     }
     assert_eq!(wrong, []);
+}
+
+/// The sums are Valkey's, over all lists of up to ten items.
+#[test]
+fn a_list_with_nils_has_the_length_that_valkey_gives_it() {
+    for (item, list, sum) in [
+        ("1 or nil", "{unpack(t, 1, n)}", ":683697"),
+        (
+            "1 or 192",
+            "cmsgpack.unpack(string.char(144 + n, unpack(t)))",
+            ":622354",
+        ),
+    ] {
+        let found = (1..=10)
+            .flat_map(|n| (0..1 << n).map(move |m| (n, m)))
+            .fold(
+                (Sandbox::default(), ":0".to_owned()),
+                |(mut sandbox, sum), (n, m)| {
+                    let fill = format!(
+                        "for i = 1, n do t[i] = bit.band({m}, 2 ^ (i - 1)) > 0 and {item} end"
+                    );
+                    let script = format!(
+                        "local n, t = {n}, {{}} {fill} return ({} * 31 + #{list}) % 1000003",
+                        &sum[1..]
+                    );
+                    let sum = reply(&mut sandbox, &script);
+                    (sandbox, sum)
+                },
+            );
+        assert_eq!(found.1, sum, "{list}");
+    }
 }
 
 #[test]

@@ -653,3 +653,76 @@ fn a_scan_misses_no_key_although_the_next_log_takes_its_cursor_for_its_own() {
         );
     });
 }
+
+#[test]
+fn a_scan_that_pauses_for_long_is_told_of_a_drain_during_its_pause() {
+    for (before, after) in [(70, 0), (5, 70)] {
+        play_with(setup, |world| {
+            scan_again_after(world, |world, node| {
+                world.run_for(SECOND * before);
+                drain(world, node);
+                world.run_for(SECOND * after);
+            })
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "a scan of each master has missed keys")]
+fn known_bug_a_scan_that_leaves_out_a_drained_master_misses_its_keys() {
+    play_with(setup, |world| {
+        let (last, mut met) = (world.nodes().end - 1, BTreeSet::new());
+        for node in 0..last {
+            met.extend(scan(world, node).expect("no slot has moved yet"));
+        }
+        drain(world, last);
+        assert_eq!(slots_of(world, last), 0);
+        demand_cold_keys(world, &met);
+    });
+}
+
+#[test]
+#[should_panic(expected = "a scan of each master has missed keys")]
+fn known_bug_a_scan_from_the_same_address_as_one_that_was_told_misses_a_drained_masters_keys() {
+    play_with(setup, |world| {
+        try_each_master(world, |world, node, _| {
+            if node + 2 == world.nodes().end {
+                drain(world, node + 1);
+                assert!(scan(world, node + 1).is_none());
+            }
+        });
+    });
+}
+
+#[test]
+#[should_panic(expected = "a scan of each master has missed keys")]
+fn known_bug_a_scan_that_pauses_for_long_after_another_has_overtaken_it_misses_keys() {
+    play_with(setup, |world| {
+        try_each_master(world, |world, node, _| {
+            if node + 2 == world.nodes().end {
+                scan_each_master(world, |_, _, _| {});
+                world.run_for(SECOND * 70);
+                drain(world, node + 1);
+            }
+        });
+    });
+}
+
+#[test]
+#[should_panic(expected = "a scan of each master has missed keys")]
+fn known_bug_a_scan_that_pauses_for_long_misses_the_keys_of_a_master_that_has_restarted() {
+    let setup = |seed| Setup {
+        rebalance: false,
+        ..setup(seed)
+    };
+    play_with(setup, |world| {
+        try_each_master(world, |world, node, _| {
+            if node + 2 == world.nodes().end {
+                world.run_for(SECOND * 70);
+                world.kill(node + 1);
+                world.start_after(node + 1, SECOND * 20);
+                world.run_for(SECOND * 30);
+            }
+        });
+    });
+}

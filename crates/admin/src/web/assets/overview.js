@@ -40,8 +40,9 @@ export function drawOverview({ slots, nodes, summary, absorb }) {
       `forecast, for ${next_recovery.node}`));
 }
 
-function rackFigure({ all, can_lose_by_copies, can_lose_by_memory, nodes_without_rack, warnings }) {
+function rackFigure({ all, can_lose_by_copies, can_lose_by_memory, nodes_without_rack, logs_unreported, warnings }) {
   const obstacle = nodes_without_rack ? `${plural(nodes_without_rack, "node")} in no rack`
+    : logs_unreported ? `no report on ${plural(logs_unreported, "log")}`
     : !can_lose_by_copies ? "copies share a rack"
     : !can_lose_by_memory && "too little memory";
   if (!obstacle && warnings.length) return figure("Can lose a rack", "warn", "Partly", "", "see the warnings");

@@ -237,6 +237,9 @@ impl Pending {
             // The proxy has met a newer map.
             return Ok(());
         } else if let Some(new) = self.change.apply(old)? {
+            if map.feature_level < FeatureLevel::RELEASE_0_4 {
+                return Err(LEVEL_TOO_LOW);
+            }
             let revision = revision + 1;
             Functions { revision, ..new }
         } else {
