@@ -42,8 +42,6 @@ pub struct Walks {
     heirs: Heirs,
     /// Until then, the coordinator's word stands that some node is being walked.
     walked_until: Time,
-    /// Some node has been walked since this one was.
-    is_awaited: bool,
 }
 
 /// The last time that this node lost slots, or began a new log.
@@ -76,9 +74,6 @@ impl Walks {
     /// Notes what maps and pings have changed. `last_connection` is the newest one's id.
     pub fn follow(&mut self, host: &dyn Host, last_connection: u64, now: Time) {
         self.follow_map(host, last_connection);
-        // A step here is in this node's reports for one pause, and the last ping about it stands for another.
-        let echo = || host.timing().walk_pause() * 2 + host.timing().heartbeat() * 4;
-        self.is_awaited = self.walked_until > self.last_step.map_or(Time(0), |it| it + echo());
         let Some(loss) = &mut self.loss else {
             return;
         };
@@ -90,7 +85,7 @@ impl Walks {
         if unwalked_until.unwrap_or(0) < loss.version {
             loss.counts_until = self.walked_until;
             loss.asked_at.take_if(|_| now < self.walked_until);
-        } else if now >= loss.counts_until && !self.is_awaited {
+        } else if now >= loss.counts_until && !loss.awaits_walk(self.last_step, host.timing()) {
             self.loss = None;
         }
     }
@@ -155,9 +150,8 @@ impl Walks {
     /// Notes that a walk wants to begin, which the node reports. Returns whether it should wait for
     /// the ping that answers that, and may spare it the error.
     pub fn must_wait(&mut self, now: Time, timing: Timing) -> bool {
-        self.last_step = Some(now);
-        let was_awaited = std::mem::take(&mut self.is_awaited);
-        if let Some(loss) = self.loss.as_mut().filter(|_| was_awaited) {
+        let last_step = self.last_step.replace(now);
+        if let Some(loss) = (self.loss.as_mut()).filter(|it| it.awaits_walk(last_step, timing)) {
             loss.counts_until = loss.counts_until.max(now + timing.walk_pause());
         }
         let undecided = self.loss.as_mut().filter(|it| now >= it.counts_until);
@@ -207,6 +201,15 @@ impl Walks {
         let position = (cursor / PLACES).checked_sub(self.cursors.first)?;
         let slot = *self.cursors.slots.get(position as usize)?;
         Some((u64::from(slot) << 32) + cursor % PLACES * u64::from(PLACE_STEP))
+    }
+}
+
+impl Loss {
+    /// Whether a walk that may have seen an older map was at another node after the last step here.
+    fn awaits_walk(&self, last_step: Option<Time>, timing: Timing) -> bool {
+        // A step is in its node's reports for one pause, and the last ping about it stands for another.
+        let echo = timing.walk_pause() * 2 + timing.heartbeat() * 4;
+        self.counts_until > last_step.map_or(Time(0), |it| it + echo)
     }
 }
 

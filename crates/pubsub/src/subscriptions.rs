@@ -348,3 +348,20 @@ impl Delivery {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "patterns were counted that do not match")]
+    fn known_bug_publish_counts_the_patterns_that_it_has_no_time_to_match() {
+        let (mut all, mut own) = (Subscriptions::default(), Subscribed::default());
+        for number in 0..100 {
+            let pattern = format!("*{}{number}*", "a?".repeat(100));
+            all.add(&mut own, ClientId(0), Scope::Pattern, pattern.as_bytes());
+        }
+        let (count, _) = all.count(&Publication::new(&[b'a'; 10_000], b"", false));
+        assert_eq!(count, 0, "patterns were counted that do not match");
+    }
+}

@@ -18,6 +18,7 @@
 use crate::Config;
 use crate::view::View;
 use scatterback_protocol::health::Health;
+use scatterback_protocol::map::Duty;
 use scatterback_protocol::room::{self, Budget};
 use scatterback_protocol::{LogId, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -60,12 +61,24 @@ impl Reserve {
                 let incoming = incoming.get(&member.id).copied().unwrap_or(0);
                 health.live_bytes = health.live_bytes.saturating_add(incoming);
             }
-            Some((&member.profile, (member.log, health)))
+            Some((member, (member.log, health)))
         });
-        let (profiles, heard): (Vec<_>, Vec<_>) = heard.unzip();
-        let places = |domain| room::places_by(domain, profiles.iter().copied()).into_values();
+        let (members, heard): (Vec<_>, Vec<_>) = heard.unzip();
+        let profiles = || members.iter().map(|it| &it.profile);
+        let places = |domain| room::places_by(domain, profiles()).into_values();
         let racks = Vec::from_iter(config.absorbed().flat_map(places));
-        Reserve::new(heard, config.absorb, &racks)
+        // A node that is on its way out offers no room, but its own clients may go on writing.
+        let (mut offered, mut leaving) = (heard.clone(), BTreeSet::new());
+        for (member, (log, health)) in members.iter().zip(&mut offered) {
+            if member.duty != Duty::Full {
+                health.capacity_bytes = health.live_bytes;
+                leaving.insert(*log);
+            }
+        }
+        let mut reserve = Reserve::new(offered, config.absorb, &racks);
+        reserve.excused.retain(|it| !leaving.contains(it));
+        reserve.healths.extend(heard);
+        reserve
     }
 
     /// The reserve for any `absorb` of these nodes, or else for any one of these racks or zones, each of
@@ -149,6 +162,8 @@ impl Reserve {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::testing;
+    use scatterback_protocol::map::Member;
     use scatterback_protocol::room::Failure;
     use scatterback_protocol::slot::SLOT_COUNT;
     use std::cmp::Reverse;
@@ -175,6 +190,23 @@ mod tests {
             }
             nodes = grown;
         }
+    }
+
+    #[test]
+    fn the_free_memory_of_a_node_that_is_leaving_is_no_room_for_a_failure() {
+        let limit_with = |nodes, duty| {
+            let (mut store, mut driver) = (testing::store(nodes), testing::Driver::new());
+            store.propose_member(Member {
+                duty,
+                ..testing::member(nodes)
+            });
+            testing::commit(&mut store);
+            let detector = driver.detector(&store, testing::healthy);
+            let view = View::new(&store, &detector);
+            let reserve = Reserve::of_cluster(view, &BTreeMap::new(), driver.turn().config);
+            [1, nodes].map(|it| reserve.limit_of(LogId(it.into())).unwrap().live_bytes_max)
+        };
+        assert_eq!(limit_with(6, Duty::Draining), limit_with(5, Duty::Full));
     }
 
     fn with_one_slot(bytes: u64) -> Health {

@@ -98,7 +98,7 @@ impl EventLog {
         let view = View::new(store, detector);
         self.incomplete.retain(|log| !view.state.is_retired(*log));
         for log in recoveries
-            .running()
+            .heard_out()
             .filter_map(|it| it.incomplete(view, turn))
         {
             if self.incomplete.insert(log.log) {

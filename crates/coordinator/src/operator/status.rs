@@ -48,7 +48,7 @@ pub fn status(inputs: Inputs, turn: &Turn) -> Status {
     let is_lent = |source: &Source| recoveries.get(source.log).is_some_and(|it| it.is_lent);
     let moving =
         (assignments.iter()).filter(|it| it.sources.iter().any(|it| is_live(it) || is_lent(it)));
-    let incomplete = recoveries.running().filter_map(|recovery| {
+    let incomplete = recoveries.heard_out().filter_map(|recovery| {
         let log = recovery.incomplete(view, turn)?;
         let loss = recovery.estimate_loss(&log, inputs.membership.timeline(log.log));
         Some(IncompleteLog { loss, ..log })

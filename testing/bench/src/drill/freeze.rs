@@ -130,6 +130,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the replay was taken for the freeze")]
+    fn known_bug_a_coordinators_fast_clock_makes_the_replay_pass_for_the_freeze() {
+        // The death is declared during the first stretch, by a clock that is 200 ms ahead.
+        let found = freeze(&[(Recent, 1100, 1220), (Cold, 1300, 2100)]);
+        assert_eq!(
+            found.unwrap().0,
+            1100,
+            "the replay was taken for the freeze"
+        );
+    }
+
+    #[test]
     fn slow_requests_before_and_after_the_backlog_do_not_count() {
         let waits = [
             (New, 100, 160),
