@@ -4,13 +4,24 @@ use super::server::help;
 use super::session;
 use crate::arguments::{Args, Keyword};
 use crate::glob::Budget;
-use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error_from, refused, wrong_arity};
+use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error_from, refused};
 use crate::pubsub::{Publication, Scope};
 use crate::request::{Call, Request};
 use crate::table::{Command, common_slot};
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX};
 use scatterback_protocol::Slot;
 use std::time::Duration;
+
+/// Those of `PUBSUB`.
+pub const SUBCOMMANDS: &[(&str, i8)] = &[
+    ("channels", -2),
+    ("help", 2),
+    ("numpat", 2),
+    ("numsub", -2),
+    ("shardchannels", -2),
+    ("shardnumsub", -2),
+    ("withhold", -2),
+];
 
 /// A subscription is confirmed after this long, even if a node that should know of it is silent.
 pub const ANNOUNCING_MAX: Duration = Duration::from_secs(1);
@@ -104,7 +115,6 @@ pub fn pubsub(call: &mut Call) -> Outcome {
             call.pubsub
                 .with(|it| it.subscriptions().names(Scope::Pattern).len())?,
         ),
-        ("numpat", _) if scope == Scope::Channel => return Err(wrong_arity("pubsub|numpat")),
         _ => return help(call.args, call.reply),
     }
     Ok(())

@@ -148,6 +148,7 @@ fn a_mistake_in_a_subcommand_discards_the_transaction() {
         "MEMORY USE {t}s",
         "SCRIPT LOAD",
         "SCRIPT LAOD x",
+        "PUBSUB NUMPAT x",
     ] {
         let replies = rig.ask(&format!("MULTI; INCR {{t}}n; {mistake}; EXEC"));
         assert!(replies.contains("-EXECABORT"), "{mistake} got {replies}");

@@ -124,8 +124,8 @@ fn a_library_outlives_random_faults() {
     });
 }
 
-fn delay_proposals(world: &mut World, node: Id, delay: Duration) {
-    world.obstruct(Fate::Delayed(delay), 2 * SECOND, move |it| {
+fn hinder_proposals(world: &mut World, node: Id, fate: Fate, time: Duration) {
+    world.obstruct(fate, time, move |it| {
         it.from == node
             && matches!(
                 it.message,
@@ -147,7 +147,7 @@ fn a_change_in_doubt_does_not_follow_a_load_that_changes_nothing() {
 pub fn a_change_in_doubt_is_taken_back(world: &mut World) {
     let node = world.nodes().start;
     load(world, node, 1);
-    delay_proposals(world, node, 3 * SECOND);
+    hinder_proposals(world, node, Fate::Held, 3 * SECOND);
     assert!(load(world, node, 2).is_error("INDOUBT"));
     assert!(matches!(load(world, node + 1, 1), Reply::Bulk(_)));
     world.run_for(5 * SECOND);
@@ -158,7 +158,7 @@ pub fn a_change_in_doubt_is_taken_back(world: &mut World) {
 fn a_load_in_doubt_does_not_follow_a_delete_that_has_found_nothing() {
     play_with(setup, |world| {
         let node = world.nodes().start;
-        delay_proposals(world, node, 3 * SECOND);
+        hinder_proposals(world, node, Fate::Held, 3 * SECOND);
         assert!(load(world, node, 1).is_error("INDOUBT"));
         assert!(ask(world, node + 1, "FUNCTION DELETE f").is_error("ERR Library not found"));
         world.run_for(5 * SECOND);
@@ -170,13 +170,7 @@ fn a_load_in_doubt_does_not_follow_a_delete_that_has_found_nothing() {
 fn a_change_whose_client_has_left_does_not_follow_a_later_one() {
     play_with(setup, |world| {
         let node = world.nodes().start;
-        world.obstruct(Fate::Lost, SECOND, move |it| {
-            it.from == node
-                && matches!(
-                    it.message,
-                    Message::Coordinator(ToCoordinator::Functions(_))
-                )
-        });
+        hinder_proposals(world, node, Fate::Lost, SECOND);
         let given_up = begin_load(world, node, "", "f", 1);
         world.run_for(SECOND / 2);
         world.hang_up(given_up);

@@ -428,6 +428,9 @@ fn no_random_schedule_makes_a_scan_of_each_master_miss_keys_in_silence() {
             }
             world.run_for(SECOND * 70);
         }
+        // The last scan may only have paused, so each master that it has not reached may tell it once.
+        assert!((0..=world.nodes().end).any(|_| try_each_master(world, |_, _, _| {}).is_some()));
+        world.run_for(SECOND * 70);
         scan_each_master(world, |_, _, _| {});
     });
 }

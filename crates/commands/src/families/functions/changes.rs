@@ -174,11 +174,7 @@ impl Pending {
                 return stop;
             }
         }
-        let is_load = request
-            .args
-            .iter()
-            .take(4)
-            .any(|it| it.eq_ignore_ascii_case(b"load"));
+        let is_load = (request.args.iter()).any(|it| it.eq_ignore_ascii_case(b"load"));
         match &self.change {
             Change::Add(libraries, _) if is_load => request.reply.bulk(&libraries[0].name),
             _ => request.reply.ok(),

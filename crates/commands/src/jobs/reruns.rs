@@ -1,0 +1,83 @@
+//! A request that is held has had no effect, and runs again from its start. Two kinds might then never get through:
+//!
+//! - A script that names keys after the time would lack other keys in each run. So it comes to keep one time, as a
+//!   job does.
+//! - A request for several keys that trades keep taking might never find them all free. So it becomes a job, which
+//!   gets them one by one.
+
+use super::task::Task;
+use crate::outcome::{Cause, Stop, refused};
+use crate::request::Request;
+use scatterback_protocol::{ALONE, Clock};
+
+/// Most scripts that use the time have their keys after fewer runs, and so see the time of their last.
+const RUNS_WITH_NEW_TIME: u8 = 3;
+const MANY_RUNS: u8 = 8;
+
+/// What has become of the front request's runs so far.
+#[derive(Default)]
+pub struct Reruns {
+    /// Those in which a script has used the time, and lacked a key.
+    lacking: u8,
+    /// Those that have met a trade, although one had just let go of keys in the slot.
+    locked_out: u8,
+    /// The time of all further runs, and when it was read.
+    kept: Option<Clock>,
+}
+
+impl Reruns {
+    /// Whether its client would only begin at the beginning, if it sent the request again.
+    pub fn has_come_far(&self) -> bool {
+        self.lacking >= MANY_RUNS
+    }
+
+    pub(crate) fn note_locked_out(&mut self) {
+        self.locked_out = self.locked_out.saturating_add(1);
+    }
+
+    #[inline]
+    pub(super) fn is_starved(&self, task: Task) -> bool {
+        self.locked_out >= MANY_RUNS && task.may_have_several_keys()
+    }
+}
+
+/// The time by which the request is to run.
+#[inline]
+pub(super) fn wall_ms(request: &mut Request) -> u64 {
+    let (kept, host) = (&mut request.session.reruns.kept, &*request.host);
+    // A doubt may have changed the time (rule: clocks-are-outvoted). And keys up to the watermark may have been shown
+    // as expired, without a tombstone (rule: only-saved-is-shown).
+    kept.take_if(|it| {
+        host.knows_time_since().is_none_or(|since| since > it.now)
+            || host
+                .map()
+                .is_some_and(|map| map.expiry_watermark_ms > it.wall_ms)
+    });
+    kept.unwrap_or(request.clock).wall_ms
+}
+
+/// Counts a run that has ended so, and returns what is to become of the request.
+#[cold]
+pub(super) fn note(request: &mut Request, task: Task, stop: Stop) -> Stop {
+    let has_lacked = match stop {
+        Stop::Held(_, Cause::Trading) => true,
+        Stop::Held(_, Cause::NotReady) | Stop::Unfinished => request.tally.fetch.is_some(),
+        _ => false,
+    };
+    if !has_lacked || !request.tally.has_used_time || !task.has_script() {
+        return stop;
+    }
+    let session = &mut *request.session;
+    session.reruns.lacking = session.reruns.lacking.saturating_add(1);
+    // The run would have been refused if the time were in doubt. A pause must show too (rule: clocks-are-outvoted).
+    if session.reruns.lacking >= RUNS_WITH_NEW_TIME
+        && session.reruns.kept.is_none()
+        && session.freshness.confirm_beforehand(request.host)
+    {
+        session.reruns.kept = Some(request.clock);
+    }
+    match session.is_shared && session.reruns.has_come_far() {
+        true => refused(ALONE),
+        false => stop,
+    }
+}
