@@ -4,7 +4,7 @@ use super::server::help;
 use super::session;
 use crate::arguments::{Args, Keyword};
 use crate::glob::Budget;
-use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error_from, refused};
+use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error_from, refused, wrong_arity};
 use crate::pubsub::{Publication, Scope};
 use crate::request::{Call, Request};
 use crate::table::{Command, common_slot};
