@@ -28,6 +28,7 @@ Looking for the same mistake found two more. "Library not found" took no revisio
 Below level 8 an old coordinator would drop the receipts, so the old rule holds there. A proxy of 0.4.0 sends no id, and can still repeat a change.
 
 **What went wrong on the way.** The reply looked for the word `LOAD` among the first four, so a load with an id answered `OK` in place of its name. The simulator's scene for repeats showed that.
+And the second change of a pipeline could run out of time after it had been proposed, and get `-TRYAGAIN`, which denies its effect. It now gets `-INDOUBT` (`a_change_whose_time_runs_out_behind_another_is_in_doubt_and_not_refused`).
 
 **Tests.** In the simulator's `functions.rs`: `a_change_in_doubt_does_not_follow_a_load_that_changes_nothing`, which also catches the mutant `FunctionsWithoutReceipts`, and the five after it. The proxy has `all_attempts_at_a_change_of_functions_have_one_id_and_none_goes_back`,
 the client port has `an_attempt_whose_receipt_may_have_been_dropped_is_in_doubt`, and the rule has [a model](../../testing/model/src/functions.rs).

@@ -11,6 +11,7 @@ use scatterback_commands::families::auth::{
     UNAUTHENTICATED_BYTES_MAX, UNAUTHENTICATED_REQUESTS_MAX,
 };
 use scatterback_commands::families::channels::ANNOUNCING_MAX;
+use scatterback_commands::families::functions::Pending;
 use scatterback_commands::families::once::PREFIX_ARGS;
 use scatterback_commands::families::slowlog;
 use scatterback_commands::families::transactions::{self, Transaction};
@@ -279,6 +280,7 @@ impl Connection {
                     Cause::Locked | Cause::Trading => WAITED_IN_VAIN,
                     _ => "TRYAGAIN writes are backed up",
                 };
+                let text = Pending::doubt(&self.session).unwrap_or(text);
                 self.refuse(text, tally, context);
             }
         }

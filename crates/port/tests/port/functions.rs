@@ -116,3 +116,12 @@ fn an_attempt_whose_receipt_may_have_been_dropped_is_in_doubt() {
         "-REVISION 2000"
     );
 }
+
+#[test]
+fn a_change_whose_time_runs_out_behind_another_is_in_doubt_and_not_refused() {
+    let mut rig = Rig::new();
+    rig.send_bytes(0, &encode(&["FUNCTION", "FLUSH"]).repeat(2));
+    (0..40).for_each(|_| rig.wait_ms(100));
+    let replies = rig.read(0);
+    assert_eq!(replies.matches("-INDOUBT").count(), 2, "{replies}");
+}

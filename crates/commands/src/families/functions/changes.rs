@@ -23,13 +23,11 @@ use scatterback_protocol::{Addr, FeatureLevel, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// It is less than a request may be held for, since a refusal would deny the change's effect.
 const PATIENCE: Duration = Duration::from_millis(1500);
 const PROPOSE_AGAIN_AFTER: Duration = Duration::from_millis(100);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(5);
-const IN_DOUBT: Stop = error(
-    "INDOUBT a coordinator or a node does not answer, so the change may or may not take effect: send it again",
-);
+const DOUBT: &str = "INDOUBT a coordinator or a node does not answer, so the change may or may not take effect: send it again";
+const IN_DOUBT: Stop = error(DOUBT);
 const LEVEL_TOO_LOW: Stop = refused(
     "ERR functions need feature level 7: finish the upgrade, and run `scatterback raise-feature-level`",
 );
@@ -158,10 +156,20 @@ impl Pending {
         (session.function_change.take()).filter(|it| it.request == session.requests)
     }
 
+    /// The answer to a front request that can be held no longer, if a refusal might deny its effect.
+    pub fn doubt(session: &Session) -> Option<&'static str> {
+        let pending = session.function_change.as_ref()?;
+        (pending.request == session.requests && pending.may_have_effect()).then_some(DOUBT)
+    }
+
+    fn may_have_effect(&self) -> bool {
+        self.proposed_at.is_some() || self.made_by.is_some()
+    }
+
     pub fn advance(mut self: Box<Self>, request: &mut Request) -> Outcome {
         let has_waited =
             (request.session.began).is_some_and(|it| it + PATIENCE <= request.clock.now);
-        let may_have_effect = self.proposed_at.is_some() || self.made_by.is_some();
+        let may_have_effect = self.may_have_effect();
         if may_have_effect && has_waited {
             return Err(IN_DOUBT);
         }
