@@ -36,7 +36,8 @@ pub fn check(state: &State, change: &Change) {
             MapChange::Coordinator(_)
             | MapChange::Functions(_)
             | MapChange::FunctionsKept(_)
-            | MapChange::ExpiryWatermark { .. },
+            | MapChange::ExpiryWatermark { .. }
+            | MapChange::ClockStep(_),
         )
         | Change::Witness(..) => {}
         Change::Log(log, record) => check_log(state, *log, record),
