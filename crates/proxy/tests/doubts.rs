@@ -139,6 +139,26 @@ fn a_script_whose_slot_may_vary_runs_without_once_and_is_never_repeated() {
 }
 
 #[test]
+fn all_attempts_at_a_change_of_functions_have_one_id_and_none_goes_back() {
+    let rig = Rig::new(LONG_TIMEOUT, |_, earlier| {
+        let answers = [
+            "-REVISION 5 ID",
+            HANG_UP,
+            "-INDOUBT x",
+            "-REVISION 4",
+            "-REVISION 6",
+        ];
+        answers.get(earlier.len()).unwrap_or(&"+OK").to_string()
+    });
+    assert_eq!(rig.connect().ask("FUNCTION FLUSH", 1), "+OK");
+    let seen = rig.seen();
+    assert_eq!(seen[0], "FUNCTION ATREVISION -1 FLUSH");
+    let id = seen[1].split(' ').nth(4).unwrap();
+    let attempt = |revision| format!("FUNCTION ATREVISION {revision} ID {id} FLUSH");
+    assert_eq!(seen[1..6], [5, 5, 5, 5, 6].map(attempt));
+}
+
+#[test]
 fn a_script_whose_own_error_reads_like_a_refusal_of_once_runs_once() {
     let script = "redis.call('INCR', 'a') return redis.error_reply(ARGV[1])";
     for text in [
