@@ -49,6 +49,7 @@ pub mod score;
 mod script_cache;
 pub mod session;
 pub mod shared;
+pub mod snapshots;
 mod stats;
 pub mod sweeper;
 mod table;

@@ -360,9 +360,7 @@ impl<'a> Request<'a> {
     /// For scans and counts, which read the log without a view: all of the slot must be here, and
     /// the reply waits for every write so far.
     pub fn admit_whole_slot(&mut self, slot: Slot) -> Outcome {
-        if self.admit(slot)?.is_some() && !Mutant::ScanDuringReplay.is_on() {
-            return Err(self.unless_blocked(Stop::Held(slot, Cause::NotReady)));
-        }
+        self.admit_replayed(slot)?;
         if (self.shared.trades).has_doubt(
             self.host.log(),
             slot,
@@ -370,14 +368,17 @@ impl<'a> Request<'a> {
         ) {
             return Err(self.unless_blocked(Stop::Held(slot, Cause::Locked)));
         }
-        self.show_whole_log(slot)
-    }
-
-    /// The reply waits for every write so far. The slot must have been admitted.
-    pub fn show_whole_log(&mut self, slot: Slot) -> Outcome {
         self.confirm(Some(slot))?;
         self.tally.work += STEP_WORK / 4;
         self.tally.shown = self.tally.shown.max(self.host.log().last_seq());
+        Ok(())
+    }
+
+    /// Holds the request until all of the slot is in memory.
+    pub fn admit_replayed(&mut self, slot: Slot) -> Outcome {
+        if self.admit(slot)?.is_some() && !Mutant::ScanDuringReplay.is_on() {
+            return Err(self.unless_blocked(Stop::Held(slot, Cause::NotReady)));
+        }
         Ok(())
     }
 
@@ -401,7 +402,7 @@ impl<'a> Request<'a> {
     /// A reply that shows a slot, and waits for no write of its own, must pass this
     /// (rule: wait-out-the-lease).
     #[inline]
-    fn confirm(&mut self, slot: Option<Slot>) -> Outcome {
+    pub(crate) fn confirm(&mut self, slot: Option<Slot>) -> Outcome {
         let unconfirmed = slot.filter(|_| !self.session.freshness.confirm(self.host));
         unconfirmed.map_or(Ok(()), |slot| Err(Stop::Held(slot, Cause::Unconfirmed)))
     }

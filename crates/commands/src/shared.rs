@@ -59,6 +59,7 @@ pub struct Shared {
     pub departed: Departed,
     pub trades: crate::trades::Trades,
     pub walks: Walks,
+    pub snapshots: crate::snapshots::Snapshots,
     pub jobs: Jobs,
     pub pubsub: Lendable<PubSub>,
     /// The subscriptions of closed connections, which `pubsub` still has.

@@ -14,7 +14,7 @@
 use scatterback_format::entry::Ties;
 use scatterback_probes::Mutant;
 use scatterback_protocol::losses::Losses;
-use scatterback_protocol::{Slot, SlotRange};
+use scatterback_protocol::Slot;
 
 /// This bounds what they cost in memory.
 const SLOTS_MAX: usize = 16;
@@ -77,12 +77,6 @@ impl FarTies {
         self
     }
 
-    /// Whether they are sure to lead nowhere else.
-    pub fn are_within(&self, slots: SlotRange) -> bool {
-        slots == SlotRange::ALL
-            || self.count != ANY_SLOT && self.slots().iter().all(|&it| slots.contains(it))
-    }
-
     /// The bytes of [`Ties::Listed`] for these, and the ties within the slot.
     pub fn encode(&self, near: Ties) -> impl Iterator<Item = u8> {
         let (flag, list) = match near {
@@ -136,6 +130,7 @@ impl FarTies {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use scatterback_protocol::SlotRange;
 
     #[test]
     fn only_a_later_loss_in_one_of_their_slots_breaks_them_unless_they_are_too_many() {

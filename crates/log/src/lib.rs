@@ -52,7 +52,7 @@ mod sweeper;
 mod tail;
 mod turn;
 
-pub use cut::{Cut, Cutter, Patch};
+pub use cut::{Cut, Cutter, Instant, Patch};
 pub use disk_log::{Revision, RevisionId, SideBuffer};
 pub use far_ties::FarTies;
 pub use locks::Locks;

@@ -127,6 +127,7 @@ impl Clients {
         self.shared.follow_map(host.map());
         (self.shared.walks).follow(host, self.shared.census.connections_ever, clock.now);
         ended::forget(&mut self.shared, &self.connections, SERVE_WORK);
+        self.shared.snapshots.hold.poll(clock.now, host.log());
         self.release_saved(host);
         self.end_moved_shards(host);
         if self.connections.overdue_at() <= clock.now {
@@ -172,6 +173,7 @@ impl Clients {
         wake = wake.min(self.take_turns(clock, host));
         wake = wake.min(self.wake_behind_departed(clock.now));
         wake = wake.min(self.map_waiters.wake_at());
+        wake = wake.min(self.shared.snapshots.hold.due());
         wake = wake.min(self.shared.waiters.next_due());
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
         self.deliver_messages();
@@ -217,6 +219,7 @@ impl Clients {
     /// Takes in what another master says about a request across slots.
     pub fn hear_of_trades(&mut self, messages: Vec<TradeMessage>, now: Time) {
         self.has_news = true;
+        self.shared.snapshots.has_met_trades = true;
         self.shared.trades.hear(messages, now);
     }
 

@@ -1,5 +1,6 @@
 //! What `CAPTURE` tells a snapshot that needs its slots to agree (rule: snapshots-cut-no-trade).
 
+use crate::trade::TradeId;
 use crate::{AssignmentId, LogId, Seq, SlotRange, blob};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
@@ -35,4 +36,29 @@ pub struct Changes {
     /// All of [`crate::losses::Losses`].
     #[n(5)]
     pub losses: Vec<SlotRange>,
+}
+
+/// How far a log is saved, which is all that any client has been told of (rule: snapshots-share-an-instant).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Still {
+    #[n(0)]
+    pub log: LogId,
+    #[n(1)]
+    pub saved: Seq,
+    /// No key has changed between this number and `saved`.
+    #[n(2)]
+    pub changed: Seq,
+    /// The slots that its master serves wholly from memory, with their slot epochs.
+    #[n(3)]
+    pub served: Vec<(SlotRange, AssignmentId)>,
+    /// The trades whose verdicts it has saved, and not yet deleted.
+    #[n(4)]
+    pub verdicts: Vec<TradeId>,
+}
+
+impl Still {
+    /// Whether nothing was saved between the two, and no slot came or went.
+    pub fn has_lasted_until(&self, later: &Still) -> bool {
+        (self.log, self.saved, &self.served) == (later.log, later.saved, &later.served)
+    }
 }

@@ -11,6 +11,7 @@ use std::io::{self, Seek, Write};
 const HEADER_BYTES: usize = 9;
 const REDIS_HEADER: &[u8; HEADER_BYTES] = b"REDIS0010";
 const VALKEY_HEADER: &[u8; HEADER_BYTES] = b"VALKEY080";
+const CUT_NOTE: &[u8] = b"scatterback-cut";
 /// The most memory that one value may take once it is unpacked.
 const VALUE_BUDGET: usize = 64 << 30;
 
@@ -69,6 +70,8 @@ pub struct FileReader<'v> {
     offset: usize,
     database: u64,
     checksum: Option<u64>,
+    /// The file's note of [`FileWriter::name_cut`], once it has been read.
+    pub cut: Option<String>,
 }
 
 /// Writes a file that Redis 7 and Valkey can load, unless its values need Valkey 9. It takes the output of [`write_key`].
@@ -107,6 +110,7 @@ impl<'v> FileReader<'v> {
             offset: HEADER_BYTES,
             database: 0,
             checksum: Some(sum).filter(|&sum| sum != 0),
+            cut: None,
         })
     }
 
@@ -163,7 +167,11 @@ impl<'v> FileReader<'v> {
                 opcode::SLOT_INFO => _ = (reader.length()?, reader.length()?, reader.length()?),
                 opcode::NO_EVICTION if !reader.is_of_valkey => {}
                 opcode::SIZE_HINT => _ = (reader.length()?, reader.length()?),
-                opcode::NOTE => _ = (reader.string()?, reader.string()?),
+                opcode::NOTE => {
+                    if let (CUT_NOTE, name) = (&*reader.string()?, reader.string()?) {
+                        self.cut = Some(name.escape_ascii().to_string());
+                    }
+                }
                 opcode::IDLE_TIME => _ = reader.length()?,
                 opcode::FREQUENCY => _ = reader.byte()?,
                 opcode::FUNCTION => return reader.string().map(|it| Some(Record::Functions(it))),
@@ -237,6 +245,14 @@ impl<W: Write + Seek> FileWriter<W> {
         };
         writer.write_all(&[opcode::DATABASE, 0])?;
         Ok(writer)
+    }
+
+    /// Says which state of a cluster the file is a part of, in a field that other programs pass over.
+    pub fn name_cut(&mut self, name: &str) -> io::Result<()> {
+        let mut note = vec![opcode::NOTE];
+        Writer(&mut note).string(CUT_NOTE);
+        Writer(&mut note).string(name.as_bytes());
+        self.write_all(&note)
     }
 
     /// Ends the file, and returns its checksum too.

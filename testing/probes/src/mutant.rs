@@ -373,6 +373,8 @@ listed_enum! {
         CutAfterOneRound,
         /// A snapshot keeps the copy of a slot that has had another owner since (rule: snapshots-cut-no-trade).
         CutIgnoresMoves,
+        /// A snapshot takes every promise at its instant to be void (rule: snapshots-share-an-instant).
+        InstantIgnoresVerdicts,
         /// A loss withholds no key of another slot (rule: no-torn-transactions).
         ServeTornTrades,
         /// Large collections are served unchecked after an accepted loss.

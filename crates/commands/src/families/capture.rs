@@ -6,32 +6,52 @@ use crate::arguments::Keyword;
 use crate::host::Access;
 use crate::outcome::{Outcome, SYNTAX, error, refused};
 use crate::request::Request;
+use crate::trades::trade_of_verdict;
 use crate::view::LOOKUP_WORK;
 use scatterback_protocol::message::encode;
-use scatterback_protocol::trail::{Changes, CopiedAt};
+use scatterback_protocol::trail::{Changes, CopiedAt, Still};
 use scatterback_protocol::{AssignmentId, FeatureLevel, LogId, Seq, Slot, SlotRange};
+use std::time::Duration;
 
 /// A step looks at several entries even if it returns none.
 const STEP_WORK: usize = 64 * LOOKUP_WORK;
+const NEEDS_CUT: &str = "NEEDSCUT at this feature level, such a snapshot could hold half of a request \
+    across slots: take it again, with the release that the cluster runs";
 
 pub fn capture(request: &mut Request) -> Outcome {
     let is = |word, name| Keyword::new(word).as_str() == name;
-    let slot = Slot::of(request.args[1]);
+    let (slot, level) = (Slot::of(request.args[1]), request.shared.feature_level);
+    let has_instants = level >= Some(FeatureLevel::RELEASE_0_5);
     request.tally.work += STEP_WORK;
     match request.args[2..] {
+        // Such copies have no cut. A trade may come before the map that allows it.
+        [_] if level >= Some(FeatureLevel::RELEASE_0_4) || request.shared.snapshots.has_met_trades => {
+            Err(refused(NEEDS_CUT))
+        }
         [cursor] => step(request, slot, cursor, false),
-        _ if request.shared.feature_level < Some(FeatureLevel::RELEASE_0_4) => {
+        _ if level < Some(FeatureLevel::RELEASE_0_4) => {
             request.admit(slot)?;
             Err(refused(
                 "NOTRADES no request spans slots at this feature level",
             ))
         }
         [cursor, word] if is(word, "raw") => step(request, slot, cursor, true),
-        [word, log, after, first, last] if is(word, "changes") => {
+        [word, log, after, first, last] if is(word, "changes") || is(word, "follow") => {
             let bound = |it| Slot::try_from(u16::try_from(Scan::cursor(it).ok()?).ok()?).ok();
             let (first, last) = bound(first).zip(bound(last)).ok_or(SYNTAX)?;
             let position = (LogId(Scan::cursor(log)?), Seq(Scan::cursor(after)?));
-            changes(request, slot, position, SlotRange { first, last })
+            let slots = SlotRange { first, last };
+            // Whoever says `CHANGES` finds a cut of its own.
+            if has_instants && is(word, "changes") && slots != SlotRange::ALL {
+                return Err(refused(NEEDS_CUT));
+            }
+            changes(request, slot, position, slots)
+        }
+        [word, ms] if is(word, "still") && has_instants => {
+            still(request, Duration::from_millis(Scan::cursor(ms)?))
+        }
+        [word, author, note] if is(word, "note") && has_instants => {
+            exchange_notes(request, slot, Scan::cursor(author)?, note)
         }
         _ => Err(SYNTAX),
     }
@@ -43,16 +63,22 @@ fn step(request: &mut Request, slot: Slot, cursor: &[u8], is_raw: bool) -> Outco
     let (wall_ms, own, mut copied_at) = (request.clock.wall_ms, own_log(request), None);
     let step = match Scan::cursor(cursor)? {
         0 => {
-            // This reply waits until the instant is saved, and only it leads to the later steps.
-            request.admit_whole_slot(slot)?;
+            // An instant settles the slot's promises. A part without one may not see their verdicts.
+            match request.shared.feature_level >= Some(FeatureLevel::RELEASE_0_5) {
+                true => request.admit_replayed(slot).and_then(|()| request.confirm(Some(slot)))?,
+                false => request.admit_whole_slot(slot)?,
+            }
             let log = request.host.log();
+            let begun = log.begin_capture(slot, is_raw, wall_ms);
+            let (step, seq) = begun.ok_or(refused("TRYAGAIN too many slots are being captured"))?;
             copied_at = is_raw.then(|| CopiedAt {
                 log: own,
                 epoch: log.assignment(slot).unwrap_or_default(),
-                seq: log.last_seq(),
+                seq,
             });
-            let step = log.begin_capture(slot, is_raw, wall_ms);
-            step.ok_or(refused("TRYAGAIN too many slots are being captured"))?
+            // This reply waits until that state is saved, and only it leads to the later steps.
+            request.tally.shown = request.tally.shown.max(seq);
+            step
         }
         cursor => {
             let step = request.host.log().continue_capture(slot, cursor, wall_ms);
@@ -75,12 +101,13 @@ fn changes(
     slots: SlotRange,
 ) -> Outcome {
     request.admit(slot)?;
-    request.show_whole_log(slot)?;
+    request.confirm(Some(slot))?;
     let (log, mut changes) = (own_log(request), Changes::default());
     if log == wanted {
         changes = (request.host.log()).read_trail(slots, after, request.clock.wall_ms);
-        if changes.through == request.host.log().last_seq() {
-            changes.served = served(request, slots);
+        if changes.through == request.host.log().saved_up_to() {
+            let is_served = |it: Access| matches!(it, Access::Open | Access::Restoring { .. });
+            changes.served = served(request, slots, is_served);
         }
     }
     request.tally.work += changes.entries.len();
@@ -93,7 +120,45 @@ fn changes(
     Ok(())
 }
 
-fn served(request: &mut Request, slots: SlotRange) -> Vec<(SlotRange, AssignmentId)> {
+/// Replies with a [`Still`], and tries to keep that true for so long. Zero ends an earlier hold. It speaks for this
+/// node, whoever owns the key.
+fn still(request: &mut Request, hold: Duration) -> Outcome {
+    let now = request.clock.now;
+    let served = served(request, SlotRange::ALL, |it| it == Access::Open);
+    request.confirm(served.first().map(|it| it.0.first))?;
+    request.shared.snapshots.hold.set(now, hold, request.host.log());
+    let (own, log) = (own_log(request), &*request.host.log());
+    let saved = log.verdicts().filter(|(slot, key)| !log.is_unsaved(*slot, key));
+    let still = Still {
+        log: own,
+        saved: log.saved_up_to(),
+        changed: log.last_saved_change(),
+        served,
+        verdicts: saved.filter_map(|(_, key)| trade_of_verdict(key)).collect(),
+    };
+    request.tally.work += 8 * STEP_WORK + still.verdicts.len() * LOOKUP_WORK;
+    request.reply.bulk(encode(&still));
+    Ok(())
+}
+
+/// Replies with the notes of all parts. They can meet at a slot's owner even while the slot is unavailable.
+fn exchange_notes(request: &mut Request, slot: Slot, author: u64, note: &[u8]) -> Outcome {
+    if !matches!(request.host.access(slot), Access::Unavailable(_)) {
+        request.admit(slot)?;
+    }
+    let board = &mut request.shared.snapshots.board;
+    if !board.post(request.clock.now, author, note) {
+        return Err(refused("TRYAGAIN snapshots have left too many notes"));
+    }
+    request.reply.array(board.notes().count());
+    for note in board.notes() {
+        request.tally.work += LOOKUP_WORK + note.len();
+        request.reply.bulk(note);
+    }
+    Ok(())
+}
+
+fn served(request: &mut Request, slots: SlotRange, counts: impl Fn(Access) -> bool) -> Vec<(SlotRange, AssignmentId)> {
     let mut runs = Vec::<(SlotRange, AssignmentId)>::new();
     let log = request.host.log();
     let adopted = Vec::from_iter(
@@ -102,10 +167,7 @@ fn served(request: &mut Request, slots: SlotRange) -> Vec<(SlotRange, Assignment
             .filter_map(|it| Some((it, log.assignment(it)?))),
     );
     for (slot, epoch) in adopted {
-        if !matches!(
-            request.host.access(slot),
-            Access::Open | Access::Restoring { .. }
-        ) {
+        if !counts(request.host.access(slot)) {
             continue;
         }
         match runs.last_mut() {

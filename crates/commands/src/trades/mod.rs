@@ -33,6 +33,8 @@ pub use home::{across, run};
 pub use order::has_script;
 pub use run::Run;
 
+pub(crate) use settling::trade_of_verdict;
+
 use crate::host::{Access, Host};
 use crate::outcome::Stop;
 use crate::pubsub::Peers;

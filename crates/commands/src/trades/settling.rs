@@ -28,6 +28,10 @@ pub fn verdict_key(trade: TradeId) -> Vec<u8> {
     [&hidden_tag(trade.home)[..], b"v", &encode(&trade)].concat()
 }
 
+pub(crate) fn trade_of_verdict(key: &[u8]) -> Option<TradeId> {
+    decode(key.get(4..)?).ok()
+}
+
 impl Doubts {
     pub fn is_empty(&self) -> bool {
         self.promises.is_empty() && self.verdicts.is_empty()
@@ -93,7 +97,7 @@ impl Doubts {
             };
             if due <= now
                 && may_tell(host)
-                && let Ok(trade) = decode(&key[4..])
+                && let Some(trade) = trade_of_verdict(&key)
             {
                 let step = || TradeStep::Commit;
                 out.extend(left.iter().map(|&slot| TradeMessage {

@@ -1,25 +1,31 @@
 //! How a snapshot brings slots that it has copied at different times to states that agree, a *cut*
 //! (rule: snapshots-cut-no-trade). This is the client's side, and does no I/O.
 //!
-//! While it copies slots, it goes *round* the masters, and collects what each has appended. It is complete after
-//! two rounds that began with every slot copied, and in which no slot has left the log that it was copied from.
-//! The first puts every slot past all trades of which the copies show no trace. The second has the other halves
-//! of the trades that the first has run into.
+//! While it copies slots, it goes *round* the masters, and collects what each has saved. It then brings every copy
+//! forward to one [`Instant`] (rule: snapshots-share-an-instant).
+//!
+//! Below feature level 8, masters tell no instant. The cut is then complete after two rounds that began with every slot
+//! copied, and in which no slot has left the log that it was copied from. The first puts every slot past all trades of
+//! which the copies show no trace. The second has the other halves of the trades that the first has run into.
 //!
 //! | file | concept |
 //! |---|---|
+//! | `instant` | where all logs were at one time |
 //! | `traces` | how far beyond the first round each slot must go |
 //! | `patch` | making a slot's copy and its changes into one state |
 
+mod instant;
 mod patch;
 mod traces;
 
+pub use instant::Instant;
 pub use patch::Patch;
 pub(crate) use patch::is_shown;
 
 use scatterback_format::entry::Encoded;
 use scatterback_probes::Mutant;
 use scatterback_protocol::losses::Losses;
+use scatterback_protocol::message::encode;
 use scatterback_protocol::trail::{Changes, CopiedAt};
 use scatterback_protocol::{AssignmentId, LogId, Seq, Slot};
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,6 +44,7 @@ pub struct Cutter {
     unheard: BTreeSet<Slot>,
     /// How many rounds in a row have begun with every slot copied, and have lost no copy.
     good_rounds: u32,
+    ends_at_instant: bool,
 }
 
 #[derive(Default)]
@@ -68,8 +75,8 @@ pub struct Cut {
 }
 
 impl Cutter {
-    /// The slots are copied in this order.
-    pub fn new(mut slots: Vec<Slot>) -> Cutter {
+    /// The slots are copied in this order. One that `ends_at_instant` has questions for as long as it is asked.
+    pub fn new(mut slots: Vec<Slot>, ends_at_instant: bool) -> Cutter {
         slots.reverse();
         Cutter {
             slots: slots.iter().map(|&it| (it, Tracked::default())).collect(),
@@ -79,6 +86,7 @@ impl Cutter {
             traces: Traces::default(),
             losses: Losses::default(),
             good_rounds: 0,
+            ends_at_instant,
         }
     }
 
@@ -117,11 +125,12 @@ impl Cutter {
         let &slot = self
             .unheard
             .first()
-            .filter(|_| self.good_rounds <= rounds)?;
+            .filter(|_| self.ends_at_instant || self.good_rounds <= rounds)?;
         let log = self.slots[&slot].log;
         let after = self.logs.get(&log).map_or(Seq(u64::MAX), |it| it.1);
         let (first, last) = (self.slots.keys().next()?, self.slots.keys().next_back()?);
-        let words: [&dyn ToString; 5] = [&"CHANGES", &log, &after, first, last];
+        let word = if self.ends_at_instant { "FOLLOW" } else { "CHANGES" };
+        let words: [&dyn ToString; 5] = [&word, &log, &after, first, last];
         Some((slot, words.map(ToString::to_string)))
     }
 
@@ -167,8 +176,31 @@ impl Cutter {
         true
     }
 
+    /// None if some copy cannot be brought to that instant. A whole round must have been made since then, and only
+    /// one unless the instant has all of the cluster's slots.
+    pub fn cut_at(&self, instant: &Instant) -> Option<Cut> {
+        let end = |(&slot, it): (&Slot, &Tracked)| {
+            let (State::Copied(Some(at)), Some(end)) = (it.state, instant.place_of(slot)) else {
+                return None;
+            };
+            let &(floor, through) = self.logs.get(&at.log)?;
+            let is_followed = (at.log, at.epoch) == (end.log, end.epoch)
+                && [floor, at.seq, end.seq, through].is_sorted();
+            is_followed.then_some((slot, (at, end.seq)))
+        };
+        let ends = self.slots.iter().map(end).collect::<Option<_>>()?;
+        let verdicts = instant.stills().iter().flat_map(|it| &it.verdicts);
+        let verdicts = verdicts.filter(|_| !Mutant::InstantIgnoresVerdicts.is_on());
+        let is_decided = (self.traces.homes(&ends)).all(|it| instant.place_of(it).is_some());
+        is_decided.then(|| Cut {
+            ends,
+            counted: verdicts.map(encode).collect(),
+            losses: self.losses.clone(),
+        })
+    }
+
     /// There must be no question left.
-    pub fn finish(self) -> Cut {
+    pub fn finish(&self) -> Cut {
         assert!(self.question().is_none(), "a cut needs two good rounds");
         let end = |(&slot, it): (&Slot, &Tracked)| match it.state {
             State::Copied(Some(at)) => (slot, (at, it.reached)),
@@ -179,7 +211,7 @@ impl Cutter {
         Cut {
             ends,
             counted,
-            losses: self.losses,
+            losses: self.losses.clone(),
         }
     }
 

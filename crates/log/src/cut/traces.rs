@@ -3,6 +3,8 @@
 use crate::hidden_tag;
 use scatterback_format::entry::{Encoded, Kind};
 use scatterback_probes::Mutant;
+use scatterback_protocol::message::decode;
+use scatterback_protocol::trade::TradeId;
 use scatterback_protocol::trail::CopiedAt;
 use scatterback_protocol::{AssignmentId, Seq, Slot};
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,6 +57,15 @@ impl Traces {
     pub fn end_round(&mut self) {
         self.deleted.rotate_right(1);
         (self.deleted[0].drain(..)).for_each(|it| drop(self.all.remove(&it)));
+    }
+
+    /// The slots that decide the recent trades which have written before these ends.
+    pub fn homes(&self, ends: &BTreeMap<Slot, (CopiedAt, Seq)>) -> impl Iterator<Item = Slot> {
+        self.all.iter().filter_map(|((slot, epoch, _), trace)| {
+            let ((at, end), (trade, written)) = ends.get(slot).zip(trace.written.as_ref())?;
+            let trade: TradeId = decode(trade).ok()?;
+            (at.epoch == *epoch && written <= end).then_some(trade.home)
+        })
     }
 
     /// Moves the slots' ends on, until each trade that any slot shows is written in all. Returns those trades.

@@ -14,6 +14,7 @@ use super::Log;
 use crate::memory::AppendError;
 use crate::observers::{CaptureStep, CommitKey, decision_key};
 use crate::store::{PLACE_STEP, SlotState};
+use crate::tail::SlotAsOf;
 use scatterback_format::entry::{Encoded, Entry, Kind, Write};
 use scatterback_format::intent::{Intent, WriteList};
 use scatterback_probes::{Mark, Mutant};
@@ -161,14 +162,33 @@ impl Log {
         (self.store).scan_visible(slot, cursor, count, |it| visit(it.map(current)))
     }
 
-    /// Takes the first step through a slot as it is now, or returns `None` if too many captures are
-    /// open. All of the slot must be in memory. What is given out may be shown only once
-    /// [`Self::last_seq`], as of this call, is saved. A raw one is for a [`crate::Cutter`].
-    pub fn begin_capture(&mut self, slot: Slot, is_raw: bool, wall_ms: u64) -> Option<CaptureStep> {
+    /// Takes the first step through a slot, or returns `None` if too many captures are open. All of the slot
+    /// must be in memory. It is given out as it was at the number that is returned, and may be shown only once
+    /// that is saved. A raw capture is for a [`crate::Cutter`], and leaves out unsaved writes if it can.
+    pub fn begin_capture(&mut self, slot: Slot, is_raw: bool, wall_ms: u64) -> Option<(CaptureStep, Seq)> {
         let decided =
             (!is_raw).then(|| (self.observers.commits.decided(slot), self.losses().clone()));
-        let instant = (self.last_seq(), decided);
-        (self.observers.captures).begin(&self.store, slot, instant, wall_ms)
+        let (state, seq) = match is_raw.then(|| self.tail.saved_slot(&self.store, slot)) {
+            Some(Ok(saved)) => (saved, self.saved_up_to()),
+            _ => (SlotAsOf::present(self.last_seq()), self.last_seq()),
+        };
+        let step = (self.observers.captures).begin(&self.store, slot, (state, decided), wall_ms)?;
+        Some((step, seq))
+    }
+
+    /// Until [`Self::release_saves`], no further record counts as saved, as if the backups' answers were late.
+    pub fn hold_saves(&mut self) {
+        self.tail.hold_saves();
+    }
+
+    /// Catches up with what the backups have confirmed since [`Self::hold_saves`].
+    pub fn release_saves(&mut self) {
+        self.tail.release_saves();
+    }
+
+    /// No key has changed between this number and [`Self::saved_up_to`].
+    pub fn last_saved_change(&self) -> Seq {
+        self.saved_up_to().min(self.observers.captures.last_change)
     }
 
     /// Returns `None` if the capture has been dropped, or the cursor has been used before.
@@ -181,10 +201,10 @@ impl Log {
         (self.observers.captures).resume(&self.store, slot, cursor, wall_ms)
     }
 
-    /// Some of what has been appended to these slots since `after`. The log keeps that only from the first such call
-    /// on. It may be shown only once it is saved.
+    /// Some of what has been saved in these slots since `after`. The log keeps that only from the first such call
+    /// on.
     pub fn read_trail(&mut self, slots: SlotRange, after: Seq, wall_ms: u64) -> Changes {
-        let span = (after, self.last_seq());
+        let span = (after, self.saved_up_to(), self.last_seq());
         self.observers.captures.read_trail(slots, span, wall_ms)
     }
 

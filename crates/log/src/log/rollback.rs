@@ -52,6 +52,7 @@ impl Prefix {
         log.locks = Default::default();
         log.forget_settled();
 
+        log.tail.release_saves();
         let unsaved = log.tail.abandon_unsaved(&mut log.store);
         let seq_at = |location| log.store.entry(location).verified().seq();
         let first = unsaved.first().map(|&(location, _)| seq_at(location));

@@ -11,6 +11,7 @@ use super::trail::{self, Trail};
 use crate::cut::is_shown;
 use crate::store::damage::Verify;
 use crate::store::{KeyHash, Observer, Store};
+use crate::tail::SlotAsOf;
 use scatterback_format::entry::{Encoded, Kind, Write};
 use scatterback_format::intent::Intent;
 use scatterback_protocol::losses::Losses;
@@ -44,6 +45,8 @@ pub(crate) struct Captures {
     open: Vec<Capture>,
     steps: u32,
     pub trail: Option<Box<Trail>>,
+    /// The highest number of an entry that may have changed what a snapshot holds.
+    pub last_change: Seq,
 }
 
 struct Capture {
@@ -62,17 +65,17 @@ struct Capture {
 }
 
 impl Captures {
-    /// Takes the first step through a slot as it is at `last_seq`, which must be the present.
+    /// Takes the first step through a slot in this state.
     pub fn begin(
         &mut self,
         store: &Store,
         slot: Slot,
-        (last_seq, decided): (Seq, Option<(Vec<u64>, Losses)>),
+        (state, decided): (SlotAsOf, Option<(Vec<u64>, Losses)>),
         wall_ms: u64,
     ) -> Option<CaptureStep> {
-        let capture = Capture {
+        let mut capture = Capture {
             slot,
-            last_seq,
+            last_seq: state.last_seq,
             decided,
             unscanned: Some(0),
             preserved: VecDeque::new(),
@@ -80,6 +83,9 @@ impl Captures {
             cursor: 0,
             used_at_ms: wall_ms,
         };
+        for entry in state.replaced {
+            capture.shown(entry).inspect(|it| capture.keep(it));
+        }
         (self.open.len() < CAPTURES_MAX).then(|| self.step(store, capture, wall_ms))
     }
 
@@ -127,14 +133,14 @@ impl Captures {
     pub fn read_trail(
         &mut self,
         slots: SlotRange,
-        (after, last_seq): (Seq, Seq),
+        (after, saved, last_seq): (Seq, Seq, Seq),
         wall_ms: u64,
     ) -> Changes {
         let trail = self
             .trail
             .get_or_insert_with(|| Trail::new(last_seq).into());
         trail.used_at_ms = wall_ms;
-        trail.read(slots, after, last_seq)
+        trail.read(slots, after, saved)
     }
 
     pub fn forget_slot(&mut self, slot: Slot) {
@@ -161,15 +167,7 @@ impl Captures {
                 total -= capture.preserved_bytes;
                 return false;
             }
-            match capture
-                .preserved
-                .back_mut()
-                .filter(|it| it.len() < STEP_BYTES)
-            {
-                Some(copies) => copies.extend_from_slice(&old),
-                None => capture.preserved.push_back(old.to_vec()),
-            }
-            capture.preserved_bytes += old.len();
+            capture.keep(&old);
             total += old.len();
             true
         });
@@ -178,7 +176,10 @@ impl Captures {
 
 impl Observer for Captures {
     #[inline]
-    fn observe(&mut self, hash: KeyHash, old: Option<Encoded>, _: Encoded) {
+    fn observe(&mut self, hash: KeyHash, old: Option<Encoded>, new: Encoded) {
+        if trail::is_wanted(new.kind()) && old.is_none_or(|it| trail::is_wanted(it.kind())) {
+            self.last_change = self.last_change.max(new.seq());
+        }
         if let Some(old) = old.filter(|_| !self.open.is_empty()) {
             self.preserve(hash, old);
         }
@@ -186,6 +187,14 @@ impl Observer for Captures {
 }
 
 impl Capture {
+    fn keep(&mut self, entry: &[u8]) {
+        match self.preserved.back_mut().filter(|it| it.len() < STEP_BYTES) {
+            Some(copies) => copies.extend_from_slice(entry),
+            None => self.preserved.push_back(entry.to_vec()),
+        }
+        self.preserved_bytes += entry.len();
+    }
+
     fn scan(&mut self, store: &Store) -> Vec<u8> {
         let mut entries = Vec::new();
         for _ in 0..STEP_ENTRIES {
@@ -266,7 +275,7 @@ mod tests {
         };
         (0..20_000).for_each(|_| change(&mut log, &mut model, 10_000));
         let (expected, mut found) = (model.clone(), BTreeMap::new());
-        let (mut step, mut was_preserved) = (log.begin_capture(SLOT, false, 0).unwrap(), false);
+        let (mut step, mut was_preserved) = (log.begin_capture(SLOT, false, 0).unwrap().0, false);
         loop {
             for raw in entries(&step.entries) {
                 let entry = Encoded::checked(raw.unwrap().bytes).unwrap().decode();
@@ -293,7 +302,7 @@ mod tests {
                 log.adopt(SlotRange::ALL, AssignmentId(2), SlotState::Owned)
             }];
         for mishap in mishaps {
-            let cursor = log.begin_capture(SLOT, false, 0).unwrap().next.unwrap();
+            let cursor = log.begin_capture(SLOT, false, 0).unwrap().0.next.unwrap();
             mishap(&mut log);
             assert!(log.continue_capture(SLOT, cursor, 0).is_none());
         }

@@ -61,20 +61,20 @@ impl Trail {
         *end = seq;
     }
 
-    /// The next step for a reader that has all up to `after`. The log is now at `last_seq`.
-    pub fn read(&self, slots: SlotRange, after: Seq, last_seq: Seq) -> Changes {
-        let after = after.clamp(self.floor, last_seq);
+    /// The next step for a reader that has all up to `after`. It gets nothing beyond `saved`.
+    pub fn read(&self, slots: SlotRange, after: Seq, saved: Seq) -> Changes {
+        let after = after.max(self.floor).min(saved);
         let first = self.chunks.partition_point(|it| it.0 <= after);
-        let (mut found, mut through, mut bytes) = (Vec::new(), last_seq, 0);
+        let (mut found, mut through, mut bytes) = (Vec::new(), saved, 0);
         for (at, (end, chunk)) in self.chunks.iter().enumerate().skip(first) {
             for entry in each_entry(chunk) {
-                if slots.contains(entry.slot()) && entry.seq() > after {
+                if slots.contains(entry.slot()) && after < entry.seq() && entry.seq() <= saved {
                     found.extend_from_slice(entry.bytes());
                 }
             }
             bytes += chunk.len();
             if bytes >= STEP_BYTES && at + 1 < self.chunks.len() {
-                through = *end;
+                through = saved.min(*end);
                 break;
             }
         }

@@ -8,11 +8,12 @@ mod unsaved;
 pub use undo::Superseded;
 pub use unsaved::Appended;
 
+use crate::store::damage::Verify;
 use crate::store::patcher::{self, Patcher, Place};
 use crate::store::{Buffers, Handle, Location, Observer, Stage, Store};
 use expiries::ExpiriesSeen;
-use scatterback_format::entry::{Entry, SEQ_MAX, Write};
-use scatterback_protocol::{AssignmentId, Seq, Slot};
+use scatterback_format::entry::{Encoded, Entry, SEQ_MAX, Write};
+use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange};
 use undo::UndoLog;
 use unsaved::{Run, Unsaved};
 
@@ -24,6 +25,21 @@ pub(crate) struct Tail {
     undo: UndoLog,
     patcher: Patcher,
     expiries_seen: ExpiriesSeen,
+    /// While saves are held: how far the backups have come meanwhile.
+    held: Option<Seq>,
+}
+
+/// A state of a slot: the entries up to this number, among its current ones and those that are given.
+pub(crate) struct SlotAsOf<'a> {
+    pub last_seq: Seq,
+    pub replaced: Vec<Encoded<'a>>,
+}
+
+impl SlotAsOf<'_> {
+    pub fn present(last_seq: Seq) -> Self {
+        let replaced = Vec::new();
+        SlotAsOf { last_seq, replaced }
+    }
 }
 
 impl Tail {
@@ -112,7 +128,21 @@ impl Tail {
         self.unsaved.take(buffers, bytes_max)
     }
 
+    pub fn hold_saves(&mut self) {
+        self.held.get_or_insert_default();
+    }
+
+    pub fn release_saves(&mut self) {
+        if let Some(last_seq) = self.held.take() {
+            self.mark_saved(last_seq);
+        }
+    }
+
     pub fn mark_saved(&mut self, last_seq: Seq) {
+        if let Some(held) = &mut self.held {
+            *held = last_seq.max(*held);
+            return;
+        }
         self.unsaved.mark_saved(last_seq);
         self.undo.forget_through(last_seq);
         self.expiries_seen.forget_through(last_seq);
@@ -130,6 +160,21 @@ impl Tail {
             Some(newest) => self.undo.last_saved(store, newest, steps),
             None => Ok(None),
         }
+    }
+
+    /// The slot as it would be if the log ended with its last saved record.
+    pub fn saved_slot<'a>(&self, store: &'a Store, slot: Slot) -> Result<SlotAsOf<'a>, Superseded> {
+        let (mut state, first, last) = (SlotAsOf::present(self.last_seq), slot, slot);
+        if self.unsaved.has_write_to(SlotRange { first, last }) {
+            for (location, before) in self.undo.replacements(store) {
+                let unsaved = store.entry(location);
+                if unsaved.slot() == slot {
+                    state.last_seq = state.last_seq.min(Seq(unsaved.verified().seq().0 - 1));
+                    state.replaced.extend(before?.map(|it| store.entry(it).verified()));
+                }
+            }
+        }
+        Ok(state)
     }
 
     /// Forgets the unsaved records, which will never be sent. Returns their entries in order, each

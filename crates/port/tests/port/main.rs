@@ -28,6 +28,7 @@ mod rig;
 mod saving;
 mod scripts;
 mod slowlog;
+mod snapshots;
 mod strings;
 mod sums;
 mod sweeping;

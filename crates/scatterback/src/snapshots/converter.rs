@@ -10,7 +10,7 @@ use anyhow::anyhow;
 use scatterback_commands::to_rdb;
 use scatterback_format::entry::{Entry, Kind};
 use scatterback_keyspace::captured::CapturedPages;
-use scatterback_log::{FarTies, Patch};
+use scatterback_log::Patch;
 use scatterback_rdb::file::write_key;
 use std::io::{BufWriter, Write};
 use tempfile::{SpooledTempFile, spooled_tempfile_in};
@@ -24,8 +24,8 @@ pub struct Converted {
     pub version: u16,
     pub records: BufWriter<SpooledTempFile>,
     pub keys: u64,
-    /// Some key must agree with a slot that is not among the snapshot's.
-    pub has_traded_beyond: bool,
+    /// How many keys are left out, since an accepted loss may have torn them.
+    pub withheld: u64,
 }
 
 pub fn convert(
@@ -40,13 +40,15 @@ pub fn convert(
         records,
         keys: 0,
         version: 0,
-        has_traded_beyond: false,
+        withheld: 0,
     };
     copy.read(|copy| {
         let (mut pages, mut roots) = (CapturedPages::default(), Vec::new());
         for entry in patch.apply(copy) {
-            converted.has_traded_beyond |=
-                (FarTies::split(entry.ties).0).is_some_and(|it| !it.are_within(flags.slots));
+            let Ok(entry) = entry else {
+                converted.withheld += 1;
+                continue;
+            };
             match entry.kind {
                 Kind::Page => pages.add(entry),
                 Kind::Root => roots.push(entry),

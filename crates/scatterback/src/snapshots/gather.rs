@@ -1,15 +1,18 @@
 //! Copies the slots on several threads, while one more follows their changes, until they make a cut
 //! (rule: snapshots-cut-no-trade).
 
+use super::meeting::{Meeting, Step};
+use super::shutter::{self, Shutter};
 use super::pile::{self, Pile};
 use super::slot_reader::{COPIES_MAX, SlotReader, TOO_RESTLESS, capture, lacks_trades};
 use super::take::Flags;
-use super::{lock, on_threads, progress_bar};
+use super::{PATIENCE, lock, on_threads, progress_bar};
 use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
 use scatterback_client::{Client, Reply};
-use scatterback_log::{Cut, Cutter};
-use scatterback_protocol::Slot;
+use scatterback_log::{Cut, Cutter, Instant};
+use scatterback_protocol::{Slot, SlotRange};
+use std::cell::RefCell;
 use scatterback_protocol::message::decode;
 use scatterback_protocol::trail::Changes;
 use std::collections::BTreeMap;
@@ -21,12 +24,24 @@ use tokio::time::sleep;
 
 /// A master keeps enough changes for this pause at several hundred MB a second.
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
+const NO_INSTANT: &str = "no snapshot was made: the masters never all answered within a second, \
+    or a request across slots waits for a slot that is not served";
 
 /// All that it takes to write the file.
 pub struct Gathered {
-    pub cut: Cut,
+    pub end: End,
     /// Each slot's copy, and its changes if it has any.
     pub slots: Vec<(Slot, Pile, Option<Pile>)>,
+}
+
+/// Where the slots end.
+#[derive(Default)]
+pub struct End {
+    pub cut: Cut,
+    /// Parts fit together if they have the same. There is none while no request can span slots.
+    pub name: Option<String>,
+    /// Parts of all other slots have agreed to it.
+    pub is_shared: bool,
 }
 
 /// What the threads share.
@@ -37,6 +52,8 @@ struct Gathering<'a> {
     copies: Mutex<BTreeMap<Slot, Pile>>,
     /// Until the feature level allows trades, any copies agree, and no master can be followed.
     has_trades: AtomicBool,
+    /// The copies lead to an instant that other parts are considering, so none may be replaced.
+    keeps_copies: AtomicBool,
     /// Some thread has ended, so the others do too.
     is_over: AtomicBool,
 }
@@ -46,15 +63,19 @@ pub fn gather(flags: &Flags, folder: &Path) -> anyhow::Result<Gathered> {
     let mut slots: Vec<_> = flags.slots.iter().collect();
     // Neighbouring slots share a node, and this order spreads the jobs over all nodes.
     slots.sort_by_key(|slot| slot.index().reverse_bits());
+    let ((runtime, client), mut changes) = (flags.cluster.connect()?, BTreeMap::new());
+    let has_instants = runtime
+        .block_on(shutter::has_instants(&client, flags.slots.first))
+        .with_context(|| cannot_read(flags.slots.first))?;
     let all = Gathering {
         flags,
         folder,
-        cutter: Mutex::new(Cutter::new(slots)),
+        cutter: Mutex::new(Cutter::new(slots, has_instants)),
         copies: Mutex::default(),
-        has_trades: AtomicBool::new(false),
+        has_trades: AtomicBool::new(has_instants),
+        keeps_copies: AtomicBool::new(false),
         is_over: AtomicBool::new(false),
     };
-    let ((runtime, client), mut changes) = (flags.cluster.connect()?, BTreeMap::new());
     // A master keeps its changes only once it has been asked for them.
     runtime.block_on(all.go_round(&client, &mut changes))?;
     let progress = progress_bar(
@@ -65,15 +86,21 @@ pub fn gather(flags: &Flags, folder: &Path) -> anyhow::Result<Gathered> {
         all.is_over.store(true, Relaxed);
         result
     };
-    let follow = || end(runtime.block_on(all.follow(&client, &mut changes, &progress)));
+    let mut found = End::default();
+    let follow = async {
+        found = match has_instants {
+            true => all.follow_to_instant(&client, &mut changes, &progress).await?,
+            false => all.follow_for_two_rounds(&client, &mut changes, &progress).await?,
+        };
+        Ok(())
+    };
+    let follow = || end(runtime.block_on(follow));
     let result = on_threads(flags.jobs, || end(all.copy_slots()), follow);
     progress.finish_and_clear();
     result?;
-    let cutter = all.cutter.into_inner().expect("no job has panicked");
-    let cut = all.has_trades.into_inner().then(|| cutter.finish());
     let copies = std::mem::take(&mut *lock(&all.copies)).into_iter();
     Ok(Gathered {
-        cut: cut.unwrap_or_default(),
+        end: found,
         slots: copies
             .map(|(slot, copy)| (slot, copy, changes.remove(&slot)))
             .collect(),
@@ -85,7 +112,8 @@ impl Gathering<'_> {
         let (runtime, client) = self.flags.cluster.connect()?;
         let mut reader = SlotReader::new(client, self.flags.rate);
         while !self.is_over.load(Relaxed) {
-            let next = lock(&self.cutter).next_to_copy();
+            let cutter = Some(lock(&self.cutter)).filter(|_| !self.keeps_copies.load(Relaxed));
+            let next = cutter.and_then(|mut it| it.next_to_copy());
             match next {
                 Some((slot, in_vain)) => runtime
                     .block_on(self.copy(&mut reader, slot, in_vain))
@@ -104,18 +132,84 @@ impl Gathering<'_> {
         let (pile, at) = reader
             .read(slot, self.has_trades.load(Relaxed), &path, note)
             .await?;
+        self.has_trades.fetch_or(at.is_some(), Relaxed);
         lock(&self.copies).insert(slot, pile);
         lock(&self.cutter).note_copied(slot, at);
         Ok(())
     }
 
-    async fn follow(
+    async fn follow_to_instant(
         &self,
         client: &Client,
         piles: &mut BTreeMap<Slot, Pile>,
         progress: &ProgressBar,
-    ) -> anyhow::Result<()> {
-        while !self.is_over.load(Relaxed) && lock(&self.cutter).question().is_some() {
+    ) -> anyhow::Result<End> {
+        let Flags { slots, wait_for_parts, .. } = *self.flags;
+        let meeting = RefCell::new(Meeting::new(getrandom::u64()?, slots, wait_for_parts));
+        let agree = async {
+            let end = self.agree(&meeting, client, piles, progress).await;
+            meeting.borrow_mut().leave(end.is_ok());
+            end
+        };
+        tokio::join!(agree, Meeting::attend(&meeting, client)).0
+    }
+
+    async fn agree(
+        &self,
+        meeting: &RefCell<Meeting>,
+        client: &Client,
+        piles: &mut BTreeMap<Slot, Pile>,
+        progress: &ProgressBar,
+    ) -> anyhow::Result<End> {
+        let (mut shutter, mut held) = (Shutter::new(client), None);
+        let mut trying_since = std::time::Instant::now();
+        while !self.is_over.load(Relaxed) {
+            let copied = lock(&self.cutter).copied();
+            progress.set_position(copied as u64);
+            let step = meeting.borrow_mut().next_step(copied == self.flags.slots.count());
+            self.keeps_copies.store(meeting.borrow().holds_an_offer(), Relaxed);
+            ensure!(trying_since.elapsed() < 2 * PATIENCE, NO_INSTANT);
+            let instant = match &step {
+                Step::End => return Ok(held.expect("it holds an offer")),
+                Step::Wait => None,
+                Step::Consider(_, stills) => Some(Instant::new(stills.clone())),
+                Step::Offer => shutter.try_for(SlotRange::ALL).await?,
+                Step::EndAlone => shutter.try_for(self.flags.slots).await?,
+            };
+            self.go_round(client, piles).await?;
+            let end = instant.as_ref().and_then(|it| {
+                Some(End {
+                    cut: lock(&self.cutter).cut_at(it)?,
+                    name: Some(shutter::name_of(it)),
+                    is_shared: step != Step::EndAlone,
+                })
+            });
+            match (step, instant, end) {
+                (Step::EndAlone, _, Some(end)) => return Ok(end),
+                (Step::Offer, Some(instant), end @ Some(_)) => {
+                    meeting.borrow_mut().offer(instant.stills());
+                    held = end;
+                }
+                (Step::Consider(offer, _), _, end) => {
+                    meeting.borrow_mut().answer(offer, end.is_some());
+                    held = end;
+                }
+                (Step::Wait, ..) => trying_since = std::time::Instant::now(),
+                _ => {}
+            }
+            sleep(PAUSE_BETWEEN_ROUNDS).await;
+        }
+        Ok(End::default())
+    }
+
+    /// For a cluster below feature level 8.
+    async fn follow_for_two_rounds(
+        &self,
+        client: &Client,
+        piles: &mut BTreeMap<Slot, Pile>,
+        progress: &ProgressBar,
+    ) -> anyhow::Result<End> {
+        while lock(&self.cutter).question().is_some() {
             let copied = lock(&self.cutter).copied();
             let has_all = copied == self.flags.slots.count();
             progress.set_position(copied as u64);
@@ -123,11 +217,15 @@ impl Gathering<'_> {
                 sleep(PAUSE_BETWEEN_ROUNDS).await;
             }
             self.go_round(client, piles).await?;
-            if has_all && !self.has_trades.load(Relaxed) {
-                break;
+            if self.is_over.load(Relaxed) || has_all && !self.has_trades.load(Relaxed) {
+                return Ok(End::default());
             }
         }
-        Ok(())
+        Ok(End {
+            cut: lock(&self.cutter).finish(),
+            name: Some(format!("{:016x}", getrandom::u64()?)),
+            is_shared: false,
+        })
     }
 
     async fn go_round(
@@ -170,6 +268,6 @@ impl Gathering<'_> {
     }
 }
 
-fn cannot_read(slot: Slot) -> String {
+pub fn cannot_read(slot: Slot) -> String {
     format!("cannot read slot {slot}, so no snapshot was made")
 }

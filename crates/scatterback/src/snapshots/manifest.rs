@@ -7,7 +7,7 @@ use super::leftovers;
 use anyhow::{Context, bail, ensure};
 use scatterback_protocol::{Slot, SlotRange};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -25,6 +25,13 @@ pub struct Manifest {
     /// Each slot shows an instant between these two times.
     pub began: String,
     pub ended: String,
+    /// Parts with the same one show the same state of the cluster. There is none up to release 0.4.0, or if the feature
+    /// level allowed no request across slots.
+    #[serde(default)]
+    pub cut: Option<String>,
+    /// So many keys were left out, since an accepted loss may have torn them.
+    #[serde(default)]
+    pub withheld_keys: u64,
 }
 
 /// An RDB file, with its manifest if it is a part of a snapshot.
@@ -160,6 +167,39 @@ impl Source {
         );
         Ok(sources)
     }
+}
+
+/// Fails if parts of different cuts are among these files, each of which comes with the cut that it names itself.
+///
+/// The parts of one snapshot may be restored by several commands, so the manifests beside a part count too.
+pub fn check_cuts<'s>(files: impl Iterator<Item = (&'s Source, Option<String>)>) -> anyhow::Result<()> {
+    // Each folder is a snapshot of its own. The files that were named one by one make another.
+    let mut snapshots = BTreeMap::<Option<&Path>, BTreeMap<Option<String>, PathBuf>>::new();
+    for (Source { path, manifest }, cut) in files {
+        if let Some(manifest) = manifest {
+            let cuts = snapshots.entry(path.parent()).or_default();
+            cuts.insert(manifest.cut.clone(), path.clone());
+        } else if cut.is_some() {
+            let cuts = snapshots.entry(None).or_default();
+            cuts.insert(cut, path.clone());
+            let folder = path.with_file_name(".");
+            for beside in Manifest::all_in(&folder).unwrap_or_default() {
+                let part = part_path(&folder, beside.slots()?, "rdb");
+                cuts.extend(is_of_snapshot(path).then_some((beside.cut, part)));
+            }
+        }
+    }
+    for cuts in snapshots.values() {
+        if let [one, other, ..] = Vec::from_iter(cuts.values())[..] {
+            bail!(
+                "{} and {} are parts of different cuts, so together they can hold half of a request across slots. \
+                Take all parts at the same time. If no such request ran between them, give --allow-mixed-cuts",
+                one.display(),
+                other.display()
+            );
+        }
+    }
+    Ok(())
 }
 
 fn files_in(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {

@@ -5,6 +5,8 @@
 //! |---|---|
 //! | `take` | `snapshot`: its flags and its file |
 //! | `gather` | copying all slots, and following their changes until they agree |
+//! | `shutter` | finding one instant of all masters |
+//! | `meeting` | how several parts agree on that instant |
 //! | `slot_reader` | reading one slot as it was at one instant |
 //! | `pile` | where those copies and changes wait |
 //! | `converter` | turning them into RDB |
@@ -22,8 +24,10 @@ mod leftovers;
 mod limits;
 mod loader;
 mod manifest;
+mod meeting;
 mod pile;
 pub mod restore;
+mod shutter;
 mod slot_reader;
 pub mod take;
 

@@ -3,7 +3,7 @@
 use super::lanes::Lanes;
 use super::limits::{Limits, check_room};
 use super::loader::{Loaded, Loader, has_room_for_key, largest_element, stored_bytes};
-use super::manifest::{Source, format_checksum};
+use super::manifest::{Source, check_cuts, format_checksum};
 use super::{ClusterFlags, functions, progress_bar, quoted};
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
@@ -43,6 +43,9 @@ pub struct Flags {
     /// Load the rest even if the cluster cannot hold some keys
     #[arg(long)]
     skip_unsupported: bool,
+    /// Load parts of a snapshot that were not taken together, although they may hold halves of requests across slots
+    #[arg(long)]
+    allow_mixed_cuts: bool,
     /// Only check the files. Without --cluster, that assumes the default limits
     #[arg(long)]
     dry_run: bool,
@@ -104,11 +107,20 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let (mut counts, mut moves) = (Counts::default(), UnfinishedMoves::default());
 
     let progress = progress_bar(bytes, template)?.with_message("checking");
+    let mut cuts = Vec::new();
     for (source, file) in &files {
-        check(source, file, &selector, &mut moves, &mut counts, &progress)
+        let cut = check(source, file, &selector, &mut moves, &mut counts, &progress)
             .with_context(|| format!("{UNCHANGED}: {}", source.path.display()))?;
+        cuts.push((source, cut));
     }
     progress.finish_and_clear();
+    if !flags.allow_mixed_cuts {
+        check_cuts(cuts.into_iter()).context(UNCHANGED)?;
+    }
+    let manifests = files.iter().filter_map(|it| it.0.manifest.as_ref());
+    if let withheld @ 1.. = manifests.map(|it| it.withheld_keys).sum::<u64>() {
+        println!("The snapshot lacks {withheld} keys, which were withheld after an accepted loss.");
+    }
     let Counts {
         wanted, misfits, ..
     } = counts;
@@ -205,6 +217,7 @@ pub async fn cluster_time_ms(client: &Client) -> anyhow::Result<u64> {
     bail!("no node knows the time: see `scatterback status`")
 }
 
+/// Returns the cut that the file names, if it is a part of a snapshot.
 fn check(
     source: &Source,
     file: &[u8],
@@ -212,7 +225,7 @@ fn check(
     moves: &mut UnfinishedMoves,
     counts: &mut Counts,
     progress: &ProgressBar,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Option<String>> {
     if let Some(expected) = source.manifest.as_ref().map(|it| it.bytes) {
         let found = file.len() as u64;
         ensure!(
@@ -250,7 +263,7 @@ fn check(
         }
         progress.set_position(start + reader.offset() as u64);
     }
-    Ok(())
+    Ok(reader.cut)
 }
 
 /// Returns only when all of this file is saved, so a key that two files have is never raced for.

@@ -43,7 +43,7 @@ impl SlotReader {
     pub async fn read(
         &mut self,
         slot: Slot,
-        is_raw: bool,
+        mut is_raw: bool,
         path: &Path,
         note: impl Fn(&[u8]),
     ) -> anyhow::Result<(Pile, Option<CopiedAt>)> {
@@ -60,6 +60,7 @@ impl SlotReader {
                 Err(error) if is_answer(&error, "NOCAPTURE") || lacks_trades(&error) => {
                     sleep(PAUSE_BEFORE_RETRY).await
                 }
+                Err(error) if is_answer(&error, "NEEDSCUT") => is_raw = true,
                 at => {
                     pile.close();
                     return Ok((pile, at?));
@@ -145,6 +146,11 @@ pub async fn capture(
 /// Whether the node knows only the plain form of `CAPTURE`, because of its feature level or its release.
 pub fn lacks_trades(error: &anyhow::Error) -> bool {
     is_answer(error, "NOTRADES") || is_answer(error, "ERR wrong number of arguments")
+}
+
+/// The same for `CAPTURE key STILL`.
+pub fn lacks_instants(error: &anyhow::Error) -> bool {
+    lacks_trades(error) || is_answer(error, "ERR syntax")
 }
 
 fn is_answer(error: &anyhow::Error, start: &str) -> bool {

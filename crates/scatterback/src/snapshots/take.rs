@@ -1,7 +1,7 @@
 //! `scatterback snapshot`.
 
 use super::converter::convert;
-use super::gather::{Gathered, gather};
+use super::gather::{End, Gathered, gather};
 use super::manifest::{Manifest, format_checksum, part_path};
 use super::{ClusterFlags, lock, on_threads, progress_bar};
 use crate::flags;
@@ -15,8 +15,8 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, BufWriter, Seek, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::PathBuf;
-use std::sync::{Mutex, Once};
-use std::time::SystemTime;
+use std::sync::Mutex;
+use std::time::{Duration, SystemTime};
 
 #[derive(Args)]
 pub struct Flags {
@@ -25,9 +25,12 @@ pub struct Flags {
     /// The folder to write to. It is made if it does not exist
     #[arg(long, value_name = "FOLDER")]
     pub(super) to: PathBuf,
-    /// Take only these slots, so that several machines can share the work
+    /// Take only these slots, so that several machines can share the work. Start them together
     #[arg(long, default_value = "0-16383", value_name = "FIRST-LAST", value_parser = slot_range)]
     pub(super) slots: SlotRange,
+    /// How long a part waits for parts of the other slots to start, before it ends without them
+    #[arg(long, default_value = "10s", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub(super) wait_for_parts: Duration,
     /// How many slots are read at once
     #[arg(long, default_value = "4", value_parser = clap::value_parser!(u8).range(1..=64))]
     pub(super) jobs: u8,
@@ -36,12 +39,19 @@ pub struct Flags {
     pub(super) rate: u64,
 }
 
+/// A file that lacks only its end.
+struct Written {
+    file: FileWriter<BufWriter<File>>,
+    keys: u64,
+    withheld: u64,
+}
+
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let (folder, slots, began) = (&flags.to, flags.slots, SystemTime::now());
     let file =
         create_part(flags).with_context(|| format!("cannot write to {}", folder.display()))?;
     let unfinished = part_path(folder, slots, "unfinished");
-    let (keys, file) =
+    let (Written { file, keys, withheld }, end) =
         write_slots(flags, file).inspect_err(|_| _ = fs::remove_file(&unfinished))?;
     let (file, crc64) = file.finish()?;
     file.get_ref().sync_all()?;
@@ -56,6 +66,8 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         crc64: format_checksum(crc64),
         began: time(began),
         ended: time(SystemTime::now()),
+        cut: end.name,
+        withheld_keys: withheld,
     };
     manifest.write(folder)?;
     let size = ByteSize(manifest.bytes);
@@ -63,6 +75,15 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         "Wrote {keys} keys of slots {slots} to {} ({size}).",
         path.display()
     );
+    if withheld > 0 {
+        println!("Left out {withheld} keys that are withheld since an accepted loss, and get -TORN.");
+    }
+    if let Some(cut) = manifest.cut.filter(|_| slots != SlotRange::ALL && !end.is_shared) {
+        println!(
+            "This part has ended alone, at cut {cut}, and `restore` will not mix it with parts of another cut. \
+            Parts share a cut if they run at the same time, have all slots between them, and the feature level is at least 8."
+        );
+    }
     Ok(())
 }
 
@@ -93,8 +114,7 @@ fn create_part(flags: &Flags) -> anyhow::Result<File> {
     Ok(file)
 }
 
-/// Also returns the number of keys.
-fn write_slots(flags: &Flags, file: File) -> anyhow::Result<(u64, FileWriter<BufWriter<File>>)> {
+fn write_slots(flags: &Flags, file: File) -> anyhow::Result<(Written, End)> {
     // What an interrupted run has left is removed. The lock on the file keeps other runs away.
     let scratch = part_path(&flags.to, flags.slots, "piles.unfinished");
     _ = fs::remove_dir_all(&scratch);
@@ -106,30 +126,31 @@ fn write_slots(flags: &Flags, file: File) -> anyhow::Result<(u64, FileWriter<Buf
 
 fn write_gathered(
     flags: &Flags,
-    Gathered { cut, slots }: Gathered,
+    Gathered { end, slots }: Gathered,
     file: File,
-) -> anyhow::Result<(u64, FileWriter<BufWriter<File>>)> {
+) -> anyhow::Result<(Written, End)> {
     let progress = progress_bar(
         slots.len() as u64,
         "{wide_bar} {pos}/{len} slots written, {eta} left",
     )?;
     let mut file = FileWriter::new(BufWriter::with_capacity(1 << 20, file))?;
+    if let Some(name) = end.name.as_ref().filter(|_| flags.slots != SlotRange::ALL) {
+        file.name_cut(name)?;
+    }
     if flags.slots.first.index() == 0 {
         let (runtime, client) = flags.cluster.connect()?;
         file.write_all(&runtime.block_on(super::functions::save(&client))?)?;
     }
-    let out = Mutex::new((0, file));
-    let (slots_left, warning) = (Mutex::new(slots), Once::new());
+    let out = Mutex::new(Written { file, keys: 0, withheld: 0 });
+    let slots_left = Mutex::new(slots);
     let write = |(slot, copy, changes)| {
-        let converted = convert(cut.patch(slot), copy, changes, flags)
+        let converted = convert(end.cut.patch(slot), copy, changes, flags)
             .with_context(|| format!("cannot write slot {slot}, so no snapshot was made"))?;
-        if converted.has_traded_beyond {
-            warning.call_once(|| tracing::warn!("requests have written slot {slot} together with slots beyond {}. Unless such writes are stopped, separate parts can each hold half of one", flags.slots));
-        }
         let mut records = converted.records.into_inner()?;
         records.rewind()?;
-        let (keys, file) = &mut *lock(&out);
+        let Written { file, keys, withheld } = &mut *lock(&out);
         *keys += converted.keys;
+        *withheld += converted.withheld;
         file.version = file.version.max(converted.version);
         io::copy(&mut records, file)
             .with_context(|| format!("cannot write to {}", flags.to.display()))?;
@@ -141,7 +162,7 @@ fn write_gathered(
     };
     let result = on_threads(flags.jobs - 1, job, job);
     progress.finish_and_clear();
-    result.map(|()| out.into_inner().expect("no job has panicked"))
+    result.map(|()| (out.into_inner().expect("no job has panicked"), end))
 }
 
 fn slot_range(text: &str) -> Result<SlotRange, &'static str> {

@@ -19,6 +19,7 @@ use std::time::Duration;
 const PART: &str = "slots-00000-16383.rdb";
 const FAR_FUTURE_MS: u64 = 4_000_000_000_000;
 const ACCOUNTS: u64 = 3000;
+const RUNNERS: usize = 16;
 
 /// Each key's type, expiry and contents, as ordinary commands show them.
 type Data = BTreeMap<Vec<u8>, (String, i64, Vec<String>)>;
@@ -45,7 +46,7 @@ fn a_snapshot_under_load_and_across_a_crash_loads_into_valkey_and_into_a_smaller
             let mut command = tool(
                 "snapshot",
                 &addrs,
-                &["--slots", &slots, "--rate", rate, "--to"],
+                &["--slots", &slots, "--wait-for-parts=2m", "--rate", rate, "--to"],
             );
             command.arg(folder.path()).spawn().unwrap()
         };
@@ -128,6 +129,62 @@ fn a_snapshot_holds_no_half_of_a_trade_although_a_master_dies_and_slots_move() {
     assert_eq!((-paid, got), (count, count));
     assert!(count > saved_before as i64);
     target.check_data();
+}
+
+#[test]
+fn parts_in_separate_folders_show_one_instant_and_do_not_mix_with_later_ones() {
+    let source = Fixture::start(Settings::default());
+    let (addrs, folder) = (source.cluster.client_addrs(), tempfile::tempdir().unwrap());
+    let (trades, is_over) = (AtomicU64::new(0), AtomicBool::new(false));
+    let take = |slots, to, wait| {
+        let words = ["--rate=0", "--slots", slots, "--wait-for-parts", wait, "--to"];
+        succeed(tool("snapshot", &addrs, &words).arg(folder.path().join(to)))
+    };
+    std::thread::scope(|scope| {
+        let _stop = OnDrop(|| is_over.store(true, Relaxed));
+        scope.spawn(|| run_market(&addrs, &trades, &is_over));
+        scope.spawn(|| run_relay(&addrs, &is_over));
+        eventually("the market is open", || {
+            (trades.load(Relaxed) > 500).then_some(()).ok_or("")
+        });
+        scope.spawn(|| take("0-4999", "first", "2m"));
+        take("5000-16383", "rest", "2m");
+        take("0-4999", "later", "0s");
+    });
+    let (target, rest) = (empty_cluster(4), folder.path().join("rest"));
+    let collect = |from: &str| {
+        for file in fs::read_dir(folder.path().join(from)).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), rest.join(file.file_name())).unwrap();
+        }
+    };
+    let refuses = |paths: &[&str]| {
+        let (code, said) = run(restore(&target, paths).current_dir(&folder));
+        assert!(code == 1 && said.contains("different cuts"), "{said}");
+        assert!(keys_of(&target).is_empty());
+    };
+    refuses(&["later/slots-00000-04999.rdb", "rest/slots-05000-16383.rdb"]);
+    collect("later");
+    refuses(&["rest"]);
+    refuses(&["rest/slots-05000-16383.rdb"]);
+    succeed(restore(&target, &["--dry-run", "--allow-mixed-cuts"]).arg(&rest));
+
+    collect("first");
+    succeed(restore(&target, &[]).arg(&rest));
+    let restored = read_cluster(&target);
+    let [paid, got, count] = ["purse:", "vault:", "trades:"].map(|it| sum(&restored, it));
+    assert!((-paid, got) == (count, count) && count > 500, "{paid} {got} {count}");
+    let laps = Vec::from_iter((0..RUNNERS).map(|it| sum(&restored, &format!("runner:{it}:"))));
+    assert!(laps.iter().rev().is_sorted() && laps[0] - laps[RUNNERS - 1] <= 1, "{laps:?}");
+
+    // Earlier releases named no cut.
+    collect("later");
+    for name in ["slots-00000-04999.json", "slots-05000-16383.json"] {
+        let mut manifest: BTreeMap<String, serde_json::Value> =
+            serde_json::from_slice(&fs::read(rest.join(name)).unwrap()).unwrap();
+        manifest.retain(|name, _| name != "cut" && name != "withheld_keys");
+        fs::write(rest.join(name), serde_json::to_vec(&manifest).unwrap()).unwrap();
+    }
+    succeed(restore(&target, &["--dry-run"]).arg(&rest));
 }
 
 #[test]
@@ -224,7 +281,7 @@ fn a_partial_cut_or_damaged_snapshot_is_refused_before_anything_is_changed() {
         tempfile::tempdir().unwrap(),
     );
     let take = |to: &str, slots| {
-        let words = ["--rate", "0", "--slots", slots, "--to"];
+        let words = ["--rate=0", "--wait-for-parts=0s", "--slots", slots, "--to"];
         run(tool("snapshot", &source.cluster.client_addrs(), &words).arg(folder.path().join(to)))
     };
     assert_eq!(
@@ -451,6 +508,15 @@ fn run_market(addrs: &[SocketAddr], trades: &AtomicU64, is_over: &AtomicBool) {
             }
         };
         futures_util::future::join_all((0..4).map(trader)).await;
+    });
+}
+
+/// Increments keys of many slots in turn, each only once the last has been acknowledged.
+fn run_relay(addrs: &[SocketAddr], is_over: &AtomicBool) {
+    with_client(addrs, async |client| {
+        for runner in (0..RUNNERS).cycle().take_while(|_| !is_over.load(Relaxed)) {
+            client.incr_by(format!("runner:{runner}:"), 1).await.unwrap();
+        }
     });
 }
 

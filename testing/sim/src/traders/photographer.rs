@@ -1,5 +1,5 @@
 //! Takes one snapshot after another with the real [`Cutter`], and adds up the purses in each
-//! (rule: snapshots-cut-no-trade).
+//! (rule: snapshots-cut-no-trade, and rule: snapshots-share-an-instant).
 
 use super::Market;
 use super::deal::{COUNT, PURSES, key, words};
@@ -7,10 +7,10 @@ use super::line::{Asker, Question, Socket};
 use crate::clients::Reply;
 use crate::dice::Dice;
 use crate::world::context::Context;
-use scatterback_log::Cutter;
+use scatterback_log::{Cut, Cutter, Instant};
 use scatterback_protocol::Slot;
 use scatterback_protocol::message::decode;
-use scatterback_protocol::trail::CopiedAt;
+use scatterback_protocol::trail::{CopiedAt, Still};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -29,11 +29,17 @@ struct Snapshot {
     capture: Option<(Slot, String, Option<CopiedAt>)>,
     /// The last question was for changes.
     is_following: bool,
+    /// While it takes an instant: what each slot's owner has said, first once and then again.
+    stills: Option<Vec<Still>>,
+    /// It is tried at the end of the next round.
+    instant: Option<Instant>,
+    cut: Option<Cut>,
 }
 
 impl Asker for Photographer {
     fn next(&mut self, cx: &mut Context, market: &mut Market) -> Option<Question> {
-        if let Some(snapshot) = self.snapshot.take_if(|it| it.cutter.question().is_none()) {
+        let has_ended = |it: &mut Snapshot| it.cut.is_some() || it.cutter.question().is_none();
+        if let Some(snapshot) = self.snapshot.take_if(has_ended) {
             snapshot.judge(market);
         }
         if self.snapshot.is_none() && std::mem::replace(&mut self.has_begun_last, market.is_closing)
@@ -41,13 +47,26 @@ impl Asker for Photographer {
             return None;
         }
         let it = self.snapshot.get_or_insert_with(|| Snapshot {
-            cutter: Cutter::new(market.slots.clone()),
+            cutter: Cutter::new(market.slots.clone(), market.has_instants),
             paid_before: market.payments.1,
             copies: BTreeMap::new(),
             changes: BTreeMap::new(),
             capture: None,
             is_following: false,
+            stills: None,
+            instant: None,
+            cut: None,
         });
+        let ask = |slot: Slot, rest: String| Question {
+            slot,
+            commands: vec![words(&format!("CAPTURE {} {rest}", slot.some_key()))],
+            socket: Socket::Any,
+        };
+        if let Some(stills) = &it.stills {
+            let (asked, slots) = (stills.len(), &market.slots);
+            let ms = if asked < slots.len() { cx.rng.u32(..500) } else { 0 };
+            return Some(ask(slots[asked % slots.len()], format!("STILL {ms}")));
+        }
         if it.capture.is_none() {
             it.capture = (it.cutter.next_to_copy()).map(|(slot, _)| (slot, "0".into(), None));
         }
@@ -55,13 +74,13 @@ impl Asker for Photographer {
         it.is_following = capture.is_none();
         let (slot, rest) = match capture {
             Some((slot, cursor, _)) => (*slot, format!("{cursor} RAW")),
-            None => it.cutter.question().map(|it| (it.0, it.1.join(" ")))?,
+            None => {
+                // Only a snapshot of all slots may find a cut of its own.
+                let (slot, words) = it.cutter.question()?;
+                (slot, words[..3].join(" ") + " 0 16383")
+            }
         };
-        Some(Question {
-            slot,
-            commands: vec![words(&format!("CAPTURE {} {rest}", slot.some_key()))],
-            socket: Socket::Any,
-        })
+        Some(ask(slot, rest))
     }
 
     fn take(&mut self, cx: &mut Context, market: &mut Market, reply: Option<Reply>) {
@@ -69,7 +88,7 @@ impl Asker for Photographer {
             return;
         };
         let is_too_early = cx.setup.mixed_builds && reply.is_error("NOTRADES");
-        if !reply.is_refusal() && !is_too_early && it.take(&reply).is_none() {
+        if !reply.is_refusal() && !is_too_early && it.take(&reply, market).is_none() {
             market.complain(format!("CAPTURE got {reply:?}"));
         }
     }
@@ -77,11 +96,23 @@ impl Asker for Photographer {
 
 impl Snapshot {
     /// None if the reply makes no sense.
-    fn take(&mut self, reply: &Reply) -> Option<()> {
+    fn take(&mut self, reply: &Reply, market: &Market) -> Option<()> {
         match (reply, &mut self.capture) {
+            (Reply::Bulk(still), _) if self.stills.is_some() => {
+                let count = market.slots.len();
+                self.stills.as_mut()?.push(decode(still).ok()?);
+                if let Some(mut firsts) = self.stills.take_if(|it| it.len() == 2 * count) {
+                    let seconds = firsts.split_off(count);
+                    firsts.retain(|first| seconds.iter().any(|it| first.has_lasted_until(it)));
+                    self.instant = Some(Instant::new(firsts));
+                }
+            }
             (Reply::Bulk(changes), _) if self.is_following => {
                 let keep = |slot, it: &[u8]| self.changes.entry(slot).or_default().extend(it);
-                self.cutter.hear(&decode(changes).ok()?, keep);
+                if self.cutter.hear(&decode(changes).ok()?, keep) && market.has_instants {
+                    self.cut = self.instant.take().and_then(|it| self.cutter.cut_at(&it));
+                    self.stills = (self.cutter.copied() == market.slots.len()).then(Vec::new);
+                }
             }
             (Reply::Array(parts), Some((slot, cursor, at))) => {
                 let [Reply::Bulk(next), _, Reply::Bulk(entries), first @ ..] = &parts[..] else {
@@ -105,11 +136,11 @@ impl Snapshot {
     }
 
     fn judge(self, market: &mut Market) {
-        let (cut, mut values) = (self.cutter.finish(), BTreeMap::new());
+        let (cut, mut values) = (self.cut.unwrap_or_else(|| self.cutter.finish()), BTreeMap::new());
         for (slot, copy) in &self.copies {
             let mut patch = cut.patch(*slot);
             self.changes.get(slot).inspect(|it| patch.add_changes(it));
-            for entry in patch.apply(copy) {
+            for entry in patch.apply(copy).flatten() {
                 let number = String::from_utf8_lossy(entry.value).parse().unwrap_or(0);
                 if values.insert((*slot, entry.key.to_vec()), number).is_some() {
                     market.complain(format!("a snapshot has {} twice", entry.key.escape_ascii()));

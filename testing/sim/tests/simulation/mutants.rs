@@ -158,6 +158,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         CutIgnoresTrades | CutAfterOneRound | CutIgnoresMoves => {
             return Some((trades::setup, cuts::masters_leave_amid_trades_and_snapshots));
         }
+        InstantIgnoresVerdicts => {
+            return Some((trades::setup, cuts::masters_leave_amid_trades_and_instants));
+        }
         ServeTornTrades => cuts::half_of_a_finished_trade_is_lost,
         KeepTornCollections => torn::collection_is_torn,
         ServeTornTransactions => torn::transactions_are_scattered_and_torn,

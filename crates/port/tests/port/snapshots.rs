@@ -1,0 +1,66 @@
+//! `CAPTURE`, as `scatterback snapshot` uses it.
+
+use crate::rig::Rig;
+use scatterback_protocol::FeatureLevel;
+
+#[test]
+fn an_earlier_release_is_refused_once_its_snapshot_could_be_torn() {
+    for (level, request, is_refused) in [
+        (FeatureLevel::RELEASE_0_3, "0", false),
+        (FeatureLevel::RELEASE_0_4, "0", true),
+        (FeatureLevel::RELEASE_0_5, "0", true),
+        (FeatureLevel::RELEASE_0_4, "CHANGES 0 0 0 8191", false),
+        (FeatureLevel::RELEASE_0_5, "CHANGES 0 0 0 8191", true),
+        (FeatureLevel::RELEASE_0_5, "CHANGES 0 0 0 16383", false),
+    ] {
+        let mut rig = Rig::new();
+        rig.host.map.as_mut().unwrap().feature_level = level;
+        let reply = rig.ask(&format!("CAPTURE k {request}"));
+        let found = (reply.starts_with('-'), reply.starts_with("-NEEDSCUT"));
+        assert_eq!(found, (is_refused, is_refused), "{level}, {request}: {reply}");
+    }
+}
+
+#[test]
+fn a_snapshot_gets_what_is_saved_and_waits_for_nothing_else() {
+    let mut rig = Rig::new();
+    let follow = format!("CAPTURE k FOLLOW {} 0 0 16383", rig.host.myself.log);
+    rig.ask(&follow);
+    rig.ask("SET k first; SET {k}gone second");
+    rig.send(0, "SET k doubtful; APPEND k doubtful; DEL {k}gone; SET {k}new doubtful");
+    for request in ["CAPTURE k 0 RAW", &follow] {
+        rig.send(1, request);
+        let reply = rig.read(1);
+        let counts = ["first", "second", "doubtful"].map(|it| reply.matches(it).count());
+        assert_eq!(counts, [1, 1, 0], "{request}: {reply}");
+    }
+    rig.save();
+    rig.send(1, &follow);
+    assert!(rig.read(1).contains("doubtful"));
+}
+
+#[test]
+fn a_hold_hides_later_writes_from_everybody_until_it_is_ended() {
+    let mut rig = Rig::new();
+    rig.ask("SET k old");
+    rig.send(3, "CAPTURE k STILL 500");
+    let first = rig.read(3);
+    assert_eq!(rig.ask("SET k new"), "");
+    rig.send(1, "GET k");
+    assert!(rig.read(1).ends_with("old"));
+    rig.send(3, "CAPTURE k STILL 0");
+    assert_eq!((rig.read(3), &*rig.read(0)), (first, "+OK"));
+}
+
+#[test]
+fn no_reader_can_prolong_a_hold_or_begin_the_next_at_once() {
+    let mut rig = Rig::new();
+    rig.send(3, "CAPTURE k STILL 99999999999");
+    assert_eq!(rig.ask("SET k 1"), "");
+    for _ in 0..9 {
+        rig.wait_ms(100);
+        rig.send(3, "CAPTURE k STILL 800");
+    }
+    assert_eq!(rig.read(0), "+OK");
+    assert_eq!(rig.ask("SET k 2"), "+OK");
+}
