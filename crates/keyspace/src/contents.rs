@@ -97,7 +97,7 @@ pub fn write<'a>(
         Contents::String(bytes) => {
             string::check_length(keys, bytes.len())?;
             let bytes = keys.keep(bytes);
-            string::put(keys, key, expires_at_ms, bytes)
+            string::put_sparsely(keys, key, expires_at_ms, bytes)
         }
         Contents::Hash(fields) => blank(Type::Hash).replace_all(keys, fields.clone()),
         Contents::ExpiringHash(fields) => {

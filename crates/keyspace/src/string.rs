@@ -105,6 +105,27 @@ pub fn put<'a>(
     Ok(())
 }
 
+/// As [`put`], for a string that may have been a sparse bitmap where it comes from, and must not take more memory here.
+pub fn put_sparsely<'a>(
+    keys: &mut View<'a, '_>,
+    key: &'a [u8],
+    expires_at_ms: Option<u64>,
+    bytes: &'a [u8],
+) -> Outcome {
+    // The key of a collection is also the value of its anchor.
+    let may_chunk = keys.may_chunk && key.len() < keys.value_bytes_max() / 2;
+    if may_chunk && sparse_bytes(bytes).is_some() && !keys.is_past(expires_at_ms) {
+        return cut_into_chunks(keys, key, expires_at_ms, bytes, CHUNK_BYTES_MAX).map(drop);
+    }
+    put(keys, key, expires_at_ms, bytes)
+}
+
+/// What a string's chunks would hold, if it is long and they would take less memory than it does whole.
+pub fn sparse_bytes(bytes: &[u8]) -> Option<usize> {
+    let stored = || bytes.chunks(CHUNK_BYTES_MAX).map(|it| stored_chunk(it).name.len()).sum();
+    ((bytes.len() > PATCHED_WHOLE_BYTES_MAX).then(stored)).filter(|&it| it < bytes.len() / 16 * 15)
+}
+
 impl<'a: 'log, 'log> Text<'a, 'log> {
     /// A key of another type is an error.
     #[inline]

@@ -4,6 +4,7 @@
 //! "REDIS" and 4 digits, or "VALKEY" and 3 | keys and opcodes | 0xff | CRC-64 (8 bytes)
 //! ```
 
+use crate::template::Templates;
 use crate::{Blob, Error, Reader, VALKEY_VERSION, Value, Writer, checksum, tag};
 use crc_fast::{CrcAlgorithm, Digest};
 use std::io::{self, Seek, Write};
@@ -16,8 +17,12 @@ const CUT_NOTE: &[u8] = b"scatterback-cut";
 const VALUE_BUDGET: usize = 64 << 30;
 
 pub(crate) mod opcode {
-    /// Only in files of Redis.
+    /// These three are only in files of Redis.
     pub const NO_EVICTION: u8 = 0xf1;
+    pub const TEMPLATE: u8 = 0xf2;
+    pub const KEY_METADATA: u8 = 0xf3;
+    /// Only in files of Valkey.
+    pub const SLOT_IMPORT: u8 = 0xf3;
     pub const SLOT_INFO: u8 = 0xf4;
     pub const FUNCTION: u8 = 0xf5;
     pub const MODULE_DATA: u8 = 0xf7;
@@ -70,8 +75,16 @@ pub struct FileReader<'v> {
     offset: usize,
     database: u64,
     checksum: Option<u64>,
+    templates: Templates<'v>,
     /// The file's note of [`FileWriter::name_cut`], once it has been read.
     pub cut: Option<String>,
+}
+
+/// A place between two records.
+#[derive(Clone, Copy)]
+pub struct Bookmark {
+    offset: usize,
+    database: u64,
 }
 
 /// Writes a file that Redis 7 and Valkey can load, unless its values need Valkey 9. It takes the output of [`write_key`].
@@ -110,6 +123,7 @@ impl<'v> FileReader<'v> {
             offset: HEADER_BYTES,
             database: 0,
             checksum: Some(sum).filter(|&sum| sum != 0),
+            templates: Templates::new(),
             cut: None,
         })
     }
@@ -125,6 +139,17 @@ impl<'v> FileReader<'v> {
     /// How many bytes have been read.
     pub fn offset(&self) -> usize {
         self.offset
+    }
+
+    /// Where the next record begins.
+    pub fn bookmark(&self) -> Bookmark {
+        let FileReader { offset, database, .. } = *self;
+        Bookmark { offset, database }
+    }
+
+    /// Goes to a place that this reader has been at.
+    pub fn return_to(&mut self, place: Bookmark) {
+        (self.offset, self.database) = (place.offset, place.database);
     }
 
     /// Returns None at the end.
@@ -154,7 +179,7 @@ impl<'v> FileReader<'v> {
         reader: &mut Reader<'v, '_>,
         failed_key: &mut Option<Blob<'v>>,
     ) -> Result<Option<Record<'v>>, Error> {
-        let mut expires_at_ms = None;
+        let (mut expires_at_ms, mut has_metadata) = (None, false);
         let tag = loop {
             match reader.byte()? {
                 opcode::END if reader.rest().is_empty() => return Ok(None),
@@ -166,6 +191,15 @@ impl<'v> FileReader<'v> {
                 }
                 opcode::SLOT_INFO => _ = (reader.length()?, reader.length()?, reader.length()?),
                 opcode::NO_EVICTION if !reader.is_of_valkey => {}
+                opcode::TEMPLATE if !reader.is_of_valkey => {
+                    self.templates.insert(reader.length()?, reader.counted(Reader::string)?);
+                }
+                opcode::KEY_METADATA if !reader.is_of_valkey => {
+                    reader.counted(|it| it.bytes(4).and_then(|_| skip_module_fields(it)))?;
+                    has_metadata = true;
+                }
+                // The slots' old owner has the true values, and the file does not say which copies are stale.
+                opcode::SLOT_IMPORT => return Err(Error::Unsupported("files that were saved during an import of slots")),
                 opcode::SIZE_HINT => _ = (reader.length()?, reader.length()?),
                 opcode::NOTE => {
                     if let (CUT_NOTE, name) = (&*reader.string()?, reader.string()?) {
@@ -182,7 +216,8 @@ impl<'v> FileReader<'v> {
             }
         };
         let key = reader.string()?;
-        let value = match reader.value(tag) {
+        let value = match reader.value_with(tag, &self.templates) {
+            Ok(_) if has_metadata => Err("keys with the metadata of modules"),
             Ok(value) => Ok(value),
             Err(Error::Empty) => return Ok(Some(Record::Empty)),
             Err(Error::Odd(what)) => Err(what),
@@ -203,9 +238,13 @@ impl<'v> FileReader<'v> {
     }
 }
 
-/// A module's id, and then integers, floats, doubles and strings, each after a number for its type.
 fn skip_module(reader: &mut Reader) -> Result<(), Error> {
     let _id = reader.length()?;
+    skip_module_fields(reader)
+}
+
+/// Integers, floats, doubles and strings, each after a number for its type.
+fn skip_module_fields(reader: &mut Reader) -> Result<(), Error> {
     loop {
         match reader.length()? {
             0 => return Ok(()),
@@ -359,6 +398,39 @@ mod tests {
                 [Record::Key(key)] => assert_eq!(key.value.as_ref(), Ok(&hash)),
                 other => panic!("{other:?}"),
             }
+        }
+    }
+
+    #[test]
+    fn newer_encodings_give_plain_hashes_and_strings() {
+        use crate::compressed::decompress;
+        use ruzstd::encoding::{CompressionLevel::Fastest, compress_to_vec};
+        let unpack = |file: &[u8]| {
+            let mut plain = Vec::new();
+            decompress(file, &mut plain).map(|()| plain)
+        };
+        let lz4 = include_bytes!("../tests/valkey-9.2-lz4.rdb").to_vec();
+        let plain = unpack(&lz4).unwrap();
+        let zstd = [&lz4[..7], &compress_to_vec(&plain[..], Fastest)].concat();
+        for mut file in [lz4, zstd] {
+            assert_eq!(unpack(&file).unwrap(), plain);
+            file[70] ^= 1;
+            assert!(unpack(&file).is_err());
+        }
+        let fields = [(b"a", b"1"), (b"b", b"2"), (b"c", b"3")];
+        let hash = Value::Hash(fields.map(|it| (it.0.into(), it.1.into())).into());
+        let by_hand = b"REDIS0017\xf2\x07\x03\x01a\x01b\x01c\x20\x01h\x07\x011\x012\x013\0\x01s\x03\0\0\x01\xff\0\0\0\0\0\0\0\0";
+        for file in [
+            &plain[..],
+            include_bytes!("../tests/redis-8.12-template.rdb"),
+            include_bytes!("../tests/redis-8.12-roaring.rdb"),
+            by_hand,
+        ] {
+            let [Record::Key(player), Record::Key(seen)] = &read_all(file).unwrap()[..] else {
+                panic!("not two keys");
+            };
+            assert_eq!(player.value.as_ref(), Ok(&hash));
+            assert_eq!(seen.value, Ok(Value::String(b"\0\0\x01".into())));
         }
     }
 

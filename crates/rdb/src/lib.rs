@@ -11,12 +11,15 @@
 //! type (1 byte) | value | RDB version (2 bytes, little-endian) | CRC-64 of all that (8 bytes)
 //! ```
 
+mod bitmap;
+pub mod compressed;
 pub mod file;
 pub mod functions;
 mod hash;
 mod packed;
 mod reader;
 mod stream;
+mod template;
 mod writer;
 
 pub use hash::ExpiringField;
@@ -87,9 +90,16 @@ mod tag {
     /// Redis has four: a table and a listpack, and the same two with the earliest deadline before them.
     pub const EXPIRING_HASH: u8 = 22;
     pub const LAST_EXPIRING_HASH: u8 = 25;
-    /// These two are of Redis alone.
+    /// The rest are of Redis alone.
     pub const STREAM_4: u8 = 26;
     pub const STREAM_5: u8 = 27;
+    pub const ARRAY: u8 = 28;
+    pub const TEMPLATE_AND_LISTPACK: u8 = 29;
+    pub const TEMPLATE_ID_AND_LISTPACK: u8 = 30;
+    pub const TEMPLATE_ID_AND_VALUES: u8 = 32;
+    pub const BITMAP: u8 = 33;
+    pub const EXPIRING_SET_LISTPACK: u8 = 34;
+    pub const EXPIRING_SET: u8 = 35;
 }
 
 impl Value<'_> {

@@ -1,6 +1,7 @@
 //! Reads lengths, strings and values.
 
-use crate::{Blob, DECODING_WORK, Error, Value, hash, packed, stream, tag};
+use crate::{Blob, DECODING_WORK, Error, Value, bitmap, hash, packed, stream, tag};
+use crate::template::{self, Templates};
 
 /// What an element takes from the budget, beyond its bytes.
 const ELEMENT_COST: usize = 64;
@@ -71,6 +72,10 @@ impl<'v, 'b> Reader<'v, 'b> {
 
     /// A value that was stored after this type byte. No collection but a stream is empty.
     pub fn value(&mut self, tag: u8) -> Result<Value<'v>, Error> {
+        self.value_with(tag, &Templates::new())
+    }
+
+    pub(crate) fn value_with(&mut self, tag: u8, templates: &Templates<'v>) -> Result<Value<'v>, Error> {
         let value = match tag {
             tag::STRING => Value::String(self.string()?),
             tag::LIST => Value::List(self.counted(Self::string)?),
@@ -113,6 +118,15 @@ impl<'v, 'b> Reader<'v, 'b> {
                 if tag == tag::EXPIRING_HASH || !self.is_of_valkey =>
             {
                 Value::ExpiringHash(hash::read(self, tag)?)
+            }
+            _ if self.is_of_valkey => return Err(Error::UnknownType(tag)),
+            tag::TEMPLATE_AND_LISTPACK..=tag::TEMPLATE_ID_AND_VALUES => {
+                Value::Hash(template::read_hash(self, tag, templates)?)
+            }
+            tag::BITMAP => Value::String(bitmap::read(self)?),
+            tag::ARRAY => return Err(Error::Unsupported("arrays")),
+            tag::EXPIRING_SET_LISTPACK | tag::EXPIRING_SET => {
+                return Err(Error::Unsupported("sets whose members expire"));
             }
             _ => return Err(Error::UnknownType(tag)),
         };

@@ -1,5 +1,6 @@
 //! What a cluster can hold, as its nodes tell it.
 
+use super::slot_reader::{capture, lacks_trades};
 use anyhow::{bail, ensure};
 use bytesize::ByteSize;
 use futures_util::future::join_all;
@@ -52,6 +53,12 @@ impl Limits {
             data_bytes_free: number("data-bytes-free")?,
         })
     }
+}
+
+/// Whether the feature level is at least 7. Nodes of every release tell that by their answer to this.
+pub async fn has_level_7(client: &Client) -> bool {
+    let words = ["CHANGES", "0", "0", "0", "16383"];
+    !capture(client, Slot::at(0), &words).await.is_err_and(|it| lacks_trades(&it))
 }
 
 /// Fails if keys that need so much memory in each slot would not fit even if the cluster were empty.

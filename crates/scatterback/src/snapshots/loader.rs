@@ -9,12 +9,14 @@
 
 mod groups;
 
+use super::patient::Patient;
 use super::quoted;
 use super::restore::cluster_time_ms;
 use anyhow::{Context, anyhow, bail, ensure};
 use scatterback_client::{Client, Command, Error, Reply, Slot};
 use scatterback_keyspace::collection::{ENTRY_OVERHEAD_BYTES, Type, whole_bytes_max};
 use scatterback_keyspace::sorted_set::Score;
+use scatterback_keyspace::string::sparse_bytes;
 use scatterback_rdb::file::KeyRecord;
 use scatterback_rdb::{self as rdb, ExpiringField, StreamEntry, StreamId, Value};
 use sha2::{Digest, Sha256};
@@ -30,7 +32,7 @@ const BATCH_BYTES_MAX: usize = 256 << 10;
 const STAGING_LIFE_MS: i64 = 24 * 3600 * 1000;
 
 pub struct Loader {
-    client: Client,
+    client: Patient,
     replaces: bool,
     /// The cluster's time in milliseconds, and when it was read. This machine's may be wrong.
     time: (u64, Instant),
@@ -49,7 +51,7 @@ impl Loader {
     pub fn new(client: Client, replaces: bool, now_ms: u64) -> Loader {
         let time = (now_ms, Instant::now());
         Loader {
-            client,
+            client: Patient::new(client),
             replaces,
             time,
         }
@@ -158,7 +160,7 @@ impl Loader {
             [Reply::Integer(1), Reply::Error(_), _] if expires_at_ms.is_some() => {
                 Ok(Loaded::Expired)
             }
-            [_, Reply::Error(_), _] if ends_by(value, cluster_time_ms(&self.client).await?) => {
+            [_, Reply::Error(_), _] if ends_by(value, cluster_time_ms(&self.client.inner).await?) => {
                 Ok(Loaded::Expired)
             }
             [Reply::Integer(0), Reply::Error(_), _] => bail!("another restore has taken it over"),
@@ -302,9 +304,7 @@ pub fn stored_bytes(key: &[u8], value: &Value, value_bytes_max: usize) -> u64 {
         false => bytes as u64,
     };
     let bytes = match value {
-        // The zeros of a long bitmap may take no room.
-        Value::String(all) if length(value) > 1 => all.iter().filter(|&&it| it != 0).count() as u64,
-        Value::String(_) => bytes as u64,
+        Value::String(all) => sparse_bytes(all).unwrap_or(bytes) as u64,
         Value::List(_) => of(Type::List),
         Value::Set(_) => of(Type::Set),
         Value::SortedSet(_) => of(Type::SortedSet),

@@ -13,6 +13,8 @@
 //! | `manifest` | what marks a snapshot as whole |
 //! | `restore` | `restore`: checking the files, and then going through them again |
 //! | `leftovers` | what else lies in the folders that `restore` is given |
+//! | `stretches` | the order in which the keys are loaded |
+//! | `patient` | waiting while one master is full |
 //! | `lanes` | how many keys of a slot are sent at once |
 //! | `loader` | writing one key, in several steps if it is large |
 
@@ -25,10 +27,12 @@ mod limits;
 mod loader;
 mod manifest;
 mod meeting;
+mod patient;
 mod pile;
 pub mod restore;
 mod shutter;
 mod slot_reader;
+mod stretches;
 pub mod take;
 
 use crate::flags::{self, ClientAccess};

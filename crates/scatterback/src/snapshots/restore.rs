@@ -1,7 +1,9 @@
 //! `scatterback restore`. It reads its files twice: first to check all of them, and then to load.
 
 use super::lanes::Lanes;
-use super::limits::{Limits, check_room};
+use super::limits::{Limits, check_room, has_level_7};
+use super::stretches::{Batch, Stretched};
+use scatterback_rdb::compressed::{decompress, is_compressed};
 use super::loader::{Loaded, Loader, has_room_for_key, largest_element, stored_bytes};
 use super::manifest::{Source, check_cuts, format_checksum};
 use super::{ClusterFlags, functions, progress_bar, quoted};
@@ -16,13 +18,14 @@ use scatterback_commands::{glob, has_too_many_fields};
 use scatterback_format::entry::KEY_BYTES_MAX;
 use scatterback_proxy::UnfinishedMoves;
 use scatterback_rdb::Value;
-use scatterback_rdb::file::{FileReader, KeyRecord, Record};
+use scatterback_rdb::file::{KeyRecord, Record};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs::File;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
+const NEED_LEVEL_7: &str = "need feature level 7: run `scatterback raise-feature-level`";
 const MISFITS_SHOWN_MAX: u64 = 50;
 /// That of a cluster with the default size of segments.
 const USUAL_VALUE_BYTES_MAX: usize = 1 << 20;
@@ -56,6 +59,7 @@ struct Selector<'f> {
     pattern: Option<&'f [u8]>,
     value_bytes_max: usize,
     string_bytes_max: usize,
+    has_level_7: bool,
 }
 
 enum Choice<'v> {
@@ -101,17 +105,19 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
             scatterback_keyspace::string::bytes_max(USUAL_VALUE_BYTES_MAX, true),
             |it| it.string_bytes_max,
         ),
+        has_level_7: (cluster.as_ref()).is_none_or(|(runtime, client)| runtime.block_on(has_level_7(client))),
     };
     let bytes = files.iter().map(|(_, file)| file.len() as u64).sum();
     let template = "{msg} {wide_bar} {bytes}/{total_bytes}, {eta} left";
     let (mut counts, mut moves) = (Counts::default(), UnfinishedMoves::default());
 
     let progress = progress_bar(bytes, template)?.with_message("checking");
-    let mut cuts = Vec::new();
+    let (mut cuts, mut checked) = (Vec::new(), Vec::new());
     for (source, file) in &files {
-        let cut = check(source, file, &selector, &mut moves, &mut counts, &progress)
+        let file = check(source, file, &selector, &mut moves, &mut counts, &progress)
             .with_context(|| format!("{UNCHANGED}: {}", source.path.display()))?;
-        cuts.push((source, cut));
+        cuts.push((source, file.reader.cut.clone()));
+        checked.push(file);
     }
     progress.finish_and_clear();
     if !flags.allow_mixed_cuts {
@@ -152,8 +158,9 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
                 Loaded::Existing | Loaded::Expired => counts.libraries_existing += 1,
             }
         }
-        for (_, file) in &files {
-            load(file, &selector, &mut moves, &loader, &mut counts, &progress).await?;
+        let mut left = &mut checked[..];
+        while let Some(batch) = Batch::split_off(&mut left) {
+            load(batch, &selector, &mut moves, &loader, &mut counts, &progress).await?;
         }
         for list in moves.into_emptied_lists(now_ms) {
             if let Choice::Load(list) = selector.choose(Record::Key(list)) {
@@ -178,14 +185,27 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
 fn open_all(paths: &[PathBuf]) -> anyhow::Result<Vec<(Source, Mmap)>> {
     let mut files = Vec::new();
     for source in Source::all_at(paths)? {
-        // SAFETY: the file must not change while it is mapped. Redis and `snapshot` both write
-        // a new file and rename it, so only an operator's mistake could do that.
-        #[expect(unsafe_code, reason = "a file can be far larger than the memory")]
-        let mapped = open(&source.path).and_then(|file| unsafe { Mmap::map(&file) });
+        let mapped = open(&source.path).and_then(|it| map(&it)).and_then(unpack);
         let mapped = mapped.with_context(|| format!("cannot read {}", source.path.display()))?;
         files.push((source, mapped));
     }
     Ok(files)
+}
+
+fn map(file: &File) -> std::io::Result<Mmap> {
+    // SAFETY: the file must not change while it is mapped. Redis and `snapshot` both write
+    // a new file and rename it, so only an operator's mistake could do that.
+    #[expect(unsafe_code, reason = "a file can be far larger than the memory")]
+    unsafe { Mmap::map(file) }
+}
+
+/// A compressed file is unpacked to a temporary one.
+fn unpack(file: Mmap) -> std::io::Result<Mmap> {
+    if !is_compressed(&file) {
+        return Ok(file);
+    }
+    let mut plain = tempfile::tempfile()?;
+    decompress(&file, &mut plain).and_then(|()| map(&plain))
 }
 
 /// A pipe cannot be read twice, so it is first copied to a temporary file.
@@ -217,15 +237,14 @@ pub async fn cluster_time_ms(client: &Client) -> anyhow::Result<u64> {
     bail!("no node knows the time: see `scatterback status`")
 }
 
-/// Returns the cut that the file names, if it is a part of a snapshot.
-fn check(
+fn check<'v>(
     source: &Source,
-    file: &[u8],
+    file: &'v [u8],
     selector: &Selector,
     moves: &mut UnfinishedMoves,
     counts: &mut Counts,
     progress: &ProgressBar,
-) -> anyhow::Result<Option<String>> {
+) -> anyhow::Result<Stretched<'v>> {
     if let Some(expected) = source.manifest.as_ref().map(|it| it.bytes) {
         let found = file.len() as u64;
         ensure!(
@@ -233,8 +252,8 @@ fn check(
             "it is cut short or damaged: it has {found} bytes, and its manifest says {expected}"
         );
     }
-    let mut reader = FileReader::new(file)?;
-    match (reader.verify()?.map(format_checksum), &source.manifest) {
+    let mut file = Stretched::new(file)?;
+    match (file.reader.verify()?.map(format_checksum), &source.manifest) {
         (crc64, Some(manifest)) => ensure!(
             crc64.as_ref() == Some(&manifest.crc64),
             "it is damaged, or from another snapshot: its manifest has another checksum"
@@ -243,7 +262,7 @@ fn check(
         (Some(_), None) => {}
     }
     let start = progress.position();
-    while let Some(record) = reader.next_record()? {
+    while let Some(record) = file.next_record()? {
         if let Record::Key(record) = &record {
             moves.note(record);
         }
@@ -261,35 +280,33 @@ fn check(
             },
             Choice::Misfit(why) => counts.note_misfit(&why, progress),
         }
-        progress.set_position(start + reader.offset() as u64);
+        progress.set_position(start + file.reader.offset() as u64);
     }
-    Ok(reader.cut)
+    Ok(file)
 }
 
-/// Returns only when all of this file is saved, so a key that two files have is never raced for.
+/// Returns only when all of the batch is saved, so a key that two files have is never raced for.
 async fn load(
-    file: &[u8],
+    mut batch: Batch<'_, '_>,
     selector: &Selector<'_>,
     moves: &mut UnfinishedMoves,
     loader: &Loader,
     counts: &mut Counts,
     progress: &ProgressBar,
 ) -> anyhow::Result<()> {
-    let (mut reader, mut is_read) = (FileReader::new(file)?, false);
+    let mut is_read = false;
     let (mut lanes, mut in_flight) = (Lanes::new(), FuturesUnordered::new());
     let send = async |slot, (record, bytes)| (loader.load(record).await, slot, bytes);
     loop {
         let slot = if !is_read && lanes.has_room() {
-            let start = reader.offset();
-            let choice = reader.next_record()?.map(|mut record| {
-                if let Record::Key(record) = &mut record {
-                    moves.mend(record);
-                }
-                selector.choose(record)
-            });
-            let bytes = reader.offset() - start;
-            is_read = choice.is_none();
-            let Some(Choice::Load(record)) = choice else {
+            let Some((mut record, bytes)) = batch.next_record()? else {
+                is_read = true;
+                continue;
+            };
+            if let Record::Key(record) = &mut record {
+                moves.mend(record);
+            }
+            let Choice::Load(record) = selector.choose(record) else {
                 progress.inc(bytes as u64);
                 continue;
             };
@@ -318,6 +335,9 @@ impl Selector<'_> {
             Record::Empty => return Choice::Unwanted,
             Record::Functions(_) | Record::ModuleData if self.pattern.is_some() => {
                 return Choice::Unwanted;
+            }
+            Record::Functions(_) if !self.has_level_7 => {
+                return Choice::Misfit(format!("a library: functions {NEED_LEVEL_7}"));
             }
             Record::Functions(code) => return Choice::Library(code.to_vec()),
             Record::ModuleData => return Choice::Misfit("the data of a module".into()),
@@ -350,9 +370,20 @@ impl Selector<'_> {
             Ok(_) if record.value.as_ref().is_ok_and(has_too_many_fields) => {
                 "it has an entry with too many fields".into()
             }
+            Ok(_) if !self.has_level_7 && record.value.as_ref().is_ok_and(needs_level_7) => {
+                format!("consumer groups and fields that expire {NEED_LEVEL_7}")
+            }
             Ok(_) => return Choice::Load(record),
         };
         Choice::Misfit(format!("{}: {why}", quoted(&record.key)))
+    }
+}
+
+fn needs_level_7(value: &Value) -> bool {
+    match value {
+        Value::ExpiringHash(fields) => fields.iter().any(|it| it.2.is_some()),
+        Value::Stream(stream) => !stream.groups.is_empty(),
+        _ => false,
     }
 }
 

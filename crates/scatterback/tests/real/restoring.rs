@@ -54,6 +54,61 @@ fn a_piped_backup_of_redis_8_8_is_checked_without_a_cluster_and_loaded() {
 }
 
 #[test]
+fn sparse_bitmaps_stay_small() {
+    let mut bits = vec![0; 250_000];
+    (bits[70_000], bits[249_999]) = (4, 1);
+    let target = Target::with((0..100).map(|it| (it.to_string(), Value::String(bits.clone().into()))));
+    succeed(&mut target.restore(&[]));
+    assert!(target.ask::<Vec<u8>>(cmd("GET").arg(7)) == bits);
+    let bytes: usize = target.ask(cmd("MEMORY").arg("USAGE").arg(7));
+    assert!(bytes < 5000, "{bytes}");
+}
+
+#[test]
+fn what_the_feature_level_forbids_is_named_before_anything_is_loaded() {
+    let fields = vec![(blob("f".into()), blob("v".into()), Some(4_000_000_000_000))];
+    let keys = [("plain", text(1)), ("boosts", Value::ExpiringHash(fields))];
+    let settings = Settings {
+        feature_level_max: Some(6),
+        ..Settings::default()
+    };
+    let target = Target::start(keys.map(|it| (it.0.into(), None, it.1)), settings);
+    for words in [&["--dry-run"][..], &[]] {
+        let (code, said) = run(&mut target.restore(words));
+        assert!(code == 1 && said.contains("\"boosts\""), "{said}");
+        assert_eq!(target.total("keys="), 0);
+    }
+    succeed(&mut target.restore(&["--skip-unsupported"]));
+    assert_eq!(target.total("keys="), 1);
+}
+
+#[test]
+fn a_restore_waits_while_a_master_is_full() {
+    let settings = Settings {
+        memory_bytes: 16 << 20,
+        segment_bytes: 256 << 10,
+        ..Settings::default()
+    };
+    let keys = [("{full}new".into(), None, text(60_000))];
+    let target = Target::start(keys, settings);
+    let (mut client, mut ballast) = (target.client(), Vec::new());
+    eventually("the master is full", || loop {
+        ballast.push(format!("{{full}}{}", ballast.len()));
+        match cmd("SET").arg(ballast.last()).arg("v".repeat(10_000)).exec(&mut client) {
+            Err(error) if error.code() == Some("OOM") && ballast.len() > 100 => break redis::RedisResult::Ok(()),
+            result => result?,
+        }
+    });
+    let mut restore = target.restore(&[]).spawn().unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    for keys in ballast.chunks(50) {
+        target.ask::<()>(cmd("DEL").arg(keys));
+    }
+    assert!(restore.wait().unwrap().success());
+    assert_eq!(target.total("keys="), 1);
+}
+
+#[test]
 fn two_collections_whose_names_have_the_same_checksum_keep_their_own_values() {
     let alice = format!("{{guild}}{}", "b".repeat(70));
     let bob = "{guild}ccbcbccbccbbcbbccccbcbbcbbbccbcbccbbcbcbbccbbcbbcbbccbcbccbcbcbbcbbbbb";

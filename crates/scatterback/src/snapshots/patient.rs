@@ -1,0 +1,42 @@
+//! A client that waits for room. A master can be full while others are not, until the balancer has moved some slots.
+
+use scatterback_client::{Client, Command, Error, Reply};
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+use tokio::time::sleep;
+
+/// The cluster is taken to be full once no request has succeeded for so long.
+const STANDSTILL_MAX: Duration = Duration::from_secs(60);
+const PAUSE: Duration = Duration::from_millis(250);
+
+pub struct Patient {
+    pub inner: Client,
+    /// When the last progress was seen.
+    progress: Cell<Instant>,
+}
+
+impl Patient {
+    pub fn new(inner: Client) -> Patient {
+        let progress = Instant::now().into();
+        Patient { inner, progress }
+    }
+
+    pub async fn call(&self, command: Command) -> Result<Reply, Error> {
+        self.persist(async || self.inner.call(command.clone()).await).await
+    }
+
+    pub async fn transaction(&self, commands: &[Command]) -> Result<Vec<Reply>, Error> {
+        self.persist(async || self.inner.transaction(commands).await).await
+    }
+
+    /// `-OOM` means that the request had no effect.
+    async fn persist<T>(&self, attempt: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+        loop {
+            match attempt().await {
+                Err(Error::Server(why) | Error::NoEffect(why))
+                    if why.starts_with("OOM") && self.progress.get().elapsed() < STANDSTILL_MAX => sleep(PAUSE).await,
+                result => return result.inspect(|_| self.progress.set(Instant::now())),
+            }
+        }
+    }
+}
