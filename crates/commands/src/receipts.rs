@@ -156,8 +156,12 @@ pub fn run_once<'a, 'log>(
     if id.seq <= receipts.acked {
         return Err(FORGOTTEN);
     }
-    if id.sent_ms <= receipts.dedup_watermark_ms {
-        let least = dedup_watermark_ms(&mut call.keys)?.saturating_add(1);
+    // An accepted loss may have taken the receipt, and left the request's writes.
+    let lost_ms = (call.keys.losses()).receipts_lost_until_ms(call.slot.unwrap_or_default());
+    if id.sent_ms <= receipts.dedup_watermark_ms.max(lost_ms) {
+        let least = dedup_watermark_ms(&mut call.keys)?
+            .max(lost_ms)
+            .saturating_add(1);
         return Err(Stop::Refused(
             format!("FORGOTTEN this request may have run before; a new one needs a sent-ms of at least {least}").into(),
         ));
@@ -166,7 +170,7 @@ pub fn run_once<'a, 'log>(
     let lead_ms_max = call.receipts_kept.as_millis() as u64 / 2;
     if !id.is_settling
         && id.sent_ms > call.keys.rough_ms().saturating_add(lead_ms_max)
-        && id.sent_ms > dedup_watermark_ms(&mut call.keys)?.saturating_add(1)
+        && id.sent_ms > dedup_watermark_ms(&mut call.keys)?.max(lost_ms).saturating_add(1)
         // Only a node that knows the time may say so.
         && id.sent_ms > call.keys.now_ms()
     {

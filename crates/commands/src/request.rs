@@ -668,6 +668,10 @@ impl<'a> Call<'a, '_> {
             }
             outcome => outcome?,
         }
+        if let Some(to) = command.destination(args) {
+            // (rule: no-torn-transactions)
+            (command.keys_in(args)).for_each(|from| self.keys.pass_ties(from, to));
+        }
         if is_write {
             self.written.name_all(command, args, overwrites);
         }

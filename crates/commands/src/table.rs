@@ -473,6 +473,19 @@ impl Command {
         self.keys.of(args)
     }
 
+    /// The key into which it copies or moves what its other keys have, if it is such a command.
+    #[inline]
+    pub fn destination<'a>(&self, args: Args<'a>) -> Option<&'a [u8]> {
+        if !self.writes || matches!(self.keys, First) {
+            return None;
+        }
+        let (before, _) = self.usage.split_once(" destination")?;
+        match before.contains(" source") || before.contains(" key") {
+            true => self.keys_in(args).last(),
+            false => self.keys_in(args).next(),
+        }
+    }
+
     /// Whether it can be part of a transaction, and so be wrapped in `ONCE` if it has keys.
     pub fn fits_transaction(&self) -> bool {
         matches!(self.run, Run::Keys(_))

@@ -67,8 +67,13 @@ pub fn follows(patch: Encoded, base: Seq) -> bool {
 
 /// The entry that a patch stands for, unless it was made for another base.
 pub fn apply(base: Encoded, patch: Encoded) -> Option<Vec<u8>> {
+    follows(patch, base.seq()).then(|| try_on(base, patch))?
+}
+
+/// The same for any earlier entry of its key, if the edits make of that the very entry whose checksum the patch has.
+pub fn try_on(base: Encoded, patch: Encoded) -> Option<Vec<u8>> {
     let (old, new) = (base.decode(), patch.decode());
-    if new.kind != Kind::Patch || !follows(patch, old.seq) {
+    if new.kind != Kind::Patch {
         return None;
     }
     let (preamble, mut edits) = new.value.split_at_checked(PREAMBLE_BYTES)?;

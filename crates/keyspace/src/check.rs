@@ -8,13 +8,14 @@
 //!
 //! The check then goes through the slots again, and marks each key whose ties it
 //! cannot show to be whole, or that is older than a tombstone which names it (rule: no-torn-transactions). That comes second, because a collection
-//! that is removed takes its part of a transaction with it. Before either, it replaces all intents.
+//! that is removed takes its part of a transaction with it. Before either, it salvages patches and replaces all intents.
 
 use crate::collection::deadlines;
 use crate::collection::header::{Header, Paged, Shape};
 use crate::item::Item;
 use crate::order::{Order, SortKey};
 use crate::pages::Pages;
+use crate::salvage::Salvage;
 use crate::stream::{History, StreamId};
 use crate::ties;
 use crate::tree::{Branch, Tree};
@@ -36,6 +37,7 @@ const WITHHOLDING_WORK: usize = 16 * LOOKUP_WORK;
 /// replace one.
 pub struct LossCheck {
     slots: SlotRange,
+    salvage: Salvage,
     /// It is done with the collections.
     is_at_ties: bool,
     /// Where the search for keys goes on, unless it has ended.
@@ -77,7 +79,7 @@ struct Found {
     seq: Seq,
     /// It is a collection whose items add up to this, and whose header has another sum or none.
     other_sum: Option<u64>,
-    /// A tombstone shows that it has gone back to before a transaction.
+    /// A tombstone or a patch shows that it has gone back.
     is_behind: bool,
 }
 
@@ -124,6 +126,7 @@ impl LossCheck {
     pub fn new(slots: SlotRange) -> LossCheck {
         LossCheck {
             slots,
+            salvage: Salvage::new(slots),
             is_at_ties: false,
             cursor: Some((slots.first, 0)),
             found: Vec::new(),
@@ -148,6 +151,11 @@ impl LossCheck {
     ) -> Checked {
         ties::end_era(log, inherited_up_to);
         let began = *self.began.get_or_insert(log.last_seq());
+        if let unfinished @ (Checked::Partly | Checked::Waiting) =
+            self.salvage.advance(log, work_left)
+        {
+            return unfinished;
+        }
         while *work_left > 0 {
             if log.has_commits(self.slots) {
                 let tidied = may_append.then(|| log.tidy_after_loss(self.slots, in_doubt));
@@ -167,7 +175,16 @@ impl LossCheck {
             match (self.found.last(), self.cursor, &mut self.walk) {
                 (None, None, _) if !self.is_at_ties && !Mutant::ServeTornTransactions.is_on() => {
                     (self.is_at_ties, self.cursor) = (true, Some((self.slots.first, 0)));
-                    self.found = std::mem::take(&mut self.gone_back);
+                    let outdated = self.salvage.outdated.drain(..);
+                    self.found.extend(outdated.map(|(slot, key, seq)| Found {
+                        slot,
+                        key,
+                        seq,
+                        other_sum: None,
+                        is_behind: true,
+                    }));
+                    // These come first, since they also get their sums.
+                    self.found.append(&mut self.gone_back);
                 }
                 (None, None, _) if log.is_saved(self.last_write) => return Checked::All,
                 (None, None, _) => return Checked::Waiting,

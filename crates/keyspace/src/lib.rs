@@ -41,6 +41,7 @@ mod pages;
 pub mod plan;
 pub mod read_ahead;
 mod reader;
+mod salvage;
 pub mod sorted_set;
 pub mod stream;
 pub mod string;

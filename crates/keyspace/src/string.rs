@@ -122,7 +122,12 @@ pub fn put_sparsely<'a>(
 
 /// What a string's chunks would hold, if it is long and they would take less memory than it does whole.
 pub fn sparse_bytes(bytes: &[u8]) -> Option<usize> {
-    let stored = || bytes.chunks(CHUNK_BYTES_MAX).map(|it| stored_chunk(it).name.len()).sum();
+    let stored = || {
+        bytes
+            .chunks(CHUNK_BYTES_MAX)
+            .map(|it| stored_chunk(it).name.len())
+            .sum()
+    };
     ((bytes.len() > PATCHED_WHOLE_BYTES_MAX).then(stored)).filter(|&it| it < bytes.len() / 16 * 15)
 }
 

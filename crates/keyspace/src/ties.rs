@@ -64,7 +64,10 @@ pub(crate) fn pass<'v>(inherited: &mut ArenaVec<Inherited<'v>>, from: &[u8], to:
     }
     for at in 0..inherited.len() {
         let it = inherited[at];
-        inherited.extend((it.by == from).then_some(Inherited { by: to, ..it }));
+        let is_passed = |old: &Inherited| (old.by, old.from) == (to, it.from);
+        if it.by == from && !inherited.iter().any(is_passed) {
+            inherited.push(Inherited { by: to, ..it });
+        }
     }
 }
 

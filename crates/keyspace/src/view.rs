@@ -299,6 +299,11 @@ impl<'a, 'log> View<'a, 'log> {
         }
     }
 
+    /// The accepted losses, as far as the node knows.
+    pub fn losses(&self) -> &Losses {
+        self.source.losses()
+    }
+
     /// Says that the value that was read from one key is written to another.
     pub fn pass_ties(&mut self, from: &[u8], to: &'a [u8]) {
         ties::pass(&mut self.inherited, from, to);

@@ -13,8 +13,8 @@
 
 use scatterback_format::entry::Ties;
 use scatterback_probes::Mutant;
-use scatterback_protocol::losses::Losses;
 use scatterback_protocol::Slot;
+use scatterback_protocol::losses::Losses;
 
 /// This bounds what they cost in memory.
 const SLOTS_MAX: usize = 16;

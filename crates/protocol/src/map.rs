@@ -246,9 +246,9 @@ pub enum MapChange {
     },
     #[n(4)]
     FeatureLevel(#[n(0)] FeatureLevel),
-    /// See [`Losses::add`]. It needs feature level 7.
+    /// See [`Losses::add`] and [`Losses::latest_ms`]. It needs feature level 7.
     #[n(5)]
-    Losses(#[n(0)] u32, #[n(1)] Vec<SlotRange>),
+    Losses(#[n(0)] u32, #[n(1)] Vec<SlotRange>, #[n(2)] Option<u64>),
     /// It needs feature level 7.
     #[n(6)]
     Functions(#[n(0)] Functions),
@@ -317,7 +317,10 @@ impl ClusterMap {
         match change {
             MapChange::Coordinator(leader) => self.coordinator = Some(leader),
             MapChange::FeatureLevel(level) => self.feature_level = level,
-            MapChange::Losses(after, slots) => self.losses.add(after, &slots),
+            MapChange::Losses(after, slots, at_ms) => {
+                self.losses.add(after, &slots);
+                self.losses.latest_ms = self.losses.latest_ms.max(at_ms);
+            }
             MapChange::Functions(functions) => self.functions = functions.into(),
             MapChange::Member(member) => drop(self.members.insert(member.id, member)),
             MapChange::Assignment(assignment) => self.assign(assignment),
@@ -336,8 +339,9 @@ impl ClusterMap {
             .chain(members)
             .chain(assignments)
             .chain(
-                (self.losses.count() > 0)
-                    .then(|| MapChange::Losses(0, self.losses.since(0).into())),
+                (self.losses.count() > 0).then(|| {
+                    MapChange::Losses(0, self.losses.since(0).into(), self.losses.latest_ms)
+                }),
             )
             .chain(
                 (self.functions.revision > 0)

@@ -17,7 +17,9 @@ pub fn is_compressed(file: &[u8]) -> bool {
 /// Writes the RDB file that it holds. That has no checksum of its own, so this checks the frame's.
 pub fn decompress(file: &[u8], out: &mut impl Write) -> io::Result<()> {
     match file.get(HEADER_BYTES..).unwrap_or_default() {
-        frame @ [0x04, 0x22, 0x4d, 0x18, ..] => io::copy(&mut FrameDecoder::new(frame), out).map(drop),
+        frame @ [0x04, 0x22, 0x4d, 0x18, ..] => {
+            io::copy(&mut FrameDecoder::new(frame), out).map(drop)
+        }
         frame @ [0x28, 0xb5, 0x2f, 0xfd, ..] => {
             let mut stream = StreamingDecoder::new(frame).map_err(io::Error::other)?;
             io::copy(&mut stream, out)?;

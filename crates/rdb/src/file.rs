@@ -143,7 +143,9 @@ impl<'v> FileReader<'v> {
 
     /// Where the next record begins.
     pub fn bookmark(&self) -> Bookmark {
-        let FileReader { offset, database, .. } = *self;
+        let FileReader {
+            offset, database, ..
+        } = *self;
         Bookmark { offset, database }
     }
 
@@ -192,14 +194,19 @@ impl<'v> FileReader<'v> {
                 opcode::SLOT_INFO => _ = (reader.length()?, reader.length()?, reader.length()?),
                 opcode::NO_EVICTION if !reader.is_of_valkey => {}
                 opcode::TEMPLATE if !reader.is_of_valkey => {
-                    self.templates.insert(reader.length()?, reader.counted(Reader::string)?);
+                    self.templates
+                        .insert(reader.length()?, reader.counted(Reader::string)?);
                 }
                 opcode::KEY_METADATA if !reader.is_of_valkey => {
                     reader.counted(|it| it.bytes(4).and_then(|_| skip_module_fields(it)))?;
                     has_metadata = true;
                 }
                 // The slots' old owner has the true values, and the file does not say which copies are stale.
-                opcode::SLOT_IMPORT => return Err(Error::Unsupported("files that were saved during an import of slots")),
+                opcode::SLOT_IMPORT => {
+                    return Err(Error::Unsupported(
+                        "files that were saved during an import of slots",
+                    ));
+                }
                 opcode::SIZE_HINT => _ = (reader.length()?, reader.length()?),
                 opcode::NOTE => {
                     if let (CUT_NOTE, name) = (&*reader.string()?, reader.string()?) {

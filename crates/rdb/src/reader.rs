@@ -1,7 +1,7 @@
 //! Reads lengths, strings and values.
 
-use crate::{Blob, DECODING_WORK, Error, Value, bitmap, hash, packed, stream, tag};
 use crate::template::{self, Templates};
+use crate::{Blob, DECODING_WORK, Error, Value, bitmap, hash, packed, stream, tag};
 
 /// What an element takes from the budget, beyond its bytes.
 const ELEMENT_COST: usize = 64;
@@ -75,7 +75,11 @@ impl<'v, 'b> Reader<'v, 'b> {
         self.value_with(tag, &Templates::new())
     }
 
-    pub(crate) fn value_with(&mut self, tag: u8, templates: &Templates<'v>) -> Result<Value<'v>, Error> {
+    pub(crate) fn value_with(
+        &mut self,
+        tag: u8,
+        templates: &Templates<'v>,
+    ) -> Result<Value<'v>, Error> {
         let value = match tag {
             tag::STRING => Value::String(self.string()?),
             tag::LIST => Value::List(self.counted(Self::string)?),

@@ -12,7 +12,11 @@ pub(crate) fn read_hash<'v>(
     tag: u8,
     templates: &Templates<'v>,
 ) -> Result<Vec<(Blob<'v>, Blob<'v>)>, Error> {
-    let with_id = |id: Option<u64>| id.and_then(|it| templates.get(&it)).cloned().ok_or(Error::Malformed);
+    let with_id = |id: Option<u64>| {
+        id.and_then(|it| templates.get(&it))
+            .cloned()
+            .ok_or(Error::Malformed)
+    };
     let names = match tag {
         tag::TEMPLATE_ID_AND_LISTPACK => None,
         tag::TEMPLATE_ID_AND_VALUES => Some(with_id(Some(reader.length()?))?),
@@ -24,13 +28,18 @@ pub(crate) fn read_hash<'v>(
     };
     let (names, values) = match names {
         Some(names) if tag != tag::TEMPLATE_AND_LISTPACK => {
-            let values = names.iter().map(|_| reader.string()).collect::<Result<_, _>>()?;
+            let values = names
+                .iter()
+                .map(|_| reader.string())
+                .collect::<Result<_, _>>()?;
             (names, values)
         }
         // A listpack begins with the template's id.
         names => {
             let mut all = reader.unpack(packed::listpack)?.into_iter();
-            let id = all.next().and_then(|it| str::from_utf8(&it).ok()?.parse().ok());
+            let id = all
+                .next()
+                .and_then(|it| str::from_utf8(&it).ok()?.parse().ok());
             (names.map_or_else(|| with_id(id), Ok)?, Vec::from_iter(all))
         }
     };

@@ -46,7 +46,8 @@ impl Model for Instants {
     }
 
     fn actions(&self, it: &State, steps: &mut Vec<Step>) {
-        let may_ask_again = self.flaw == Some(Flaw::RoundsOverlap) || it.answers.iter().all(|it| !it.is_empty());
+        let may_ask_again =
+            self.flaw == Some(Flaw::RoundsOverlap) || it.answers.iter().all(|it| !it.is_empty());
         for master in 0..MASTERS {
             steps.extend((it.saved[master] < WRITES).then_some(Step::Save(master)));
             let is_due = it.answers[master].len() <= usize::from(may_ask_again);
@@ -69,16 +70,21 @@ impl Model for Instants {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(ONE_INSTANT, |model, it| {
-                model.shown(it).is_none_or(|shown| shown == it.saved || it.past.contains(&shown))
+                model
+                    .shown(it)
+                    .is_none_or(|shown| shown == it.saved || it.past.contains(&shown))
             }),
-            Property::<Self>::sometimes(ENDS_AMID_WRITES, |model, it| model.shown(it) == Some([1; MASTERS])),
+            Property::<Self>::sometimes(ENDS_AMID_WRITES, |model, it| {
+                model.shown(it) == Some([1; MASTERS])
+            }),
         ]
     }
 }
 
 impl Instants {
     fn shown(&self, state: &State) -> Option<[u8; MASTERS]> {
-        let has_lasted = |it: &Vec<u8>| it.len() == 2 && (it[0] == it[1] || self.flaw == Some(Flaw::TrustHolds));
+        let has_lasted =
+            |it: &Vec<u8>| it.len() == 2 && (it[0] == it[1] || self.flaw == Some(Flaw::TrustHolds));
         (state.answers.iter().all(has_lasted)).then(|| state.answers.each_ref().map(|it| it[0]))
     }
 }

@@ -25,7 +25,9 @@ pub fn capture(request: &mut Request) -> Outcome {
     request.tally.work += STEP_WORK;
     match request.args[2..] {
         // Such copies have no cut. A trade may come before the map that allows it.
-        [_] if level >= Some(FeatureLevel::RELEASE_0_4) || request.shared.snapshots.has_met_trades => {
+        [_] if level >= Some(FeatureLevel::RELEASE_0_4)
+            || request.shared.snapshots.has_met_trades =>
+        {
             Err(refused(NEEDS_CUT))
         }
         [cursor] => step(request, slot, cursor, false),
@@ -65,7 +67,9 @@ fn step(request: &mut Request, slot: Slot, cursor: &[u8], is_raw: bool) -> Outco
         0 => {
             // An instant settles the slot's promises. A part without one may not see their verdicts.
             match request.shared.feature_level >= Some(FeatureLevel::RELEASE_0_5) {
-                true => request.admit_replayed(slot).and_then(|()| request.confirm(Some(slot)))?,
+                true => request
+                    .admit_replayed(slot)
+                    .and_then(|()| request.confirm(Some(slot)))?,
                 false => request.admit_whole_slot(slot)?,
             }
             let log = request.host.log();
@@ -126,9 +130,15 @@ fn still(request: &mut Request, hold: Duration) -> Outcome {
     let now = request.clock.now;
     let served = served(request, SlotRange::ALL, |it| it == Access::Open);
     request.confirm(served.first().map(|it| it.0.first))?;
-    request.shared.snapshots.hold.set(now, hold, request.host.log());
+    request
+        .shared
+        .snapshots
+        .hold
+        .set(now, hold, request.host.log());
     let (own, log) = (own_log(request), &*request.host.log());
-    let saved = log.verdicts().filter(|(slot, key)| !log.is_unsaved(*slot, key));
+    let saved = log
+        .verdicts()
+        .filter(|(slot, key)| !log.is_unsaved(*slot, key));
     let still = Still {
         log: own,
         saved: log.saved_up_to(),
@@ -158,7 +168,11 @@ fn exchange_notes(request: &mut Request, slot: Slot, author: u64, note: &[u8]) -
     Ok(())
 }
 
-fn served(request: &mut Request, slots: SlotRange, counts: impl Fn(Access) -> bool) -> Vec<(SlotRange, AssignmentId)> {
+fn served(
+    request: &mut Request,
+    slots: SlotRange,
+    counts: impl Fn(Access) -> bool,
+) -> Vec<(SlotRange, AssignmentId)> {
     let mut runs = Vec::<(SlotRange, AssignmentId)>::new();
     let log = request.host.log();
     let adopted = Vec::from_iter(

@@ -69,7 +69,6 @@ pub fn copy(call: &mut Call) -> Outcome {
         value = None;
     }
     if let Some(value) = value {
-        call.keys.pass_ties(from, to);
         match Collection::of_value(&mut call.keys, from, value)? {
             Some(collection) => collection.copy_to(&mut call.keys, to)?,
             None => call.keys.put_copy(to, value, value.expires_at_ms),
@@ -85,6 +84,7 @@ fn move_value(call: &mut Call, overwrite: bool) -> Outcome<bool> {
     if from == to || !overwrite && call.keys.get(to)?.is_some() {
         return Ok(false);
     }
+    call.keys.pass_ties(from, to);
     if let Some(collection) = Collection::of_value(&mut call.keys, from, value)? {
         // Pages cannot change their slot.
         if call.keys.is_across() && Slot::of(from) != Slot::of(to) {
@@ -94,7 +94,6 @@ fn move_value(call: &mut Call, overwrite: bool) -> Outcome<bool> {
         }
         collection.note_renamed(&mut call.keys, to);
     }
-    call.keys.pass_ties(from, to);
     call.keys.put_copy(to, value, value.expires_at_ms);
     call.keys.delete(from);
     Ok(true)

@@ -29,7 +29,7 @@ pub fn check(state: &State, change: &Change) {
             *level >= state.map.feature_level || state.map.coordinator.is_none(),
             "the feature level never goes back"
         ),
-        Change::Map(MapChange::Losses(after, _)) => {
+        Change::Map(MapChange::Losses(after, ..)) => {
             assert_eq!(*after, state.map.losses.count(), "losses are only added")
         }
         Change::Map(

@@ -1,7 +1,7 @@
 //! One instant of the whole cluster (rule: snapshots-share-an-instant).
 
-use scatterback_protocol::trail::{CopiedAt, Still};
 use scatterback_protocol::Slot;
+use scatterback_protocol::trail::{CopiedAt, Still};
 use std::collections::BTreeMap;
 
 /// How far some logs were saved, all at the same time.

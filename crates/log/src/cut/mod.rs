@@ -129,7 +129,11 @@ impl Cutter {
         let log = self.slots[&slot].log;
         let after = self.logs.get(&log).map_or(Seq(u64::MAX), |it| it.1);
         let (first, last) = (self.slots.keys().next()?, self.slots.keys().next_back()?);
-        let word = if self.ends_at_instant { "FOLLOW" } else { "CHANGES" };
+        let word = if self.ends_at_instant {
+            "FOLLOW"
+        } else {
+            "CHANGES"
+        };
         let words: [&dyn ToString; 5] = [&word, &log, &after, first, last];
         Some((slot, words.map(ToString::to_string)))
     }
@@ -194,7 +198,7 @@ impl Cutter {
         let is_decided = (self.traces.homes(&ends)).all(|it| instant.place_of(it).is_some());
         is_decided.then(|| Cut {
             ends,
-            counted: verdicts.map(encode).collect(),
+            counted: verdicts.map(|it| encode(it).into()).collect(),
             losses: self.losses.clone(),
         })
     }

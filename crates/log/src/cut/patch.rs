@@ -35,7 +35,10 @@ impl Patch<'_> {
     }
 
     /// Takes all of the copy, and gives each key and page of the cut once. Of a withheld key, it gives the name.
-    pub fn apply<'e>(&'e mut self, copy: &'e [u8]) -> impl Iterator<Item = Result<Entry<'e>, &'e [u8]>> {
+    pub fn apply<'e>(
+        &'e mut self,
+        copy: &'e [u8],
+    ) -> impl Iterator<Item = Result<Entry<'e>, &'e [u8]>> {
         for entry in
             each_entry(copy).filter(|it| matches!(it.kind(), Kind::Decision | Kind::Promise))
         {
@@ -45,9 +48,11 @@ impl Patch<'_> {
         }
         let unchanged = each_entry(copy).filter(|it| !self.kept.contains_key(it.key()));
         let all = unchanged.chain(self.kept.values().flat_map(|it| each_entry(it)));
-        (all.map(|it| self.current(it.decode()))).filter_map(|it| match is_shown(&it, &self.cut.losses) {
-            true => Some(Ok(it)),
-            false => it.kind.is_key().then_some(Err(it.key)),
+        (all.map(|it| self.current(it.decode()))).filter_map(|it| {
+            match is_shown(&it, &self.cut.losses) {
+                true => Some(Ok(it)),
+                false => it.kind.is_key().then_some(Err(it.key)),
+            }
         })
     }
 

@@ -558,6 +558,16 @@ impl Log {
         self.with_replay(|replay, target| replay.apply_patches(target, bytes_left))
     }
 
+    /// After a replay, the keys that have patches without a base. The cleaner can leave those, and so can a loss.
+    pub fn keys_with_stray_patches(&self, slot: Slot) -> impl Iterator<Item = &[u8]> {
+        self.replay.keys_with_patches(slot)
+    }
+
+    /// Applies those of such a key's patches that give the right entry all the same. Returns whether its last did.
+    pub fn salvage_patches(&mut self, slot: Slot, key: &[u8]) -> Result<bool, ReplayError> {
+        self.with_replay(|replay, target| replay.salvage(target, slot, key))
+    }
+
     /// Says that the sources have nothing newer for this key than `entry`, or than what the log
     /// has.
     pub fn settle(&mut self, slot: Slot, key: &[u8], entry: Option<Encoded>) {

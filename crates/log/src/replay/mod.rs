@@ -221,6 +221,30 @@ impl Replay {
         Ok(self.patches.ready.is_empty())
     }
 
+    pub fn keys_with_patches(&self, slot: Slot) -> impl Iterator<Item = &[u8]> {
+        self.patches.keys_of(slot)
+    }
+
+    /// Applies what it can of a key's patches whose bases are lost. Returns whether none is left.
+    pub fn salvage(
+        &mut self,
+        target: &mut Target,
+        slot: Slot,
+        key: &[u8],
+    ) -> Result<bool, ReplayError> {
+        let hash = target.store.index().hash(slot, key);
+        let logged = target
+            .store
+            .get(slot, key)
+            .filter(|it| it.kind() != Kind::Tombstone);
+        if let Some(bytes) = logged.and_then(|it| self.patches.salvaged(hash, it)) {
+            (self.is_unfinished, self.was_active) = (true, true);
+            self.add(target, patches::parse(&bytes), hash)?;
+        }
+        let logged = target.store.get(slot, key);
+        Ok(logged.is_some_and(|it| !self.patches.has_any_after(hash, it)))
+    }
+
     /// Nothing more is to be replayed of this slot.
     pub fn forget_patches(&mut self, slot: Slot) {
         self.patches.forget_slot(slot);

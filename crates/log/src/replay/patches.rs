@@ -42,16 +42,41 @@ impl HeldPatches {
     /// What the patches make of this entry, unless none of them applies to it.
     #[inline]
     pub fn applied_to(&self, hash: KeyHash, base: Encoded) -> Option<Vec<u8>> {
+        self.fold(hash, base, patch::apply)
+    }
+
+    #[inline]
+    fn fold(
+        &self,
+        hash: KeyHash,
+        base: Encoded,
+        apply: fn(Encoded, Encoded) -> Option<Vec<u8>>,
+    ) -> Option<Vec<u8>> {
         let later = self.of(hash, base.key()).filter(|it| it.seq() > base.seq());
         let (mut later, mut result) = (Vec::from_iter(later), None::<Vec<u8>>);
         later.sort_unstable_by_key(|it| it.seq());
         for patch in later {
-            if let Some(next) = patch::apply(result.as_deref().map_or(base, parse), patch) {
+            if let Some(next) = apply(result.as_deref().map_or(base, parse), patch) {
                 Mark::PatchApplied.hit();
                 result = Some(next);
             }
         }
         result
+    }
+
+    /// The same after a loss. A patch is also tried on what comes before its missing base.
+    pub fn salvaged(&self, hash: KeyHash, base: Encoded) -> Option<Vec<u8>> {
+        self.fold(hash, base, patch::try_on)
+    }
+
+    /// The keys that have any.
+    pub fn keys_of(&self, slot: Slot) -> impl Iterator<Item = &[u8]> {
+        let all = self.slots.get(&slot).into_iter().flatten();
+        all.map(|it| parse(&it.1).key())
+    }
+
+    pub fn has_any_after(&self, hash: KeyHash, entry: Encoded) -> bool {
+        self.of(hash, entry.key()).any(|it| it.seq() > entry.seq())
     }
 
     /// The log has got an entry of the key with this number.

@@ -170,7 +170,9 @@ impl Tail {
                 let unsaved = store.entry(location);
                 if unsaved.slot() == slot {
                     state.last_seq = state.last_seq.min(Seq(unsaved.verified().seq().0 - 1));
-                    state.replaced.extend(before?.map(|it| store.entry(it).verified()));
+                    state
+                        .replaced
+                        .extend(before?.map(|it| store.entry(it).verified()));
                 }
             }
         }

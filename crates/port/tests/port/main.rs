@@ -18,6 +18,7 @@ mod jobs;
 mod known_bugs;
 mod late;
 mod leaving;
+mod losses;
 mod maps;
 mod messages;
 mod operating;

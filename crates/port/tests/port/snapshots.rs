@@ -17,7 +17,11 @@ fn an_earlier_release_is_refused_once_its_snapshot_could_be_torn() {
         rig.host.map.as_mut().unwrap().feature_level = level;
         let reply = rig.ask(&format!("CAPTURE k {request}"));
         let found = (reply.starts_with('-'), reply.starts_with("-NEEDSCUT"));
-        assert_eq!(found, (is_refused, is_refused), "{level}, {request}: {reply}");
+        assert_eq!(
+            found,
+            (is_refused, is_refused),
+            "{level}, {request}: {reply}"
+        );
     }
 }
 
@@ -27,7 +31,10 @@ fn a_snapshot_gets_what_is_saved_and_waits_for_nothing_else() {
     let follow = format!("CAPTURE k FOLLOW {} 0 0 16383", rig.host.myself.log);
     rig.ask(&follow);
     rig.ask("SET k first; SET {k}gone second");
-    rig.send(0, "SET k doubtful; APPEND k doubtful; DEL {k}gone; SET {k}new doubtful");
+    rig.send(
+        0,
+        "SET k doubtful; APPEND k doubtful; DEL {k}gone; SET {k}new doubtful",
+    );
     for request in ["CAPTURE k 0 RAW", &follow] {
         rig.send(1, request);
         let reply = rig.read(1);

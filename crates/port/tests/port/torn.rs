@@ -43,14 +43,14 @@ fn reads(of: usize, rng: &mut Rng) -> String {
 }
 
 /// Runs the commands, and returns where their records are in the saved log.
-fn write(rig: &mut Rig, commands: &str) -> Range<usize> {
+pub fn write(rig: &mut Rig, commands: &str) -> Range<usize> {
     let start = rig.saved.len();
     rig.ask(commands);
     start..rig.saved.len()
 }
 
 /// Recovers without this part of the log, and returns the keys that the check then removes.
-fn lose(rig: &mut Rig, lost: Range<usize>) -> Vec<String> {
+pub fn lose(rig: &mut Rig, lost: Range<usize>) -> Vec<String> {
     rig.saved.drain(lost);
     rig.recover();
     check(rig)
@@ -208,7 +208,7 @@ fn the_check_removes_no_collection_of_an_odd_shape() {
     }
 }
 
-fn large_hash(key: &str) -> String {
+pub fn large_hash(key: &str) -> String {
     let fields = (0..500).map(|number| format!(" field-{number} {number}"));
     format!("HSET {key}{}", String::from_iter(fields))
 }
@@ -278,7 +278,7 @@ fn a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_o
 
 /// Recovers from copies of the entries that are in use, as a move or the cleaner leaves them,
 /// without those that `is_lost` picks by their keys. Returns the keys that are then withheld.
-fn lose_copies(rig: &mut Rig, mut is_lost: impl FnMut(&[u8]) -> bool) -> Vec<String> {
+pub fn lose_copies(rig: &mut Rig, mut is_lost: impl FnMut(&[u8]) -> bool) -> Vec<String> {
     let (log, slot, mut kept) = (&rig.host.log, Slot::of(b"t"), Vec::new());
     log.scan(slot, 0, usize::MAX, |entry| {
         if entry.kind != Kind::Tombstone && !is_lost(entry.key) {
@@ -729,7 +729,7 @@ fn a_key_is_withheld_again_if_a_second_loss_takes_its_mark() {
 }
 
 /// Loses all that the commands wrote but the voucher's tombstone, and returns both keys' values.
-fn lose_all_but_a_tombstone(before: &str, commands: &str) -> String {
+pub fn lose_all_but_a_tombstone(before: &str, commands: &str) -> String {
     let mut rig = Rig::new();
     rig.ask(before);
     let record = write(&mut rig, commands);

@@ -2,8 +2,8 @@
 //! (rule: snapshots-cut-no-trade).
 
 use super::meeting::{Meeting, Step};
-use super::shutter::{self, Shutter};
 use super::pile::{self, Pile};
+use super::shutter::{self, Shutter};
 use super::slot_reader::{COPIES_MAX, SlotReader, TOO_RESTLESS, capture, lacks_trades};
 use super::take::Flags;
 use super::{PATIENCE, lock, on_threads, progress_bar};
@@ -11,10 +11,10 @@ use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
 use scatterback_client::{Client, Reply};
 use scatterback_log::{Cut, Cutter, Instant};
-use scatterback_protocol::{Slot, SlotRange};
-use std::cell::RefCell;
 use scatterback_protocol::message::decode;
 use scatterback_protocol::trail::Changes;
+use scatterback_protocol::{Slot, SlotRange};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Mutex;
@@ -89,8 +89,14 @@ pub fn gather(flags: &Flags, folder: &Path) -> anyhow::Result<Gathered> {
     let mut found = End::default();
     let follow = async {
         found = match has_instants {
-            true => all.follow_to_instant(&client, &mut changes, &progress).await?,
-            false => all.follow_for_two_rounds(&client, &mut changes, &progress).await?,
+            true => {
+                all.follow_to_instant(&client, &mut changes, &progress)
+                    .await?
+            }
+            false => {
+                all.follow_for_two_rounds(&client, &mut changes, &progress)
+                    .await?
+            }
         };
         Ok(())
     };
@@ -144,7 +150,11 @@ impl Gathering<'_> {
         piles: &mut BTreeMap<Slot, Pile>,
         progress: &ProgressBar,
     ) -> anyhow::Result<End> {
-        let Flags { slots, wait_for_parts, .. } = *self.flags;
+        let Flags {
+            slots,
+            wait_for_parts,
+            ..
+        } = *self.flags;
         let meeting = RefCell::new(Meeting::new(getrandom::u64()?, slots, wait_for_parts));
         let agree = async {
             let end = self.agree(&meeting, client, piles, progress).await;
@@ -166,8 +176,11 @@ impl Gathering<'_> {
         while !self.is_over.load(Relaxed) {
             let copied = lock(&self.cutter).copied();
             progress.set_position(copied as u64);
-            let step = meeting.borrow_mut().next_step(copied == self.flags.slots.count());
-            self.keeps_copies.store(meeting.borrow().holds_an_offer(), Relaxed);
+            let step = meeting
+                .borrow_mut()
+                .next_step(copied == self.flags.slots.count());
+            self.keeps_copies
+                .store(meeting.borrow().holds_an_offer(), Relaxed);
             ensure!(trying_since.elapsed() < 2 * PATIENCE, NO_INSTANT);
             let instant = match &step {
                 Step::End => return Ok(held.expect("it holds an offer")),

@@ -58,7 +58,9 @@ impl Limits {
 /// Whether the feature level is at least 7. Nodes of every release tell that by their answer to this.
 pub async fn has_level_7(client: &Client) -> bool {
     let words = ["CHANGES", "0", "0", "0", "16383"];
-    !capture(client, Slot::at(0), &words).await.is_err_and(|it| lacks_trades(&it))
+    !capture(client, Slot::at(0), &words)
+        .await
+        .is_err_and(|it| lacks_trades(&it))
 }
 
 /// Fails if keys that need so much memory in each slot would not fit even if the cluster were empty.

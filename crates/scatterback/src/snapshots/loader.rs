@@ -160,7 +160,9 @@ impl Loader {
             [Reply::Integer(1), Reply::Error(_), _] if expires_at_ms.is_some() => {
                 Ok(Loaded::Expired)
             }
-            [_, Reply::Error(_), _] if ends_by(value, cluster_time_ms(&self.client.inner).await?) => {
+            [_, Reply::Error(_), _]
+                if ends_by(value, cluster_time_ms(&self.client.inner).await?) =>
+            {
                 Ok(Loaded::Expired)
             }
             [Reply::Integer(0), Reply::Error(_), _] => bail!("another restore has taken it over"),

@@ -172,7 +172,9 @@ impl Source {
 /// Fails if parts of different cuts are among these files, each of which comes with the cut that it names itself.
 ///
 /// The parts of one snapshot may be restored by several commands, so the manifests beside a part count too.
-pub fn check_cuts<'s>(files: impl Iterator<Item = (&'s Source, Option<String>)>) -> anyhow::Result<()> {
+pub fn check_cuts<'s>(
+    files: impl Iterator<Item = (&'s Source, Option<String>)>,
+) -> anyhow::Result<()> {
     // Each folder is a snapshot of its own. The files that were named one by one make another.
     let mut snapshots = BTreeMap::<Option<&Path>, BTreeMap<Option<String>, PathBuf>>::new();
     for (Source { path, manifest }, cut) in files {

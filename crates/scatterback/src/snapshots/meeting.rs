@@ -113,7 +113,9 @@ impl Meeting {
                 Ok(Ok(Reply::Array(notes))) => notes,
                 _ => Vec::new(),
             };
-            let notes = notes.into_iter().filter_map(|it| decode(&it.into_bytes()?).ok());
+            let notes = notes
+                .into_iter()
+                .filter_map(|it| decode(&it.into_bytes()?).ok());
             meeting.borrow_mut().hear(notes, began.elapsed());
             sleep(PAUSE_BETWEEN_NOTES).await;
         }
@@ -121,7 +123,11 @@ impl Meeting {
 
     pub fn next_step(&mut self, has_all_copies: bool) -> Step {
         if self.own.slots == SlotRange::ALL {
-            return if has_all_copies { Step::EndAlone } else { Step::Wait };
+            return if has_all_copies {
+                Step::EndAlone
+            } else {
+                Step::Wait
+            };
         } else if self.own.stage == Stage::Queued {
             return Step::Wait;
         }
@@ -133,27 +139,42 @@ impl Meeting {
             if self.notes().any(has_ended) || if is_complete { is_agreed } else { has_waited } {
                 return Step::End;
             }
-            let is_offered = self.present().any(|it| it.holds == held && it.offer.is_some());
+            let is_offered = self
+                .present()
+                .any(|it| it.holds == held && it.offer.is_some());
             let objects = |it: &Note| it.rejects == held || it.holds.is_some() && it.holds != held;
             if is_offered && !self.present().any(objects) {
                 return Step::Wait;
             }
             (self.own.rejects, self.own.offer) = (self.own.holds.take(), None);
         }
-        self.own.stage = if has_all_copies { Stage::Copied } else { Stage::Copying };
-        let mut offers = self.present().filter_map(|it| it.holds.zip(it.offer.as_ref()));
+        self.own.stage = if has_all_copies {
+            Stage::Copied
+        } else {
+            Stage::Copying
+        };
+        let mut offers = self
+            .present()
+            .filter_map(|it| it.holds.zip(it.offer.as_ref()));
         let is_ready = |it: &Note| it.stage == Stage::Copied && it.holds.is_none();
         match offers.find(|it| Some(it.0) != self.own.rejects) {
             Some((id, stills)) => Step::Consider(id, stills.clone()),
             None if !is_complete && has_waited && has_all_copies => Step::EndAlone,
-            None if is_complete && self.present().all(|it| is_ready(it) && self.own.part <= it.part) => Step::Offer,
+            None if is_complete
+                && self
+                    .present()
+                    .all(|it| is_ready(it) && self.own.part <= it.part) =>
+            {
+                Step::Offer
+            }
             None => Step::Wait,
         }
     }
 
     pub fn offer(&mut self, stills: &[Still]) {
         self.offers += 1;
-        (self.own.holds, self.own.offer) = (Some((self.own.part, self.offers)), Some(stills.into()));
+        (self.own.holds, self.own.offer) =
+            (Some((self.own.part, self.offers)), Some(stills.into()));
     }
 
     pub fn answer(&mut self, offer: OfferId, fits: bool) {
@@ -195,13 +216,16 @@ impl Meeting {
     }
 
     fn present(&self) -> impl Iterator<Item = &Note> {
-        self.notes().filter(|it| matches!(it.stage, Stage::Copying | Stage::Copied))
+        self.notes()
+            .filter(|it| matches!(it.stage, Stage::Copying | Stage::Copied))
     }
 
     fn has_all_slots(&self) -> bool {
         let mut ranges = Vec::from_iter(self.present().map(|it| it.slots));
         ranges.sort_by_key(|it| it.first);
-        let extend = |end: usize, it: &SlotRange| (it.first.index() <= end).then(|| end.max(it.last.index() + 1));
+        let extend = |end: usize, it: &SlotRange| {
+            (it.first.index() <= end).then(|| end.max(it.last.index() + 1))
+        };
         ranges.iter().try_fold(0, extend) == Some(SlotRange::ALL.count())
     }
 }
@@ -243,7 +267,10 @@ mod tests {
             parts[0].offer(&[]);
             confer(&mut parts, 1);
             assert_eq!(parts[0].next_step(true), Step::Wait);
-            assert_eq!(parts[1].next_step(true), Step::Consider((1, number), vec![]));
+            assert_eq!(
+                parts[1].next_step(true),
+                Step::Consider((1, number), vec![])
+            );
             parts[1].answer((1, number), fits);
         }
         assert_eq!(parts[1].next_step(false), Step::End);
@@ -256,8 +283,8 @@ mod tests {
     fn a_part_outlasts_the_loss_of_the_notes_but_does_not_wait_for_ever_for_a_dead_one() {
         let mut parts = halves();
         for _ in 0..2 {
-        confer(&mut parts[..1], 12);
-        assert_eq!(parts[0].next_step(true), Step::Wait);
+            confer(&mut parts[..1], 12);
+            assert_eq!(parts[0].next_step(true), Step::Wait);
         }
         confer(&mut parts[..1], 12);
         assert_eq!(parts[0].next_step(true), Step::EndAlone);

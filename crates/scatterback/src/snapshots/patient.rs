@@ -22,11 +22,13 @@ impl Patient {
     }
 
     pub async fn call(&self, command: Command) -> Result<Reply, Error> {
-        self.persist(async || self.inner.call(command.clone()).await).await
+        self.persist(async || self.inner.call(command.clone()).await)
+            .await
     }
 
     pub async fn transaction(&self, commands: &[Command]) -> Result<Vec<Reply>, Error> {
-        self.persist(async || self.inner.transaction(commands).await).await
+        self.persist(async || self.inner.transaction(commands).await)
+            .await
     }
 
     /// `-OOM` means that the request had no effect.
@@ -34,7 +36,10 @@ impl Patient {
         loop {
             match attempt().await {
                 Err(Error::Server(why) | Error::NoEffect(why))
-                    if why.starts_with("OOM") && self.progress.get().elapsed() < STANDSTILL_MAX => sleep(PAUSE).await,
+                    if why.starts_with("OOM") && self.progress.get().elapsed() < STANDSTILL_MAX =>
+                {
+                    sleep(PAUSE).await
+                }
                 result => return result.inspect(|_| self.progress.set(Instant::now())),
             }
         }

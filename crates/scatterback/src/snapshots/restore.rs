@@ -2,10 +2,9 @@
 
 use super::lanes::Lanes;
 use super::limits::{Limits, check_room, has_level_7};
-use super::stretches::{Batch, Stretched};
-use scatterback_rdb::compressed::{decompress, is_compressed};
 use super::loader::{Loaded, Loader, has_room_for_key, largest_element, stored_bytes};
 use super::manifest::{Source, check_cuts, format_checksum};
+use super::stretches::{Batch, Stretched};
 use super::{ClusterFlags, functions, progress_bar, quoted};
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
@@ -18,6 +17,7 @@ use scatterback_commands::{glob, has_too_many_fields};
 use scatterback_format::entry::KEY_BYTES_MAX;
 use scatterback_proxy::UnfinishedMoves;
 use scatterback_rdb::Value;
+use scatterback_rdb::compressed::{decompress, is_compressed};
 use scatterback_rdb::file::{KeyRecord, Record};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
@@ -105,7 +105,8 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
             scatterback_keyspace::string::bytes_max(USUAL_VALUE_BYTES_MAX, true),
             |it| it.string_bytes_max,
         ),
-        has_level_7: (cluster.as_ref()).is_none_or(|(runtime, client)| runtime.block_on(has_level_7(client))),
+        has_level_7: (cluster.as_ref())
+            .is_none_or(|(runtime, client)| runtime.block_on(has_level_7(client))),
     };
     let bytes = files.iter().map(|(_, file)| file.len() as u64).sum();
     let template = "{msg} {wide_bar} {bytes}/{total_bytes}, {eta} left";
@@ -160,7 +161,15 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         }
         let mut left = &mut checked[..];
         while let Some(batch) = Batch::split_off(&mut left) {
-            load(batch, &selector, &mut moves, &loader, &mut counts, &progress).await?;
+            load(
+                batch,
+                &selector,
+                &mut moves,
+                &loader,
+                &mut counts,
+                &progress,
+            )
+            .await?;
         }
         for list in moves.into_emptied_lists(now_ms) {
             if let Choice::Load(list) = selector.choose(Record::Key(list)) {
@@ -196,7 +205,9 @@ fn map(file: &File) -> std::io::Result<Mmap> {
     // SAFETY: the file must not change while it is mapped. Redis and `snapshot` both write
     // a new file and rename it, so only an operator's mistake could do that.
     #[expect(unsafe_code, reason = "a file can be far larger than the memory")]
-    unsafe { Mmap::map(file) }
+    unsafe {
+        Mmap::map(file)
+    }
 }
 
 /// A compressed file is unpacked to a temporary one.

@@ -37,7 +37,10 @@ pub async fn has_instants(client: &Client, slot: Slot) -> anyhow::Result<bool> {
 
 /// Two instants have the same name only if no key has changed between them.
 pub fn name_of(instant: &Instant) -> String {
-    let states = instant.stills().iter().map(|it| (it.log, it.changed, &it.served));
+    let states = instant
+        .stills()
+        .iter()
+        .map(|it| (it.log, it.changed, &it.served));
     hex::encode(&Sha256::digest(encode(&Vec::from_iter(states)))[..8])
 }
 
@@ -56,7 +59,9 @@ impl Shutter<'_> {
         if let Some(slot) = slots.iter().find(|&it| seen.place_of(it).is_none()) {
             // This waits for its owner, and fails if the slot stays unavailable.
             let found = capture(self.client, slot, &["FOLLOW", "0", "0", "0", "0"]).await;
-            return found.map(|_| None).context(super::gather::cannot_read(slot));
+            return found
+                .map(|_| None)
+                .context(super::gather::cannot_read(slot));
         }
         let began = std::time::Instant::now();
         let firsts = self.ask(looks.keys(), self.hold).await;
@@ -83,10 +88,17 @@ impl Shutter<'_> {
     ) -> BTreeMap<SocketAddr, Still> {
         let question = Command::keyless("CAPTURE").arg("").arg("STILL");
         let question = question.number(hold.as_millis() as i64);
-        let ask = async |&node| match timeout(ANSWER_MAX, self.client.call_node(node, question.clone())).await {
-            Ok(Ok(Reply::Bytes(still))) => Some((node, decode(&still).ok()?)),
-            _ => None,
-        };
-        join_all(nodes.map(ask)).await.into_iter().flatten().collect()
+        let ask =
+            async |&node| match timeout(ANSWER_MAX, self.client.call_node(node, question.clone()))
+                .await
+            {
+                Ok(Ok(Reply::Bytes(still))) => Some((node, decode(&still).ok()?)),
+                _ => None,
+            };
+        join_all(nodes.map(ask))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
     }
 }

@@ -42,7 +42,8 @@ impl<'v> Stretched<'v> {
     pub fn next_record(&mut self) -> Result<Option<Record<'v>>, FileError> {
         let offset = self.reader.offset();
         if self.stretches.last().is_none_or(|it| it.1 <= offset) {
-            self.stretches.push((self.reader.bookmark(), offset + self.stretch_bytes));
+            self.stretches
+                .push((self.reader.bookmark(), offset + self.stretch_bytes));
         }
         let record = self.reader.next_record()?;
         if let Some(Record::Key(record)) = &record {
@@ -64,7 +65,11 @@ impl<'f, 'v> Batch<'f, 'v> {
         let mut all = Vec::from_iter(all.enumerate());
         all.sort_by_key(|it| !it.0.reverse_bits());
         let left = all.into_iter().map(|it| it.1).collect();
-        Some(Batch { files, left, current: (0, 0) })
+        Some(Batch {
+            files,
+            left,
+            current: (0, 0),
+        })
     }
 
     /// Also gives the record's size in its file.
@@ -72,7 +77,9 @@ impl<'f, 'v> Batch<'f, 'v> {
         loop {
             let reader = &mut self.files[self.current.0].reader;
             let start = reader.offset();
-            if start < self.current.1 && let Some(record) = reader.next_record()? {
+            if start < self.current.1
+                && let Some(record) = reader.next_record()?
+            {
                 return Ok(Some((record, reader.offset() - start)));
             }
             let Some((file, stretch)) = self.left.pop() else {
@@ -95,7 +102,9 @@ mod tests {
     fn parts_are_loaded_side_by_side_and_files_that_share_a_slot_in_turn() {
         let file = |slots: std::ops::Range<usize>| {
             let (mut file, value) = (b"REDIS0010".to_vec(), Value::String(vec![0; 9000].into()));
-            slots.for_each(|it| write_key(&mut file, Slot::at(it).some_key().as_bytes(), None, &value));
+            slots.for_each(|it| {
+                write_key(&mut file, Slot::at(it).some_key().as_bytes(), None, &value)
+            });
             [&file[..], b"\xff", &[0; 8]].concat()
         };
         let files = [0..1000, 1000..4000, 5..6].map(file);
@@ -105,9 +114,11 @@ mod tests {
         }
         let (mut files, mut batches) = (&mut files[..], Vec::new());
         while let Some(mut batch) = Batch::split_off(&mut files) {
-            batches.push(Vec::from_iter(std::iter::from_fn(|| match batch.next_record().unwrap()? {
-                (Record::Key(it), _) => Some(Slot::of(&it.key).index()),
-                other => panic!("{other:?}"),
+            batches.push(Vec::from_iter(std::iter::from_fn(|| {
+                match batch.next_record().unwrap()? {
+                    (Record::Key(it), _) => Some(Slot::of(&it.key).index()),
+                    other => panic!("{other:?}"),
+                }
             })));
         }
         for quarter in 0..4 {

@@ -51,8 +51,14 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let file =
         create_part(flags).with_context(|| format!("cannot write to {}", folder.display()))?;
     let unfinished = part_path(folder, slots, "unfinished");
-    let (Written { file, keys, withheld }, end) =
-        write_slots(flags, file).inspect_err(|_| _ = fs::remove_file(&unfinished))?;
+    let (
+        Written {
+            file,
+            keys,
+            withheld,
+        },
+        end,
+    ) = write_slots(flags, file).inspect_err(|_| _ = fs::remove_file(&unfinished))?;
     let (file, crc64) = file.finish()?;
     file.get_ref().sync_all()?;
     let path = part_path(folder, slots, "rdb");
@@ -76,9 +82,14 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         path.display()
     );
     if withheld > 0 {
-        println!("Left out {withheld} keys that are withheld since an accepted loss, and get -TORN.");
+        println!(
+            "Left out {withheld} keys that are withheld since an accepted loss, and get -TORN."
+        );
     }
-    if let Some(cut) = manifest.cut.filter(|_| slots != SlotRange::ALL && !end.is_shared) {
+    if let Some(cut) = manifest
+        .cut
+        .filter(|_| slots != SlotRange::ALL && !end.is_shared)
+    {
         println!(
             "This part has ended alone, at cut {cut}, and `restore` will not mix it with parts of another cut. \
             Parts share a cut if they run at the same time, have all slots between them, and the feature level is at least 8."
@@ -141,14 +152,22 @@ fn write_gathered(
         let (runtime, client) = flags.cluster.connect()?;
         file.write_all(&runtime.block_on(super::functions::save(&client))?)?;
     }
-    let out = Mutex::new(Written { file, keys: 0, withheld: 0 });
+    let out = Mutex::new(Written {
+        file,
+        keys: 0,
+        withheld: 0,
+    });
     let slots_left = Mutex::new(slots);
     let write = |(slot, copy, changes)| {
         let converted = convert(end.cut.patch(slot), copy, changes, flags)
             .with_context(|| format!("cannot write slot {slot}, so no snapshot was made"))?;
         let mut records = converted.records.into_inner()?;
         records.rewind()?;
-        let Written { file, keys, withheld } = &mut *lock(&out);
+        let Written {
+            file,
+            keys,
+            withheld,
+        } = &mut *lock(&out);
         *keys += converted.keys;
         *withheld += converted.withheld;
         file.version = file.version.max(converted.version);

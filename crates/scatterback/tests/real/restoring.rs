@@ -57,7 +57,8 @@ fn a_piped_backup_of_redis_8_8_is_checked_without_a_cluster_and_loaded() {
 fn sparse_bitmaps_stay_small() {
     let mut bits = vec![0; 250_000];
     (bits[70_000], bits[249_999]) = (4, 1);
-    let target = Target::with((0..100).map(|it| (it.to_string(), Value::String(bits.clone().into()))));
+    let target =
+        Target::with((0..100).map(|it| (it.to_string(), Value::String(bits.clone().into()))));
     succeed(&mut target.restore(&[]));
     assert!(target.ask::<Vec<u8>>(cmd("GET").arg(7)) == bits);
     let bytes: usize = target.ask(cmd("MEMORY").arg("USAGE").arg(7));
@@ -92,11 +93,19 @@ fn a_restore_waits_while_a_master_is_full() {
     let keys = [("{full}new".into(), None, text(60_000))];
     let target = Target::start(keys, settings);
     let (mut client, mut ballast) = (target.client(), Vec::new());
-    eventually("the master is full", || loop {
-        ballast.push(format!("{{full}}{}", ballast.len()));
-        match cmd("SET").arg(ballast.last()).arg("v".repeat(10_000)).exec(&mut client) {
-            Err(error) if error.code() == Some("OOM") && ballast.len() > 100 => break redis::RedisResult::Ok(()),
-            result => result?,
+    eventually("the master is full", || {
+        loop {
+            ballast.push(format!("{{full}}{}", ballast.len()));
+            match cmd("SET")
+                .arg(ballast.last())
+                .arg("v".repeat(10_000))
+                .exec(&mut client)
+            {
+                Err(error) if error.code() == Some("OOM") && ballast.len() > 100 => {
+                    break redis::RedisResult::Ok(());
+                }
+                result => result?,
+            }
         }
     });
     let mut restore = target.restore(&[]).spawn().unwrap();

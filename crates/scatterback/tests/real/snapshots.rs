@@ -46,7 +46,14 @@ fn a_snapshot_under_load_and_across_a_crash_loads_into_valkey_and_into_a_smaller
             let mut command = tool(
                 "snapshot",
                 &addrs,
-                &["--slots", &slots, "--wait-for-parts=2m", "--rate", rate, "--to"],
+                &[
+                    "--slots",
+                    &slots,
+                    "--wait-for-parts=2m",
+                    "--rate",
+                    rate,
+                    "--to",
+                ],
             );
             command.arg(folder.path()).spawn().unwrap()
         };
@@ -137,7 +144,14 @@ fn parts_in_separate_folders_show_one_instant_and_do_not_mix_with_later_ones() {
     let (addrs, folder) = (source.cluster.client_addrs(), tempfile::tempdir().unwrap());
     let (trades, is_over) = (AtomicU64::new(0), AtomicBool::new(false));
     let take = |slots, to, wait| {
-        let words = ["--rate=0", "--slots", slots, "--wait-for-parts", wait, "--to"];
+        let words = [
+            "--rate=0",
+            "--slots",
+            slots,
+            "--wait-for-parts",
+            wait,
+            "--to",
+        ];
         succeed(tool("snapshot", &addrs, &words).arg(folder.path().join(to)))
     };
     std::thread::scope(|scope| {
@@ -153,7 +167,10 @@ fn parts_in_separate_folders_show_one_instant_and_do_not_mix_with_later_ones() {
     });
     let (target, rest) = (empty_cluster(4), folder.path().join("rest"));
     let collect = |from: &str| {
-        for file in fs::read_dir(folder.path().join(from)).unwrap().map(Result::unwrap) {
+        for file in fs::read_dir(folder.path().join(from))
+            .unwrap()
+            .map(Result::unwrap)
+        {
             fs::copy(file.path(), rest.join(file.file_name())).unwrap();
         }
     };
@@ -172,9 +189,15 @@ fn parts_in_separate_folders_show_one_instant_and_do_not_mix_with_later_ones() {
     succeed(restore(&target, &[]).arg(&rest));
     let restored = read_cluster(&target);
     let [paid, got, count] = ["purse:", "vault:", "trades:"].map(|it| sum(&restored, it));
-    assert!((-paid, got) == (count, count) && count > 500, "{paid} {got} {count}");
+    assert!(
+        (-paid, got) == (count, count) && count > 500,
+        "{paid} {got} {count}"
+    );
     let laps = Vec::from_iter((0..RUNNERS).map(|it| sum(&restored, &format!("runner:{it}:"))));
-    assert!(laps.iter().rev().is_sorted() && laps[0] - laps[RUNNERS - 1] <= 1, "{laps:?}");
+    assert!(
+        laps.iter().rev().is_sorted() && laps[0] - laps[RUNNERS - 1] <= 1,
+        "{laps:?}"
+    );
 
     // Earlier releases named no cut.
     collect("later");
@@ -515,7 +538,10 @@ fn run_market(addrs: &[SocketAddr], trades: &AtomicU64, is_over: &AtomicBool) {
 fn run_relay(addrs: &[SocketAddr], is_over: &AtomicBool) {
     with_client(addrs, async |client| {
         for runner in (0..RUNNERS).cycle().take_while(|_| !is_over.load(Relaxed)) {
-            client.incr_by(format!("runner:{runner}:"), 1).await.unwrap();
+            client
+                .incr_by(format!("runner:{runner}:"), 1)
+                .await
+                .unwrap();
         }
     });
 }

@@ -401,7 +401,9 @@ impl Client {
             }
             reply => reply,
         };
-        let ending = call.ending(around.cx.setup, reply.as_ref());
+        let is_struck =
+            (around.cx.observer.map.losses).has_struck(around.workload.keys[request.key].slot, 0);
+        let ending = call.ending(around.cx.setup, is_struck, reply.as_ref());
         let is_checked = !around.workload.keys[request.key].forfeited;
         if call.is_given_up && ending == Ending::Answered && is_checked {
             Promise::RightAnswers.fail(format!("{request:?} was given up, and then got {reply:?}"));
@@ -526,11 +528,15 @@ impl Call {
         }
     }
 
-    fn ending(&self, setup: &Setup, reply: Option<&Reply>) -> Ending {
+    fn ending(&self, setup: &Setup, is_struck: bool, reply: Option<&Reply>) -> Ending {
         let may_forget = setup.forgetful && self.is_once();
         match reply {
             None => Ending::Unknown,
             Some(reply) if may_forget && reply.is_error("FORGOTTEN") => Ending::Unknown,
+            // An accepted loss may have taken its receipt.
+            Some(reply) if is_struck && self.is_once() && reply.is_error("FORGOTTEN") => {
+                Ending::Unknown
+            }
             // The node's wall clock is so far behind that the request seems to come from the
             // future.
             Some(reply) if may_forget && reply.is_error("ERR sent-ms") => Ending::Refused,

@@ -64,7 +64,11 @@ impl Asker for Photographer {
         };
         if let Some(stills) = &it.stills {
             let (asked, slots) = (stills.len(), &market.slots);
-            let ms = if asked < slots.len() { cx.rng.u32(..500) } else { 0 };
+            let ms = if asked < slots.len() {
+                cx.rng.u32(..500)
+            } else {
+                0
+            };
             return Some(ask(slots[asked % slots.len()], format!("STILL {ms}")));
         }
         if it.capture.is_none() {
@@ -136,7 +140,10 @@ impl Snapshot {
     }
 
     fn judge(self, market: &mut Market) {
-        let (cut, mut values) = (self.cut.unwrap_or_else(|| self.cutter.finish()), BTreeMap::new());
+        let (cut, mut values) = (
+            self.cut.unwrap_or_else(|| self.cutter.finish()),
+            BTreeMap::new(),
+        );
         for (slot, copy) in &self.copies {
             let mut patch = cut.patch(*slot);
             self.changes.get(slot).inspect(|it| patch.add_changes(it));

@@ -227,7 +227,7 @@ fn this_builds_samples_serve_as_fixtures() {
     trade_messages().for_each(|message| samples.offer_message(&message));
     samples.offer(
         "map",
-        &encode(&vec![MapChange::Losses(1, vec![SlotRange::ALL])]),
+        &encode(&vec![MapChange::Losses(1, vec![SlotRange::ALL], Some(2))]),
     );
     for kind in ["message", "map", "digest", "figures", "record"] {
         assert!(

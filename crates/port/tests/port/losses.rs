@@ -1,0 +1,183 @@
+//! What else an accepted loss can take: the origin of a copy, a receipt, or the base of a patch.
+
+use crate::rig::{Rig, START_MS};
+use crate::torn::{check, large_hash, lose, lose_all_but_a_tombstone, lose_copies, write};
+use scatterback_protocol::map::MapChange;
+use scatterback_protocol::{Slot, SlotRange};
+
+/// Has the map say that this key's slot has had a loss.
+fn announce_loss(rig: &mut Rig, key: &str) {
+    let first = Slot::of(key.as_bytes());
+    let loss = MapChange::Losses(
+        0,
+        vec![SlotRange { first, last: first }],
+        Some(rig.clock.wall_ms),
+    );
+    rig.host.map.as_mut().unwrap().apply(loss);
+}
+
+/// Runs a request across slots, whose home is this key's slot.
+fn trade(rig: &mut Rig, home: &str, request: &str) {
+    let mut reply = rig.ask(&format!("ACROSS {} {request}", Slot::of(home.as_bytes())));
+    for _ in 0..20 {
+        rig.wait_ms(5);
+        rig.save();
+        reply += &rig.read(0);
+    }
+    assert!(
+        !reply.is_empty() && !reply.contains('-'),
+        "{request}: {reply}"
+    );
+}
+
+#[test]
+fn a_value_is_withheld_wherever_its_half_of_a_trade_has_been_taken() {
+    for (before, write, copy) in [
+        ("PING", "HSET {old} sword 1", "RENAME {old} @"),
+        (
+            &large_hash("{old}"),
+            "HSET {old} sword 1",
+            "RENAMENX {old} @",
+        ),
+        ("PING", "HSET {old} sword 1", "COPY {old} @"),
+        ("PING", "RPUSH {old} sword", "LMOVE {old} @ LEFT LEFT"),
+        ("PING", "RPUSH {old} sword", "SORT {old} ALPHA STORE @"),
+        ("PING", "SADD {old} sword", "SMOVE {old} @ sword"),
+        ("PING", "SADD {old} sword", "SUNIONSTORE @ {old}"),
+        ("PING", "ZADD {old} 1 sword", "ZRANGESTORE @ {old} 0 1"),
+        ("PING", "ZADD {old} 1 sword", "ZUNIONSTORE @ 1 {old}"),
+        ("PING", "SETBIT {old} 1 1", "BITOP OR @ {old}"),
+        ("PING", "PFADD {old} sword", "PFMERGE @ {old}"),
+    ] {
+        for new in ["{old}new", "{new}"] {
+            let (rig, words) = (&mut Rig::new(), write.split(' ').count());
+            rig.ask(before);
+            trade(rig, "coins", &format!("EXEC {words} {write} 3 SET coins 0"));
+            match new {
+                "{new}" => trade(rig, new, &format!("CALL {}", copy.replace('@', new))),
+                _ => drop(rig.ask(&copy.replace('@', new))),
+            }
+            assert_eq!(rig.ask(&format!("EXISTS {new}")), ":1", "{copy}");
+            announce_loss(rig, "coins");
+            let reply = rig.ask(&format!("TYPE {new}"));
+            assert!(reply.starts_with("-TORN"), "{copy}, {new}: {reply}");
+        }
+    }
+}
+
+#[test]
+fn a_request_whose_receipt_may_be_lost_does_not_run_again() {
+    let rig = &mut Rig::new();
+    let once = |seq, acked, sent_ms, key| format!("ONCE me {seq} {acked} {sent_ms} INCR {key}");
+    assert_eq!(rig.ask(&once(1, "0", START_MS, "{t}")), ":1");
+    lose_copies(rig, |key| key != b"{t}");
+    rig.wait_ms(100);
+    announce_loss(rig, "{t}");
+    for new in [2, 3] {
+        for acked in ["0", "SETTLE"] {
+            let reply = rig.ask(&once(1, acked, START_MS, "{t}"));
+            assert!(reply.starts_with("-FORGOTTEN"), "{reply}");
+        }
+        assert_eq!(
+            rig.ask(&once(new, "0", START_MS + 101, "{t}")),
+            format!(":{new}")
+        );
+    }
+    assert_eq!(rig.ask(&once(1, "0", START_MS, "elsewhere")), ":1");
+}
+
+/// Makes two small changes to a hash, and loses the record of the first.
+fn lose_a_patch(lost: &str, intact: &str) -> Rig {
+    let mut rig = Rig::new();
+    rig.ask(&format!(
+        "HSET {{t}} gold 100 story {} gems 100",
+        "s".repeat(900)
+    ));
+    let record = write(&mut rig, lost);
+    assert!(write(&mut rig, intact).len() < 200);
+    lose(&mut rig, record);
+    rig
+}
+
+#[test]
+fn a_patch_survives_if_it_overwrites_what_was_lost() {
+    let mut rig = lose_a_patch("HSET {t} gold 101", "HSET {t} gold 102 gems 7");
+    assert_eq!(rig.ask("HMGET {t} gold gems"), "*2 $3 102 $1 7");
+}
+
+#[test]
+fn otherwise_it_has_the_older_value_withheld() {
+    let mut rig = lose_a_patch("HSET {t} gold 101", "HSET {t} gems 7");
+    assert!(rig.ask("HGET {t} gems").starts_with("-TORN"));
+    assert_eq!(
+        rig.ask("RENAME {t} {t};HMGET {t} gold gems"),
+        "+OK *2 $3 100 $3 100"
+    );
+}
+
+#[test]
+#[should_panic(expected = "an intact write is lost")]
+fn known_bug_a_patch_is_lost_with_its_base() {
+    let mut rig = Rig::new();
+    let base = write(
+        &mut rig,
+        &format!("HSET {{t}} gold 100 story {}", "s".repeat(900)),
+    );
+    rig.ask("HSET {t} gold 101");
+    lose(&mut rig, base);
+    assert_eq!(
+        rig.ask("HGET {t} gold"),
+        "$3 101",
+        "an intact write is lost"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a deleted key is back")]
+fn known_bug_a_key_returns_if_its_tombstone_is_lost() {
+    let mut rig = Rig::new();
+    rig.ask("SET {t} 1");
+    let deletion = write(&mut rig, "DEL {t}");
+    lose(&mut rig, deletion);
+    assert_ne!(rig.ask("GET {t}"), "$1 1", "a deleted key is back");
+}
+
+#[test]
+#[should_panic(expected = "half of a transaction is served")]
+fn known_bug_a_transaction_from_below_feature_level_4_is_left_half_applied() {
+    let mut rig = Rig::at_first_level();
+    rig.ask("MSET {t}x 1 {t}y 1");
+    lose_copies(&mut rig, |key| key == b"{t}x");
+    assert_ne!(
+        rig.ask("EXISTS {t}x {t}y"),
+        ":1",
+        "half of a transaction is served"
+    );
+}
+
+/// Nothing is left of the transaction, so no check could tell this from a log that never had it.
+#[test]
+#[should_panic(expected = "half of a transaction is served")]
+fn known_bug_a_deletion_outlasts_the_rest_of_its_transaction() {
+    let mut rig = Rig::new();
+    let uncleaned = write(&mut rig, "SET {t}gold 0");
+    rig.ask("SET {t}voucher 1;MULTI;DEL {t}voucher;INCR {t}gold;EXEC");
+    // The cleaner has copied the new gold out of the rest, and that copy is lost.
+    rig.saved.truncate(uncleaned.end);
+    rig.recover();
+    check(&mut rig);
+    assert_ne!(
+        rig.ask("MGET {t}voucher {t}gold"),
+        "*2 $-1 $1 0",
+        "half of a transaction is served"
+    );
+}
+
+/// Neither key has an entry that could be withheld.
+#[test]
+#[should_panic(expected = "half of a transaction is served")]
+fn known_bug_a_tombstone_outlasts_a_key_that_its_transaction_made() {
+    let commands = "MULTI;DEL {t}voucher;INCR {t}gold;EXEC";
+    let values = lose_all_but_a_tombstone("SET {t}voucher 1", commands);
+    assert_ne!(values, "*2 $-1 $-1", "half of a transaction is served");
+}
