@@ -112,6 +112,7 @@ master's keys waited until its whole log had been replayed.
 - [publishing.md](publishing.md): how a message finds its subscribers without going to every node
 - [snapshots.md](snapshots.md): reading a slot at one instant while it is written, and moving in from Redis
 - [trades.md](trades.md): atomic requests across slots, and an `MGET` in one round trip
+- [instants.md](instants.md): one instant for a whole snapshot, and how its parts agree on it
 - [cuts.md](cuts.md): no half of a request across slots in a snapshot or after a loss, and the bugs that a search for a serial order found
 - [nobody-tells-the-time.md](nobody-tells-the-time.md): how each node works out the cluster's time, and why machines that are down keep their votes
 - [expiry-watermark.md](expiry-watermark.md): how a key expires while writes are refused

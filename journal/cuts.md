@@ -38,7 +38,7 @@ One client incremented 100 pairs of keys through the proxy, and timed a `SET` af
 - A write tests one pointer. While a snapshot runs and for 30 s after it, each record is copied once more.
 - A slot that changes its owner is copied again, even if it had been finished. So a snapshot fails if slots keep moving faster than it reads, or if one thread cannot follow all writes.
 - Entries wait in files until the cut is known, so each byte is written twice. The folder needs room for the copies and for all that is written meanwhile.
-- **Parts that are taken with `--slots` have a cut each.** The command warns if a key of its part has traded with a slot outside it. One cut for all parts would need them to agree on when to end.
+- **Parts that are taken with `--slots` have a cut each.** The command warns if a key of its part has traded with a slot outside it. One cut for all parts would need them to agree on when to end. From feature level 8 on [they do](instants.md).
 
 ## Accepted losses
 

@@ -302,7 +302,7 @@ func (s *scene) killMovingProxies() {
 	if ask(proxy, patience, "DEL", lists[0], lists[1]).isError() {
 		s.abort("the lists could not be deleted")
 	}
-	output, code := s.tool(2*time.Minute, "restore", "--cluster", cluster, "--match", "*other-jobs", s.data+"/snapshot")
+	output, code := s.tool(2*time.Minute, "restore", "--cluster", cluster, "--allow-mixed-cuts", "--match", "*other-jobs", s.data+"/snapshot")
 	s.say("restore: %d, %s", code, strings.Join(strings.Fields(output), " "))
 	s.expect(code == 0 && whole(), "P72", "after a restore of lists with elements in transit, which ended with %d, %s", code, seen)
 }

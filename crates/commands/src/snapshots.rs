@@ -13,6 +13,8 @@ pub const HOLD_MAX: Duration = Duration::from_millis(800);
 pub const REST_FACTOR: u32 = 4;
 /// A note that is not renewed for so long is dropped.
 pub const NOTE_LIFE: Duration = Duration::from_secs(30);
+/// A snapshot that has not asked for changes for so long has ended.
+const ROUND_MAX: Duration = Duration::from_secs(3);
 const NOTES_MAX: usize = 1024;
 const NOTE_BYTES_MAX: usize = 2 << 20;
 
@@ -23,6 +25,8 @@ pub struct Snapshots {
     pub(crate) board: Board,
     /// Another master has told this one of a request across slots.
     pub has_met_trades: bool,
+    /// When a snapshot last asked for changes.
+    pub(crate) followed_at: Option<Time>,
 }
 
 /// A short while in which no further write counts as saved.
@@ -36,6 +40,13 @@ pub struct Hold {
 /// Where the parts of a snapshot leave notes for each other.
 #[derive(Default)]
 pub(crate) struct Board(BTreeMap<u64, (Time, Box<[u8]>)>);
+
+impl Snapshots {
+    /// Whether one is reading this node, and would have to copy again any slot that moved.
+    pub fn are_running(&self, now: Time) -> bool {
+        self.followed_at.is_some_and(|it| now < it + ROUND_MAX)
+    }
+}
 
 impl Hold {
     /// Begins one, unless the last is too recent. One that has begun can only be shortened.
@@ -52,7 +63,7 @@ impl Hold {
     /// Ends it if it is due.
     pub fn poll(&mut self, now: Time, log: &mut Log) {
         if let Some((from, until)) = self.span.take_if(|it| it.1 <= now) {
-            self.rests_until = now + until.since(from) * REST_FACTOR;
+            self.rests_until = now + (until - from) * REST_FACTOR;
             log.release_saves();
         }
     }

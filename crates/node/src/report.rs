@@ -36,6 +36,7 @@ pub struct Sources<'a> {
     pub expiry: &'a ExpiryClock,
     pub loss: Loss,
     pub is_walked: bool,
+    pub is_captured: bool,
     pub is_out_of_memory: bool,
 }
 
@@ -74,6 +75,7 @@ impl Sources<'_> {
             has_short_segments: self.loss > Loss(0)
                 && self.master.figures(self.map).segments_short > 0,
             is_walked: self.is_walked,
+            is_captured: self.is_captured,
             is_out_of_memory: self.is_out_of_memory,
             ..self.master.health(now)
         }

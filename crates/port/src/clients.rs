@@ -243,6 +243,11 @@ impl Clients {
         self.shared.walks.last_step
     }
 
+    /// Whether a snapshot is reading this node.
+    pub fn is_captured(&self, now: Time) -> bool {
+        self.shared.snapshots.are_running(now)
+    }
+
     /// What the active coordinator's ping says of such commands. If some node has lately run one, that
     /// stands until the given time.
     pub fn hear_of_walks(&mut self, heirs: Heirs, walked_until: Option<Time>) {

@@ -99,6 +99,9 @@ pub struct Health {
     /// It has slots of its earlier log in memory, and is asking for them.
     #[cbor(n(40), default)]
     pub has_dormant_slots: bool,
+    /// A snapshot is reading it.
+    #[cbor(n(41), default)]
+    pub is_captured: bool,
 }
 
 impl Health {

@@ -47,6 +47,9 @@ pub fn capture(request: &mut Request) -> Outcome {
             if has_instants && is(word, "changes") && slots != SlotRange::ALL {
                 return Err(refused(NEEDS_CUT));
             }
+            if is(word, "follow") {
+                request.shared.snapshots.followed_at = Some(request.clock.now);
+            }
             changes(request, slot, position, slots)
         }
         [word, ms] if is(word, "still") && has_instants => {

@@ -83,8 +83,10 @@ pub fn survey(
             is_overloaded: health.is_overloaded,
         });
     }
+    // A snapshot copies again each slot that moves, and might never end.
     // Slots that are lent will go back, so the loads mean nothing meanwhile.
-    let should_wait = awaits_walks(map, detector) || nodes.iter().any(|it| it.is_lending);
+    let should_wait = awaits(|it| it.is_walked || it.is_captured, map, detector)
+        || nodes.iter().any(|it| it.is_lending);
     let may_rebalance = turn.config.rebalance
         && all_answer
         && !(should_wait && tally.stranded_owners.is_empty())
@@ -97,8 +99,12 @@ pub fn survey(
 /// Whether a client may be scanning or flushing the masters one by one, so that a move would hide
 /// keys from it. It is not waited for while some node refuses writes for lack of memory.
 pub fn awaits_walks(map: &ClusterMap, detector: &Detector) -> bool {
+    awaits(|it| it.is_walked, map, detector)
+}
+
+fn awaits(is_read: fn(&Health) -> bool, map: &ClusterMap, detector: &Detector) -> bool {
     let reports = || map.up().filter_map(|it| detector.health(it.id));
-    reports().any(|it| it.is_walked) && !reports().any(|it| it.is_out_of_memory)
+    reports().any(|it| is_read(&it)) && !reports().any(|it| it.is_out_of_memory)
 }
 
 /// What one walk through the assignments shows.

@@ -85,7 +85,7 @@ fn everything(rig: &mut Rig) -> String {
     let first = rig.host.log.begin_capture(slot(), false, START_MS);
     format!(
         "{replies} {names:?} {:?}",
-        finish_capture(rig, first.unwrap())
+        finish_capture(rig, first.unwrap().0)
     )
 }
 
@@ -160,14 +160,24 @@ fn a_crash_after_any_record_leaves_the_request_whole_or_undone_and_no_garbage() 
 #[test]
 fn a_capture_that_begins_amid_a_commit_shows_none_of_it() {
     let rig = &mut filled();
-    let first = rig.host.log.begin_capture(slot(), false, START_MS).unwrap();
+    let first = rig
+        .host
+        .log
+        .begin_capture(slot(), false, START_MS)
+        .unwrap()
+        .0;
     let before = finish_capture(rig, first);
     begin(rig);
     while rig.count(Kind::Intent) < 500 {
         assert!(rig.save_one_record());
     }
     assert_eq!(rig.count(Kind::Decision), 0);
-    let first = rig.host.log.begin_capture(slot(), false, START_MS).unwrap();
+    let first = rig
+        .host
+        .log
+        .begin_capture(slot(), false, START_MS)
+        .unwrap()
+        .0;
     settle(rig);
     assert_eq!(rig.read(1), ":1");
     assert!(finish_capture(rig, first) == before);

@@ -453,7 +453,8 @@ fn a_withheld_key_can_only_be_replaced_deleted_or_released() {
         .host
         .log
         .begin_capture(Slot::of(b"t"), false, 0)
-        .unwrap();
+        .unwrap()
+        .0;
     assert_eq!((capture.entries, capture.next), (vec![], None));
     rig.wait_ms(1000);
     assert_eq!(

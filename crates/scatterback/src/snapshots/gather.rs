@@ -8,6 +8,7 @@ use super::slot_reader::{COPIES_MAX, SlotReader, TOO_RESTLESS, capture, lacks_tr
 use super::take::Flags;
 use super::{PATIENCE, lock, on_threads, progress_bar};
 use anyhow::{Context, bail, ensure};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use indicatif::ProgressBar;
 use scatterback_client::{Client, Reply};
 use scatterback_log::{Cut, Cutter, Instant};
@@ -116,21 +117,32 @@ pub fn gather(flags: &Flags, folder: &Path) -> anyhow::Result<Gathered> {
 impl Gathering<'_> {
     fn copy_slots(&self) -> anyhow::Result<()> {
         let (runtime, client) = self.flags.cluster.connect()?;
-        let mut reader = SlotReader::new(client, self.flags.rate);
+        let reader = SlotReader::new(client, self.flags.rate);
+        let copy = async |(slot, in_vain)| {
+            (self.copy(&reader, slot, in_vain).await).with_context(|| cannot_read(slot))
+        };
+        let mut running = FuturesUnordered::new();
         while !self.is_over.load(Relaxed) {
-            let cutter = Some(lock(&self.cutter)).filter(|_| !self.keeps_copies.load(Relaxed));
-            let next = cutter.and_then(|mut it| it.next_to_copy());
-            match next {
-                Some((slot, in_vain)) => runtime
-                    .block_on(self.copy(&mut reader, slot, in_vain))
-                    .with_context(|| cannot_read(slot))?,
+            let room = reader.breadth().saturating_sub(running.len());
+            running.extend(
+                std::iter::from_fn(|| self.next_to_copy())
+                    .take(room)
+                    .map(&copy),
+            );
+            match runtime.block_on(running.next()) {
+                Some(copied) => copied?,
                 None => std::thread::sleep(PAUSE_BETWEEN_ROUNDS / 10),
             }
         }
         Ok(())
     }
 
-    async fn copy(&self, reader: &mut SlotReader, slot: Slot, in_vain: u32) -> anyhow::Result<()> {
+    fn next_to_copy(&self) -> Option<(Slot, u32)> {
+        let mut cutter = lock(&self.cutter);
+        (!self.keeps_copies.load(Relaxed)).then(|| cutter.next_to_copy())?
+    }
+
+    async fn copy(&self, reader: &SlotReader, slot: Slot, in_vain: u32) -> anyhow::Result<()> {
         ensure!(in_vain < COPIES_MAX, TOO_RESTLESS);
         lock(&self.copies).remove(&slot);
         let path = self.folder.join(format!("{slot}.copy"));

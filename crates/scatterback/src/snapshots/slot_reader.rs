@@ -7,6 +7,7 @@ use scatterback_client::{Client, Command, Error, Reply};
 use scatterback_protocol::Slot;
 use scatterback_protocol::message::decode;
 use scatterback_protocol::trail::CopiedAt;
+use std::cell::Cell;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
@@ -21,12 +22,15 @@ pub const TOO_RESTLESS: &str = "it keeps moving, or is overwritten faster than i
 const REQUEST_BYTES_MIN: usize = 4096;
 /// How far a reader may run ahead of its rate, or catch up with it.
 const BURST: Duration = Duration::from_millis(2);
+const BREADTH_MAX: usize = 16;
 
 pub struct SlotReader {
     client: Client,
     bytes_per_second: u64,
     /// When the bytes read so far would have been read at that rate.
-    due: Instant,
+    due: Cell<Instant>,
+    /// How many slots in a row have taken only one request.
+    small_slots: Cell<usize>,
 }
 
 impl SlotReader {
@@ -34,14 +38,21 @@ impl SlotReader {
         SlotReader {
             client,
             bytes_per_second,
-            due: Instant::now(),
+            due: Instant::now().into(),
+            small_slots: Cell::new(0),
         }
+    }
+
+    /// How many slots to read at once. A small one costs only a round trip, whereas a large one takes one of its
+    /// node's few captures.
+    pub fn breadth(&self) -> usize {
+        self.small_slots.get().clamp(1, BREADTH_MAX)
     }
 
     /// Starts again if the slot's master dies or the slot moves, and then at full speed. Only a raw copy says which
     /// state it shows.
     pub async fn read(
-        &mut self,
+        &self,
         slot: Slot,
         mut is_raw: bool,
         path: &Path,
@@ -71,7 +82,7 @@ impl SlotReader {
     }
 
     async fn try_to_read(
-        &mut self,
+        &self,
         slot: Slot,
         is_raw: bool,
         is_paced: bool,
@@ -97,6 +108,7 @@ impl SlotReader {
                 copied_at = Some(decode(at)?);
             }
             keep(entries)?;
+            (self.small_slots).update(|it| if cursor == b"0" { it + 1 } else { 0 });
             // The node can keep only so many overwritten values for us.
             if is_paced && *kept == 0 {
                 self.pace(entries.len()).await;
@@ -108,15 +120,16 @@ impl SlotReader {
         }
     }
 
-    async fn pace(&mut self, bytes: usize) {
+    async fn pace(&self, bytes: usize) {
         if self.bytes_per_second == 0 {
             return;
         }
         let seconds = bytes.max(REQUEST_BYTES_MIN) as f64 / self.bytes_per_second as f64;
         let now = Instant::now();
-        self.due = self.due.max(now - BURST) + Duration::from_secs_f64(seconds);
-        if self.due > now + BURST {
-            sleep(self.due - now).await;
+        let due = self.due.get().max(now - BURST) + Duration::from_secs_f64(seconds);
+        self.due.set(due);
+        if due > now + BURST {
+            sleep(due - now).await;
         }
     }
 }

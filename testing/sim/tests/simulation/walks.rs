@@ -112,6 +112,29 @@ fn a_job_that_deletes_what_it_scans_misses_nothing_and_balancing_goes_on_afterwa
 }
 
 #[test]
+fn rebalancing_waits_for_a_snapshot_too() {
+    play_with(setup, |world| {
+        world.run_for(SECOND * 20);
+        let before = slots_of(world, 0);
+        let follow_for = |world: &mut World, time| {
+            let owner = world.observer.owner(world.workload.keys[0].slot).unwrap();
+            ask(world, owner, "CAPTURE @ FOLLOW 0 0 0 16383");
+            world.run_for(time);
+        };
+        follow_for(world, SECOND * 2);
+        let mut keys = world.keys(|it| it.kind == KeyKind::Cold);
+        keys.retain(|&it| world.observer.owner(world.workload.keys[it].slot) < Some(2));
+        for key in keys {
+            world.delete(key);
+            follow_for(world, SECOND / 50);
+        }
+        assert_eq!(slots_of(world, 0), before);
+        world.run_for(SECOND * 20);
+        assert!(slots_of(world, 0) > before);
+    });
+}
+
+#[test]
 fn slots_do_not_fail_back_during_a_scan() {
     play_with(setup, |world| {
         world.run_for(SECOND * 20);
