@@ -74,3 +74,28 @@ pub(crate) fn is_shown(entry: &Entry, losses: &Losses) -> bool {
     // A restore would serve a withheld key (rule: no-torn-transactions).
     (entry.kind.is_key() || entry.kind == Kind::Page) && !FarTies::are_broken(entry.ties, losses)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use scatterback_format::entry::{Ties, Write};
+    use scatterback_protocol::{AssignmentId, Slot};
+
+    #[test]
+    fn a_cut_names_the_withheld_keys_that_it_leaves_out() {
+        let copy = [(b"good", Ties::None), (b"torn", Ties::Broken)].map(|(key, ties)| {
+            let write = Write {
+                kind: Kind::String,
+                ties,
+                ..Write::tombstone(key)
+            };
+            let mut bytes = vec![0; write.encoded_bytes()];
+            write.encode(Slot::at(0), AssignmentId(1), Seq(1), true, &mut bytes);
+            bytes
+        });
+        let (cut, copy) = (Cut::default(), copy.concat());
+        let mut patch = cut.patch(Slot::at(0));
+        let keys = Vec::from_iter(patch.apply(&copy).map(|it| it.map(|it| it.key)));
+        assert_eq!(keys, [Ok(&b"good"[..]), Err(&b"torn"[..])]);
+    }
+}

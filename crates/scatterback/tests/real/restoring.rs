@@ -76,7 +76,10 @@ fn what_the_feature_level_forbids_is_named_before_anything_is_loaded() {
     let target = Target::start(keys.map(|it| (it.0.into(), None, it.1)), settings);
     for words in [&["--dry-run"][..], &[]] {
         let (code, said) = run(&mut target.restore(words));
-        assert!(code == 1 && said.contains("\"boosts\""), "{said}");
+        assert!(
+            code == 1 && said.contains("boosts") && said.contains("level 7"),
+            "{said}"
+        );
         assert_eq!(target.total("keys="), 0);
     }
     succeed(&mut target.restore(&["--skip-unsupported"]));
@@ -372,11 +375,13 @@ impl Target {
         settings: Settings,
     ) -> Target {
         let (ports, dir) = (Ports::claim(), TempDir::new().unwrap());
-        let mut records = Vec::new();
+        let (mut records, mut version) = (Vec::new(), 0);
         for (key, expires_at_ms, value) in keys {
+            version = value.version().max(version);
             write_key(&mut records, key.as_bytes(), expires_at_ms, &value);
         }
         let mut file = FileWriter::new(File::create(dir.path().join("dump.rdb")).unwrap()).unwrap();
+        file.version = version;
         file.write_all(&records).unwrap();
         file.finish().unwrap();
         let settings = Settings {

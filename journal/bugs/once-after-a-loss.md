@@ -1,0 +1,21 @@
+# After `accept-loss`, a request within `ONCE` could run twice, and a deleted key could return
+
+**State:** fixed for `ONCE`, from feature level 8 on, and shown impossible for deleted keys. It covers K24.
+
+**Who found it.** A reading of the guarantees, which admitted both.
+
+**How it showed.** In the client port, a loss took the receipt of an `INCR` and left its key. The repeat counted again.
+
+**Cause.** The cleaner and moves part a receipt from its writes, and a missing receipt was taken to mean that the request had not run.
+
+**Fix.** The map has the time of the last loss, which is the median of the nodes' and the coordinator's. In a slot that any loss has struck, it acts as a second dedup watermark: a request that was sent by then and has no receipt gets `-FORGOTTEN`, also when it is settled.
+Two other places for that time were not built. An entry in each slot needs thousands of writes, and a look-up for each request. The time at which each node learns of the loss would refuse sound requests after every later restart.
+
+**What remains.** A client whose clock is ahead by more than the time between the master's death and the acceptance is not protected. Covering the five minutes that `sent-ms` may lead would refuse every new request for that long.
+
+**Cost.** A request that was in doubt at a loss is refused even if it had not run, also in the slots of earlier losses.
+
+**Deleted keys.** If the segment with a tombstone is lost and the older value survives, the disks hold what they would if that segment had held other keys' writes. A key directory can say which keys the segment may have had, but it can be lost too, and has false hits.
+So the only rule that always works is to withhold every older key, which is the state that `accept-loss` ends.
+
+**Tests.** `a_request_whose_receipt_may_be_lost_does_not_run_again`, and the expected failure `known_bug_a_key_returns_if_its_tombstone_is_lost`.

@@ -1,0 +1,18 @@
+# No snapshot could be taken while too few machines were left for writes
+
+**State:** fixed.
+
+**Who found it.** An independent test of the operator's tools (`operator/snapshot_while_writes_refused`).
+
+**How it showed.** Two of five machines failed under load. Keys could be read, but `snapshot` waited for 120 s and failed.
+
+**Cause.** Every reply of `CAPTURE` waited until all of the log was saved, and the writes that had been in flight never were.
+
+**Fix.** A capture shows its slot as it is saved, with the entries that unsaved writes have replaced, which the undo log names. The changes that follow stop at the last saved record, and so does [the instant](../instants.md).
+A bound on numbers for the whole log would have been simpler, and wrong: a replayed entry can have a higher number than an unsaved write to another slot. The script's snapshot now takes 1 s.
+
+**What remains.** If the undo log has lost track of a replaced entry, that slot still waits for the save, as a read of that key does. So does a slot with an open promise below level 8.
+
+**Cost.** The first step in a slot with unsaved writes goes through the undo log.
+
+**Test.** `a_snapshot_gets_what_is_saved_and_waits_for_nothing_else`.
