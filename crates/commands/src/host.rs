@@ -1,7 +1,6 @@
 //! What the client port needs from the node around it.
 
 use scatterback_log::Log;
-use scatterback_protocol::lease::Grant;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::takeover::{Fetch, FetchId};
 use scatterback_protocol::{Addr, Seq, Slot, Time, Timing};
@@ -35,11 +34,6 @@ pub trait Host {
         Time::NEVER
     }
 
-    /// The lease, if it may be judged by the clock of the machine that has this boot id.
-    fn grant_for(&self, _boot_id: u64) -> Option<Grant> {
-        None
-    }
-
     /// A request waits until [`Self::confirmed_at`] has reached this ticket.
     fn ask_confirmation(&mut self, _ticket: Time) {}
 
@@ -51,9 +45,14 @@ pub trait Host {
     /// Whether a write may be appended now.
     fn writes(&self) -> Writes;
 
-    /// False while requests that depend on the time are to be refused (rule: clocks-are-outvoted).
+    /// Since when the node has been sure of the time without a break (rule: clocks-are-outvoted).
+    fn knows_time_since(&self) -> Option<Time> {
+        Some(Time(0))
+    }
+
+    /// False while requests that depend on the time are to be refused.
     fn knows_time(&self) -> bool {
-        true
+        self.knows_time_since().is_some()
     }
 
     /// Whether this wall time has passed for every later owner of any slot, whatever its clock

@@ -23,16 +23,10 @@ fn script(mutant: Mutant) -> Option<Script> {
         ReadUnconfirmed | SealedBackupConfirms => {
             return Some((hidden_pauses::roomy, hidden_pauses::all_backups_are_sealed));
         }
-        ConfirmByOneBackup | IgnoreWitnessClocks => {
+        ConfirmByOneBackup => {
             return Some((
                 hidden_pauses::roomy_without_spares,
                 hidden_pauses::only_one_backup_is_sealed,
-            ));
-        }
-        TrustOwnMachinesStamps => {
-            return Some((
-                hidden_pauses::roomy,
-                hidden_pauses::sender_is_on_the_masters_machine,
             ));
         }
         AnyProcessConfirms => {
@@ -143,6 +137,12 @@ fn script(mutant: Mutant) -> Option<Script> {
         WriteIgnoresReservation => return Some((jobs::setup, jobs::write_meets_a_job)),
         FunctionsAnsweredEarly => functions::one_node_gets_its_maps_late,
         FunctionsOverwritten => functions::all_nodes_load_at_once,
+        JobIgnoresWatermark => {
+            return Some((
+                jobs::setup,
+                jobs::key_expires_under_a_job_while_writes_are_refused,
+            ));
+        }
         ExpireReserved => return Some((jobs::setup, jobs::key_expires_under_a_job)),
         UnfetchedDecisionIsAbsent | TidyDuringReplay | DropDecisionEarly | SweepWrittenAhead => {
             return Some((commits::setup, commits::master_dies_at_each_step));

@@ -5,7 +5,9 @@ mod answers;
 mod families;
 mod games;
 mod jobs;
+mod once;
 pub mod rig;
+mod scripts;
 mod trades;
 
 use crate::fixture::{Fixture, Home};
