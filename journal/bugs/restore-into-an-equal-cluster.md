@@ -14,7 +14,8 @@ The cost is a pass over each long string's trailing zeros. The test is `sparse_b
 
 At 55% full, the restore stopped with `-OOM` five to seven times. A snapshot is sorted by slots, so the balancer moved full slots to masters whose own had yet to come, and the first refusal ended the run.
 The check now notes places in each file, and the load goes through the stretches between them in bit-reversed order, across all files that share no slot. Writing snapshots in another order would not have helped those that are stored.
-A refused write is also sent again, until nothing has succeeded for 30 s. That is the cost: a cluster that is really full is reported so much later.
+A refused write is also sent again, until nothing has succeeded for 30 s. That is the cost: a cluster that other keys have filled is reported so much later.
+At first it also waited with files that could never fit, which took one test from seconds to minutes. Those now stop at the first refusal.
 The tests are `parts_are_loaded_side_by_side_and_files_that_share_a_slot_in_turn` and `a_restore_waits_while_a_master_is_full`.
 
 ## The feature level was not checked (`operator/restore_unchecked_level`)

@@ -37,6 +37,15 @@ const ERAS_MAX: u64 = 512;
 /// The value of the tombstone of a torn collection, which no client has asked to delete.
 pub(crate) const REMOVED_AS_TORN: &[u8] = b"torn";
 
+/// Whether the keys that a request writes must survive a loss together.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Togetherness<'a> {
+    Needed,
+    /// Its commands only travel together, and none has written two keys. The current one has
+    /// written this.
+    Unneeded(Option<&'a [u8]>),
+}
+
 /// A key that a request has read, or has copied a value to, and the ties of that value.
 #[derive(Clone, Copy)]
 pub(crate) struct Inherited<'v> {
@@ -370,11 +379,4 @@ impl Tie<'_> {
     /// Whether a partner with this number has the tied write, or has replaced it.
     fn is_followed_by(&self, seq: Seq, began: Seq) -> bool {
         // No loss ends the last era, so a number of that era may be from after one.
-        let is_of_same_era = seq.era() == self.after.era() && seq.era() < ERAS_MAX;
-        seq > self.after && (is_of_same_era || seq > began)
-    }
-
-    fn key_bytes(&self) -> usize {
-        self.key.iter().map(|part| part.len()).sum()
-    }
-}
+        let is_of_same_era = seq.era() 

@@ -12,7 +12,7 @@ use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN};
 use crate::plan::{Plan, Sizes};
 use crate::read_ahead::Hint;
 use crate::reader::Reader;
-use crate::ties::{self, Inherited};
+use crate::ties::{self, Inherited, Togetherness};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use hashbrown::HashTable;
@@ -126,15 +126,6 @@ impl Source<'_, '_> {
             Source::Borrowed(it) => &it.0.losses,
         }
     }
-}
-
-/// Whether the keys that a request writes must survive a loss together.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Togetherness<'a> {
-    Needed,
-    /// Its commands only travel together, and none has written two keys. The current one has
-    /// written this.
-    Unneeded(Option<&'a [u8]>),
 }
 
 /// What a key holds, as it is stored.
@@ -718,12 +709,9 @@ impl<'a, 'log> View<'a, 'log> {
         let (loan, writes) = (&source.0, &mut self.effects.writes);
         let mut has_intent = false;
         for write in (writes.iter()).filter(|it| !it.key.starts_with(&hidden_tag(self.slot))) {
-            has_intent |= loan.with_log(Some(write.key), |log| {
-                match log.locks.forbid(write.key, true) {
-                    true => Err(Stop::Held(self.slot, Cause::Locked)),
-                    false => Ok(log.is_intent(self.slot, write.key)),
-                }
-            })??;
+            has_intent |= loan.with_key(write.key, true, |log| {
+                Ok(log.is_intent(self.slot, write.key))
+            })?;
         }
         let may_tie = self.may_tie && self.togetherness == Togetherness::Needed;
         let is_quick = writes.len() + self.inherited.len() <= TIED_IN_LOG_MAX;
@@ -737,8 +725,8 @@ impl<'a, 'log> View<'a, 'log> {
             )
         };
         match is_quick {
-            true => loan.with_log(None, |log| tie(Some(log), log.last_seq()))?,
-            false => tie(None, loan.with_log(None, |log| log.last_seq())?),
+            true => loan.with_log(|log| tie(Some(log), log.last_seq()))?,
+            false => tie(None, loan.with_log(|log| log.last_seq())?),
         };
         // Tidying may yet write that key's old value with a number that would pass for this request's.
         for write in writes

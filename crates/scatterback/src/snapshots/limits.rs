@@ -64,7 +64,11 @@ pub async fn has_level_7(client: &Client) -> bool {
 }
 
 /// Fails if keys that need so much memory in each slot would not fit even if the cluster were empty.
-pub fn check_room(nodes: &[Limits], slot_bytes: &BTreeMap<Slot, u64>) -> anyhow::Result<()> {
+/// Returns a caveat if they would not fit beside what it has.
+pub fn check_room(
+    nodes: &[Limits],
+    slot_bytes: &BTreeMap<Slot, u64>,
+) -> anyhow::Result<Option<String>> {
     let total = |of: fn(&Limits) -> u64| ByteSize(nodes.iter().map(of).sum());
     let (most, free) = (
         total(|it| it.data_bytes_max),
@@ -84,11 +88,10 @@ pub fn check_room(nodes: &[Limits], slot_bytes: &BTreeMap<Slot, u64>) -> anyhow:
             and the largest can hold {largest}"
         );
     }
-    if needed > free {
-        println!(
+    Ok((needed > free).then(|| {
+        format!(
             "The keys need at least {needed}, and {free} is free. \
             They will load only if enough of them are in the cluster already."
-        );
-    }
-    Ok(())
+        )
+    }))
 }

@@ -13,7 +13,7 @@ use super::patient::Patient;
 use super::quoted;
 use super::restore::cluster_time_ms;
 use anyhow::{Context, anyhow, bail, ensure};
-use scatterback_client::{Client, Command, Error, Reply, Slot};
+use scatterback_client::{Command, Error, Reply, Slot};
 use scatterback_keyspace::collection::{ENTRY_OVERHEAD_BYTES, Type, whole_bytes_max};
 use scatterback_keyspace::sorted_set::Score;
 use scatterback_keyspace::string::sparse_bytes;
@@ -48,10 +48,10 @@ pub enum Loaded {
 }
 
 impl Loader {
-    pub fn new(client: Client, replaces: bool, now_ms: u64) -> Loader {
+    pub fn new(client: Patient, replaces: bool, now_ms: u64) -> Loader {
         let time = (now_ms, Instant::now());
         Loader {
-            client: Patient::new(client),
+            client,
             replaces,
             time,
         }

@@ -13,12 +13,18 @@ pub struct Patient {
     pub inner: Client,
     /// When the last progress was seen.
     progress: Cell<Instant>,
+    patience: Duration,
 }
 
 impl Patient {
-    pub fn new(inner: Client) -> Patient {
+    /// It waits only if all keys `may_fit` the cluster.
+    pub fn new(inner: Client, may_fit: bool) -> Patient {
         let progress = Instant::now().into();
-        Patient { inner, progress }
+        Patient {
+            inner,
+            progress,
+            patience: STANDSTILL_MAX * u32::from(may_fit),
+        }
     }
 
     pub async fn call(&self, command: Command) -> Result<Reply, Error> {
@@ -36,7 +42,7 @@ impl Patient {
         loop {
             match attempt().await {
                 Err(Error::Server(why) | Error::NoEffect(why))
-                    if why.starts_with("OOM") && self.progress.get().elapsed() < STANDSTILL_MAX =>
+                    if why.starts_with("OOM") && self.progress.get().elapsed() < self.patience =>
                 {
                     sleep(PAUSE).await
                 }

@@ -4,6 +4,7 @@ use super::lanes::Lanes;
 use super::limits::{Limits, check_room, has_level_7};
 use super::loader::{Loaded, Loader, has_room_for_key, largest_element, stored_bytes};
 use super::manifest::{Source, check_cuts, format_checksum};
+use super::patient::Patient;
 use super::stretches::{Batch, Stretched};
 use super::{ClusterFlags, functions, progress_bar, quoted};
 use anyhow::{Context, bail, ensure};
@@ -136,11 +137,15 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         "{UNCHANGED}: the cluster cannot hold {misfits} of the records. \
         With --skip-unsupported, the others are loaded"
     );
+    // A node that does not answer may have the room that is lacking.
+    let has_heard_all = cluster
+        .as_ref()
+        .is_some_and(|(_, client)| limits.len() >= client.nodes().len());
+    let room = has_heard_all
+        .then(|| check_room(&limits, &counts.slot_bytes))
+        .transpose();
     if flags.dry_run {
-        // A node that does not answer may have the room that is lacking.
-        if cluster.is_some_and(|(_, client)| limits.len() == client.nodes().len()) {
-            check_room(&limits, &counts.slot_bytes)?;
-        }
+        room?.flatten().inspect(|caveat| println!("{caveat}"));
         println!("The files are sound, and have {wanted} keys to load.");
         return Ok(());
     }
@@ -149,7 +154,11 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let progress = progress_bar(bytes, template)?.with_message("loading");
     let now_ms = runtime.block_on(cluster_time_ms(&client))?;
     client.set_time(now_ms);
-    let loader = Loader::new(client.clone(), flags.replace, now_ms);
+    let loader = Loader::new(
+        Patient::new(client.clone(), room.is_ok()),
+        flags.replace,
+        now_ms,
+    );
     let load_all = async {
         for code in std::mem::take(&mut counts.libraries) {
             match functions::load(&client, &code, flags.replace).await? {
