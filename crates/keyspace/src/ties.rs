@@ -379,4 +379,11 @@ impl Tie<'_> {
     /// Whether a partner with this number has the tied write, or has replaced it.
     fn is_followed_by(&self, seq: Seq, began: Seq) -> bool {
         // No loss ends the last era, so a number of that era may be from after one.
-        let is_of_same_era = seq.era() 
+        let is_of_same_era = seq.era() == self.after.era() && seq.era() < ERAS_MAX;
+        seq > self.after && (is_of_same_era || seq > began)
+    }
+
+    fn key_bytes(&self) -> usize {
+        self.key.iter().map(|part| part.len()).sum()
+    }
+}

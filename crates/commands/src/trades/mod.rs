@@ -36,14 +36,9 @@ mod settling;
 
 pub use home::{across, run};
 pub use run::Run;
-
-<<<<<<< HEAD
 pub(crate) use settling::trade_of_verdict;
 
-use crate::host::{Access, Host};
-=======
 use crate::host::{Access, Host, Writes};
->>>>>>> next
 use crate::outcome::Stop;
 use crate::pubsub::Peers;
 use crate::shared::Shared;
