@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**Who found them.** An independent test of the operator's tools found all four.
+**Who found them.** Two independent tests of the operator's tools.
 
 ## Sparse bitmaps grew (`operator/restore_inflates_bitmaps`)
 
@@ -22,6 +22,12 @@ The tests are `parts_are_loaded_side_by_side_and_files_that_share_a_slot_in_turn
 
 At level 6 the dry run approved a file with groups and fields that expire, and the restore loaded the rest and failed. The check now names those, and functions.
 It learns the level from the answer to `CAPTURE`, since nodes of earlier releases tell it in no other way. The test is `what_the_feature_level_forbids_is_named_before_anything_is_loaded`.
+
+## A half-built key stayed for a day (`restore_leaves_staging`)
+
+`--replace` builds a large key beside the old one. A list of over half a node passed the dry run, met `-OOM`, and left 32 MB under its staging name, since only errors about one key were cleaned up after.
+A full cluster now gets every staging key and marker of the run deleted, and the dry run counts a slot's largest key twice if it exists. Such a key must still be deleted before it is restored, because doing that unasked would show clients a missing key.
+The test is `a_replacement_that_cannot_fit_is_foreseen_and_leaves_no_staging_key`.
 
 ## Withheld keys were left out in silence
 

@@ -1,5 +1,6 @@
 //! What a cluster can hold, as its nodes tell it.
 
+use super::loader::exists;
 use super::slot_reader::{capture, lacks_trades};
 use anyhow::{bail, ensure};
 use bytesize::ByteSize;
@@ -61,6 +62,24 @@ pub async fn has_level_7(client: &Client) -> bool {
     !capture(client, Slot::at(0), &words)
         .await
         .is_err_and(|it| lacks_trades(&it))
+}
+
+/// A large key is built beside the one that it replaces. This counts a slot's largest twice, where that could matter.
+pub async fn add_replaced(
+    client: &Client,
+    nodes: &[Limits],
+    largest: &BTreeMap<Slot, (u64, Vec<u8>)>,
+    slot_bytes: &mut BTreeMap<Slot, u64>,
+) -> anyhow::Result<()> {
+    for (slot, (bytes, key)) in largest {
+        let needed = slot_bytes.entry(*slot).or_default();
+        if nodes.iter().all(|it| *needed + bytes > it.capacity_bytes)
+            && exists(client.call(Command::read("EXISTS", key)).await)?
+        {
+            *needed += bytes;
+        }
+    }
+    Ok(())
 }
 
 /// Fails if keys that need so much memory in each slot would not fit even if the cluster were empty.

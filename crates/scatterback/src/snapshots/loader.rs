@@ -9,7 +9,7 @@
 
 mod groups;
 
-use super::patient::Patient;
+use super::patient::{Patient, is_full};
 use super::quoted;
 use super::restore::cluster_time_ms;
 use anyhow::{Context, anyhow, bail, ensure};
@@ -140,20 +140,36 @@ impl Loader {
             return Ok(Loaded::Existing);
         }
         let staging = self.begin_attempt(&marker).await?;
-        if let Err(error) = self.build(&staging, value).await {
-            if is_about_one_key(&error) {
-                self.client.call(Command::write("DEL", &staging)).await?;
+        let loaded = self
+            .build_and_rename((&staging, &marker), key, value, expires_at_ms)
+            .await;
+        let removal = match &loaded {
+            // The marker may name another run's attempt by now.
+            Err(error) if is_about_one_key(error) => Command::write("DEL", staging),
+            Err(error) if error.downcast_ref().is_some_and(is_full) => {
+                Command::write("DEL", staging).arg(marker)
             }
-            return Err(error);
-        }
+            _ => return loaded,
+        };
+        self.client.call(removal).await?;
+        loaded
+    }
 
+    async fn build_and_rename(
+        &self,
+        (staging, marker): (&str, &str),
+        key: &[u8],
+        value: &Value<'_>,
+        expires_at_ms: Option<u64>,
+    ) -> anyhow::Result<Loaded> {
+        self.build(staging, value).await?;
         let expiry = match expires_at_ms {
-            Some(at_ms) => Command::write("PEXPIREAT", &staging).number(at_ms as i64),
-            None => Command::write("PERSIST", &staging),
+            Some(at_ms) => Command::write("PEXPIREAT", staging).number(at_ms as i64),
+            None => Command::write("PERSIST", staging),
         };
         let rename = if self.replaces { "RENAME" } else { "RENAMENX" };
-        let rename = Command::write(rename, &staging).arg(key);
-        let commands = [expiry, rename, Command::write("DEL", &staging).arg(&marker)];
+        let rename = Command::write(rename, staging).arg(key);
+        let commands = [expiry, rename, Command::write("DEL", staging).arg(marker)];
         match &self.client.transaction(&commands).await?[..] {
             [_, Reply::Status(_) | Reply::Integer(1), _] => Ok(Loaded::Written),
             [_, Reply::Integer(0), _] => Ok(Loaded::Existing),
@@ -445,7 +461,7 @@ fn format_id((ms, seq): StreamId) -> String {
 }
 
 /// What an answer to `EXISTS` says. A key that is withheld after a loss is there too.
-fn exists(answer: Result<Reply, Error>) -> Result<bool, Error> {
+pub fn exists(answer: Result<Reply, Error>) -> Result<bool, Error> {
     match answer {
         Err(Error::Server(why)) if why.starts_with("TORN") => Ok(true),
         answer => Ok(answer? == Reply::Integer(1)),

@@ -41,13 +41,15 @@ impl Patient {
     async fn persist<T>(&self, attempt: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
         loop {
             match attempt().await {
-                Err(Error::Server(why) | Error::NoEffect(why))
-                    if why.starts_with("OOM") && self.progress.get().elapsed() < self.patience =>
-                {
+                Err(error) if is_full(&error) && self.progress.get().elapsed() < self.patience => {
                     sleep(PAUSE).await
                 }
                 result => return result.inspect(|_| self.progress.set(Instant::now())),
             }
         }
     }
+}
+
+pub fn is_full(error: &Error) -> bool {
+    matches!(error, Error::Server(why) | Error::NoEffect(why) if why.starts_with("OOM"))
 }

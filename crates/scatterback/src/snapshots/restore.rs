@@ -1,10 +1,10 @@
 //! `scatterback restore`. It reads its files twice: first to check all of them, and then to load.
 
 use super::lanes::Lanes;
-use super::limits::{Limits, check_room, has_level_7};
+use super::limits::{Limits, add_replaced, check_room, has_level_7};
 use super::loader::{Loaded, Loader, has_room_for_key, largest_element, stored_bytes};
 use super::manifest::{Source, check_cuts, format_checksum};
-use super::patient::Patient;
+use super::patient::{Patient, is_full};
 use super::stretches::{Batch, Stretched};
 use super::{ClusterFlags, functions, progress_bar, quoted};
 use anyhow::{Context, bail, ensure};
@@ -81,6 +81,8 @@ struct Counts {
     failed: u64,
     /// The memory that the wanted keys need.
     slot_bytes: BTreeMap<Slot, u64>,
+    /// That of each slot's largest key, and its name.
+    largest: BTreeMap<Slot, (u64, Vec<u8>)>,
     /// Every file of a Redis Cluster has the same ones.
     libraries: BTreeSet<Vec<u8>>,
     library_bytes: usize,
@@ -137,6 +139,14 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         "{UNCHANGED}: the cluster cannot hold {misfits} of the records. \
         With --skip-unsupported, the others are loaded"
     );
+    if let Some((runtime, client)) = cluster.as_ref().filter(|_| flags.replace) {
+        runtime.block_on(add_replaced(
+            client,
+            &limits,
+            &counts.largest,
+            &mut counts.slot_bytes,
+        ))?;
+    }
     // A node that does not answer may have the room that is lacking.
     let has_heard_all = cluster
         .as_ref()
@@ -290,6 +300,10 @@ fn check<'v>(
             Choice::Load(KeyRecord { key, value, .. }) => {
                 let bytes = value.map_or(0, |it| stored_bytes(&key, &it, selector.value_bytes_max));
                 *counts.slot_bytes.entry(Slot::of(&key)).or_default() += bytes;
+                let largest = counts.largest.entry(Slot::of(&key)).or_default();
+                if bytes > largest.0 {
+                    *largest = (bytes, key.into());
+                }
                 counts.wanted += 1;
             }
             Choice::Unwanted => {}
@@ -334,9 +348,17 @@ async fn load(
             lanes.add(slot, bytes, (record, bytes));
             slot
         } else {
-            let Some((loaded, slot, bytes)) = in_flight.next().await else {
+            let ended: Option<(anyhow::Result<Loaded>, _, usize)> = in_flight.next().await;
+            let Some((loaded, slot, bytes)) = ended else {
                 return Ok(());
             };
+            if loaded
+                .as_ref()
+                .is_err_and(|it| it.downcast_ref().is_some_and(is_full))
+            {
+                // The others must not leave their staging keys in a full cluster either.
+                in_flight.by_ref().count().await;
+            }
             counts.note(loaded?, progress);
             progress.inc(bytes as u64);
             lanes.finish(slot, bytes);

@@ -121,6 +121,25 @@ fn a_restore_waits_while_a_master_is_full() {
 }
 
 #[test]
+fn a_replacement_that_cannot_fit_is_foreseen_and_leaves_no_staging_key() {
+    let settings = Settings {
+        memory_bytes: 32 << 20,
+        segment_bytes: 1 << 20,
+        absorb: 0,
+        ..Settings::default()
+    };
+    let list = Value::List(vec![blob("v".repeat(10_000)); 1800]);
+    let target = Target::start([("history".into(), None, list)], settings);
+    succeed(&mut target.restore(&["--replace"]));
+    for (flag, complaint) in [("--dry-run", "on one node"), ("--skip-unsupported", "OOM")] {
+        let (code, said) = run(&mut target.restore(&["--replace", flag]));
+        assert!(code == 1 && said.contains(complaint), "{said}");
+    }
+    assert_eq!(target.total("keys="), 1);
+    assert_eq!(target.ask::<usize>(cmd("LLEN").arg("history")), 1800);
+}
+
+#[test]
 fn two_collections_whose_names_have_the_same_checksum_keep_their_own_values() {
     let alice = format!("{{guild}}{}", "b".repeat(70));
     let bob = "{guild}ccbcbccbccbbcbbccccbcbbcbbbccbcbccbbcbcbbccbbcbbcbbccbcbccbcbcbbcbbbbb";
