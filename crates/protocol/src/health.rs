@@ -102,6 +102,9 @@ pub struct Health {
     /// A snapshot is reading it.
     #[cbor(n(41), default)]
     pub is_captured: bool,
+    /// It takes writes, and none of its segments lacks a copy.
+    #[cbor(n(33), default)]
+    pub is_copied: bool,
 }
 
 impl Health {

@@ -8,6 +8,9 @@ use scatterback_resp::parser::{Parsed, Parser};
 use scatterback_resp::slot::{SLOT_COUNT, Slot};
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self as unix, UnixListener, UnixStream};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::sync::{mpsc, oneshot};
@@ -37,6 +40,7 @@ pub struct Nodes {
     behind: Mutex<Option<usize>>,
     /// In the order in which they arrived.
     seen: Mutex<Vec<Request>>,
+    clock_readings: AtomicUsize,
 }
 
 /// A command without its `ONCE`. A transaction's commands are joined by commas.
@@ -89,6 +93,7 @@ impl Rig {
             dead: Mutex::default(),
             behind: Mutex::default(),
             seen: Mutex::default(),
+            clock_readings: AtomicUsize::new(0),
         });
         for (node, listener) in listeners.into_iter().enumerate() {
             let nodes = nodes.clone();
@@ -122,7 +127,8 @@ impl Rig {
         let (addr, (stats, questions)) = (proxy.local_addr().unwrap(), mpsc::unbounded_channel());
         let brake = Arc::<Mutex<()>>::default();
         let shared = brake.clone();
-        std::thread::spawn(move || run_proxy(proxy, config, questions, shared));
+        let local = UnixListener::bind_addr(&unix_addr(addr)).unwrap();
+        std::thread::spawn(move || run_proxy((proxy, local), config, questions, shared));
         Rig {
             proxy: addr,
             nodes,
@@ -135,6 +141,10 @@ impl Rig {
         let socket = TcpStream::connect(self.proxy).unwrap();
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         Connection(socket)
+    }
+
+    pub fn connect_locally(&self) -> UnixStream {
+        UnixStream::connect_addr(&unix_addr(self.proxy)).unwrap()
     }
 
     /// As by SIGTERM.
@@ -179,12 +189,30 @@ impl Rig {
 
     /// Waits for the request with this text that comes after so many others with it.
     pub fn await_request(&self, text: &str, earlier: usize) -> Request {
-        let began = Instant::now();
-        while self.seen(text).len() <= earlier {
-            assert!(began.elapsed() < PATIENCE, "no node got {text}");
-            std::thread::sleep(Duration::from_millis(1));
-        }
+        await_that(&format!("no node got {text}"), || {
+            self.seen(text).len() > earlier
+        });
         self.seen(text).swap_remove(earlier)
+    }
+
+    pub fn await_clock_readings(&self, count: usize) {
+        await_that("no clock was read", || {
+            self.nodes.clock_readings.load(SeqCst) >= count
+        });
+    }
+
+    /// Waits until the real port has answered so many.
+    pub fn await_writes(&self, count: usize) {
+        let port = self.nodes.port.as_ref().unwrap();
+        await_that("too few writes have run", || port.writes() >= count);
+    }
+}
+
+fn await_that(failure: &str, is_so: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !is_so() {
+        assert!(began.elapsed() < PATIENCE, "{failure}");
+        std::thread::sleep(Duration::from_millis(1));
     }
 }
 
@@ -266,7 +294,9 @@ impl Nodes {
                     "+QUEUED".into()
                 }
                 ("CLIENT CLOCK" | "CLIENT CLOCK 2", None) => {
-                    run().unwrap_or("-ERR unknown subcommand".into())
+                    let answer = run().unwrap_or("-ERR unknown subcommand".into());
+                    self.clock_readings.fetch_add(1, SeqCst);
+                    answer
                 }
                 (_, None) => match command.strip_prefix("CLUSTER NEXTMAP ") {
                     Some("-1") if *self.behind.lock().unwrap() == Some(node) => {
@@ -343,21 +373,29 @@ impl Nodes {
     }
 }
 
+fn unix_addr(proxy: SocketAddr) -> unix::SocketAddr {
+    unix::SocketAddr::from_abstract_name(format!("proxy-{}-{proxy}", std::process::id())).unwrap()
+}
+
 fn bind() -> TcpListener {
     TcpListener::bind("127.0.0.1:0").unwrap()
 }
 
 fn run_proxy(
-    listener: TcpListener,
+    (listener, local): (TcpListener, UnixListener),
     config: Config,
     mut questions: mpsc::UnboundedReceiver<oneshot::Sender<Stats>>,
     brake: Arc<Mutex<()>>,
 ) {
     listener.set_nonblocking(true).unwrap();
+    local.set_nonblocking(true).unwrap();
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.enable_all().build().unwrap();
     tokio::task::LocalSet::new().block_on(&runtime, async {
-        let listeners = vec![Listener::Tcp(listener.try_into().unwrap())];
+        let listeners = vec![
+            Listener::Unix(local.try_into().unwrap()),
+            Listener::Tcp(listener.try_into().unwrap()),
+        ];
         let proxy = Proxy::new(config).unwrap();
         let until_the_test_ends = async {
             while let Some(question) = questions.recv().await {

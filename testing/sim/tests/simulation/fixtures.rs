@@ -80,6 +80,8 @@ fn rare_messages() -> Vec<Message> {
         ToNode::Functions(FunctionsMessage::Revision(2)).into(),
         ToBackup::CheckPrefix { log, prefix }.into(),
         ToNode::MoveProposed.into(),
+        ToNode::AcceptTime(9).into(),
+        ToCoordinator::Admin(AdminRequest::AcceptTime(9)).into(),
         Message::Detour(Detour::To(member.addr, seal())),
         Message::Detour(Detour::From(member.addr, seal())),
         ToBackup::KeepDirectory(Box::new(scatterback_protocol::copies::KeepDirectory {
@@ -136,6 +138,8 @@ fn trade_messages() -> impl Iterator<Item = Message> {
         overdue_ns: Some(2),
         age_ns: 3,
         is_repeat: true,
+        yields: None,
+        only_adds: false,
     };
     let steps = [
         Borrow(trade::Borrow {
