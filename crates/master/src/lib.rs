@@ -206,9 +206,13 @@ impl Master {
         self.migrating.slots_sent(self.slots.migrating_out())
     }
 
-    /// Whether slots are moving away, or lack only their new copies before they can.
-    pub fn has_slots_under_way(&self) -> bool {
-        !self.slots.migrating_out().is_empty() || self.takeovers.open_slots().next().is_some()
+    /// Whether slots are moving away, or lack only their new copies before they can. Those that it
+    /// `lends` get no copies, and have arrived once they are sent.
+    pub fn has_slots_under_way(&self, lends: bool) -> bool {
+        let leaving = self.slots.migrating_out().values();
+        let arrived = if lends { self.slots_sent() } else { 0 };
+        leaving.map(|it| it.slots.count()).sum::<usize>() > arrived
+            || self.takeovers.open_slots().next().is_some()
     }
 
     /// Once true, the node must end this master.

@@ -7,6 +7,7 @@
 use scatterback_master::Estate;
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::map::{ClusterMap, Duty};
 use scatterback_protocol::message::ToCoordinator;
 use scatterback_protocol::{Addr, ClusterId, LogId, Retry, Time, Timing};
 use std::time::Duration;
@@ -32,6 +33,8 @@ enum Stage {
         progressed: Time,
         /// When its moves last had all that they need to end.
         could_move: Time,
+        /// When slots were last on their way.
+        was_migrating: Time,
         ask: Retry,
     },
     /// The node has stopped serving, and its backup is syncing what it has confirmed.
@@ -63,7 +66,7 @@ pub struct Handover {
     /// The map shows that the coordinator knows that this node is leaving.
     pub is_heard: bool,
     pub slots_kept: usize,
-    /// Slots are on their way, or their last writes are being saved for that.
+    /// Slots are on their way, or their last writes are being saved for that. They may be another leaver's.
     pub is_migrating: bool,
     /// A coordinator is there to record the end of a move, and the master has enough backups. If it
     /// has too few, so have the new owners.
@@ -104,6 +107,7 @@ impl Leaving {
                     slots_kept,
                     progressed: now,
                     could_move: now,
+                    was_migrating: now,
                     ask: Retry::default(),
                 };
                 Next::WaitUntil(now)
@@ -127,6 +131,7 @@ impl Leaving {
                 slots_kept,
                 progressed,
                 could_move,
+                was_migrating,
                 ask,
             } => {
                 let Some(handover) = handover else {
@@ -138,7 +143,16 @@ impl Leaving {
                 if handover.can_move {
                     *could_move = now;
                 }
-                let deadline = (*progressed + timeout(handover, self.timing))
+                let waits_since =
+                    if handover.is_migrating || handover.slots_kept == 0 || !handover.is_heard {
+                        *progressed
+                    } else {
+                        (*progressed).max(*was_migrating)
+                    };
+                if handover.is_migrating {
+                    *was_migrating = now;
+                }
+                let deadline = (waits_since + timeout(handover, self.timing))
                     .min((*could_move).max(*progressed) + self.timing.leaving_busy());
                 if now >= deadline {
                     return self.stop_serving(now);
@@ -176,6 +190,14 @@ impl Leaving {
         self.stage = Stage::Syncing { until };
         Next::StopServing
     }
+}
+
+/// Whether another node is handing over its slots. It may keep all new owners busy, since each takes one
+/// move at a time.
+pub fn is_behind_another(me: LogId, map: &ClusterMap) -> bool {
+    let mut leavers = map.up().filter(|it| it.duty != Duty::Full && it.log != me);
+    let is_source = |log| (map.assignments().flat_map(|it| &it.sources)).any(|it| it.log == log);
+    leavers.any(|it| is_source(it.log)) && !Mutant::LeaverAwaitsNoTurn.is_on()
 }
 
 /// How long a handover may go without progress.

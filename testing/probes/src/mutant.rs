@@ -194,6 +194,10 @@ listed_enum! {
         RepairForgetsHead,
         /// The coordinator reaches a node only by their own link.
         NoDetours,
+        /// A node that is stopping gives up while another keeps all new owners busy.
+        LeaverAwaitsNoTurn,
+        /// It waits for copies of the slots that it has only lent.
+        LentSlotsAreAwaited,
         /// A new owner waits for ever for backups that it cannot hear.
         HeirTestsNoLink,
         /// Slots return to a woken master from an heir whose first head has yet to count.

@@ -3,14 +3,14 @@
 
 use crate::on_demand::{expect, write_in_own_segment};
 use crate::races;
-use crate::stage::{SECOND, Stage, Subject, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
 use crate::woken::{await_no_sources, has_returned, well_filled};
 use scatterback_probes::Mark;
 use scatterback_protocol::message::Message::{Backup, Coordinator, Master};
 use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster};
 use scatterback_sim::world::Id;
-use scatterback_sim::world::network::Packet;
-use scatterback_sim::{Setup, World};
+use scatterback_sim::world::network::{Fate, Packet};
+use scatterback_sim::{Promise, Setup, World};
 
 fn stop(world: &mut World, node: Id) {
     world.stop(node);
@@ -257,5 +257,54 @@ fn any_party_may_fail_or_stop_at_any_step() {
             fault(world, node, heir);
             world.run_for(SECOND * 2);
         });
+    }
+}
+
+fn slots_of(world: &World, node: Id) -> usize {
+    let log = world.observer.log_of(node);
+    let own = world.observer.map.assignments();
+    own.filter(|it| Some(it.log) == log)
+        .map(|it| it.slots.count())
+        .sum()
+}
+
+#[test]
+fn a_node_that_is_stopped_waits_while_another_keeps_all_new_owners_busy() {
+    play_with(races::setup, second_node_stops_during_slow_moves);
+}
+
+pub fn second_node_stops_during_slow_moves(world: &mut World) {
+    let (first, second) = (0, 1);
+    // The second node's offers stand for ones that find every target busy.
+    world.obstruct(Fate::Held, SECOND * 7 / 2, move |it| match it.message {
+        Master(ToMaster::MigrationChunk(_)) => it.from == first,
+        Coordinator(ToCoordinator::Loads { .. }) => it.from == second,
+        _ => false,
+    });
+    world.stop(first);
+    world.stop(second);
+    world.run_until(SECOND * 20, |it| {
+        slots_of(it, second) == 0 || !it.is_running(second)
+    });
+    if !world.is_running(second) {
+        Promise::Stability.fail("a node exits without handing over its slots");
+    }
+}
+
+#[test]
+fn a_node_does_not_wait_for_copies_of_the_slots_that_it_has_lent() {
+    play_with(races::setup, last_slots_find_no_taker);
+}
+
+pub fn last_slots_find_no_taker(world: &mut World) {
+    let master = world.subject().master;
+    let before = slots_of(world, master);
+    world.stop(master);
+    assert!(world.run_until(SECOND, |it| slots_of(it, master) < before));
+    world.obstruct(Fate::Lost, FOREVER, |it| {
+        matches!(it.message, Coordinator(ToCoordinator::Loads { .. }))
+    });
+    if !world.run_until(SECOND * 5, |it| !it.is_running(master)) {
+        Promise::Recovery.fail("a stop waits although no slot is moving");
     }
 }

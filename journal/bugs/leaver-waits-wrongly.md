@@ -1,0 +1,16 @@
+# A stopping node gave up too soon behind another, and waited too long after lending
+
+**State:** fixed. The script is `operator/rack_exits_without_handover`. K39, a move that is really stuck, stays open.
+
+**Who found it.** An independent test of the operator's tools found the first at 6d0e8037. Seed 878 of the simulator found the second, at 017e45d9.
+
+**How it showed.** When a rack's six nodes got SIGTERM, one or two exited after 2.4 s and were recovered as after a crash. In the seed, a node of a full cluster had lent all but 16 slots, for which nobody had room, and had still not stopped after a hundred failure timeouts.
+
+**The cause.** A node waits 32 s or more while slots are on their way, and 2.4 s otherwise. It judged that wrongly in both directions. The first leavers had taken all new owners, and the others saw no move of their own.
+And slots that are lent get no copies, so they counted as on their way for ever.
+
+**The fix.** Another leaver's moves count, and lent slots no longer do once they are sent. The short wait begins when the last move ends.
+
+**The tests.** `a_node_that_is_stopped_waits_while_another_keeps_all_new_owners_busy` and `a_node_does_not_wait_for_copies_of_the_slots_that_it_has_lent`. The mutants `LeaverAwaitsNoTurn` and `LentSlotsAreAwaited` are the old code.
+
+**The cost.** A rack takes longer to stop, since all its nodes now hand over. Two nodes whose last slots both fit nowhere still wait for each other, for 32 s or more.
