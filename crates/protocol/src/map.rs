@@ -22,6 +22,9 @@ pub struct ClusterMap {
     pub members: BTreeMap<NodeId, Member>,
     /// A wall time that has passed for every node, whatever its own clock says.
     pub expiry_watermark_ms: u64,
+    /// Most wall clocks have stepped ahead of the cluster's time, to at least this. It tells nodes that have all
+    /// restarted not to believe them (rule: steps-need-a-word).
+    pub clock_step_ms: Option<u64>,
     pub losses: Losses,
     pub functions: Arc<Functions>,
     /// By first slot. Empty until the cluster has formed; from then on every slot is in exactly
@@ -66,6 +69,10 @@ pub struct Profile {
     /// to share its rack with no other. The name may also give [a zone](site).
     #[n(7)]
     pub rack: Option<String>,
+    /// That of its kernel, if `machine` is only its host's name, which differs between containers.
+    #[n(8)]
+    #[serde(skip)]
+    pub boot_id: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
@@ -252,6 +259,9 @@ pub enum MapChange {
     /// It needs feature level 7.
     #[n(6)]
     Functions(#[n(0)] Functions),
+    /// It needs [`FeatureLevel::RELEASE_0_5`].
+    #[n(20)]
+    ClockStep(#[n(0)] Option<u64>),
 }
 
 impl Profile {
@@ -322,6 +332,7 @@ impl ClusterMap {
             MapChange::Member(member) => drop(self.members.insert(member.id, member)),
             MapChange::Assignment(assignment) => self.assign(assignment),
             MapChange::ExpiryWatermark { wall_ms } => self.expiry_watermark_ms = wall_ms,
+            MapChange::ClockStep(wall_ms) => self.clock_step_ms = wall_ms,
         }
     }
 
@@ -343,6 +354,7 @@ impl ClusterMap {
                 (self.functions.revision > 0)
                     .then(|| MapChange::Functions((*self.functions).clone())),
             )
+            .chain(self.clock_step_ms.map(|it| MapChange::ClockStep(Some(it))))
             .chain([MapChange::ExpiryWatermark {
                 wall_ms: self.expiry_watermark_ms,
             }])
