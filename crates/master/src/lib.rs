@@ -32,7 +32,7 @@ use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::{ToCoordinator, ToMaster};
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::takeover::{Fetch, FetchId};
-use scatterback_protocol::{Addr, Clock, LogId, NodeId, Slot, Time, Timing};
+use scatterback_protocol::{Addr, Clock, FeatureLevel, LogId, NodeId, Slot, Time, Timing};
 use scatterback_workers::Lendable;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -201,13 +201,13 @@ impl Master {
         self.slots.kept_count()
     }
 
-    /// How many of those have been sent whole to their new owners, which have yet to make copies.
+    /// How many of those have arrived whole at their new owners, which have yet to make copies.
     pub fn slots_sent(&self) -> usize {
         self.migrating.slots_sent(self.slots.migrating_out())
     }
 
     /// Whether slots are moving away, or lack only their new copies before they can. Those that it
-    /// `lends` get no copies, and have arrived once they are sent.
+    /// `lends` get no copies, and need only arrive.
     pub fn has_slots_under_way(&self, lends: bool) -> bool {
         let leaving = self.slots.migrating_out().values();
         let arrived = if lends { self.slots_sent() } else { 0 };
@@ -368,6 +368,7 @@ impl Master {
 
     /// Called first, and then whenever the map has changed.
     pub fn follow_map(&mut self, turn: &mut Turn) {
+        self.migrating.hears_of_replays = turn.map.feature_level >= FeatureLevel::RELEASE_0_5;
         if woken::comes_too_late(self.me.log, &self.log, turn.map) {
             tracing::warn!("slots have returned after their keys were dropped; ending this log");
             self.is_sealed = true;

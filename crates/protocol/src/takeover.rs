@@ -140,6 +140,9 @@ pub enum MigrationPart {
         #[cbor(n(2), with = "blob")]
         key: Bytes,
     },
+    /// Tells a lender that nothing more is needed, from feature level 8 on. It gets no answer.
+    #[n(2)]
+    Nothing,
 }
 
 /// A place in a migration source's index.

@@ -198,6 +198,8 @@ listed_enum! {
         RepairForgetsHead,
         /// The coordinator reaches a node only by their own link.
         NoDetours,
+        /// A lender stops while its last chunk is still on its way.
+        SentSlotsHaveArrived,
         /// A node that is stopping gives up while another keeps all new owners busy.
         LeaverAwaitsNoTurn,
         /// It waits for copies of the slots that it has only lent.

@@ -76,6 +76,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         HeirTestsNoLink => crate::cut_links::heir_lacks_its_links_to_the_heads_backups,
         LeaverAwaitsNoTurn => crate::restarts::second_node_stops_during_slow_moves,
         LentSlotsAreAwaited => crate::restarts::last_slots_find_no_taker,
+        SentSlotsHaveArrived => crate::restarts::last_chunks_are_slow,
         SpareCountsUntold => juries::spares_hold_the_next_head_and_are_told_nothing,
         SpareCountsWithoutHead => juries::spares_are_told_and_then_all_power_is_lost,
         RuledOutByTwoJurors => juries::master_reaches_only_two_jurors,

@@ -274,7 +274,8 @@ fn a_node_that_is_stopped_waits_while_another_keeps_all_new_owners_busy() {
 }
 
 pub fn second_node_stops_during_slow_moves(world: &mut World) {
-    let (first, second) = (0, 1);
+    let first = world.subject().master;
+    let second = usize::from(first == 0);
     // The second node's offers stand for ones that find every target busy.
     world.obstruct(Fate::Held, SECOND * 7 / 2, move |it| match it.message {
         Master(ToMaster::MigrationChunk(_)) => it.from == first,
@@ -306,5 +307,23 @@ pub fn last_slots_find_no_taker(world: &mut World) {
     });
     if !world.run_until(SECOND * 5, |it| !it.is_running(master)) {
         Promise::Recovery.fail("a stop waits although no slot is moving");
+    }
+}
+
+#[test]
+fn a_node_stays_until_the_slots_that_it_has_lent_have_arrived() {
+    play_with(races::setup, last_chunks_are_slow);
+}
+
+pub fn last_chunks_are_slow(world: &mut World) {
+    let master = world.subject().master;
+    world.obstruct(
+        Fate::Held,
+        SECOND * 2,
+        |it| matches!(&it.message, Master(ToMaster::MigrationChunk(it)) if it.next.is_none()),
+    );
+    world.stop(master);
+    if world.run_until(SECOND * 3 / 2, |it| !it.is_running(master)) {
+        Promise::Stability.fail("a node exits before its slots have arrived");
     }
 }
