@@ -439,6 +439,8 @@ listed_enum! {
         FunctionsAnsweredEarly,
         /// The coordinator takes a second proposal for one revision (rule: functions-reach-all).
         FunctionsOverwritten,
+        /// A change to the functions counts as made when nothing is left to change (rule: functions-change-once).
+        FunctionsWithoutReceipts,
         /// A write that is to yield replaces another sender's (rule: no-late-writes).
         NeverYield,
         /// A proxy vouches for every write for ever (rule: no-late-writes).

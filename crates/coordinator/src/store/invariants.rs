@@ -35,6 +35,7 @@ pub fn check(state: &State, change: &Change) {
         Change::Map(
             MapChange::Coordinator(_)
             | MapChange::Functions(_)
+            | MapChange::FunctionsKept(_)
             | MapChange::ExpiryWatermark { .. }
             | MapChange::ClockStep(_),
         )
