@@ -48,7 +48,7 @@ Master B loses slots to A, which the client has visited.
 - **The client pauses for over 30 s.** It sends what two clients would, of which one scans A alone and the other begins at B much later. An error for a loss of any age would fail the first scan after every rebalancing.
 - **Another client of the same address has had the error.** The visit to B looks like that one's next try, which must pass, or no scan could end.
 
-[bugs/scan-outrun.md](bugs/scan-outrun.md) has the longer argument. These now stand in the guarantees, and their tests have twins that use `CLUSTERSCAN`.
+[bugs/scan-outrun.md](bugs/scan-outrun.md) has the longer argument. These now stand in the guarantees, and their tests have twins that use `CLUSTERSCAN`. The pause has since been [fixed in part](bugs/paused-scan.md).
 
 ## A cursor at another log
 

@@ -79,8 +79,8 @@ gets its turn.
 
 A differential test sends the same programs and random library calls to us and to Valkey 9.1, and demands the same
 bytes, errors included. Its first run found three differences: a line break at the end of an error, the place where a
-number ends in JSON, and the position that `pcall(error, 'x')` puts before its message. The last remains, for we name
-the calling line and Lua names none. We also keep a table's keys in the order of their insertion, where Redis and Valkey
+number ends in JSON, and the position that `pcall(error, 'x')` puts before its message. The last was
+[fixed later](bugs/small-differences.md). We also keep a table's keys in the order of their insertion, where Redis and Valkey
 each have an order of their own.
 
 Two fuzzers ran for 90 s each without a panic, one on 720,000 mutated programs and one on 1.3 million library calls. The

@@ -18,6 +18,7 @@ pub mod clocks;
 pub mod commits;
 pub mod cuts;
 pub mod fencing;
+pub mod functions;
 pub mod instants;
 pub mod jury;
 pub mod late;

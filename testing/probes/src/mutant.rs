@@ -198,6 +198,12 @@ listed_enum! {
         RepairForgetsHead,
         /// The coordinator reaches a node only by their own link.
         NoDetours,
+        /// A lender stops while its last chunk is still on its way.
+        SentSlotsHaveArrived,
+        /// A node that is stopping gives up while another keeps all new owners busy.
+        LeaverAwaitsNoTurn,
+        /// It waits for copies of the slots that it has only lent.
+        LentSlotsAreAwaited,
         /// A new owner waits for ever for backups that it cannot hear.
         HeirTestsNoLink,
         /// Slots return to a woken master from an heir whose first head has yet to count.
@@ -435,6 +441,8 @@ listed_enum! {
         FunctionsAnsweredEarly,
         /// The coordinator takes a second proposal for one revision (rule: functions-reach-all).
         FunctionsOverwritten,
+        /// A change to the functions counts as made when nothing is left to change (rule: functions-change-once).
+        FunctionsWithoutReceipts,
         /// A write that is to yield replaces another sender's (rule: no-late-writes).
         NeverYield,
         /// A proxy vouches for every write for ever (rule: no-late-writes).

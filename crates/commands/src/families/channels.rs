@@ -12,6 +12,17 @@ use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX};
 use scatterback_protocol::Slot;
 use std::time::Duration;
 
+/// Those of `PUBSUB`.
+pub const SUBCOMMANDS: &[(&str, i8)] = &[
+    ("channels", -2),
+    ("help", 2),
+    ("numpat", 2),
+    ("numsub", -2),
+    ("shardchannels", -2),
+    ("shardnumsub", -2),
+    ("withhold", -2),
+];
+
 /// A subscription is confirmed after this long, even if a node that should know of it is silent.
 pub const ANNOUNCING_MAX: Duration = Duration::from_secs(1);
 const CHANNEL_BYTES_MAX: usize = 4096;
@@ -104,7 +115,6 @@ pub fn pubsub(call: &mut Call) -> Outcome {
             call.pubsub
                 .with(|it| it.subscriptions().names(Scope::Pattern).len())?,
         ),
-        ("numpat", _) if scope == Scope::Channel => return Err(wrong_arity("pubsub|numpat")),
         _ => return help(call.args, call.reply),
     }
     Ok(())
