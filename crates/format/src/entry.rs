@@ -27,7 +27,7 @@ pub const FORMAT_VERSION: u8 = 1;
 pub const KEY_BYTES_MAX: usize = u16::MAX as usize;
 pub const SEQ_MAX: Seq = Seq((1 << 56) - 1);
 
-const HEADER_BYTES: usize = 23;
+pub const HEADER_BYTES: usize = 23;
 const EXPIRY_BYTES: usize = 8;
 const LABEL_AT: usize = 4;
 const ASSIGNMENT_AT: usize = 6;

@@ -123,6 +123,24 @@ pub struct Status {
     pub clocks: ClockStatus,
     #[cbor(n(42), default)]
     pub pulse: PulseStatus,
+    #[cbor(n(21), default)]
+    pub dead_logs: DeadLogs,
+}
+
+/// The copies of the dead logs that some slot still needs. No master's [`Figures`] count them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize)]
+pub struct DeadLogs {
+    /// So many logs have an end or a segment that has not been found. Any disk may have it.
+    #[n(0)]
+    pub in_doubt: u64,
+    #[n(1)]
+    pub segments: u64,
+    /// Those of them that lack a copy on a sound disk.
+    #[n(2)]
+    pub segments_short: u64,
+    /// Those of them that are down to one copy, or none.
+    #[n(3)]
+    pub segments_lone: u64,
 }
 
 /// What a coordinator has made of the nodes' [pulses](crate::pulse) while it was the active one.
@@ -431,7 +449,7 @@ pub struct LossEstimate {
     /// How many keys, and pages of large collections, the log had at its newest known digest.
     #[n(0)]
     pub entries: Option<u64>,
-    /// About how many of those the missing segments can hold.
+    /// How many of those the missing segments hold, if they are of average size.
     #[n(1)]
     pub missing_entries: Option<u64>,
     /// The missing parts were stored between these times, by the coordinator's wall clock.
@@ -439,6 +457,12 @@ pub struct LossEstimate {
     pub stored_after_ms: Option<u64>,
     #[n(3)]
     pub stored_before_ms: u64,
+    /// So many of the missing bytes are newer than that digest.
+    #[cbor(n(4), default)]
+    pub uncounted_bytes: u64,
+    /// The size of the segments that were found beside a guessed end.
+    #[cbor(n(5), default)]
+    pub salvaged_bytes: u64,
 }
 
 /// The phases of one dead log's recovery. Each is timed from the declaration, and None until it
@@ -511,6 +535,13 @@ impl Status {
         (node.member.is_disk_failed && node.member.duty == Duty::Draining && node.slots == 0)
             && node.health.is_some_and(|it| it.slots_kept == 0)
             && self.nodes.iter().filter(|it| it.member.up).all(has_copies)
+            && !self.has_log_in_doubt()
+            && self.dead_logs.segments_short == 0
+    }
+
+    /// Whether a recovery may need what is on a disk that has failed, or whose node is down.
+    pub fn has_log_in_doubt(&self) -> bool {
+        self.dead_logs.in_doubt > 0 || !self.incomplete.is_empty()
     }
 }
 

@@ -115,6 +115,24 @@ pub struct Digest {
     /// (rule: no-torn-transactions). It is set from feature level 4 on.
     #[n(2)]
     pub era_start: Option<Seq>,
+    /// The side segments that had yet to join the log, in order. This and the next are set from feature
+    /// level 8 on, for a recovery that has lost the later digests (rule: guesses-keep-what-is-intact).
+    #[n(3)]
+    pub staged: Option<Vec<SegmentId>>,
+    /// Ending the log before this head would lose more than a power cut can: writes that were synced,
+    /// or the copies of a takeover.
+    #[n(4)]
+    pub floor: Option<SegmentId>,
+}
+
+impl Digest {
+    /// The highest number in a log that ends with this digest's `head`.
+    pub fn highest_seq(&self, head: SegmentInfo) -> Seq {
+        let others = self.segments.iter().map(|it| it.highest_seq);
+        others
+            .chain(self.era_start)
+            .fold(head.highest_seq, Seq::max)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]

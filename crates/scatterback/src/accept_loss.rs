@@ -4,8 +4,9 @@ use crate::flags::Target;
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use scatterback_admin::status::describe_incomplete;
-use scatterback_protocol::LogId;
+use scatterback_format::entry::HEADER_BYTES;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, IncompleteLog};
+use scatterback_protocol::{FeatureLevel, LogId};
 use scatterback_runtime::admin::Admin;
 use std::io::Write;
 use std::time::{Duration, Instant, SystemTime};
@@ -45,7 +46,10 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let incomplete = incomplete
         .with_context(|| format!("log {log} is not waiting for anything that is missing"))?;
     println!("{}\n", describe_incomplete(incomplete).join("\n"));
-    println!("{}\n", describe_loss(incomplete).join("\n"));
+    println!(
+        "{}\n",
+        describe_loss(incomplete, status.feature_level).join("\n")
+    );
     ensure!(
         !incomplete.master_may_run || flags.master_is_off,
         "{} may only be cut off, and would then go on answering for these slots. Switch it off, \
@@ -153,23 +157,10 @@ fn what_is_left(admin: &mut Admin, shown: &IncompleteLog) -> anyhow::Result<Opti
 }
 
 /// Which slots, how many keys, and written when. A page of a large collection counts as a key.
-fn describe_loss(log: &IncompleteLog) -> Vec<String> {
+fn describe_loss(log: &IncompleteLog, level: FeatureLevel) -> Vec<String> {
     let time =
         |ms| humantime::format_rfc3339_millis(SystemTime::UNIX_EPOCH + Duration::from_millis(ms));
     let slots: Vec<_> = log.slots.iter().map(ToString::to_string).collect();
-    let keys = match (
-        log.loss.missing_entries.zip(log.loss.entries),
-        log.end_proven,
-    ) {
-        (None, _) => "unknown: no backup that answers can say what the log held".into(),
-        (Some((missing, all)), true) => format!("up to about {missing} of {all}"),
-        (Some((_, all)), false) if log.missing_segments.is_empty() => {
-            format!("those that were written last; before them there were about {all}")
-        }
-        (Some((missing, all)), false) => {
-            format!("up to about {missing} of {all}, and those that were written last")
-        }
-    };
     let before = time(log.loss.stored_before_ms);
     let when = match log.loss.stored_after_ms.map(time) {
         Some(after) => format!("between about {after} and {before}"),
@@ -178,7 +169,10 @@ fn describe_loss(log: &IncompleteLog) -> Vec<String> {
     let mut lines = vec![
         "What may be lost:".into(),
         format!("  Slots              {}", slots.join(", ")),
-        format!("  Keys               {keys}"),
+        format!(
+            "  Keys               {}",
+            describe_keys(log, level).join(&format!("\n{:21}", ""))
+        ),
         format!("  Written            {when}"),
     ];
     if log.loss.stored_after_ms.is_some() {
@@ -187,6 +181,36 @@ fn describe_loss(log: &IncompleteLog) -> Vec<String> {
         );
     }
     lines.push("                     with any later small changes to those values".into());
+    lines
+}
+
+fn describe_keys(log: &IncompleteLog, level: FeatureLevel) -> Vec<String> {
+    if !log.end_proven {
+        let copied: &[&str] = match level >= FeatureLevel::RELEASE_0_5 {
+            true => &["and any others that no backup that answers has"],
+            false => &[
+                "and ALL that cleaning, a move or a recovery has lately copied, even if they are intact",
+                "(to keep those, run `scatterback raise-feature-level` first)",
+            ],
+        };
+        let lines = ["an unknown number: those that were written last,"]
+            .iter()
+            .chain(copied);
+        return lines.map(ToString::to_string).collect();
+    }
+    // Nothing says how large the missing entries were, so they may all have been as small as can be.
+    let (loss, most_in) = (&log.loss, |bytes| bytes / HEADER_BYTES as u64);
+    let counted = most_in(log.missing_bytes.saturating_sub(loss.uncounted_bytes));
+    let most = loss.entries.unwrap_or(u64::MAX).min(counted) + most_in(loss.uncounted_bytes);
+    let mut lines = vec![format!("up to about {most}")];
+    if let Some((usual, all)) = loss.missing_entries.zip(loss.entries)
+        && loss.uncounted_bytes == 0
+    {
+        lines[0] += &format!(" of {all}, or about {usual} if they are of average size");
+    }
+    if loss.salvaged_bytes > 0 {
+        lines.push("or none, if cleaning has moved them to other segments that were found".into());
+    }
     lines
 }
 
@@ -291,6 +315,22 @@ mod tests {
             heard.lock().unwrap().reports_since > UNAWARE_REPORTS,
             "it did not wait"
         );
+    }
+
+    #[test]
+    fn the_count_of_keys_holds_although_the_missing_ones_are_the_smallest() {
+        let mut log = status(None).incomplete.remove(0);
+        let told = |log: &IncompleteLog| describe_keys(log, FeatureLevel::RELEASE_0_5).remove(0);
+        log.missing_bytes = 230_000;
+        (log.loss.entries, log.loss.missing_entries) = (Some(12_300), Some(201));
+        assert!(told(&log).starts_with("up to about 10000 of 12300, or about 201 "));
+        log.loss.entries = Some(300);
+        assert!(told(&log).starts_with("up to about 300 of 300"));
+        // No digest has counted the keys of the last head.
+        log.loss.uncounted_bytes = 23_000;
+        assert_eq!(told(&log), "up to about 1300");
+        log.end_proven = false;
+        assert!(told(&log).starts_with("an unknown number"));
     }
 
     #[test]

@@ -10,6 +10,8 @@ use scatterback_runtime::admin::Admin;
 use std::time::{Duration, Instant};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
+/// A recovery that lacks nothing has found all of its log by then.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(200);
 
 #[derive(Args)]
@@ -38,6 +40,7 @@ pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<&'st
     let style = ProgressStyle::with_template("{bar:30} {msg}")?;
     let bar = ProgressBar::new(0).with_style(style);
     let (mut first_seen, mut has_begun, mut ask_at) = (None, false, Instant::now());
+    let (began, mut has_warned) = (Instant::now(), false);
     loop {
         let status = admin.status(TIMEOUT)?;
         let node = status
@@ -77,6 +80,13 @@ pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<&'st
                 AdminReply::Refused(why) => bail!("the coordinator refused: {why}"),
                 other => bail!("the coordinator gave an unexpected answer: {other:?}"),
             }
+        } else if !(node.member.up || cancel || node.member.is_drained) && status.has_log_in_doubt()
+        {
+            ensure!(
+                began.elapsed() < RECOVERY_TIMEOUT,
+                "{name} is down, and no longer expected back. But keep its disk, which may have what \
+                 a recovery lacks: see `scatterback status`"
+            );
         } else if !node.member.up {
             return Ok(if cancel {
                 "is down, and expected back"
@@ -92,6 +102,13 @@ pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<&'st
             bar.finish_and_clear();
             return Ok("holds no slots, and its failed disk is not needed. It can be stopped");
         } else if let Some(health) = node.health {
+            let is_needed = status.has_log_in_doubt() || status.dead_logs.segments_short > 0;
+            if node.member.is_disk_failed && is_needed && !std::mem::replace(&mut has_warned, true)
+            {
+                bar.suspend(|| {
+                    eprintln!("Waiting for a recovery that may need the disk of {name}.")
+                });
+            }
             let slots = node.slots.max(health.slots_kept);
             let left = slots as u64 + health.replicas;
             bar.set_length(bar.length().unwrap_or(0).max(left));

@@ -388,6 +388,8 @@ listed_enum! {
         KeepTornCollections,
         /// Part of a log is given up before all of its new owners have heard of that.
         GiveUpUnannounced,
+        /// A guessed end has only the segments that its digest names (rule: guesses-keep-what-is-intact).
+        GuessSalvagesNothing,
         /// Keys are served after an accepted loss whatever became of their partners
         /// (rule: no-torn-transactions).
         ServeTornTransactions,

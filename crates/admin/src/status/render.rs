@@ -158,6 +158,10 @@ fn balance_line(status: &Status) -> Option<String> {
 
 fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
     let copies = match summary.segments_short {
+        0 if status.has_log_in_doubt() => format!(
+            "{} segments have three copies, but part of a dead master's log has not been found",
+            summary.segments
+        ),
         0 => format!("all {} segments have three copies", summary.segments),
         short if summary.segments_lone > 0 => format!(
             "{short} of {} segments lack a copy; {} HAVE ONLY ONE, and are repaired first",

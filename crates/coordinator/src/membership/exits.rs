@@ -82,6 +82,7 @@ mod tests {
             lease: Duration::ZERO,
             given_up: Vec::new(),
             is_guess: false,
+            salvaged: Vec::new(),
         });
         state.logs.remove(&LogId(3));
         assert_eq!(exits.take_due(&state, 11), [LogId(1)]);

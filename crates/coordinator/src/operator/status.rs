@@ -74,6 +74,7 @@ pub fn status(inputs: Inputs, turn: &Turn) -> Status {
             members: turn.store_members.to_vec(),
             ..StoreStatus::default()
         }),
+        dead_logs: recoveries.count_copies(),
         recoveries_ended: recoveries.ended_count(),
         racks: Box::new(racks(map, inputs.standbys, turn)),
         clocks: clocks::status(map, inputs.view.detector, turn),

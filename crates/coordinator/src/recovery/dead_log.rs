@@ -12,20 +12,22 @@ use super::phase::Phase;
 use super::proof::{self, Restarted};
 use super::recovery_masters::RecoveryMasters;
 use super::replica_map::ReplicaMap;
+use super::salvage::salvage;
 use crate::membership::Timeline;
 use crate::store::{End, LogRecord, Process};
 use crate::view::View;
 use crate::{ConfirmDisks, Turn};
 use bytes::Bytes;
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::admin::{Consent, IncompleteLog, LossEstimate, RecoveryReport};
+use scatterback_protocol::admin::{Consent, DeadLogs, IncompleteLog, LossEstimate, RecoveryReport};
 use scatterback_protocol::map::{Assignment, Member};
 use scatterback_protocol::message::{CopyReport, ToBackup, ToMaster};
 use scatterback_protocol::segment::{Inventory, SegmentInfo, Size};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
 use scatterback_protocol::{
-    Addr, AssignmentId, LogId, NodeId, Retry, SegmentId, Seq, Slot, SlotRange, Time,
+    Addr, AssignmentId, FeatureLevel, LogId, NodeId, Retry, SegmentId, Seq, Slot, SlotRange, Time,
 };
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// So many of the segments that lack a copy are considered for repair, until the next walk.
@@ -203,11 +205,12 @@ impl Recovery {
 
     /// The highest number in the log, if it has this end and that end's digest is at hand.
     pub fn highest_seq(&self, end: &End) -> Option<Seq> {
-        let head = (end.head).filter(|_| !Mutant::EndWithoutHighestNumber.is_on())?;
-        let known = self.digests.latest().filter(|it| it.head == head.id)?;
-        let segments = known.digest.segments.iter().chain([&head]);
-        let highest = segments.map(|it| it.highest_seq).max();
-        highest.max(known.digest.era_start)
+        let named = match end.head {
+            Some(head) => Some(self.digests.of(head.id)?.highest_seq(head)),
+            None => None,
+        };
+        let salvaged = end.salvaged.iter().map(|it| it.highest_seq);
+        (salvaged.chain(named).max()).filter(|_| !Mutant::EndWithoutHighestNumber.is_on())
     }
 
     /// Whether the end that would replace the recorded one might outrank what new owners have
@@ -356,7 +359,16 @@ impl Recovery {
                 // lacks. And the loss of an earlier end may have been accepted under another
                 // coordinator.
                 let is_guess = self.loss.take_consent().is_some() || record.has_lost_an_end();
-                Some(Decision::Record(End { is_guess, ..end }))
+                let salvages = is_guess
+                    && view.state.map.feature_level >= FeatureLevel::RELEASE_0_5
+                    && !Mutant::GuessSalvagesNothing.is_on();
+                let mut end = End { is_guess, ..end };
+                if salvages {
+                    let digest = |id| self.digests.of(id).expect("an end has its digest");
+                    let head = end.head.map(|head| (head, digest(head.id)));
+                    end.salvaged = salvage(&self.replica_map, record, head, self.loss.floor());
+                }
+                Some(Decision::Record(end))
             }
             Err(phase) => {
                 self.phase.enter(phase);
@@ -391,6 +403,11 @@ impl Recovery {
         }
         let silent = self.silent_backups(view);
         let awaits_confirmation = !end_proven && has_end(Restarted::Confirmed);
+        let end = record.valid_end();
+        let salvaged = || end.into_iter().flat_map(|it| &it.salvaged);
+        let unnamed = salvaged().chain(end.and_then(|it| it.head.as_ref()));
+        let unnamed = BTreeSet::from_iter(unnamed.map(|it| it.id));
+        let length = |segment: &SegmentInfo| u64::from(segment.length);
         Some(IncompleteLog {
             log: self.log,
             node: self.report.node.clone(),
@@ -402,12 +419,15 @@ impl Recovery {
             awaits_confirmation,
             master_may_run: !end_proven && !awaits_confirmation && !self.is_gone(record, view),
             missing_segments: missing.iter().map(|segment| segment.id).collect(),
-            missing_bytes: missing
-                .iter()
-                .map(|segment| u64::from(segment.length))
-                .sum(),
+            missing_bytes: missing.iter().map(length).sum(),
             silent_backups: silent.map(|member| member.profile.name.clone()).collect(),
-            loss: LossEstimate::default(),
+            loss: LossEstimate {
+                uncounted_bytes: (missing.iter().filter(|it| unnamed.contains(&it.id)))
+                    .map(length)
+                    .sum(),
+                salvaged_bytes: salvaged().map(length).sum(),
+                ..LossEstimate::default()
+            },
         })
     }
 
@@ -440,7 +460,20 @@ impl Recovery {
             stored_before_ms: last
                 .and_then(|last| timeline?.first_after(last))
                 .unwrap_or(died_ms),
+            ..log.loss
         }
+    }
+
+    /// Adds its segments to these counts.
+    pub fn count_copies(&self, counts: &mut DeadLogs) {
+        let Some(located) = self.phase.located() else {
+            return counts.in_doubt += 1;
+        };
+        let missing = located.missing.len();
+        counts.in_doubt += u64::from(missing > 0);
+        counts.segments += self.report.segments as u64;
+        counts.segments_short += (located.short.len() + missing) as u64;
+        counts.segments_lone += (located.lone + missing) as u64;
     }
 
     pub fn report(&self) -> RecoveryReport {
@@ -517,7 +550,7 @@ impl Recovery {
             && let Some(short) = proof::cut_short(&self.replica_map, &fetched.digest.segments)
             && short < head.id
         {
-            self.loss.guess_no_later_than(short);
+            self.loss.guess_no_later_than(short, &fetched.digest);
             self.has_news = true;
             return Err(Phase::Proving);
         }
@@ -632,6 +665,7 @@ impl Recovery {
             let fetched = self.digests.fetch(head.id, &self.replica_map, turn)?;
             segments.extend(&fetched.digest.segments);
         }
+        segments.extend(&end.salvaged);
         segments.retain(|segment| segment.length > 0);
         self.report.segments = segments.len();
         self.report.log_bytes = segments.iter().map(|it| u64::from(it.length)).sum();

@@ -35,6 +35,12 @@ impl DigestFetcher {
         self.latest.as_ref()
     }
 
+    /// This head's digest, if that is the one at hand.
+    pub fn of(&self, head: SegmentId) -> Option<&Digest> {
+        let latest = self.latest().filter(|it| it.head == head)?;
+        Some(&latest.digest)
+    }
+
     pub fn size_of(&self, slot: Slot) -> Option<Size> {
         let slots = &self.latest()?.digest.slots;
         let found = slots.binary_search_by_key(&slot, |(slot, _)| *slot).ok()?;

@@ -7,6 +7,7 @@ use crate::store::{Change, Store};
 use scatterback_protocol::admin::Consent;
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::ToMaster;
+use scatterback_protocol::segment::Digest;
 use scatterback_protocol::{Addr, FeatureLevel, LogId, Retry, SegmentId};
 
 const ANY_HEAD: SegmentId = SegmentId(u64::MAX);
@@ -18,6 +19,8 @@ pub struct Loss {
     has_gap: bool,
     /// A guess at the end takes no later head than this.
     newest_guess: SegmentId,
+    /// The highest floor in the digests of the later heads, if there are any.
+    floor: Option<SegmentId>,
     announcement: Retry,
 }
 
@@ -38,12 +41,14 @@ impl Loss {
             consent: None,
             has_gap,
             newest_guess: ANY_HEAD,
+            floor: None,
             announcement: Retry::default(),
         }
     }
 
     pub fn accept(&mut self, consent: Consent) {
-        (self.consent, self.newest_guess) = (Some(consent), ANY_HEAD);
+        self.consent = Some(consent);
+        self.guess_anew();
     }
 
     /// Uses up the consent, and returns it if there was one.
@@ -88,12 +93,18 @@ impl Loss {
         self.newest_guess
     }
 
-    pub fn guess_no_later_than(&mut self, head: SegmentId) {
+    pub fn floor(&self) -> Option<SegmentId> {
+        self.floor
+    }
+
+    pub fn guess_no_later_than(&mut self, head: SegmentId, passed_over: &Digest) {
         self.newest_guess = head;
+        self.floor = self.floor.max(passed_over.floor).max(Some(head));
     }
 
     /// Lets the next guess take any head, and returns whether the last one could already.
     pub fn guess_anew(&mut self) -> bool {
+        self.floor = None;
         std::mem::replace(&mut self.newest_guess, ANY_HEAD) == ANY_HEAD
     }
 

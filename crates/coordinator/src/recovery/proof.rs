@@ -172,12 +172,11 @@ pub fn best_guess(
     now: Time,
     lease: Duration,
 ) -> Option<Proven> {
-    let heads = replica_map
-        .replicas()
-        .filter(|(_, replica)| replica.has_digest && replica.segment.id <= newest);
-    let head = heads
-        .map(|(_, replica)| replica.segment)
-        .max_by_key(|segment| (segment.id, segment.length))?;
+    let mut replicas = replica_map.replicas().map(|(_, it)| it);
+    let found = replicas.find(|it| it.has_digest && it.segment.id <= newest)?;
+    // A copy that was made later has no digest, but may have more of the records.
+    let files = replica_map.replicas_of(found.segment.id).map(|(_, it)| it);
+    let head = (files.max_by_key(|it| (it.segment.length, it.has_digest))?).segment;
     Some(Proven {
         head: Some(head),
         backups: Vec::new(),

@@ -154,6 +154,7 @@ mod tests {
                 lease: Duration::ZERO,
                 given_up: Vec::new(),
                 is_guess: false,
+                salvaged: Vec::new(),
             }),
             ..record.clone()
         };

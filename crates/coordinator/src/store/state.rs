@@ -87,7 +87,7 @@ pub enum Process {
 /// Where a dead log ends, for every recovery of it by any coordinator.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct End {
-    /// None only if an operator has accepted that nothing is left.
+    /// None only if an operator has accepted that no head is left.
     #[n(0)]
     pub head: Option<SegmentInfo>,
     /// The length of the master's lease, which it could not renew after this was recorded.
@@ -99,6 +99,10 @@ pub struct End {
     /// An operator has accepted that the log may have gone on beyond `head`.
     #[cbor(n(3), default)]
     pub is_guess: bool,
+    /// Segments that belong to a guess although its digest does not name them
+    /// (rule: guesses-keep-what-is-intact). There are none below feature level 8.
+    #[cbor(n(4), default)]
+    pub salvaged: Vec<SegmentInfo>,
 }
 
 impl End {
@@ -109,6 +113,7 @@ impl End {
             lease,
             given_up: Vec::new(),
             is_guess: false,
+            salvaged: Vec::new(),
         }
     }
 

@@ -583,7 +583,11 @@ impl Chain {
         if backups.len() == COPIES && may_publish {
             parts.segments.publish_revisions(id, parts.log);
         }
-        let digest = encode(&parts.segments.digest(parts.log));
+        let digest = encode(
+            &parts
+                .segments
+                .digest(parts.log, self.last_lasting, turn.map),
+        );
         let mut head = Head::new(
             (self.log, id),
             (backups, spares),

@@ -16,7 +16,7 @@ use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{Fetch, Purpose, ToBackup};
 use scatterback_protocol::segment::{Digest, SegmentInfo};
-use scatterback_protocol::{Addr, COPIES, LogId, NodeId, SegmentId, Seq};
+use scatterback_protocol::{Addr, COPIES, FeatureLevel, LogId, NodeId, SegmentId, Seq};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -32,6 +32,8 @@ pub struct Segments {
     staged: Vec<Staged>,
     /// In a digest whose head does not count yet.
     published: Vec<RevisionId>,
+    /// The last head whose digest added the copies of a takeover.
+    last_inheriting: SegmentId,
     retired: VecDeque<Retired>,
     /// Nothing waits for this min open segment but the freeing of replicas.
     min_open_segment_wanted: SegmentId,
@@ -106,6 +108,7 @@ impl Segments {
             last_id: SegmentId(0),
             staged: Vec::new(),
             published: Vec::new(),
+            last_inheriting: SegmentId(0),
             retired: VecDeque::new(),
             min_open_segment_wanted: SegmentId(0),
             news: Vec::new(),
@@ -131,13 +134,18 @@ impl Segments {
         self.last_id
     }
 
-    pub fn digest(&self, log: &Log) -> Digest {
+    /// The heads before `last_lasting` are synced.
+    pub fn digest(&self, log: &Log, last_lasting: SegmentId, map: &ClusterMap) -> Digest {
+        let guides_guess = map.feature_level >= FeatureLevel::RELEASE_0_5;
+        let staged = self.all.values().filter(|segment| !segment.is_in_log());
         let era = log.last_seq().era();
         let in_log = self.all.values().filter(|segment| segment.is_in_log());
         Digest {
             segments: in_log.map(|segment| segment.info).collect(),
             slots: log.slot_sizes(),
             era_start: (era > 0).then(|| Seq::first_of_era(era)),
+            staged: guides_guess.then(|| staged.map(|segment| segment.info.id).collect()),
+            floor: guides_guess.then_some(last_lasting.max(self.last_inheriting)),
         }
     }
 
@@ -396,6 +404,9 @@ impl Segments {
         let ready = self.staged.extract_if(.., |it| it.is_ready(&self.all, log));
         for staged in ready.collect::<Vec<_>>() {
             Mark::RevisionPublished.hit();
+            if staged.removed.is_empty() && !staged.added.is_empty() {
+                self.last_inheriting = head;
+            }
             for id in &staged.added {
                 (self.all.entry(*id)).and_modify(|it| it.kind = Kind::Published);
                 self.moved.push(*id);

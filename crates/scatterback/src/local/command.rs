@@ -179,19 +179,15 @@ impl Up {
         bar.finish_and_clear();
         match ready {
             Ok(()) => {
-                let is_port_given =
-                    self.base_port.is_some() || settings.base_port != Settings::default().base_port;
-                let proxy = proxy::start(&cluster, &settings, is_port_given);
-                let proxy =
-                    proxy.inspect_err(|error| eprintln!("warning: there is no proxy: {error:#}"));
-                monitoring::write_scrape_config(&cluster)?;
-                self.greet(&cluster, &settings, proxy.ok(), began.elapsed());
+                let proxy = self.start_companions(&cluster, &settings)?;
+                self.greet(&cluster, &settings, proxy, began.elapsed());
             }
             // Only a running cluster can say what is missing, and be told to do without it.
             Err(_)
                 if (last.awaits_confirmation || !last.incomplete_logs.is_empty())
                     && !is_interrupted() =>
             {
+                self.start_companions(&cluster, &settings)?;
                 let remedy = match last.awaits_confirmation {
                     true => "if the disks are intact, run `scatterback confirm-disks",
                     false => "see `scatterback status",
@@ -210,6 +206,20 @@ impl Up {
             return Ok(());
         }
         attend(cluster, is_interrupted)
+    }
+
+    /// Starts the proxy and prepares for Prometheus. Returns the proxy's address.
+    fn start_companions(
+        &self,
+        cluster: &Cluster,
+        settings: &Settings,
+    ) -> anyhow::Result<Option<Addr>> {
+        let is_port_given =
+            self.base_port.is_some() || settings.base_port != Settings::default().base_port;
+        let proxy = proxy::start(cluster, settings, is_port_given);
+        let proxy = proxy.inspect_err(|error| eprintln!("warning: there is no proxy: {error:#}"));
+        monitoring::write_scrape_config(cluster)?;
+        Ok(proxy.ok())
     }
 
     fn settings(&self, base: Settings) -> Settings {

@@ -248,6 +248,9 @@ fn after_a_power_cut_local_up_names_the_command_that_ends_the_wait() {
         (code == 0).then_some(()).ok_or(report)
     });
     fixture.check_data();
+    let proxy = redis::Client::open(("127.0.0.1", fixture.home.ports.first - 1));
+    let mut proxy = proxy.unwrap().get_connection().expect("there is a proxy");
+    assert_eq!(redis::cmd("EXISTS").arg("key:0").query(&mut proxy), Ok(1));
 }
 
 #[test]

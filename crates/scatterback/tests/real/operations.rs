@@ -96,6 +96,22 @@ fn a_dead_node_is_missed_until_it_is_drained() {
 }
 
 #[test]
+fn the_drain_of_a_dead_node_fails_if_a_recovery_may_need_its_disk() {
+    let mut fixture = Fixture::start(Settings::default());
+    let nodes = fixture.names(Role::Node);
+    fixture.cluster.kill(&nodes[1..]).unwrap();
+    eventually("the deaths are known", || {
+        let status = fixture.cluster.status().unwrap();
+        let up = status.nodes.iter().filter(|it| it.member.up).count();
+        (up == 1).then_some(()).ok_or(up)
+    });
+    let (code, text) = fixture.home.run("drain node-1", "");
+    assert!(code == 1 && text.contains("keep its disk"), "{text}");
+    let text = fixture.home.run("status", "").1;
+    assert!(!text.contains("Copies       all"), "{text}");
+}
+
+#[test]
 fn a_node_that_advertises_anothers_address_is_refused_and_harms_nobody() {
     let mut fixture = Fixture::start(Settings::default());
     let logs = |fixture: &mut Fixture| {

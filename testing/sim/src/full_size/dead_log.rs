@@ -47,6 +47,8 @@ impl DeadLog {
         let entries = bytes / u64::from(scenario.entry_bytes);
         let digest = Digest {
             era_start: None,
+            staged: None,
+            floor: None,
             segments: (1..=full).map(segment).collect(),
             slots: slots
                 .iter()

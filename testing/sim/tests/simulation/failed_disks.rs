@@ -1,5 +1,6 @@
 //! Disks that hang or die under nodes that go on running.
 
+use crate::on_demand::{closed_replicas, write_in_own_segment};
 use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
 use scatterback_protocol::admin::Figures;
 use scatterback_sim::clients::KeyKind;
@@ -122,6 +123,26 @@ fn when_all_disks_stall_no_master_is_given_up_and_the_cluster_resumes() {
             assert_eq!(world.observer.deaths.len(), deaths);
         });
     }
+}
+
+#[test]
+fn a_failed_disk_is_needed_while_it_has_the_only_copy_of_a_dead_masters_segment() {
+    play_with(patient, |world| {
+        let subject = world.subject();
+        write_in_own_segment(world, subject, "SET @key only-copy");
+        let mut replicas = closed_replicas(world, subject.log);
+        replicas.retain(|it| it.find("only-copy").is_some());
+        let hung = replicas.pop().expect("it has three").node;
+        world.trouble_disk(hung, Hung, FOREVER);
+        world.operator().drain(hung, false);
+        world.kill(subject.master);
+        replicas.iter().for_each(|it| world.kill(it.node));
+        world.run_for(SECOND * 40);
+        assert!(is_failed(world, hung));
+        let status = world.operator().status().expect("a coordinator is up");
+        assert!(!(status.nodes.iter()).any(|it| status.is_drained_but_for_failed_disk(it)));
+        assert!(status.dead_logs.segments_lone + status.dead_logs.in_doubt > 0);
+    });
 }
 
 #[test]

@@ -44,6 +44,7 @@ mod racks;
 mod ranges;
 mod restarts;
 mod room;
+mod salvage;
 mod saturated;
 mod second_ends;
 mod slow_links;

@@ -4,8 +4,8 @@ use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play, without_spares};
 use crate::{
     clocks, commits, cuts, ends, events, exits, functions, handovers, hidden_pauses, jobs, juries,
-    late, limits, losses, messages, old_stores, on_demand, pulses, racks, room, second_ends,
-    stranded, torn, trades, woken,
+    late, limits, losses, messages, old_stores, on_demand, pulses, racks, room, salvage,
+    second_ends, stranded, torn, trades, woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -35,6 +35,7 @@ fn script(mutant: Mutant) -> Option<Script> {
                 hidden_pauses::backups_restart_during_a_hidden_pause,
             ));
         }
+        GuessSalvagesNothing => return Some((salvage::setup, salvage::head_is_lost_after_a_move)),
         Duel => return Some((events::watched, events::coordinators_lose_touch)),
         FirstAnswersAreQuick => {
             return Some((

@@ -650,8 +650,8 @@ pub fn write_in_own_segment(world: &mut World, subject: Subject, commands: &str)
     world.run_for(SECOND / 2);
 }
 
-struct ReplicaFile {
-    node: Id,
+pub struct ReplicaFile {
+    pub node: Id,
     name: FileName,
     segment: SegmentId,
     bytes: Vec<u8>,
@@ -663,14 +663,14 @@ impl ReplicaFile {
         self.records.end..self.bytes.len()
     }
 
-    fn find(&self, text: &str) -> Option<usize> {
+    pub fn find(&self, text: &str) -> Option<usize> {
         let mut windows = self.bytes[self.records.clone()].windows(text.len());
         Some(self.records.start + windows.position(|window| window == text.as_bytes())?)
     }
 }
 
 /// The replicas of the segments that the log's latest digest names.
-fn closed_replicas(world: &World, log: LogId) -> Vec<ReplicaFile> {
+pub fn closed_replicas(world: &World, log: LogId) -> Vec<ReplicaFile> {
     let segments = world.observer.digest(log).expect("it has a head").segments;
     let files = world.nodes().flat_map(|node| {
         let files = world.processes[node].disk.files();
