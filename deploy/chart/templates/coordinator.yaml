@@ -7,8 +7,8 @@
           args:
             - coordinator
             - --name=$(POD_NAME)
-            - --peer-addr=$(POD_IP):7200
-            - --metrics-addr=$(POD_IP):7301
+            - --peer-addr=[$(POD_IP)]:7200
+            - --metrics-addr=[$(POD_IP)]:7301
             - --public-metrics
             - --initial-nodes={{ .Values.node.count }}
             {{- range until 5 }}
@@ -20,3 +20,4 @@
           resources: {requests: {cpu: 500m, memory: 512Mi}}
           volumeMounts: [{name: secrets, mountPath: /run/scatterback, readOnly: true}]
           {{- include "scatterback.probes" 7301 | nindent 10 }}
+          readinessProbe: {httpGet: {path: /ready, port: 7301}, periodSeconds: 2, timeoutSeconds: 3}
