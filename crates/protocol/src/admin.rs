@@ -126,7 +126,7 @@ pub struct Status {
     pub clocks: ClockStatus,
     #[cbor(n(42), default)]
     pub pulse: PulseStatus,
-    #[cbor(n(21), default)]
+    #[cbor(n(43), default)]
     pub dead_logs: DeadLogs,
 }
 
