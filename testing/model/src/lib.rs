@@ -17,6 +17,7 @@ pub mod clocks;
 pub mod commits;
 pub mod cuts;
 pub mod fencing;
+pub mod functions;
 pub mod jury;
 pub mod late;
 pub mod leases;

@@ -75,6 +75,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         NoDetours => crate::cut_links::master_crashes_while_three_jurors_lack_the_coordinator,
         ReturnFromNewHeir => woken::heir_dies_before_its_first_head_counts,
         HeirTestsNoLink => crate::cut_links::heir_lacks_its_links_to_the_heads_backups,
+        LeaverAwaitsNoTurn => crate::restarts::second_node_stops_during_slow_moves,
+        LentSlotsAreAwaited => crate::restarts::last_slots_find_no_taker,
+        SentSlotsHaveArrived => crate::restarts::last_chunks_are_slow,
         SpareCountsUntold => juries::spares_hold_the_next_head_and_are_told_nothing,
         SpareCountsWithoutHead => juries::spares_are_told_and_then_all_power_is_lost,
         RuledOutByTwoJurors => juries::master_reaches_only_two_jurors,
@@ -145,6 +148,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         IgnoreAuthor => woken::inherited_segments_are_searched_on_demand,
         WriteIgnoresReservation => return Some((jobs::setup, jobs::write_meets_a_job)),
         FunctionsAnsweredEarly => functions::one_node_gets_its_maps_late,
+        FunctionsWithoutReceipts => functions::a_change_in_doubt_is_taken_back,
         FunctionsOverwritten => functions::all_nodes_load_at_once,
         ExpireLent => return Some((jobs::setup, trades::list_expires_under_a_trade)),
         JobIgnoresWatermark => {
