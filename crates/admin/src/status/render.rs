@@ -560,6 +560,11 @@ mod tests {
         let node = &mut status.nodes[2];
         (node.member.is_disk_failed, node.member.duty, node.slots) = (true, Duty::Draining, 0);
         assert!(status.is_drained_but_for_failed_disk(&status.nodes[2]));
+        for (in_doubt, short) in [(1, 0), (0, 1)] {
+            let mut status = status.clone();
+            (status.dead_logs.in_doubt, status.dead_logs.segments_short) = (in_doubt, short);
+            assert!(!status.is_drained_but_for_failed_disk(&status.nodes[2]));
+        }
         health(&mut status, 0).segments_short = 1;
         assert!(!status.is_drained_but_for_failed_disk(&status.nodes[2]));
     }
