@@ -100,7 +100,7 @@ pub struct Health {
     #[cbor(n(40), default)]
     pub has_dormant_slots: bool,
     /// It takes writes, and none of its segments lacks a copy.
-    #[cbor(n(33), default)]
+    #[cbor(n(42), default)]
     pub is_copied: bool,
 }
 
