@@ -103,7 +103,7 @@ pub struct Health {
     #[cbor(n(41), default)]
     pub is_captured: bool,
     /// It takes writes, and none of its segments lacks a copy.
-    #[cbor(n(33), default)]
+    #[cbor(n(42), default)]
     pub is_copied: bool,
 }
 
