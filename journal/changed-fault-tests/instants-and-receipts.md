@@ -8,3 +8,4 @@
 | `a_snapshot_under_load_and_across_a_crash_loads_into_valkey_and_into_a_smaller_cluster` | Its parts wait two minutes for each other to start. | They must now also share a cut, or its restore fails. |
 | `a_partial_cut_or_damaged_snapshot_is_refused_before_anything_is_changed` | Its lone parts wait for no others. | No assertion has changed. |
 | The audit's `dying-proxy` | It restores with `--allow-mixed-cuts`. | It takes its parts in turn on purpose, and restores only keys of the first. |
+| `a_dry_run_fails_if_the_keys_or_those_of_one_slot_cannot_fit` | It waits for the dry run's verdict. | It failed once on that verdict. In four of five starts, nodes of 0.4.0 served all slots while they still offered 121 MiB, which the test's 115 MiB would fit. The verdicts and sizes are unchanged. |

@@ -237,8 +237,11 @@ fn a_dry_run_fails_if_the_keys_or_those_of_one_slot_cannot_fit() {
         };
         let key = |it: usize| (format!("{{{}}}{it}", it % tags), None, text(200_000));
         let target = Target::start((0..keys).map(key), settings);
-        let (code, said) = run(&mut target.restore(&["--dry-run"]));
-        assert!(said.contains(verdict), "{said}");
+        // Nodes serve their slots before they have been told how much room to keep for failures.
+        let code = eventually("the dry run gives its verdict", || {
+            let (code, said) = run(&mut target.restore(&["--dry-run"]));
+            said.contains(verdict).then_some(code).ok_or(said)
+        });
         assert_eq!(run(&mut target.restore(&[])).0, code);
     }
 }
