@@ -38,6 +38,6 @@ The judgement of waits is still there, since it decides who holds up others, who
 | K2 within a write's first 20 ms | The same. The write has left the proxy before its close arrives, so to the master it is a delayed write of a client that waits. |
 | K9: the Rust client gives up, and the newer write goes through another client | The same. Dropping a future sends nothing before it returns, so the node sees two connected clients. |
 | W6, when the master has forgotten the newer write, for a flush, and for a trade that is sent straight to a node | Open. Refusing them would drop uncontested writes without any fault of the proxy. |
-| K7, W9: the master hides a pause | Open. A proxy's links now share their readings, which mends the half about a new link. |
+| K7, W9: the master hides a pause | [Fixed in part](master-hides-pause.md). |
 | K6, W10: the order of two closes | Open, with its expected failures restored. |
 | K97, K98 | Not reproduced. The code in which they were seen is gone. |

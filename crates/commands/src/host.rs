@@ -5,6 +5,7 @@ use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::takeover::{Fetch, FetchId};
 use scatterback_protocol::{Addr, Seq, Slot, Time, Timing};
 use scatterback_workers::Lendable;
+use std::time::Duration;
 
 /// The node, at the instant of one poll.
 pub trait Host {
@@ -36,6 +37,11 @@ pub trait Host {
 
     /// A request waits until [`Self::confirmed_at`] has reached this ticket.
     fn ask_confirmation(&mut self, _ticket: Time) {}
+
+    /// For how long its clock has been found to have stood still, since the last call.
+    fn take_hidden_pauses(&mut self) -> Duration {
+        Duration::ZERO
+    }
 
     /// The earlier owners of this node's slots wrote nothing after this time (rule: no-late-writes).
     fn inherited_until(&self) -> Time {

@@ -539,6 +539,13 @@ impl<'a> Request<'a> {
         if written.is_kept(stamp.writer, sent_by, now) {
             return Err(Stop::Held(slot, Cause::Kept));
         }
+        if self.standing.is_forwarded
+            && written.may_follow_hidden_pause(stamp, self.host.confirmed_at())
+            && !Mutant::StampOutlivesPause.is_on()
+            && !self.session.freshness.confirm_beforehand(self.host)
+        {
+            return Err(Stop::Held(slot, Cause::Unconfirmed));
+        }
         if stamp.until > now || stamp.finishes || !written.has_named() {
             return Ok(());
         }

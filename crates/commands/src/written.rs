@@ -20,6 +20,7 @@ use scatterback_protocol::late::{GRACE, Stamp, sender_of};
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash};
 use std::ops::Range;
+use std::time::Duration;
 
 /// So many take 4 MB, and a few milliseconds to index.
 const ENTRIES_MAX: usize = 1 << 17;
@@ -48,8 +49,10 @@ pub struct Written {
     /// Since then, no request within `ONCE` has failed to run on the connections that share each of these. To
     /// share one costs only a round trip.
     unrefused_since: [Time; 32],
-    /// For how long senders have shown this node's clock to have stood still.
+    /// For how long senders and jurors have shown this node's clock to have stood still.
     lost_ns: u64,
+    /// When a write last ran that no proxy had stamped.
+    last_direct_at: Option<Time>,
 }
 
 struct Ring {
@@ -152,6 +155,21 @@ impl Written {
         stamp
     }
 
+    pub fn note_pause(&mut self, length: Duration) {
+        self.lost_ns += (length.as_nanos() as u64).min(LOST_NS_MAX.saturating_sub(self.lost_ns));
+    }
+
+    /// Whether the running request meets another's write since the jurors last answered, while direct clients
+    /// write. Those have no stamps, so only the next answers can show whether a pause came before them.
+    #[inline]
+    pub fn may_follow_hidden_pause(&mut self, stamp: Stamp, confirmed_at: Time) -> bool {
+        self.last_direct_at >= Some(confirmed_at)
+            && self.conflicts(Stamp {
+                until: confirmed_at,
+                ..stamp
+            })
+    }
+
     pub fn note_refusal(&mut self, session: u64, now: Time) {
         self.unrefused_since[session as usize % self.unrefused_since.len()] = Time(now.0 + 1);
     }
@@ -246,6 +264,9 @@ impl Written {
     pub fn end_request(&mut self, writer: u64, now: Time) {
         for ring in [&mut self.keys, &mut self.members] {
             ring.add_named(writer, now, self.sent_by.unwrap_or(now));
+        }
+        if sender_of(writer) == 0 && self.has_named() {
+            self.last_direct_at = Some(now);
         }
         if !self.kept.is_empty() {
             self.release(writer, now);

@@ -227,6 +227,11 @@ impl Master {
         self.replication.lease_confirmed_at()
     }
 
+    /// For how long its clock has been found to have stood still, since the last call.
+    pub fn take_hidden_pauses(&mut self) -> Duration {
+        self.replication.take_hidden_pauses()
+    }
+
     pub fn grant(&self) -> scatterback_protocol::lease::Grant {
         self.replication.grant()
     }

@@ -14,6 +14,7 @@ use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::takeover::{Fetch, FetchId};
 use scatterback_protocol::{Addr, Slot, Time, Timing};
 use scatterback_workers::Lendable;
+use std::time::Duration;
 
 const DISKS_FULL: &str = "a write needs three other machines whose disks are not nearly full";
 
@@ -117,6 +118,10 @@ impl Host for NodeHost<'_> {
         if let Some(master) = self.master.as_deref_mut() {
             master.ask_confirmation(ticket);
         }
+    }
+
+    fn take_hidden_pauses(&mut self) -> Duration {
+        (self.master.as_deref_mut()).map_or(Duration::ZERO, Master::take_hidden_pauses)
     }
 
     fn inherited_until(&self) -> Time {

@@ -431,6 +431,8 @@ listed_enum! {
         FunctionsOverwritten,
         /// A write that is to yield replaces another sender's (rule: no-late-writes).
         NeverYield,
+        /// A stamp is believed before the jurors can have shown a hidden pause (rule: no-late-writes).
+        StampOutlivesPause,
         /// A proxy vouches for every write for ever (rule: no-late-writes).
         ProxyVouchesForEver,
         /// A proxy takes a full socket for an open one (rule: no-late-writes).

@@ -144,6 +144,10 @@ impl Chain {
         &self.confirmations
     }
 
+    pub fn take_hidden_pauses(&mut self) -> Duration {
+        self.confirmations.pauses.take()
+    }
+
     pub fn ask_confirmation(&mut self, ticket: Time) {
         self.confirmations.want(ticket);
     }
@@ -256,7 +260,7 @@ impl Chain {
         &mut self,
         from: Addr,
         id: SegmentId,
-        answer: Answer,
+        (answer, reading): (Answer, Option<Time>),
         placement: &mut Placement,
         turn: &Turn,
     ) {
@@ -272,6 +276,7 @@ impl Chain {
             let testimony = Testimony {
                 incarnation,
                 ticket: Time(answer.ticket),
+                reading,
                 is_datagram: false,
                 brief: None,
             };

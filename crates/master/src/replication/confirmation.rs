@@ -11,6 +11,7 @@
 //! come is also asked over its connection, which gets through any firewall that replication does.
 
 use super::head::Head;
+use super::pauses::{Pauses, Sample};
 use scatterback_probes::Mutant;
 use scatterback_protocol::copies::BackupId;
 use scatterback_protocol::lease::{Brief, Confirm};
@@ -37,6 +38,7 @@ pub struct Confirmations {
     /// From then on, the spares of earlier heads are told of it.
     notices_at: Time,
     answers: Answers,
+    pub pauses: Pauses,
 }
 
 /// How many questions the backups have answered, and how.
@@ -52,6 +54,7 @@ struct Witness {
     asked: Time,
     asked_by_connection: Time,
     answered: Time,
+    clock: Option<Sample>,
     answers_datagrams: bool,
     /// It has had to be asked again, and has not caught up since.
     is_late: bool,
@@ -64,11 +67,12 @@ struct Witness {
     tell: Retry,
 }
 
-/// A backup had not sealed the log when it had got this ticket.
+/// A backup had not sealed the log when it had got this ticket, and its clock showed this.
 #[derive(Clone, Copy)]
 pub struct Testimony {
     pub incarnation: LogId,
     pub ticket: Time,
+    pub reading: Option<Time>,
     pub is_datagram: bool,
     pub brief: Option<Brief>,
 }
@@ -87,6 +91,7 @@ impl Confirmations {
             open_head: SegmentId(0),
             notices_at: Time(0),
             answers: Answers::default(),
+            pauses: Pauses::default(),
         }
     }
 
@@ -198,6 +203,9 @@ impl Confirmations {
         it.answered = it.answered.max(testimony.ticket.min(now));
         it.answers_datagrams |= testimony.is_datagram;
         it.is_late &= it.answered <= self.confirmed && it.answered < it.asked;
+        if let Some(reading) = testimony.reading {
+            (self.pauses).note(&mut it.clock, (testimony.ticket, reading), now);
+        }
         if let Some(brief) = testimony.brief {
             it.told = it.told.max(brief.open_head);
             if it.told >= self.open_head {
@@ -319,6 +327,7 @@ impl Witness {
             asked: Time(0),
             asked_by_connection: Time(0),
             answered: Time(0),
+            clock: None,
             answers_datagrams: false,
             is_late: false,
             is_backup: false,

@@ -33,6 +33,7 @@ mod keepers;
 mod lateness;
 mod lease;
 
+mod pauses;
 mod placement;
 mod racks;
 mod segments;
@@ -58,6 +59,7 @@ use scatterback_protocol::message::{CopyOutcome, Purpose, ToMaster};
 use scatterback_protocol::segment::DurableMark;
 use scatterback_protocol::{Addr, LogId, NodeId, Retry, Time, Timing};
 use spreading::Spreading;
+use std::time::Duration;
 
 pub struct Replication {
     log: LogId,
@@ -126,6 +128,10 @@ impl Replication {
 
     pub fn next_ticket(&self, now: Time) -> Time {
         self.chain.next_ticket(now)
+    }
+
+    pub fn take_hidden_pauses(&mut self) -> Duration {
+        self.chain.take_hidden_pauses()
     }
 
     pub fn ask_confirmation(&mut self, ticket: Time) {
@@ -274,7 +280,7 @@ impl Replication {
                 is_unsynced,
                 takes_removals,
                 heard,
-                ..
+                clock,
             } if log == mine => {
                 let answer = head::Answer {
                     ticket,
@@ -286,16 +292,22 @@ impl Replication {
                     heard,
                     is_unsynced,
                 };
-                self.chain
-                    .acked(from, segment, answer, &mut self.placement, turn);
+                self.chain.acked(
+                    from,
+                    segment,
+                    (answer, clock.map(Time)),
+                    &mut self.placement,
+                    turn,
+                );
             }
             ToMaster::Confirmed { question, .. } if question.log == mine && question.is_trial => {
                 self.chain.passed_trial(question, turn.now)
             }
-            ToMaster::Confirmed { question, .. } if question.log == mine => {
+            ToMaster::Confirmed { question, clock } if question.log == mine => {
                 let testimony = Testimony {
                     incarnation: question.incarnation,
                     ticket: Time(question.ticket),
+                    reading: Some(Time(clock)),
                     is_datagram: question.is_datagram,
                     brief: question.brief,
                 };

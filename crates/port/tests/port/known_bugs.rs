@@ -3,7 +3,7 @@
 use crate::holding::restore;
 use crate::late::{expiring_stamp, forward, rig};
 use crate::rig::Rig;
-use scatterback_protocol::late::{GRACE, Stamp, Yield};
+use scatterback_protocol::late::{Stamp, Yield};
 
 #[test]
 #[should_panic(expected = "the healthy key has waited for over a second")]
@@ -20,18 +20,6 @@ fn known_bug_a_healthy_key_waits_behind_one_that_is_being_recovered() {
         in_time.ends_with("$1 v"),
         "the healthy key has waited for over a second"
     );
-}
-
-/// The write is on its way while the master's machine hides a pause, in which its client gives up.
-#[test]
-#[should_panic(expected = "the older value has come back")]
-fn known_bug_a_masters_hidden_pause_lets_a_write_on_its_way_replace_a_direct_one() {
-    let mut rig = rig();
-    let stamp = expiring_stamp(&mut rig);
-    let until = stamp.sent + GRACE;
-    assert_eq!(rig.ask("SET k new"), "+OK");
-    forward(&mut rig, 1, Stamp { until, ..stamp }, "SET k old");
-    assert_eq!(rig.ask("GET k"), "$3 new", "the older value has come back");
 }
 
 /// The proxy has seen the close come at once, so it does not have the write dropped for what is merely possible.

@@ -1,11 +1,14 @@
 //! The order of one client's writes, when it gives up or is refused (rule: no-late-writes)
 //! (rule: refusals-are-not-overtaken).
 
-use crate::stage::{SECOND, Stage, Subject, play, play_with};
-use scatterback_protocol::late::{Stamp, Yield};
+use crate::hidden_pauses::settled_subject;
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
+use scatterback_protocol::late::{GRACE, Stamp, Yield};
+use scatterback_protocol::message::{Message, ToBackup};
 use scatterback_protocol::{Slot, Time};
 use scatterback_sim::clients::Reply;
 use scatterback_sim::world::Id;
+use scatterback_sim::world::network::Fate;
 use scatterback_sim::world::process::Step;
 use scatterback_sim::{Promise, Setup, World};
 use std::time::Duration;
@@ -66,33 +69,109 @@ fn forward(world: &mut World, subject: Subject, key: &str, stamps: &[Time]) {
         .observer
         .owner(world.workload.keys[subject.key].slot)
         .unwrap();
-    let listener = world.listen(owner, "TIME");
-    let Some(Reply::Array(time)) = await_replies(world, listener, 1) else {
-        panic!("the owner does not tell the time");
-    };
-    let Reply::Bulk(seconds) = &time[0] else {
-        panic!("that is no time");
-    };
+    let link = ProxyLink::open(world, owner);
     for (replies, yields) in [(2, None), (3, Some(Yield::ToPossible))] {
         let stamp = Stamp {
             until: stamps[owner],
             sent: stamps[owner],
-            writer: u64::MAX,
             yields,
             ..Stamp::default()
         };
-        let (key, mut sent_ms) = (key.as_bytes(), [seconds, &b"000"[..]].concat());
-        stamp.encode(|bytes| sent_ms.extend(bytes));
-        world.say_words(
-            listener,
-            &[b"ONCE", key, b"1", b"0", &sent_ms, b"SET", key, b"old"],
-        );
-        let reply = await_replies(world, listener, replies).unwrap();
+        link.set_old(world, key, stamp);
+        let reply = await_replies(world, link.listener, replies).unwrap();
         assert!(
             reply.is_error("LATE") || reply == Reply::Status("OK".into()),
             "{reply:?}"
         );
     }
+}
+
+/// A connection that has had one reply, and stamps its writes.
+struct ProxyLink {
+    listener: usize,
+    sent_ms: Vec<u8>,
+}
+
+impl ProxyLink {
+    fn open(world: &mut World, node: Id) -> ProxyLink {
+        let listener = world.listen(node, "TIME");
+        let Some(Reply::Array(time)) = await_replies(world, listener, 1) else {
+            panic!("the owner does not tell the time");
+        };
+        let Reply::Bulk(seconds) = &time[0] else {
+            panic!("that is no time");
+        };
+        let sent_ms = [seconds, &b"000"[..]].concat();
+        ProxyLink { listener, sent_ms }
+    }
+
+    fn set_old(&self, world: &mut World, key: &str, stamp: Stamp) {
+        let (key, mut sent_ms, writer) = (key.as_bytes(), self.sent_ms.clone(), u64::MAX);
+        Stamp { writer, ..stamp }.encode(|bytes| sent_ms.extend(bytes));
+        world.say_words(
+            self.listener,
+            &[b"ONCE", key, b"1", b"0", &sent_ms, b"SET", key, b"old"],
+        );
+    }
+}
+
+/// A write leaves its proxy as the master's pause begins. Its client gives up, and writes again directly. The
+/// master comes to that write first, and so much later to the older one.
+fn master_hides_a_pause(world: &mut World, lag: Duration, are_all_paused: bool) {
+    let subject @ Subject { master, .. } = settled_subject(world);
+    let (key, link) = (key_beside(world, subject), ProxyLink::open(world, master));
+    let direct = world.listen(master, "CLIENT CLOCK");
+    let Some(Reply::Integer(reading)) = await_replies(world, direct, 1) else {
+        panic!("the master does not tell its clock");
+    };
+    let paused = Vec::from_iter(world.nodes().filter(|&it| it == master || are_all_paused));
+    paused.iter().for_each(|&it| world.freeze(it, FOREVER));
+    world.run_for(MS * 100);
+    paused
+        .iter()
+        .for_each(|&it| world.resume_unaware(it, MS * 100));
+    world.say(direct, &format!("SET {key} new"));
+    world.await_sent(|it| {
+        matches!(&it.message, Message::Backup(ToBackup::Append(append)) if it.from == master && !append.records.is_empty())
+    });
+    world.run_for(lag);
+    let (sent, until) = (Time(reading as u64), Time(reading as u64) + GRACE);
+    link.set_old(
+        world,
+        &key,
+        Stamp {
+            until,
+            sent,
+            ..Stamp::default()
+        },
+    );
+    await_replies(world, link.listener, 2).unwrap();
+    assert_eq!(
+        await_replies(world, direct, 2),
+        Some(Reply::Status("OK".into()))
+    );
+    expect_value(world, subject, &key, "new");
+}
+
+pub fn older_write_comes_before_the_backups_show_a_pause(world: &mut World) {
+    let master = settled_subject(world).master;
+    world.obstruct(Fate::Delayed(MS * 3), FOREVER, move |it| it.to == master);
+    master_hides_a_pause(world, Duration::ZERO, false);
+}
+
+#[test]
+fn a_masters_hidden_pause_lets_no_write_on_its_way_replace_a_direct_one() {
+    play_with(
+        without_pulses,
+        older_write_comes_before_the_backups_show_a_pause,
+    );
+    play_with(without_pulses, |it| master_hides_a_pause(it, MS * 5, false));
+}
+
+#[test]
+#[should_panic(expected = "should hold new")]
+fn known_bug_it_does_if_the_masters_backups_hide_the_pause_too() {
+    play_with(without_pulses, |it| master_hides_a_pause(it, MS * 5, true));
 }
 
 fn write_is_overtaken(world: &mut World, meanwhile: impl Fn(&mut World, Subject)) {

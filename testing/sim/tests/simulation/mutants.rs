@@ -310,6 +310,12 @@ fn script(mutant: Mutant) -> Option<Script> {
         RunLateWrites | NeverYield => late::write_is_overtaken_at_its_master,
         IgnoreEarlierOwner => late::write_is_overtaken_before_a_crash,
         ForgetOldWrites => late::write_is_overtaken_long_ago,
+        StampOutlivesPause => {
+            return Some((
+                late::without_pulses,
+                late::older_write_comes_before_the_backups_show_a_pause,
+            ));
+        }
         OvertakeDeparted => {
             return Some((late::without_pulses, late::clients_hang_up_and_write_again));
         }
