@@ -80,6 +80,8 @@ fn rare_messages() -> Vec<Message> {
         ToNode::Functions(FunctionsMessage::Revision(2)).into(),
         ToBackup::CheckPrefix { log, prefix }.into(),
         ToNode::MoveProposed.into(),
+        ToNode::AcceptTime(9).into(),
+        ToCoordinator::Admin(AdminRequest::AcceptTime(9)).into(),
         Message::Detour(Detour::To(member.addr, seal())),
         Message::Detour(Detour::From(member.addr, seal())),
         ToBackup::KeepDirectory(Box::new(scatterback_protocol::copies::KeepDirectory {
