@@ -106,6 +106,11 @@ impl Shared {
 
     /// To be called before requests are run, with the map if this node may serve by one.
     #[inline]
+    /// This node's clock has stood still for so long.
+    pub fn note_hidden_pauses(&mut self, length: Duration) {
+        self.written.note_pause(length);
+    }
+
     pub fn follow_map(&mut self, map: Option<&ClusterMap>) {
         self.feature_level = map.map(|it| it.feature_level).or(self.feature_level);
         let revision = map.map(|it| it.functions.revision);

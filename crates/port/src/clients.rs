@@ -125,7 +125,7 @@ impl Clients {
         (self.now, self.has_news) = (clock.now, false);
         self.shared.census.started_at.get_or_insert(clock.now);
         self.shared.follow_map(host.map());
-        self.shared.written.note_pause(host.take_hidden_pauses());
+        self.shared.note_hidden_pauses(host.take_hidden_pauses());
         (self.shared.walks).follow(host, self.shared.census.connections_ever, clock.now);
         ended::forget(&mut self.shared, &self.connections, SERVE_WORK);
         self.release_saved(host);
