@@ -5,7 +5,8 @@
 //! which it was given out. But each master's scan begins at cursor 0, so nothing that a client sends
 //! tells when it visited the others. One rule covers that: **a node that has lost slots tells each
 //! client to begin again, unless a coordinator has said that the new owners knew before any walk.**
-//! A node that begins a new log has lost the slots of its last one.
+//! A node that begins a new log has lost the slots of its last one. A walk that has been elsewhere
+//! since it was here may come after any pause, so no loss is forgotten until a walk has come.
 
 use crate::host::Host;
 use crate::outcome::{Outcome, error};
@@ -84,7 +85,7 @@ impl Walks {
         if unwalked_until.unwrap_or(0) < loss.version {
             loss.counts_until = self.walked_until;
             loss.asked_at.take_if(|_| now < self.walked_until);
-        } else if now >= loss.counts_until {
+        } else if now >= loss.counts_until && !loss.awaits_walk(self.last_step, host.timing()) {
             self.loss = None;
         }
     }
@@ -149,7 +150,10 @@ impl Walks {
     /// Notes that a walk wants to begin, which the node reports. Returns whether it should wait for
     /// the ping that answers that, and may spare it the error.
     pub fn must_wait(&mut self, now: Time, timing: Timing) -> bool {
-        self.last_step = Some(now);
+        let last_step = self.last_step.replace(now);
+        if let Some(loss) = (self.loss.as_mut()).filter(|it| it.awaits_walk(last_step, timing)) {
+            loss.counts_until = loss.counts_until.max(now + timing.walk_pause());
+        }
         let undecided = self.loss.as_mut().filter(|it| now >= it.counts_until);
         undecided.is_some_and(|it| now < *it.asked_at.get_or_insert(now) + timing.heartbeat() / 2)
     }
@@ -197,6 +201,15 @@ impl Walks {
         let position = (cursor / PLACES).checked_sub(self.cursors.first)?;
         let slot = *self.cursors.slots.get(position as usize)?;
         Some((u64::from(slot) << 32) + cursor % PLACES * u64::from(PLACE_STEP))
+    }
+}
+
+impl Loss {
+    /// Whether a walk that may have seen an older map was at another node after the last step here.
+    fn awaits_walk(&self, last_step: Option<Time>, timing: Timing) -> bool {
+        // A step is in its node's reports for one pause, and the last ping about it stands for another.
+        let echo = timing.walk_pause() * 2 + timing.heartbeat() * 4;
+        self.counts_until > last_step.map_or(Time(0), |it| it + echo)
     }
 }
 

@@ -198,6 +198,12 @@ listed_enum! {
         RepairForgetsHead,
         /// The coordinator reaches a node only by their own link.
         NoDetours,
+        /// A lender stops while its last chunk is still on its way.
+        SentSlotsHaveArrived,
+        /// A node that is stopping gives up while another keeps all new owners busy.
+        LeaverAwaitsNoTurn,
+        /// It waits for copies of the slots that it has only lent.
+        LentSlotsAreAwaited,
         /// A new owner waits for ever for backups that it cannot hear.
         HeirTestsNoLink,
         /// Slots return to a woken master from an heir whose first head has yet to count.
@@ -392,6 +398,8 @@ listed_enum! {
         KeepTornCollections,
         /// Part of a log is given up before all of its new owners have heard of that.
         GiveUpUnannounced,
+        /// A guessed end has only the segments that its digest names (rule: guesses-keep-what-is-intact).
+        GuessSalvagesNothing,
         /// Keys are served after an accepted loss whatever became of their partners
         /// (rule: no-torn-transactions).
         ServeTornTransactions,
@@ -433,6 +441,8 @@ listed_enum! {
         FunctionsAnsweredEarly,
         /// The coordinator takes a second proposal for one revision (rule: functions-reach-all).
         FunctionsOverwritten,
+        /// A change to the functions counts as made when nothing is left to change (rule: functions-change-once).
+        FunctionsWithoutReceipts,
         /// A write that is to yield replaces another sender's (rule: no-late-writes).
         NeverYield,
         /// A stamp is believed before the jurors can have shown a hidden pause (rule: no-late-writes).

@@ -35,6 +35,7 @@ pub fn check(state: &State, change: &Change) {
         Change::Map(
             MapChange::Coordinator(_)
             | MapChange::Functions(_)
+            | MapChange::FunctionsKept(_)
             | MapChange::ExpiryWatermark { .. }
             | MapChange::ClockStep(_),
         )
@@ -157,6 +158,7 @@ mod tests {
                 lease: Duration::ZERO,
                 given_up: Vec::new(),
                 is_guess: false,
+                salvaged: Vec::new(),
             }),
             ..record.clone()
         };

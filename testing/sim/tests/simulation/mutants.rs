@@ -4,8 +4,8 @@ use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play, without_spares};
 use crate::{
     clocks, commits, cuts, ends, events, exits, functions, handovers, hidden_pauses, jobs, juries,
-    late, limits, losses, messages, old_stores, on_demand, pulses, racks, room, second_ends,
-    stranded, torn, trades, woken,
+    late, limits, losses, messages, old_stores, on_demand, pulses, racks, room, salvage,
+    second_ends, stranded, torn, trades, woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -35,6 +35,7 @@ fn script(mutant: Mutant) -> Option<Script> {
                 hidden_pauses::backups_restart_during_a_hidden_pause,
             ));
         }
+        GuessSalvagesNothing => return Some((salvage::setup, salvage::head_is_lost_after_a_move)),
         Duel => return Some((events::watched, events::coordinators_lose_touch)),
         FirstAnswersAreQuick => {
             return Some((
@@ -74,6 +75,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         NoDetours => crate::cut_links::master_crashes_while_three_jurors_lack_the_coordinator,
         ReturnFromNewHeir => woken::heir_dies_before_its_first_head_counts,
         HeirTestsNoLink => crate::cut_links::heir_lacks_its_links_to_the_heads_backups,
+        LeaverAwaitsNoTurn => crate::restarts::second_node_stops_during_slow_moves,
+        LentSlotsAreAwaited => crate::restarts::last_slots_find_no_taker,
+        SentSlotsHaveArrived => crate::restarts::last_chunks_are_slow,
         SpareCountsUntold => juries::spares_hold_the_next_head_and_are_told_nothing,
         SpareCountsWithoutHead => juries::spares_are_told_and_then_all_power_is_lost,
         RuledOutByTwoJurors => juries::master_reaches_only_two_jurors,
@@ -144,6 +148,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         IgnoreAuthor => woken::inherited_segments_are_searched_on_demand,
         WriteIgnoresReservation => return Some((jobs::setup, jobs::write_meets_a_job)),
         FunctionsAnsweredEarly => functions::one_node_gets_its_maps_late,
+        FunctionsWithoutReceipts => functions::a_change_in_doubt_is_taken_back,
         FunctionsOverwritten => functions::all_nodes_load_at_once,
         ExpireLent => return Some((jobs::setup, trades::list_expires_under_a_trade)),
         JobIgnoresWatermark => {
