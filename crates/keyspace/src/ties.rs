@@ -37,6 +37,15 @@ const ERAS_MAX: u64 = 512;
 /// The value of the tombstone of a torn collection, which no client has asked to delete.
 pub(crate) const REMOVED_AS_TORN: &[u8] = b"torn";
 
+/// Whether the keys that a request writes must survive a loss together.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Togetherness<'a> {
+    Needed,
+    /// Its commands only travel together, and none has written two keys. The current one has
+    /// written this.
+    Unneeded(Option<&'a [u8]>),
+}
+
 /// A key that a request has read, or has copied a value to, and the ties of that value.
 #[derive(Clone, Copy)]
 pub(crate) struct Inherited<'v> {
@@ -64,7 +73,10 @@ pub(crate) fn pass<'v>(inherited: &mut ArenaVec<Inherited<'v>>, from: &[u8], to:
     }
     for at in 0..inherited.len() {
         let it = inherited[at];
-        inherited.extend((it.by == from).then_some(Inherited { by: to, ..it }));
+        let is_passed = |old: &Inherited| (old.by, old.from) == (to, it.from);
+        if it.by == from && !inherited.iter().any(is_passed) {
+            inherited.push(Inherited { by: to, ..it });
+        }
     }
 }
 

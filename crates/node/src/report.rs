@@ -56,6 +56,7 @@ pub struct Sources<'a> {
     pub expiry: &'a ExpiryClock,
     pub loss: Loss,
     pub is_walked: bool,
+    pub is_captured: bool,
     pub is_out_of_memory: bool,
 }
 
@@ -96,6 +97,7 @@ impl Sources<'_> {
             has_short_segments: self.loss > Loss(0) && is_short,
             is_copied: own.takes_writes && !is_short,
             is_walked: self.is_walked,
+            is_captured: self.is_captured,
             is_out_of_memory: self.is_out_of_memory,
             ..own
         }

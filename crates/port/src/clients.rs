@@ -128,6 +128,7 @@ impl Clients {
         self.shared.note_hidden_pauses(host.take_hidden_pauses());
         (self.shared.walks).follow(host, self.shared.census.connections_ever, clock.now);
         ended::forget(&mut self.shared, &self.connections, SERVE_WORK);
+        self.shared.snapshots.hold.poll(clock.now, host.log());
         self.release_saved(host);
         self.end_moved_shards(host);
         if self.connections.overdue_at() <= clock.now {
@@ -173,6 +174,7 @@ impl Clients {
         wake = wake.min(self.take_turns(clock, host));
         wake = wake.min(self.wake_behind_departed(clock.now));
         wake = wake.min(self.map_waiters.wake_at());
+        wake = wake.min(self.shared.snapshots.hold.due());
         wake = wake.min(self.shared.waiters.next_due());
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
         self.deliver_messages();
@@ -218,6 +220,7 @@ impl Clients {
     /// Takes in what another master says about a request across slots.
     pub fn hear_of_trades(&mut self, messages: Vec<TradeMessage>, now: Time) {
         self.has_news = true;
+        self.shared.snapshots.has_met_trades = true;
         self.shared.trades.hear(messages, now);
     }
 
@@ -239,6 +242,11 @@ impl Clients {
     /// When a client last ran a step of `SCAN`, `KEYS` or `FLUSHALL` on whatever slots are here.
     pub fn last_walked(&self) -> Option<Time> {
         self.shared.walks.last_step
+    }
+
+    /// Whether a snapshot is reading this node.
+    pub fn is_captured(&self, now: Time) -> bool {
+        self.shared.snapshots.are_running(now)
     }
 
     /// What the active coordinator's ping says of such commands. If some node has lately run one, that

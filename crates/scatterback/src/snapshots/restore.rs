@@ -1,9 +1,11 @@
 //! `scatterback restore`. It reads its files twice: first to check all of them, and then to load.
 
 use super::lanes::Lanes;
-use super::limits::{Limits, check_room};
+use super::limits::{Limits, add_replaced, check_room, has_level_7};
 use super::loader::{Loaded, Loader, has_room_for_key, largest_element, stored_bytes};
-use super::manifest::{Source, format_checksum};
+use super::manifest::{Source, check_cuts, format_checksum};
+use super::patient::{Patient, is_full};
+use super::stretches::{Batch, Stretched};
 use super::{ClusterFlags, functions, progress_bar, quoted};
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
@@ -16,13 +18,15 @@ use scatterback_commands::{glob, has_too_many_fields};
 use scatterback_format::entry::KEY_BYTES_MAX;
 use scatterback_proxy::UnfinishedMoves;
 use scatterback_rdb::Value;
-use scatterback_rdb::file::{FileReader, KeyRecord, Record};
+use scatterback_rdb::compressed::{decompress, is_compressed};
+use scatterback_rdb::file::{KeyRecord, Record};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs::File;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
+const NEED_LEVEL_7: &str = "need feature level 7: run `scatterback raise-feature-level`";
 const MISFITS_SHOWN_MAX: u64 = 50;
 /// That of a cluster with the default size of segments.
 const USUAL_VALUE_BYTES_MAX: usize = 1 << 20;
@@ -43,6 +47,9 @@ pub struct Flags {
     /// Load the rest even if the cluster cannot hold some keys
     #[arg(long)]
     skip_unsupported: bool,
+    /// Load parts of a snapshot that were not taken together, although they may hold halves of requests across slots
+    #[arg(long)]
+    allow_mixed_cuts: bool,
     /// Only check the files. Without --cluster, that assumes the default limits
     #[arg(long)]
     dry_run: bool,
@@ -53,6 +60,7 @@ struct Selector<'f> {
     pattern: Option<&'f [u8]>,
     value_bytes_max: usize,
     string_bytes_max: usize,
+    has_level_7: bool,
 }
 
 enum Choice<'v> {
@@ -73,6 +81,8 @@ struct Counts {
     failed: u64,
     /// The memory that the wanted keys need.
     slot_bytes: BTreeMap<Slot, u64>,
+    /// That of each slot's largest key, and its name.
+    largest: BTreeMap<Slot, (u64, Vec<u8>)>,
     /// Every file of a Redis Cluster has the same ones.
     libraries: BTreeSet<Vec<u8>>,
     library_bytes: usize,
@@ -98,17 +108,29 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
             scatterback_keyspace::string::bytes_max(USUAL_VALUE_BYTES_MAX, true),
             |it| it.string_bytes_max,
         ),
+        has_level_7: (cluster.as_ref())
+            .is_none_or(|(runtime, client)| runtime.block_on(has_level_7(client))),
     };
     let bytes = files.iter().map(|(_, file)| file.len() as u64).sum();
     let template = "{msg} {wide_bar} {bytes}/{total_bytes}, {eta} left";
     let (mut counts, mut moves) = (Counts::default(), UnfinishedMoves::default());
 
     let progress = progress_bar(bytes, template)?.with_message("checking");
+    let (mut cuts, mut checked) = (Vec::new(), Vec::new());
     for (source, file) in &files {
-        check(source, file, &selector, &mut moves, &mut counts, &progress)
+        let file = check(source, file, &selector, &mut moves, &mut counts, &progress)
             .with_context(|| format!("{UNCHANGED}: {}", source.path.display()))?;
+        cuts.push((source, file.reader.cut.clone()));
+        checked.push(file);
     }
     progress.finish_and_clear();
+    if !flags.allow_mixed_cuts {
+        check_cuts(cuts.into_iter()).context(UNCHANGED)?;
+    }
+    let manifests = files.iter().filter_map(|it| it.0.manifest.as_ref());
+    if let withheld @ 1.. = manifests.map(|it| it.withheld_keys).sum::<u64>() {
+        println!("The snapshot lacks {withheld} keys, which were withheld after an accepted loss.");
+    }
     let Counts {
         wanted, misfits, ..
     } = counts;
@@ -117,11 +139,23 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         "{UNCHANGED}: the cluster cannot hold {misfits} of the records. \
         With --skip-unsupported, the others are loaded"
     );
+    if let Some((runtime, client)) = cluster.as_ref().filter(|_| flags.replace) {
+        runtime.block_on(add_replaced(
+            client,
+            &limits,
+            &counts.largest,
+            &mut counts.slot_bytes,
+        ))?;
+    }
+    // A node that does not answer may have the room that is lacking.
+    let has_heard_all = cluster
+        .as_ref()
+        .is_some_and(|(_, client)| limits.len() >= client.nodes().len());
+    let room = has_heard_all
+        .then(|| check_room(&limits, &counts.slot_bytes))
+        .transpose();
     if flags.dry_run {
-        // A node that does not answer may have the room that is lacking.
-        if cluster.is_some_and(|(_, client)| limits.len() == client.nodes().len()) {
-            check_room(&limits, &counts.slot_bytes)?;
-        }
+        room?.flatten().inspect(|caveat| println!("{caveat}"));
         println!("The files are sound, and have {wanted} keys to load.");
         return Ok(());
     }
@@ -130,7 +164,11 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let progress = progress_bar(bytes, template)?.with_message("loading");
     let now_ms = runtime.block_on(cluster_time_ms(&client))?;
     client.set_time(now_ms);
-    let loader = Loader::new(client.clone(), flags.replace, now_ms);
+    let loader = Loader::new(
+        Patient::new(client.clone(), room.is_ok()),
+        flags.replace,
+        now_ms,
+    );
     let load_all = async {
         for code in std::mem::take(&mut counts.libraries) {
             match functions::load(&client, &code, flags.replace).await? {
@@ -140,8 +178,17 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
                 Loaded::Existing | Loaded::Expired => counts.libraries_existing += 1,
             }
         }
-        for (_, file) in &files {
-            load(file, &selector, &mut moves, &loader, &mut counts, &progress).await?;
+        let mut left = &mut checked[..];
+        while let Some(batch) = Batch::split_off(&mut left) {
+            load(
+                batch,
+                &selector,
+                &mut moves,
+                &loader,
+                &mut counts,
+                &progress,
+            )
+            .await?;
         }
         for list in moves.into_emptied_lists(now_ms) {
             if let Choice::Load(list) = selector.choose(Record::Key(list)) {
@@ -166,14 +213,29 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
 fn open_all(paths: &[PathBuf]) -> anyhow::Result<Vec<(Source, Mmap)>> {
     let mut files = Vec::new();
     for source in Source::all_at(paths)? {
-        // SAFETY: the file must not change while it is mapped. Redis and `snapshot` both write
-        // a new file and rename it, so only an operator's mistake could do that.
-        #[expect(unsafe_code, reason = "a file can be far larger than the memory")]
-        let mapped = open(&source.path).and_then(|file| unsafe { Mmap::map(&file) });
+        let mapped = open(&source.path).and_then(|it| map(&it)).and_then(unpack);
         let mapped = mapped.with_context(|| format!("cannot read {}", source.path.display()))?;
         files.push((source, mapped));
     }
     Ok(files)
+}
+
+fn map(file: &File) -> std::io::Result<Mmap> {
+    // SAFETY: the file must not change while it is mapped. Redis and `snapshot` both write
+    // a new file and rename it, so only an operator's mistake could do that.
+    #[expect(unsafe_code, reason = "a file can be far larger than the memory")]
+    unsafe {
+        Mmap::map(file)
+    }
+}
+
+/// A compressed file is unpacked to a temporary one.
+fn unpack(file: Mmap) -> std::io::Result<Mmap> {
+    if !is_compressed(&file) {
+        return Ok(file);
+    }
+    let mut plain = tempfile::tempfile()?;
+    decompress(&file, &mut plain).and_then(|()| map(&plain))
 }
 
 /// A pipe cannot be read twice, so it is first copied to a temporary file.
@@ -205,14 +267,14 @@ pub async fn cluster_time_ms(client: &Client) -> anyhow::Result<u64> {
     bail!("no node knows the time: see `scatterback status`")
 }
 
-fn check(
+fn check<'v>(
     source: &Source,
-    file: &[u8],
+    file: &'v [u8],
     selector: &Selector,
     moves: &mut UnfinishedMoves,
     counts: &mut Counts,
     progress: &ProgressBar,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Stretched<'v>> {
     if let Some(expected) = source.manifest.as_ref().map(|it| it.bytes) {
         let found = file.len() as u64;
         ensure!(
@@ -220,8 +282,8 @@ fn check(
             "it is cut short or damaged: it has {found} bytes, and its manifest says {expected}"
         );
     }
-    let mut reader = FileReader::new(file)?;
-    match (reader.verify()?.map(format_checksum), &source.manifest) {
+    let mut file = Stretched::new(file)?;
+    match (file.reader.verify()?.map(format_checksum), &source.manifest) {
         (crc64, Some(manifest)) => ensure!(
             crc64.as_ref() == Some(&manifest.crc64),
             "it is damaged, or from another snapshot: its manifest has another checksum"
@@ -230,7 +292,7 @@ fn check(
         (Some(_), None) => {}
     }
     let start = progress.position();
-    while let Some(record) = reader.next_record()? {
+    while let Some(record) = file.next_record()? {
         if let Record::Key(record) = &record {
             moves.note(record);
         }
@@ -238,6 +300,10 @@ fn check(
             Choice::Load(KeyRecord { key, value, .. }) => {
                 let bytes = value.map_or(0, |it| stored_bytes(&key, &it, selector.value_bytes_max));
                 *counts.slot_bytes.entry(Slot::of(&key)).or_default() += bytes;
+                let largest = counts.largest.entry(Slot::of(&key)).or_default();
+                if bytes > largest.0 {
+                    *largest = (bytes, key.into());
+                }
                 counts.wanted += 1;
             }
             Choice::Unwanted => {}
@@ -248,35 +314,33 @@ fn check(
             },
             Choice::Misfit(why) => counts.note_misfit(&why, progress),
         }
-        progress.set_position(start + reader.offset() as u64);
+        progress.set_position(start + file.reader.offset() as u64);
     }
-    Ok(())
+    Ok(file)
 }
 
-/// Returns only when all of this file is saved, so a key that two files have is never raced for.
+/// Returns only when all of the batch is saved, so a key that two files have is never raced for.
 async fn load(
-    file: &[u8],
+    mut batch: Batch<'_, '_>,
     selector: &Selector<'_>,
     moves: &mut UnfinishedMoves,
     loader: &Loader,
     counts: &mut Counts,
     progress: &ProgressBar,
 ) -> anyhow::Result<()> {
-    let (mut reader, mut is_read) = (FileReader::new(file)?, false);
+    let mut is_read = false;
     let (mut lanes, mut in_flight) = (Lanes::new(), FuturesUnordered::new());
     let send = async |slot, (record, bytes)| (loader.load(record).await, slot, bytes);
     loop {
         let slot = if !is_read && lanes.has_room() {
-            let start = reader.offset();
-            let choice = reader.next_record()?.map(|mut record| {
-                if let Record::Key(record) = &mut record {
-                    moves.mend(record);
-                }
-                selector.choose(record)
-            });
-            let bytes = reader.offset() - start;
-            is_read = choice.is_none();
-            let Some(Choice::Load(record)) = choice else {
+            let Some((mut record, bytes)) = batch.next_record()? else {
+                is_read = true;
+                continue;
+            };
+            if let Record::Key(record) = &mut record {
+                moves.mend(record);
+            }
+            let Choice::Load(record) = selector.choose(record) else {
                 progress.inc(bytes as u64);
                 continue;
             };
@@ -284,9 +348,17 @@ async fn load(
             lanes.add(slot, bytes, (record, bytes));
             slot
         } else {
-            let Some((loaded, slot, bytes)) = in_flight.next().await else {
+            let ended: Option<(anyhow::Result<Loaded>, _, usize)> = in_flight.next().await;
+            let Some((loaded, slot, bytes)) = ended else {
                 return Ok(());
             };
+            if loaded
+                .as_ref()
+                .is_err_and(|it| it.downcast_ref().is_some_and(is_full))
+            {
+                // The others must not leave their staging keys in a full cluster either.
+                in_flight.by_ref().count().await;
+            }
             counts.note(loaded?, progress);
             progress.inc(bytes as u64);
             lanes.finish(slot, bytes);
@@ -305,6 +377,9 @@ impl Selector<'_> {
             Record::Empty => return Choice::Unwanted,
             Record::Functions(_) | Record::ModuleData if self.pattern.is_some() => {
                 return Choice::Unwanted;
+            }
+            Record::Functions(_) if !self.has_level_7 => {
+                return Choice::Misfit(format!("a library: functions {NEED_LEVEL_7}"));
             }
             Record::Functions(code) => return Choice::Library(code.to_vec()),
             Record::ModuleData => return Choice::Misfit("the data of a module".into()),
@@ -337,9 +412,20 @@ impl Selector<'_> {
             Ok(_) if record.value.as_ref().is_ok_and(has_too_many_fields) => {
                 "it has an entry with too many fields".into()
             }
+            Ok(_) if !self.has_level_7 && record.value.as_ref().is_ok_and(needs_level_7) => {
+                format!("consumer groups and fields that expire {NEED_LEVEL_7}")
+            }
             Ok(_) => return Choice::Load(record),
         };
         Choice::Misfit(format!("{}: {why}", quoted(&record.key)))
+    }
+}
+
+fn needs_level_7(value: &Value) -> bool {
+    match value {
+        Value::ExpiringHash(fields) => fields.iter().any(|it| it.2.is_some()),
+        Value::Stream(stream) => !stream.groups.is_empty(),
+        _ => false,
     }
 }
 
