@@ -196,6 +196,7 @@ mod tests {
     fn the_free_memory_of_a_node_that_is_leaving_is_no_room_for_a_failure() {
         let limit_with = |nodes, duty| {
             let (mut store, mut driver) = (testing::store(nodes), testing::Driver::new());
+            driver.config.absorb = 2;
             store.propose_member(Member {
                 duty,
                 ..testing::member(nodes)
