@@ -28,8 +28,6 @@ use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, SlotRange, Time};
 use std::time::Duration;
 
-pub(crate) const RESERVED_NAME: Stop =
-    refused("ERR a request across slots takes no key that begins with the bytes ff fe fd");
 const TIME_UNKNOWN: &str =
     "this node does not know the time yet, since too few machines' clocks agree";
 

@@ -17,6 +17,8 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Clone)]
 pub struct Borrowed {
     pub(crate) home: Slot,
+    /// Begins the view's hidden keys, since any hash tag could be a client's there.
+    pub(crate) mark: [u8; 3],
     pub(crate) value_bytes_max: usize,
     pub(crate) losses: Losses,
     entries: BTreeMap<Vec<u8>, WriteList>,
@@ -26,16 +28,25 @@ pub struct Borrowed {
 }
 
 impl Borrowed {
-    /// Nothing is borrowed yet.
-    pub fn new(home: Slot, log: &Log) -> Borrowed {
+    /// Nothing is borrowed yet. The number chooses [which keys are hidden](Self::is_hidden).
+    pub fn new(home: Slot, number: u64, log: &Log) -> Borrowed {
+        let [first, second, third, ..] = (number ^ 0xfd_fe_ff).to_le_bytes();
         Borrowed {
             home,
+            // No text in UTF-8 begins so.
+            mark: [0xf8 | first, second, third],
             value_bytes_max: log.value_bytes_max(),
             losses: log.losses().clone(),
             entries: BTreeMap::new(),
             collections: Vec::new(),
             aliases: BTreeMap::new(),
         }
+    }
+
+    /// Whether the view takes this key for one of its own. If a client's is such, the trade must begin again with
+    /// another number.
+    pub fn is_hidden(&self, key: &[u8]) -> bool {
+        key.starts_with(&self.mark)
     }
 
     /// Whether it has a copy for this key of a client.
@@ -53,7 +64,9 @@ impl Borrowed {
             Some(*alias)
         };
         let key = match entry.key.strip_prefix(&hidden_tag(slot)).and_then(split) {
-            Some((purpose, id, rest)) => join(&MARK, purpose, alias_of(id).unwrap_or(id), rest),
+            Some((purpose, id, rest)) => {
+                join(&self.mark, purpose, alias_of(id).unwrap_or(id), rest)
+            }
             None => entry.key.to_vec(),
         };
         let mut copy = WriteList::default();
@@ -73,11 +86,11 @@ impl Borrowed {
 
     /// If this is a page's key: those of so many pages with the nearest numbers, as far as they are not borrowed.
     pub fn near(&self, key: &[u8], count: usize) -> Vec<Vec<u8>> {
-        let page = key.strip_prefix(&MARK).and_then(split);
+        let page = key.strip_prefix(&self.mark).and_then(split);
         let keys = page.and_then(|(purpose, alias, mut rest)| {
             let first = Varint::read(&mut rest)?.saturating_sub(count as u64 / 2);
             let numbers = (first..).take(count);
-            Some(numbers.map(move |it| join(&MARK, purpose, alias, &Varint::new(it))))
+            Some(numbers.map(move |it| join(&self.mark, purpose, alias, &Varint::new(it))))
         });
         Vec::from_iter(keys.into_iter().flatten().filter(|it| !self.has(it)))
     }
@@ -92,7 +105,7 @@ impl Borrowed {
         // A collection's first write is that of its anchor, which names its key.
         let mut made = BTreeMap::new();
         for anchor in writes.iter().filter(|it| it.kind == Kind::Anchor) {
-            let (_, alias, _) = split(anchor.key.strip_prefix(&MARK)?)?;
+            let (_, alias, _) = split(anchor.key.strip_prefix(&self.mark)?)?;
             if alias >= self.first_new_alias() {
                 let slot = Slot::of(crate::pages::Pages::anchored_key(anchor.value)?);
                 made.insert(alias, (slot, new_id(slot)?));
@@ -130,7 +143,11 @@ impl Borrowed {
     /// None if the key is yet to be borrowed.
     pub(crate) fn find<'s>(&'s self, key: &'s [u8]) -> Option<Entry<'s>> {
         let is_new = |(_, alias, _)| alias >= self.first_new_alias();
-        let write = match key.strip_prefix(&MARK).and_then(split).is_some_and(is_new) {
+        let write = match key
+            .strip_prefix(&self.mark)
+            .and_then(split)
+            .is_some_and(is_new)
+        {
             true => Write::tombstone(key),
             false => self.entries.get(key)?.iter().next()?,
         };
@@ -154,20 +171,16 @@ impl Borrowed {
     }
 
     fn place(&self, key: &[u8], made: &BTreeMap<u64, (Slot, u64)>) -> (Slot, Vec<u8>) {
-        let hidden = key
-            .strip_prefix(&MARK)
-            .and_then(split)
-            .and_then(|(purpose, alias, rest)| {
-                let (slot, id) = self.collection(alias, made)?;
-                Some((slot, join(&hidden_tag(slot), purpose, id, rest)))
-            });
+        let hidden =
+            key.strip_prefix(&self.mark)
+                .and_then(split)
+                .and_then(|(purpose, alias, rest)| {
+                    let (slot, id) = self.collection(alias, made)?;
+                    Some((slot, join(&hidden_tag(slot), purpose, id, rest)))
+                });
         hidden.unwrap_or_else(|| (Slot::of(key), key.to_vec()))
     }
 }
-
-/// Begins the hidden keys of a trade's view. Any hash tag could be a client's there, so a trade may not
-/// name a key that begins so.
-pub const MARK: [u8; 3] = [0xff, 0xfe, 0xfd];
 
 /// The purpose, the collection and the rest of a hidden key without its tag.
 fn split(key: &[u8]) -> Option<(u8, u64, &[u8])> {

@@ -5,7 +5,7 @@
 
 pub use crate::summary::{Effects, Summary};
 
-use crate::borrowed::{self, Borrowed};
+use crate::borrowed::Borrowed;
 use crate::collection::Hash;
 use crate::loan::{self, Copies, Loan};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN};
@@ -525,9 +525,9 @@ impl<'a, 'log> View<'a, 'log> {
     /// Begins the key of an entry that is ours and not a client's.
     #[inline]
     pub fn hidden_prefix(&self, purpose: u8) -> [u8; 4] {
-        let [open, tag, close] = match self.is_across() {
-            true => borrowed::MARK,
-            false => hidden_tag(self.slot),
+        let [open, tag, close] = match &self.source {
+            Source::Borrowed(it) => it.0.mark,
+            _ => hidden_tag(self.slot),
         };
         [open, tag, close, purpose]
     }

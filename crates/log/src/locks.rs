@@ -2,6 +2,7 @@
 
 use scatterback_protocol::trade::TradeId;
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 /// For each key, the trades that hold it.
@@ -14,12 +15,19 @@ pub struct Locks {
 
 /// Dropping it frees all the keys that were locked with it, however many they are.
 #[derive(Default)]
-pub struct Grip(Arc<()>);
+pub struct Grip(Arc<AtomicBool>);
 
 struct Holder {
     trade: TradeId,
     may_write: bool,
-    grip: Weak<()>,
+    grip: Weak<AtomicBool>,
+}
+
+impl Grip {
+    /// Whether one of its keys has been [in the way](Locks::in_the_way).
+    pub fn is_wanted(&self) -> bool {
+        self.0.load(Relaxed)
+    }
 }
 
 impl Locks {
@@ -27,7 +35,17 @@ impl Locks {
     pub fn in_the_way(&self, key: &[u8], of_write: bool) -> impl Iterator<Item = TradeId> {
         let holders = self.holders_of(key);
         let rivals = holders.filter(move |it| of_write || it.may_write);
-        (rivals.map(|it| it.trade)).filter(|&it| Some(it) != self.running)
+        rivals
+            .filter(|it| Some(it.trade) != self.running)
+            .map(|it| {
+                it.grip.upgrade().inspect(|it| it.store(true, Relaxed));
+                it.trade
+            })
+    }
+
+    /// Whether any trade has this key.
+    pub fn is_lent(&self, key: &[u8]) -> bool {
+        self.holders_of(key).next().is_some()
     }
 
     /// Whether there are any such.

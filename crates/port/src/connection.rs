@@ -288,6 +288,7 @@ impl Connection {
     fn is_in_the_way(&self, shared: &Shared) -> bool {
         shared.departed.is_awaited(self.session.origin.client)
             || (self.session.job.as_ref()).is_some_and(|it| shared.jobs.is_awaited(it))
+            || (self.session.trade.as_ref()).is_some_and(|it| shared.trades.is_awaited(it))
     }
 
     /// The front request has its reply. Keeps that back until what it shows is saved, and removes

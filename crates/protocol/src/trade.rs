@@ -95,6 +95,9 @@ pub enum TradeStep {
     /// An answer of this master waits only for its turn, or for the backups. It needs feature level 8.
     #[n(11)]
     Busy,
+    /// Another request has met one of the trade's locks. It needs feature level 8.
+    #[n(12)]
+    Wanted,
 }
 
 /// Lock these keys, and send their entries.
@@ -137,6 +140,10 @@ pub struct Prepare {
     pub only_removes: bool,
     #[n(6)]
     pub claim: Claim,
+    /// If the trade has only found keys expired: when the last of them did. Once the expiry watermark has passed
+    /// that, it needs no writes. From feature level 8 on, the home may have left them out.
+    #[n(7)]
+    pub only_expiries: Option<u64>,
 }
 
 /// What a participant needs of a request's [stamp](crate::late::Stamp) (rule: no-late-writes).
@@ -161,7 +168,7 @@ impl TradeMessage {
         use TradeStep::*;
         match self.step {
             Borrow(_) | Prepare(_) | Hold(_) | Commit | Abort | Unknown => self.slot,
-            Lent { .. } | Yes(_) | No(_) | Ask | Done | Busy => self.trade.home,
+            Lent { .. } | Yes(_) | No(_) | Ask | Done | Busy | Wanted => self.trade.home,
         }
     }
 

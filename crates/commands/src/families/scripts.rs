@@ -8,12 +8,11 @@ use super::server::help;
 use crate::arguments::{Args, Keyword, integer};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error, refused, wrong_arity};
 use crate::request::Call;
-use crate::request::RESERVED_NAME;
 use crate::script_cache::{Origin, ScriptCache};
 use crate::table::Command;
+use crate::trades::check_name;
 use crate::users::Role;
 use crate::view::STEP_WORK;
-use scatterback_keyspace::borrowed::MARK;
 use scatterback_lua::{Answer, Invocation, Script, Server};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::trade::{OTHER_SLOT, UNREPEATABLE};
@@ -302,10 +301,10 @@ impl Gateway<'_, '_, '_> {
             ));
         }
         let needed = match self.call.keys.is_across() {
-            true if command.keys_in(args).any(|it| it.starts_with(&MARK)) => {
-                return Err(RESERVED_NAME);
+            true => {
+                (command.keys_in(args)).try_for_each(|it| check_name(&self.call.keys, it))?;
+                self.call.slot
             }
-            true => self.call.slot,
             false if command.strays(args) => return Err(self.other_slot()),
             false => command.slot(args).map_err(|_| self.other_slot())?,
         };

@@ -5,11 +5,10 @@ use crate::arguments::{Args, Keyword, integer};
 use crate::glob;
 use crate::outcome::{Outcome, SYNTAX, Stop, WRONG_TYPE, error, error_from};
 use crate::request::Call;
-use crate::request::RESERVED_NAME;
 use crate::score::parse_double;
+use crate::trades::check_name;
 use crate::view::View;
 use scatterback_keyspace::Item;
-use scatterback_keyspace::borrowed::MARK;
 use scatterback_keyspace::collection::{Collection, Type};
 use scatterback_keyspace::sorted_set::Score;
 use scatterback_keyspace::string::Text;
@@ -189,9 +188,7 @@ fn look_up<'log>(
     let (prefix, rest) = (&pattern[..star], &pattern[star + 1..]);
     let arrow = rest.windows(3).position(|it| it.starts_with(b"->"));
     let key = keys.join(&[prefix, element, &rest[..arrow.unwrap_or(rest.len())]]);
-    if key.starts_with(&MARK) && keys.is_across() {
-        return Err(RESERVED_NAME);
-    }
+    check_name(keys, key)?;
     let Some(value) = keys.get(key)? else {
         return Ok(None);
     };

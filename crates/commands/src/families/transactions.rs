@@ -90,10 +90,14 @@ pub fn watch(request: &mut Request) -> Outcome {
     Ok(())
 }
 
+/// By the time that it runs, the watches are checked and gone, so a command that does nothing stands in.
+pub(crate) fn queued_unwatch() -> Outcome<&'static Command> {
+    Command::find(&[b"readwrite"])
+}
+
 pub fn unwatch(request: &mut Request) -> Outcome {
     if request.session.transaction.is_some() {
-        // By the time it runs, the watches are checked and gone, so a command that does nothing stands in.
-        return push(request, Command::find(&[b"readwrite"])?, None);
+        return push(request, queued_unwatch()?, None);
     }
     request.session.watched.clear(&mut request.shared.watches);
     request.reply.ok();

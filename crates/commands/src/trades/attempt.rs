@@ -66,6 +66,8 @@ pub struct Attempt {
 pub struct Terms {
     pub needs: Needs,
     pub new_ids: u32,
+    /// For [`Borrowed::new`].
+    pub naming: u64,
     pub named_at_once: usize,
     /// When the first attempt failed.
     pub failing_since: Option<Time>,
@@ -94,6 +96,10 @@ pub struct Progress {
     pub last_run_began: Time,
     /// While its commands are running as a job.
     pub run: Option<Arc<Run>>,
+    /// See [`Prepare::only_expiries`].
+    pub only_expiries: Option<u64>,
+    /// Another request has met one of its locks.
+    pub is_wanted: bool,
     /// With the writes of the home's own record.
     pub result: Option<(Box<Ran>, WriteList)>,
 }
@@ -363,7 +369,7 @@ impl Attempt {
                     claim,
                 })
             }
-            Some((ran, _)) => {
+            Some((ran, own_writes)) => {
                 let mut named = WriteList::default();
                 let is_at_end = party.unsent.len() <= 1;
                 let (mut keys, most) = (party.keys.iter(), self.terms.named_at_once);
@@ -380,6 +386,7 @@ impl Attempt {
                 let is_last = is_at_end && party.keys.bytes() == 0;
                 let writes = party.unsent.pop_front_if(|_| is_last || !is_at_end);
                 let writes = writes.unwrap_or_default();
+                let may_have_expiries = writes.bytes() > 0 || own_writes.bytes() == 0;
                 TradeStep::Prepare(Prepare {
                     round: party.round,
                     loan: party.loan.expect("every party has lent"),
@@ -387,6 +394,10 @@ impl Attempt {
                     is_last,
                     named: named.into_bytes().into(),
                     only_removes: ran.summary.only_removes,
+                    only_expiries: self
+                        .progress
+                        .only_expiries
+                        .filter(|_| is_last && may_have_expiries),
                     claim,
                 })
             }

@@ -3,7 +3,7 @@
 
 use super::attempt::{Attempt, NAMED_AT_ONCE, Progress, Terms};
 use super::order::{Needs, home_of};
-use super::run::{Finding, Ran, Run};
+use super::run::{Finding, NAME_TAKEN, Ran, Run};
 use super::settling::{tell_verdict, verdict_key};
 use super::{
     BACKLOG_MAX, BATCH_BYTES, PATIENCE, PATIENCE_MAX, TIME_FOR_EACH, Trades, WAITED_IN_VAIN,
@@ -11,6 +11,7 @@ use super::{
 };
 use crate::arguments::{Args, Keyword};
 use crate::families::transactions;
+use crate::host::Writes;
 use crate::jobs::{self, Task};
 use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::receipts::{self, RequestId};
@@ -121,6 +122,7 @@ impl Attempt {
         let terms = Terms {
             needs: Needs::default(),
             new_ids: NEW_IDS,
+            naming: 0,
             named_at_once: if may_split { NAMED_AT_ONCE } else { usize::MAX },
             failing_since: None,
             patience: PATIENCE,
@@ -139,7 +141,7 @@ impl Attempt {
             losses: request.host.log().losses().count(),
         };
         let (now, mut progress) = (request.clock.now, Progress::default());
-        progress.borrowed = Some(Borrowed::new(home, request.host.log()).into());
+        progress.borrowed = Some(Borrowed::new(home, terms.naming, request.host.log()).into());
         (request.session.job, request.session.reruns) = Default::default();
         Attempt {
             id,
@@ -217,6 +219,19 @@ impl Attempt {
                         self.terms.new_ids = count;
                         self.begin_again(request)?
                     }
+                    Some(Finding::NameTaken) => {
+                        self.terms.naming = request.seed().wrapping_add(self.id.number);
+                        self.begin_again(request)?
+                    }
+                    // It could write no verdict. Each master sees that the expiry needs none.
+                    Some(Finding::Ran(ran, _))
+                        if id.is_none()
+                            && ran.summary.only_expiries.is_some()
+                            && matches!(request.host.writes(), Writes::Refused(_))
+                            && request.shared.feature_level >= Some(FeatureLevel::RELEASE_0_5) =>
+                    {
+                        self.prepare(&mut request.shared.trades, ran, BTreeMap::new())
+                    }
                     // A read has found a key expired, and must write that.
                     Some(Finding::Ran(_, shares))
                         if !shares.is_empty() && !self.terms.needs.may_write =>
@@ -273,6 +288,7 @@ impl Attempt {
                 self.be_patient(PATIENCE + TIME_FOR_EACH * needs.keys as u32);
                 Ok(Some(finding))
             }
+            Err(Stop::Refused(text)) if text == NAME_TAKEN => Ok(Some(Finding::NameTaken)),
             outcome => {
                 progress.run = Some(run);
                 if let Err(Stop::Held(_, Cause::OwnJob)) = outcome {
@@ -302,6 +318,9 @@ impl Attempt {
         mut shares: BTreeMap<Slot, VecDeque<WriteList>>,
     ) {
         let home = self.id.home;
+        // A participant may leave out all of its writes, but never some.
+        let are_whole = shares.values().all(|it| it.len() == 1);
+        self.progress.only_expiries = ran.summary.only_expiries.filter(|_| are_whole);
         // If the home's writes are too many for one record, it promises them like any participant.
         let few = shares.extract_if(home..=home, |_, it| it.len() == 1).next();
         let mut writes = few.and_then(|mut it| it.1.pop_front()).unwrap_or_default();

@@ -38,6 +38,8 @@ struct Loan {
     assignment: Option<AssignmentId>,
     keys: WriteList,
     grip: Grip,
+    /// What it has lent is saved once this is.
+    shown: Seq,
     /// That of the last message that it has answered.
     round: u32,
     /// The keys of the last round, and when they were lent.
@@ -66,6 +68,11 @@ impl Loans {
     pub fn has_held(&self, trade: TradeId, slot: Slot, id: LoanId, log: &Log) -> bool {
         let loan = self.open.get(&trade).and_then(|it| it.1.get(&slot));
         loan.is_some_and(|it| it.id == id && it.assignment == log.assignment(slot))
+    }
+
+    /// Whether another request has met one of the trade's locks.
+    pub fn are_wanted(&self, trade: TradeId) -> bool {
+        (self.open.get(&trade)).is_some_and(|it| it.1.values().any(|it| it.grip.is_wanted()))
     }
 
     pub fn prolong(&mut self, trade: TradeId, until: Time) {
@@ -233,8 +240,9 @@ pub fn lend(
     rivals.into_iter().for_each(|it| loans.end(it, slot));
     // The trade comes after the unsaved requests that have written these keys, or if it writes, that have read
     // them. So no read may come before those any more.
-    if may_write || visible().any(|it| log.is_unsaved(slot, it.key) || log.is_intent(slot, it.key))
-    {
+    let shows_unsaved =
+        visible().any(|it| log.is_unsaved(slot, it.key) || log.is_intent(slot, it.key));
+    if may_write || shows_unsaved {
         log.note_expiry_seen(0);
     }
     let (until, loans) = loans.open.entry(trade).or_default();
@@ -246,6 +254,9 @@ pub fn lend(
         ..Loan::default()
     });
     (loan.round, loan.unjudged.1) = (round, now);
+    if shows_unsaved {
+        loan.shown = log.last_seq();
+    }
     for entry in visible() {
         if log.locks.add(entry.key, trade, may_write, &loan.grip) {
             loan.keys.push(Write::tombstone(entry.key));
@@ -323,9 +334,20 @@ pub fn prepare(
     if is_late((trade, slot), part.claim, is_named, now, host, shared) {
         return Err(refused(LATE));
     }
-    let (trades, has_writes) = (&mut shared.trades, !part.writes.is_empty());
+    let (trades, mut has_writes) = (&mut shared.trades, !part.writes.is_empty());
     let ends_at = trades.loans.open[&trade].0;
     let loan = trades.loans.get(trade, slot).expect("it was just found");
+    // As for a plain read, the watermark stands in for tombstones that cannot be written.
+    if let Some(at_ms) = part.only_expiries.filter(|_| loan.commit.is_none())
+        && (!has_writes || matches!(host.writes(), Writes::Refused(_)))
+    {
+        if !host.reach_expiry_watermark(at_ms) {
+            return Err(refused(
+                "TRYAGAIN a key has just expired, and writes are refused",
+            ));
+        }
+        has_writes = false;
+    }
     if has_writes && !append(loan, part, (trade, slot), final_above, host)? {
         return Ok(false);
     }
@@ -345,6 +367,8 @@ pub fn prepare(
         // A read that went back past this record would come before a trade that may already count.
         host.log().note_expiry_seen(0);
     }
+    // Other writes may never be saved, if they are refused by now.
+    let is_saved = !has_writes && host.log().is_saved(loan.shown);
     // The home's loan is what lets the trade be decided.
     match slot == trade.home && has_writes {
         true => trades.loans.unlock(trade, slot),
@@ -352,6 +376,7 @@ pub fn prepare(
     }
     match Mutant::VoteBeforeSaved.is_on() {
         true => trades.outbox.push(vote),
+        false if is_saved => trades.send_when_confirmed(vote, host),
         false => trades.send_when_safe(vote, has_writes, host),
     }
     Ok(true)

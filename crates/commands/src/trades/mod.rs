@@ -36,6 +36,7 @@ mod settling;
 
 pub use home::{across, run};
 pub use run::Run;
+pub(crate) use run::check_name;
 
 use crate::host::{Access, Host, Writes};
 use crate::outcome::Stop;
@@ -88,6 +89,10 @@ pub struct Trades {
     next_notice: Time,
     /// In the order of the log.
     gated: Vec<Gated>,
+    /// What these show is saved.
+    unconfirmed: Vec<Gated>,
+    /// The feature level allows `Busy` and `Wanted`.
+    may_notify: bool,
     /// Each is for the owner of its destination, which may be this node.
     pub outbox: Vec<TradeMessage>,
     /// Those whose own requests have met a lock or a promise in these slots.
@@ -132,6 +137,14 @@ impl Trades {
                     let until = at + Duration::from_millis(ms.into());
                     self.loans.prolong(message.trade, until);
                     self.doubts.note_running(message.trade, until);
+                    if self.may_notify && self.loans.are_wanted(message.trade) {
+                        let step = TradeStep::Wanted;
+                        self.outbox.push(TradeMessage { step, ..message });
+                    }
+                }
+                TradeStep::Wanted => {
+                    let attempt = self.attempts.held.entry(message.trade);
+                    attempt.and_modify(|it| it.progress.is_wanted = true);
                 }
                 TradeStep::Busy => {}
                 _ => self.inbox.add(message, at),
@@ -164,6 +177,11 @@ impl Trades {
         self.has_more() || self.has_freed
     }
 
+    /// Whether another request may be waiting for this trade, at any master.
+    pub fn is_awaited(&self, trade: &TradeId) -> bool {
+        (self.attempts.held.get(trade)).is_some_and(|it| it.progress.is_wanted)
+    }
+
     /// Ends the long scripts that are yet to find all their keys, and returns whether there were any.
     pub(crate) fn kill_scripts(&mut self) -> bool {
         let before = self.woken.len();
@@ -185,11 +203,11 @@ impl Trades {
         let staging = parked.filter(|it| is_staging(&it.message, host));
         let heard = queued.chain(staging).map(|it| (&it.message, it.at));
         let is_vote = |it: &&Gated| matches!(it.message.step, TradeStep::Yes(_));
-        let votes = (self
-            .gated
-            .chunk_by(|a, b| a.message.trade == b.message.trade))
-        .filter_map(|it| it.iter().find(is_vote))
-        .filter(|it| now < it.since + BACKLOG_MAX && is_saving(it.message.slot));
+        let votes = [&self.gated, &self.unconfirmed]
+            .into_iter()
+            .flat_map(|it| it.chunk_by(|a, b| a.message.trade == b.message.trade))
+            .filter_map(|it| it.iter().find(is_vote))
+            .filter(|it| now < it.since + BACKLOG_MAX && is_saving(it.message.slot));
         let all = heard.chain(votes.map(|it| (&it.message, it.since)));
         let slow = all.filter(|it| it.1 + POLL <= now);
         for (trade, slot) in BTreeMap::from_iter(slow.map(|it| (it.0.trade, it.0.slot))) {
@@ -214,6 +232,15 @@ impl Trades {
     }
 
     fn send_when_safe(&mut self, message: TradeMessage, has_written: bool, host: &mut dyn Host) {
+        self.gated.push(self.gate(message, has_written, host));
+    }
+
+    /// The same for a message that shows nothing unsaved.
+    fn send_when_confirmed(&mut self, message: TradeMessage, host: &mut dyn Host) {
+        self.unconfirmed.push(self.gate(message, false, host));
+    }
+
+    fn gate(&self, message: TradeMessage, has_written: bool, host: &mut dyn Host) -> Gated {
         let ticket = if has_written {
             Time(0)
         } else {
@@ -223,13 +250,13 @@ impl Trades {
             host.ask_confirmation(ticket);
         }
         let (log, shown) = (own_log(host), host.log().last_seq());
-        self.gated.push(Gated {
+        Gated {
             message,
             since: self.polled_at,
             log,
             shown,
             ticket,
-        });
+        }
     }
 }
 
@@ -242,6 +269,7 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
         && !trades.has_more()
         && !trades.has_freed
         && trades.gated.is_empty()
+        && trades.unconfirmed.is_empty()
         && trades.attempts.held.is_empty()
         && trades.loans.is_empty()
         && trades.doubts.is_empty();
@@ -266,7 +294,8 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
         shared.jobs.note_unlocked(host.log());
     }
     trades.loans.forget_ended(host.log());
-    if trades.next_notice <= now && shared.feature_level >= Some(FeatureLevel::RELEASE_0_5) {
+    trades.may_notify = shared.feature_level >= Some(FeatureLevel::RELEASE_0_5);
+    if trades.next_notice <= now && trades.may_notify {
         trades.say_busy(now, host);
     }
     let new_map = host.map().filter(|_| is_map_new);
@@ -287,12 +316,10 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
         }
         is_confirmed
     };
-    (trades.outbox).extend(
-        trades
-            .gated
-            .extract_if(..saved, is_safe)
-            .map(|it| it.message),
-    );
+    trades.unconfirmed.retain(|it| it.log == own);
+    trades.unconfirmed.extend(trades.gated.drain(..saved));
+    let safe = trades.unconfirmed.extract_if(.., is_safe);
+    trades.outbox.extend(safe.map(|it| it.message));
     let has_more = !std::mem::take(&mut trades.yielded).is_empty() || has_more_parked;
     if has_more || trades.has_more() {
         now

@@ -3,6 +3,7 @@
 //! All that follows the slot may also come as `PACKED strings`, one argument in which each word is encoded.
 
 use crate::arguments::{Args, Keyword, integer};
+use crate::families::transactions::queued_unwatch;
 use crate::outcome::{Outcome, SYNTAX, Stop, refused};
 use crate::request::Call;
 use crate::table::Command;
@@ -81,6 +82,9 @@ impl<'a> Order<'a> {
         }
         all.extend((!is_transaction).then_some(rest));
         let find = |args| match Command::find(args)? {
+            it if is_transaction && it.name().as_str() == "unwatch" => {
+                Ok((queued_unwatch()?, args))
+            }
             it if !it.fits_transaction() => Err(refused("ERR ACROSS takes only commands on keys")),
             it if it.role_needed(args) > role => {
                 Err(refused("NOPERM the user may not run this command"))

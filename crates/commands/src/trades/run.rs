@@ -6,10 +6,10 @@ use crate::arguments::Args;
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused, too_large};
 use crate::pubsub::Publication;
 use crate::receipts;
-use crate::request::{Call, RESERVED_NAME};
+use crate::request::Call;
 use crate::view::{LOOKUP_WORK, Summary, View};
 use crate::written::Named;
-use scatterback_keyspace::borrowed::{Borrowed, MARK};
+use scatterback_keyspace::borrowed::Borrowed;
 use scatterback_log::{KEY_BYTES_MAX, Kind, Write, WriteList};
 use scatterback_protocol::Slot;
 use std::collections::{BTreeMap, VecDeque};
@@ -17,6 +17,8 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 const GUESSES_MAX: usize = 4096;
+/// No client gets this, since the home begins again.
+pub const NAME_TAKEN: &str = "TRYAGAIN a key begins like the hidden keys of this attempt";
 
 /// What a run needs, on either thread, and where it leaves what it has found.
 pub struct Run {
@@ -38,6 +40,8 @@ pub enum Finding {
     Lacks(BTreeMap<Slot, WriteList>, usize),
     /// It needs so many ids for new collections.
     LacksIds(u32),
+    /// See [`check_name`].
+    NameTaken,
     /// With each slot's writes, in parts that fit a message.
     Ran(Box<Ran>, BTreeMap<Slot, VecDeque<WriteList>>),
 }
@@ -50,6 +54,14 @@ pub struct Ran {
     pub summary: Summary,
     pub publications: Vec<Publication>,
     pub named: Named,
+}
+
+/// To be called with each client's key that a command may use.
+pub fn check_name(keys: &View, key: &[u8]) -> Outcome {
+    match keys.is_across() && key.starts_with(&keys.hidden_prefix(0)[..3]) {
+        true => Err(refused(NAME_TAKEN)),
+        false => Ok(()),
+    }
 }
 
 impl Run {
@@ -87,10 +99,8 @@ impl Run {
             }));
             Ok((!wanted.is_empty()).then_some(Finding::Lacks(wanted, work)))
         };
-        if order.keys().any(|it| it.starts_with(&MARK)) {
-            return Err(RESERVED_NAME);
-        } else if let Some(lack) = lacks(&mut order.keys().filter(|it| !self.borrowed.has(it)), 0)?
-        {
+        order.keys().try_for_each(|it| check_name(&call.keys, it))?;
+        if let Some(lack) = lacks(&mut order.keys().filter(|it| !self.borrowed.has(it)), 0)? {
             return Ok(lack);
         }
         let across = View::across(&call.keys, self.borrowed.clone());
@@ -104,7 +114,7 @@ impl Run {
         call.reply.rewind(0);
         // A script may write keys that it has neither named nor read.
         let written = keys.writes().iter().map(|it| it.key);
-        let unread = written.filter(|it| !it.starts_with(&MARK) && !self.borrowed.has(it));
+        let unread = written.filter(|it| !self.borrowed.is_hidden(it) && !self.borrowed.has(it));
         let mut unread = Vec::from_iter(unread).into_iter();
         match outcome {
             Err(Stop::Held(..)) => {

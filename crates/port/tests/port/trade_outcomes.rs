@@ -150,3 +150,18 @@ fn on_full_disks_no_value_is_written_again_if_that_frees_next_to_nothing() {
     assert!(rig.saved.len() < before + 1000);
     assert_eq!(rig.ask("STRLEN a"), "+OK :10000");
 }
+
+#[test]
+fn a_read_across_slots_shows_an_expiry_by_the_watermark_while_writes_are_refused() {
+    let rig = &mut Rig::new();
+    rig.ask("SET a 1 PX 10;SET b 2");
+    rig.send(1, "SET never-saved 1");
+    rig.host.writes = Writes::Refused("too few machines");
+    rig.wait_ms(20);
+    for (client, reply) in [(2, "-TRYAGAIN"), (3, "*3 $-1 $1 2 $-1")] {
+        rig.send(client, &format!("{ACROSS} CALL MGET a b t"));
+        let found = rig.read(client);
+        assert!(found.starts_with(reply), "{found}");
+        rig.host.map.as_mut().unwrap().expiry_watermark_ms = rig.clock.wall_ms;
+    }
+}

@@ -306,3 +306,17 @@ fn script_kill_ends_a_script_that_is_still_finding_its_keys() {
     assert!(rig.read(0).starts_with("-ERR Script killed"));
     assert_eq!(rig.ask("GET a;GET 1"), "$-1 $-1");
 }
+
+#[test]
+fn a_trade_whose_client_has_given_up_ends_once_another_request_waits_for_it() {
+    let rig = &mut rig_with_slow_jobs();
+    let script = "redis.call('INCR', 'a') redis.call('INCR', 'b') while true do end";
+    receive(rig, 0, &format!("{ACROSS} CALL EVAL SCRIPT 2 a b"), script);
+    rig.wait_ms(1000);
+    rig.hang_up(0, 1000, false);
+    rig.clients.end_input(ClientId(0));
+    rig.wait_ms(1000);
+    assert_eq!(rig.clients.stats().jobs, 1);
+    rig.send(1, "INCR b");
+    assert_eq!(reply_within(rig, 1, 500), ":1");
+}

@@ -439,3 +439,32 @@ fn a_long_trade_is_not_run_again_for_slow_saves_or_for_a_map_that_leaves_its_slo
     assert_eq!(rig.read(0), ":1");
     assert_eq!(rig.clients.stats().trade_counts.repeated, 0);
 }
+
+#[test]
+fn a_transaction_across_slots_may_have_unwatch() {
+    let reply = Rig::new().ask("ACROSS 0 EXEC 2 INCR a 1 UNWATCH 2 INCR b");
+    assert_eq!(reply, "*3 :1 +OK :1");
+}
+
+#[test]
+fn a_trade_takes_keys_that_begin_like_its_hidden_ones() {
+    let rig = &mut Rig::new();
+    let items = String::from_iter((0..3000).map(|it| format!(" {it:020}")));
+    for (command, reply) in [
+        (&*format!("RPUSH @p{items}"), ":3000"),
+        ("RENAME @p @a", "+OK"),
+        ("LINDEX @a 1234", "$20 00000000000000001234"),
+        ("MSET a 1 @x 2", "+OK"),
+        ("EVAL return\tredis.call('INCR',ARGV[1]) 0 @x", ":3"),
+        ("RPUSH b x", ":1"),
+        ("SORT b BY none GET @*", "*1 $1 3"),
+        ("DEL a @a @x", ":3"),
+    ] {
+        let word =
+            |it: &str| Vec::from_iter(it.split('@').map(str::as_bytes)).join(&b"\xff\xfe\xfd"[..]);
+        let words = Vec::from_iter(format!("ACROSS 0 CALL {command}").split(' ').map(word));
+        rig.send_bytes(0, &encode(&words));
+        rig.save();
+        assert_eq!(rig.read(0), reply);
+    }
+}

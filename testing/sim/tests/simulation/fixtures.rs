@@ -156,6 +156,7 @@ fn trade_messages() -> impl Iterator<Item = Message> {
             is_last: true,
             named: bytes(),
             only_removes: true,
+            only_expiries: Some(5),
             claim,
         }),
         Yes(2),
@@ -167,6 +168,7 @@ fn trade_messages() -> impl Iterator<Item = Message> {
         Done,
         Unknown,
         Busy,
+        Wanted,
     ];
     steps
         .into_iter()
