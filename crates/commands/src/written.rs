@@ -221,7 +221,7 @@ impl Written {
         self.flushed_until = Time(now.0 + 1);
     }
 
-    fn has_forgotten(&self, time: Time) -> bool {
+    pub(crate) fn has_forgotten(&self, time: Time) -> bool {
         time < self.flushed_until.max(self.keys.known_since)
     }
 

@@ -4,9 +4,10 @@ use super::order::Needs;
 use super::run::{Ran, Run};
 use super::{BATCH_BYTES, FREED_A_TURN, KEY_WORK, MESSAGE_WORK, PATIENCE, PATIENCE_MAX, TURN_WORK};
 use crate::jobs::KILLED;
+use crate::written::Written;
 use scatterback_keyspace::borrowed::Borrowed;
 use scatterback_log::{Write, WriteList};
-use scatterback_protocol::late::Stamp;
+use scatterback_protocol::late::{LATE, Stamp};
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::trade::{
@@ -20,6 +21,8 @@ use std::time::Duration;
 const KEYS_AT_ONCE: usize = 256;
 /// A message that has writes tells for so many keys whether commands have named them.
 pub const NAMED_AT_ONCE: usize = TURN_WORK / KEY_WORK;
+/// A wide attempt locks nothing while the older ones of its home wait for so many slots.
+const AWAITED_MAX: usize = 4096;
 /// A few commands on deep trees need no more runs.
 const FEW_RUNS: u32 = 16;
 /// About what a copy takes beyond its own bytes.
@@ -78,6 +81,8 @@ pub struct Terms {
 #[derive(Default)]
 pub struct Progress {
     pub parties: BTreeMap<Slot, Party>,
+    /// It has asked nobody yet, and waits for older attempts.
+    pub is_queued: bool,
     /// Those that are to be asked in a later turn.
     pub unasked: VecDeque<Slot>,
     pub awaited: BTreeSet<Slot>,
@@ -198,12 +203,24 @@ impl Attempts {
         &mut self,
         now: Time,
         new_map: Option<&ClusterMap>,
+        written: &Written,
         out: &mut Vec<TradeMessage>,
         woken: &mut Vec<ClientId>,
     ) {
         self.spent_copies.free_some();
-        let mut work = 0;
+        let (mut work, mut ahead) = (0, 0);
         self.held.retain(|&trade, it| {
+            if it.progress.is_queued {
+                it.note_alive(now);
+                it.progress.is_queued = ahead >= AWAITED_MAX;
+                // It would turn out to be late only after most of its work.
+                let is_late = it.terms.needs.may_write && written.has_forgotten(it.stamp.until);
+                if is_late && !it.progress.is_queued {
+                    it.progress.failure = Some(Some(LATE.into()));
+                    woken.push(it.client);
+                }
+            }
+            ahead += it.progress.awaited.len() + it.progress.unasked.len();
             it.ask_some(&mut work, now, out);
             let lender = |slot| it.progress.parties[slot].loan.map(|it| it.0);
             let has_moved = |map| {
@@ -270,7 +287,7 @@ impl Progress {
     }
 
     fn has_to_ask(&self) -> bool {
-        !self.unasked.is_empty() && self.failure.is_none()
+        !self.unasked.is_empty() && !self.is_queued && self.failure.is_none()
     }
 
     /// Returns whether that participant is to be asked again. None if the answer is not the one that is awaited.

@@ -28,8 +28,8 @@ use std::time::Duration;
 
 /// An attempt that has been getting on for so long is not held up by a fault.
 const LONG: Duration = Duration::from_secs(1);
-/// An attempt first asks so many of the slots for which the last one has waited in vain.
-const SLOW_MAX: usize = 16;
+/// An attempt asks so many without waiting for others, and first so many of those that the last one waited for in vain.
+const FEW_SLOTS: usize = 16;
 /// A first attempt may make so many collections in each slot.
 const NEW_IDS: u32 = 64;
 /// What each further run counts for against the limit on time, besides its work.
@@ -305,6 +305,7 @@ impl Attempt {
         if wanted.keys().any(|it| slow.contains(it)) {
             wanted.retain(|it, _| slow.contains(it));
         }
+        self.progress.is_queued = self.progress.parties.is_empty() && wanted.len() > FEW_SLOTS;
         for (slot, keys) in wanted {
             self.progress.parties.entry(slot).or_default().wanted = keys;
             self.progress.unasked.push_back(slot);
@@ -420,7 +421,7 @@ impl Attempt {
         request.shared.trades.counts.repeated += 1;
         self.be_patient(2 * self.terms.patience);
         let awaited = self.progress.awaited.iter().copied();
-        let stride = awaited.len() / SLOW_MAX + 1;
+        let stride = awaited.len() / FEW_SLOTS + 1;
         *self = Attempt {
             slow: awaited.step_by(stride).collect(),
             ..Attempt::begin(request, self.id.home, self.id.began_ms, self.terms)

@@ -107,6 +107,11 @@ fn wide_trades_that_queue_behind_each_other_are_not_begun_again() {
         rig.clients.open(ClientId(client));
         receive(rig, client, &format!("{ACROSS} CALL MSET{pairs}"), "");
     }
+    (0..10).for_each(|_| turn(rig, 5));
+    receive(rig, 0, &format!("{ACROSS} CALL MSET a 1 b 1"), "");
+    assert_eq!(reply_within(rig, 0, 1500), "+OK");
+    let overtaken = 65 - rig.clients.stats().trade_counts.finished;
+    assert!(overtaken > 16, "a narrow one has passed only {overtaken}");
     (0..1500).for_each(|_| turn(rig, 5));
     assert_eq!(rig.clients.stats().trade_counts.repeated, 0);
     clients.for_each(|it| assert_eq!(rig.read(it), "+OK"));
