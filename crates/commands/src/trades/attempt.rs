@@ -33,6 +33,8 @@ pub struct Attempts {
     /// All but the one whose request is being run.
     pub held: BTreeMap<TradeId, Box<Attempt>>,
     pub spent_copies: SpentCopies,
+    /// One has joined the queue since the last poll.
+    pub has_newcomer: bool,
 }
 
 /// Copies that are no longer needed. They are too many to be freed in one turn.
@@ -130,7 +132,9 @@ impl Attempts {
 
     /// Whether some work waits only for the next turn.
     pub fn has_more(&self) -> bool {
-        !self.spent_copies.0.is_empty() || self.held.values().any(|it| it.progress.has_to_ask())
+        self.has_newcomer
+            || !self.spent_copies.0.is_empty()
+            || self.held.values().any(|it| it.progress.has_to_ask())
     }
 
     /// Returns their clients.
@@ -208,6 +212,7 @@ impl Attempts {
         woken: &mut Vec<ClientId>,
     ) {
         self.spent_copies.free_some();
+        self.has_newcomer = false;
         let (mut work, mut ahead) = (0, 0);
         self.held.retain(|&trade, it| {
             if it.progress.is_queued {

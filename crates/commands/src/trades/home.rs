@@ -91,6 +91,7 @@ pub fn run<'a>(request: &mut Request<'a>, args: Args<'a>, id: Option<RequestId>)
     let mut work = 0;
     attempt.ask_some(&mut work, now, &mut trades.outbox);
     request.tally.work += work;
+    trades.attempts.has_newcomer |= attempt.progress.is_queued;
     trades.attempts.held.insert(attempt.id, attempt);
     outcome
 }

@@ -299,7 +299,13 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
         trades.say_busy(now, host);
     }
     let new_map = host.map().filter(|_| is_map_new);
-    (trades.attempts).poll(now, new_map, &shared.written, &mut trades.outbox, &mut trades.woken);
+    (trades.attempts).poll(
+        now,
+        new_map,
+        &shared.written,
+        &mut trades.outbox,
+        &mut trades.woken,
+    );
     trades.doubts.poll(now, host, &mut trades.outbox);
     trades.counts.promises = trades.doubts.promises.len();
     let own = own_log(host);

@@ -121,3 +121,29 @@ fn a_long_request_holds_up_no_other_of_a_rust_client() {
         );
     });
 }
+
+#[test]
+#[should_panic(expected = "a write waits for the script of a client that has given up")]
+fn known_bug_a_long_request_goes_on_after_its_client_at_a_proxy_has_given_up() {
+    let (proxy, fixture) = start();
+    let (key, mut script) = (fixture.key_on("node-1").0, proxy.connect());
+    script.send(&format!("EVAL \"{ENDLESS}\" 1 {key}"));
+    let is_reserved = || {
+        let mut probe = redis::pipe();
+        probe.cmd("CLIENT").arg(&["SHARED", "ON"]).set(&key, 0);
+        let outcome = (fixture.connect("node-1")).and_then(|mut it| probe.exec(&mut it));
+        outcome.err().map(|it| it.to_string())
+    };
+    eventually("the script has its key", || {
+        is_reserved().filter(|it| it.contains("alone")).ok_or("no")
+    });
+    std::thread::sleep(Duration::from_millis(500));
+    drop(script);
+    let mut writer = proxy.connect();
+    writer.send(&format!("SET {key} 0"));
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(
+        is_reserved().is_none(),
+        "a write waits for the script of a client that has given up"
+    );
+}
