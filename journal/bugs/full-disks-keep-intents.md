@@ -13,6 +13,8 @@ The sums follow later writes, so a commit that is passed over is tidied once its
 
 To tidy only tombstones would have left out trims. To tidy everything would have spent the last room on values that free nothing, such as those of a `DEL` that was aborted.
 
-**The cost.** Tidying can now use the room that is kept for removals. A `DEL` across slots still writes the old values once before it frees them, so on full disks one of very many bytes can be refused where several smaller ones are not.
+**That was not enough** for one `DEL` of all 16,800 keys (`STEP=100000`). Its intents used up the room for removals, so it was refused and undone each time. But they leave as much garbage as they take, so a trade or a job whose removals were allowed when it began now waits for the cleaner, for up to 30 s at a time.
 
-**The tests** are `on_full_disks_a_staged_removal_frees_what_it_has_removed`, and for the other side of the rule `on_full_disks_no_value_is_written_again_if_that_frees_next_to_nothing`. The first script now ends with 2 of 163 MiB held.
+**The cost.** Tidying and such a `DEL` use the room that is kept for removals, and other deletes can be refused until the cleaner has caught up.
+
+**The tests** are `on_full_disks_a_staged_removal_frees_what_it_has_removed`, `a_removal_that_has_used_up_the_last_room_on_the_disks_waits_for_the_cleaner`, and for the other side of the rule `on_full_disks_no_value_is_written_again_if_that_frees_next_to_nothing`. The first script now ends with 2 of 163 MiB held.

@@ -19,6 +19,7 @@ pub struct Commit {
     running: Option<RunningCommit>,
     /// How far it may go beyond the limit on growth, because it takes data away in the end.
     overdraft_bytes: usize,
+    has_appended: bool,
     has_staged_keys: bool,
 }
 
@@ -31,6 +32,8 @@ pub enum Progress {
     Waiting,
     /// It waits for the outcome of a trade that has promised one of its keys.
     Locked,
+    /// It is a removal that has used up the room on the disks.
+    ShortOfDisk,
     /// The last record may be appended, in this turn.
     Ready,
 }
@@ -41,6 +44,7 @@ impl Commit {
             plan,
             running: None,
             overdraft_bytes: usize::from(only_removes) * log.record_bytes_max(),
+            has_appended: false,
             has_staged_keys: false,
         }
     }
@@ -65,18 +69,12 @@ impl Commit {
         // The check after a loss would undo it (rule: no-torn-transactions).
         if !log.is_intact(running) || log.gap(slot).is_some() {
             return again;
+        } else if self.has_appended && self.overdraft_bytes > 0 && awaits_disk_room(host) {
+            return Ok(Progress::ShortOfDisk);
         } else if is_ready {
             return Ok(Progress::Ready);
         }
-        match host.writes() {
-            Writes::OnlyRemovals(_) if self.overdraft_bytes > 0 => {}
-            Writes::OnlyRemovals(why) | Writes::Refused(why) => {
-                return Err(Stop::Refused(format!("TRYAGAIN {why}").into()));
-            }
-            Writes::Backlogged => return Ok(Progress::Waiting),
-            Writes::Open => {}
-        }
-        if !host.log().takes_part() {
+        if !takes_writes(self.overdraft_bytes > 0, host)? || !host.log().takes_part() {
             return Ok(Progress::Waiting);
         }
         let (parts, intents) = match self.plan.ahead.is_empty() {
@@ -102,6 +100,7 @@ impl Commit {
             Err(AppendError::OutOfMemory) => return Err(OUT_OF_MEMORY),
             Err(AppendError::TooLarge) => return Err(too_large(log.value_bytes_max())),
         }
+        self.has_appended = true;
         self.has_staged_keys |= writes.last().is_some_and(|it| Slot::of(it.key) == slot);
         let count = writes.len();
         parts[0].drop_first(count);
@@ -148,6 +147,24 @@ pub(crate) fn announce(log: &Log, slot: Slot, commit: u64, shared: &mut Shared) 
         shared.waiters.note(&writes);
     }
     staged.min(wanted)
+}
+
+/// Whether more of a commit may be staged now. False if it has to wait.
+pub(crate) fn takes_writes(only_removes: bool, host: &dyn Host) -> Outcome<bool> {
+    match host.writes() {
+        Writes::OnlyRemovals(_) if only_removes => Ok(true),
+        Writes::OnlyRemovals(why) | Writes::Refused(why) => {
+            Err(Stop::Refused(format!("TRYAGAIN {why}").into()))
+        }
+        Writes::Backlogged => Ok(false),
+        Writes::Open => Ok(true),
+    }
+}
+
+/// Whether the disks have no room even for removals. A removal's intents can use that up, but they leave as much
+/// garbage, so the cleaner will make room again.
+pub(crate) fn awaits_disk_room(host: &mut dyn Host) -> bool {
+    matches!(host.writes(), Writes::Refused(_)) && host.log().are_disks_full()
 }
 
 /// The intents for the first of these writes, as many as make one record. None if what some of the

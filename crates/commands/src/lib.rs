@@ -55,6 +55,7 @@ mod table;
 mod timer;
 pub mod trades;
 mod users;
+pub mod waits;
 mod walks;
 mod watches;
 mod written;

@@ -4,18 +4,15 @@
 //! overtake it (rule: refusals-are-not-overtaken).
 
 use scatterback_commands::session::Session;
+use scatterback_commands::waits::BACKLOG_MAX;
+pub use scatterback_commands::waits::HOLD_MAX;
 use scatterback_keyspace::outcome::Cause;
 use scatterback_protocol::Time;
 use std::time::Duration;
 
-/// This is less than common clients wait before they send a whole pipeline again on a new connection.
-pub const HOLD_MAX: Duration = Duration::from_secs(2);
 /// Most keys are fetched within this, and the retries of thousands would hold up a proxy's other
 /// requests for longer (journal/where-requests-wait.md).
 const FOR_ONE_FETCH: Duration = Duration::from_millis(20);
-/// Waiting for the backups or the cleaner is backpressure, which a refusal would only turn into
-/// retries.
-const FOR_BACKLOG: Duration = Duration::from_secs(30);
 /// For this long, a job goes on although its client has given up.
 pub const JOB_PATIENCE: Duration = Duration::from_millis(100);
 /// Nothing announces that the cleaner has made room, that a reply is acknowledged, or that a scan may begin.
@@ -27,13 +24,13 @@ pub fn retry_at(cause: Cause, since: Time, session: &Session, now: Time) -> Opti
     let deadline = match cause {
         Cause::Kept if session.no_hold => now,
         Cause::Backlog | Cause::Cleaner | Cause::Late | Cause::Kept | Cause::Departed => {
-            since + FOR_BACKLOG
+            since + BACKLOG_MAX
         }
         // Within a lease it is confirmed, or the slot is not served any more.
         Cause::Unconfirmed => Time::NEVER,
         // It waits only for itself and for older jobs, which have limits of their own.
         Cause::OwnJob | Cause::Reserved => Time::NEVER,
-        Cause::Claimed if session.has_hung_up => since + FOR_BACKLOG,
+        Cause::Claimed if session.has_hung_up => since + BACKLOG_MAX,
         Cause::Claimed if session.no_hold => now,
         Cause::NotReady if session.no_hold && !session.reruns.has_come_far() => {
             since + FOR_ONE_FETCH

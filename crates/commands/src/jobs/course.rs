@@ -9,8 +9,8 @@ use crate::outcome::{Cause, Outcome, Stop, refused, too_large};
 use crate::receipts::{self, RequestId};
 use crate::request::{Call, Request};
 use crate::shared::Shared;
-use crate::trades::WAITED_IN_VAIN;
 use crate::view::FRESH_BYTE_WORK;
+use crate::waits::{BACKED_UP, BACKLOG_MAX, HOLD_MAX, WAITED_IN_VAIN};
 use bytesize::ByteSize;
 use scatterback_keyspace::loan::{CALLED_IN, Loan, Terms};
 use scatterback_keyspace::plan::Sizes;
@@ -27,8 +27,6 @@ use std::time::Duration;
 /// The stamp of a long request has expired by its end, so its sender may have to vouch for it again.
 /// That must not take another run, whose stamp would expire too.
 const KEPT_FOR_NEW_STAMP: Duration = Duration::from_millis(250);
-/// A job waits for one key of a trade as long as a short request is held for it.
-const LOCKED_OUT_MAX: Duration = Duration::from_secs(2);
 pub const KILLED: &str = "ERR Script killed by user with SCRIPT KILL, and has had no effect";
 
 pub struct Job {
@@ -45,8 +43,16 @@ pub struct Job {
     kept_for: Option<KeptFor>,
     /// It runs again only after the writes of some clients that have hung up.
     is_behind_departed: bool,
-    /// What stands for the key of a trade that it waits for, and since when.
-    locked_out: Option<(u64, Time)>,
+    /// With since when.
+    awaited: Option<(Awaited, Time)>,
+}
+
+/// What a job waits for only as long as a short request would be held.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Awaited {
+    /// It is a trade's. The number stands for it.
+    Key(u64),
+    DiskRoom,
 }
 
 /// A job was refused as late, and another attempt at its request may take it over.
@@ -158,7 +164,7 @@ fn perform_as_job<'a>(
     request.tally.found_slot = job.slot.filter(|_| slot.is_none());
     request.tally.slot = job.slot.or(request.tally.slot);
     let outcome = match job.stage {
-        _ if job.has_waited_in_vain(request.clock.now) => Err(refused(WAITED_IN_VAIN)),
+        _ if let Some(refusal) = job.overdue(request.clock.now) => Err(refusal),
         Stage::Queued | Stage::Starting(..) => job.start(request, id, task),
         Stage::Running(_) => Err(job.held()),
         Stage::Finished(..) => job.conclude(request, id),
@@ -202,7 +208,7 @@ impl Job {
             ticket: Arc::downgrade(&ticket),
             kept_for: None,
             is_behind_departed: false,
-            locked_out: None,
+            awaited: None,
         };
         request.session.job = Some(Ticket(ticket));
         jobs.has_changed = true;
@@ -228,16 +234,25 @@ impl Job {
         self.ticket.strong_count() == 0 && self.kept_for.as_ref().is_none_or(|it| it.until <= now)
     }
 
-    /// Notes whether it waits for a trade, in its run or with this progress of its commit.
+    /// Notes what it waits for, in its run or with this progress of its commit.
     pub fn follow_wait(&mut self, progress: Option<Progress>, now: Time, log: &Log) {
-        let awaited = log.reservations.awaited().find(|it| it.0 == self.rank);
-        let key = (awaited.map(|it| it.1)).or((progress == Some(Progress::Locked)).then_some(0));
-        let same = self.locked_out.filter(|it| Some(it.0) == key);
-        self.locked_out = same.or(key.map(|it| (it, now)));
+        let key = log.reservations.awaited().find(|it| it.0 == self.rank);
+        let awaited = match progress {
+            Some(Progress::Locked) => Some(Awaited::Key(0)),
+            Some(Progress::ShortOfDisk) => Some(Awaited::DiskRoom),
+            _ => key.map(|it| Awaited::Key(it.1)),
+        };
+        let same = self.awaited.filter(|it| Some(it.0) == awaited);
+        self.awaited = same.or(awaited.map(|it| (it, now)));
     }
 
-    pub fn has_waited_in_vain(&self, now: Time) -> bool {
-        (self.locked_out).is_some_and(|it| it.1 + LOCKED_OUT_MAX <= now)
+    /// Its refusal, if it has waited for long enough.
+    pub fn overdue(&self, now: Time) -> Option<Stop> {
+        match self.awaited? {
+            (Awaited::Key(_), since) if since + HOLD_MAX <= now => Some(refused(WAITED_IN_VAIN)),
+            (Awaited::DiskRoom, since) if since + BACKLOG_MAX <= now => Some(refused(BACKED_UP)),
+            _ => None,
+        }
     }
 
     /// Whether something that it has read may have changed (rule: reserved-keys-stay).

@@ -293,7 +293,7 @@ fn poll_some(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
             Some(Progress::Waiting | Progress::Locked) | None => {}
         }
         job.follow_wait(progress, now, host.log());
-        if job.has_waited_in_vain(now) {
+        if job.overdue(now).is_some() {
             shared.jobs.woken.push(job.client);
         }
         shared.jobs.put(job);

@@ -5,17 +5,16 @@ use super::attempt::{Attempt, NAMED_AT_ONCE, Progress, Terms};
 use super::order::{Needs, home_of};
 use super::run::{Finding, NAME_TAKEN, Ran, Run};
 use super::settling::{tell_verdict, verdict_key};
-use super::{
-    BACKLOG_MAX, BATCH_BYTES, PATIENCE, PATIENCE_MAX, TIME_FOR_EACH, Trades, WAITED_IN_VAIN,
-    lender, own_log,
-};
+use super::{BATCH_BYTES, PATIENCE, PATIENCE_MAX, TIME_FOR_EACH, Trades, lender, own_log};
 use crate::arguments::{Args, Keyword};
+use crate::commit::awaits_disk_room;
 use crate::families::transactions;
 use crate::host::Writes;
 use crate::jobs::{self, Task};
 use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::receipts::{self, RequestId};
 use crate::request::{self, Request};
+use crate::waits::{BACKLOG_MAX, WAITED_IN_VAIN};
 use scatterback_keyspace::borrowed::{Borrowed, tie_share};
 use scatterback_log::{Kind, Write, WriteList};
 use scatterback_protocol::late::{self, LATE};
@@ -372,6 +371,9 @@ impl Attempt {
         ) {
             progress.failure = Some(Some(LATE.into()));
             return None;
+        }
+        if ran.summary.only_removes && !progress.written.is_empty() && awaits_disk_room(host) {
+            return Some(Err(Stop::Held(home, Cause::Backlog)));
         }
         // Each key has met the rule on late writes as of when it was locked.
         (request.standing.stamp.until, request.standing.number) = (Time::NEVER, 0);

@@ -86,6 +86,10 @@ impl Inbox {
         (may_borrow || !first.key().0).then(|| first.remove())
     }
 
+    pub fn take_youngest(&mut self) -> Option<Heard> {
+        self.queued.pop_last().map(|it| it.1)
+    }
+
     /// Goes through the parked ones in order. None ends such a pass, which may take many turns.
     pub fn take_parked(&mut self) -> Option<Heard> {
         let rest = (self.last_retried.map_or(Unbounded, Excluded), Unbounded);

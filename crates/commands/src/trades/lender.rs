@@ -1,7 +1,7 @@
 //! A participant's part in a trade, up to its vote.
 
 use super::{BATCH_BYTES, FREED_A_TURN, Heard, own_log};
-use crate::commit::{Obstacle, current, stage};
+use crate::commit::{Obstacle, awaits_disk_room, current, stage, takes_writes};
 use crate::host::{Host, Writes};
 use crate::outcome::{OUT_OF_MEMORY, Outcome, Stop, refused, too_large};
 use crate::shared::Shared;
@@ -38,6 +38,8 @@ struct Loan {
     assignment: Option<AssignmentId>,
     keys: WriteList,
     grip: Grip,
+    /// Removals were refused already when it began.
+    began_refused: bool,
     /// What it has lent is saved once this is.
     shown: Seq,
     /// That of the last message that it has answered.
@@ -236,6 +238,7 @@ pub fn lend(
         return Ok(false);
     }
     judge((trade, slot), claim, host, shared);
+    let began_refused = matches!(host.writes(), Writes::Refused(_));
     let (log, loans) = (host.log(), &mut shared.trades.loans);
     rivals.into_iter().for_each(|it| loans.end(it, slot));
     // The trade comes after the unsaved requests that have written these keys, or if it writes, that have read
@@ -251,6 +254,7 @@ pub fn lend(
     let loan = loans.entry(slot).or_insert_with(|| Loan {
         id: (own, log.reserve_numbers(1 + u64::from(borrow.new_ids)).0),
         assignment: log.assignment(slot),
+        began_refused,
         ..Loan::default()
     });
     (loan.round, loan.unjudged.1) = (round, now);
@@ -401,13 +405,10 @@ fn append(
     };
     let writes = loan.unstaged.get_or_insert_with(all);
     while writes.bytes() > 0 {
-        match host.writes() {
-            Writes::OnlyRemovals(_) if part.only_removes => {}
-            Writes::OnlyRemovals(why) | Writes::Refused(why) => {
-                return Err(refusal("TRYAGAIN", why));
-            }
-            Writes::Backlogged => return Ok(false),
-            Writes::Open => {}
+        if part.only_removes && !loan.began_refused && awaits_disk_room(host)
+            || !takes_writes(part.only_removes, host)?
+        {
+            return Ok(false);
         }
         let log = whole(host.log(), slot)?;
         let commit = match &mut loan.commit {

@@ -42,6 +42,7 @@ use crate::host::{Access, Host, Writes};
 use crate::outcome::Stop;
 use crate::pubsub::Peers;
 use crate::shared::Shared;
+use crate::waits::{BACKED_UP, BACKLOG_MAX};
 use inbox::{Heard, Inbox};
 use scatterback_log::Log;
 use scatterback_protocol::machine::ClientId;
@@ -58,8 +59,6 @@ const PATIENCE: Duration = Duration::from_millis(20);
 const PATIENCE_MAX: Duration = Duration::from_millis(640);
 /// A message that cannot be dealt with for this long is dropped. Its sender has given up by then.
 const PARKED_MAX: Duration = Duration::from_secs(1);
-/// A trade waits for the backups, or for an attempt to get through, as long as a plain write waits for the backups.
-const BACKLOG_MAX: Duration = Duration::from_secs(30);
 /// Every wait for an answer is longer by this much for each key or slot that has to answer.
 const TIME_FOR_EACH: Duration = Duration::from_micros(40);
 /// While any trade is under way, its timeouts are looked at this often.
@@ -70,10 +69,10 @@ const BATCH_BYTES: usize = 256 << 10;
 const TURN_WORK: usize = 256 << 10;
 const MESSAGE_WORK: usize = 1 << 10;
 const KEY_WORK: usize = 128;
+/// A turn that leaves messages in line also takes so many from its end.
+const YOUNGEST_A_TURN: usize = 32;
 /// A turn frees the memory of so many locks and so many copies, which is more than it can make.
 const FREED_A_TURN: usize = 4 * TURN_WORK / KEY_WORK;
-/// The refusal of a request that has waited too long in a trade, or for one.
-pub const WAITED_IN_VAIN: &str = "TRYAGAIN a request across slots is waiting for another master";
 
 /// All that one node keeps in memory about trades.
 #[derive(Default)]
@@ -196,9 +195,9 @@ impl Trades {
 
     /// Tells the homes of the trades that wait only for this node's turns or its backups. One that waits for a key is
     /// not told, since it may have another that the holder needs.
-    fn say_busy(&mut self, now: Time, host: &dyn Host) {
-        let is_saving =
-            |slot| is_served(slot, host) && !matches!(host.writes(), Writes::Refused(_));
+    fn say_busy(&mut self, now: Time, host: &mut dyn Host) {
+        let saves = !matches!(host.writes(), Writes::Refused(_)) || host.log().are_disks_full();
+        let is_saving = |slot| saves && is_served(slot, host);
         let [queued, parked] = self.inbox.firsts();
         let staging = parked.filter(|it| is_staging(&it.message, host));
         let heard = queued.chain(staging).map(|it| (&it.message, it.at));
@@ -289,6 +288,14 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
     work_off(|it| it.take_queued(false), now, host, shared);
     let has_more_parked = work_off(Inbox::take_parked, now, host, shared);
     work_off(|it| it.take_queued(true), now, host, shared);
+    // Or a small trade would wait for all the wide ones that are older.
+    let mut few = 0..YOUNGEST_A_TURN;
+    work_off(
+        |it| few.next().and_then(|_| it.take_youngest()),
+        now,
+        host,
+        shared,
+    );
     let trades = &mut shared.trades;
     if std::mem::take(&mut trades.has_freed) {
         shared.jobs.note_unlocked(host.log());
@@ -336,7 +343,7 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
 
 /// Deals with a turn's worth of messages. Returns whether some got further, and there may be more.
 fn work_off(
-    next: impl Fn(&mut Inbox) -> Option<Heard>,
+    mut next: impl FnMut(&mut Inbox) -> Option<Heard>,
     now: Time,
     host: &mut dyn Host,
     shared: &mut Shared,
@@ -371,7 +378,7 @@ fn work_off(
                 trades.note_freed(slot);
             }
         } else if stuck_for >= BACKLOG_MAX && is_staging(message, host) {
-            let step = TradeStep::No(Some("TRYAGAIN writes are backed up".into()));
+            let step = TradeStep::No(Some(BACKED_UP.into()));
             trades.outbox.push(TradeMessage { step, ..*message });
         } else if stuck_for < PARKED_MAX || is_staging(message, host) {
             trades.inbox.park(heard);

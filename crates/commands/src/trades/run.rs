@@ -56,7 +56,7 @@ pub struct Ran {
     pub named: Named,
 }
 
-/// To be called with each client's key that a command may use.
+/// To be called with each key that a command uses without having declared it.
 pub fn check_name(keys: &View, key: &[u8]) -> Outcome {
     match keys.is_across() && key.starts_with(&keys.hidden_prefix(0)[..3]) {
         true => Err(refused(NAME_TAKEN)),
@@ -99,8 +99,10 @@ impl Run {
             }));
             Ok((!wanted.is_empty()).then_some(Finding::Lacks(wanted, work)))
         };
-        order.keys().try_for_each(|it| check_name(&call.keys, it))?;
-        if let Some(lack) = lacks(&mut order.keys().filter(|it| !self.borrowed.has(it)), 0)? {
+        if order.keys().any(|it| self.borrowed.is_hidden(it)) {
+            return Ok(Finding::NameTaken);
+        } else if let Some(lack) = lacks(&mut order.keys().filter(|it| !self.borrowed.has(it)), 0)?
+        {
             return Ok(lack);
         }
         let across = View::across(&call.keys, self.borrowed.clone());

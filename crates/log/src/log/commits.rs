@@ -235,6 +235,11 @@ impl Log {
         self.unsaved_bytes() < (UNSAVED_PARTS_MAX - 1) * self.part_bytes()
     }
 
+    /// See [`Self::set_disks_full`].
+    pub fn are_disks_full(&self) -> bool {
+        self.observers.commits.are_disks_full
+    }
+
     /// Whether one may be appended. One at a time always may, so that other writes cannot keep it out.
     pub fn takes_part(&self) -> bool {
         self.has_few_unsaved() || self.is_saved(self.observers.commits.last_write)

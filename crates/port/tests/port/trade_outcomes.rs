@@ -165,3 +165,25 @@ fn a_read_across_slots_shows_an_expiry_by_the_watermark_while_writes_are_refused
         rig.host.map.as_mut().unwrap().expiry_watermark_ms = rig.clock.wall_ms;
     }
 }
+
+#[test]
+fn a_removal_that_has_used_up_the_last_room_on_the_disks_waits_for_the_cleaner() {
+    let keys = Vec::from_iter((0..4000).map(|it| format!("{{b}}{it:0100}")));
+    for command in [&format!("{ACROSS} CALL DEL"), "DEL"] {
+        let rig = &mut Rig::new();
+        ask(rig, 0, &format!("MSET b 1 {} 1", keys.join(" 1 ")));
+        fill_disks(rig);
+        let words = command.split(' ').chain(keys.iter().map(String::as_str));
+        rig.send_bytes(0, &crate::rig::encode(&Vec::from_iter(words)));
+        rig.host.writes = Writes::Refused("the disks are full");
+        while rig.save_one_record() {
+            rig.wait_ms(1000);
+            fill_disks(rig);
+            rig.serve();
+            rig.host.writes = Writes::Refused("the disks are full");
+        }
+        assert_eq!(rig.read(0), ":4000");
+        // One that comes only then is refused at once.
+        assert!(rig.ask(&format!("{command} b")).starts_with("-TRYAGAIN"));
+    }
+}

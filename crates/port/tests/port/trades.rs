@@ -449,6 +449,7 @@ fn a_transaction_across_slots_may_have_unwatch() {
 #[test]
 fn a_trade_takes_keys_that_begin_like_its_hidden_ones() {
     let rig = &mut Rig::new();
+    rig.send_bytes(1, &encode(&[&b"SET"[..], b"\xff\xfe\xfd{y}2", b"1"]));
     let items = String::from_iter((0..3000).map(|it| format!(" {it:020}")));
     for (command, reply) in [
         (&*format!("RPUSH @p{items}"), ":3000"),
@@ -458,7 +459,7 @@ fn a_trade_takes_keys_that_begin_like_its_hidden_ones() {
         ("EVAL return\tredis.call('INCR',ARGV[1]) 0 @x", ":3"),
         ("RPUSH b x", ":1"),
         ("SORT b BY none GET @*", "*1 $1 3"),
-        ("DEL a @a @x", ":3"),
+        ("DEL a @a @x @{y}2", ":4"),
     ] {
         let word =
             |it: &str| Vec::from_iter(it.split('@').map(str::as_bytes)).join(&b"\xff\xfe\xfd"[..]);
