@@ -7,7 +7,9 @@ use super::Budget;
 use super::locator::Locator;
 use super::lookups::{Place, Search};
 use super::pace::Pace;
+use super::reach::Reach;
 use super::schedule::{Ask, Schedule};
+use crate::Turn;
 use bytes::Buf;
 use scatterback_format::directory::{KeyHash, Runs};
 use scatterback_log::{Log, ReplayError};
@@ -19,7 +21,7 @@ use scatterback_protocol::message::ToBackup;
 use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::takeover::{Chunk, DirectoryRuns, Manifest, Read, ReadPart, Ticket};
 use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Seq, Slot, SlotRange};
-use scatterback_protocol::{Time, Timing};
+use scatterback_protocol::{FeatureLevel, Time, Timing};
 use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -72,6 +74,7 @@ pub struct DeadLog {
     tally: Tally,
     loss: String,
     pace: Pace,
+    reach: Reach,
 }
 
 struct Segment {
@@ -182,6 +185,7 @@ impl DeadLog {
                  see `scatterback status`"
             ),
             pace: Pace::new(now, timing),
+            reach: Reach::default(),
         }
     }
 
@@ -334,6 +338,7 @@ impl DeadLog {
         let Some((position, backup)) = self.locate(answer.segment, from) else {
             return;
         };
+        self.reach.hear(backup);
         if self.directories.is_done(position) {
             return;
         }
@@ -362,6 +367,7 @@ impl DeadLog {
         let Some((position, backup)) = self.locate(chunk.segment, from) else {
             return;
         };
+        self.reach.hear(backup);
         if !has_room && self.next_in_order() != Some(position) {
             self.chunks.refused(position, backup, now);
         } else if !self.chunks.is_done(position) {
@@ -593,6 +599,27 @@ impl DeadLog {
         deadline
             .min(chunks_due)
             .min(pause_ends.unwrap_or(Time::NEVER))
+    }
+
+    /// Asks the holders of a segment that does not come whether they can be heard at all.
+    pub fn test_links(&mut self, timing: Timing, turn: &mut Turn) {
+        if turn.map.feature_level < FeatureLevel::RELEASE_0_5 || Mutant::HeirTestsNoLink.is_on() {
+            return;
+        }
+        let schedules = [&self.directories, &self.chunks];
+        for &holder in self.reach.poll(schedules, turn.now, timing) {
+            (turn.out).send(self.backups.addrs[holder], ToBackup::TestLink(self.ticket));
+        }
+    }
+
+    pub fn link_tested(&mut self, from: Addr) {
+        if let Some(&backup) = self.backups.indexes.get(&from) {
+            self.reach.hear(backup);
+        }
+    }
+
+    pub fn is_out_of_reach(&self) -> bool {
+        self.reach.is_lost()
     }
 
     /// The log may have had the slot under another slot epoch, whose deletions are elsewhere
