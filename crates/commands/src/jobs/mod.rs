@@ -290,7 +290,7 @@ fn poll_some(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
         match progress {
             Some(Progress::Again) => wake = now,
             Some(Progress::Ready) => shared.jobs.woken.push(job.client),
-            Some(Progress::Waiting | Progress::Locked) | None => {}
+            Some(Progress::Waiting | Progress::Locked | Progress::ShortOfDisk) | None => {}
         }
         job.follow_wait(progress, now, host.log());
         if job.overdue(now).is_some() {
