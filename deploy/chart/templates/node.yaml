@@ -18,24 +18,26 @@
           args:
             - node
             - --name=$(POD_NAME)
-            - --peer-addr=$(POD_IP):7100
-            - --client-addr=$(POD_IP):7000
-            - --metrics-addr=$(POD_IP):7300
+            - --peer-addr=[$(POD_IP)]:7100
+            - --client-addr=[$(POD_IP)]:7000
+            - --metrics-addr=[$(POD_IP)]:7300
             - --public-metrics
             - --coordinators={{ include "scatterback.coordinators" . }}
             # The path names its notes in /dev/shm, which the nodes of other clusters may share.
             - --data-dir=/var/lib/scatterback/{{ .Release.Namespace }}.$(POD_NAME)
-            - --memory={{ .Values.node.memory }}
+            - --memory={{ include "scatterback.text" .Values.node.memory }}
             - --tls-dir=/run/scatterback
             - --users-file=/run/scatterback/users.toml
             {{- range .Values.node.flags }}
             - {{ quote . }}
             {{- end }}
           resources:
-            requests: {cpu: {{ quote .Values.node.cpu }}, memory: {{ quote .Values.node.containerMemory }}}
-            limits: {memory: {{ quote .Values.node.containerMemory }}}
+            requests: {cpu: {{ quote .Values.node.cpu }}, memory: {{ include "scatterback.text" .Values.node.containerMemory | quote }}}
+            limits: {memory: {{ include "scatterback.text" .Values.node.containerMemory | quote }}}
           volumeMounts:
             - {name: secrets, mountPath: /run/scatterback, readOnly: true}
             - {name: data, mountPath: /var/lib/scatterback}
             - {name: notes, mountPath: /dev/shm}
           {{- include "scatterback.probes" 7300 | nindent 10 }}
+          # The budget lets no other node go until the copies that this one took with it are back.
+          readinessProbe: {httpGet: {path: /copied, port: 7300}, periodSeconds: 2, timeoutSeconds: 3}

@@ -315,6 +315,8 @@ pub fn lend(rig: &mut Rig, key: &[u8], life_ms: u32) {
                 overdue_ns: None,
                 age_ns: 0,
                 is_repeat: false,
+                yields: None,
+                only_adds: false,
             },
         }),
     };
