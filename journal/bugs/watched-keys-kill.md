@@ -10,8 +10,8 @@
 
 **The fix.** The node goes through the commit's intents or through those keys, whichever are fewer, and charges that to the turn.
 
-**What is left.** One commit's step is still as long as the smaller of the two numbers. It takes hundreds of thousands of keys written in one slot, and as many watched, for that to matter.
+**That was not enough** if both are many. With 390,000 keys of one slot both watched and written, one step still took 407 ms. Beyond 16,384 of both, the node now takes 4,096 in each turn, and keeps the intents until it is done.
 
-**The cost.** None that we know of.
+**The cost.** That slot's requests wait meanwhile, since an `EXEC` must not pass a watch that is yet to be broken. `very_many_watches_of_written_keys_are_broken_over_several_turns_and_none_is_missed` checks that.
 
 **The test** is `a_wide_trade_takes_no_longer_for_the_other_keys_that_are_watched_or_awaited`. It compares processor times. With only 10,000 such keys, the old code took six to seven times as long.

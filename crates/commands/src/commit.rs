@@ -3,6 +3,7 @@
 //! All that a commit appends by itself has no effect. The request takes effect with its last record,
 //! which is appended like that of any request, and under the same rules.
 
+use crate::announcing::announce;
 use crate::host::{Access, Host, Writes};
 use crate::outcome::{Cause, OUT_OF_MEMORY, Outcome, Stop, too_large};
 use crate::shared::Shared;
@@ -116,7 +117,7 @@ impl Commit {
     }
 
     /// To be called once the last record is appended, which is when the staged keys have changed.
-    pub fn decided(self, log: &Log, shared: &mut Shared) {
+    pub fn decided(self, log: &mut Log, shared: &mut Shared) {
         let (slot, Some(running)) = (self.plan.slot, self.running) else {
             return;
         };
@@ -125,28 +126,6 @@ impl Commit {
         }
         announce(log, slot, running.id(), shared);
     }
-}
-
-/// Tells whoever watches or waits for the keys of a commit's intents that those now count. Either the intents or
-/// those keys may be very many, so it goes through the fewer. Returns how many that was.
-pub(crate) fn announce(log: &Log, slot: Slot, commit: u64, shared: &mut Shared) -> usize {
-    shared.new_keys.lose_track();
-    let wanted = shared.watches.keys().len() + shared.waiters.awaited().len();
-    let staged = log.intent_count(slot, commit);
-    let intents = match staged <= wanted {
-        true => log.intents(slot, commit),
-        false => (shared.watches.keys().chain(shared.waiters.awaited()))
-            .filter(|key| Slot::of(key) == slot)
-            .filter_map(|key| Intent::of(&log.get(slot, key)?))
-            .filter(|it| it.commit == commit)
-            .collect(),
-    };
-    for intent in intents {
-        let writes = [intent.current(true).into()];
-        shared.watches.note(&writes);
-        shared.waiters.note(&writes);
-    }
-    staged.min(wanted)
 }
 
 /// Whether more of a commit may be staged now. False if it has to wait.

@@ -31,6 +31,7 @@
 //! | `watches`, `users` | what `WATCH` and `AUTH` check |
 //! | `arguments`, `decimal`, `score` | Redis's numbers |
 
+pub mod announcing;
 pub mod arguments;
 pub mod blocking;
 pub mod commit;

@@ -393,6 +393,9 @@ impl<'a> Request<'a> {
     pub fn admit(&mut self, slot: Slot) -> Outcome<Option<Seq>> {
         self.tally.slot = Some(slot);
         (self.standing.refusals).map_or(Ok(()), |it| it.admit(slot))?;
+        if self.shared.announcements.hold_up(slot) {
+            return Err(self.unless_blocked(Stop::Held(slot, Cause::Locked)));
+        }
         match self.host.access(slot) {
             Access::Open => Ok(None),
             Access::Restoring { final_above, .. } => Ok(Some(final_above)),

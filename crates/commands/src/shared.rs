@@ -56,6 +56,7 @@ pub struct Shared {
     pub forerunners: crate::lookahead::Forerunners,
     pub departed: Departed,
     pub trades: crate::trades::Trades,
+    pub announcements: crate::announcing::Announcements,
     pub walks: Walks,
     pub jobs: Jobs,
     pub pubsub: Lendable<PubSub>,

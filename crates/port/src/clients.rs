@@ -10,6 +10,7 @@ use crate::scheduler::Scheduler;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use scatterback_commands::User;
+use scatterback_commands::announcing;
 use scatterback_commands::blocking;
 use scatterback_commands::families::client::{self, Action, Inquiry};
 use scatterback_commands::families::functions::Messenger;
@@ -147,6 +148,7 @@ impl Clients {
         for client in self.shared.waiters.take_due(clock.now, host) {
             self.schedule(client);
         }
+        announcing::go_on(host.log(), &mut self.shared);
         wake = wake.min(jobs::poll(clock.now, host, &mut self.shared));
         wake = wake.min(trades::poll(clock.now, host, &mut self.shared));
         while let Some(client) =
@@ -186,6 +188,7 @@ impl Clients {
             && !ended::are_left(&self.shared)
             && self.moved_shards.is_empty()
             && !self.shared.jobs.has_news()
+            && !self.shared.announcements.are_left()
         {
             wake.min(self.connections.overdue_at())
         } else {

@@ -424,9 +424,10 @@ impl Attempt {
         request.shared.trades.counts.repeated += 1;
         self.be_patient(2 * self.terms.patience);
         let awaited = self.progress.awaited.iter().copied();
-        let stride = awaited.len() / FEW_SLOTS + 1;
+        // Trades for the same keys then queue at the same first slots. The others are to find each silent master.
+        let spread = awaited.clone().step_by(2 * awaited.len() / FEW_SLOTS + 1);
         *self = Attempt {
-            slow: awaited.step_by(stride).collect(),
+            slow: awaited.take(FEW_SLOTS / 2).chain(spread).collect(),
             ..Attempt::begin(request, self.id.home, self.id.began_ms, self.terms)
         };
         Ok(())

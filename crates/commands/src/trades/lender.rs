@@ -242,6 +242,7 @@ pub fn lend(
     let rivals = Vec::from_iter(rivals.filter(|&it| it != trade));
     // A home that has yet to hear of a loss here would write ties that are already broken.
     if log.losses().has_struck(slot, trade.losses)
+        || shared.announcements.hold_up(slot)
         || rivals.iter().any(|&it| it < trade)
         || may_write && must_give_way(heard, claim, visible(), now, shared)
         || !(log.reservations).admit_trade(sent_by(heard, claim), slot, visible().map(|it| it.key))

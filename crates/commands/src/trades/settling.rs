@@ -2,7 +2,8 @@
 //! carries on with its promises and verdicts.
 
 use super::{KEY_WORK, PATIENCE, PATIENCE_MAX, POLL, TIME_FOR_EACH, Trades, is_served};
-use crate::commit::{announce, settled};
+use crate::announcing::announce;
+use crate::commit::settled;
 use crate::host::{Host, Writes};
 use crate::shared::Shared;
 use scatterback_keyspace::check::in_doubt;

@@ -134,10 +134,20 @@ impl Log {
         (self.observers.commits.all.get(&(slot, id))).map_or(0, |it| it.hashes.len())
     }
 
-    /// The intents that a commit still has, some of them more than once.
-    pub fn intents(&self, slot: Slot, id: u64) -> Vec<Intent<'_>> {
+    /// Keeps a commit that is decided from being tidied, until the result is dropped.
+    pub fn keep_intents(&mut self, slot: Slot, id: u64) -> Arc<()> {
+        let (keeper, commit) = (Arc::new(()), self.observers.commits.all.entry((slot, id)));
+        commit.and_modify(|it| it.runner = Arc::downgrade(&keeper));
+        keeper
+    }
+
+    /// The intents that some of those look-ups find, perhaps more than once.
+    pub fn intents(&self, slot: Slot, id: u64, some: std::ops::Range<usize>) -> Vec<Intent<'_>> {
         let (commit, mut found) = (self.observers.commits.all.get(&(slot, id)), Vec::new());
-        for &hash in commit.into_iter().flat_map(|it| &it.hashes) {
+        for &hash in commit
+            .and_then(|it| it.hashes.get(some))
+            .unwrap_or_default()
+        {
             self.visit_intents((slot, id), hash, |it| found.push(it));
         }
         found

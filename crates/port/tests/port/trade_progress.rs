@@ -100,6 +100,32 @@ fn a_wide_trade_takes_no_longer_for_the_other_keys_that_are_watched_or_awaited()
 }
 
 #[test]
+fn very_many_watches_of_written_keys_are_broken_over_several_turns_and_none_is_missed() {
+    for command in [&format!("{ACROSS} CALL MSET"), "MSET"] {
+        let (rig, watchers) = (&mut rig_with_slow_jobs(), 4..44);
+        let key = |it| format!(" {{t}}{it}");
+        for client in watchers.clone().chain(44..84) {
+            let first = client % 40 * 1000;
+            let count = if client < watchers.end { 1 } else { 1000 };
+            let keys = String::from_iter((first..first + count).map(key));
+            rig.clients.open(ClientId(client));
+            assert_eq!(ask(rig, client, &format!("WATCH{keys}")), "+OK");
+        }
+        let pairs = String::from_iter((0..40_000).map(|it| key(it) + " v"));
+        receive(rig, 0, &format!("{command}{pairs}"), "");
+        assert_eq!(reply_within(rig, 0, 20_000), "+OK");
+        for client in watchers.clone() {
+            (rig.clients).receive(ClientId(client), b"MULTI\r\nEXEC\r\n");
+        }
+        receive(rig, 0, "GET t", "");
+        assert_eq!(reply_within(rig, 0, 3), "", "it has all been done at once");
+        assert_eq!(reply_within(rig, 0, 30), "$-1");
+        rig.wait_ms(5);
+        watchers.for_each(|it| assert_eq!(rig.read(it), "+OK *-1"));
+    }
+}
+
+#[test]
 fn wide_trades_that_queue_behind_each_other_are_not_begun_again() {
     let (rig, clients) = (&mut Rig::new(), 4..68);
     for client in clients.clone() {
