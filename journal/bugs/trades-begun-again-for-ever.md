@@ -23,6 +23,8 @@ Each turn also sorted the whole inbox, and each promise asked its home every 20 
 **A wrong guess** was that this needs no limit on the attempts under way. With 900 clients, 51 `MSET`s still failed after 84 s. A master remembers its last 131,072 writes, so those at the end of the line turned out to be late, after most of their work.
 Now an attempt with over 16 slots locks nothing while its home's older ones wait for 4,096. If its stamp is forgotten by its turn, it gets a new one before it has done anything. All 900 then took 25 s. Each turn also serves a few of the youngest messages, so that a small trade passes the wide ones.
 
+Wide trades for the *same* keys still lose attempts to each other. 128 `MSET`s of the same 1,000 keys all got through, but took 43 s, and 20 s once a new attempt asked its lowest slots first. Those are single runs on a busy machine.
+
 A longer timeout was not built. It would keep healthy masters' keys locked for that long after each lost message.
 
 **The cost.** While one master's backups are slow, a trade keeps its keys at the other masters too, where it used to free them between attempts. After a long cut, a promise is settled up to 320 ms later. `Busy` is a new message, so below level 8 a trade still fails on such disks, but it does end.
