@@ -58,6 +58,7 @@ pub struct Shared {
     pub trades: crate::trades::Trades,
     pub announcements: crate::announcing::Announcements,
     pub walks: Walks,
+    pub snapshots: crate::snapshots::Snapshots,
     pub jobs: Jobs,
     pub pubsub: Lendable<PubSub>,
     /// The subscriptions of closed connections, which `pubsub` still has.

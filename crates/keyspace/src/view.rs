@@ -12,7 +12,7 @@ use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN};
 use crate::plan::{Plan, Sizes};
 use crate::read_ahead::Hint;
 use crate::reader::Reader;
-use crate::ties::{self, Inherited};
+use crate::ties::{self, Inherited, Togetherness};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use hashbrown::HashTable;
@@ -126,15 +126,6 @@ impl Source<'_, '_> {
             Source::Borrowed(it) => &it.0.losses,
         }
     }
-}
-
-/// Whether the keys that a request writes must survive a loss together.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Togetherness<'a> {
-    Needed,
-    /// Its commands only travel together, and none has written two keys. The current one has
-    /// written this.
-    Unneeded(Option<&'a [u8]>),
 }
 
 /// What a key holds, as it is stored.
@@ -297,6 +288,11 @@ impl<'a, 'log> View<'a, 'log> {
         if let Togetherness::Unneeded(written) = &mut self.togetherness {
             *written = None;
         }
+    }
+
+    /// The accepted losses, as far as the node knows.
+    pub fn losses(&self) -> &Losses {
+        self.source.losses()
     }
 
     /// Says that the value that was read from one key is written to another.

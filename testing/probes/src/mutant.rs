@@ -392,12 +392,16 @@ listed_enum! {
         CutAfterOneRound,
         /// A snapshot keeps the copy of a slot that has had another owner since (rule: snapshots-cut-no-trade).
         CutIgnoresMoves,
+        /// A snapshot takes every promise at its instant to be void (rule: snapshots-share-an-instant).
+        InstantIgnoresVerdicts,
         /// A loss withholds no key of another slot (rule: no-torn-transactions).
         ServeTornTrades,
         /// Large collections are served unchecked after an accepted loss.
         KeepTornCollections,
         /// Part of a log is given up before all of its new owners have heard of that.
         GiveUpUnannounced,
+        /// A guessed end has only the segments that its digest names (rule: guesses-keep-what-is-intact).
+        GuessSalvagesNothing,
         /// Keys are served after an accepted loss whatever became of their partners
         /// (rule: no-torn-transactions).
         ServeTornTransactions,

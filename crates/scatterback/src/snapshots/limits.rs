@@ -1,5 +1,7 @@
 //! What a cluster can hold, as its nodes tell it.
 
+use super::loader::exists;
+use super::slot_reader::{capture, lacks_trades};
 use anyhow::{bail, ensure};
 use bytesize::ByteSize;
 use futures_util::future::join_all;
@@ -54,8 +56,38 @@ impl Limits {
     }
 }
 
+/// Whether the feature level is at least 7. Nodes of every release tell that by their answer to this.
+pub async fn has_level_7(client: &Client) -> bool {
+    let words = ["CHANGES", "0", "0", "0", "16383"];
+    !capture(client, Slot::at(0), &words)
+        .await
+        .is_err_and(|it| lacks_trades(&it))
+}
+
+/// A large key is built beside the one that it replaces. This counts a slot's largest twice, where that could matter.
+pub async fn add_replaced(
+    client: &Client,
+    nodes: &[Limits],
+    largest: &BTreeMap<Slot, (u64, Vec<u8>)>,
+    slot_bytes: &mut BTreeMap<Slot, u64>,
+) -> anyhow::Result<()> {
+    for (slot, (bytes, key)) in largest {
+        let needed = slot_bytes.entry(*slot).or_default();
+        if nodes.iter().all(|it| *needed + bytes > it.capacity_bytes)
+            && exists(client.call(Command::read("EXISTS", key)).await)?
+        {
+            *needed += bytes;
+        }
+    }
+    Ok(())
+}
+
 /// Fails if keys that need so much memory in each slot would not fit even if the cluster were empty.
-pub fn check_room(nodes: &[Limits], slot_bytes: &BTreeMap<Slot, u64>) -> anyhow::Result<()> {
+/// Returns a caveat if they would not fit beside what it has.
+pub fn check_room(
+    nodes: &[Limits],
+    slot_bytes: &BTreeMap<Slot, u64>,
+) -> anyhow::Result<Option<String>> {
     let total = |of: fn(&Limits) -> u64| ByteSize(nodes.iter().map(of).sum());
     let (most, free) = (
         total(|it| it.data_bytes_max),
@@ -75,11 +107,10 @@ pub fn check_room(nodes: &[Limits], slot_bytes: &BTreeMap<Slot, u64>) -> anyhow:
             and the largest can hold {largest}"
         );
     }
-    if needed > free {
-        println!(
+    Ok((needed > free).then(|| {
+        format!(
             "The keys need at least {needed}, and {free} is free. \
             They will load only if enough of them are in the cluster already."
-        );
-    }
-    Ok(())
+        )
+    }))
 }
