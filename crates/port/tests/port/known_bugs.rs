@@ -3,7 +3,7 @@
 use crate::holding::restore;
 use crate::late::{expiring_stamp, forward, rig};
 use crate::rig::Rig;
-use scatterback_protocol::late::{GRACE, Stamp, Yield};
+use scatterback_protocol::late::{Stamp, Yield};
 
 #[test]
 #[should_panic(expected = "the healthy key has waited for over a second")]
@@ -22,6 +22,7 @@ fn known_bug_a_healthy_key_waits_behind_one_that_is_being_recovered() {
     );
 }
 
+<<<<<<< HEAD
 #[test]
 #[should_panic(expected = "the key cannot be read")]
 fn known_bug_a_promised_key_cannot_be_read_while_writes_are_refused() {
@@ -55,6 +56,8 @@ fn known_bug_a_masters_hidden_pause_lets_a_write_on_its_way_replace_a_direct_one
     assert_eq!(rig.ask("GET k"), "$3 new", "the older value has come back");
 }
 
+=======
+>>>>>>> next
 /// The proxy has seen the close come at once, so it does not have the write dropped for what is merely possible.
 #[test]
 #[should_panic(expected = "the older value has come back")]
