@@ -22,7 +22,24 @@ fn known_bug_a_healthy_key_waits_behind_one_that_is_being_recovered() {
     );
 }
 
-<<<<<<< HEAD
+/// The proxy has seen the close come at once, so it does not have the write dropped for what is merely possible.
+#[test]
+#[should_panic(expected = "the older value has come back")]
+fn known_bug_a_client_that_has_closed_at_once_replaces_a_write_that_the_master_has_forgotten() {
+    let mut rig = rig();
+    let (writer, yields) = (1 << 32, Some(Yield::ToKnown));
+    let stamp = Stamp {
+        writer,
+        yields,
+        ..expiring_stamp(&mut rig)
+    };
+    assert_eq!(rig.ask("SET k new"), "+OK");
+    assert!(forward(&mut rig, 1, stamp, "SET k old").starts_with("-LATE"));
+    (0..140).for_each(|_| drop(rig.ask(&format!("DEL{}", " x".repeat(1000)))));
+    forward(&mut rig, 2, stamp, "SET k old");
+    assert_eq!(rig.ask("GET k"), "$3 new", "the older value has come back");
+}
+
 #[test]
 #[should_panic(expected = "the key cannot be read")]
 fn known_bug_a_promised_key_cannot_be_read_while_writes_are_refused() {
@@ -42,36 +59,4 @@ fn known_bug_a_script_across_slots_cannot_publish_in_the_shard_of_its_second_key
     let script = "return redis.call('SPUBLISH', KEYS[2], 'changed')";
     let reply = Rig::new().ask(&format!("ACROSS 15495 CALL EVAL \"{script}\" 2 a b"));
     assert_eq!(reply, ":0");
-}
-
-/// The write is on its way while the master's machine hides a pause, in which its client gives up.
-#[test]
-#[should_panic(expected = "the older value has come back")]
-fn known_bug_a_masters_hidden_pause_lets_a_write_on_its_way_replace_a_direct_one() {
-    let mut rig = rig();
-    let stamp = expiring_stamp(&mut rig);
-    let until = stamp.sent + GRACE;
-    assert_eq!(rig.ask("SET k new"), "+OK");
-    forward(&mut rig, 1, Stamp { until, ..stamp }, "SET k old");
-    assert_eq!(rig.ask("GET k"), "$3 new", "the older value has come back");
-}
-
-=======
->>>>>>> next
-/// The proxy has seen the close come at once, so it does not have the write dropped for what is merely possible.
-#[test]
-#[should_panic(expected = "the older value has come back")]
-fn known_bug_a_client_that_has_closed_at_once_replaces_a_write_that_the_master_has_forgotten() {
-    let mut rig = rig();
-    let (writer, yields) = (1 << 32, Some(Yield::ToKnown));
-    let stamp = Stamp {
-        writer,
-        yields,
-        ..expiring_stamp(&mut rig)
-    };
-    assert_eq!(rig.ask("SET k new"), "+OK");
-    assert!(forward(&mut rig, 1, stamp, "SET k old").starts_with("-LATE"));
-    (0..140).for_each(|_| drop(rig.ask(&format!("DEL{}", " x".repeat(1000)))));
-    forward(&mut rig, 2, stamp, "SET k old");
-    assert_eq!(rig.ask("GET k"), "$3 new", "the older value has come back");
 }
