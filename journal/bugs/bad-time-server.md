@@ -33,6 +33,11 @@ A slew moves the monotonic clock too. Steps of under 2 s each are within what cl
 
 **The tests** are those of `clock_steps.rs` in the simulator, with the mutants `FollowAnyStep` and `ForgetClockStep`, and the model's `a_step_ahead_of_any_number_of_clocks_misleads_no_node`. [Some older tests changed](../changed-fault-tests/clock-steps.md).
 
+## The middle clock
+
+An independent test with a recorded load found a neighbour of this, `no_majority_expires_keys`. Five nodes restarted with two right clocks, and three that were 2, 4 and 6 hours fast. No majority could agree, so the middle clock decided, and 20 of 20 keys were gone.
+The manual says that no key expires then. Now the nodes stay in doubt, unless the slowest clock has half of the machines with it. That costs such a cluster its lifetimes until enough clocks are mended. The test is `without_a_majority_only_the_slowest_half_of_the_clocks_sets_a_time`.
+
 ## K79 and K89
 
 K79, a client's own `ONCE` that is refused after the time was fast, now takes a start with wrong clocks or a mistaken word. What is left [cannot be removed](future-watermark.md) while receipts are dropped at all, and keeps its expected failure.

@@ -231,17 +231,19 @@ impl Ballot {
         self.kept().into_iter().any(|it| !agree(it, own))
     }
 
-    /// The time for an asker that has no verdict and needs one. If no majority can agree, the middle
-    /// clock is as good as any. If the missing machines `are_given_up`, half of all will do, since
+    /// The time for an asker that has no verdict and needs one. If no majority can agree, the slowest half
+    /// may, since no clock then says that a key expires early. If the missing machines `are_given_up`, half of all will do, since
     /// no majority can then contradict them. Fewer could all be wrong, and never decide.
     pub fn last_resort(&self, are_given_up: bool) -> Option<i64> {
         let walls = self.walls();
         let may_win = |&wall: &i64| self.may_win(&walls, wall);
-        let is_half = |&wall: &i64| are_given_up && agreeing(&walls, wall) * 2 >= self.machines;
+        let is_half =
+            |&wall: &i64| agreeing(&walls, wall) * 2 >= self.machines && self.may_follow(wall);
+        let slowest = || walls.first().copied().filter(is_half);
         let are_enough = self.votes.len() >= self.machines.min(COPIES);
         let time = match self.votes.len() >= self.machines || !walls.iter().any(may_win) {
-            true => (median(self.kept()).or_else(|| median(walls))).filter(|_| are_enough),
-            false => (walls.iter().copied().find(is_half)).filter(|&it| self.may_follow(it)),
+            true => (median(self.kept()).or_else(slowest)).filter(|_| are_enough),
+            false => walls.iter().copied().find(|it| are_given_up && is_half(it)),
         };
         // A majority that has given no verdict has stepped.
         time.filter(|_| self.is_census && majority(self.walls(), self.machines).is_none())
@@ -344,6 +346,27 @@ mod tests {
             [time(4, true), time(4, false), time(5, true)],
             [Some(7), None, None]
         );
+    }
+
+    #[test]
+    fn without_a_majority_only_the_slowest_half_of_the_clocks_sets_a_time() {
+        let time = |hours: &[i64]| {
+            let vote = |&it: &i64| Vote {
+                wall: it * 3_600_000,
+                kept: None,
+            };
+            let ballot = Ballot {
+                votes: hours.iter().map(vote).collect(),
+                asked: hours.len(),
+                is_census: true,
+                machines: hours.len(),
+                accepted: None,
+                recorded_step: None,
+            };
+            ballot.last_resort(true)
+        };
+        assert_eq!([time(&[0, 0, 2, 4, 6]), time(&[0, 2, 2, 4])], [None; 2]);
+        assert_eq!([time(&[0]), time(&[0, 0, 2, 2])], [Some(0); 2]);
     }
 
     /// Three of seven clocks creep ahead, and have just left the asker's tolerance but not its neighbour's.
