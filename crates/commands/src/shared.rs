@@ -57,6 +57,7 @@ pub struct Shared {
     pub departed: Departed,
     pub trades: crate::trades::Trades,
     pub walks: Walks,
+    pub snapshots: crate::snapshots::Snapshots,
     pub jobs: Jobs,
     pub pubsub: Lendable<PubSub>,
     /// The subscriptions of closed connections, which `pubsub` still has.
@@ -106,6 +107,11 @@ impl Shared {
 
     /// To be called before requests are run, with the map if this node may serve by one.
     #[inline]
+    /// This node's clock has stood still for so long.
+    pub fn note_hidden_pauses(&mut self, length: Duration) {
+        self.written.note_pause(length);
+    }
+
     pub fn follow_map(&mut self, map: Option<&ClusterMap>) {
         self.feature_level = map.map(|it| it.feature_level).or(self.feature_level);
         let revision = map.map(|it| it.functions.revision);

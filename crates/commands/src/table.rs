@@ -354,7 +354,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         server(-1, channels::unsubscribe, "UNSUBSCRIBE [channel ...]").flagged(PUBSUB),
     ]),
     ("All keys of one node", &[
-        server(-3, capture::capture, "CAPTURE key cursor [RAW] | key CHANGES log after first last").routed_by(First),
+        server(-3, capture::capture, "CAPTURE key cursor [RAW] | key CHANGES|FOLLOW log after first last | key STILL ms | key NOTE part note").routed_by(First),
         server(-2, scans::clusterscan, "CLUSTERSCAN cursor [MATCH pattern] [COUNT count] [TYPE type] [SLOT slot]").routed_by(First),
         server(1, scans::dbsize, "DBSIZE"),
         server(-1, scans::flushall, "FLUSHALL [ASYNC | SYNC]").writing().for_admins(&[]),
@@ -483,6 +483,19 @@ impl Command {
     /// The keys among these arguments, of which the first is the command's name.
     pub fn keys_in<'a>(&self, args: Args<'a>) -> impl Iterator<Item = &'a [u8]> {
         self.keys.of(args)
+    }
+
+    /// The key into which it copies or moves what its other keys have, if it is such a command.
+    #[inline]
+    pub fn destination<'a>(&self, args: Args<'a>) -> Option<&'a [u8]> {
+        if !self.writes || matches!(self.keys, First) {
+            return None;
+        }
+        let (before, _) = self.usage.split_once(" destination")?;
+        match before.contains(" source") || before.contains(" key") {
+            true => self.keys_in(args).last(),
+            false => self.keys_in(args).next(),
+        }
     }
 
     /// Whether it can be part of a transaction, and so be wrapped in `ONCE` if it has keys.

@@ -198,6 +198,12 @@ listed_enum! {
         RepairForgetsHead,
         /// The coordinator reaches a node only by their own link.
         NoDetours,
+        /// A lender stops while its last chunk is still on its way.
+        SentSlotsHaveArrived,
+        /// A node that is stopping gives up while another keeps all new owners busy.
+        LeaverAwaitsNoTurn,
+        /// It waits for copies of the slots that it has only lent.
+        LentSlotsAreAwaited,
         /// A new owner waits for ever for backups that it cannot hear.
         HeirTestsNoLink,
         /// Slots return to a woken master from an heir whose first head has yet to count.
@@ -386,12 +392,16 @@ listed_enum! {
         CutAfterOneRound,
         /// A snapshot keeps the copy of a slot that has had another owner since (rule: snapshots-cut-no-trade).
         CutIgnoresMoves,
+        /// A snapshot takes every promise at its instant to be void (rule: snapshots-share-an-instant).
+        InstantIgnoresVerdicts,
         /// A loss withholds no key of another slot (rule: no-torn-transactions).
         ServeTornTrades,
         /// Large collections are served unchecked after an accepted loss.
         KeepTornCollections,
         /// Part of a log is given up before all of its new owners have heard of that.
         GiveUpUnannounced,
+        /// A guessed end has only the segments that its digest names (rule: guesses-keep-what-is-intact).
+        GuessSalvagesNothing,
         /// Keys are served after an accepted loss whatever became of their partners
         /// (rule: no-torn-transactions).
         ServeTornTransactions,
@@ -437,6 +447,8 @@ listed_enum! {
         FunctionsWithoutReceipts,
         /// A write that is to yield replaces another sender's (rule: no-late-writes).
         NeverYield,
+        /// A stamp is believed before the jurors can have shown a hidden pause (rule: no-late-writes).
+        StampOutlivesPause,
         /// A proxy vouches for every write for ever (rule: no-late-writes).
         ProxyVouchesForEver,
         /// A proxy takes a full socket for an open one (rule: no-late-writes).

@@ -36,6 +36,7 @@ mod settling;
 
 pub use home::{across, run};
 pub use run::Run;
+pub(crate) use settling::trade_of_verdict;
 
 use crate::host::{Access, Host, Writes};
 use crate::outcome::Stop;

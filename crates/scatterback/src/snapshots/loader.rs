@@ -9,12 +9,14 @@
 
 mod groups;
 
+use super::patient::{Patient, is_full};
 use super::quoted;
 use super::restore::cluster_time_ms;
 use anyhow::{Context, anyhow, bail, ensure};
-use scatterback_client::{Client, Command, Error, Reply, Slot};
+use scatterback_client::{Command, Error, Reply, Slot};
 use scatterback_keyspace::collection::{ENTRY_OVERHEAD_BYTES, Type, whole_bytes_max};
 use scatterback_keyspace::sorted_set::Score;
+use scatterback_keyspace::string::sparse_bytes;
 use scatterback_rdb::file::KeyRecord;
 use scatterback_rdb::{self as rdb, ExpiringField, StreamEntry, StreamId, Value};
 use sha2::{Digest, Sha256};
@@ -30,7 +32,7 @@ const BATCH_BYTES_MAX: usize = 256 << 10;
 const STAGING_LIFE_MS: i64 = 24 * 3600 * 1000;
 
 pub struct Loader {
-    client: Client,
+    client: Patient,
     replaces: bool,
     /// The cluster's time in milliseconds, and when it was read. This machine's may be wrong.
     time: (u64, Instant),
@@ -46,7 +48,7 @@ pub enum Loaded {
 }
 
 impl Loader {
-    pub fn new(client: Client, replaces: bool, now_ms: u64) -> Loader {
+    pub fn new(client: Patient, replaces: bool, now_ms: u64) -> Loader {
         let time = (now_ms, Instant::now());
         Loader {
             client,
@@ -138,27 +140,45 @@ impl Loader {
             return Ok(Loaded::Existing);
         }
         let staging = self.begin_attempt(&marker).await?;
-        if let Err(error) = self.build(&staging, value).await {
-            if is_about_one_key(&error) {
-                self.client.call(Command::write("DEL", &staging)).await?;
+        let loaded = self
+            .build_and_rename((&staging, &marker), key, value, expires_at_ms)
+            .await;
+        let removal = match &loaded {
+            // The marker may name another run's attempt by now.
+            Err(error) if is_about_one_key(error) => Command::write("DEL", staging),
+            Err(error) if error.downcast_ref().is_some_and(is_full) => {
+                Command::write("DEL", staging).arg(marker)
             }
-            return Err(error);
-        }
+            _ => return loaded,
+        };
+        self.client.call(removal).await?;
+        loaded
+    }
 
+    async fn build_and_rename(
+        &self,
+        (staging, marker): (&str, &str),
+        key: &[u8],
+        value: &Value<'_>,
+        expires_at_ms: Option<u64>,
+    ) -> anyhow::Result<Loaded> {
+        self.build(staging, value).await?;
         let expiry = match expires_at_ms {
-            Some(at_ms) => Command::write("PEXPIREAT", &staging).number(at_ms as i64),
-            None => Command::write("PERSIST", &staging),
+            Some(at_ms) => Command::write("PEXPIREAT", staging).number(at_ms as i64),
+            None => Command::write("PERSIST", staging),
         };
         let rename = if self.replaces { "RENAME" } else { "RENAMENX" };
-        let rename = Command::write(rename, &staging).arg(key);
-        let commands = [expiry, rename, Command::write("DEL", &staging).arg(&marker)];
+        let rename = Command::write(rename, staging).arg(key);
+        let commands = [expiry, rename, Command::write("DEL", staging).arg(marker)];
         match &self.client.transaction(&commands).await?[..] {
             [_, Reply::Status(_) | Reply::Integer(1), _] => Ok(Loaded::Written),
             [_, Reply::Integer(0), _] => Ok(Loaded::Existing),
             [Reply::Integer(1), Reply::Error(_), _] if expires_at_ms.is_some() => {
                 Ok(Loaded::Expired)
             }
-            [_, Reply::Error(_), _] if ends_by(value, cluster_time_ms(&self.client).await?) => {
+            [_, Reply::Error(_), _]
+                if ends_by(value, cluster_time_ms(&self.client.inner).await?) =>
+            {
                 Ok(Loaded::Expired)
             }
             [Reply::Integer(0), Reply::Error(_), _] => bail!("another restore has taken it over"),
@@ -302,9 +322,7 @@ pub fn stored_bytes(key: &[u8], value: &Value, value_bytes_max: usize) -> u64 {
         false => bytes as u64,
     };
     let bytes = match value {
-        // The zeros of a long bitmap may take no room.
-        Value::String(all) if length(value) > 1 => all.iter().filter(|&&it| it != 0).count() as u64,
-        Value::String(_) => bytes as u64,
+        Value::String(all) => sparse_bytes(all).unwrap_or(bytes) as u64,
         Value::List(_) => of(Type::List),
         Value::Set(_) => of(Type::Set),
         Value::SortedSet(_) => of(Type::SortedSet),
@@ -443,7 +461,7 @@ fn format_id((ms, seq): StreamId) -> String {
 }
 
 /// What an answer to `EXISTS` says. A key that is withheld after a loss is there too.
-fn exists(answer: Result<Reply, Error>) -> Result<bool, Error> {
+pub fn exists(answer: Result<Reply, Error>) -> Result<bool, Error> {
     match answer {
         Err(Error::Server(why)) if why.starts_with("TORN") => Ok(true),
         answer => Ok(answer? == Reply::Integer(1)),
