@@ -28,8 +28,6 @@ use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, SlotRange, Time};
 use std::time::Duration;
 
-pub(crate) const RESERVED_NAME: Stop =
-    refused("ERR a request across slots takes no key that begins with the bytes ff fe fd");
 const TIME_UNKNOWN: &str =
     "this node does not know the time yet, since too few machines' clocks agree";
 
@@ -396,6 +394,9 @@ impl<'a> Request<'a> {
     pub fn admit(&mut self, slot: Slot) -> Outcome<Option<Seq>> {
         self.tally.slot = Some(slot);
         (self.standing.refusals).map_or(Ok(()), |it| it.admit(slot))?;
+        if self.shared.announcements.hold_up(slot) {
+            return Err(self.unless_blocked(Stop::Held(slot, Cause::Locked)));
+        }
         match self.host.access(slot) {
             Access::Open => Ok(None),
             Access::Restoring { final_above, .. } => Ok(Some(final_above)),
@@ -539,6 +540,13 @@ impl<'a> Request<'a> {
         let sent_by = || late::earlier(self.session.began.unwrap_or(now), stamp.waited);
         if written.is_kept(stamp.writer, sent_by, now) {
             return Err(Stop::Held(slot, Cause::Kept));
+        }
+        if self.standing.is_forwarded
+            && written.may_follow_hidden_pause(stamp, self.host.confirmed_at())
+            && !Mutant::StampOutlivesPause.is_on()
+            && !self.session.freshness.confirm_beforehand(self.host)
+        {
+            return Err(Stop::Held(slot, Cause::Unconfirmed));
         }
         if stamp.until > now || stamp.finishes || !written.has_named() {
             return Ok(());

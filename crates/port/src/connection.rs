@@ -20,7 +20,7 @@ use scatterback_commands::lookahead::{self, DRY_RUN_WORK};
 use scatterback_commands::request::{self, Request, Standing, Tally};
 use scatterback_commands::session::{Session, refusals::Refusals};
 use scatterback_commands::shared::Shared;
-use scatterback_commands::trades::WAITED_IN_VAIN;
+use scatterback_commands::waits::{BACKED_UP, WAITED_IN_VAIN};
 use scatterback_commands::{Access, Command, Conditions, Host, Role};
 use scatterback_keyspace::outcome::{Cause, Outcome, Stop, refused};
 use scatterback_keyspace::read_ahead::read_ahead;
@@ -287,7 +287,7 @@ impl Connection {
                         None => NOT_JOINED,
                     },
                     Cause::Locked | Cause::Trading => WAITED_IN_VAIN,
-                    _ => "TRYAGAIN writes are backed up",
+                    _ => BACKED_UP,
                 };
                 let text = Pending::doubt(&self.session).unwrap_or(text);
                 self.refuse(text, tally, context);
@@ -299,6 +299,7 @@ impl Connection {
     fn is_in_the_way(&self, shared: &Shared) -> bool {
         shared.departed.is_awaited(self.session.origin.client)
             || (self.session.job.as_ref()).is_some_and(|it| shared.jobs.is_awaited(it))
+            || (self.session.trade.as_ref()).is_some_and(|it| shared.trades.is_awaited(it))
     }
 
     /// The front request has its reply. Keeps that back until what it shows is saved, and removes
