@@ -3,18 +3,18 @@
 
 use super::attempt::{Attempt, NAMED_AT_ONCE, Progress, Terms};
 use super::order::{Needs, home_of};
-use super::run::{Finding, Ran, Run};
+use super::run::{Finding, NAME_TAKEN, Ran, Run};
 use super::settling::{tell_verdict, verdict_key};
-use super::{
-    BACKLOG_MAX, BATCH_BYTES, PATIENCE, PATIENCE_MAX, TIME_FOR_EACH, Trades, WAITED_IN_VAIN,
-    lender, own_log,
-};
+use super::{BATCH_BYTES, PATIENCE, PATIENCE_MAX, TIME_FOR_EACH, Trades, lender, own_log};
 use crate::arguments::{Args, Keyword};
+use crate::commit::awaits_disk_room;
 use crate::families::transactions;
+use crate::host::Writes;
 use crate::jobs::{self, Task};
 use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::receipts::{self, RequestId};
 use crate::request::{self, Request};
+use crate::waits::{BACKLOG_MAX, WAITED_IN_VAIN};
 use scatterback_keyspace::borrowed::{Borrowed, tie_share};
 use scatterback_log::{Kind, Write, WriteList};
 use scatterback_protocol::late::{self, LATE};
@@ -27,8 +27,8 @@ use std::time::Duration;
 
 /// An attempt that has been getting on for so long is not held up by a fault.
 const LONG: Duration = Duration::from_secs(1);
-/// An attempt first asks so many of the slots for which the last one has waited in vain.
-const SLOW_MAX: usize = 16;
+/// An attempt asks so many without waiting for others, and first so many of those that the last one waited for in vain.
+const FEW_SLOTS: usize = 16;
 /// A first attempt may make so many collections in each slot.
 const NEW_IDS: u32 = 64;
 /// What each further run counts for against the limit on time, besides its work.
@@ -90,6 +90,7 @@ pub fn run<'a>(request: &mut Request<'a>, args: Args<'a>, id: Option<RequestId>)
     let mut work = 0;
     attempt.ask_some(&mut work, now, &mut trades.outbox);
     request.tally.work += work;
+    trades.attempts.has_newcomer |= attempt.progress.is_queued;
     trades.attempts.held.insert(attempt.id, attempt);
     outcome
 }
@@ -121,6 +122,7 @@ impl Attempt {
         let terms = Terms {
             needs: Needs::default(),
             new_ids: NEW_IDS,
+            naming: 0,
             named_at_once: if may_split { NAMED_AT_ONCE } else { usize::MAX },
             failing_since: None,
             patience: PATIENCE,
@@ -139,7 +141,7 @@ impl Attempt {
             losses: request.host.log().losses().count(),
         };
         let (now, mut progress) = (request.clock.now, Progress::default());
-        progress.borrowed = Some(Borrowed::new(home, request.host.log()).into());
+        progress.borrowed = Some(Borrowed::new(home, terms.naming, request.host.log()).into());
         (request.session.job, request.session.reruns) = Default::default();
         Attempt {
             id,
@@ -217,6 +219,19 @@ impl Attempt {
                         self.terms.new_ids = count;
                         self.begin_again(request)?
                     }
+                    Some(Finding::NameTaken) => {
+                        self.terms.naming = request.seed().wrapping_add(self.id.number);
+                        self.begin_again(request)?
+                    }
+                    // It could write no verdict. Each master sees that the expiry needs none.
+                    Some(Finding::Ran(ran, _))
+                        if id.is_none()
+                            && ran.summary.only_expiries.is_some()
+                            && matches!(request.host.writes(), Writes::Refused(_))
+                            && request.shared.feature_level >= Some(FeatureLevel::RELEASE_0_5) =>
+                    {
+                        self.prepare(&mut request.shared.trades, ran, BTreeMap::new())
+                    }
                     // A read has found a key expired, and must write that.
                     Some(Finding::Ran(_, shares))
                         if !shares.is_empty() && !self.terms.needs.may_write =>
@@ -273,6 +288,7 @@ impl Attempt {
                 self.be_patient(PATIENCE + TIME_FOR_EACH * needs.keys as u32);
                 Ok(Some(finding))
             }
+            Err(Stop::Refused(text)) if text == NAME_TAKEN => Ok(Some(Finding::NameTaken)),
             outcome => {
                 progress.run = Some(run);
                 if let Err(Stop::Held(_, Cause::OwnJob)) = outcome {
@@ -289,6 +305,7 @@ impl Attempt {
         if wanted.keys().any(|it| slow.contains(it)) {
             wanted.retain(|it, _| slow.contains(it));
         }
+        self.progress.is_queued = self.progress.parties.is_empty() && wanted.len() > FEW_SLOTS;
         for (slot, keys) in wanted {
             self.progress.parties.entry(slot).or_default().wanted = keys;
             self.progress.unasked.push_back(slot);
@@ -302,6 +319,9 @@ impl Attempt {
         mut shares: BTreeMap<Slot, VecDeque<WriteList>>,
     ) {
         let home = self.id.home;
+        // A participant may leave out all of its writes, but never some.
+        let are_whole = shares.values().all(|it| it.len() == 1);
+        self.progress.only_expiries = ran.summary.only_expiries.filter(|_| are_whole);
         // If the home's writes are too many for one record, it promises them like any participant.
         let few = shares.extract_if(home..=home, |_, it| it.len() == 1).next();
         let mut writes = few.and_then(|mut it| it.1.pop_front()).unwrap_or_default();
@@ -352,6 +372,9 @@ impl Attempt {
             progress.failure = Some(Some(LATE.into()));
             return None;
         }
+        if ran.summary.only_removes && !progress.written.is_empty() && awaits_disk_room(host) {
+            return Some(Err(Stop::Held(home, Cause::Backlog)));
+        }
         // Each key has met the rule on late writes as of when it was locked.
         (request.standing.stamp.until, request.standing.number) = (Time::NEVER, 0);
         let (writes, mut is_adopted) = (tie_share(writes.clone(), true, host.log(), home), false);
@@ -401,9 +424,10 @@ impl Attempt {
         request.shared.trades.counts.repeated += 1;
         self.be_patient(2 * self.terms.patience);
         let awaited = self.progress.awaited.iter().copied();
-        let stride = awaited.len() / SLOW_MAX + 1;
+        // Trades for the same keys then queue at the same first slots. The others are to find each silent master.
+        let spread = awaited.clone().step_by(2 * awaited.len() / FEW_SLOTS + 1);
         *self = Attempt {
-            slow: awaited.step_by(stride).collect(),
+            slow: awaited.take(FEW_SLOTS / 2).chain(spread).collect(),
             ..Attempt::begin(request, self.id.home, self.id.began_ms, self.terms)
         };
         Ok(())

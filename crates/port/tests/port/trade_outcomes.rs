@@ -150,3 +150,40 @@ fn on_full_disks_no_value_is_written_again_if_that_frees_next_to_nothing() {
     assert!(rig.saved.len() < before + 1000);
     assert_eq!(rig.ask("STRLEN a"), "+OK :10000");
 }
+
+#[test]
+fn a_read_across_slots_shows_an_expiry_by_the_watermark_while_writes_are_refused() {
+    let rig = &mut Rig::new();
+    rig.ask("SET a 1 PX 10;SET b 2");
+    rig.send(1, "SET never-saved 1");
+    rig.host.writes = Writes::Refused("too few machines");
+    rig.wait_ms(20);
+    for (client, reply) in [(2, "-TRYAGAIN"), (3, "*3 $-1 $1 2 $-1")] {
+        rig.send(client, &format!("{ACROSS} CALL MGET a b t"));
+        let found = rig.read(client);
+        assert!(found.starts_with(reply), "{found}");
+        rig.host.map.as_mut().unwrap().expiry_watermark_ms = rig.clock.wall_ms;
+    }
+}
+
+#[test]
+fn a_removal_that_has_used_up_the_last_room_on_the_disks_waits_for_the_cleaner() {
+    let keys = Vec::from_iter((0..4000).map(|it| format!("{{b}}{it:0100}")));
+    for command in [&format!("{ACROSS} CALL DEL"), "DEL"] {
+        let rig = &mut Rig::new();
+        ask(rig, 0, &format!("MSET b 1 {} 1", keys.join(" 1 ")));
+        fill_disks(rig);
+        let words = command.split(' ').chain(keys.iter().map(String::as_str));
+        rig.send_bytes(0, &crate::rig::encode(&Vec::from_iter(words)));
+        rig.host.writes = Writes::Refused("the disks are full");
+        while rig.save_one_record() {
+            rig.wait_ms(1000);
+            fill_disks(rig);
+            rig.serve();
+            rig.host.writes = Writes::Refused("the disks are full");
+        }
+        assert_eq!(rig.read(0), ":4000");
+        // One that comes only then is refused at once.
+        assert!(rig.ask(&format!("{command} b")).starts_with("-TRYAGAIN"));
+    }
+}
