@@ -36,11 +36,14 @@ mod settling;
 
 pub use home::{across, run};
 pub use run::Run;
+pub(crate) use run::check_name;
+pub(crate) use settling::trade_of_verdict;
 
 use crate::host::{Access, Host, Writes};
 use crate::outcome::Stop;
 use crate::pubsub::Peers;
 use crate::shared::Shared;
+use crate::waits::{BACKED_UP, BACKLOG_MAX};
 use inbox::{Heard, Inbox};
 use scatterback_log::Log;
 use scatterback_protocol::machine::ClientId;
@@ -57,8 +60,6 @@ const PATIENCE: Duration = Duration::from_millis(20);
 const PATIENCE_MAX: Duration = Duration::from_millis(640);
 /// A message that cannot be dealt with for this long is dropped. Its sender has given up by then.
 const PARKED_MAX: Duration = Duration::from_secs(1);
-/// A trade waits for the backups, or for an attempt to get through, as long as a plain write waits for the backups.
-const BACKLOG_MAX: Duration = Duration::from_secs(30);
 /// Every wait for an answer is longer by this much for each key or slot that has to answer.
 const TIME_FOR_EACH: Duration = Duration::from_micros(40);
 /// While any trade is under way, its timeouts are looked at this often.
@@ -69,10 +70,10 @@ const BATCH_BYTES: usize = 256 << 10;
 const TURN_WORK: usize = 256 << 10;
 const MESSAGE_WORK: usize = 1 << 10;
 const KEY_WORK: usize = 128;
+/// A turn that leaves messages in line also takes so many from its end.
+const YOUNGEST_A_TURN: usize = 32;
 /// A turn frees the memory of so many locks and so many copies, which is more than it can make.
 const FREED_A_TURN: usize = 4 * TURN_WORK / KEY_WORK;
-/// The refusal of a request that has waited too long in a trade, or for one.
-pub const WAITED_IN_VAIN: &str = "TRYAGAIN a request across slots is waiting for another master";
 
 /// All that one node keeps in memory about trades.
 #[derive(Default)]
@@ -88,6 +89,10 @@ pub struct Trades {
     next_notice: Time,
     /// In the order of the log.
     gated: Vec<Gated>,
+    /// What these show is saved.
+    unconfirmed: Vec<Gated>,
+    /// The feature level allows `Busy` and `Wanted`.
+    may_notify: bool,
     /// Each is for the owner of its destination, which may be this node.
     pub outbox: Vec<TradeMessage>,
     /// Those whose own requests have met a lock or a promise in these slots.
@@ -132,6 +137,14 @@ impl Trades {
                     let until = at + Duration::from_millis(ms.into());
                     self.loans.prolong(message.trade, until);
                     self.doubts.note_running(message.trade, until);
+                    if self.may_notify && self.loans.are_wanted(message.trade) {
+                        let step = TradeStep::Wanted;
+                        self.outbox.push(TradeMessage { step, ..message });
+                    }
+                }
+                TradeStep::Wanted => {
+                    let attempt = self.attempts.held.entry(message.trade);
+                    attempt.and_modify(|it| it.progress.is_wanted = true);
                 }
                 TradeStep::Busy => {}
                 _ => self.inbox.add(message, at),
@@ -164,6 +177,11 @@ impl Trades {
         self.has_more() || self.has_freed
     }
 
+    /// Whether another request may be waiting for this trade, at any master.
+    pub fn is_awaited(&self, trade: &TradeId) -> bool {
+        (self.attempts.held.get(trade)).is_some_and(|it| it.progress.is_wanted)
+    }
+
     /// Ends the long scripts that are yet to find all their keys, and returns whether there were any.
     pub(crate) fn kill_scripts(&mut self) -> bool {
         let before = self.woken.len();
@@ -178,18 +196,18 @@ impl Trades {
 
     /// Tells the homes of the trades that wait only for this node's turns or its backups. One that waits for a key is
     /// not told, since it may have another that the holder needs.
-    fn say_busy(&mut self, now: Time, host: &dyn Host) {
-        let is_saving =
-            |slot| is_served(slot, host) && !matches!(host.writes(), Writes::Refused(_));
+    fn say_busy(&mut self, now: Time, host: &mut dyn Host) {
+        let saves = !matches!(host.writes(), Writes::Refused(_)) || host.log().are_disks_full();
+        let is_saving = |slot| saves && is_served(slot, host);
         let [queued, parked] = self.inbox.firsts();
         let staging = parked.filter(|it| is_staging(&it.message, host));
         let heard = queued.chain(staging).map(|it| (&it.message, it.at));
         let is_vote = |it: &&Gated| matches!(it.message.step, TradeStep::Yes(_));
-        let votes = (self
-            .gated
-            .chunk_by(|a, b| a.message.trade == b.message.trade))
-        .filter_map(|it| it.iter().find(is_vote))
-        .filter(|it| now < it.since + BACKLOG_MAX && is_saving(it.message.slot));
+        let votes = [&self.gated, &self.unconfirmed]
+            .into_iter()
+            .flat_map(|it| it.chunk_by(|a, b| a.message.trade == b.message.trade))
+            .filter_map(|it| it.iter().find(is_vote))
+            .filter(|it| now < it.since + BACKLOG_MAX && is_saving(it.message.slot));
         let all = heard.chain(votes.map(|it| (&it.message, it.since)));
         let slow = all.filter(|it| it.1 + POLL <= now);
         for (trade, slot) in BTreeMap::from_iter(slow.map(|it| (it.0.trade, it.0.slot))) {
@@ -214,6 +232,15 @@ impl Trades {
     }
 
     fn send_when_safe(&mut self, message: TradeMessage, has_written: bool, host: &mut dyn Host) {
+        self.gated.push(self.gate(message, has_written, host));
+    }
+
+    /// The same for a message that shows nothing unsaved.
+    fn send_when_confirmed(&mut self, message: TradeMessage, host: &mut dyn Host) {
+        self.unconfirmed.push(self.gate(message, false, host));
+    }
+
+    fn gate(&self, message: TradeMessage, has_written: bool, host: &mut dyn Host) -> Gated {
         let ticket = if has_written {
             Time(0)
         } else {
@@ -223,13 +250,13 @@ impl Trades {
             host.ask_confirmation(ticket);
         }
         let (log, shown) = (own_log(host), host.log().last_seq());
-        self.gated.push(Gated {
+        Gated {
             message,
             since: self.polled_at,
             log,
             shown,
             ticket,
-        });
+        }
     }
 }
 
@@ -242,6 +269,7 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
         && !trades.has_more()
         && !trades.has_freed
         && trades.gated.is_empty()
+        && trades.unconfirmed.is_empty()
         && trades.attempts.held.is_empty()
         && trades.loans.is_empty()
         && trades.doubts.is_empty();
@@ -261,16 +289,31 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
     work_off(|it| it.take_queued(false), now, host, shared);
     let has_more_parked = work_off(Inbox::take_parked, now, host, shared);
     work_off(|it| it.take_queued(true), now, host, shared);
+    // Or a small trade would wait for all the wide ones that are older.
+    let mut few = 0..YOUNGEST_A_TURN;
+    work_off(
+        |it| few.next().and_then(|_| it.take_youngest()),
+        now,
+        host,
+        shared,
+    );
     let trades = &mut shared.trades;
     if std::mem::take(&mut trades.has_freed) {
         shared.jobs.note_unlocked(host.log());
     }
     trades.loans.forget_ended(host.log());
-    if trades.next_notice <= now && shared.feature_level >= Some(FeatureLevel::RELEASE_0_5) {
+    trades.may_notify = shared.feature_level >= Some(FeatureLevel::RELEASE_0_5);
+    if trades.next_notice <= now && trades.may_notify {
         trades.say_busy(now, host);
     }
     let new_map = host.map().filter(|_| is_map_new);
-    (trades.attempts).poll(now, new_map, &mut trades.outbox, &mut trades.woken);
+    (trades.attempts).poll(
+        now,
+        new_map,
+        &shared.written,
+        &mut trades.outbox,
+        &mut trades.woken,
+    );
     trades.doubts.poll(now, host, &mut trades.outbox);
     trades.counts.promises = trades.doubts.promises.len();
     let own = own_log(host);
@@ -287,12 +330,10 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
         }
         is_confirmed
     };
-    (trades.outbox).extend(
-        trades
-            .gated
-            .extract_if(..saved, is_safe)
-            .map(|it| it.message),
-    );
+    trades.unconfirmed.retain(|it| it.log == own);
+    trades.unconfirmed.extend(trades.gated.drain(..saved));
+    let safe = trades.unconfirmed.extract_if(.., is_safe);
+    trades.outbox.extend(safe.map(|it| it.message));
     let has_more = !std::mem::take(&mut trades.yielded).is_empty() || has_more_parked;
     if has_more || trades.has_more() {
         now
@@ -303,7 +344,7 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
 
 /// Deals with a turn's worth of messages. Returns whether some got further, and there may be more.
 fn work_off(
-    next: impl Fn(&mut Inbox) -> Option<Heard>,
+    mut next: impl FnMut(&mut Inbox) -> Option<Heard>,
     now: Time,
     host: &mut dyn Host,
     shared: &mut Shared,
@@ -338,7 +379,7 @@ fn work_off(
                 trades.note_freed(slot);
             }
         } else if stuck_for >= BACKLOG_MAX && is_staging(message, host) {
-            let step = TradeStep::No(Some("TRYAGAIN writes are backed up".into()));
+            let step = TradeStep::No(Some(BACKED_UP.into()));
             trades.outbox.push(TradeMessage { step, ..*message });
         } else if stuck_for < PARKED_MAX || is_staging(message, host) {
             trades.inbox.park(heard);

@@ -34,8 +34,11 @@ impl Patch<'_> {
         }
     }
 
-    /// Takes all of the copy, and gives each key and page of the cut once.
-    pub fn apply<'e>(&'e mut self, copy: &'e [u8]) -> impl Iterator<Item = Entry<'e>> {
+    /// Takes all of the copy, and gives each key and page of the cut once. Of a withheld key, it gives the name.
+    pub fn apply<'e>(
+        &'e mut self,
+        copy: &'e [u8],
+    ) -> impl Iterator<Item = Result<Entry<'e>, &'e [u8]>> {
         for entry in
             each_entry(copy).filter(|it| matches!(it.kind(), Kind::Decision | Kind::Promise))
         {
@@ -45,7 +48,12 @@ impl Patch<'_> {
         }
         let unchanged = each_entry(copy).filter(|it| !self.kept.contains_key(it.key()));
         let all = unchanged.chain(self.kept.values().flat_map(|it| each_entry(it)));
-        (all.map(|it| self.current(it.decode()))).filter(|it| is_shown(it, &self.cut.losses))
+        (all.map(|it| self.current(it.decode()))).filter_map(|it| {
+            match is_shown(&it, &self.cut.losses) {
+                true => Some(Ok(it)),
+                false => it.kind.is_key().then_some(Err(it.key)),
+            }
+        })
     }
 
     fn current<'e>(&self, entry: Entry<'e>) -> Entry<'e> {
@@ -65,4 +73,29 @@ impl Patch<'_> {
 pub(crate) fn is_shown(entry: &Entry, losses: &Losses) -> bool {
     // A restore would serve a withheld key (rule: no-torn-transactions).
     (entry.kind.is_key() || entry.kind == Kind::Page) && !FarTies::are_broken(entry.ties, losses)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use scatterback_format::entry::{Ties, Write};
+    use scatterback_protocol::{AssignmentId, Slot};
+
+    #[test]
+    fn a_cut_names_the_withheld_keys_that_it_leaves_out() {
+        let copy = [(b"good", Ties::None), (b"torn", Ties::Broken)].map(|(key, ties)| {
+            let write = Write {
+                kind: Kind::String,
+                ties,
+                ..Write::tombstone(key)
+            };
+            let mut bytes = vec![0; write.encoded_bytes()];
+            write.encode(Slot::at(0), AssignmentId(1), Seq(1), true, &mut bytes);
+            bytes
+        });
+        let (cut, copy) = (Cut::default(), copy.concat());
+        let mut patch = cut.patch(Slot::at(0));
+        let keys = Vec::from_iter(patch.apply(&copy).map(|it| it.map(|it| it.key)));
+        assert_eq!(keys, [Ok(&b"good"[..]), Err(&b"torn"[..])]);
+    }
 }

@@ -144,6 +144,10 @@ impl Chain {
         &self.confirmations
     }
 
+    pub fn take_hidden_pauses(&mut self) -> Duration {
+        self.confirmations.pauses.take()
+    }
+
     pub fn ask_confirmation(&mut self, ticket: Time) {
         self.confirmations.want(ticket);
     }
@@ -256,7 +260,7 @@ impl Chain {
         &mut self,
         from: Addr,
         id: SegmentId,
-        answer: Answer,
+        (answer, reading): (Answer, Option<Time>),
         placement: &mut Placement,
         turn: &Turn,
     ) {
@@ -272,6 +276,7 @@ impl Chain {
             let testimony = Testimony {
                 incarnation,
                 ticket: Time(answer.ticket),
+                reading,
                 is_datagram: false,
                 brief: None,
             };
@@ -583,7 +588,11 @@ impl Chain {
         if backups.len() == COPIES && may_publish {
             parts.segments.publish_revisions(id, parts.log);
         }
-        let digest = encode(&parts.segments.digest(parts.log));
+        let digest = encode(
+            &parts
+                .segments
+                .digest(parts.log, self.last_lasting, turn.map),
+        );
         let mut head = Head::new(
             (self.log, id),
             (backups, spares),

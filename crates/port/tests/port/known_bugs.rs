@@ -3,7 +3,7 @@
 use crate::holding::restore;
 use crate::late::{expiring_stamp, forward, rig};
 use crate::rig::Rig;
-use scatterback_protocol::late::{GRACE, Stamp, Yield};
+use scatterback_protocol::late::{Stamp, Yield};
 
 #[test]
 #[should_panic(expected = "the healthy key has waited for over a second")]
@@ -22,18 +22,6 @@ fn known_bug_a_healthy_key_waits_behind_one_that_is_being_recovered() {
     );
 }
 
-/// The write is on its way while the master's machine hides a pause, in which its client gives up.
-#[test]
-#[should_panic(expected = "the older value has come back")]
-fn known_bug_a_masters_hidden_pause_lets_a_write_on_its_way_replace_a_direct_one() {
-    let mut rig = rig();
-    let stamp = expiring_stamp(&mut rig);
-    let until = stamp.sent + GRACE;
-    assert_eq!(rig.ask("SET k new"), "+OK");
-    forward(&mut rig, 1, Stamp { until, ..stamp }, "SET k old");
-    assert_eq!(rig.ask("GET k"), "$3 new", "the older value has come back");
-}
-
 /// The proxy has seen the close come at once, so it does not have the write dropped for what is merely possible.
 #[test]
 #[should_panic(expected = "the older value has come back")]
@@ -50,4 +38,25 @@ fn known_bug_a_client_that_has_closed_at_once_replaces_a_write_that_the_master_h
     (0..140).for_each(|_| drop(rig.ask(&format!("DEL{}", " x".repeat(1000)))));
     forward(&mut rig, 2, stamp, "SET k old");
     assert_eq!(rig.ask("GET k"), "$3 new", "the older value has come back");
+}
+
+#[test]
+#[should_panic(expected = "the key cannot be read")]
+fn known_bug_a_promised_key_cannot_be_read_while_writes_are_refused() {
+    let mut rig = Rig::new();
+    rig.ask("SET b old");
+    rig.send(1, "ACROSS 15495 CALL MSET a new b new");
+    assert!(rig.save_one_record());
+    rig.host.writes = scatterback_commands::Writes::Refused("too few machines");
+    rig.send(0, "GET b");
+    rig.wait_ms(2000);
+    assert!(rig.read(0) == "$3 old", "the key cannot be read");
+}
+
+#[test]
+#[should_panic(expected = "SPUBLISH needs a channel in the slot of the first key")]
+fn known_bug_a_script_across_slots_cannot_publish_in_the_shard_of_its_second_key() {
+    let script = "return redis.call('SPUBLISH', KEYS[2], 'changed')";
+    let reply = Rig::new().ask(&format!("ACROSS 15495 CALL EVAL \"{script}\" 2 a b"));
+    assert_eq!(reply, ":0");
 }

@@ -4,8 +4,8 @@ use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play, without_spares};
 use crate::{
     clocks, commits, cuts, ends, events, exits, functions, handovers, hidden_pauses, jobs, juries,
-    late, limits, losses, messages, old_stores, on_demand, pulses, racks, room, second_ends,
-    stranded, torn, trades, woken,
+    late, limits, losses, messages, old_stores, on_demand, pulses, racks, room, salvage,
+    second_ends, stranded, torn, trades, woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -35,6 +35,7 @@ fn script(mutant: Mutant) -> Option<Script> {
                 hidden_pauses::backups_restart_during_a_hidden_pause,
             ));
         }
+        GuessSalvagesNothing => return Some((salvage::setup, salvage::head_is_lost_after_a_move)),
         Duel => return Some((events::watched, events::coordinators_lose_touch)),
         FirstAnswersAreQuick => {
             return Some((
@@ -74,6 +75,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         NoDetours => crate::cut_links::master_crashes_while_three_jurors_lack_the_coordinator,
         ReturnFromNewHeir => woken::heir_dies_before_its_first_head_counts,
         HeirTestsNoLink => crate::cut_links::heir_lacks_its_links_to_the_heads_backups,
+        LeaverAwaitsNoTurn => crate::restarts::second_node_stops_during_slow_moves,
+        LentSlotsAreAwaited => crate::restarts::last_slots_find_no_taker,
+        SentSlotsHaveArrived => crate::restarts::last_chunks_are_slow,
         SpareCountsUntold => juries::spares_hold_the_next_head_and_are_told_nothing,
         SpareCountsWithoutHead => juries::spares_are_told_and_then_all_power_is_lost,
         RuledOutByTwoJurors => juries::master_reaches_only_two_jurors,
@@ -167,6 +171,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         CutIgnoresTrades | CutAfterOneRound | CutIgnoresMoves => {
             return Some((trades::setup, cuts::masters_leave_amid_trades_and_snapshots));
+        }
+        InstantIgnoresVerdicts => {
+            return Some((trades::setup, cuts::masters_leave_amid_trades_and_instants));
         }
         ServeTornTrades => cuts::half_of_a_finished_trade_is_lost,
         KeepTornCollections => torn::collection_is_torn,
@@ -313,6 +320,12 @@ fn script(mutant: Mutant) -> Option<Script> {
         RunLateWrites | NeverYield => late::write_is_overtaken_at_its_master,
         IgnoreEarlierOwner => late::write_is_overtaken_before_a_crash,
         ForgetOldWrites => late::write_is_overtaken_long_ago,
+        StampOutlivesPause => {
+            return Some((
+                late::without_pulses,
+                late::older_write_comes_before_the_backups_show_a_pause,
+            ));
+        }
         OvertakeDeparted => {
             return Some((late::without_pulses, late::clients_hang_up_and_write_again));
         }
