@@ -76,9 +76,7 @@ func (s *scene) proxiesRestart() bool { return int64(now()) < s.proxiesDownUntil
 // If the master wakes cut off, nothing tells it of its death. With together, two backups and the other proxy hide the pause too.
 func (s *scene) readAfterHiddenPause(wakesCutOff, together bool) {
 	m, near, far := s.master(), s.proxies[0], s.proxies[1]
-	if s.apart {
-		s.restartProxies(func(p *proc) { s.sh("cp %s.boot %s.boot", m.dir, p.dir) }, near)
-	}
+	s.restartProxies(func(p *proc) { s.sh("cp %s.boot %s.boot", m.dir, p.dir) }, near)
 	if s.sleep(1000, 1000); !slices.Contains(s.owners.Load()[:], m) {
 		return
 	}
