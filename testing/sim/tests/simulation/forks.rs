@@ -775,7 +775,8 @@ impl Move {
         };
         // Each write to the store takes longer than one of these steps.
         let mut last = old.clone();
-        world.obstruct(Fate::Lost, FOREVER, is_move);
+        // The same commit may raise other masters' min open segments, which would tell them of it.
+        world.obstruct(Fate::Lost, FOREVER, move |it| is_move(it) || is_raised(it));
         let deadline = world.now + SECOND * 5;
         let news = loop {
             assert!(world.now < deadline, "no move begins");

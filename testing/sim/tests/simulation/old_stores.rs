@@ -653,7 +653,11 @@ fn a_disk_that_has_gone_back_to_an_earlier_clean_stop_does_not_vouch_for_the_sto
             world.run_for(SECOND * 5);
             (id, disk)
         });
+        let mut logs = world.nodes().filter_map(|it| world.observer.log_of(it));
+        let loses_a_head =
+            logs.any(|log| (world.jury_of(log)[..3].iter()).all(|it| subject.backups.contains(it)));
         kill_everything(world);
+        let true_disks = subject.backups.map(|id| (id, world.copy_disk(id)));
         for (id, disk) in old_disks {
             world.cut_power(world.processes[id].machine);
             world.replace_disk(id, disk);
@@ -662,6 +666,11 @@ fn a_disk_that_has_gone_back_to_an_earlier_clean_stop_does_not_vouch_for_the_sto
         world.run_for(SECOND * 10);
         let reply = world.operator().ask(&AdminRequest::Store);
         assert!(matches!(reply, Some(AdminReply::Store(store)) if store.doubtful.len() == 3));
+        // No recovery can do without all three copies of a head.
+        for (id, disk) in true_disks.into_iter().filter(|_| loses_a_head) {
+            world.kill(id);
+            world.replace_disk(id, disk);
+        }
     });
 }
 
