@@ -6,6 +6,7 @@ use std::fmt::Debug;
 use std::net::TcpListener;
 use std::path::Path;
 use std::sync::RwLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_scatterback");
@@ -70,8 +71,12 @@ impl Ports {
         };
         // Some machines give outgoing connections their ports from 16,384 up. Benchmarks begin at
         // 12,000.
-        let (first, _claim) = (10_000..12_000)
-            .step_by(21)
+        let blocks = (10_000..12_000).step_by(21);
+        // A client's task may outlive its test for a moment, so a block is not used again at once.
+        static CLAIMS: AtomicUsize = AtomicUsize::new(0);
+        let (first, _claim) = (blocks.clone().cycle())
+            .skip(CLAIMS.fetch_add(1, Ordering::Relaxed))
+            .take(blocks.len())
             .find_map(claim)
             .expect("some ports are free");
         Ports {

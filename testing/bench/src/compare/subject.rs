@@ -2,7 +2,7 @@
 //! be its servers.
 
 use super::valkey;
-use crate::harness::{Crew, free_ports, keep_if_failed, scratch_folder};
+use crate::harness::{Crew, Ports, keep_if_failed, scratch_folder};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use scatterback::flags::{Durability, word};
@@ -39,6 +39,7 @@ pub struct Subject {
     pub crew: Crew,
     pub has_disks: bool,
     folder: TempDir,
+    _ports: Ports,
 }
 
 impl Choice {
@@ -48,13 +49,15 @@ impl Choice {
             masters <= MASTERS_MAX,
             "there may be at most {MASTERS_MAX} masters"
         );
-        let (folder, port) = (scratch_folder()?, free_ports(masters.into())?);
+        let (folder, ports) = (scratch_folder()?, Ports::claim(masters.into())?);
+        let port = ports.first;
         let crew = Crew::new(Vec::new(), Options::default());
         let mut subject = Subject {
             processes: Vec::new(),
             crew,
             has_disks: self.valkey.is_none(),
             folder,
+            _ports: ports,
         };
         let dir = subject.folder.path();
         if let Some(program) = &self.valkey {

@@ -1,13 +1,13 @@
 //! A local cluster that lasts for one run, and what the benchmarks ask of any cluster's nodes.
 
-use super::{Crew, block_on};
+use super::{Crew, Ports, block_on};
 use anyhow::{Context, Result};
 use scatterback::local::{self, Cluster, Settings};
 use scatterback_client::{Client, Command};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use std::collections::HashMap;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -17,6 +17,7 @@ use tempfile::TempDir;
 pub struct Scratch {
     pub cluster: Cluster,
     folder: TempDir,
+    _ports: Ports,
 }
 
 impl Scratch {
@@ -34,12 +35,17 @@ impl Scratch {
     /// The same with just these settings, and with ports for so many more nodes.
     pub fn start_with_room(settings: Settings, more_nodes: usize) -> Result<Scratch> {
         let folder = scratch_folder()?;
+        let ports = Ports::claim(settings.nodes + more_nodes)?;
         let settings = Settings {
-            base_port: free_ports(settings.nodes + more_nodes)?,
+            base_port: ports.first,
             ..settings
         };
         let cluster = Cluster::start(&std::env::current_exe()?, folder.path(), &settings)?;
-        Ok(Scratch { cluster, folder })
+        Ok(Scratch {
+            cluster,
+            folder,
+            _ports: ports,
+        })
     }
 
     pub fn folder(&self) -> &std::path::Path {
@@ -124,15 +130,6 @@ pub fn limit_disks(crew: &Crew, bytes_per_second: u64) -> Result<()> {
         }
         Ok(())
     })
-}
-
-/// The first of `count` free ports, below those that the kernel hands out.
-pub fn free_ports(count: usize) -> Result<u16> {
-    let is_free = |port| local::try_port((Ipv4Addr::LOCALHOST, port).into()).is_ok();
-    let mut firsts = std::iter::repeat_with(|| fastrand::u16(12_000..14_000)).take(100);
-    firsts
-        .find(|&first| (first..).take(count).all(is_free))
-        .context("there are too few free ports")
 }
 
 /// The processes are in groups of their own, so Ctrl-C does not reach them. A run may start several

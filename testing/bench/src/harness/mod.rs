@@ -7,17 +7,19 @@ pub mod echo;
 mod keys;
 mod latency;
 mod pace;
+mod ports;
 mod sidecar;
 mod value;
 mod zipf;
 
 pub use cluster::{
-    Scratch, cpu_time, free_ports, info, keep_if_failed, limit_disks, scratch_folder, set_disk_rate,
+    Scratch, cpu_time, info, keep_if_failed, limit_disks, scratch_folder, set_disk_rate,
 };
 pub use crew::{Crew, block_on};
 pub use keys::{Failure, Keys, Strings};
 pub use latency::{Latencies, Percentiles};
 pub use pace::{Pace, Waiting};
+pub use ports::Ports;
 pub use sidecar::{Plain, Sidecar};
 pub use value::{Sizes, check_value, make_value};
 pub use zipf::Zipf;

@@ -1,6 +1,6 @@
 //! A proxy in front of a local cluster, and a plain connection to it or to a node.
 
-use super::free_ports;
+use super::Ports;
 use anyhow::{Context, Result, bail, ensure};
 use scatterback::local::{Cluster, Credentials};
 use scatterback_client::{Command, Login};
@@ -20,6 +20,7 @@ pub struct Sidecar {
     pub addr: SocketAddr,
     login: Option<Login>,
     process: Child,
+    _ports: Ports,
 }
 
 /// It follows no redirection, and repeats nothing.
@@ -31,7 +32,8 @@ pub struct Plain {
 impl Sidecar {
     /// It starts from just one node, and runs with `--split-writes`.
     pub fn start(cluster: &Cluster) -> Result<Sidecar> {
-        let addr = SocketAddr::from((Ipv4Addr::LOCALHOST, free_ports(1)?));
+        let ports = Ports::claim(1)?;
+        let addr = SocketAddr::from((Ipv4Addr::LOCALHOST, ports.first));
         let (options, credentials) = (cluster.client_options()?, Credentials(cluster.dir()));
         let mut command = std::process::Command::new(std::env::current_exe()?);
         command.args(["proxy", "--split-writes", "--timeout=100s"]);
@@ -52,6 +54,7 @@ impl Sidecar {
             addr,
             login: options.login,
             process: command.spawn()?,
+            _ports: ports,
         };
         let began = Instant::now();
         while let Err(error) = sidecar.connect() {
