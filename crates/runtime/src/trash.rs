@@ -63,7 +63,9 @@ impl Trash {
     pub fn delete(&self, path: &Path) -> io::Result<()> {
         let metadata = fs::symlink_metadata(path)?;
         let bytes = lock(&self.pile).bytes + metadata.len();
-        if metadata.len() <= 2 * STEP_BYTES || bytes > room(&self.folder) {
+        // Another link keeps the blocks. And renaming one link onto another would leave both.
+        let frees_little = metadata.len() <= 2 * STEP_BYTES || metadata.nlink() > 1;
+        if frees_little || bytes > room(&self.folder) {
             return fs::remove_file(path);
         }
         // No two files have the same inode at once.
@@ -168,6 +170,21 @@ mod tests {
             std::thread::sleep(Duration::from_millis(5));
         }
         assert_eq!(fs::read(folder.join("link")).unwrap(), contents);
+    }
+
+    #[test]
+    fn both_names_of_one_file_go_at_once() {
+        let temp = tempfile::tempdir().unwrap();
+        let [one, other] = ["one", "other"].map(|name| temp.path().join(name));
+        fs::write(&one, vec![7; 1 << 20]).unwrap();
+        fs::hard_link(&one, &other).unwrap();
+        let trash = Trash::open(temp.path()).unwrap();
+        // The thread seems busy with an earlier file.
+        lock(&trash.pile).files.push_back((PathBuf::new(), 0));
+        for path in [one, other] {
+            trash.delete(&path).unwrap();
+            assert!(!path.exists());
+        }
     }
 
     #[test]
