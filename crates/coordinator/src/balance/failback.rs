@@ -77,9 +77,11 @@ impl<'a> EarlyFailback<'a> {
         let for_lender = self
             .wait_for_lender(source.log)
             .filter(|_| owner.is_in_service());
+        // A dead log takes room on the disks until the last of its slots has been copied.
+        let has_room = !map.up().any(|member| member.is_disk_low);
         Some(Plan {
             source: source.log,
-            delay: for_failback.max(for_lender),
+            delay: for_failback.filter(|_| has_room).max(for_lender),
             assignment: id,
             owner: owner.profile.peer_addr,
             target: target.map(|member| (member.log, member.profile.peer_addr)),

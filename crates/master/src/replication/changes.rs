@@ -314,10 +314,10 @@ impl Changes {
                 .len();
             return found == COPIES || has_rested && found > head.backups().count();
         }
-        if !has_rested {
-            return false;
-        }
         let is_eligible = |backup| parts.placement.is_still_eligible(backup);
+        if !has_rested {
+            return head.is_disk_low() && !head.backups().all(is_eligible);
+        }
         parts.segments.has_ready_revision(parts.log) && chain.may_publish
             || !head.jury.all().all(is_eligible)
             || self.seeks_room_for_removals

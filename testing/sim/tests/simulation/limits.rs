@@ -1,5 +1,6 @@
 //! The rules about how much disk and memory may be used.
 
+use crate::bystanders::longest_write;
 use crate::races;
 use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
 use scatterback_protocol::message::{Message::Backup, Purpose, ToBackup};
@@ -351,6 +352,34 @@ fn a_disk_that_is_nearly_full_is_left_without_a_coordinator_too() {
         give_room(world, subject.backups[0]..subject.backups[0] + 1, 30);
         world.run_for(SECOND * 8);
         world.fill_heads(subject, 5);
+    });
+}
+
+#[test]
+fn a_new_head_is_left_at_once_if_one_of_its_disks_turns_out_nearly_full() {
+    play_with(races::setup, |world| {
+        let subject = world.subject();
+        // No coordinator tells the master of the disk.
+        world.trouble_store(1, FOREVER);
+        let is_other = |it: &Id| *it != subject.master && !subject.backups.contains(it);
+        let full = world.nodes().find(is_other).expect("there are spares");
+        give_room(world, full..full + 1, 30);
+        let longest = longest_write(world, subject.key, SECOND * 12);
+        assert!(longest <= SECOND / 40, "{longest:?}");
+    });
+}
+
+#[test]
+fn a_dead_log_is_copied_and_freed_without_delay_while_a_disk_is_nearly_full() {
+    play_with(crate::failback::setup, |world| {
+        let subject = world.subject();
+        give_room(world, subject.backups[0]..subject.backups[0] + 1, 30);
+        world.run_for(SECOND * 10);
+        world.kill(subject.master);
+        world.run_for(SECOND * 8);
+        let status = world.operator().status().expect("a coordinator answers");
+        let copied = Vec::from_iter(status.recoveries.iter().map(|it| it.copied.is_some()));
+        assert_eq!(copied, [true]);
     });
 }
 
