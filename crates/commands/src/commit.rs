@@ -6,6 +6,7 @@
 use crate::host::{Access, Host, Writes};
 use crate::outcome::{Cause, OUT_OF_MEMORY, Outcome, Stop, too_large};
 use crate::shared::Shared;
+use scatterback_keyspace::borrowed::awaits_check;
 use scatterback_keyspace::plan::Plan;
 use scatterback_log::{
     AppendError, Entry, Intent, Kind, Log, RunningCommit, Write, WriteList, decision_key,
@@ -185,8 +186,8 @@ pub(crate) fn stage(
 pub(crate) enum Obstacle {
     /// This key has to be fetched.
     Unsettled(Vec<u8>),
-    /// A trade's home has yet to say.
-    Promised,
+    /// A trade's home has yet to say, or the check after a loss.
+    Undecided,
 }
 
 /// The version of a key that counts.
@@ -197,12 +198,15 @@ pub(crate) fn current<'l>(
     final_above: Option<Seq>,
 ) -> Result<Option<Entry<'l>>, Obstacle> {
     let entry = settled(log, slot, key, final_above)?;
+    if entry.is_some_and(|it| awaits_check(&it, log)) {
+        return Err(Obstacle::Undecided);
+    }
     let Some(intent) = entry.as_ref().and_then(Intent::of) else {
         return Ok(entry);
     };
     let decision = settled(log, slot, &decision_key(slot, intent.commit), final_above)?;
     match decision.map(|it| it.kind) {
-        Some(Kind::Promise) => Err(Obstacle::Promised),
+        Some(Kind::Promise) => Err(Obstacle::Undecided),
         kind => Ok(Some(intent.current(kind == Some(Kind::Decision)))),
     }
 }

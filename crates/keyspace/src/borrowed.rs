@@ -3,7 +3,7 @@
 //! Collections of different slots may have the same id, and a page's key does not say which slot it is
 //! in. So the view sees each collection under an *alias*, its position in a table.
 
-pub use crate::ties::tie_share;
+pub use crate::ties::{awaits_check, tie_share};
 
 use crate::item::Varint;
 use crate::ties;

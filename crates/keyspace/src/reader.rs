@@ -3,7 +3,7 @@
 use crate::outcome::{Cause, Outcome, Stop};
 use crate::ties;
 use crate::view::{Effects, LOOKUP_WORK, check_work};
-use scatterback_log::{Entry, Gap, Intent, Kind, Log, Superseded, Ties, decision_key};
+use scatterback_log::{Entry, Intent, Kind, Log, Superseded, decision_key};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{Seq, Slot};
 use std::ops::Range;
@@ -74,13 +74,7 @@ impl<'a> Reader<'_, 'a> {
                 self.effects.awaited.push(key);
                 return Err(not_ready);
             };
-            // (rule: no-torn-collections) (rule: no-torn-transactions)
-            let may_be_torn = |it: Entry| {
-                matches!(it.kind, Kind::Root | Kind::Intent)
-                    || it.ties != Ties::None
-                    || ties::is_tied_tombstone(&it)
-            };
-            if settled.is_some_and(may_be_torn) && log.gap(slot) == Some(Gap::Accepted) {
+            if settled.is_some_and(|it| ties::awaits_check(&it, log)) {
                 return Err(not_ready);
             }
             Mark::ServedWhileRestoring.hit();

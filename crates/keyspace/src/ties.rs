@@ -21,7 +21,7 @@ use crate::types::Type;
 use crate::view::{LOOKUP_WORK, STEP_WORK, check_work};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
-use scatterback_log::{Entry, FarTies, Kind, Log, Ties, Write, WriteList, hidden_tag};
+use scatterback_log::{Entry, FarTies, Gap, Kind, Log, Ties, Write, WriteList, hidden_tag};
 use scatterback_protocol::{Seq, Slot};
 
 /// This bounds what ties cost in memory.
@@ -216,6 +216,14 @@ fn tie_near<'a>(
 /// Whether this is a tombstone that lists its partners.
 pub(crate) fn is_tied_tombstone(entry: &Entry) -> bool {
     entry.kind == Kind::Tombstone && !entry.value.is_empty() && entry.value != REMOVED_AS_TORN
+}
+
+/// Whether an accepted loss may have torn it, and that is yet to be checked (rule: no-torn-collections).
+pub fn awaits_check(entry: &Entry, log: &Log) -> bool {
+    let may_be_torn = matches!(entry.kind, Kind::Root | Kind::Intent)
+        || entry.ties != Ties::None
+        || is_tied_tombstone(entry);
+    may_be_torn && log.gap(entry.slot) == Some(Gap::Accepted)
 }
 
 /// The partners of a tied tombstone that are there, and may be older than it. Adds what this costs to `work`.

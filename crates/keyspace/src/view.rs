@@ -17,7 +17,7 @@ use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use hashbrown::HashTable;
 use scatterback_cost::Deadline;
-use scatterback_log::{Entry, FarTies, FieldTimes, Gap, Kind, Log, Ties, Write, hidden_tag};
+use scatterback_log::{Entry, FarTies, FieldTimes, Kind, Log, Ties, Write, hidden_tag};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::losses::Losses;
 use scatterback_protocol::{AssignmentId, FeatureLevel, Seq, Slot};
@@ -797,26 +797,8 @@ impl<'a, 'log> View<'a, 'log> {
         let Some(gap) = gap else {
             return Ok(());
         };
-        // A write that is made from a lost or older value would pass for its successor, and one with
-        // ties might be withheld (rule: no-torn-transactions).
         let has_read = self.effects.hits + self.effects.misses > 0;
-        let must_wait = |write: &Write| match gap {
-            Gap::Open => false,
-            Gap::Accepted => write.ties != Ties::None || has_read,
-            Gap::Uncopied(_) => write.ties != Ties::None,
-        };
-        if self.effects.writes.iter().any(must_wait) {
-            return Err(Stop::Held(self.slot, Cause::NotReady));
-        }
-        // A large collection may have pages in a missing segment (rule: no-torn-collections).
-        let newest_at_risk = match gap {
-            Gap::Uncopied(inherited_up_to) => inherited_up_to,
-            Gap::Open | Gap::Accepted => self.final_above.unwrap_or_default(),
-        };
-        // A collection's id is the number of its first entry.
-        let is_at_risk = |id: &[u8; 8]| Seq(u64::from_le_bytes(*id)) <= newest_at_risk;
-        let mut roots = (self.effects.writes.iter()).filter(|it| it.kind == Kind::Root);
-        if roots.any(|it| it.value.first_chunk().is_some_and(is_at_risk)) {
+        if (self.effects.writes.iter()).any(|it| gap.bars(it, has_read, self.final_above)) {
             return Err(Stop::Held(self.slot, Cause::NotReady));
         }
         Ok(())

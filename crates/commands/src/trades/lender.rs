@@ -7,7 +7,7 @@ use crate::outcome::{OUT_OF_MEMORY, Outcome, Stop, refused, too_large};
 use crate::shared::Shared;
 use scatterback_keyspace::borrowed::tie_share;
 use scatterback_log::{
-    AppendError, Grip, Kind, Log, RunningCommit, Write, WriteList, decision_key,
+    AppendError, Gap, Grip, Kind, Log, RunningCommit, Write, WriteList, decision_key,
 };
 use scatterback_probes::Mutant;
 use scatterback_protocol::late::{self, LATE, Stamp};
@@ -395,7 +395,15 @@ fn append(
             Writes::Backlogged => return Ok(false),
             Writes::Open => {}
         }
-        let log = whole(host.log(), slot)?;
+        let log = host.log();
+        // The check after a loss withholds every key that it finds in an intent.
+        let bars =
+            |gap: Gap| gap != Gap::Open || writes.iter().any(|it| gap.bars(&it, true, final_above));
+        if log.gap(slot).is_some_and(bars) {
+            return Err(refused(
+                "UNAVAILABLE part of the log of one of its keys is missing",
+            ));
+        }
         let commit = match &mut loan.commit {
             Some(_) if !log.takes_part() => return Ok(false),
             Some(it) if !log.is_intact(it) => {
@@ -436,7 +444,7 @@ fn read(
     host: &mut dyn Host,
     work: &mut usize,
 ) -> Outcome<Option<WriteList>> {
-    let log = &*whole(host.log(), slot)?;
+    let log = &*host.log();
     let (mut entries, mut obstacles, mut bytes) = (WriteList::default(), Vec::new(), 0);
     for Write { key, .. } in keys.iter() {
         match current(log, slot, key, final_above) {
@@ -463,15 +471,6 @@ fn read(
         }
     }
     Ok(obstacles.is_empty().then_some(entries))
-}
-
-fn whole(log: &mut Log, slot: Slot) -> Outcome<&mut Log> {
-    match log.gap(slot) {
-        Some(_) => Err(refused(
-            "UNAVAILABLE part of the log of one of its slots is missing",
-        )),
-        None => Ok(log),
-    }
 }
 
 fn refusal(code: &str, why: &str) -> Stop {

@@ -5,7 +5,7 @@ use crate::rig::{Rig, START_MS, catching, encode};
 use crate::torn::check;
 use fastrand::Rng;
 use scatterback_format::entry::Encoded;
-use scatterback_log::{Kind, entries};
+use scatterback_log::{Gap, Kind, entries};
 use scatterback_log::{Write, WriteList};
 use scatterback_probes::Mutant;
 use scatterback_protocol::late::Stamp;
@@ -135,6 +135,26 @@ fn a_promised_key_is_withheld_if_its_verdict_may_have_been_given_up() {
         heir.send(0, "GET a");
         heir.wait_ms(5);
         assert!(heir.ask("PING").starts_with(reply));
+    }
+}
+
+#[test]
+fn a_missing_segment_refuses_only_the_trades_whose_own_keys_it_withholds() {
+    for home in [0, 15495] {
+        let rig = &mut Rig::new();
+        crate::holding::restore(rig, Some("a segment is missing"));
+        rig.host.log.set_gaps(vec![(SlotRange::ALL, Gap::Open)]);
+        rig.ask("SET a 1;SET b 1;SET c 1");
+        let mut across = |command| ask(rig, 0, &format!("ACROSS {home} CALL {command}"));
+        assert_eq!(across("MSET a 2 b 3"), "+OK");
+        assert_eq!(across("MGET a b"), "*2 $1 2 $1 3");
+        assert!(across("MGET a old").starts_with("-UNAVAILABLE"));
+        assert!(across("RENAME old a").starts_with("-UNAVAILABLE"));
+
+        rig.host.log.set_gaps(vec![(SlotRange::ALL, Gap::Accepted)]);
+        assert_eq!(ask(rig, 0, "ACROSS 0 CALL MGET c c"), "*2 $1 1 $1 1");
+        assert!(ask(rig, 0, "ACROSS 0 CALL SET c 2").starts_with("-UNAVAILABLE"));
+        assert_eq!(ask(rig, 0, "ACROSS 0 CALL MGET b c"), "");
     }
 }
 

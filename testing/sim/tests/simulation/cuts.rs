@@ -96,3 +96,43 @@ pub fn half_of_a_finished_trade_is_lost(world: &mut World) {
         "12",
     );
 }
+
+#[test]
+fn trades_go_on_beside_a_missing_segment_and_a_loss_takes_none_of_their_values() {
+    play_with(races::setup, |world| {
+        let subject = world.subject();
+        let mut slots = SlotRange::ALL.iter();
+        let far = slots
+            .find(|&it| world.observer.owner(it) != Some(subject.master))
+            .unwrap();
+        let (home, tag) = (world.observer.owner(far).unwrap(), far.some_tag());
+        write_in_own_segment(world, subject, "SET @gone lost-value");
+        write_in_own_segment(world, subject, "SET @payer 10");
+        let lost = segment_with(world, subject.log, "lost-value");
+        destroy_segment(world, subject.log, lost);
+        world.kill(subject.master);
+        await_missing(world, lost);
+        let pay = format!("ACROSS {far} EXEC 2 DECR @payer 2 INCR {tag}payee");
+        expect(world, home, &pay, "[9 1]");
+        expect(world, home, &pay, "[8 2]");
+        expect(
+            world,
+            home,
+            &format!("ACROSS {far} CALL MGET @gone {tag}payee"),
+            "-UNAVAILABLE",
+        );
+        accept_loss(world, subject);
+        world.run_for(SECOND * 5);
+        let heir = world
+            .observer
+            .owner(world.workload.keys[subject.key].slot)
+            .unwrap();
+        expect(world, heir, "RENAME @payer @payer; GET @payer", "8");
+        expect(
+            world,
+            home,
+            &format!("RENAME {tag}payee {tag}payee; GET {tag}payee"),
+            "2",
+        );
+    });
+}
