@@ -118,7 +118,7 @@ impl Log {
                 self.store.assign(slot, assignment, state);
             }
             if state != SlotState::Replaying {
-                self.replay.forget_patches(slot);
+                self.replay.forget_patches(slot, &mut self.budget);
             }
         }
         self.sweeper.check_tombstones_again();
@@ -137,7 +137,7 @@ impl Log {
 
     fn drop_slot(&mut self, slot: Slot) {
         self.observers.forget_slot(slot);
-        self.replay.forget_patches(slot);
+        self.replay.forget_patches(slot, &mut self.budget);
         self.store.unassign(slot);
     }
 
@@ -558,8 +558,13 @@ impl Log {
         self.with_replay(|replay, target| replay.apply_patches(target, bytes_left))
     }
 
-    /// Says that the sources have nothing newer for this key than `entry`, or than what the log
-    /// has.
+    /// Takes the checked patches of a key that is about to be settled.
+    pub fn hold_found(&mut self, patches: &[u8]) {
+        self.with_replay(|replay, target| replay.hold_found(target, patches));
+        self.sweeper.give_way_to_replay();
+    }
+
+    /// Says that the sources have nothing newer for this key than `entry`, or than what the log has.
     pub fn settle(&mut self, slot: Slot, key: &[u8], entry: Option<Encoded>) {
         self.with_replay(|replay, target| replay.settle(target, slot, key, entry));
     }

@@ -59,6 +59,8 @@ pub(crate) struct Record {
 pub(crate) struct Budget {
     limits: Limits,
     replay_needs: ReplayNeeds,
+    /// What the patches take that replays have yet to apply.
+    pub patch_bytes: usize,
     grown_bytes: i64,
     grown_bytes_max: i64,
     /// The overdraft is for requests that were first sent up to this time.
@@ -90,6 +92,7 @@ impl Budget {
         Budget {
             limits: Limits::new(config),
             replay_needs: ReplayNeeds::default(),
+            patch_bytes: 0,
             grown_bytes: 0,
             grown_bytes_max: i64::MAX,
             overdraft_sent_ms_max: 0,
@@ -107,7 +110,7 @@ impl Budget {
         Memory {
             limits: self.limits,
             store,
-            directory_bytes: self.replay_needs.directory_bytes,
+            replay_bytes: self.replay_needs.directory_bytes + self.patch_bytes,
         }
     }
 

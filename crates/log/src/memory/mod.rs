@@ -95,8 +95,8 @@ pub(crate) struct Footprint {
 pub(crate) struct Memory {
     pub limits: Limits,
     pub store: Footprint,
-    /// What the key directories of the replays under way take.
-    pub directory_bytes: usize,
+    /// What the key directories and the held patches of the replays under way take.
+    pub replay_bytes: usize,
 }
 
 impl Limits {
@@ -163,7 +163,7 @@ impl Memory {
     #[inline]
     pub fn used_bytes(&self) -> usize {
         let store = &self.store;
-        store.buffer_bytes + store.dead_key_bytes + store.index_bytes + self.directory_bytes
+        store.buffer_bytes + store.dead_key_bytes + store.index_bytes + self.replay_bytes
     }
 
     /// What is not in use below the ceiling.
@@ -199,7 +199,7 @@ impl Memory {
     /// What would be in use with no garbage at all.
     #[inline]
     fn needed_bytes(&self) -> usize {
-        self.store.entry_bytes + self.store.index_bytes + self.directory_bytes
+        self.store.entry_bytes + self.store.index_bytes + self.replay_bytes
     }
 }
 

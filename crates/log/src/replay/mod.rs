@@ -155,6 +155,25 @@ impl Replay {
         }
     }
 
+    /// Holds the sound patches that a look-up has found, even if there is no room. Their key cannot be
+    /// settled without them (rule: settled-with-its-entry).
+    pub fn hold_found(&mut self, target: &mut Target, found: &[u8]) {
+        (self.is_unfinished, self.was_active) = (true, true);
+        for patch in patches::walk(found) {
+            let (index, slot) = (target.store.index(), patch.slot());
+            let logged = target.store.get(slot, patch.key()).map(Encoded::seq);
+            if index.assignment(slot).is_some() && logged < Some(patch.seq()) {
+                self.hold(target.budget, patch, index.hash(slot, patch.key()), logged);
+            }
+        }
+    }
+
+    fn hold(&mut self, budget: &mut Budget, patch: Encoded, hash: KeyHash, logged: Option<Seq>) {
+        self.patches.hold(hash, patch, logged);
+        budget.patch_bytes = self.patches.bytes();
+        self.arrivals.highest_seq = self.arrivals.highest_seq.max(patch.seq());
+    }
+
     /// Notes that the sources have nothing newer for this key than `entry`, or than what the log
     /// has. An entry for which there is no room is kept with the note (rule:
     /// settled-with-its-entry).
@@ -217,13 +236,15 @@ impl Replay {
             *bytes_left =
                 bytes_left.saturating_sub(PATCHING_BYTES + 2 * patched.map_or(0, |it| it.len()));
             self.patches.ready.pop();
+            target.budget.patch_bytes = self.patches.bytes();
         }
         Ok(self.patches.ready.is_empty())
     }
 
     /// Nothing more is to be replayed of this slot.
-    pub fn forget_patches(&mut self, slot: Slot) {
+    pub fn forget_patches(&mut self, slot: Slot, budget: &mut Budget) {
         self.patches.forget_slot(slot);
+        budget.patch_bytes = self.patches.bytes();
     }
 
     pub fn forget_settled(&mut self) {
@@ -321,7 +342,12 @@ impl Replay {
                         Kind::Patch => patch::follows(entry, it.seq),
                         _ => it.seq < entry.seq(),
                     });
-                    self.add(target, entry, hash)?;
+                    while let Err(error) = self.add(target, entry, hash) {
+                        if error != ReplayError::OutOfMemory || self.patches.ready.is_empty() {
+                            return Err(error);
+                        }
+                        self.apply_patches(target, &mut 1)?;
+                    }
                 }
                 *consumed += entry.len();
             }
@@ -373,15 +399,19 @@ impl Replay {
             return Ok(());
         }
         if entry.kind() == Kind::Patch {
-            self.patches.hold(hash, entry, old_entry.map(Encoded::seq));
-            self.arrivals.highest_seq = self.arrivals.highest_seq.max(entry.seq());
+            let logged = old_entry.map(Encoded::seq);
+            target.admit(entry, 0)?;
+            self.hold(target.budget, entry, hash, logged);
             return Ok(());
         }
         let patched = self.patches.applied_to(hash, entry);
         let entry = patched.as_deref().map_or(entry, patches::parse);
         // The old entry is about to lose by its number, which must therefore be right.
         let old_bytes = old_entry.map_or(0, |old| old.verified().len());
-        target.admit(entry, old_bytes)?;
+        target.admit(
+            entry,
+            old_bytes + self.patches.bytes_through(hash, entry.key(), entry.seq()),
+        )?;
 
         let store = &mut *target.store;
         let live_before = store.footprint().live_bytes() as u64;
@@ -390,6 +420,7 @@ impl Replay {
         store.link(hash, old, location, target.observers);
         target.disk_log.note_replayed(entry.len());
         self.patches.forget_through(hash, entry.key(), entry.seq());
+        target.budget.patch_bytes = self.patches.bytes();
 
         let live_after = store.footprint().live_bytes() as u64;
         self.added_bytes = (self.added_bytes + live_after).saturating_sub(live_before);

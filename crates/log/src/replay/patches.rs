@@ -1,7 +1,8 @@
 //! The patches that a replay has met and not applied (rule: patches-keep-their-base).
 //!
 //! Most come before their bases, since the newest segments are replayed first. The others wait too, until
-//! their key is asked for or their log is replayed. Each would otherwise leave a whole value as garbage.
+//! their key is asked for, their log is replayed or memory runs out.
+//! Each would otherwise leave a whole value as garbage.
 
 use super::settled::widen;
 use crate::store::KeyHash;
@@ -13,15 +14,34 @@ use scatterback_probes::Mark;
 use scatterback_protocol::{Seq, Slot};
 use std::collections::BTreeMap;
 
+/// What a key takes besides its patches: its place in a table that is half full, and the heap's header.
+const KEY_OVERHEAD_BYTES: usize = 80;
+
 #[derive(Default)]
 pub(super) struct HeldPatches {
     /// Each key's hash, and its patches one after another. No table is empty.
     slots: BTreeMap<Slot, HashTable<(u32, Vec<u8>)>>,
+    bytes: usize,
     /// The keys that got a patch for the very entry that the log had.
     pub ready: Vec<(Slot, Box<[u8]>)>,
 }
 
 impl HeldPatches {
+    /// The memory that they take.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.ready.len() * KEY_OVERHEAD_BYTES
+    }
+
+    /// How much of that [`Self::forget_through`] would free.
+    #[inline]
+    pub fn bytes_through(&self, hash: KeyHash, key: &[u8], seq: Seq) -> usize {
+        self.of(hash, key)
+            .filter(|it| it.seq() <= seq)
+            .map(Encoded::len)
+            .sum()
+    }
+
     /// `logged` is the number of the key's entry in the log.
     pub fn hold(&mut self, hash: KeyHash, patch: Encoded, logged: Option<Seq>) {
         if logged.is_some_and(|seq| patch::follows(patch, seq)) {
@@ -30,7 +50,10 @@ impl HeldPatches {
         let table = self.slots.entry(hash.slot).or_default();
         let place = table.entry(widen(hash.hash), is_of(hash, patch.key()), |it| widen(it.0));
         let held = place.or_insert((hash.hash, Vec::new())).into_mut();
+        self.bytes -= footprint(&held.1);
+        held.1.reserve_exact(patch.len());
         held.1.extend_from_slice(patch.bytes());
+        self.bytes += footprint(&held.1);
     }
 
     /// Whether a patch waits to be applied to this entry of the key.
@@ -63,8 +86,10 @@ impl HeldPatches {
         let Ok(mut held) = table.find_entry(widen(hash.hash), is_of(hash, key)) else {
             return;
         };
+        self.bytes -= footprint(&held.get().1);
         let later = walk(&held.get().1).filter(|it| it.seq() > seq);
         held.get_mut().1 = Vec::from_iter(later.map(Encoded::bytes)).concat();
+        self.bytes += footprint(&held.get().1);
         if held.get().1.is_empty() {
             held.remove();
         }
@@ -75,7 +100,11 @@ impl HeldPatches {
 
     /// What is left after a replay has lost its base to the cleaner, or to an accepted loss.
     pub fn forget_slot(&mut self, slot: Slot) {
-        self.slots.remove(&slot);
+        let held = self.slots.remove(&slot).into_iter().flatten();
+        self.bytes -= held.map(|it| footprint(&it.1)).sum::<usize>();
+        if self.slots.is_empty() {
+            self.ready = Vec::new();
+        }
     }
 
     #[inline]
@@ -86,12 +115,16 @@ impl HeldPatches {
     }
 }
 
+fn footprint(patches: &[u8]) -> usize {
+    patches.len() + KEY_OVERHEAD_BYTES * usize::from(!patches.is_empty())
+}
+
 /// For bytes that were checked when they came.
 pub(super) fn parse(bytes: &[u8]) -> Encoded<'_> {
     Encoded::parse(bytes).unwrap_or_else(|_| damage::stop())
 }
 
-fn walk(mut bytes: &[u8]) -> impl Iterator<Item = Encoded<'_>> {
+pub(super) fn walk(mut bytes: &[u8]) -> impl Iterator<Item = Encoded<'_>> {
     std::iter::from_fn(move || {
         let entry = (!bytes.is_empty()).then(|| parse(bytes).verified())?;
         bytes = &bytes[entry.len()..];

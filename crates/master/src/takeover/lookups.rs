@@ -308,12 +308,7 @@ impl Lookups {
             match sources.search((slot, &key), best, &mut lookup.cursor, budget) {
                 Search::Done => {
                     if !lookup.patches.is_empty() {
-                        let held = log.replay(&lookup.patches, usize::MAX);
-                        assert_eq!(
-                            held,
-                            Ok(lookup.patches.len()),
-                            "they were checked when they came"
-                        );
+                        log.hold_found(&lookup.patches);
                     }
                     log.settle(slot, &key, lookup.best_entry())
                 }
