@@ -76,6 +76,7 @@ impl Backup {
     pub fn new(config: Config) -> Backup {
         let (timing, mut seats) = (config.timing, Seats::default());
         seats.inherit(&config.notes.seats);
+        seats.lacks_notes = config.notes.are_not_kept;
         Backup {
             membership: None,
             is_stopping: false,

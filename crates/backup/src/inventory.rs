@@ -110,6 +110,7 @@ pub fn take(
         directories,
         seats: seats.of_log(log),
         disk_since: seats.disk_since,
+        lacks_notes: Some(seats.lacks_notes),
     }
 }
 

@@ -21,6 +21,7 @@ pub struct Seats {
     dropped: Vec<Seat>,
     /// The disk would show any later head that the incarnations from this one on have opened.
     pub disk_since: Option<LogId>,
+    pub lacks_notes: bool,
 }
 
 struct Held {

@@ -91,6 +91,8 @@ pub enum Note {
 /// The notes that earlier processes have left since the machine booted.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct EarlierNotes {
+    /// The machine has no place for them.
+    pub are_not_kept: bool,
     pub heads: Vec<HeadNote>,
     pub counter: Option<CounterNote>,
     pub seats: Vec<Seat>,
@@ -181,6 +183,9 @@ pub struct Inventory {
     /// The [key directories](SegmentId::directory) that it keeps. They are no replicas, and no evidence.
     #[cbor(n(15), default)]
     pub directories: Vec<Replica>,
+    /// It has no place for notes, so the lack of one shows nothing. Release 0.4 leaves a null here.
+    #[n(10)]
+    pub lacks_notes: Option<bool>,
 }
 
 /// One of a backup's files. It may have several of one segment.

@@ -15,6 +15,8 @@ pub const KEPT: &str = "every end that votes prove has the saved write";
 pub const KEPT_ON_DISKS: &str = "so has every end that rebooted nodes prove, two with old disks";
 pub const KEPT_BESIDE_BLANKS: &str =
     "so has every end that they prove with any number of empty disks";
+pub const KEPT_UNSYNCED: &str =
+    "and every earlier end, after power cuts without syncs and with one old disk";
 pub const FRESH: &str = "no new owner answers while the master's lease runs";
 pub const PROVABLE: &str = "an end can be proven without the master and any two nodes";
 pub const UNAIDED: &str = "the last head is in use, with no help from a backup or the coordinator";
@@ -70,6 +72,12 @@ pub enum Flaw {
     EmptyHeadIsPassedOver,
     /// A spare that still has its seat needs no disk, whatever it was told.
     ToldSpareNeedsNoDisk,
+    /// A later head that looks empty after a power cut is taken to be so.
+    BelieveRebootedHead,
+    /// A backup shows that it never got a later head, although it has no note for this one.
+    UnsureBackupTestifies,
+    /// So does a node that is no backup of the later head.
+    StrangerTestifies,
     LeaseFromTwo,
     LeaseFromNewJuryAlone,
     WaitForEarliestGrant,
@@ -138,6 +146,11 @@ impl State {
 
     fn is_open(&self, head: u8) -> bool {
         self.those(|it| has(it.opened, head)).count_ones() == COPIES
+    }
+
+    /// The nodes whose disks show a close of this head or a later one, or unless they were `cut`, a later write.
+    fn gone_on(&self, head: u8, cut: Set) -> Set {
+        self.those(|it| it.closed >> head > 0) | self.those(|it| it.has_write >> head > 1) & !cut
     }
 
     fn with_write(&self, head: u8) -> Set {
@@ -237,6 +250,27 @@ impl Juries {
         let sure =
             state.those(by_disk) & kept | state.those(by_blank) & !kept | state.those(by_seat);
         (state.jury(head) & sure).count_ones() > self.spares[usize::from(head)]
+    }
+
+    /// The heads that must not pass for the end, since a later one has saved the write.
+    fn passed_heads(&self, state: &State) -> impl Iterator<Item = u8> {
+        (self.possible_ends(state)).filter(|it| state.is_saved && state.write_sent >> it > 1)
+    }
+
+    /// All nodes answer. Those that were `cut` off from power have lost the write, and the `old` disk has gone
+    /// back to when this head was the last. Notes do not go back.
+    fn passes_without_syncs(&self, state: &State, head: u8, cut: Set, old: Set) -> bool {
+        let has_note = |it: &Node| !has(it.closed, head) || self.has(Flaw::UnsureBackupTestifies);
+        let witnesses = state.those(|it| has(it.opened, head) && has_note(it)) & !cut;
+        let may_only_look_empty = |later| {
+            let holders = state.those(|it| has(it.opened, later)) & !old;
+            let backups =
+                state.those(|it| has(it.backup_of, later) || self.has(Flaw::StrangerTestifies));
+            holders != 0 && holders & !cut == 0 && witnesses & backups & !holders == 0
+        };
+        state.gone_on(head, cut) & !old == 0
+            && (self.has(Flaw::BelieveRebootedHead)
+                || !(head + 1..=state.head).any(may_only_look_empty))
     }
 
     fn may_answer_elsewhere(&self, state: &State, head: u8, now: u8) -> bool {
@@ -445,6 +479,14 @@ impl Model for Juries {
             Property::<Self>::always(KEPT_BESIDE_BLANKS, |model, state| {
                 let loses = |head| model.loses_write_beside_blanks(state, head);
                 !state.is_saved || !model.possible_ends(state).any(loses)
+            }),
+            // The worst power cuts take just the write.
+            Property::<Self>::always(KEPT_UNSYNCED, |model, state| {
+                let writers = state.those(|it| it.has_write != 0);
+                !model.passed_heads(state).any(|head| {
+                    subsets(model.all(), 1)
+                        .any(|old| model.passes_without_syncs(state, head, writers & !old, old))
+                })
             }),
             Property::<Self>::always(FRESH, |model, state| {
                 let is_stale = |now| {

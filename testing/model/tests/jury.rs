@@ -1,6 +1,6 @@
 use scatterback_model::jury::Watched::{Renewal, Write};
 use scatterback_model::jury::{
-    FRESH, Flaw, Juries, KEPT, KEPT_BESIDE_BLANKS, KEPT_ON_DISKS, PROVABLE,
+    FRESH, Flaw, Juries, KEPT, KEPT_BESIDE_BLANKS, KEPT_ON_DISKS, KEPT_UNSYNCED, PROVABLE,
 };
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -42,6 +42,9 @@ fn each_flaw_of_a_jury_has_a_counterexample() {
         (SpareCountsUntold, &[2, 2], KEPT),
         (BackupCountsUnclosed, &[2, 2], KEPT),
         (RaiseAfterDeath, &[2, 2], KEPT),
+        (BelieveRebootedHead, &[2, 2], KEPT_UNSYNCED),
+        (UnsureBackupTestifies, &[2, 2], KEPT_UNSYNCED),
+        (StrangerTestifies, &[2, 2], KEPT_UNSYNCED),
         (SealIsIgnored, &[2, 2], KEPT),
         (ProofLacksOne, &[2, 2], KEPT),
         (ToldSpareVotes, &[2, 2], KEPT),

@@ -86,6 +86,7 @@ mod tests {
             since_lease: Duration::ZERO,
             seats: Vec::new(),
             disk_since: None,
+            lacks_notes: None,
             directories: Vec::new(),
             replicas: Vec::new(),
         }

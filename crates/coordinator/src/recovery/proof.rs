@@ -326,6 +326,7 @@ fn may_have_gone_on(
 
 /// Whether the power may have taken the saved records of a head that came after head `id`. It has not if one
 /// of that head's backups never got it, as it shows by having kept its power since it opened head `id`.
+/// An old disk looks the same, but lacks the note for head `id` if the backup has gone on to close that.
 fn may_only_look_empty(
     replica_map: &ReplicaMap,
     id: SegmentId,
@@ -333,6 +334,7 @@ fn may_only_look_empty(
 ) -> bool {
     let never_got_it = open_replicas(replica_map, id).filter(|(answer, _, head)| {
         head.custody != Custody::Rebooted
+            && (head.custody == Custody::Unbroken || head.is_whole || answer.lacks_notes)
             && terms.backups.contains(&answer.node)
             && (replica_map.replicas_of(later)).all(|(holder, _)| holder.node != answer.node)
     });
@@ -552,6 +554,7 @@ mod tests {
             since_lease: Duration::ZERO,
             seats: Vec::new(),
             disk_since: None,
+            lacks_notes: None,
             directories: Vec::new(),
             replicas: Vec::new(),
         }
@@ -617,7 +620,14 @@ mod tests {
     #[test]
     fn a_later_head_that_reached_only_a_rebooted_spare_does_not_hide_the_end() {
         use Custody::{Rebooted, Restarted as Kept};
-        for (later_backups, is_proven) in [([2, 3, 4], true), ([5, 3, 4], false)] {
+        for (later_backups, has_note, lacks_notes, is_proven) in [
+            ([2, 3, 4], true, false, true),
+            ([2, 3, 4], false, true, true),
+            ([5, 3, 4], true, false, false),
+            ([5, 3, 4], false, true, false),
+            // Node 2 has closed head 5, and its disk has then gone back.
+            ([2, 3, 4], false, false, false),
+        ] {
             let (store, mut driver) = (testing::store(6), Driver::new());
             let (detector, log) = (driver.detector(&store, healthy), LogId(6));
             let mut replica_map = ReplicaMap::new(log, driver.now);
@@ -640,7 +650,7 @@ mod tests {
                         backups: backups.map(NodeId).into(),
                         lease: Duration::ZERO,
                         custody,
-                        is_whole: false,
+                        is_whole: has_note && node == 2,
                         spares: vec![Spare {
                             node: NodeId(spare),
                             incarnation: LogId(spare.into()),
@@ -651,6 +661,7 @@ mod tests {
                 };
                 let inventory = Inventory {
                     disk_since: Some(LogId(1)),
+                    lacks_notes: Some(lacks_notes),
                     replicas: vec![replica],
                     ..inventory(log, node)
                 };

@@ -33,6 +33,7 @@ pub struct Answer {
     pub came: Time,
     pub seats: Vec<Seat>,
     pub disk_since: Option<LogId>,
+    pub lacks_notes: bool,
     /// Its replicas do not count as copies, and are read only if there is no other.
     pub is_disk_failed: bool,
     stamp: u64,
@@ -224,6 +225,7 @@ impl ReplicaMap {
             since_lease,
             seats,
             disk_since,
+            lacks_notes,
             ..
         } = inventory;
         let (Some(member), Some(lease_left)) =
@@ -259,6 +261,7 @@ impl ReplicaMap {
                 came: turn.now,
                 seats,
                 disk_since,
+                lacks_notes: lacks_notes == Some(true),
                 is_disk_failed: member.is_disk_failed,
                 stamp,
                 replicas,

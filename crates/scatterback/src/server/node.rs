@@ -242,7 +242,10 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         repair_delay: flags.repair_delay,
         timing: common.timing(),
         boot_id,
-        notes: earlier_notes.unwrap_or_default(),
+        notes: scatterback_protocol::segment::EarlierNotes {
+            are_not_kept: !has_notes,
+            ..earlier_notes.unwrap_or_default()
+        },
         seed: random_seed(),
         watch,
         clients: scatterback_commands::Config {

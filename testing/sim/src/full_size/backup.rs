@@ -118,6 +118,7 @@ impl Backup {
                     since_lease: Duration::ZERO,
                     seats: Vec::new(),
                     disk_since: None,
+                    lacks_notes: Some(true),
                     directories: Vec::new(),
                     replicas: self.replicas.get(&log).cloned().unwrap_or_default(),
                 };

@@ -13,8 +13,9 @@ pub(super) struct Notes {
 }
 
 impl Notes {
-    pub fn all(&self) -> EarlierNotes {
+    pub fn all(&self, are_not_kept: bool) -> EarlierNotes {
         EarlierNotes {
+            are_not_kept,
             heads: self.heads.values().copied().collect(),
             counter: self.counter,
             seats: self.seats.values().copied().collect(),

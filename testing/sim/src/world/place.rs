@@ -123,7 +123,7 @@ impl Place {
             machine: self.machine,
             feature_levels,
             boot_id: self.boot_id,
-            notes: self.notes.all(),
+            notes: self.notes.all(!cx.setup.notes),
             watch: Watch {
                 hash: self.watchers_secret(cx.setup).map(ExitSecret::hash),
                 predecessor: self.exit_secret,
