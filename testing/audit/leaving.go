@@ -105,10 +105,12 @@ func (l *leaver) run(s *scene) {
 // leaveAndRewrite has each client leave during a fault, and expects its newer value to stay.
 func (s *scene) leaveAndRewrite() {
 	proxy, other := s.proxies[0].clientAddr, s.proxies[1].clientAddr
-	s.blockUDP(true) // with pulses, a freeze would end before any of these clients gives up
-	s.sleep(2000, 2000)
-	s.settle()
-	for round := range 6 {
+	for round := range 12 {
+		if round == 6 { // without pulses, a freeze outlasts the more patient clients too
+			s.blockUDP(true)
+			s.sleep(2000, 2000)
+			s.settle()
+		}
 		m := s.master()
 		var leavers []*leaver
 		add := func(addr string, next func(key string) string, ms int, shapes ...string) {
@@ -126,6 +128,10 @@ func (s *scene) leaveAndRewrite() {
 		add(proxy, func(string) string { return proxy }, 320, append(shapes, "a pipeline of 2k")...)
 		add(proxy, func(string) string { return other }, 100, shapes...)
 		add(proxy, func(string) string { return other }, 320, append(shapes, "a pipeline of 2k")...)
+		if round < 6 {
+			add(proxy, func(string) string { return proxy }, 30, append(shapes, "a pipeline of 2k")...)
+			add(proxy, func(string) string { return other }, 30, append(shapes, "a pipeline of 2k")...)
+		}
 		hit := []*proc{m}
 		if round%3 == 2 { // the master lives, and waits for its backups
 			owner := func(key string) string { return s.ownerOf(slotOf(key[1:strings.Index(key, "}")])).clientAddr }

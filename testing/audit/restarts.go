@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"os"
@@ -218,7 +219,7 @@ func (s *scene) oldCopyset(m *proc) (best []*proc) {
 	for _, p := range s.nodes {
 		files, _ := filepath.Glob(fmt.Sprintf("%s/data/%d-*", p.dir, log))
 		for _, file := range files {
-			segment := regexp.MustCompile(`^\d+-\d+`).FindString(filepath.Base(file))
+			segment := segmentName.FindString(filepath.Base(file))
 			holders[segment] = append(holders[segment], p)
 		}
 	}
@@ -237,14 +238,62 @@ func (s *scene) oldCopyset(m *proc) (best []*proc) {
 	return best
 }
 
+// onlyOn returns the bytes of the segments that no other disk holds.
+func (s *scene) onlyOn(ps []*proc) (text []byte) {
+	replicas := func(ps []*proc) map[string][]string {
+		found := map[string][]string{}
+		for _, p := range ps {
+			files, _ := filepath.Glob(p.dir + "/data/[0-9]*-*")
+			for _, file := range files {
+				segment := segmentName.FindString(filepath.Base(file))
+				found[segment] = append(found[segment], file)
+			}
+		}
+		return found
+	}
+	elsewhere := replicas(without(s.nodes, ps...))
+	for segment, files := range replicas(ps) {
+		for _, file := range files[:len(files)*count(elsewhere[segment] == nil)] {
+			replica, _ := os.ReadFile(file)
+			text = append(text, replica...)
+		}
+	}
+	return text
+}
+
+// tracesOf returns a key's name. The pages of a large collection do not hold that, so it adds the items that its group has been sent.
+func (s *scene) tracesOf(key string) []string {
+	traces := []string{key}
+	if parts := strings.Split(key, ":"); len(parts) == 3 {
+		g := s.groups[atoi(parts[1])]
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		for _, o := range g.ops {
+			if collectionReads[g.kind] != "" && o.writes() {
+				traces = append(traces, slices.DeleteFunc(slices.Concat(o.cmds...), func(word string) bool { return !strings.HasSuffix(word, "|") })...)
+			}
+		}
+	}
+	return traces
+}
+
+var segmentName = regexp.MustCompile(`^\d+-\d+`)
+
 // loseCopyset accepts no loss, so every answer must still be right.
 func (s *scene) loseCopyset() {
 	s.sleep(15000, 15000)
 	s.settle()
 	m, owners := s.master(), s.owners.Load()
 	lost := append(s.oldCopyset(m), m)
+	unproven := slices.DeleteFunc(slices.Clone(lost), func(p *proc) bool { return len(without(s.jurors(p), lost...)) >= 3 }) // the limit end-cannot-be-proven
+	s.say("%v will lack jurors", unproven)
 	s.lossExpected.Store(true)
 	s.crash(lost...)
+	destroyed := s.onlyOn(lost)
+	s.mayBeMissing = func(key string) bool {
+		owner := owners[slotOf(key[1:strings.Index(key, "}")])]
+		return slices.Contains(unproven, owner) || slices.Contains(lost, owner) && slices.ContainsFunc(s.tracesOf(key), func(trace string) bool { return bytes.Contains(destroyed, []byte(trace)) })
+	}
 	s.wipe(lost...)
 	s.start(lost...)
 	groups := slices.DeleteFunc(slices.Clone(s.groups), func(g *group) bool { return owners[g.slot] != m || g.spread != nil })
@@ -255,6 +304,10 @@ func (s *scene) loseCopyset() {
 			s.abort("no log is incomplete")
 		}
 		s.expect(len(missed) < len(groups), "P132", "with one copyset lost, none of the %d groups of %v can be read, such as %v", len(groups), m, missed[:min(1, len(missed))])
+		wrong := s.unexcused(missed)
+		for _, o := range wrong {
+			s.broke("P132", "%d groups with no key in a lost segment cannot be read, such as %s: %v (%s)", len(wrong), o.group.name, o, s.dump(o.group))
+		}
 		if round < 2 && len(missed) > 0 {
 			heir := s.ownerOf(missed[0].group.slot)
 			s.crash(heir)

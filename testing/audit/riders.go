@@ -56,16 +56,24 @@ func (s *scene) judgeLastValues() {
 	defer file.Close()
 	c := s.newClient(proxied)
 	defer c.close()
-	for batch := range slices.Chunk(s.riders.last, 100-99*count(s.lossExpected.Load())) {
+	// Only a key that may be missing is read alone.
+	sound := slices.DeleteFunc(slices.Clone(s.riders.last), func(v lastValue) bool { return s.isMissing(v.key) })
+	batches := slices.Collect(slices.Chunk(sound, 100))
+	for _, v := range s.riders.last {
+		if s.isMissing(v.key) {
+			batches = append(batches, []lastValue{v})
+		}
+	}
+	for _, batch := range batches {
 		cmd := []string{"MGET"}
 		for _, v := range batch {
 			cmd = append(cmd, v.key)
 		}
 		r := c.raw(c.fixed, cmd...)
-		if r.isError("UNAVAILABLE") && s.lossExpected.Load() {
+		if r.isError("UNAVAILABLE") && s.isMissing(batch[0].key) {
 			continue
 		} else if len(r.items) != len(batch) {
-			s.broke(s.scenario.promises, "keys cannot be read at the end: %s", r.text)
+			s.broke(s.scenario.promises, "%d keys from %s on cannot be read at the end: %s", len(batch), batch[0].key, r.text)
 			return
 		}
 		for i, v := range batch {

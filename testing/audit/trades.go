@@ -269,7 +269,7 @@ func (s *scene) interruptTrades() {
 	s.riders.mustHave(s, "clients that gave up")
 }
 
-// cutTrades expects a tied group to be of one instant. The slots of any other may each be of their own, so only its key a is judged.
+// cutTrades expects a tied group to be of one instant. The slots of any other may each be of their own, so its keys are judged one by one.
 func (s *scene) cutTrades() {
 	const cluster = "127.0.0.1:7000,127.0.0.1:7001,127.0.0.1:7002"
 	taken := map[string]*stretch{}
@@ -280,7 +280,7 @@ func (s *scene) cutTrades() {
 	}} {
 		folder, during, done := fmt.Sprint(s.data, "/snapshot", i), &stretch{from: now()}, make(chan bool)
 		go func() {
-			output, code := s.tool(2*time.Minute, "snapshot", "--cluster", cluster, "--jobs", "48", "--to", folder)
+			output, code := s.tool(2*time.Minute, "snapshot", "--cluster", cluster, "--to", folder)
 			during.to = now()
 			done <- s.expect(code == 0, "P72", "snapshot ended with %d: %s", code, output)
 		}()
@@ -294,7 +294,7 @@ func (s *scene) cutTrades() {
 		s.settle()
 	}
 	s.stopLoad()
-	s.each(s.groups, time.Minute, func(c *client, g *group) *op { return g.whole(c) })
+	s.readAll(s.scenario.promises, "the cluster")
 	s.judgeLastValues()
 	s.riders.last = nil
 	s.groups = slices.DeleteFunc(s.groups, func(g *group) bool { return g.kind == "expiring" || g.kind == "fields" })
@@ -306,8 +306,20 @@ func (s *scene) cutTrades() {
 		output, code := s.tool(2*time.Minute, "restore", "--cluster", cluster, folder)
 		s.expect(code == 0, "P72", "restore ended with %d: %s", code, output)
 		s.readAsOf = during
-		s.each(s.groups, time.Minute, func(c *client, g *group) *op { return g.whole(c) })
+		s.readAll("P72", "a snapshot")
 	}
+}
+
+// readAll records a read of every key.
+func (s *scene) readAll(promises, what string) {
+	missed := s.each(s.groups, time.Minute, func(c *client, g *group) *op { return g.whole(c) })
+	if s.readAsOf != nil { // the other slots of an untied group may each be of their own instant
+		untied := slices.DeleteFunc(slices.Clone(s.groups), func(g *group) bool { return g.spread == nil || g.isTied })
+		for _, letter := range []string{"b", "c"} {
+			missed = append(missed, s.each(untied, time.Minute, func(c *client, g *group) *op { return g.op(g.readOf(c, letter)...) })...)
+		}
+	}
+	s.expect(len(missed) == 0, promises, "%d groups of %s cannot be read, such as %v", len(missed), what, missed[:min(1, len(missed))])
 }
 
 // crowdProxy adds clients with small and large replies. Some of them are slow to read, so that their sockets fill up.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"regexp"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -241,7 +240,7 @@ func (s *scene) freeze(hit func(...*proc), ps ...*proc) (freeze, verdict time.Du
 	return freeze, verdict
 }
 
-// judgeMedian holds times of some milliseconds against a limit. A miss is undecided if the machine had more work than the audit has cores.
+// judgeMedian holds times of some milliseconds against a limit. The load is evidence, and no excuse.
 func (s *scene) judgeMedian(promise, what string, times []time.Duration, limit time.Duration) {
 	slices.Sort(times)
 	for i := range times {
@@ -250,11 +249,8 @@ func (s *scene) judgeMedian(promise, what string, times []time.Duration, limit t
 	loads, _ := os.ReadFile("/proc/loadavg")
 	load, _ := strconv.ParseFloat(strings.Fields(string(loads))[0], 64)
 	text := fmt.Sprintf("%s took %v (limit %v for the median, at load %.0f)", what, times, limit, load)
-	if s.say("%s", text); times[len(times)/2] > limit && load > float64(runtime.NumCPU()) {
-		s.unsure(promise, "%s", text)
-	} else {
-		s.expect(times[len(times)/2] <= limit, promise, "%s", text)
-	}
+	s.say("%s", text)
+	s.expect(times[len(times)/2] <= limit, promise, "%s", text)
 }
 
 func (s *scene) timePulses() {
