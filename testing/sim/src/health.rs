@@ -5,9 +5,11 @@ use crate::world::network::id_of;
 use crate::world::place::Place;
 use crate::world::{Id, World};
 use scatterback_protocol::COPIES;
+use scatterback_protocol::Time;
 use scatterback_protocol::admin::{IncompleteLog, Status};
 use scatterback_protocol::map::Duty;
 use scatterback_protocol::slot::SLOT_COUNT;
+use std::collections::BTreeSet;
 
 /// Returns the first thing that is wrong. `status` is the active coordinator's answer.
 pub(crate) fn check(world: &World, status: Option<&Status>) -> Result<(), String> {
@@ -73,7 +75,15 @@ pub(crate) fn check(world: &World, status: Option<&Status>) -> Result<(), String
 }
 
 pub(crate) fn is_excused(world: &World, lost: &IncompleteLog) -> bool {
-    world.observer.is_known_limit(lost) || awaits_the_gone(world, lost)
+    let awaits = awaits_the_gone(world, lost);
+    let has_failed = |&id: &Id| world.observer.ended[id] > Time(0);
+    let failed = world.nodes().filter(has_failed);
+    let machines = BTreeSet::from_iter(failed.map(|id| world.processes[id].machine));
+    assert!(
+        !awaits || machines.len() > 2,
+        "the failures of only {machines:?} excuse nothing"
+    );
+    awaits || world.observer.is_known_limit(lost)
 }
 
 /// Once three of a head's jurors have not run without a break, all must answer (rule:

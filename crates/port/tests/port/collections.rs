@@ -697,17 +697,25 @@ fn the_tombstones_of_freed_pages_do_not_fill_a_node_during_a_long_replay() {
 /// A board of 20,000 members whose source has died, and a way to answer the fetches so far.
 fn recovering_board() -> (Rig, impl Fn(&mut Rig) -> usize) {
     let mut rig = Rig::new();
-    // A look-up ends with a whole entry, and at this level the log has no patches.
-    rig.host.map.as_mut().unwrap().feature_level = scatterback_protocol::FeatureLevel::RELEASE_0_3;
     for first in (0..20_000).step_by(500) {
         let pairs = String::from_iter((first..first + 500).map(|it| format!(" {it} m{it}")));
         assert_eq!(rig.ask(&format!("ZADD board{pairs}")), ":500");
     }
     let source = begin_replay(&mut rig, false);
-    let entries = scatterback_log::entries(&source).map(|it| it.unwrap().bytes.to_vec());
-    let keyed = |entry: Vec<u8>| (Encoded::parse(&entry).unwrap().key().to_vec(), entry);
-    let mut newest = std::collections::BTreeMap::new();
-    newest.extend(entries.map(keyed));
+    // A look-up ends with a whole entry, to which it has applied the patches.
+    let (mut newest, mut patches) = (BTreeMap::<_, Vec<u8>>::new(), 0);
+    for entry in scatterback_log::entries(&source) {
+        let entry = Encoded::parse(entry.unwrap().bytes).unwrap();
+        let whole = newest.entry(entry.key().to_vec()).or_default();
+        patches += usize::from(entry.kind() == Kind::Patch);
+        *whole = match entry.kind() {
+            Kind::Patch => {
+                scatterback_format::patch::apply(Encoded::parse(whole).unwrap(), entry).unwrap()
+            }
+            _ => entry.bytes().to_vec(),
+        };
+    }
+    assert!(patches > 0);
     let round_trip = move |rig: &mut Rig| {
         let fetches = std::mem::take(&mut rig.host.fetches);
         for key in &fetches {

@@ -306,6 +306,25 @@ fn a_move_that_an_older_proxy_has_left_at_any_step_ends_in_one_list() {
     });
 }
 
+/// The push is release 0.3's own script.
+#[test]
+fn a_slow_older_proxy_pushes_no_element_that_has_been_put_back() {
+    let rig = abandon_old_move(2, "PING");
+    assert_eq!(rig.settled(), UNMOVED);
+    let [from, to] = [&b"jobs"[..], b"taken"].map(scatterback_client::Slot::of);
+    let push = "if redis.call('HGET', KEYS[1], ARGV[1]) ~= 'expected' then return 0 end \
+        local length = redis.pcall(ARGV[2], KEYS[2], ARGV[3]) \
+        if type(length) == 'number' then redis.call('HSET', KEYS[1], ARGV[1], 'arrived') end \
+        return length";
+    let (ledger, name) = (
+        to.some_key() + "-moving-",
+        format!("{:032x}-{from}-{to}", 1),
+    );
+    let step = format!("EVAL \"{push}\" 2 {ledger} taken {name} RPUSH job");
+    assert_eq!(rig.node.port.ask(&step), ":0");
+    assert_eq!(rig.settled(), UNMOVED);
+}
+
 #[test]
 fn its_element_waits_while_its_source_is_of_another_type_and_then_has_its_expiry_again() {
     let rig = abandon_old_move(2, "SET jobs text");
@@ -336,6 +355,49 @@ fn it_is_settled_under_a_clients_login_if_the_proxys_cannot_write() {
     assert_eq!(rig.connect().ask("AUTH game secret", 1), "+OK");
     assert_eq!(rig.settled(), UNMOVED);
     assert_eq!(rig.node.port.ask("EXPIRETIME jobs"), ":9000000000");
+}
+
+#[test]
+fn and_under_that_users_new_password() {
+    let script = |request: &str, earlier: &[String]| match request {
+        "CLIENT ROLE" => "+read-write".into(),
+        "AUTH game old" if count(earlier, "AUTH game old") > 0 => "-WRONGPASS".into(),
+        _ if request.starts_with("AUTH") => "+OK".into(),
+        _ if count(earlier, "AUTH game new") < 2 => "-NOPERM".into(),
+        _ => RUN.into(),
+    };
+    let rig = Rig::start(TIMEOUT, Some(own_login()), None, true, Box::new(script));
+    let rig = abandon_old_move_at(rig, Some(own_login()), 2, "PING");
+    assert_eq!(rig.connect().ask("AUTH game old", 1), "+OK");
+    eventually(|| count(&rig.seen(), "AUTH game old") > 1);
+    assert_eq!(rig.connect().ask("AUTH game new", 1), "+OK");
+    assert_eq!(rig.settled(), UNMOVED);
+}
+
+#[test]
+fn a_renaming_whose_reply_is_lost_undoes_no_write_to_the_new_key() {
+    for_each([("RENAMENX", ":1"), ("RENAME", "+OK")], |(name, reply)| {
+        let gate = Gate::default();
+        let repeat = gate.clone();
+        let rig = Rig::with_trades(LONG_TIMEOUT, move |_, earlier| {
+            if count(earlier, TRADE) == 0 {
+                return RUN_AND_HANG_UP.into();
+            }
+            repeat.pass();
+            RUN.into()
+        });
+        rig.node.port.ask("SET guest 100");
+        let mut renamer = rig.connect();
+        renamer.ask(&format!("{name} guest player"), 0);
+        gate.await_arrival();
+        assert_eq!(rig.node.port.ask("INCRBY player 50"), ":150");
+        rig.node.port.ask("SET guest 7");
+        gate.open();
+        assert_eq!(
+            renamer.ask("GET player;GET guest", 3),
+            format!("{reply} $3 150 $1 7")
+        );
+    });
 }
 
 #[test]

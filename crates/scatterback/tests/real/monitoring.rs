@@ -251,7 +251,7 @@ fn the_manual_says_what_to_do_about_each_alert() {
 }
 
 /// Returns the body, if the response contains the text.
-fn expect(addr: Addr, path: &str, text: &str) -> anyhow::Result<String> {
+pub fn expect(addr: Addr, path: &str, text: &str) -> anyhow::Result<String> {
     let (mut socket, mut response) = (TcpStream::connect(addr)?, String::new());
     write!(socket, "GET {path} HTTP/1.0\r\n\r\n")?;
     socket.read_to_string(&mut response)?;

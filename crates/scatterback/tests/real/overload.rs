@@ -58,6 +58,35 @@ fn a_request_is_refused_once_it_has_had_its_processor_time() {
 }
 
 #[test]
+fn a_cheap_request_leaves_the_serving_thread_only_if_the_node_has_a_time_limit() {
+    let mut fixture = Fixture::start_with_fixed_slots(Settings::default());
+    let mut script = redis::cmd("EVAL");
+    script.arg("for i = 1, 2e4 do end return 1").arg(0);
+    let argv = fixture.cluster.nodes()[0].argv.clone();
+    for (limit, is_job) in [("0s", false), ("1us", true)] {
+        let flag = ["--request-time-limit".into(), limit.into()];
+        fixture.cluster.terminate(MASTER).unwrap();
+        (fixture
+            .cluster
+            .restart_with(MASTER, [&argv[..], &flag].concat()))
+        .unwrap();
+        fixture.wait_until_ready();
+        // The node's clock moves only with the kernel's ticks, which few of these runs meet.
+        eventually("the limit decides", || {
+            (0..200).for_each(|_| drop(fixture.ask::<i64>(MASTER, &script)));
+            let addr = fixture
+                .cluster
+                .metrics_addrs(scatterback::local::Role::Node)[0];
+            let page = crate::monitoring::expect(addr, "/metrics", "_node_jobs_total ")
+                .map_err(|it| it.to_string())?;
+            (page.contains("_node_jobs_total 0\n") != is_job)
+                .then_some(())
+                .ok_or(page)
+        });
+    }
+}
+
+#[test]
 fn many_clients_that_never_read_are_dropped_before_they_fill_memory() {
     let (mut fixture, large) = start();
     // 2 GiB of replies in all.

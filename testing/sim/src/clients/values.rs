@@ -7,6 +7,8 @@ use std::ops::Range;
 #[derive(Default)]
 pub struct Values {
     issued: Vec<Issued>,
+    /// Values are made alike only in their lengths.
+    pub edits_change_all: bool,
 }
 
 struct Issued {
@@ -34,7 +36,10 @@ impl Values {
     /// Makes a value that nobody has sent differ from all such others only in its labels and its length.
     pub fn make_alike(&mut self, number: i64, length: usize) {
         let issued = &mut self.issued[number as usize];
-        (issued.length, issued.filler) = (length.max(PATCHED_BYTES_MIN), b'=');
+        issued.length = length.max(PATCHED_BYTES_MIN);
+        if !self.edits_change_all {
+            issued.filler = b'=';
+        }
     }
 
     pub fn bytes(&self, number: i64) -> Vec<u8> {

@@ -93,8 +93,18 @@ impl Proxies {
 
 /// The story of an ordinary seed.
 pub fn storm_through_proxies(world: &mut World) {
+    storm(world, false)
+}
+
+/// The same with harm to only one disk, so that no limit of recovery applies.
+pub fn bearable_storm_through_proxies(world: &mut World) {
+    storm(world, true)
+}
+
+fn storm(world: &mut World, harms_one_disk: bool) {
     through_proxies(world, |world| {
         let mut nemesis = Nemesis::new(world);
+        nemesis.budget.is_halved = harms_one_disk;
         let duration = world.timeout() * world.rng.u32(8..24);
         nemesis.storm(world, duration);
     })

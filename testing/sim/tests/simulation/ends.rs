@@ -104,6 +104,13 @@ pub fn old_disks_are_restarted_twice(world: &mut World) {
 #[test]
 fn a_head_that_was_closed_has_no_note() {
     play_with(by_default, old_disk_shows_a_closed_head);
+    play_with(by_default, old_disk_and_untold_spares_show_a_closed_head);
+}
+
+pub fn old_disk_and_untold_spares_show_a_closed_head(world: &mut World) {
+    let master = crate::hidden_pauses::settled_subject(world).master;
+    world.lose_briefs(master);
+    old_disk_shows_a_closed_head(world);
 }
 
 /// The disk is from just before the close, so it has all of the head's records.

@@ -524,3 +524,33 @@ fn lost_files_beside_a_sound_identity_do_not_show_it_either() {
         });
     }
 }
+
+/// No script may need an excuse, so this shows that `awaits_the_gone` takes more than two failures.
+#[test]
+fn no_log_waits_for_an_operator_after_one_server_is_gone_and_another_has_restarted() {
+    for offset in [0, 100, 200, 300] {
+        let setup = |seed| Setup {
+            notes: seed % 2 == 0,
+            ..setup(seed + offset)
+        };
+        play_with(setup, |world| {
+            let subject = settled_subject(world);
+            world.add_traffic();
+            let mut servers = world.jury_of(subject.log);
+            world.rng.shuffle(&mut servers);
+            servers.insert(world.rng.usize(..3), subject.master);
+            let destroyed = world.rng.usize(..2);
+            for (turn, &id) in servers[..2].iter().enumerate() {
+                let gap = MS * world.rng.u32(..1000) / (1 << world.rng.u32(..14));
+                world.run_for(gap);
+                if turn == destroyed {
+                    world.destroy(world.processes[id].machine);
+                } else {
+                    world.kill(id);
+                    world.start(id);
+                }
+            }
+            world.run_for(SECOND);
+        });
+    }
+}

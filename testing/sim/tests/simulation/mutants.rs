@@ -31,8 +31,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         AnyProcessConfirms => {
             return Some((
-                hidden_pauses::roomy_without_spares,
-                hidden_pauses::backups_restart_during_a_hidden_pause,
+                hidden_pauses::roomy,
+                hidden_pauses::jurors_reboot_during_a_hidden_pause,
             ));
         }
         Duel => return Some((events::watched, events::coordinators_lose_touch)),
@@ -272,8 +272,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         NoteOutlivesClose => {
             return Some((
-                |seed| without_spares(ends::by_default(seed)),
-                ends::old_disk_shows_a_closed_head,
+                ends::by_default,
+                ends::old_disk_and_untold_spares_show_a_closed_head,
             ));
         }
         SkipPrefixCheck => ends::disk_puts_a_later_record_in_the_last_place,

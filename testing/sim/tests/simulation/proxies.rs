@@ -3,13 +3,25 @@
 
 use crate::stage::{play, play_with};
 use scatterback_sim::world::process::Step;
-use scatterback_sim::{Setup, World, storm_through_proxies, through_proxies};
+use scatterback_sim::{
+    Setup, World, bearable_storm_through_proxies, storm_through_proxies, through_proxies,
+};
 use std::cell::Cell;
+
+#[test]
+fn no_abandoned_write_follows_its_successor_through_any_proxy() {
+    for offset in [0, 1000] {
+        play_with(
+            |seed| Setup::plain(seed + offset, 6),
+            bearable_storm_through_proxies,
+        );
+    }
+}
 
 /// A random storm can fail four machines so that a log's end has no proof, and the keys then show no order.
 /// Further worlds take the place of those, which must be rare.
 #[test]
-fn no_abandoned_write_follows_its_successor_through_any_proxy() {
+fn nor_does_one_in_a_storm_that_harms_two_disks() {
     let (checked, beyond_limits) = (Cell::new(0), Cell::new(0));
     for offset in (0..).step_by(1000).take_while(|_| checked.get() < 24) {
         play_with(

@@ -14,7 +14,7 @@ const NODES: usize = 6;
 
 #[test]
 fn a_move_does_not_queue_behind_the_cleaners() {
-    // With patches, this load gives the cleaners too little to do.
+    // Edits that change little become patches, and would leave the cleaners no backlog.
     saturated_with(true, |world| {
         let healths = healths(world);
         assert!(
@@ -114,15 +114,15 @@ fn saturated(script: impl Fn(&mut World)) {
     saturated_with(false, script)
 }
 
-fn saturated_with(mixed_builds: bool, script: impl Fn(&mut World)) {
+fn saturated_with(edits_change_all: bool, script: impl Fn(&mut World)) {
     let setup = |seed| Setup {
-        mixed_builds,
         disk_latency: SECOND / 10,
         slots_used: 200,
         hot_keys: 12,
         ..Setup::plain(seed, NODES)
     };
     play_with(setup, |world| {
+        world.workload.values.edits_change_all = edits_change_all;
         for _ in 0..24 {
             world.add_load(Habits {
                 pause_max: SECOND / 100,

@@ -11,6 +11,7 @@ use scatterback_protocol::message::{Message, ToBackup, ToCoordinator};
 use scatterback_protocol::{LogId, SegmentId};
 use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Promise, Setup, World};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 pub fn setup(seed: u64) -> Setup {
     // One backup that has missed a close can then prove its head to be the end.
@@ -124,7 +125,8 @@ fn a_second_end_undoes_no_write_whatever_fails_next() {
 #[test]
 fn an_end_without_its_highest_number_is_given_up_only_together_with_later_writes() {
     for die in [die_with_a_later_head, die_with_an_emptier_head] {
-        play_with(setup, |world| {
+        let has_refused_with_spares = AtomicBool::new(false);
+        play_both_ways(|world| {
             Mutant::activate(Some(Mutant::EndWithoutHighestNumber));
             let (subject, end) = die(world);
             Mutant::activate(None);
@@ -137,11 +139,19 @@ fn an_end_without_its_highest_number_is_given_up_only_together_with_later_writes
             let found = show(ask(world, owner, "GET @key").as_ref());
             assert_ne!(found, "unsaved", "the new owner's write was undone");
 
-            expect_refusal(world, "an earlier release recorded that end");
-            accept(world, subject.log, true);
-            world.run_for(SECOND * 5);
+            let has_spares = world.setup.spares_max > 0;
+            if has_spares && incomplete(world).is_none() {
+                // The jury has chosen another end, so only an ordinary segment was given up.
+                expect_at_owner(world, "GET @key", "new");
+            } else {
+                expect_refusal(world, "an earlier release recorded that end");
+                has_refused_with_spares.fetch_or(has_spares, Relaxed);
+                accept(world, subject.log, true);
+                world.run_for(SECOND * 5);
+            }
             expect_at_owner(world, "GET @earlier", "kept");
         });
+        assert!(has_refused_with_spares.into_inner());
     }
 }
 
