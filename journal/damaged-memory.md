@@ -48,6 +48,6 @@ profile.
 
 ## What is not checked
 
-The index has no checksums. A damaged cell of it can make a key look absent, though the cleaner then stops the process
-rather than drop that key's entry. Nothing scrubs memory either, so damage that nobody touches waits, harmlessly, beside
+The index had no checksums at first, and its cells [now have a bit of parity](bugs/index-bit-flip.md).
+Nothing scrubs memory, so damage that nobody touches waits, harmlessly, beside
 three good replicas.

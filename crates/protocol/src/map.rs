@@ -4,7 +4,7 @@ pub mod copysets;
 pub mod site;
 pub mod spelling;
 
-use crate::functions::Functions;
+use crate::functions::{Functions, Receipt};
 use crate::losses::Losses;
 use crate::{Addr, AssignmentId, FeatureLevel, FeatureLevels, LogId, NodeId, Slot, SlotRange};
 use minicbor::{Decode, Encode};
@@ -22,6 +22,9 @@ pub struct ClusterMap {
     pub members: BTreeMap<NodeId, Member>,
     /// A wall time that has passed for every node, whatever its own clock says.
     pub expiry_watermark_ms: u64,
+    /// Most wall clocks have stepped ahead of the cluster's time, to at least this. It tells nodes that have all
+    /// restarted not to believe them (rule: steps-need-a-word).
+    pub clock_step_ms: Option<u64>,
     pub losses: Losses,
     pub functions: Arc<Functions>,
     /// By first slot. Empty until the cluster has formed; from then on every slot is in exactly
@@ -66,6 +69,10 @@ pub struct Profile {
     /// to share its rack with no other. The name may also give [a zone](site).
     #[n(7)]
     pub rack: Option<String>,
+    /// That of its kernel, if `machine` is only its host's name, which differs between containers.
+    #[n(8)]
+    #[serde(skip)]
+    pub boot_id: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
@@ -252,6 +259,12 @@ pub enum MapChange {
     /// It needs feature level 7.
     #[n(6)]
     Functions(#[n(0)] Functions),
+    /// A revision that leaves the libraries as they are. It needs feature level 8.
+    #[n(12)]
+    FunctionsKept(#[n(0)] Receipt),
+    /// It needs [`FeatureLevel::RELEASE_0_5`].
+    #[n(20)]
+    ClockStep(#[n(0)] Option<u64>),
 }
 
 impl Profile {
@@ -319,9 +332,11 @@ impl ClusterMap {
             MapChange::FeatureLevel(level) => self.feature_level = level,
             MapChange::Losses(after, slots) => self.losses.add(after, &slots),
             MapChange::Functions(functions) => self.functions = functions.into(),
+            MapChange::FunctionsKept(receipt) => Arc::make_mut(&mut self.functions).record(receipt),
             MapChange::Member(member) => drop(self.members.insert(member.id, member)),
             MapChange::Assignment(assignment) => self.assign(assignment),
             MapChange::ExpiryWatermark { wall_ms } => self.expiry_watermark_ms = wall_ms,
+            MapChange::ClockStep(wall_ms) => self.clock_step_ms = wall_ms,
         }
     }
 
@@ -343,6 +358,7 @@ impl ClusterMap {
                 (self.functions.revision > 0)
                     .then(|| MapChange::Functions((*self.functions).clone())),
             )
+            .chain(self.clock_step_ms.map(|it| MapChange::ClockStep(Some(it))))
             .chain([MapChange::ExpiryWatermark {
                 wall_ms: self.expiry_watermark_ms,
             }])

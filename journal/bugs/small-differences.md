@@ -1,0 +1,32 @@
+# Small silent differences from Valkey
+
+**State:** fixed in Lua, and open for three counts and times
+
+**Found by** two independent comparisons with Valkey 9.1, with the scripts `lua_libraries` and `types/small_differences`, and by a reading of the journal (K29, K30).
+
+| how it showed | cause | fix |
+|---|---|---|
+| A setting of `cjson.new()` changed `cjson`. | It returned the library itself. | Each copy has its own settings. |
+| `pairs` skipped keys after the array's last was cleared and set again. | The array shrank, and the key came back behind all others. | The array keeps its size, and the length is kept beside it. |
+| `tonumber('+11', 2)` and `tonumber('0x1p4')` were nil. | Signs, and hexadecimal fractions and exponents, were not read. | They are read as in C. |
+| `server.VALKEY_VERSION` and others were nil. | They were missing. | They are there. |
+| `pcall(error, 'x')` named a line, and levels above 1 named the wrong one. | Library functions did not count as levels. | They count, and have no position. |
+| A reply or a constructor that ends in nil had another length. | We took the last item that is not nil. | We bisect, as Lua does. |
+| So had a MessagePack array with nils. | Valkey assigns its items one by one, and the length then depends on when the table grew. | [`holes.rs`](../../crates/lua/src/holes.rs) works that out. |
+
+We guessed that replies were built like MessagePack arrays. A sum of the lengths of all 2,046 lists of up to ten items showed that Valkey builds them like constructors. Both sums now match.
+A table into which a script itself assigns holes may still have another length than in Valkey, which Lua allows.
+
+**Cost.** A traversal passes over the cleared end of an array, as in Lua.
+
+**Tests.** `scripts_that_once_differed_give_valkeys_answers` and `a_list_with_nils_has_the_length_that_valkey_gives_it`, in the sandbox's tests.
+
+## What is open
+
+No fix was built for these.
+
+- `PUBLISH` counts the patterns that it has no time to match (`known_bug_publish_counts_the_patterns_that_it_has_no_time_to_match`). An exact count would have to go on over several turns, also within a script.
+- Closed clients are counted for some turns after a mass hang-up. This was not reproduced.
+- `restore` claims the pending entries beyond 50,000 with `XCLAIM`, which makes their consumers look active. It needs an option that keeps their times. This was not reproduced.
+
+The order of a geo search without `ASC` or `DESC` stays as it is. Valkey promises none either.
