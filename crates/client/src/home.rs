@@ -93,7 +93,8 @@ impl Home {
         self.is_scatterback() && self.known().level == 0
     }
 
-    pub(crate) fn note_level(&self, level: u64) {
+    /// A node has shown that the cluster has reached this level.
+    pub fn note_level(&self, level: u64) {
         let known = &mut self.known().level;
         *known = level.max(*known);
     }

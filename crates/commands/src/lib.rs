@@ -77,3 +77,6 @@ pub use shared::Config;
 pub use table::{Command, Keys, reference};
 pub use timer::TimeLimit;
 pub use users::{PasswordHash, Role, User, role_of};
+
+/// From feature level 7 on, the refusal of a command after `CLIENT PARTS ON`.
+pub const SEND_WHOLE: &str = "CROSSSLOT a request across slots must now be sent whole";

@@ -38,6 +38,8 @@ pub struct Session {
     pub no_hold: bool,
     /// It has sent `CLIENT SHARED ON`, since it carries many clients' requests.
     pub is_shared: bool,
+    /// It has sent `CLIENT PARTS ON`: each of its commands is one slot's part of a command across slots.
+    pub sends_parts: bool,
     /// It has sent `CLIENT ORDERED ON`.
     pub is_ordered: bool,
     /// The version that it gave with that. A node with an older map does not publish for it.

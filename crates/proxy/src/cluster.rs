@@ -81,6 +81,8 @@ pub struct Caller {
     pub may_publish: bool,
     /// The slot's keys are being fetched from the backups. Those of other slots must not wait for that.
     pub is_cold: bool,
+    /// The request is one slot's part of a command, which a node refuses once it could run the whole.
+    pub is_part: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -420,6 +422,7 @@ impl Cluster {
             tls: self.access.get().tls.clone(),
             login: caller.user.map(login),
             resp3: caller.resp3,
+            carries_parts: caller.is_part,
             maps: self.maps.subscribe(),
             last_loss: self.last_loss.clone(),
             silence_max: SILENCE_MAX.min(self.timeout),

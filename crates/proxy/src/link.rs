@@ -43,6 +43,7 @@ pub struct Dial {
     pub tls: Option<Tls>,
     pub login: Option<Login>,
     pub resp3: bool,
+    pub carries_parts: bool,
     pub maps: watch::Receiver<Arc<Map>>,
     /// The version of the last map that a node had left.
     pub last_loss: Rc<Cell<i64>>,
@@ -248,6 +249,9 @@ impl Dial {
         if let Some(Lane::Reads | Lane::BulkReads | Lane::Writes) = self.lane {
             // A long request is then refused too, and goes again on a link of its own.
             greetings.push(Command::keyless("CLIENT").arg("SHARED").arg("ON"));
+        }
+        if self.carries_parts {
+            greetings.push(Command::keyless("CLIENT").arg("PARTS").arg("ON"));
         }
         greetings.extend(self.resp3.then(|| Command::keyless("HELLO").arg("3")));
         greetings

@@ -121,7 +121,9 @@ impl<'c> Attempts<'c> {
         self.retries.note_size(request.commands());
         loop {
             let node = self.next_node().await?;
-            let caller = self.cluster.caller_for(request.slot, caller);
+            let mut caller = self.cluster.caller_for(request.slot, caller);
+            // A command that may have begun in parts has to end so.
+            caller.is_part &= !self.retries.in_doubt;
             let link = self.cluster.link(node, caller, self.lane(request.kind));
             let mut outcome = match self.clear(node, &link).await? {
                 Ok(()) => self.in_time(self.send(request, &link)).await,

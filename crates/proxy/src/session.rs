@@ -450,8 +450,16 @@ impl Session {
             }
             Slots::Several if is_cut && !cluster.home.has_trades() => {
                 let (parts, slots) = Parts::of(entry, args);
-                let request = (ask_of(origin), parts.bytes());
-                let run = parts.run(cluster, self.client.clone(), origin);
+                let request = (ask_of(origin), 2 * parts.bytes());
+                let in_parts = parts.run(cluster, self.client.clone(), origin);
+                let plan = Plan::of(entry, args, self.writes(entry));
+                let whole = plan.run(self.proxy.clone(), self.pipeline.clone(), origin);
+                let run = async move {
+                    match in_parts.await? {
+                        Some(reply) => Ok(reply),
+                        None => whole.await,
+                    }
+                };
                 self.pipeline.run_job(request, slots, false, run);
                 return Ok(None);
             }

@@ -463,7 +463,7 @@ fn play_node(
                 "$-1".into()
             }
             ("CLIENT NO-HOLD ON" | "CLIENT SHARED ON" | "HELLO 3" | "UNWATCH", _) => "+OK".into(),
-            ("CLIENT ORDERED ON" | "CLIENT CLUSTER", _) => "+OK".into(),
+            ("CLIENT ORDERED ON" | "CLIENT PARTS ON" | "CLIENT CLUSTER", _) => "+OK".into(),
             ("CLIENT CLOCK" | "CLIENT CLOCK 2", _) => "+OK".into(),
             (fence, _) if fence.starts_with("CLIENT FENCE ") => "+OK".into(),
             ("MULTI", _) => {

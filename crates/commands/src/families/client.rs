@@ -112,6 +112,10 @@ pub fn client(request: &mut Request) -> Outcome {
             session.is_shared = is_on(switch)?;
             reply.ok();
         }
+        ("parts", [switch]) => {
+            session.sends_parts = is_on(switch)?;
+            reply.ok();
+        }
         ("no-hold", [switch]) => {
             session.no_hold = is_on(switch)?;
             reply.ok();

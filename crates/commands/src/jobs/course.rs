@@ -106,6 +106,12 @@ fn perform_on_either_thread<'a>(
     id: Option<RequestId>,
     task: Task<'a, '_>,
 ) -> Outcome {
+    // A trade could come between two parts, and the proxy may not know yet that there are any.
+    if request.session.sends_parts
+        && request.shared.feature_level >= Some(FeatureLevel::RELEASE_0_4)
+    {
+        return Err(refused(crate::SEND_WHOLE));
+    }
     // The rest of a split write asks who else has written each key, which only this thread knows.
     let config = &request.shared.config.jobs;
     let must_stay = request.standing.stamp.finishes || config.limits.time.is_zero();

@@ -1,5 +1,5 @@
 //! `MGET`, `DEL` and their kin below feature level 7, where no master can run them whole. Each is cut into one
-//! part for each slot, and so is atomic only within a slot.
+//! part for each slot, and so is atomic only within a slot. A node that has reached that level refuses a part.
 
 use crate::clients::{Charge, Client};
 use crate::cluster::Cluster;
@@ -9,6 +9,8 @@ use crate::request::{Kind, Origin, Request};
 use futures_util::{StreamExt, stream};
 use scatterback_client::{Command, Error};
 use scatterback_commands::Command as Entry;
+use scatterback_commands::SEND_WHOLE;
+use scatterback_protocol::FeatureLevel;
 use scatterback_resp::frames;
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
@@ -45,12 +47,14 @@ impl Parts {
         self.parts.iter().map(|it| it.1.bytes()).sum()
     }
 
+    /// Returns None if it has had no effect, and must go whole.
     pub async fn run(
         self,
         cluster: Rc<Cluster>,
         client: Rc<Client>,
-        origin: Origin,
-    ) -> Result<Vec<u8>, Error> {
+        mut origin: Origin,
+    ) -> Result<Option<Vec<u8>>, Error> {
+        origin.caller.is_part = true;
         let (mut open, mut done) = (Vec::from_iter(&self.parts), Vec::new());
         let (kind, mut charge) = (Kind::of(self.entry.writes), Charge::new(&client, 0));
         // A refusal means "no effect", which is true of the whole only while no part has had one. After that,
@@ -66,19 +70,25 @@ impl Parts {
             let mut doubt = None;
             while let Some((part, result)) = runs.next().await {
                 match result {
-                    Ok(_) if client.killed.is_set() && !kind.writes() => return Ok(Vec::new()),
+                    Ok(_) if client.killed.is_set() && !kind.writes() => {
+                        return Ok(Some(Vec::new()));
+                    }
                     Ok(reply) => charge.add(done.push_mut((&part.2, reply)).1.len()),
                     Err(error @ Error::Unknown(_)) => doubt = Some(error),
                     Err(error) => {
+                        if matches!(&error, Error::Server(why) if why == SEND_WHOLE) {
+                            cluster.home.note_level(FeatureLevel::RELEASE_0_4.0.into());
+                        }
                         open.push(part);
                         refusal = Some(error);
                     }
                 }
             }
             match doubt.map_or(Ok(refusal), Err)? {
-                None => return self.merge(&done).ok_or_else(unexpected),
-                Some(error) if !kind.writes() || done.is_empty() => return Err(error),
-                Some(_) => {}
+                None => return self.merge(&done).map(Some).ok_or_else(unexpected),
+                Some(_) if kind.writes() && !done.is_empty() => {}
+                Some(Error::Server(why)) if why == SEND_WHOLE => return Ok(None),
+                Some(error) => return Err(error),
             }
         }
         Err(Error::Unknown("one of its slots has refused it".into()))

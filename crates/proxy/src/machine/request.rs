@@ -5,6 +5,7 @@ use super::{Caller, Lane};
 use scatterback_client::routing::{Ticket, error_of};
 use scatterback_client::{Command, Error};
 use scatterback_protocol::Time;
+use scatterback_protocol::trade::NEEDS_LEVEL;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use tokio::time::Instant;
@@ -135,6 +136,8 @@ impl Kind {
 #[inline]
 pub fn unless_refused<R: AsRef<[u8]>>(reply: R) -> Result<R, Error> {
     match frames::error(reply.as_ref()).map(|text| error_of(text.into())) {
+        // Another node has shown that level, so this one's map is only behind.
+        Some(Error::Server(why)) if why == NEEDS_LEVEL => Err(Error::NoEffect(why)),
         None | Some(Error::Server(_)) => Ok(reply),
         Some(refusal) => Err(refusal),
     }

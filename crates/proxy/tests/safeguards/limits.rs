@@ -3,7 +3,7 @@
 use crate::rig::{Request, Rig, stay_silent, with_users};
 use std::io::{ErrorKind::WouldBlock, Write};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 #[test]
@@ -266,6 +266,49 @@ fn a_proxy_takes_no_client_until_a_node_has_told_it_the_level() {
             let level = if it.repeats < 8 { 0 } else { 7 };
             (it.command == "CLIENT CLUSTER").then(|| format!("*2\r\n$3\r\nrig\r\n:{level}"))
         },
+    );
+    assert_eq!(rig.connect().ask("MSET a 1 b 1", 1), "+OK");
+}
+
+/// Its node is at level 7, but tells each new connection that it is at 6. It holds `MGET a`, the second part, until the gate opens.
+fn with_level_just_raised() -> (Rig, Arc<OnceLock<()>>) {
+    let gate = Arc::new(OnceLock::new());
+    let shared = gate.clone();
+    let rig = Rig::real(
+        |_| {},
+        move |it| {
+            (it.command == "MGET a").then(|| shared.wait());
+            (it.command == "CLIENT CLUSTER").then(|| "*2\r\n$3\r\nrig\r\n:6".into())
+        },
+    );
+    assert_eq!(rig.connect().ask("SET a 1;SET b 1", 2), "+OK +OK");
+    (rig, gate)
+}
+
+#[test]
+fn a_proxy_that_has_not_heard_of_the_new_level_shows_no_half_of_a_trade() {
+    let (rig, gate) = with_level_just_raised();
+    let mut client = rig.connect();
+    client.0.write_all(b"MGET a b\r\n").unwrap();
+    rig.await_request("MGET a", 0);
+    let port = rig.nodes.port.as_ref().unwrap();
+    assert_eq!(port.ask("ACROSS 0 CALL MSET a 2 b 2"), "+OK");
+    gate.set(()).unwrap();
+    assert_eq!(client.read(1), "*2 $1 2 $1 2");
+}
+
+#[test]
+fn a_proxy_that_has_not_heard_of_the_new_level_deletes_in_one_step() {
+    let (rig, _) = with_level_just_raised();
+    assert_eq!(rig.connect().ask("DEL a b", 1), ":2");
+    assert_eq!(rig.seen("CALL DEL a b").len(), 1);
+}
+
+#[test]
+fn a_request_across_slots_waits_for_a_node_that_has_not_heard_of_the_new_level() {
+    let rig = Rig::real(
+        |_| {},
+        |it| (it.command.contains("MSET") && it.repeats < 2).then(|| format!("-{NEEDS_LEVEL}")),
     );
     assert_eq!(rig.connect().ask("MSET a 1 b 1", 1), "+OK");
 }

@@ -33,7 +33,7 @@ pub struct Nodes {
     addrs: Vec<SocketAddr>,
     script: Box<Script>,
     /// It runs what the script lets pass. Without one, the nodes take no stamps, like those of release 0.1.
-    port: Option<Port>,
+    pub port: Option<Port>,
     /// Those that have left the map. The slots of each go to the next.
     dead: Mutex<Vec<usize>>,
     /// This node shows the first map, whoever has died.
