@@ -5,12 +5,16 @@
 //! |---|---|
 //! | `take` | `snapshot`: its flags and its file |
 //! | `gather` | copying all slots, and following their changes until they agree |
+//! | `shutter` | finding one instant of all masters |
+//! | `meeting` | how several parts agree on that instant |
 //! | `slot_reader` | reading one slot as it was at one instant |
 //! | `pile` | where those copies and changes wait |
 //! | `converter` | turning them into RDB |
 //! | `manifest` | what marks a snapshot as whole |
 //! | `restore` | `restore`: checking the files, and then going through them again |
 //! | `leftovers` | what else lies in the folders that `restore` is given |
+//! | `stretches` | the order in which the keys are loaded |
+//! | `patient` | waiting while one master is full |
 //! | `lanes` | how many keys of a slot are sent at once |
 //! | `loader` | writing one key, in several steps if it is large |
 
@@ -22,9 +26,13 @@ mod leftovers;
 mod limits;
 mod loader;
 mod manifest;
+mod meeting;
+mod patient;
 mod pile;
 pub mod restore;
+mod shutter;
 mod slot_reader;
+mod stretches;
 pub mod take;
 
 use crate::flags::{self, ClientAccess};
