@@ -695,3 +695,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 
 - [crowded-proxy.md](changed-fault-tests/crowded-proxy.md)
 - [cuts.md](changed-fault-tests/cuts.md)
+
+## Restored for release 0.5.0
+
+- [restored.md](changed-fault-tests/restored.md)

@@ -35,7 +35,7 @@ Patches count as garbage, so the bound of 20% holds as before. A segment's score
 ## Recovery
 
 Applying each patch as it comes would leave a whole value of garbage for each, and copy that to three disks. So a replay holds patches until their base comes, which is the usual order, or until the key is asked for or the log ends.
-Held patches are outside `--memory`. They are at most the patches on disk, and mostly stand for values that have yet to take their own room.
+Held patches count against `--memory`, [which they did not at first](bugs/room-on-disks-and-in-memory.md). Most stand for values that have yet to take their own room.
 
 A patch may have a quarter of its value's size, and a chain half. So a chain of a value of 500 bytes has about three patches, and only values of 2 kB reach fifteen.
 

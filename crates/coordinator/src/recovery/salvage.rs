@@ -84,6 +84,7 @@ mod tests {
             since_lease: Duration::ZERO,
             seats: Vec::new(),
             disk_since: None,
+            lacks_notes: None,
             directories: Vec::new(),
             replicas: held.iter().chain(&[(5, 50)]).map(replica).collect(),
         };
