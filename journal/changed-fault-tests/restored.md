@@ -5,7 +5,7 @@
 | | test | now | what is left |
 |---|---|---|---|
 | W30 | The excuse `awaits_the_gone` | Every world asserts that it applies only after three machines have failed. A new scene destroys one of a master and its jurors and restarts another, in 48 worlds, and allows no excuse. | `two_islands…` is as it was. It cuts off seven nodes. |
-| W31 | The audit's last reads | They use `MGET` of 100 keys again, [which works now](../bugs/trades-beside-a-missing-segment.md). No key is excused unless the scenario names it, and then only for `-UNAVAILABLE`. `lost-copyset` names the keys whose names or items were in a destroyed replica, and those of a master that lost three jurors. After an accepted loss only `-TORN` passes. | `damage-all` and `store-goes-back` name all keys, since any log may be hit. Members repeat between sets, so one can be excused for another's page. |
+| W31 | The audit's last reads | They use `MGET` of 100 keys again, [which works now](../bugs/trades-beside-a-missing-segment.md). No key is excused unless the scenario names it, and then only for a refusal. `lost-copyset` names the keys whose names or items were in a destroyed replica, and those of a master that lost three jurors. After an accepted loss only `-TORN` passes. | `damage-all` and `store-goes-back` name all keys, since any log may be hit. Members repeat between sets, so one can be excused for another's page. |
 | W32 | `a_move_does_not_queue_behind_the_cleaners` | It runs at the default level, with the same backlog and limit. Its edits change every byte, since as patches they left no backlog. | |
 | W32 | `recovering_board` | It runs at the default level. Its look-ups apply patches as real ones do, and it asserts that there are some. | |
 | W35 | The audit's verdicts | A median over its limit is broken at any load. Any other undecided promise fails the run. | |
@@ -18,6 +18,8 @@
 | W39 | `an_end_without_its_highest_number…` | It also runs with spares. | A world with spares may have no incomplete log. It must then have the new owner's write, and some other world must meet the refusal. |
 | W40 | `--request-time-limit` | A real node makes a cheap script a job with a tiny limit, and never without one. | |
 | W40 | An old proxy's moves | The changed password is back. So is the slow push, with release 0.3's script. | Its other slow steps are not replayed. |
+
+**Our first form of W31 was wrong in two scenarios.** It allowed only `-UNAVAILABLE`, but in `store-goes-back` nodes rightly answer `-TRYAGAIN` until an operator acts. And in `disks-go-back`, slow refusals used up the time, so 1,128 groups were blamed, and the one shown had never been asked for. The old audit passed over such groups. They are now read.
 
 **The seed that was not explained.** With spares, the scene does not always make the destroyed head the recorded end. In the world that we traced, head 7 was destroyed, and the log was recovered with eight segments. So we take the jury to have chosen the later head, and the operator to have given up an ordinary segment.
 

@@ -10,6 +10,7 @@ use crate::scheduler::Scheduler;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use scatterback_commands::User;
+use scatterback_commands::announcing;
 use scatterback_commands::blocking;
 use scatterback_commands::families::client::{self, Action, Inquiry};
 use scatterback_commands::families::functions::Messenger;
@@ -125,6 +126,7 @@ impl Clients {
         (self.now, self.has_news) = (clock.now, false);
         self.shared.census.started_at.get_or_insert(clock.now);
         self.shared.follow_map(host.map());
+        self.shared.note_hidden_pauses(host.take_hidden_pauses());
         (self.shared.walks).follow(host, self.shared.census.connections_ever, clock.now);
         ended::forget(&mut self.shared, &self.connections, SERVE_WORK);
         self.shared.snapshots.hold.poll(clock.now, host.log());
@@ -148,6 +150,7 @@ impl Clients {
         for client in self.shared.waiters.take_due(clock.now, host) {
             self.schedule(client);
         }
+        announcing::go_on(host.log(), &mut self.shared);
         wake = wake.min(jobs::poll(clock.now, host, &mut self.shared));
         wake = wake.min(trades::poll(clock.now, host, &mut self.shared));
         while let Some(client) =
@@ -188,6 +191,7 @@ impl Clients {
             && !ended::are_left(&self.shared)
             && self.moved_shards.is_empty()
             && !self.shared.jobs.has_news()
+            && !self.shared.announcements.are_left()
         {
             wake.min(self.connections.overdue_at())
         } else {

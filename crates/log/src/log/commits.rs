@@ -135,10 +135,20 @@ impl Log {
         (self.observers.commits.all.get(&(slot, id))).map_or(0, |it| it.hashes.len())
     }
 
-    /// The intents that a commit still has, some of them more than once.
-    pub fn intents(&self, slot: Slot, id: u64) -> Vec<Intent<'_>> {
+    /// Keeps a commit that is decided from being tidied, until the result is dropped.
+    pub fn keep_intents(&mut self, slot: Slot, id: u64) -> Arc<()> {
+        let (keeper, commit) = (Arc::new(()), self.observers.commits.all.entry((slot, id)));
+        commit.and_modify(|it| it.runner = Arc::downgrade(&keeper));
+        keeper
+    }
+
+    /// The intents that some of those look-ups find, perhaps more than once.
+    pub fn intents(&self, slot: Slot, id: u64, some: std::ops::Range<usize>) -> Vec<Intent<'_>> {
         let (commit, mut found) = (self.observers.commits.all.get(&(slot, id)), Vec::new());
-        for &hash in commit.into_iter().flat_map(|it| &it.hashes) {
+        for &hash in commit
+            .and_then(|it| it.hashes.get(some))
+            .unwrap_or_default()
+        {
             self.visit_intents((slot, id), hash, |it| found.push(it));
         }
         found
@@ -258,6 +268,11 @@ impl Log {
     /// Whether another such record would hold up other writes only briefly.
     pub fn has_few_unsaved(&self) -> bool {
         self.unsaved_bytes() < (UNSAVED_PARTS_MAX - 1) * self.part_bytes()
+    }
+
+    /// See [`Self::set_disks_full`].
+    pub fn are_disks_full(&self) -> bool {
+        self.observers.commits.are_disks_full
     }
 
     /// Whether one may be appended. One at a time always may, so that other writes cannot keep it out.

@@ -100,6 +100,32 @@ fn a_wide_trade_takes_no_longer_for_the_other_keys_that_are_watched_or_awaited()
 }
 
 #[test]
+fn very_many_watches_of_written_keys_are_broken_over_several_turns_and_none_is_missed() {
+    for command in [&format!("{ACROSS} CALL MSET"), "MSET"] {
+        let (rig, watchers) = (&mut rig_with_slow_jobs(), 4..44);
+        let key = |it| format!(" {{t}}{it}");
+        for client in watchers.clone().chain(44..84) {
+            let first = client % 40 * 1000;
+            let count = if client < watchers.end { 1 } else { 1000 };
+            let keys = String::from_iter((first..first + count).map(key));
+            rig.clients.open(ClientId(client));
+            assert_eq!(ask(rig, client, &format!("WATCH{keys}")), "+OK");
+        }
+        let pairs = String::from_iter((0..40_000).map(|it| key(it) + " v"));
+        receive(rig, 0, &format!("{command}{pairs}"), "");
+        assert_eq!(reply_within(rig, 0, 20_000), "+OK");
+        for client in watchers.clone() {
+            (rig.clients).receive(ClientId(client), b"MULTI\r\nEXEC\r\n");
+        }
+        receive(rig, 0, "GET t", "");
+        assert_eq!(reply_within(rig, 0, 3), "", "it has all been done at once");
+        assert_eq!(reply_within(rig, 0, 30), "$-1");
+        rig.wait_ms(5);
+        watchers.for_each(|it| assert_eq!(rig.read(it), "+OK *-1"));
+    }
+}
+
+#[test]
 fn wide_trades_that_queue_behind_each_other_are_not_begun_again() {
     let (rig, clients) = (&mut Rig::new(), 4..68);
     for client in clients.clone() {
@@ -107,6 +133,11 @@ fn wide_trades_that_queue_behind_each_other_are_not_begun_again() {
         rig.clients.open(ClientId(client));
         receive(rig, client, &format!("{ACROSS} CALL MSET{pairs}"), "");
     }
+    (0..10).for_each(|_| turn(rig, 5));
+    receive(rig, 0, &format!("{ACROSS} CALL MSET a 1 b 1"), "");
+    assert_eq!(reply_within(rig, 0, 1500), "+OK");
+    let overtaken = 65 - rig.clients.stats().trade_counts.finished;
+    assert!(overtaken > 16, "a narrow one has passed only {overtaken}");
     (0..1500).for_each(|_| turn(rig, 5));
     assert_eq!(rig.clients.stats().trade_counts.repeated, 0);
     clients.for_each(|it| assert_eq!(rig.read(it), "+OK"));
@@ -305,4 +336,18 @@ fn script_kill_ends_a_script_that_is_still_finding_its_keys() {
     assert_eq!(ask(rig, 1, "SCRIPT KILL"), "+OK");
     assert!(rig.read(0).starts_with("-ERR Script killed"));
     assert_eq!(rig.ask("GET a;GET 1"), "$-1 $-1");
+}
+
+#[test]
+fn a_trade_whose_client_has_given_up_ends_once_another_request_waits_for_it() {
+    let rig = &mut rig_with_slow_jobs();
+    let script = "redis.call('INCR', 'a') redis.call('INCR', 'b') while true do end";
+    receive(rig, 0, &format!("{ACROSS} CALL EVAL SCRIPT 2 a b"), script);
+    rig.wait_ms(1000);
+    rig.hang_up(0, 1000, false);
+    rig.clients.end_input(ClientId(0));
+    rig.wait_ms(1000);
+    assert_eq!(rig.clients.stats().jobs, 1);
+    rig.send(1, "INCR b");
+    assert_eq!(reply_within(rig, 1, 500), ":1");
 }
