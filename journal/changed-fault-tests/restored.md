@@ -13,7 +13,7 @@
 | W38 | The audit's `gone-clients` | It plays its six rounds with datagrams, and again without. The first six add clients and pipelines that give up after 30 ms, since few others outwait that freeze. | |
 | W38 | The audit's `cuts` | It has the default of four jobs, judges every key, and fails if one cannot be read. | **It failed**, as below. |
 | W39 | `NoteOutlivesClose` | It is hunted with spares, which are not told of the next head. | |
-| W39 | `AnyProcessConfirms` | @ANY@ | |
+| W39 | `AnyProcessConfirms` | **Not restored.** It is still hunted without spares. | It escaped two scenes with spares. When all five jurors were killed, the master saw its connections break and left its head. We did not trace the scene in which they lose their power. |
 | W39 | `ConfirmByOneBackup`, `IgnoreWitnessClocks` | The first is in code that runs only without spares. Its twin `LeaseFromTwoJurors` is hunted with them. The second went with its rule. | |
 | W39 | `an_end_without_its_highest_number…` | It also runs with spares. | A world with spares may have no incomplete log. It must then have the new owner's write, and some other world must meet the refusal. |
 | W40 | `--request-time-limit` | A real node makes a cheap script a job with a tiny limit, and never without one. | |

@@ -1,6 +1,7 @@
 //! Roles, memory, fairness, and nodes that are out of reach.
 
 use crate::rig::{Request, Rig, stay_silent, with_users};
+use scatterback_protocol::trade::NEEDS_LEVEL;
 use std::io::{ErrorKind::WouldBlock, Write};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, OnceLock};

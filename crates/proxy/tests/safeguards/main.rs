@@ -6,7 +6,6 @@ mod late;
 mod left_behind;
 mod limits;
 mod messages;
-#[expect(dead_code, reason = "the tests of doubts use the rest")]
 #[path = "../doubts/port.rs"]
 mod port;
 mod rig;

@@ -169,30 +169,19 @@ pub fn paused_together(world: &mut World, backups: usize) {
 #[test]
 fn backups_that_have_restarted_and_forgotten_the_seal_confirm_no_read() {
     play_with(roomy, backups_restart_during_a_hidden_pause);
-    play_with(roomy, jurors_reboot_during_a_hidden_pause);
 }
 
 pub fn backups_restart_during_a_hidden_pause(world: &mut World) {
-    restart_during_a_hidden_pause(world, 3, World::kill)
-}
-
-/// A master with spares would leave its head if it saw the connections break.
-pub fn jurors_reboot_during_a_hidden_pause(world: &mut World) {
-    restart_during_a_hidden_pause(world, 5, World::cut_power)
-}
-
-fn restart_during_a_hidden_pause(world: &mut World, count: usize, end: fn(&mut World, Id)) {
     let subject @ Subject { master, .. } = settled_subject(world);
     // Their refusals would make the master leave its head, and need a coordinator.
     world.obstruct(Fate::Lost, FOREVER, move |packet| {
         packet.to == master && matches!(packet.message, Master(ToMaster::Refused { .. }))
     });
-    let jurors = world.jury_of(subject.log);
     depose_unawares(world, subject, &[], |world| {
         world.run_for(SECOND * 30);
-        for &juror in &jurors[..count] {
-            end(world, juror);
-            world.start(juror);
+        for backup in subject.backups {
+            world.kill(backup);
+            world.start(backup);
             world.run_for(SECOND * 5);
         }
         read_at_the_old_master(world, subject);

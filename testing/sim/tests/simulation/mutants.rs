@@ -31,8 +31,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         AnyProcessConfirms => {
             return Some((
-                hidden_pauses::roomy,
-                hidden_pauses::jurors_reboot_during_a_hidden_pause,
+                hidden_pauses::roomy_without_spares,
+                hidden_pauses::backups_restart_during_a_hidden_pause,
             ));
         }
         GuessSalvagesNothing => return Some((salvage::setup, salvage::head_is_lost_after_a_move)),
