@@ -21,6 +21,8 @@
 
 **Our first form of W31 was wrong in two scenarios.** It allowed only `-UNAVAILABLE`, but in `store-goes-back` nodes rightly answer `-TRYAGAIN` until an operator acts. And in `disks-go-back`, slow refusals used up the time, so 1,128 groups were blamed, and the one shown had never been asked for. The old audit passed over such groups. They are now read.
 
+**`a_later_head_that_reached_only_a_rebooted_spare…`** follows [a fix](../bugs/old-disk-testifies.md). Its two old cases remain for a node without notes. Its rebooted spare no longer passes for the incarnation that was named, which gave it a vote.
+
 **The seed that was not explained.** With spares, the scene does not always make the destroyed head the recorded end. In the world that we traced, head 7 was destroyed, and the log was recovered with eight segments. So we take the jury to have chosen the later head, and the operator to have given up an ordinary segment.
 
 **`cuts` broke P72.** With a development build on four cores, at a load of about 70, one snapshot missed the audit's two minutes, and the others took 73 to 106 s. No history was illegal. Each of four jobs asks for 4,096 slots in turn. The limit stands, and that is a known issue.

@@ -652,7 +652,8 @@ mod tests {
                         is_whole: has_note && node == 2,
                         spares: vec![Spare {
                             node: NodeId(spare),
-                            incarnation: LogId(spare.into()),
+                            // It has restarted, so it has no vote.
+                            incarnation: LogId(99),
                         }],
                     }),
                     has_digest: true,
