@@ -9,7 +9,7 @@ use scatterback_protocol::disk::{DiskOp, FileName};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{Append, ToMaster};
 use scatterback_protocol::segment::{Custody, OpenHead, SegmentInfo};
-use scatterback_protocol::{Addr, Time, checksum};
+use scatterback_protocol::{Addr, COPIES, Time, checksum};
 use std::collections::VecDeque;
 
 pub struct Head {
@@ -33,6 +33,8 @@ pub struct Head {
     closing: Option<SegmentInfo>,
     /// It confirms before it syncs, and its digest has not been synced yet.
     is_unsynced: bool,
+    /// Its file has failed, and it only grants the lease.
+    lacks_file: bool,
     /// The checkpoints for which its digest and its close are waiting.
     digest_checkpoint: Option<u64>,
     close_checkpoint: Option<u64>,
@@ -113,6 +115,7 @@ impl Head {
             is_split: false,
             closing: None,
             is_unsynced: terms.boot_id.is_some(),
+            lacks_file: false,
             digest_checkpoint: None,
             close_checkpoint: None,
         }
@@ -129,6 +132,21 @@ impl Head {
     /// The length at which the master has closed the head, if it has.
     pub fn closing(&self) -> Option<SegmentInfo> {
         self.closing
+    }
+
+    /// Its file has failed. Returns whether it stays open. One that takes no writes does, since the store
+    /// has all that a recovery needs of it (rule: lease-without-writes).
+    pub fn do_without_file(&mut self) -> bool {
+        self.lacks_file = (1..COPIES).contains(&self.terms.backups.len()) && self.closing.is_none();
+        if self.lacks_file {
+            self.unwritten.clear();
+            (self.held, self.is_unsynced, self.digest_checkpoint) = (Some(0), true, None);
+        }
+        self.lacks_file
+    }
+
+    pub fn lacks_file(&self) -> bool {
+        self.lacks_file
     }
 
     pub fn has_unwritten(&self) -> bool {

@@ -193,6 +193,9 @@ impl Heads {
         out: &mut Outbox,
     ) {
         let key = Key::head(log, segment.id);
+        if self.open.get(&key).is_some_and(|it| it.head.lacks_file()) {
+            self.forget(key);
+        }
         // A confirmed close says that the records are synced (rule: synced-before-freed).
         let must_sync = self.durability == Durability::Memory && segment.length > 0;
         let sync = || must_sync.then(|| cx.checkpoints.demand(key));
@@ -225,8 +228,11 @@ impl Heads {
         }
     }
 
-    /// Ends a head whose file cannot be believed, if it is open, and tells its master.
+    /// Ends a head whose file cannot be believed, if it is open and needs one, and tells its master.
     pub fn reject(&mut self, key: Key, (seals, now): (&Seals, Time), out: &mut Outbox) {
+        if (self.open.get_mut(&key)).is_some_and(|it| it.head.do_without_file()) {
+            return;
+        }
         if let Some(Watched { head, .. }) = self.open.remove(&key) {
             self.refuse(head.master(), key, (seals, now), out);
         }
@@ -405,6 +411,9 @@ impl Heads {
                 Outcome::WriteFailed | Outcome::SyncFailed => {
                     Mark::WriteFailed.hit();
                     self.reject(key, (cx.seals, cx.now), out);
+                    if let Some(Watched { head, .. }) = self.open.get(&key) {
+                        head.acknowledge(cx.disk, cx.now, out);
+                    }
                     damaged.push(key);
                 }
             }
@@ -427,6 +436,7 @@ impl Heads {
         };
         assert_unsealed(key, cx.seals);
         match achievement {
+            _ if head.lacks_file() => {}
             Achievement::Holds { segment, bytes } => {
                 let state = ReplicaState::Open(head.terms().clone());
                 cx.catalog.advance(key, segment, state);

@@ -372,6 +372,9 @@ impl Placement {
         one_will_do: bool,
         turn: &Turn,
     ) -> Vec<BackupId> {
+        if self.have_all_disks_failed {
+            return self.for_lease_alone(turn);
+        }
         let is_fit =
             |backup: &BackupId| backup.is_alive(turn.map) && self.is_still_eligible(*backup);
         let keep = keep
@@ -394,7 +397,23 @@ impl Placement {
                 return chosen;
             }
         }
-        self.choose_all(keep, (u32::MAX, preferred), turn)
+        let mut chosen = self.choose_all(keep, (u32::MAX, preferred), turn);
+        // They may have no room for a head's file, which only one that takes writes needs.
+        if !self.has_room() {
+            chosen.truncate(COPIES - 1);
+        }
+        chosen
+    }
+
+    /// Backups for a head that takes no writes, which need no disks (rule: lease-without-writes).
+    fn for_lease_alone(&mut self, turn: &Turn) -> Vec<BackupId> {
+        let mut members = Vec::from_iter(turn.map.up().filter(|it| it.duty != Duty::Draining));
+        self.rng.shuffle(&mut members);
+        members.sort_by_key(|it| self.failed.strikes(&BackupId::of(it), turn.now));
+        let mut machines = BTreeSet::from([&self.me.profile.machine]);
+        members.retain(|it| machines.insert(&it.profile.machine));
+        let chosen = members.into_iter().take(COPIES - 1);
+        chosen.map(BackupId::of).collect()
     }
 
     /// As many spares as a head with these backups can have (rule: any-three-jurors).

@@ -2,7 +2,7 @@
 
 use crate::on_demand::{closed_replicas, write_in_own_segment};
 use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
-use scatterback_protocol::admin::Figures;
+use scatterback_protocol::admin::{Figures, Status};
 use scatterback_protocol::message::{Message, ToBackup};
 use scatterback_sim::clients::KeyKind;
 use scatterback_sim::world::Id;
@@ -128,7 +128,11 @@ fn when_all_disks_stall_no_master_is_given_up_and_the_cluster_resumes() {
 
 #[test]
 fn a_failed_disk_is_needed_while_it_has_the_only_copy_of_a_dead_masters_segment() {
-    play_with(patient, |world| {
+    let setup = |seed| Setup {
+        masters: 1,
+        ..patient(seed)
+    };
+    play_with(setup, |world| {
         let subject = world.subject();
         write_in_own_segment(world, subject, "SET @key only-copy");
         let mut replicas = closed_replicas(world, subject.log);
@@ -141,9 +145,33 @@ fn a_failed_disk_is_needed_while_it_has_the_only_copy_of_a_dead_masters_segment(
         world.run_for(SECOND * 40);
         assert!(is_failed(world, hung));
         let status = world.operator().status().expect("a coordinator is up");
-        assert!(!(status.nodes.iter()).any(|it| status.is_drained_but_for_failed_disk(it)));
-        assert!(status.dead_logs.segments_lone + status.dead_logs.in_doubt > 0);
+        let is_drained = |status: &Status| {
+            (status.nodes.iter()).any(|it| status.is_drained_but_for_failed_disk(it))
+        };
+        assert!(!is_drained(&status));
+        let without_dead_logs = Status {
+            dead_logs: Default::default(),
+            incomplete: Vec::new(),
+            ..status
+        };
+        assert!(is_drained(&without_dead_logs), "nothing else holds it up");
     });
+}
+
+#[test]
+fn reads_go_on_when_all_disks_or_all_but_one_return_errors() {
+    for spared in [0, 1] {
+        play(6, |world| {
+            if world.setup.seed % 2 == 0 {
+                world.add_traffic();
+            }
+            for node in world.nodes().skip(spared) {
+                world.trouble_disk(node, Dead, FOREVER);
+            }
+            world.run_for(SECOND * 20);
+            world.read_keys(|key| key.kind == KeyKind::Cold);
+        });
+    }
 }
 
 #[test]
