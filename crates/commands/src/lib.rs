@@ -31,6 +31,7 @@
 //! | `watches`, `users` | what `WATCH` and `AUTH` check |
 //! | `arguments`, `decimal`, `score` | Redis's numbers |
 
+pub mod announcing;
 pub mod arguments;
 pub mod blocking;
 pub mod commit;
@@ -49,12 +50,14 @@ pub mod score;
 mod script_cache;
 pub mod session;
 pub mod shared;
+pub mod snapshots;
 mod stats;
 pub mod sweeper;
 mod table;
 mod timer;
 pub mod trades;
 mod users;
+pub mod waits;
 mod walks;
 mod watches;
 mod written;

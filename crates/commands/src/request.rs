@@ -28,8 +28,6 @@ use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, SlotRange, Time};
 use std::time::Duration;
 
-pub(crate) const RESERVED_NAME: Stop =
-    refused("ERR a request across slots takes no key that begins with the bytes ff fe fd");
 const TIME_UNKNOWN: &str =
     "this node does not know the time yet, since too few machines' clocks agree";
 
@@ -369,9 +367,7 @@ impl<'a> Request<'a> {
     /// For scans and counts, which read the log without a view: all of the slot must be here, and
     /// the reply waits for every write so far.
     pub fn admit_whole_slot(&mut self, slot: Slot) -> Outcome {
-        if self.admit(slot)?.is_some() && !Mutant::ScanDuringReplay.is_on() {
-            return Err(self.unless_blocked(Stop::Held(slot, Cause::NotReady)));
-        }
+        self.admit_replayed(slot)?;
         if (self.shared.trades).has_doubt(
             self.host.log(),
             slot,
@@ -379,14 +375,17 @@ impl<'a> Request<'a> {
         ) {
             return Err(self.unless_blocked(Stop::Held(slot, Cause::Locked)));
         }
-        self.show_whole_log(slot)
-    }
-
-    /// The reply waits for every write so far. The slot must have been admitted.
-    pub fn show_whole_log(&mut self, slot: Slot) -> Outcome {
         self.confirm(Some(slot))?;
         self.tally.work += STEP_WORK / 4;
         self.tally.shown = self.tally.shown.max(self.host.log().last_seq());
+        Ok(())
+    }
+
+    /// Holds the request until all of the slot is in memory.
+    pub fn admit_replayed(&mut self, slot: Slot) -> Outcome {
+        if self.admit(slot)?.is_some() && !Mutant::ScanDuringReplay.is_on() {
+            return Err(self.unless_blocked(Stop::Held(slot, Cause::NotReady)));
+        }
         Ok(())
     }
 
@@ -395,6 +394,9 @@ impl<'a> Request<'a> {
     pub fn admit(&mut self, slot: Slot) -> Outcome<Option<Seq>> {
         self.tally.slot = Some(slot);
         (self.standing.refusals).map_or(Ok(()), |it| it.admit(slot))?;
+        if self.shared.announcements.hold_up(slot) {
+            return Err(self.unless_blocked(Stop::Held(slot, Cause::Locked)));
+        }
         match self.host.access(slot) {
             Access::Open => Ok(None),
             Access::Restoring { final_above, .. } => Ok(Some(final_above)),
@@ -410,7 +412,7 @@ impl<'a> Request<'a> {
     /// A reply that shows a slot, and waits for no write of its own, must pass this
     /// (rule: wait-out-the-lease).
     #[inline]
-    fn confirm(&mut self, slot: Option<Slot>) -> Outcome {
+    pub(crate) fn confirm(&mut self, slot: Option<Slot>) -> Outcome {
         let unconfirmed = slot.filter(|_| !self.session.freshness.confirm(self.host));
         unconfirmed.map_or(Ok(()), |slot| Err(Stop::Held(slot, Cause::Unconfirmed)))
     }
@@ -538,6 +540,13 @@ impl<'a> Request<'a> {
         let sent_by = || late::earlier(self.session.began.unwrap_or(now), stamp.waited);
         if written.is_kept(stamp.writer, sent_by, now) {
             return Err(Stop::Held(slot, Cause::Kept));
+        }
+        if self.standing.is_forwarded
+            && written.may_follow_hidden_pause(stamp, self.host.confirmed_at())
+            && !Mutant::StampOutlivesPause.is_on()
+            && !self.session.freshness.confirm_beforehand(self.host)
+        {
+            return Err(Stop::Held(slot, Cause::Unconfirmed));
         }
         if stamp.until > now || stamp.finishes || !written.has_named() {
             return Ok(());
@@ -677,6 +686,10 @@ impl<'a> Call<'a, '_> {
                 overwrites = None;
             }
             outcome => outcome?,
+        }
+        if let Some(to) = command.destination(args) {
+            // (rule: no-torn-transactions)
+            (command.keys_in(args)).for_each(|from| self.keys.pass_ties(from, to));
         }
         if is_write {
             self.written.name_all(command, args, overwrites);

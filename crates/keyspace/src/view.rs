@@ -5,14 +5,14 @@
 
 pub use crate::summary::{Effects, Summary};
 
-use crate::borrowed::{self, Borrowed};
+use crate::borrowed::Borrowed;
 use crate::collection::Hash;
 use crate::loan::{self, Copies, Loan};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN};
 use crate::plan::{Plan, Sizes};
 use crate::read_ahead::Hint;
 use crate::reader::Reader;
-use crate::ties::{self, Inherited};
+use crate::ties::{self, Inherited, Togetherness};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use hashbrown::HashTable;
@@ -126,15 +126,6 @@ impl Source<'_, '_> {
             Source::Borrowed(it) => &it.0.losses,
         }
     }
-}
-
-/// Whether the keys that a request writes must survive a loss together.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Togetherness<'a> {
-    Needed,
-    /// Its commands only travel together, and none has written two keys. The current one has
-    /// written this.
-    Unneeded(Option<&'a [u8]>),
 }
 
 /// What a key holds, as it is stored.
@@ -297,6 +288,11 @@ impl<'a, 'log> View<'a, 'log> {
         if let Togetherness::Unneeded(written) = &mut self.togetherness {
             *written = None;
         }
+    }
+
+    /// The accepted losses, as far as the node knows.
+    pub fn losses(&self) -> &Losses {
+        self.source.losses()
     }
 
     /// Says that the value that was read from one key is written to another.
@@ -525,9 +521,9 @@ impl<'a, 'log> View<'a, 'log> {
     /// Begins the key of an entry that is ours and not a client's.
     #[inline]
     pub fn hidden_prefix(&self, purpose: u8) -> [u8; 4] {
-        let [open, tag, close] = match self.is_across() {
-            true => borrowed::MARK,
-            false => hidden_tag(self.slot),
+        let [open, tag, close] = match &self.source {
+            Source::Borrowed(it) => it.0.mark,
+            _ => hidden_tag(self.slot),
         };
         [open, tag, close, purpose]
     }

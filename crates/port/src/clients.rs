@@ -10,6 +10,7 @@ use crate::scheduler::Scheduler;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use scatterback_commands::User;
+use scatterback_commands::announcing;
 use scatterback_commands::blocking;
 use scatterback_commands::families::client::{self, Action, Inquiry};
 use scatterback_commands::families::functions::Messenger;
@@ -125,8 +126,10 @@ impl Clients {
         (self.now, self.has_news) = (clock.now, false);
         self.shared.census.started_at.get_or_insert(clock.now);
         self.shared.follow_map(host.map());
+        self.shared.note_hidden_pauses(host.take_hidden_pauses());
         (self.shared.walks).follow(host, self.shared.census.connections_ever, clock.now);
         ended::forget(&mut self.shared, &self.connections, SERVE_WORK);
+        self.shared.snapshots.hold.poll(clock.now, host.log());
         self.release_saved(host);
         self.end_moved_shards(host);
         if self.connections.overdue_at() <= clock.now {
@@ -147,6 +150,7 @@ impl Clients {
         for client in self.shared.waiters.take_due(clock.now, host) {
             self.schedule(client);
         }
+        announcing::go_on(host.log(), &mut self.shared);
         wake = wake.min(jobs::poll(clock.now, host, &mut self.shared));
         wake = wake.min(trades::poll(clock.now, host, &mut self.shared));
         while let Some(client) =
@@ -172,6 +176,7 @@ impl Clients {
         wake = wake.min(self.take_turns(clock, host));
         wake = wake.min(self.wake_behind_departed(clock.now));
         wake = wake.min(self.map_waiters.wake_at());
+        wake = wake.min(self.shared.snapshots.hold.due());
         wake = wake.min(self.shared.waiters.next_due());
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
         self.deliver_messages();
@@ -186,6 +191,7 @@ impl Clients {
             && !ended::are_left(&self.shared)
             && self.moved_shards.is_empty()
             && !self.shared.jobs.has_news()
+            && !self.shared.announcements.are_left()
         {
             wake.min(self.connections.overdue_at())
         } else {
@@ -217,6 +223,7 @@ impl Clients {
     /// Takes in what another master says about a request across slots.
     pub fn hear_of_trades(&mut self, messages: Vec<TradeMessage>, now: Time) {
         self.has_news = true;
+        self.shared.snapshots.has_met_trades = true;
         self.shared.trades.hear(messages, now);
     }
 
@@ -238,6 +245,11 @@ impl Clients {
     /// When a client last ran a step of `SCAN`, `KEYS` or `FLUSHALL` on whatever slots are here.
     pub fn last_walked(&self) -> Option<Time> {
         self.shared.walks.last_step
+    }
+
+    /// Whether a snapshot is reading this node.
+    pub fn is_captured(&self, now: Time) -> bool {
+        self.shared.snapshots.are_running(now)
     }
 
     /// What the active coordinator's ping says of such commands. If some node has lately run one, that

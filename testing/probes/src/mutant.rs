@@ -392,6 +392,8 @@ listed_enum! {
         CutAfterOneRound,
         /// A snapshot keeps the copy of a slot that has had another owner since (rule: snapshots-cut-no-trade).
         CutIgnoresMoves,
+        /// A snapshot takes every promise at its instant to be void (rule: snapshots-share-an-instant).
+        InstantIgnoresVerdicts,
         /// A loss withholds no key of another slot (rule: no-torn-transactions).
         ServeTornTrades,
         /// Large collections are served unchecked after an accepted loss.
@@ -445,6 +447,8 @@ listed_enum! {
         FunctionsWithoutReceipts,
         /// A write that is to yield replaces another sender's (rule: no-late-writes).
         NeverYield,
+        /// A stamp is believed before the jurors can have shown a hidden pause (rule: no-late-writes).
+        StampOutlivesPause,
         /// A proxy vouches for every write for ever (rule: no-late-writes).
         ProxyVouchesForEver,
         /// A proxy takes a full socket for an open one (rule: no-late-writes).

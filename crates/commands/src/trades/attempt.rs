@@ -4,9 +4,10 @@ use super::order::Needs;
 use super::run::{Ran, Run};
 use super::{BATCH_BYTES, FREED_A_TURN, KEY_WORK, MESSAGE_WORK, PATIENCE, PATIENCE_MAX, TURN_WORK};
 use crate::jobs::KILLED;
+use crate::written::Written;
 use scatterback_keyspace::borrowed::Borrowed;
 use scatterback_log::{Write, WriteList};
-use scatterback_protocol::late::Stamp;
+use scatterback_protocol::late::{LATE, Stamp};
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::trade::{
@@ -20,6 +21,8 @@ use std::time::Duration;
 const KEYS_AT_ONCE: usize = 256;
 /// A message that has writes tells for so many keys whether commands have named them.
 pub const NAMED_AT_ONCE: usize = TURN_WORK / KEY_WORK;
+/// A wide attempt locks nothing while the older ones of its home wait for so many slots.
+const AWAITED_MAX: usize = 4096;
 /// A few commands on deep trees need no more runs.
 const FEW_RUNS: u32 = 16;
 /// About what a copy takes beyond its own bytes.
@@ -30,6 +33,8 @@ pub struct Attempts {
     /// All but the one whose request is being run.
     pub held: BTreeMap<TradeId, Box<Attempt>>,
     pub spent_copies: SpentCopies,
+    /// One has joined the queue since the last poll.
+    pub has_newcomer: bool,
 }
 
 /// Copies that are no longer needed. They are too many to be freed in one turn.
@@ -66,6 +71,8 @@ pub struct Attempt {
 pub struct Terms {
     pub needs: Needs,
     pub new_ids: u32,
+    /// For [`Borrowed::new`].
+    pub naming: u64,
     pub named_at_once: usize,
     /// When the first attempt failed.
     pub failing_since: Option<Time>,
@@ -76,6 +83,8 @@ pub struct Terms {
 #[derive(Default)]
 pub struct Progress {
     pub parties: BTreeMap<Slot, Party>,
+    /// It has asked nobody yet, and waits for older attempts.
+    pub is_queued: bool,
     /// Those that are to be asked in a later turn.
     pub unasked: VecDeque<Slot>,
     pub awaited: BTreeSet<Slot>,
@@ -94,6 +103,10 @@ pub struct Progress {
     pub last_run_began: Time,
     /// While its commands are running as a job.
     pub run: Option<Arc<Run>>,
+    /// See [`Prepare::only_expiries`].
+    pub only_expiries: Option<u64>,
+    /// Another request has met one of its locks.
+    pub is_wanted: bool,
     /// With the writes of the home's own record.
     pub result: Option<(Box<Ran>, WriteList)>,
 }
@@ -119,7 +132,9 @@ impl Attempts {
 
     /// Whether some work waits only for the next turn.
     pub fn has_more(&self) -> bool {
-        !self.spent_copies.0.is_empty() || self.held.values().any(|it| it.progress.has_to_ask())
+        self.has_newcomer
+            || !self.spent_copies.0.is_empty()
+            || self.held.values().any(|it| it.progress.has_to_ask())
     }
 
     /// Returns their clients.
@@ -192,12 +207,25 @@ impl Attempts {
         &mut self,
         now: Time,
         new_map: Option<&ClusterMap>,
+        written: &Written,
         out: &mut Vec<TradeMessage>,
         woken: &mut Vec<ClientId>,
     ) {
         self.spent_copies.free_some();
-        let mut work = 0;
+        self.has_newcomer = false;
+        let (mut work, mut ahead) = (0, 0);
         self.held.retain(|&trade, it| {
+            if it.progress.is_queued {
+                it.note_alive(now);
+                it.progress.is_queued = ahead >= AWAITED_MAX;
+                // It would turn out to be late only after most of its work.
+                let is_late = it.terms.needs.may_write && written.has_forgotten(it.stamp.until);
+                if is_late && !it.progress.is_queued {
+                    it.progress.failure = Some(Some(LATE.into()));
+                    woken.push(it.client);
+                }
+            }
+            ahead += it.progress.awaited.len() + it.progress.unasked.len();
             it.ask_some(&mut work, now, out);
             let lender = |slot| it.progress.parties[slot].loan.map(|it| it.0);
             let has_moved = |map| {
@@ -264,7 +292,7 @@ impl Progress {
     }
 
     fn has_to_ask(&self) -> bool {
-        !self.unasked.is_empty() && self.failure.is_none()
+        !self.unasked.is_empty() && !self.is_queued && self.failure.is_none()
     }
 
     /// Returns whether that participant is to be asked again. None if the answer is not the one that is awaited.
@@ -363,7 +391,7 @@ impl Attempt {
                     claim,
                 })
             }
-            Some((ran, _)) => {
+            Some((ran, own_writes)) => {
                 let mut named = WriteList::default();
                 let is_at_end = party.unsent.len() <= 1;
                 let (mut keys, most) = (party.keys.iter(), self.terms.named_at_once);
@@ -380,6 +408,7 @@ impl Attempt {
                 let is_last = is_at_end && party.keys.bytes() == 0;
                 let writes = party.unsent.pop_front_if(|_| is_last || !is_at_end);
                 let writes = writes.unwrap_or_default();
+                let may_have_expiries = writes.bytes() > 0 || own_writes.bytes() == 0;
                 TradeStep::Prepare(Prepare {
                     round: party.round,
                     loan: party.loan.expect("every party has lent"),
@@ -387,6 +416,10 @@ impl Attempt {
                     is_last,
                     named: named.into_bytes().into(),
                     only_removes: ran.summary.only_removes,
+                    only_expiries: self
+                        .progress
+                        .only_expiries
+                        .filter(|_| is_last && may_have_expiries),
                     claim,
                 })
             }

@@ -2,7 +2,8 @@
 //! carries on with its promises and verdicts.
 
 use super::{KEY_WORK, PATIENCE, PATIENCE_MAX, POLL, TIME_FOR_EACH, Trades, is_served};
-use crate::commit::{announce, settled};
+use crate::announcing::announce;
+use crate::commit::settled;
 use crate::host::{Host, Writes};
 use crate::shared::Shared;
 use scatterback_keyspace::check::in_doubt;
@@ -48,6 +49,10 @@ impl Reminder {
 /// The value of a verdict is the list of the slots that have promised.
 pub fn verdict_key(trade: TradeId) -> Vec<u8> {
     [&hidden_tag(trade.home)[..], b"v", &encode(&trade)].concat()
+}
+
+pub(crate) fn trade_of_verdict(key: &[u8]) -> Option<TradeId> {
+    decode(key.get(4..)?).ok()
 }
 
 impl Doubts {
@@ -128,7 +133,7 @@ impl Doubts {
             };
             if reminder.due <= now
                 && may_tell(host)
-                && let Ok(trade) = decode(&key[4..])
+                && let Some(trade) = trade_of_verdict(&key)
             {
                 let step = || TradeStep::Commit;
                 out.extend(left.iter().map(|&slot| TradeMessage {

@@ -168,6 +168,7 @@ fn trade_messages() -> impl Iterator<Item = Message> {
             is_last: true,
             named: bytes(),
             only_removes: true,
+            only_expiries: Some(5),
             claim,
         }),
         Yes(2),
@@ -179,6 +180,7 @@ fn trade_messages() -> impl Iterator<Item = Message> {
         Done,
         Unknown,
         Busy,
+        Wanted,
     ];
     steps
         .into_iter()
@@ -240,7 +242,7 @@ fn this_builds_samples_serve_as_fixtures() {
     trade_messages().for_each(|message| samples.offer_message(&message));
     samples.offer(
         "map",
-        &encode(&vec![MapChange::Losses(1, vec![SlotRange::ALL])]),
+        &encode(&vec![MapChange::Losses(1, vec![SlotRange::ALL], Some(2))]),
     );
     for kind in ["message", "map", "digest", "figures", "record"] {
         assert!(
