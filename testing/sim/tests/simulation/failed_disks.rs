@@ -6,7 +6,7 @@ use scatterback_protocol::admin::{Figures, Status};
 use scatterback_protocol::message::{Message, ToBackup};
 use scatterback_sim::clients::KeyKind;
 use scatterback_sim::world::Id;
-use scatterback_sim::world::disk::DiskTrouble::{self, Dead, Hung, Slow};
+use scatterback_sim::world::disk::DiskTrouble::{self, Dead, Full, Hung, Slow};
 use scatterback_sim::world::network::{Fate, peer_addr};
 use scatterback_sim::{Promise, Setup, World};
 use std::time::Duration;
@@ -159,19 +159,37 @@ fn a_failed_disk_is_needed_while_it_has_the_only_copy_of_a_dead_masters_segment(
 }
 
 #[test]
-fn reads_go_on_when_all_disks_or_all_but_one_return_errors() {
-    for spared in [0, 1] {
+fn reads_go_on_when_all_disks_or_all_but_one_are_full_or_return_errors() {
+    for (trouble, spared) in [(Dead, 0), (Dead, 1), (Full, 0), (Full, 1)] {
         play(6, |world| {
             if world.setup.seed % 2 == 0 {
                 world.add_traffic();
             }
             for node in world.nodes().skip(spared) {
-                world.trouble_disk(node, Dead, FOREVER);
+                world.trouble_disk(node, trouble, FOREVER);
             }
             world.run_for(SECOND * 20);
             world.read_keys(|key| key.kind == KeyKind::Cold);
         });
     }
+}
+
+#[test]
+fn a_master_whose_lease_has_no_file_is_fenced_and_recovered() {
+    play(6, |world| {
+        let subject = world.subject();
+        for node in world.nodes() {
+            world.trouble_disk(node, Full, SECOND * 21);
+        }
+        world.add_traffic();
+        world.run_for(SECOND * 20);
+        world.isolate(&[subject.master], FOREVER);
+        world.await_recovery_master(subject);
+        world.set(subject.key);
+        let reply = world.try_get_at(subject.master, subject.key);
+        assert!(reply.is_none_or(|it| it.is_error("")));
+        world.wipe(subject.master);
+    });
 }
 
 #[test]
