@@ -20,6 +20,8 @@ const PATTERN_BYTES_MAX: usize = 512 << 10;
 const ROUND_SIZE_MAX: usize = 1024;
 /// An announcement is given up after so many tries. By then a renewal has taken its place.
 const TRIES_MAX: u32 = 32;
+/// These tries also go to every other node. The first two come before a subscription is confirmed unheard.
+const TRIES_TO_ALL: [u32; 3] = [2, 3, 8];
 
 #[derive(Default)]
 pub struct Announcer {
@@ -231,10 +233,35 @@ impl Announcer {
                     topics: announcement.topics.clone(),
                 };
                 peers.out.send(announcement.to, message);
+                if TRIES_TO_ALL.contains(&announcement.retry.tries()) {
+                    announcement.tell_all_of_channels(peers);
+                }
             }
             self.repeat_at = self.repeat_at.min(announcement.retry.due());
             announcement.retry.tries() < TRIES_MAX
         });
+    }
+}
+
+impl Announcement {
+    /// Their home may be out of reach of this node alone, and would then leave it out of its answers.
+    fn tell_all_of_channels(&self, peers: &mut Peers) {
+        let channels = self
+            .topics
+            .iter()
+            .filter(|it| matches!(it, Topic::Channel(_)));
+        let topics = Vec::from_iter(channels.cloned());
+        for member in peers.map.up().filter(|_| !topics.is_empty()) {
+            if member.log != peers.myself.log && member.profile.peer_addr != self.to {
+                let message = PubSubMessage::Announce {
+                    subscriber: peers.myself.id,
+                    // Its confirmation must match no round.
+                    round: 0,
+                    topics: topics.clone(),
+                };
+                peers.out.send(member.profile.peer_addr, message);
+            }
+        }
     }
 }
 

@@ -96,11 +96,15 @@ impl Directory {
         };
         let is_settled = self.incomplete_until <= peers.now
             && self.earlier_slots.iter().all(|(_, slots)| has_slot(slots));
-        (has_slot(&self.slots) && (is_settled || Mutant::NewHomeKnowsAll.is_on())).then(|| {
-            let key = |node| (Topic::Channel(channel), NodeId(node));
-            let entries = self.entries.range(key(0)..=key(u32::MAX));
-            entries.map(|((_, node), _)| *node).collect()
-        })
+        (has_slot(&self.slots) && (is_settled || Mutant::NewHomeKnowsAll.is_on()))
+            .then(|| self.announced(channel).collect())
+    }
+
+    /// The nodes that have told this one of a channel. Unless it is the home, they could not reach that.
+    pub fn announced(&self, channel: ChannelId) -> impl Iterator<Item = NodeId> {
+        let key = |node| (Topic::Channel(channel), NodeId(node));
+        let entries = self.entries.range(key(0)..=key(u32::MAX));
+        entries.map(|((_, node), _)| *node)
     }
 
     /// The nodes with a pattern that may match a channel, if they are known. Adds to `work`.

@@ -233,9 +233,12 @@ impl Forwarder {
             let number = self.forwarded;
             self.forwarded += 1;
             self.queued_bytes -= publication.footprint();
-            let by_pattern = directory.pattern_audience(publication.channel(), now, &mut work);
+            let mut known_here = directory.pattern_audience(publication.channel(), now, &mut work);
+            if let Some(nodes) = &mut known_here {
+                nodes.extend(directory.announced(channel_id(publication.channel())));
+            }
             let (frame, is_ordered) = (publication.frame(), publication.awaited_until.is_some());
-            for receiver in receivers(audience, by_pattern, peers) {
+            for receiver in receivers(audience, known_here, peers) {
                 if frame.len() <= BATCHED_BYTES_MAX {
                     let entry = batches.entry(receiver.id);
                     let (_, batch) = entry.or_insert((receiver, Batch::default()));
@@ -348,10 +351,10 @@ impl Unsent {
 
 fn receivers<'m>(
     audience: Audience,
-    by_pattern: Option<Vec<NodeId>>,
+    known_here: Option<Vec<NodeId>>,
     peers: &Peers<'m>,
 ) -> Vec<&'m Member> {
-    let mut members: Vec<&Member> = match (audience, by_pattern) {
+    let mut members: Vec<&Member> = match (audience, known_here) {
         (Audience::Nodes(mut nodes), Some(more)) => {
             nodes.extend(more);
             nodes.sort_unstable();

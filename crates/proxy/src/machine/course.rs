@@ -147,6 +147,9 @@ impl Course {
             let longer = (now - self.attempt_began).saturating_sub(self.longest_alone);
             self.longest_alone += longer;
             self.retries.deadline += longer;
+        } else if matches!(&failure, Error::NoEffect(why) if why == scatterback_protocol::ALONE) {
+            // Nothing has failed, although it may have used up its time behind its client's other long requests.
+            self.retries.deadline = self.retries.deadline.max(now + ATTEMPT_MIN);
         }
         let retry = (self.retries).after(failure, Some(node.addr), waiters, now)?;
         routes.counters().retries.add(1);

@@ -269,3 +269,59 @@ fn a_proxy_takes_no_client_until_a_node_has_told_it_the_level() {
     );
     assert_eq!(rig.connect().ask("MSET a 1 b 1", 1), "+OK");
 }
+
+#[test]
+fn a_long_request_runs_although_it_has_queued_beyond_the_timeout() {
+    let timeout = std::time::Duration::from_secs(2);
+    let rig = Rig::with(
+        1,
+        |it| it.timeout = timeout,
+        move |it| match (&*it.command, it.repeats) {
+            ("SET a long" | "SET a next", 0) => Some(format!("-{}", scatterback_protocol::ALONE)),
+            ("SET a long", _) => {
+                std::thread::sleep(timeout);
+                None
+            }
+            _ => None,
+        },
+    );
+    assert_eq!(rig.connect().ask("SET a long;SET a next", 2), "+OK +OK");
+}
+
+#[test]
+#[should_panic(expected = "its wait is cut")]
+fn known_bug_a_client_that_has_blocked_for_a_minute_loses_its_turn() {
+    let rig = Rig::new(1, |_| None);
+    rig.connect().ask("BLPOP jobs 600", 1);
+    let sent = rig.await_request("BLPOP", 0).command;
+    let seconds: f64 = sent.rsplit(' ').next().unwrap().parse().unwrap();
+    assert!(seconds > 500.0, "its wait is cut, and it will queue anew");
+}
+
+#[test]
+#[should_panic(expected = "a node refuses that")]
+fn known_bug_a_read_only_user_cannot_call_a_function_without_flags() {
+    let rig = Rig::with(1, crate::rig::with_users, |it| {
+        (it.command == "CLIENT ROLE").then(|| "+read-only".into())
+    });
+    rig.connect().ask("AUTH reader secret;FCALL peek 1 a", 2);
+    let sent = rig.await_request("peek", 0).command;
+    assert!(
+        !sent.starts_with("FCALL_RO"),
+        "a node refuses that without `no-writes`"
+    );
+}
+
+#[test]
+#[should_panic(expected = "it was not ridden out")]
+fn known_bug_the_proxy_does_not_ride_out_a_log_that_is_briefly_incomplete() {
+    let rig = Rig::new(1, |it| {
+        (it.command == "SET a 1" && it.repeats == 0)
+            .then(|| "-UNAVAILABLE log 7 is incomplete".into())
+    });
+    assert_eq!(
+        rig.connect().ask("SET a 1", 1),
+        "+OK",
+        "it was not ridden out"
+    );
+}

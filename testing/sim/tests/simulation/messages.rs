@@ -530,3 +530,19 @@ fn expect_messages(world: &mut World, listener: usize, numbers: impl IntoIterato
         Promise::RightAnswers.fail(format!("a subscriber heard {heard:?}, not {expected:?}"));
     }
 }
+
+#[test]
+fn a_subscription_misses_nothing_although_its_node_cannot_reach_the_home() {
+    play_with(setup, |world| {
+        world.run_for(world.setup.timing.resubscription());
+        let [home, subscriber, publisher] = cast(world);
+        world.obstruct(Fate::Lost, FOREVER, move |it| {
+            is_announcement(it) && it.to == home
+        });
+        let listener = subscribe(world, subscriber, "SUBSCRIBE news");
+        world.listen(publisher, "PUBLISH news 1");
+        world.run_for(world.setup.timing.subscription() + SECOND);
+        world.listen(publisher, "PUBLISH news 2");
+        expect_messages(world, listener, [1, 2]);
+    });
+}

@@ -327,3 +327,30 @@ fn a_rename_across_slots_loses_no_write() {
     });
     assert_eq!(taken, PUSHES);
 }
+
+#[test]
+#[should_panic(expected = "the job is lost")]
+fn known_bug_a_waiter_that_has_closed_at_a_paused_proxy_takes_the_next_job() {
+    use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
+    let fixture = Fixture::start_with_fixed_slots(Settings::default());
+    let proxy = Proxy::start(&fixture, "");
+    let (mut worker, jobs) = (
+        proxy.connect(),
+        format!("{{{}}}jobs", fixture.key_on("node-1").0),
+    );
+    worker.send(&format!("BLPOP {jobs} 0"));
+    eventually("the worker waits at the node", || {
+        let info: String = fixture.ask("node-1", &redis::cmd("INFO")).unwrap();
+        info.contains("blocked_clients:1").then_some(()).ok_or(info)
+    });
+    let pid = Pid::from_child(&proxy.process);
+    kill_process(pid, Signal::STOP).unwrap();
+    waitpid(Some(pid), WaitOptions::UNTRACED).unwrap();
+    drop(worker);
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    let ask = |command| fixture.ask::<i64>("node-1", &command).unwrap();
+    ask(redis::Cmd::rpush(&jobs, "job"));
+    let left = ask(redis::Cmd::llen(&jobs));
+    drop((proxy, fixture));
+    assert_eq!(left, 1, "the job is lost");
+}
