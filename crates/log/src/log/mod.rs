@@ -118,7 +118,7 @@ impl Log {
                 self.store.assign(slot, assignment, state);
             }
             if state != SlotState::Replaying {
-                self.replay.forget_patches(slot);
+                self.replay.forget_patches(slot, &mut self.budget);
             }
         }
         self.sweeper.check_tombstones_again();
@@ -137,7 +137,7 @@ impl Log {
 
     fn drop_slot(&mut self, slot: Slot) {
         self.observers.forget_slot(slot);
-        self.replay.forget_patches(slot);
+        self.replay.forget_patches(slot, &mut self.budget);
         self.store.unassign(slot);
     }
 
@@ -556,6 +556,12 @@ impl Log {
     /// whether that is done, and otherwise has used up `bytes_left`.
     pub fn apply_patches(&mut self, bytes_left: &mut usize) -> Result<bool, ReplayError> {
         self.with_replay(|replay, target| replay.apply_patches(target, bytes_left))
+    }
+
+    /// Takes the checked patches of a key that is about to be settled.
+    pub fn hold_found(&mut self, patches: &[u8]) {
+        self.with_replay(|replay, target| replay.hold_found(target, patches));
+        self.sweeper.give_way_to_replay();
     }
 
     /// After a replay, the keys that have patches without a base. The cleaner can leave those, and so can a loss.

@@ -282,8 +282,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         NoteOutlivesClose => {
             return Some((
-                |seed| without_spares(ends::by_default(seed)),
-                ends::old_disk_shows_a_closed_head,
+                ends::by_default,
+                ends::old_disk_and_untold_spares_show_a_closed_head,
             ));
         }
         SkipPrefixCheck => ends::disk_puts_a_later_record_in_the_last_place,
