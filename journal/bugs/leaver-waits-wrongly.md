@@ -9,10 +9,12 @@
 **The cause.** A node waits 32 s or more while slots are on their way, and 2.4 s otherwise. It judged that wrongly in both directions. The first leavers had taken all new owners, and the others saw no move of their own.
 And slots that are lent get no copies, so they counted as on their way for ever.
 
-**The fix.** Another leaver's moves count, and lent slots no longer do once they have arrived. The short wait begins when the last move ends.
+**The fix.** The coordinator tells a leaver while all new owners are busy, and lent slots no longer count once they have arrived. The short wait begins when the last move ends.
 
 That was not enough. The script still failed, for a third cause: a lender exited 0.2 s after it had *sent* its last chunk, which was still queued on the slow link. New owners now say when they have replayed a loan, from feature level 8 on.
 
+**What failed.** In a8bd460f, a leaver waited whenever its map showed another leaver as a source. But lent slots show like that for ever, so two nodes whose last slots fitted nowhere waited for each other. Four of 2,000 seeds failed with stops that long.
+
 **The tests.** `a_node_that_is_stopped_waits_while_another_keeps_all_new_owners_busy` and `a_node_does_not_wait_for_copies_of_the_slots_that_it_has_lent`. The mutants `LeaverAwaitsNoTurn` and `LentSlotsAreAwaited` are the old code. So is `SentSlotsHaveArrived`, for `a_node_stays_until_the_slots_that_it_has_lent_have_arrived`.
 
-**The cost.** A rack takes longer to stop, since all its nodes now hand over. Two nodes whose last slots both fit nowhere still wait for each other, for 32 s or more.
+**The cost.** A rack takes longer to stop, since all its nodes now hand over.

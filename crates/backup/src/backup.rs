@@ -29,7 +29,7 @@ use scatterback_protocol::halves::{BackupOrder, BackupStatus, DiskStats};
 use scatterback_protocol::lease::Confirm;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
-use scatterback_protocol::message::{Append, CopyOrder, CopyOutcome, CopyReport, Open};
+use scatterback_protocol::message::{Append, CopyOrder, CopyOutcome, CopyReport, Open, Purpose};
 use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster};
 use scatterback_protocol::segment::{NoteChange, ReplicaState, SEGMENT_BYTES_MAX};
 use scatterback_protocol::takeover::{Read, ReadPart};
@@ -532,7 +532,12 @@ impl Backup {
             }
             None if self.awaits_twin(order) => CopyOutcome::Working,
             None => {
+                // A master repeats its order long before it gives up, and most copies are done by then.
+                let needs_no_answer = order.purpose != Purpose::End && !self.copies.has(order);
                 self.copies.order(now, requester, order);
+                if needs_no_answer {
+                    return;
+                }
                 CopyOutcome::Working
             }
         };

@@ -137,6 +137,7 @@ impl Catalog {
             // A linked file may have the digest of the log that wrote it.
             has_digest: header.digest_length > 0 && header.log == key.log,
             is_replacement: header.is_replacement,
+            is_made_as_copy: header.head.is_none(),
         });
         header.records_start()
     }
@@ -177,6 +178,7 @@ impl Catalog {
             state: ReplicaState::Damaged,
             has_digest: false,
             is_replacement: false,
+            is_made_as_copy: false,
         });
         true
     }

@@ -7,7 +7,6 @@
 use scatterback_master::Estate;
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::Outbox;
-use scatterback_protocol::map::{ClusterMap, Duty};
 use scatterback_protocol::message::ToCoordinator;
 use scatterback_protocol::{Addr, ClusterId, LogId, Retry, Time, Timing};
 use std::time::Duration;
@@ -33,7 +32,7 @@ enum Stage {
         progressed: Time,
         /// When its moves last had all that they need to end.
         could_move: Time,
-        /// When slots were last on their way.
+        /// When slots were last on their way, or had to wait for other moves.
         was_migrating: Time,
         ask: Retry,
     },
@@ -66,7 +65,7 @@ pub struct Handover {
     /// The map shows that the coordinator knows that this node is leaving.
     pub is_heard: bool,
     pub slots_kept: usize,
-    /// Slots are on their way, or their last writes are being saved for that. They may be another leaver's.
+    /// Slots are on their way, or their last writes are being saved for that.
     pub is_migrating: bool,
     /// A coordinator is there to record the end of a move, and the master has enough backups. If it
     /// has too few, so have the new owners.
@@ -117,6 +116,13 @@ impl Leaving {
         }
     }
 
+    /// The coordinator says that all new owners are busy, since each takes one move at a time.
+    pub fn await_turn(&mut self, now: Time) {
+        if let Stage::HandingOver { was_migrating, .. } = &mut self.stage {
+            *was_migrating = now;
+        }
+    }
+
     /// `handover` is None if there is no master. `is_synced` says that the backup has stopped.
     pub fn poll(
         &mut self,
@@ -153,6 +159,7 @@ impl Leaving {
                     *was_migrating = now;
                 }
                 let deadline = (waits_since + timeout(handover, self.timing))
+                    .min(*progressed + longest_move(handover, self.timing))
                     .min((*could_move).max(*progressed) + self.timing.leaving_busy());
                 if now >= deadline {
                     return self.stop_serving(now);
@@ -192,12 +199,8 @@ impl Leaving {
     }
 }
 
-/// Whether another node is handing over its slots. It may keep all new owners busy, since each takes one
-/// move at a time.
-pub fn is_behind_another(me: LogId, map: &ClusterMap) -> bool {
-    let mut leavers = map.up().filter(|it| it.duty != Duty::Full && it.log != me);
-    let is_source = |log| (map.assignments().flat_map(|it| &it.sources)).any(|it| it.log == log);
-    leavers.any(|it| is_source(it.log)) && !Mutant::LeaverAwaitsNoTurn.is_on()
+fn longest_move(handover: Handover, timing: Timing) -> Duration {
+    timing.leaving_busy() * (1 + handover.live_bytes / BYTES_PER_WAIT) as u32
 }
 
 /// How long a handover may go without progress.
@@ -209,7 +212,7 @@ fn timeout(handover: Handover, timing: Timing) -> Duration {
     } else if handover.slots_kept == 0 {
         timing.leaving_empty()
     } else if handover.is_migrating {
-        timing.leaving_busy() * (1 + handover.live_bytes / BYTES_PER_WAIT) as u32
+        longest_move(handover, timing)
     } else {
         timing.leaving_idle()
     }

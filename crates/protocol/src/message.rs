@@ -177,6 +177,9 @@ pub enum ToNode {
     WantLoads {
         #[n(0)]
         targets: Vec<(LogId, Addr)>,
+        /// There are none, since all are busy with other moves. A node that is stopping waits its turn.
+        #[cbor(n(1), default)]
+        must_wait: bool,
     },
     /// The coordinator has taken the node's offer, and is waiting for the store to record the move.
     #[n(45)]

@@ -219,6 +219,9 @@ pub struct Replica {
     /// It was made while its backup had another file of this segment, which may since be gone.
     #[cbor(n(3), default)]
     pub is_replacement: bool,
+    /// This tells a recovery's copy of a head from a head that is too damaged to count as one.
+    #[cbor(n(4), default)]
+    pub is_made_as_copy: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -279,7 +282,9 @@ impl From<SegmentInfo> for DurableMark {
 impl Replica {
     /// Whether its backup may have opened this segment as a head (rule: proof-of-end).
     pub fn may_have_been_head(&self) -> bool {
-        self.state != ReplicaState::Copy || self.has_digest || self.is_replacement
+        self.state != ReplicaState::Copy
+            || self.has_digest && !self.is_made_as_copy
+            || self.is_replacement
     }
 
     /// Whether it should hold these bytes. An open replica may run past them, so only a read can

@@ -202,6 +202,7 @@ mod tests {
                 state,
                 has_digest: true,
                 is_replacement: false,
+                is_made_as_copy: false,
             };
             let found = watermark(Some(&replica), is_open, durability).map(|it| it.is_final);
             assert_eq!(found, is_final, "{replica:?} {is_open} {durability:?}");

@@ -243,6 +243,10 @@ impl Copies {
         }
     }
 
+    pub fn has(&self, order: &CopyOrder) -> bool {
+        self.jobs.contains_key(&file_of(order))
+    }
+
     /// Gives each copy that has gathered its segment the next chunk, if it is ready for that.
     pub fn take_from_memory(&mut self, chunk_bytes: usize, directories: &mut Directories) {
         for (&key, job) in &mut self.jobs {

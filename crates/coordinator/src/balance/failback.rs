@@ -164,7 +164,13 @@ impl Plan {
         out.send(self.owner, ToMaster::Postpone { assignment, time });
         if let Some(target) = self.target.filter(|_| !time.is_zero()) {
             let targets = vec![target];
-            out.send(self.owner, ToNode::WantLoads { targets });
+            out.send(
+                self.owner,
+                ToNode::WantLoads {
+                    targets,
+                    must_wait: false,
+                },
+            );
         }
     }
 }

@@ -99,6 +99,15 @@ impl Balancer {
             return;
         };
         self.refilled.retain(|_| cluster.has_overload());
+        let members = &store.draft().map.members;
+        let addr = |node: NodeId| members[&node].profile.peer_addr;
+        let stayers = || cluster.nodes().filter(|it| !it.is_leaving);
+        if stayers().all(|it| !it.can_take) && stayers().any(|it| it.moves > 0) {
+            for leaver in cluster.nodes().filter(|it| it.is_leaving && it.moves == 0) {
+                let (targets, must_wait) = (Vec::new(), !Mutant::LeaverAwaitsNoTurn.is_on());
+                (turn.out).send(addr(leaver.node), ToNode::WantLoads { targets, must_wait });
+            }
+        }
         let rested = (cluster.nodes()).filter(|it| !self.resting.is_avoided(&it.node, turn.now));
         let mut donors: Vec<_> = rested.filter(|it| cluster.reason(it).is_some()).collect();
         donors.sort_by(|one, other| other.excess().total_cmp(&one.excess()));
@@ -111,16 +120,19 @@ impl Balancer {
         // All are told of the same targets, so there must be enough for the last that answers.
         let leavers = donors.iter().filter(|donor| donor.is_leaving).count();
         let count = ASKED_MAX.max(leavers * MOVES_PER_LEAVER_MAX);
-        let members = &store.draft().map.members;
-        let addr = |node: NodeId| members[&node].profile.peer_addr;
         for donor in donors {
             (self.resting).penalize(donor.node, turn.now, turn.config.timing.donor_rest());
             let targets = cluster.likely_targets(donor, count).into_iter();
             let targets = targets
                 .map(|node| (members[&node].log, addr(node)))
                 .collect();
-            turn.out
-                .send(addr(donor.node), ToNode::WantLoads { targets });
+            turn.out.send(
+                addr(donor.node),
+                ToNode::WantLoads {
+                    targets,
+                    must_wait: false,
+                },
+            );
         }
     }
 

@@ -38,7 +38,13 @@ impl Returns {
             self.claims.insert(woken, (earlier, until));
             let master = map.master_of(woken).expect("slots can return to it");
             let targets = vec![(woken, master.profile.peer_addr)];
-            turn.out.send(owner, ToNode::WantLoads { targets });
+            turn.out.send(
+                owner,
+                ToNode::WantLoads {
+                    targets,
+                    must_wait: false,
+                },
+            );
         }
     }
 

@@ -141,6 +141,7 @@ impl Copies {
                 state: ReplicaState::Copy,
                 has_digest: !transfer.order.digest.is_empty(),
                 is_replacement: false,
+                is_made_as_copy: false,
             };
             replica_map.add(report.backup, report.stamp, replica);
         } else {

@@ -324,16 +324,21 @@ fn may_have_gone_on(
 }
 
 /// Whether the power may have taken the saved records of a head that came after head `id`. It has not if one
-/// of that head's backups never got it, as it shows by having kept its power since it opened head `id`.
+/// of that head's backups never got it, as it shows by having kept its power since it opened head `id`, or its
+/// process since it opened any earlier head.
 /// An old disk looks the same, but lacks the note for head `id` if the backup has gone on to close that.
 fn may_only_look_empty(
     replica_map: &ReplicaMap,
     id: SegmentId,
     (later, terms): (SegmentId, &OpenHead),
 ) -> bool {
-    let never_got_it = open_replicas(replica_map, id).filter(|(answer, _, head)| {
-        head.custody != Custody::Rebooted
-            && (head.custody == Custody::Unbroken || head.is_whole || answer.lacks_notes)
+    let never_got_it = replica_map.replicas().filter(|(answer, replica)| {
+        let has_kept_power = |head: &OpenHead| match head.custody {
+            Custody::Unbroken => replica.segment.id < later,
+            Custody::Restarted => replica.segment.id == id && (head.is_whole || answer.lacks_notes),
+            Custody::Rebooted => false,
+        };
+        matches!(&replica.state, ReplicaState::Open(head) if has_kept_power(head))
             && terms.backups.contains(&answer.node)
             && (replica_map.replicas_of(later)).all(|(holder, _)| holder.node != answer.node)
     });
@@ -391,7 +396,7 @@ fn jury_remembers(
     backups + terms.spares.iter().filter(remembers).count() > terms.spares.len()
 }
 
-/// Whether this backup has no file of a head, on a disk that is older than the head.
+/// Whether this backup has no file that may have been this head, on a disk that is older than the head.
 fn never_got(replica_map: &ReplicaMap, node: NodeId, id: SegmentId) -> bool {
     let Some(since) = replica_map.answer(node).and_then(|it| it.disk_since) else {
         return false;
@@ -404,7 +409,7 @@ fn never_got(replica_map: &ReplicaMap, node: NodeId, id: SegmentId) -> bool {
         }
         _ => false,
     };
-    replica_map.replicas_of(id).all(|(it, _)| it.node != node)
+    (replica_map.replicas_of(id)).all(|(it, file)| it.node != node || !file.may_have_been_head())
         && (since <= replica_map.log() || replica_map.replicas().any(dates_the_disk))
 }
 
@@ -588,6 +593,7 @@ mod tests {
                 state,
                 has_digest: true,
                 is_replacement: false,
+                is_made_as_copy: false,
             };
             let inventory = Inventory {
                 replicas: Vec::from_iter(held.map(replica)),
@@ -658,6 +664,7 @@ mod tests {
                     }),
                     has_digest: true,
                     is_replacement: false,
+                    is_made_as_copy: false,
                 };
                 let inventory = Inventory {
                     disk_since: Some(LogId(1)),
@@ -698,6 +705,7 @@ mod tests {
             }),
             has_digest: true,
             is_replacement: false,
+            is_made_as_copy: false,
         }
     }
 
@@ -739,6 +747,39 @@ mod tests {
         let files = [(4, torn), (5, later)];
         assert_eq!(end_beside(&files, &[5]), Some((5, Duration::ZERO)));
         assert_eq!(end_beside(&files, &[4, 5]), Some((6, Duration::ZERO)));
+    }
+
+    #[test]
+    fn a_recoverys_own_copy_of_a_later_head_does_not_silence_a_spare() {
+        for (is_made_as_copy, end) in [(true, Some(5)), (false, None)] {
+            let copy = Replica {
+                state: ReplicaState::Copy,
+                is_made_as_copy,
+                ..empty_head(6, [4, 5, 6], [1, 2], Duration::ZERO)
+            };
+            assert_eq!(end_beside(&[(4, copy)], &[4]).map(|it| it.0), end);
+        }
+    }
+
+    #[test]
+    fn a_backup_that_has_run_since_an_older_head_shows_that_a_later_one_is_empty() {
+        let with = |custody, mut replica: Replica| {
+            if let ReplicaState::Open(head) = &mut replica.state {
+                head.custody = custody;
+            }
+            replica
+        };
+        for (custody, end) in [(Custody::Unbroken, Some(5)), (Custody::Restarted, None)] {
+            let later = with(
+                Custody::Rebooted,
+                empty_head(6, [4, 5, 6], [1, 2], Duration::ZERO),
+            );
+            let older = with(custody, empty_head(3, [6, 2, 3], [4, 5], Duration::ZERO));
+            assert_eq!(
+                end_beside(&[(4, later), (6, older)], &[4]).map(|it| it.0),
+                end
+            );
+        }
     }
 
     #[test]

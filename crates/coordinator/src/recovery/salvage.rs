@@ -74,6 +74,7 @@ mod tests {
             state: ReplicaState::Copy,
             has_digest: false,
             is_replacement: false,
+            is_made_as_copy: false,
         };
         let inventory = Inventory {
             log,

@@ -268,6 +268,7 @@ impl<'a> Cluster<'a> {
                     state,
                     has_digest,
                     is_replacement: false,
+                    is_made_as_copy: false,
                 });
             }
         }

@@ -303,6 +303,18 @@ fn a_power_cut_without_syncs_loses_only_recent_writes() {
     play_with(in_memory, power_is_lost_as_segments_are_freed);
     play_with(in_memory, power_is_lost_as_a_head_is_closed);
     play_with(in_memory, power_is_lost_as_a_takeover_ends);
+    play_with(
+        in_memory_at_the_lowest_level,
+        power_is_lost_as_a_takeover_ends,
+    );
+}
+
+/// There, an accepted loss does not keep the copies that only the lost digest named.
+pub fn in_memory_at_the_lowest_level(seed: u64) -> Setup {
+    Setup {
+        mixed_builds: true,
+        ..in_memory(seed)
+    }
 }
 
 /// The backups are slow to sync the digest that lists the new owner's copies.

@@ -75,7 +75,12 @@ fn script(mutant: Mutant) -> Option<Script> {
         NoDetours => crate::cut_links::master_crashes_while_three_jurors_lack_the_coordinator,
         ReturnFromNewHeir => woken::heir_dies_before_its_first_head_counts,
         HeirTestsNoLink => crate::cut_links::heir_lacks_its_links_to_the_heads_backups,
-        LeaverAwaitsNoTurn => crate::restarts::second_node_stops_during_slow_moves,
+        LeaverAwaitsNoTurn => {
+            return Some((
+                crate::restarts::with_keys_everywhere,
+                crate::restarts::second_node_stops_during_slow_moves,
+            ));
+        }
         LentSlotsAreAwaited => crate::restarts::last_slots_find_no_taker,
         SentSlotsHaveArrived => crate::restarts::last_chunks_are_slow,
         SpareCountsUntold => juries::spares_hold_the_next_head_and_are_told_nothing,
@@ -289,7 +294,10 @@ fn script(mutant: Mutant) -> Option<Script> {
         SkipPrefixCheck => ends::disk_puts_a_later_record_in_the_last_place,
         DropSourcesUnmarked => ends::disks_go_back_to_before_a_takeover_ended,
         FreeBeforeSynced => {
-            return Some((ends::in_memory, ends::power_is_lost_as_a_takeover_ends));
+            return Some((
+                ends::in_memory_at_the_lowest_level,
+                ends::power_is_lost_as_a_takeover_ends,
+            ));
         }
         ReadBeforeCounterIsHeard => {
             return Some((

@@ -270,19 +270,23 @@ fn slots_of(world: &World, node: Id) -> usize {
 
 #[test]
 fn a_node_that_is_stopped_waits_while_another_keeps_all_new_owners_busy() {
-    play_with(races::setup, second_node_stops_during_slow_moves);
+    play_with(with_keys_everywhere, second_node_stops_during_slow_moves);
+}
+
+pub fn with_keys_everywhere(seed: u64) -> Setup {
+    Setup::plain(seed, 9)
 }
 
 pub fn second_node_stops_during_slow_moves(world: &mut World) {
     let first = world.subject().master;
     let second = usize::from(first == 0);
-    // The second node's offers stand for ones that find every target busy.
-    world.obstruct(Fate::Held, SECOND * 7 / 2, move |it| match it.message {
-        Master(ToMaster::MigrationChunk(_)) => it.from == first,
-        Coordinator(ToCoordinator::Loads { .. }) => it.from == second,
-        _ => false,
+    world.obstruct(Fate::Held, SECOND * 7 / 2, |it| {
+        matches!(it.message, Master(ToMaster::MigrationChunk(_)))
     });
-    world.stop(first);
+    // Their moves take up the three nodes that stay.
+    let others = world.nodes().filter(|&it| it != first && it != second);
+    others.take(4).chain([first]).for_each(|it| world.stop(it));
+    world.run_for(SECOND / 2);
     world.stop(second);
     world.run_until(SECOND * 20, |it| {
         slots_of(it, second) == 0 || !it.is_running(second)
