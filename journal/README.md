@@ -161,11 +161,12 @@ master's keys waited until its whole log had been replayed.
 - [fencing-model.md](fencing-model.md): every interleaving of the proof of a log's end, and of fencing
 - [chaos.md](chaos.md): random faults on real processes, what they find, and what they miss
 - [audit.md](audit.md): the promises, checked from outside
-- [bugs/](bugs/README.md): one file for each bug that a review of 3f21284 or an attack on its fix found, and which are still open
+- [bugs/](bugs/README.md): one file for each bug that a review or an independent test found, and which are still open
 - [what-our-checks-missed.md](what-our-checks-missed.md): why all those had passed our tests
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what their fixes cost a read and a write
 - [cost-of-0.2.0.md](cost-of-0.2.0.md): release 0.2.0 beside 0.1.0, with every run
 - [cost-of-0.3.0.md](cost-of-0.3.0.md): release 0.3.0 beside 0.1.0, with every run
+- [cost-of-0.5.0.md](cost-of-0.5.0.md): the fixes of release 0.5.0 beside 0.4.0, with every run
 - [workloads-after-the-fixes.md](workloads-after-the-fixes.md): the 28 workloads and seven applications, run again after the fixes
 - [second-hunt.md](second-hunt.md): a second hunt on real processes, and what held
 - [unexplained-delays.md](unexplained-delays.md): delays that were seen once, and never traced
