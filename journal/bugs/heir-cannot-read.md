@@ -1,6 +1,6 @@
 # An heir that could not read the dead log kept its slots
 
-**State:** fixed. The script is `failover/heir_cannot_read`.
+**State:** partly fixed. The script is `failover/heir_cannot_read`.
 
 **Who found it.** An independent test of failure handling, at 6d0e8037.
 
@@ -18,3 +18,8 @@ An answer on the connection for bulk data would wait behind segments on a slow l
 **The test.** `an_heir_that_cannot_read_the_log_hands_its_slots_on`, which fails with the mutant `HeirTestsNoLink`.
 
 **The cost.** Two new messages, at feature level 8. A stalled replay gets 300 kB a second of answers. If no master at all hears the holders, the slots are handed on up to twelve times in vain.
+
+## A bug in the fix
+
+An independent test of the fix dropped an heir's large packets in the middle of its replay. Its slots were handed on, but the next owner could not fetch what it already had, and they froze. In 0.4.0 that heir was soon declared dead.
+Slots are now handed on only while a directory is missing or nothing has been replayed. **That leaves the rest open:** an heir whose links are cut in the middle of its replay keeps its slots, as in 0.4.0. No test shows it yet.

@@ -23,3 +23,8 @@ The last three need many keys in one slot, and were found by reading. Some steps
 **The cost.** A slot with more than 2,048 keys takes a round trip more for each 2,048.
 
 **The test** is `no_turn_goes_through_all_the_keys_of_a_wide_transaction`. It counts the allocations and frees of each turn, which were up to 668,454 for 200,000 keys. The script's 390,000 keys were then applied in 12 s, on four cores of a busy machine, with no death.
+
+## A bug in the fix
+
+An independent test of the fix found that a trade could show, and copy for good, a write that was then lost. A slot with over 2,048 keys and no writes got only the first batch of its names, and its answer to that passed for its vote.
+So nothing waited for its log to be saved, and its keys stayed locked for another second. The home now goes on until all names are sent (`a_slot_of_which_thousands_of_keys_are_only_read_votes_and_is_unlocked`).

@@ -22,7 +22,7 @@ pub struct Reruns {
     /// Those that have met a trade, although one had just let go of keys in the slot.
     locked_out: u8,
     /// The time of all further runs, and when it was read.
-    kept: Option<Clock>,
+    kept: Option<Box<Clock>>,
 }
 
 impl Reruns {
@@ -53,7 +53,7 @@ pub(super) fn wall_ms(request: &mut Request) -> u64 {
                 .map()
                 .is_some_and(|map| map.expiry_watermark_ms > it.wall_ms)
     });
-    kept.unwrap_or(request.clock).wall_ms
+    kept.as_deref().unwrap_or(&request.clock).wall_ms
 }
 
 /// Counts a run that has ended so, and returns what is to become of the request.
@@ -74,7 +74,7 @@ pub(super) fn note(request: &mut Request, task: Task, stop: Stop) -> Stop {
         && session.reruns.kept.is_none()
         && session.freshness.confirm_beforehand(request.host)
     {
-        session.reruns.kept = Some(request.clock);
+        session.reruns.kept = Some(Box::new(request.clock));
     }
     match session.is_shared && session.reruns.has_come_far() {
         true => refused(ALONE),

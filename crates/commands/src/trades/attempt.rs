@@ -334,7 +334,10 @@ impl Progress {
             _ => return None,
         }
         self.awaited.remove(&slot);
-        Some(self.failure.is_none() && party.wanted.bytes() + party.unsent.len() > 0)
+        // Only the answer to the last of its names is a vote, even if it has no writes.
+        let has_names_left = self.result.is_some() && party.keys.bytes() > 0;
+        let has_more = has_names_left || party.wanted.bytes() + party.unsent.len() > 0;
+        Some(self.failure.is_none() && has_more)
     }
 }
 

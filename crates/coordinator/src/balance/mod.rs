@@ -103,7 +103,7 @@ impl Balancer {
         let addr = |node: NodeId| members[&node].profile.peer_addr;
         let stayers = || cluster.nodes().filter(|it| !it.is_leaving);
         if stayers().all(|it| !it.can_take) && stayers().any(|it| it.moves > 0) {
-            for leaver in cluster.nodes().filter(|it| it.is_leaving && it.moves == 0) {
+            for leaver in cluster.nodes().filter(|it| it.is_leaving) {
                 let (targets, must_wait) = (Vec::new(), !Mutant::LeaverAwaitsNoTurn.is_on());
                 (turn.out).send(addr(leaver.node), ToNode::WantLoads { targets, must_wait });
             }

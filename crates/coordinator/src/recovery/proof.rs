@@ -742,7 +742,7 @@ mod tests {
         let later = empty_head(6, [4, 5, 6], [1, 2], Duration::ZERO);
         let torn = Replica {
             state: ReplicaState::Damaged,
-            ..later.clone()
+            ..empty_head(7, [4, 5, 6], [1, 2], Duration::ZERO)
         };
         let files = [(4, torn), (5, later)];
         assert_eq!(end_beside(&files, &[5]), Some((5, Duration::ZERO)));

@@ -618,8 +618,9 @@ impl DeadLog {
         }
     }
 
+    /// Not in the middle of a replay: the next owner would need all that this one has, over the same bad links.
     pub fn is_out_of_reach(&self) -> bool {
-        self.reach.is_lost()
+        self.reach.is_lost() && (self.tally.unknown > 0 || self.tally.replayed_bytes == 0)
     }
 
     /// The log may have had the slot under another slot epoch, whose deletions are elsewhere

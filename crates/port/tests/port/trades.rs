@@ -491,3 +491,16 @@ fn a_trade_takes_keys_that_begin_like_its_hidden_ones() {
         assert_eq!(rig.read(0), reply);
     }
 }
+
+#[test]
+fn a_slot_of_which_thousands_of_keys_are_only_read_votes_and_is_unlocked() {
+    let rig = &mut Rig::new();
+    let keys = String::from_iter((0..2100).map(|it| format!(" {{b}}{it}")));
+    let request = format!("ACROSS 15495 CALL SUNIONSTORE {{a}}{keys}");
+    rig.send_bytes(0, &encode(&Vec::from_iter(request.split(' '))));
+    for _ in 0..20 {
+        rig.save();
+    }
+    assert_eq!(rig.read(0), ":0");
+    assert_eq!(ask(rig, 1, "SET {b}7 new"), "+OK");
+}

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 pub enum Clearance {
     /// Its ticket has its stamp.
     Go,
-    /// The link must first [ask for the node's clock](Pipeline::ask_clock).
+    /// The link must first ask for the node's clock.
     NeedsClock,
     Behind(Rc<Listed>),
     /// It is not yet known whether the client has given up.
