@@ -732,7 +732,10 @@ mod tests {
             };
             replica_map.take(inventory, View::new(&store, &detector), &driver.turn());
         }
-        let record = &store.committed().logs[&log];
+        let record = &LogRecord {
+            min_open_segment: SegmentId(5),
+            ..store.committed().logs[&log].clone()
+        };
         let end = by_open_heads(&replica_map, record, Restarted::Believed).last()?;
         Some((end.head?.id.0, end.fence - driver.now))
     }
