@@ -169,6 +169,7 @@ master's keys waited until its whole log had been replayed.
 - [cost-of-0.5.0.md](cost-of-0.5.0.md): the fixes of release 0.5.0 beside 0.4.0, with every run
 - [workloads-after-the-fixes.md](workloads-after-the-fixes.md): the 28 workloads and seven applications, run again after the fixes
 - [second-hunt.md](second-hunt.md): a second hunt on real processes, and what held
+- [hunt-for-0.5.0.md](hunt-for-0.5.0.md): independent tests of 0.4.0 and of its fixes, and what held
 - [unexplained-delays.md](unexplained-delays.md): delays that were seen once, and never traced
 - [gray-nodes.md](gray-nodes.md): shunning nodes that lose packets or keep falling silent
 - [suspicions.md](suspicions.md): what became of the suspicions that came from reading alone

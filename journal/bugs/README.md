@@ -30,6 +30,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [master-hides-pause](master-hides-pause.md): After a master's hidden pause, an abandoned write replaces a direct one
 - [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
 - [not-yet-tried](not-yet-tried.md): Six bugs for which no fix has been tried
+- [heir-cannot-read](heir-cannot-read.md): An heir that could not read the dead log kept its slots
+- [reads-among-slow-processors](reads-among-slow-processors.md): Among overloaded processors, one read in a while took over 200 ms
 - [patches-lost-with-their-base](patches-lost-with-their-base.md): `accept-loss` dropped intact patches, and served the older value
 - [paused-scan](paused-scan.md): A scan of each master that paused missed keys in silence
 - [promised-keys-unreadable](promised-keys-unreadable.md): With under four machines, the keys that trades were writing cannot be read
@@ -111,7 +113,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [gone-client](gone-client.md): At the proxy, the writes of a client that had timed out replaced newer values
 - [half-closed-client](half-closed-client.md): A client that shut down its sending side got no replies, and most of its requests were dropped
 - [head-disks-go-back](head-disks-go-back.md): Disks that went back a moment passed for whole
-- [heir-cannot-read](heir-cannot-read.md): An heir that could not read the dead log kept its slots
+- [ends-needlessly-unproven](ends-needlessly-unproven.md): In two cases a log's end stayed unproven although the disks showed it
 - [held-request-runs-twice](held-request-runs-twice.md): A large request that was held during a recovery ran twice in one turn
 - [home-slot](home-slot.md): One node out of reach stopped all logins at some proxies
 - [hung-disk](hung-disk.md): Under `--durability memory`, a hung disk silenced its whole node
@@ -323,7 +325,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `failover/cut_link_fills_disks` | partly fixed | Open with no coordinator at all | [cut-link-to-coordinator](cut-link-to-coordinator.md) |
 | `failover/half_cut_coordinator` | fixed |  | [cut-link-to-coordinator](cut-link-to-coordinator.md) |
 | `failover/cut_link_strands_master` | fixed |  | [cut-link-to-coordinator](cut-link-to-coordinator.md) |
-| `failover/heir_cannot_read` | fixed |  | [heir-cannot-read](heir-cannot-read.md) |
+| `failover/heir_cannot_read` | partly fixed | The script behaves. Open for links that are cut during the replay | [heir-cannot-read](heir-cannot-read.md) |
 | `clients/proxy_fast_clock` | fixed |  | [proxy-fast-clock](proxy-fast-clock.md) |
 | `trades/unreadable_under_four` | open |  | [promised-keys-unreadable](promised-keys-unreadable.md) |
 | `trades/locked_by_cut_link` | open |  | [not-yet-tried](not-yet-tried.md) |

@@ -32,3 +32,4 @@ Only the coordinator may begin one. If both ends followed each other, their last
 - **With no coordinator or store at all, no replica is freed** (`known_bug_no_replica_is_freed_while_all_coordinators_are_down`). The files of heads above the min open segment are the evidence for [the proof of the end](empty-head-hides-writes.md).
   They could be cut down to their headers. We have not tried that.
 - A node that restarts during the cut cannot join until the link is mended or another coordinator is active. Its keys are recovered elsewhere.
+- An independent test of the fix dropped only the large packets on three such links. Small probes passed and ended each detour, so 2 of 5 crashes were not recovered within 30 s (`known_bug_no_detour_is_taken_round_links_that_lose_only_large_messages`). Padding the pings and probes is untried.

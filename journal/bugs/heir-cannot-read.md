@@ -19,7 +19,11 @@ An answer on the connection for bulk data would wait behind segments on a slow l
 
 **The cost.** Two new messages, at feature level 8. A stalled replay gets 300 kB a second of answers. If no master at all hears the holders, the slots are handed on up to twelve times in vain.
 
-## A bug in the fix
+## Two bugs in the fix
 
 An independent test of the fix dropped an heir's large packets in the middle of its replay. Its slots were handed on, but the next owner could not fetch what it already had, and they froze. In 0.4.0 that heir was soon declared dead.
-Slots are now handed on only while a directory is missing or nothing has been replayed. **That leaves the rest open:** an heir whose links are cut in the middle of its replay keeps its slots, as in 0.4.0. No test shows it yet.
+And on links of 20 Mbit/s, the answers queued behind the heir's own segments after all. One crash then led to endless hand-overs and further deaths, in 7 of 7 runs.
+
+Slots are now handed on only while a directory is missing or nothing has been replayed. Both scripts then behaved, in one and in three runs, but neither has a test in the repository.
+
+**That leaves the rest open:** an heir whose links are cut in the middle of its replay keeps its slots, as in 0.4.0. `known_bug_an_heir_whose_links_are_cut_during_its_replay_keeps_its_slots` shows it.

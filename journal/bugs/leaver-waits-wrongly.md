@@ -18,3 +18,5 @@ That was not enough. The script still failed, for a third cause: a lender exited
 **The tests.** `a_node_that_is_stopped_waits_while_another_keeps_all_new_owners_busy` and `a_node_does_not_wait_for_copies_of_the_slots_that_it_has_lent`. The mutants `LeaverAwaitsNoTurn` and `LentSlotsAreAwaited` are the old code. So is `SentSlotsHaveArrived`, for `a_node_stays_until_the_slots_that_it_has_lent_have_arrived`.
 
 **The cost.** A rack takes longer to stop, since all its nodes now hand over.
+
+**What is left.** An independent test of the fix found that at 16 Mbit/s a move stalls, and its node exits after 32 s, as in 0.4.0. We have not traced that. By reading, a small leaver behind a large one also gives up after 32 s.

@@ -11,3 +11,8 @@
 | tests and random seeds that ran with and without `confirm-lease` | They run once. Every other client still stamps. | The setting is gone. |
 | the mutants `IgnoreWitnessClocks` and `TrustOwnMachinesStamps` | Deleted. | So is the code that they broke. Their scenes still run. |
 | the model of leases | It has no judges, every clock may stand still, and the new owner does not wait. A sender's clock is now a flaw with a counterexample. | Stricter for the one design that is left. |
+
+## The independent check
+
+It went by the diffs. The limit of 200 ms is weaker but justified, and does not guard the documented 0.15 s: on four real nodes the longest read took 57 to 101 ms, against 4 in 0.4.0.
+It missed the run of `paused_together(world, 2)` with spares, which is still made, by the test above it. All other changes are as strict or stricter.

@@ -2,7 +2,7 @@
 
 use crate::hidden_pauses::settled_subject;
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
-use scatterback_protocol::message::Message;
+use scatterback_protocol::message::{Message, ToCoordinator, ToMaster};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Promise, Setup, World};
@@ -131,4 +131,42 @@ pub fn heir_lacks_its_links_to_the_heads_backups(world: &mut World) {
     }
     let client = world.begin(&[world.workload.read(subject.key)]);
     must_end_within_2_s(world, client);
+}
+
+#[test]
+#[should_panic = "a key is away for over 2 s"]
+fn known_bug_an_heir_whose_links_are_cut_during_its_replay_keeps_its_slots() {
+    play_with(setup, |world| {
+        let subject = settled_subject(world);
+        let holders = subject.backups;
+        world.obstruct(Fate::Lost, FOREVER, move |it| {
+            holders.contains(&it.from) && matches!(it.message, Message::Master(ToMaster::Chunk(_)))
+        });
+        world.kill(subject.master);
+        let heir = world.await_recovery_master(subject);
+        world.run_for(SECOND * 2);
+        if !holders.contains(&heir) {
+            cut(world, heir, &holders);
+        }
+        let client = world.begin(&[world.workload.read(subject.key)]);
+        must_end_within_2_s(world, client);
+    });
+}
+
+#[test]
+#[should_panic = "a key is away for over 2 s"]
+fn known_bug_no_detour_is_taken_round_links_that_lose_only_large_messages() {
+    play_with(setup, |world| {
+        let subject = settled_subject(world);
+        let (coordinator, jurors) = (world.active_coordinator(), subject.backups);
+        world.obstruct(Fate::Lost, FOREVER, move |it| {
+            let is_large = matches!(
+                it.message,
+                Message::Coordinator(ToCoordinator::Inventory(_))
+            );
+            is_large && jurors.contains(&it.from) && it.to == coordinator
+        });
+        world.kill(subject.master);
+        must_be_written_within_2_s(world, subject.key);
+    });
 }

@@ -1,0 +1,25 @@
+# The hunt for bugs before 0.5.0
+
+**Summary.** Three independent tests of 0.4.0, of under an hour each, made 24 finds. Further tests then attacked the fixes, and found that several had caused new bugs. [One table](bugs/README.md#every-report-against-040) accounts for the reports.
+
+| part | finds | what held |
+|---|---|---|
+| The core, by a record of clients' requests | 6 | In eight records with about 600 faults, five of them on 21 to 26 nodes, 1.5 million requests fitted one order, and none of 318,456 acknowledged writes was lost. So did 61 trials with old disks or an old store, and eight power cuts on ext4. |
+| The clients | 12 | 125,884 writes of the Rust client through 84 faults, and 137,160 calls over TLS and RESP3 through 81. |
+| The operator's tools | 6 | 967,000 requests in mixed releases, 57 snapshots under faults, and 31 accepted losses. |
+
+The record was checked against 187 promises: 101 held, 14 were broken, and 72 are unchecked. About 30 of those that held rest on one short probe.
+Nobody has tried delayed or repeated packets on real processes, etcd 3.5 or 3.6, or `fleet` under faults.
+
+## What we learnt
+
+- **The fixes needed their own hunt.** In five of the first five groups of fixes, half an hour of independent testing found a bug that 0.4.0 did not have. Most were refusals or stalls, and one was a wrong answer.
+- **A harness can be blind.** One that harms disks by wrapping the C library never reached reads, since nodes make that system call directly.
+- **Any change of timing deals the simulator's seeds anew.** After the fixes, 7 of 2,000 failed. Four came from [one fix](bugs/leaver-waits-wrongly.md), and three from [older gaps](bugs/ends-needlessly-unproven.md).
+
+## Leads that nobody has followed
+
+- A false death restarts a node's wait of 10 minutes before it drops receipts, so frequent ones might fill its memory.
+- A node with no free file descriptors once froze keys for 4.3 s after a short pause.
+- At 4 MB/s, six runs of `accept-loss` took 158 s, and two failed.
+- The Rust client seems to report a function change's `-INDOUBT` as a plain error.
