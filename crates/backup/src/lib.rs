@@ -33,7 +33,6 @@ mod heads;
 mod housekeeping;
 mod inventory;
 mod journal;
-mod lapses;
 mod membership;
 mod pace;
 mod replicas;
