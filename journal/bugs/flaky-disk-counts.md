@@ -11,7 +11,7 @@ It counts again after four good probes for each relapse, and 64 in a row wipe ou
 
 **Test.** `a_disk_that_fails_some_of_its_syncs_does_not_count_in_between`, with disks that fail every second to fourth sync.
 
-**Cost.** After one failed probe, a disk is probed for 51 s. One that has been flaky needs up to that long to count again. A disk that fails fewer than about one probe in fifty mostly still counted, until [a later fix](rarely-failing-disk.md).
+**Cost.** After one failed probe, a disk is probed for 51 s. One that has been flaky needs up to that long to count again. A disk that fails fewer than about one probe in fifty mostly still counts. [A later fix](rarely-failing-disk.md) was undone.
 
 **Attacked.** A probe chooses its replica before its sync, and reads it afterwards. A replica that was freed in between counted as a relapse, and four of those condemned a sound disk.
 A missing replica is no longer a relapse, although four in a row still are a failure. The test is `replicas_that_are_freed_during_probes_do_not_condemn_the_disk`.

@@ -30,3 +30,5 @@ A client sends only `SCAN 0`, `KEYS` or `FLUSHALL`, and nothing in those names i
 Neither was built. `CLUSTERSCAN` and the proxy have none of these cases.
 
 **Tests.** `a_scan_that_pauses_for_long_is_told_of_a_drain_during_its_pause`, and a `known_bug_a_scan_…` for each of the four cases, in the simulator's `walks.rs`.
+
+An independent test of that fix found [a case that stays open](second-pass-scan.md).

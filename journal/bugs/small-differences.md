@@ -30,3 +30,6 @@ No fix was built for these.
 - `restore` claims the pending entries beyond 50,000 with `XCLAIM`, which makes their consumers look active. It needs an option that keeps their times. This was not reproduced.
 
 The order of a geo search without `ASC` or `DESC` stays as it is. Valkey promises none either.
+
+**A jump of a table's length was not metered.** An independent test of that fix for Lua, `lua_unmetered`, found that one assignment could walk over a whole array for the price of one item. A loop of those held `PING` for up to 88 ms.
+Each further item now costs a step. The test is `a_jump_of_a_tables_length_is_paid_for`.

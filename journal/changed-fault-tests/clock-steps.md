@@ -9,3 +9,16 @@ These changed when [such a step came to need an operator's word](../bugs/bad-tim
 | The model's `ALL_LEARN` and `GOES_ON` | They get an operator's word if more nodes keep a time that stood still than the right one. `RIGHT_TIME` never gets one. | This is weaker. A clock that is put right after a hidden pause looks like one that has stepped. |
 | The reproductions `proxy/future_watermark` and `proxy/long_pop`, and the audit's `clocks` | The reproductions run `accept-time` after each step, and the audit once at its end. | The reproductions could no longer set their scenes. The audit ends each jump back with a step ahead. |
 | The scene of the mutant `CountOnlyClocksThatAreUp` | It is now `fast_clocks_are_alone_after_a_restart`. The old scene still runs as a test. | There the new rule holds the step, so the mutant did no harm. |
+
+## An independent review
+
+It judged the changes from their diffs, and ran nothing. Its advice has not been followed yet.
+
+| change | verdict |
+|---|---|
+| `set_all_clocks`, `all_clocks_but_one_...` | As strict. The word only sets the old scene. |
+| `future_watermark`, `long_pop` | As strict, for the same reason. |
+| Scene of `CountOnlyClocksThatAreUp` | As strict, if the mutant is caught as claimed. The old scene is kept. |
+| Model's `ALL_LEARN`, `GOES_ON` | Weaker, as admitted, and narrowly. `RIGHT_TIME` is as strict. The new BAD_SERVER model assumes `recorded_step` is always set, which hides [the unrecorded step](../bugs/unrecorded-step.md). |
+| Simulator's operator in `await_health` | Weaker than needed. `may_need_word()` is true whenever any node is unsettled, so every test gets a word, and the census that it forces, even if no clock has stepped. Give it only in runs that stepped a clock. It also passes over [the brief step back](../bugs/brief-step-back.md). |
+| Audit's `clocks` | Not as strict. With one word at the end, no jump ahead (+3, +100, +700, +86400) is followed, and followed jumps back add up. So a master no longer dies while the cluster's time jumps ahead. Accept the time after each jump ahead (on the jumped clock) and after each return. |

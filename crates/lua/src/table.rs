@@ -61,7 +61,7 @@ impl Table {
         match array_position(key) {
             Some(at) if at < self.array.len() => {
                 self.array[at] = value;
-                self.adjust_length();
+                self.adjust_length(context.meter);
                 return Ok(());
             }
             Some(at) if at == self.array.len() && !value.is_nil() => {
@@ -147,7 +147,8 @@ impl Table {
         &mut self.array[..self.length]
     }
 
-    fn adjust_length(&mut self) {
+    fn adjust_length(&mut self, meter: &mut Meter) {
+        let before = self.length;
         while self.array.get(self.length).is_some_and(|it| !it.is_nil()) {
             self.length += 1;
         }
@@ -157,6 +158,8 @@ impl Table {
         {
             self.length -= 1;
         }
+        // The price of the assignment covers one item.
+        meter.note(self.length.abs_diff(before).saturating_sub(1) * STEP);
     }
 
     /// Lengthens the array by `item`, or by the value that the entries have for that key.
@@ -172,7 +175,7 @@ impl Table {
             moved = std::mem::take(&mut self.entries[at].value);
         }
         self.array.push(item.unwrap_or(moved));
-        self.adjust_length();
+        self.adjust_length(context.meter);
         Ok(())
     }
 

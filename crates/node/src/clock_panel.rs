@@ -475,6 +475,44 @@ mod tests {
         assert!(cluster.all_keep(HOUR_MS));
     }
 
+    fn five_nodes() -> Cluster {
+        let mut cluster = Cluster::new(|_| 0);
+        let members = (0..5).map(|it| MapChange::Member(member(it)));
+        cluster.map = map_of(members.chain([MapChange::FeatureLevel(FeatureLevel::RELEASE_0_5)]));
+        cluster.due[5..].fill(Time::NEVER);
+        cluster.run(3, &[0]);
+        assert!(cluster.votes[..5].iter().all(|it| it.kept == Some(0)));
+        cluster
+    }
+
+    #[test]
+    #[should_panic(expected = "the time stays behind")]
+    fn known_bug_a_brief_step_back_leaves_the_time_behind() {
+        let mut cluster = five_nodes();
+        for (wall, seconds) in [(-HOUR_MS, 2), (0, 30)] {
+            cluster.votes.iter_mut().for_each(|it| it.wall = wall);
+            cluster.run(seconds, &[0, -HOUR_MS]);
+        }
+        assert_eq!(cluster.votes[0].kept, Some(0), "the time stays behind");
+    }
+
+    #[test]
+    #[should_panic(expected = "the step is followed")]
+    fn known_bug_nodes_that_restart_with_fast_clocks_follow_them_once_the_others_restart() {
+        let mut cluster = five_nodes();
+        let restart = |cluster: &mut Cluster, node: usize, wall| {
+            cluster.votes[node] = Vote { wall, kept: None };
+            cluster.panels[node] = ClockPanel::new(Timing::default());
+            cluster.panels[node].begin_incarnation(cluster.now);
+            cluster.due[node] = cluster.now;
+        };
+        (0..4).for_each(|node| restart(&mut cluster, node, HOUR_MS));
+        cluster.run(10, &[0]);
+        restart(&mut cluster, 4, 0);
+        cluster.run(10, &[0, HOUR_MS]);
+        assert_ne!(cluster.votes[0].kept, Some(HOUR_MS), "the step is followed");
+    }
+
     /// Only so many of the machines stay up, and all of those but the last drift an hour ahead. Returns
     /// how many are still sure of that time five seconds later, or a minute later.
     fn misled_by_drift(up: usize, machines: usize) -> usize {

@@ -11,6 +11,17 @@ fn reply(sandbox: &mut Sandbox, source: &str) -> String {
 }
 
 #[test]
+fn a_jump_of_a_tables_length_is_paid_for() {
+    let source = "local t = {} for i = 1, 10000 do t[i] = i end
+        for i = 1, 9999 do t[i] = nil end t[10000] = ";
+    let work = |last| {
+        let source = format!("{source}{last}");
+        run(&mut Sandbox::default(), source.as_bytes(), WORK_MAX).1
+    };
+    assert!(work("nil") > work("true") + 10_000);
+}
+
+#[test]
 fn every_hostile_script_is_halted_and_leaves_nothing_behind() {
     let mut sandbox = Sandbox::default();
     for script in hostile_scripts() {
