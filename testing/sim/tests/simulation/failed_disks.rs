@@ -169,9 +169,31 @@ fn reads_go_on_when_all_disks_or_all_but_one_are_full_or_return_errors() {
                 world.trouble_disk(node, trouble, FOREVER);
             }
             world.run_for(SECOND * 20);
-            world.read_keys(|key| key.kind == KeyKind::Cold);
+            let waiting = keys_that_must_wait(world);
+            world.read_keys(|key| key.kind == KeyKind::Cold && !waiting.contains(&key.name));
         });
     }
+}
+
+/// Their own writes are unsaved, at a master where a waiting request has used a value that expires. No read
+/// may be put before those (docs/internals.md, `too-few-machines`).
+fn keys_that_must_wait(world: &mut World) -> Vec<String> {
+    let keys = Vec::from_iter(
+        world
+            .workload
+            .keys
+            .iter()
+            .map(|it| (it.slot, it.name.clone())),
+    );
+    let must_wait = |(slot, name): &(_, String)| {
+        let log = world
+            .log_in_memory(world.observer.owner(*slot).unwrap())
+            .unwrap();
+        let entry = log.export_key(*slot, name.as_bytes());
+        let seq = entry.map(|it| scatterback_format::entry::Encoded::parse(it).unwrap().seq());
+        seq.is_some_and(|it| !log.is_saved(it)) && !log.may_read_saved(u64::MAX)
+    };
+    keys.into_iter().filter(must_wait).map(|it| it.1).collect()
 }
 
 #[test]
