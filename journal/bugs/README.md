@@ -39,6 +39,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [refused-across-slots](refused-across-slots.md): Three kinds of request that work within a slot were refused across slots
 - [resent-pipeline-reversed](resent-pipeline-reversed.md): A write that is sent again runs after the ones behind it
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
+- [script-time-goes-back](script-time-goes-back.md): A script can see an earlier time than the request before it
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
 - [slow-syncs-long-freeze](slow-syncs-long-freeze.md): When every disk is slow, a crash freezes requests for over 2 s
 - [small-differences](small-differences.md): Small silent differences from Valkey
