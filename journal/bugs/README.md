@@ -11,6 +11,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 - [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md): A long script kept its keys after its client had timed out and closed
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
+- [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
 - [closed-waiter-pops](closed-waiter-pops.md): A worker that has closed at the proxy takes the next job
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
 - [dead-pages-during-replay](dead-pages-during-replay.md): Dead pages piled up while a slot moved, until clients got `-OOM`
@@ -19,6 +20,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
 - [halves-without-a-trace](halves-without-a-trace.md): After `accept-loss`, a deletion can outlast the rest of its transaction
 - [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
+- [heir-cannot-read](heir-cannot-read.md): An heir that could not read the dead log kept its slots
 - [innocent-request-given-up](innocent-request-given-up.md): Plain writes got `-INDOUBT` within 3 s when partitions had many masters declared dead
 - [island-hides-new-owners](island-hides-new-owners.md): A dead master that was cut off with other nodes did not lead its clients to the new owners
 - [largest-elements](largest-elements.md): Elements that were within the documented limit were refused
@@ -30,16 +32,17 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [master-hides-pause](master-hides-pause.md): After a master's hidden pause, an abandoned write replaces a direct one
 - [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
 - [not-yet-tried](not-yet-tried.md): Six bugs for which no fix has been tried
-- [heir-cannot-read](heir-cannot-read.md): An heir that could not read the dead log kept its slots
-- [reads-among-slow-processors](reads-among-slow-processors.md): Among overloaded processors, one read in a while took over 200 ms
 - [patches-lost-with-their-base](patches-lost-with-their-base.md): `accept-loss` dropped intact patches, and served the older value
 - [paused-scan](paused-scan.md): A scan of each master that paused missed keys in silence
 - [promised-keys-unreadable](promised-keys-unreadable.md): With under four machines, the keys that trades were writing cannot be read
 - [proxy-gives-up-in-short-outage](proxy-gives-up-in-short-outage.md): The proxy fails requests at once in an outage of one second
+- [rarely-failing-disk](rarely-failing-disk.md): A disk that failed one sync in a hundred counts as a copy
+- [reads-among-slow-processors](reads-among-slow-processors.md): Among overloaded processors, one read in a while took over 200 ms
 - [refused-across-slots](refused-across-slots.md): Three kinds of request that work within a slot were refused across slots
 - [resent-pipeline-reversed](resent-pipeline-reversed.md): A write that is sent again runs after the ones behind it
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
 - [script-time-goes-back](script-time-goes-back.md): A script can see an earlier time than the request before it
+- [second-pass-scan](second-pass-scan.md): A paused second scan misses keys without an error
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
 - [slow-syncs-long-freeze](slow-syncs-long-freeze.md): When every disk is slow, a crash freezes requests for over 2 s
 - [small-differences](small-differences.md): Small silent differences from Valkey
@@ -49,6 +52,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [store-loses-a-commit](store-loses-a-commit.md): A store that lost a commit just before a power cut lost acknowledged writes
 - [store-waits-for-two](store-waits-for-two.md): Three sound members of the store waited for two that had failed
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
+- [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
 
@@ -90,6 +94,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [empty-head-hides-writes](empty-head-hides-writes.md): The proof of a log's end passed over an empty head, and acknowledged writes vanished
 - [end-cannot-be-proven](end-cannot-be-proven.md): After a clean stop, one absent server made other masters' keys unavailable
 - [end-has-few-copies](end-has-few-copies.md): A proven exit was not taken as a fence
+- [ends-needlessly-unproven](ends-needlessly-unproven.md): In two cases a log's end stayed unproven although the disks showed it
 - [expired-key-stops-reads](expired-key-stops-reads.md): While writes were refused, one expired key made an MGET across slots fail
 - [failback-copies-twice](failback-copies-twice.md): Slots that went home in two commits were copied for nothing
 - [failback-lost-write](failback-lost-write.md): Two plain crashes lost writes that were acknowledged after both
@@ -114,11 +119,10 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [gone-client](gone-client.md): At the proxy, the writes of a client that had timed out replaced newer values
 - [half-closed-client](half-closed-client.md): A client that shut down its sending side got no replies, and most of its requests were dropped
 - [head-disks-go-back](head-disks-go-back.md): Disks that went back a moment passed for whole
-- [ends-needlessly-unproven](ends-needlessly-unproven.md): In two cases a log's end stayed unproven although the disks showed it
 - [held-request-runs-twice](held-request-runs-twice.md): A large request that was held during a recovery ran twice in one turn
 - [home-slot](home-slot.md): One node out of reach stopped all logins at some proxies
-- [hung-disk](hung-disk.md): Under `--durability memory`, a hung disk silenced its whole node
 - [hung-disk-stops-reads](hung-disk-stops-reads.md): Among five nodes, one hung disk and one crash stopped the reads of most keys
+- [hung-disk](hung-disk.md): Under `--durability memory`, a hung disk silenced its whole node
 - [hung-rack-stops-cluster](hung-rack-stops-cluster.md): Hung disks in one of a few racks stopped the masters of all other racks
 - [index-bit-flip](index-bit-flip.md): A flipped bit in the index made a key look absent
 - [inventories-starve-logs](inventories-starve-logs.md): Repeated inventories of one dead log kept other logs from being recovered
@@ -194,7 +198,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [proxy-memory](proxy-memory.md): The proxy's limit on memory bounded nothing during an outage
 - [proxy-stop-drops-replies](proxy-stop-drops-replies.md): On SIGTERM, the proxy dropped the replies to writes that it had applied
 - [queued-jobs-time-out](queued-jobs-time-out.md): A healthy cluster refused the tail of a pipeline of long requests
-- [rarely-failing-disk](rarely-failing-disk.md): A disk that failed one sync in a hundred counted as a copy
 - [receipts-fill-reserve](receipts-fill-reserve.md): The receipts of removals filled the room that is kept for failures
 - [receipts-outrun-sweeper](receipts-outrun-sweeper.md): Receipts could be made faster than they were deleted
 - [rename-forgets-ties](rename-forgets-ties.md): A value that was moved to another key forgot its transaction
@@ -221,8 +224,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [rust-client-no-build](rust-client-no-build.md): The Rust client did not compile as a dependency
 - [rust-client-script](rust-client-script.md): After a script, the Rust client acknowledged a write that it never applied
 - [scan-outrun](scan-outrun.md): A `SCAN` of each master silently missed keys that were there throughout
-- [script-error](script-error.md): A script's own error passed for a refusal by the cluster
 - [script-error-text](script-error-text.md): A script ran twice if its own error read like a refusal of `ONCE`
+- [script-error](script-error.md): A script's own error passed for a refusal by the cluster
 - [script-names-key-by-time](script-names-key-by-time.md): A script that named keys after the time never ended
 - [script-overtaken](script-overtaken.md): A script replaced a write that was sent after it
 - [script-twice](script-twice.md): A script without declared keys could run twice
@@ -387,14 +390,14 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K8 | fixed | A stuck close, with no buffer memory | [unseen-wait](unseen-wait.md) |
 | K9 | shown impossible | The Rust client gives up, and another client writes | [unseen-wait](unseen-wait.md) |
 | K10 | partly fixed | A direct pipeline is reordered. Open across connections | [resent-pipeline-reversed](resent-pipeline-reversed.md) |
-| K11 | partly fixed | Fast clocks. Steps are fixed, but no node can see a wrong start or a slew | [bad-time-server](bad-time-server.md) |
+| K11 | partly fixed | Fast clocks. Steps are fixed only under running nodes, but no node can see a wrong start or a slew | [bad-time-server](bad-time-server.md) |
 | K12 | fixed | A seed of another cluster | [foreign-seed](foreign-seed.md) |
 | K13 | partly fixed | Disks that go back. One case is fixed, and the rest shown impossible | [old-disk-testifies](old-disk-testifies.md), [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
 | K14 | open | A store that goes back. Shown impossible but for its 4.5 s | [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
 | K15 | open | `durability = "memory"`, which is the user's choice | [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
 | K16 | partly fixed | Patches on a lost value | [patches-lost-with-their-base](patches-lost-with-their-base.md) |
 | K17 | fixed | One machine under two names | [one-host-many-machines](one-host-many-machines.md) |
-| K18 | fixed | A disk that rarely fails | [rarely-failing-disk](rarely-failing-disk.md) |
+| K18 | open | A fix was undone, since it stopped all writes | [rarely-failing-disk](rarely-failing-disk.md) |
 | K19 | shown impossible | An end on fewer than three disks | [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
 | K20 | fixed | Torn parts of a snapshot | [torn-parts](torn-parts.md) |
 | K21 | fixed | A stale read after a shared pause | [stale-read-by-stamp](stale-read-by-stamp.md) |
@@ -511,7 +514,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | W23 | partly fixed | Loaders that end their input. Fixed only for scripts | [script-overtaken](script-overtaken.md) |
 | W24 | fixed | A pop passes over a list | [pop-gives-false-nil](pop-gives-false-nil.md) |
 | W25 | fixed | Silent gaps in messages | [silent-gaps-at-the-proxy](silent-gaps-at-the-proxy.md) |
-| W26 | fixed | A disk that rarely fails | [rarely-failing-disk](rarely-failing-disk.md) |
+| W26 | open | A fix was undone, since it stopped all writes | [rarely-failing-disk](rarely-failing-disk.md) |
 | W27 | open | Leaks of memory and disk | [dead-pages-during-replay](dead-pages-during-replay.md), [short-heads-pile-up](short-heads-pile-up.md) |
 | W28 | open | Gaps in security | [known issues](../../docs/known-issues.md) |
 | W29 | partly fixed | Deleted expected failures. Those of W6, W10, W13 and W17 are back | [paused-scan](paused-scan.md), [halves-without-a-trace](halves-without-a-trace.md), [unseen-wait](unseen-wait.md) |
