@@ -23,3 +23,5 @@ These were mended with it:
 **Cost.** With `BRPOP` of three lists, jobs in the first list go as before. From the last, one worker takes 300 a second where it took 930, and 16 workers 1,800 where they took 4,000. These are single runs of the tests' build on a busy machine.
 
 **Tests.** In the proxy's `doubts/moves.rs`: `a_pop_whose_element_a_rival_has_taken_tries_its_other_lists_however_late_it_is`, `a_pop_passes_over_no_list_that_is_filled_meanwhile` and those near them. In the port's tests: `a_proxys_wait_for_an_element_breaks_no_watch`.
+
+**A panic**, found by an independent test of that fix (`pop_kills_proxy`). At level 6, a pop that lost its race after its client had closed polled a finished future again. The future now stays ready. The repository has no test of this yet.

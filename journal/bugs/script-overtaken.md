@@ -28,3 +28,5 @@ A client that pipelines scripts and closes with replies unread may now lose thos
 
 **Tests.** `a_pipeline_keeps_its_order_on_the_keys_that_a_script_has_not_declared` in `real/proxy/scripts.rs`, and the tests of departed clients in the proxy's `safeguards/scripts.rs`.
 The rule has no mutant and no model. It lives in the proxy's session, which the simulator does not run.
+
+**That loss broke a promise**, as an independent test of that fix found (`closed_scripts_dropped`): three of six writes ran. A reply that cannot be sent now does not end a session that waits for a script. The test is the last in `safeguards/scripts.rs`. [Other regressions are open](left-by-the-proxys-fixes.md).

@@ -41,3 +41,13 @@ The judgement of waits is still there, since it decides who holds up others, who
 | K7, W9: the master hides a pause | [Fixed in part](master-hides-pause.md). |
 | K6, W10: the order of two closes | Open, with its expected failures restored. |
 | K97, K98 | Not reproduced. The code in which they were seen is gone. |
+
+## Found by an independent test of that fix
+
+**`yield_misses_newer_write`.** A newer `HSETNX`, `SMOVE` or `SET XX` counted like an `INCR`, so an older addition or write to a member undid it. Any command that is not known to be harmless now marks its key as altered. A trade that counts in a member yields to any write of that key. So more contested, unread writes are dropped. The test is in `yielding.rs`.
+
+**`k4_tls`.** A client's kernel tops up a full socket 200 ms later, even after the close, and that passed for a sign of life. What reaches a full socket during a proxy's pause is now dated at the pause's start. Nodes are unchanged. The repository has no test of this yet.
+
+**`live_loader_late`.** Looking for many loaders' closes used up the proxy's memory, and it then refused their contested writes. A loader that has taken a reply within a second now counts as connected, so K8 remains for one that gives up sooner. The repository has no test of this yet.
+
+[Two more are open](left-by-the-proxys-fixes.md).

@@ -26,6 +26,9 @@ use std::time::Duration;
 const ENTRIES_MAX: usize = 1 << 17;
 /// This bit of a key's hash says that all of its value was replaced.
 const OVERWRITTEN: u64 = 1;
+/// This one says that any part of it may have been, so that even an addition could undo the write.
+const ALTERED: u64 = 2;
+const MARKS: u64 = OVERWRITTEN | ALTERED;
 /// Whatever a sender claims, a reading of the clock still fits a reply.
 const LOST_NS_MAX: u64 = 1 << 60;
 
@@ -130,7 +133,7 @@ impl Overwrites {
 }
 
 fn hash(name: impl Hash) -> u64 {
-    FixedState::default().hash_one(name) & !OVERWRITTEN
+    FixedState::default().hash_one(name) & !MARKS
 }
 
 impl Written {
@@ -221,10 +224,20 @@ impl Written {
             | "rpush" | "lpushx" | "rpushx" | "xadd" | "pfadd" => {}
             "hincrby" | "hincrbyfloat" => self.members.named.push(hash((hash(args[1]), args[2]))),
             "zincrby" => self.members.named.push(hash((hash(args[1]), args[3]))),
-            "set" if args[3..].iter().any(is_condition) => self.may_undo_any = true,
+            "set" if args[3..].iter().any(is_condition) => {
+                (self.may_undo_any, flag) = (true, ALTERED)
+            }
             "set" | "getset" | "getdel" => (self.may_undo_any, flag) = (true, OVERWRITTEN),
+            // No addition undoes the work of a queue's consumer, or a new lifetime.
+            "lpop" | "rpop" | "blpop" | "brpop" | "lmpop" | "blmpop" | "lmove" | "blmove"
+            | "rpoplpush" | "brpoplpush" | "xreadgroup" | "xack" | "xclaim" | "xautoclaim"
+            | "xdel" | "persist" => self.may_undo_any = true,
+            "expire" | "pexpire" if matches!(args[2], [b'1'..=b'9', ..]) => {
+                self.may_undo_any = true
+            }
             // A script's commands speak for themselves.
-            _ => self.may_undo_any |= !command.is_script(),
+            _ if command.is_script() => {}
+            _ => (self.may_undo_any, flag) = (true, ALTERED),
         }
         (self.keys.named).extend(command.keys_in(args).map(|key| hash(key) | flag));
     }
@@ -326,7 +339,7 @@ impl Written {
         let end = now + GRACE + (stamp.waited / 8).min(GRACE * 50);
         for key in &self.keys.named {
             let (writer, during) = (stamp.writer, now..end);
-            (self.kept.entry(key & !OVERWRITTEN).or_default()).push_back(Keeper { writer, during });
+            (self.kept.entry(key & !MARKS).or_default()).push_back(Keeper { writer, during });
         }
     }
 
@@ -335,7 +348,7 @@ impl Written {
     pub fn is_kept(&mut self, writer: u64, sent_by: impl Fn() -> Time, now: Time) -> bool {
         !self.kept.is_empty()
             && self.keys.named.iter().any(|key| {
-                let keepers = self.kept.get(&(key & !OVERWRITTEN)).into_iter().flatten();
+                let keepers = self.kept.get(&(key & !MARKS)).into_iter().flatten();
                 let mut others = keepers.filter(|it| it.writer != writer);
                 others.find(|it| now < it.during.end).is_some_and(|first| {
                     self.sent_by = Some(sent_by());
@@ -348,7 +361,7 @@ impl Written {
     #[cold]
     fn release(&mut self, writer: u64, now: Time) {
         for key in &self.keys.named {
-            if let Some(keepers) = self.kept.get_mut(&(key & !OVERWRITTEN)) {
+            if let Some(keepers) = self.kept.get_mut(&(key & !MARKS)) {
                 keepers.retain(|it| it.writer != writer && now < it.during.end);
             }
         }
@@ -392,13 +405,16 @@ impl Written {
 }
 
 impl Named {
+    /// A lender is not told of members, so a count in one might land on a newer value.
     pub fn only_adds(&self) -> bool {
-        !self.1 && self.0[1].iter().all(|member| member & OVERWRITTEN == 0)
+        !self.1 && self.0[1].is_empty()
     }
 
     pub fn has(&self, key: &[u8]) -> bool {
         let is_there = |it| self.0[0].binary_search(&it).is_ok();
-        is_there(hash(key)) || is_there(hash(key) | OVERWRITTEN)
+        [0, OVERWRITTEN, ALTERED]
+            .into_iter()
+            .any(|mark| is_there(hash(key) | mark))
     }
 }
 
@@ -444,8 +460,8 @@ impl Ring {
     fn has_rival(&mut self, undoes: impl Fn(u64) -> bool, stamp: Stamp) -> bool {
         self.index_since(stamp.until);
         self.named.iter().any(|&it| {
-            self.has_other_writer(it | OVERWRITTEN, stamp)
-                || undoes(it) && self.has_other_writer(it & !OVERWRITTEN, stamp)
+            let has_written = |mark| self.has_other_writer(it & !MARKS | mark, stamp);
+            has_written(OVERWRITTEN) || has_written(ALTERED) || undoes(it) && has_written(0)
         })
     }
 

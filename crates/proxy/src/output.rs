@@ -313,11 +313,12 @@ impl Output {
         }
     }
 
-    /// Writes replies as they become due, until the socket fails.
+    /// Writes replies as they become due, until the socket fails. While `must_go_on`, that only loses them.
     pub async fn write_to(
         &self,
         writer: &mut (impl AsyncWrite + Unpin),
         after_each: impl Fn(),
+        must_go_on: impl Fn() -> bool,
     ) -> io::Result<()> {
         let mut sending = Vec::new();
         loop {
@@ -327,10 +328,14 @@ impl Output {
                 std::mem::swap(&mut sending, &mut state.unsent);
                 state.sending_bytes = sending.len();
             }
-            writer.write_all(&sending).await?;
-            writer.flush().await?;
-            if !sending.is_empty() {
-                after_each();
+            let written = async {
+                writer.write_all(&sending).await?;
+                writer.flush().await
+            };
+            match written.await {
+                Ok(()) if !sending.is_empty() => after_each(),
+                Err(error) if !must_go_on() => return Err(error),
+                _ => {}
             }
             sending.clear();
             sending.shrink_to(SPARE_BYTES / 4);

@@ -146,10 +146,15 @@ impl Host for Seat {
     }
 
     fn sight(&self) -> Sighting {
-        self.socket_with_replies().map(sight).unwrap_or(Sighting {
+        let mut sighting = self.socket_with_replies().map(sight).unwrap_or(Sighting {
             socket: Socket::Reset,
             ..Sighting::default()
-        })
+        });
+        // The client's machine tops up a full socket some 200 ms later, even if the client has closed by then.
+        if sighting.socket == Socket::Full {
+            sighting.since_data = self.cluster.hang_ups.age_before_pause(sighting.since_data);
+        }
+        sighting
     }
 
     fn read_on(&self) -> bool {
@@ -262,6 +267,10 @@ impl Pipeline {
         Scripting(self.clone())
     }
 
+    pub fn is_scripting(&self) -> bool {
+        *self.host.is_scripting.borrow()
+    }
+
     /// Returns when that job has ended.
     pub async fn await_script(&self) {
         drop(self.host.is_scripting.subscribe().wait_for(|it| !it).await);
@@ -269,7 +278,7 @@ impl Pipeline {
 
     /// The session takes no further request. Others go on waiting for a script that it has begun.
     pub fn end_input(self: &Rc<Pipeline>) {
-        if !*self.host.is_scripting.borrow() {
+        if !self.is_scripting() {
             return self.pass(u64::MAX);
         }
         let this = self.clone();

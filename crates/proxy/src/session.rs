@@ -118,10 +118,12 @@ pub async fn serve(
         }
         Some(hang_up).filter(|it| !it.is_terminated() && !client.killed.is_set())
     };
+    // What waits behind a script would have begun by now without it, so a close must not drop that.
+    let is_scripting = || pipeline.is_scripting();
     let hang_up = tokio::select! {
         biased;
         hang_up = converse => hang_up,
-        _ = output.write_to(&mut writer, || pipeline.note_progress()) => None,
+        _ = output.write_to(&mut writer, || pipeline.note_progress(), is_scripting) => None,
         () = client.killed.wait() => None,
     };
     pipeline.end_input();
@@ -798,6 +800,7 @@ impl Session {
         let (slots, bytes) = (plan.slots(), plan.bytes());
         origin.caller.may_publish = plan.may_publish();
         let uses_any_key = plan.uses_any_key();
+        let scripting = (uses_any_key && !slots.is_empty()).then(|| self.pipeline.begin_script());
         if origin.caller.may_publish || slots.is_empty() || uses_any_key && plan.is_across() {
             self.await_turn().await?;
         } else if !self.output().is_all_answered() {
@@ -811,7 +814,6 @@ impl Session {
             }
             return self.client.unless_dismissed(run).await.map(Some);
         }
-        let scripting = uses_any_key.then(|| self.pipeline.begin_script());
         let run = run.inspect(|_| drop(scripting));
         (self.pipeline).run_job((ask_of(origin), bytes), slots, is_indivisible, run);
         if uses_any_key {

@@ -7,7 +7,7 @@ use crate::cluster::{Caller, Cluster};
 use crate::replies::{self, unexpected, unless_error};
 use crate::request::{Attempts, Kind, Origin, Request};
 use foldhash::HashMap;
-use futures_util::future::{select_all, try_join_all};
+use futures_util::future::{maybe_done, select_all, try_join_all};
 use scatterback_client::{Command, Error};
 use scatterback_commands::Command as Entry;
 use scatterback_protocol::late::GRACE;
@@ -49,7 +49,7 @@ async fn pop_first(
     client: &Client,
     origin: Origin,
 ) -> Popped {
-    let mut has_left = std::pin::pin!(await_departure(client, origin));
+    let mut has_left = std::pin::pin!(maybe_done(await_departure(client, origin)));
     let is_left = Keyword::new(name).as_str() == "blpop";
     // A rival may empty a list between the look and the pop.
     loop {

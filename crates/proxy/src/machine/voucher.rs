@@ -20,6 +20,8 @@ const LOOK_LASTS: Duration = Duration::from_millis(1);
 /// A loader's close is delayed by its input, and a busy cluster keeps it waiting. Unless it has had no reply
 /// for this long before its close, its oldest write runs, and the reply shows whether it is there.
 pub const LOADER_PATIENCE: Duration = Duration::from_millis(250);
+/// Without room to look for its close, a loader counts as connected for this long after it has taken a reply.
+const STREAM_PATIENCE: Duration = Duration::from_secs(1);
 
 pub const GIVEN_UP: &str =
     "the write could replace a newer one, and its client has hung up while it waited";
@@ -36,6 +38,8 @@ pub(super) struct Voucher {
     replied_at: Cell<Time>,
     /// Its socket may have been full since it last had all its replies.
     is_loader: Cell<bool>,
+    /// It has had replies in that time.
+    is_streaming: Cell<bool>,
     /// In that time, it has waited for the writes of a client that has hung up, which may take long.
     has_queued: Cell<bool>,
     /// The last read has left nothing in the socket.
@@ -61,6 +65,7 @@ impl Voucher {
             input: Cell::default(),
             replied_at: Cell::new(connected_at),
             is_loader: Cell::default(),
+            is_streaming: Cell::default(),
             has_queued: Cell::default(),
             is_drained: Cell::default(),
             has_ended_in_time: Cell::default(),
@@ -94,6 +99,7 @@ impl Voucher {
     fn forget_last_wait(&self, next_begins: Time) {
         if self.is_drained.get() && !self.has_hung_up() {
             self.is_loader.set(false);
+            self.is_streaming.set(false);
         }
         self.has_queued.set(false);
         self.change(|it| it.note_request(next_begins));
@@ -104,6 +110,7 @@ impl Voucher {
         self.replied_at.set(now);
         if !self.has_hung_up() {
             self.stuck_since.set(Time::NEVER);
+            self.is_streaming.set(self.is_loader.get());
         }
     }
 
@@ -271,6 +278,7 @@ impl Voucher {
         let may_wait_on = self.has_queued.get() && !self.has_hung_up()
             || self.has_ended_in_time.get()
             || now - self.replied_at.get() < LOADER_PATIENCE;
+        let is_streaming = self.is_streaming.get() && now - self.replied_at.get() < STREAM_PATIENCE;
         let verdict = match self.presence.get() {
             it if it.has_hung_up() && host.still_reads() => Verdict::Again(Time::NEVER),
             it if has_yielded && it.has_hung_up() && !it.still_reads() => Verdict::GivenUp,
@@ -291,7 +299,7 @@ impl Voucher {
                 Verdict::Again(now)
             }
             _ if !self.has_hung_up() && host.read_on() || !is_next => Verdict::Undecided,
-            _ if has_yielded && host.is_short_of_memory() => Verdict::GivenUp,
+            _ if has_yielded && !is_streaming && host.is_short_of_memory() => Verdict::GivenUp,
             // Only the reply to this command can show whether a close is stuck.
             _ if !self.has_hung_up() => Verdict::Again(now),
             verdict => verdict,

@@ -98,3 +98,12 @@ fn a_lost_reply_does_not_use_up_a_clients_name_for_a_script_that_needs_another_s
     let replies = (losing_first_script().connect()).ask(&format!("{once};{once};GET k"), 3);
     assert_eq!(replies, ":1 :1 $1 1");
 }
+
+#[test]
+fn all_runs_that_a_client_has_sent_behind_scripts_before_closing_without_reading() {
+    let rig = Rig::real(|_| {}, |_| None);
+    let scripts = String::from_iter((0..8).map(|it| format!("{SET} 1 k{it} k{it} 1;")));
+    rig.connect().ask(&format!("{scripts}SET last 1"), 0);
+    rig.await_request("last", 0);
+    assert_eq!(rig.connect().ask("EXISTS k0 k1 k2 k3 k4 k5 k6 k7", 1), ":8");
+}
