@@ -1,6 +1,6 @@
 # The write of a client whose wait nobody saw replaces a newer one
 
-**State:** fixed for K1 to K4, K8, W2, W3 and W7, and in part for W6. [The last section](#what-is-left) has what is open or impossible.
+**State:** open for K4. It is fixed for K1 to K3, W2, W3 and W7, and in part for K8 and W6. [The last section](#what-is-left) has what is open or impossible.
 
 **Who found it.** Each release's audit lost a few values this way. A review of the promises then counted the exceptions that the manual had gained for them.
 
@@ -12,7 +12,7 @@
 
 Nothing is vouched for without end unless the client has acknowledged a reply since its close. Any other departed client's write *yields*: it keeps its place among the writes of its own proxy, and the master refuses it if it would undo another sender's since the close.
 
-- **The close is dated without ticks.** It came after the client's last data, which the kernel dates exactly, and after the proxy's last look for closes, which is now made every 5 ms. If the socket was full, the date is the last sign of the client before that. That covers K4, whose last packets come long after the close.
+- **The close is dated without ticks.** It came after the client's last data, which the kernel dates exactly, and after the proxy's last look for closes, which is now made every 5 ms. If the socket was full, the date is the last sign of the client before that. That was meant to cover K4, whose last packets come long after the close.
 - **Not every write undoes another.** Counts, pushes and other fields of a hash stand beside a newer write, unless that has replaced the key.
 - **A doubt goes to the confirmed write.** If the proxy saw the close over 20 ms late, what the master has forgotten counts too.
 - **A server without the memory to look for a stuck close** refuses the contested write, where it used to run it (K8).
@@ -46,7 +46,7 @@ The judgement of waits is still there, since it decides who holds up others, who
 
 **`yield_misses_newer_write`.** A newer `HSETNX`, `SMOVE` or `SET XX` counted like an `INCR`, so an older addition or write to a member undid it. Any command that is not known to be harmless now marks its key as altered. A trade that counts in a member yields to any write of that key. So more contested, unread writes are dropped. The test is in `yielding.rs`.
 
-**`k4_tls`.** A client's kernel tops up a full socket 200 ms later, even after the close, and that passed for a sign of life. What reaches a full socket during a proxy's pause is now dated at the pause's start. Nodes are unchanged. The repository has no test of this yet.
+**`k4_tls`.** A client's kernel tops up a full socket 200 ms later, even after the close, and that passed for a sign of life. 39f4f015 dated what reaches a full socket during a pause at the pause's start. In one run that saved all values of 130 KB or more, but lost two of 70 KB that had been safe. It is withdrawn, and K4 stays open. The repository has no test of this yet.
 
 **`live_loader_late`.** Looking for many loaders' closes used up the proxy's memory, and it then refused their contested writes. A loader that has taken a reply within a second now counts as connected, so K8 remains for one that gives up sooner. The repository has no test of this yet.
 

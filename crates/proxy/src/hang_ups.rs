@@ -20,8 +20,6 @@ use tokio::time::{Instant, sleep};
 const BETWEEN_DISMISSALS: Duration = Duration::from_millis(250);
 /// One that holds up others may stand still for so many looks.
 const STALLS_MAX: u32 = 4;
-/// So long a time without a look is a pause. TCP sends nothing again in a shorter one.
-const PAUSE_MIN: Duration = Duration::from_millis(150);
 /// In place of a client's id.
 const LISTENER: u64 = 0;
 
@@ -42,8 +40,6 @@ pub struct HangUps {
     calendar: RefCell<Calendar>,
     /// Every close that had arrived by then has been told.
     told_until: Cell<Instant>,
-    /// When the proxy's last pause began and ended.
-    last_pause: Cell<Option<(Instant, Instant)>>,
 }
 
 impl HangUps {
@@ -60,7 +56,6 @@ impl HangUps {
             untold: RefCell::default(),
             calendar: RefCell::default(),
             told_until: Cell::new(Instant::now()),
-            last_pause: Cell::default(),
         })
     }
 
@@ -109,22 +104,6 @@ impl HangUps {
         self.told_until.get()
     }
 
-    fn pause_ending(&self, now: Instant) -> Option<(Instant, Instant)> {
-        Some((self.told_until.get(), now)).filter(|it| now - it.0 > PAUSE_MIN)
-    }
-
-    /// What has come during a pause counts as having come at its start.
-    pub fn age_before_pause(&self, age: Duration) -> Duration {
-        let now = Instant::now();
-        let mut pauses = self
-            .last_pause
-            .get()
-            .into_iter()
-            .chain(self.pause_ending(now));
-        let pause = pauses.find(|&(began, ended)| (now - ended..now - began).contains(&age));
-        pause.map_or(age, |(began, _)| now - began)
-    }
-
     /// When a TCP socket's last data arrived. `last` is the arrival of what was last read.
     pub fn date_last_data(&self, socket: RawFd, last: Arrival) -> Option<Instant> {
         let date = self.calendar.borrow_mut().date_close(socket, last).ok()?;
@@ -146,7 +125,6 @@ impl HangUps {
                 sleep(GRACE / 4).await;
                 let began = Instant::now();
                 self.look(false);
-                self.last_pause.update(|it| self.pause_ending(began).or(it));
                 self.told_until.set(began);
             }
         };

@@ -146,15 +146,10 @@ impl Host for Seat {
     }
 
     fn sight(&self) -> Sighting {
-        let mut sighting = self.socket_with_replies().map(sight).unwrap_or(Sighting {
+        self.socket_with_replies().map(sight).unwrap_or(Sighting {
             socket: Socket::Reset,
             ..Sighting::default()
-        });
-        // The client's machine tops up a full socket some 200 ms later, even if the client has closed by then.
-        if sighting.socket == Socket::Full {
-            sighting.since_data = self.cluster.hang_ups.age_before_pause(sighting.since_data);
-        }
-        sighting
+        })
     }
 
     fn read_on(&self) -> bool {

@@ -66,7 +66,7 @@ fn its_write_to_a_member_or_its_addition_undoes_no_other_kind_of_write() {
     let counts = "MULTI;HINCRBY a old 1;HINCRBY k f 5;EXEC";
     close_at_once_and_go_on(&[
         ["HSET k f old", "HSETNX k f new", "HGET k f", NEW],
-        ["ZADD k 1 old", "ZADD k CH 2 old", "ZSCORE k old", "$1 2"],
+        ["ZADD k 1 m 1 old", "ZADD k CH 2 m", "ZSCORE k m", "$1 2"],
         ["APPEND k old", "SET k new NX", "GET k", NEW],
         [counts, "HSET k f 1", "HGET k f", "$1 1"],
     ]);
