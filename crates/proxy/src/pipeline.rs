@@ -262,6 +262,10 @@ impl Pipeline {
         Scripting(self.clone())
     }
 
+    pub fn is_scripting(&self) -> bool {
+        *self.host.is_scripting.borrow()
+    }
+
     /// Returns when that job has ended.
     pub async fn await_script(&self) {
         drop(self.host.is_scripting.subscribe().wait_for(|it| !it).await);
@@ -269,7 +273,7 @@ impl Pipeline {
 
     /// The session takes no further request. Others go on waiting for a script that it has begun.
     pub fn end_input(self: &Rc<Pipeline>) {
-        if !*self.host.is_scripting.borrow() {
+        if !self.is_scripting() {
             return self.pass(u64::MAX);
         }
         let this = self.clone();
