@@ -13,7 +13,7 @@ Nobody has tried delayed or repeated packets on real processes, etcd 3.5 or 3.6,
 
 ## What we learnt
 
-- **The fixes needed their own hunt.** In five of the first five groups of fixes, half an hour of independent testing found a bug that 0.4.0 did not have. Most were refusals or stalls, and one was a wrong answer.
+- **The fixes needed their own hunt.** In five of the first six groups of fixes, half an hour of independent testing found a bug that 0.4.0 did not have. Most were refusals or stalls, and one was a wrong answer.
 - **A harness can be blind.** One that harms disks by wrapping the C library never reached reads, since nodes make that system call directly.
 - **Any change of timing deals the simulator's seeds anew.** After the fixes, 7 of 2,000 failed. Four came from [one fix](bugs/leaver-waits-wrongly.md), and three from [older gaps](bugs/ends-needlessly-unproven.md).
 
@@ -22,4 +22,6 @@ Nobody has tried delayed or repeated packets on real processes, etcd 3.5 or 3.6,
 - A false death restarts a node's wait of 10 minutes before it drops receipts, so frequent ones might fill its memory.
 - A node with no free file descriptors once froze keys for 4.3 s after a short pause.
 - At 4 MB/s, six runs of `accept-loss` took 158 s, and two failed.
+- In one of 16 soaks of `accept-loss`, 9 lost keys had their values in surviving replicas, perhaps of an earlier owner.
+- After an upgrade, containers on one host count apart until they restart, and `status` does not say so. A watched `EXEC` at a proxy with a fast clock can abort needlessly.
 - The Rust client seems to report a function change's `-INDOUBT` as a plain error.

@@ -24,6 +24,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [innocent-request-given-up](innocent-request-given-up.md): Plain writes got `-INDOUBT` within 3 s when partitions had many masters declared dead
 - [island-hides-new-owners](island-hides-new-owners.md): A dead master that was cut off with other nodes did not lead its clients to the new owners
 - [largest-elements](largest-elements.md): Elements that were within the documented limit were refused
+- [left-by-the-proxys-fixes](left-by-the-proxys-fixes.md): What the proxy's fixes missed or broke
 - [lesser-differences-at-the-proxy](lesser-differences-at-the-proxy.md): Lesser differences between the proxy and a node
 - [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
 - [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md): Four ways to lose a write that need more than two faults, or a setting
@@ -46,6 +47,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
 - [slow-syncs-long-freeze](slow-syncs-long-freeze.md): When every disk is slow, a crash freezes requests for over 2 s
 - [small-differences](small-differences.md): Small silent differences from Valkey
+- [snapshot-while-writes-refused](snapshot-while-writes-refused.md): No snapshot could be taken while too few machines were left for writes
 - [starved-request](starved-request.md): A costly request can get a node that is starved of a core declared dead
 - [state-outgrows-etcd](state-outgrows-etcd.md): The state outgrew etcd's limit on a request, and no coordinator could become active again
 - [status-overstates](status-overstates.md): `status` said more than the coordinator knew
@@ -241,7 +243,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [slow-handover](slow-handover.md): A node with large slots gave up its hand-over after 32 s
 - [snapshot-mode](snapshot-mode.md): Every user of the machine could read a snapshot
 - [snapshot-outrun](snapshot-outrun.md): A snapshot could be outrun by the balancer, and crawled on busy cores
-- [snapshot-while-writes-refused](snapshot-while-writes-refused.md): No snapshot could be taken while too few machines were left for writes
 - [split-script-messages](split-script-messages.md): With `--split-writes`, a script's message came before other writes of its transaction
 - [split-strands-move](split-strands-move.md): A clean split during a move stranded its slots
 - [stale-read-by-stamp](stale-read-by-stamp.md): A deposed master serves a stale read to a client that was paused with it
@@ -301,7 +302,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `trades/pipeline_overtakes_script` | fixed |  | [script-overtaken](script-overtaken.md) |
 | `record/proxy_hides_pause` | fixed |  | [proxy-hides-pause](proxy-hides-pause.md) |
 | `record/departed_script_runs_last` | fixed |  | [script-overtaken](script-overtaken.md) |
-| `record/resent_pipeline_reversed` | fixed |  | [resent-pipeline-reversed](resent-pipeline-reversed.md) |
+| `record/resent_pipeline_reversed` | partly fixed |  | [resent-pipeline-reversed](resent-pipeline-reversed.md) |
 | `clients/once_exec_false_nil` | fixed |  | [once-answered-without-receipt](once-answered-without-receipt.md) |
 | `clients/once_retry_other_slot` | fixed |  | [once-answered-without-receipt](once-answered-without-receipt.md) |
 | `clients/sharded_gap` | fixed |  | [silent-gaps-at-the-proxy](silent-gaps-at-the-proxy.md) |
@@ -334,7 +335,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `trades/unreadable_under_four` | open |  | [promised-keys-unreadable](promised-keys-unreadable.md) |
 | `trades/locked_by_cut_link` | open |  | [not-yet-tried](not-yet-tried.md) |
 | `record/stop_while_loading` | fixed |  | [stop-while-loading](stop-while-loading.md) |
-| `operator/snapshot_while_writes_refused` | fixed |  | [snapshot-while-writes-refused](snapshot-while-writes-refused.md) |
+| `operator/snapshot_while_writes_refused` | partly fixed |  | [snapshot-while-writes-refused](snapshot-while-writes-refused.md) |
 | `storage/promised_keys_stay_locked` | open |  | [promised-keys-unreadable](promised-keys-unreadable.md) |
 | `storage/expired_key_stops_reads` | fixed |  | [expired-key-stops-reads](expired-key-stops-reads.md) |
 | `clients/rust_client_no_build` | fixed |  | [rust-client-no-build](rust-client-no-build.md) |
@@ -382,12 +383,12 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `local_up_without_proxy` | fixed |  | [local-up-without-proxy](local-up-without-proxy.md) |
 | K1 | fixed | A wait that the kernel's ticks missed | [unseen-wait](unseen-wait.md) |
 | K2 | partly fixed | A client that closes at once. Its first 20 ms are shown impossible | [unseen-wait](unseen-wait.md) |
-| K3 | fixed | A paused proxy, with TLS, `QUIT` or a Unix socket | [unseen-wait](unseen-wait.md) |
-| K4 | fixed | A large write at a paused proxy | [unseen-wait](unseen-wait.md) |
+| K3 | partly fixed | A paused proxy, with TLS, `QUIT` or a Unix socket | [unseen-wait](unseen-wait.md) |
+| K4 | open | A large write at a paused proxy | [unseen-wait](unseen-wait.md) |
 | K5 | shown impossible | A write or close that is delayed on its way | [unseen-wait](unseen-wait.md) |
 | K6 | open | The order of two closes | [unseen-wait](unseen-wait.md) |
 | K7 | partly fixed | A master's hidden pause | [master-hides-pause](master-hides-pause.md) |
-| K8 | fixed | A stuck close, with no buffer memory | [unseen-wait](unseen-wait.md) |
+| K8 | partly fixed | A stuck close, with no buffer memory | [unseen-wait](unseen-wait.md) |
 | K9 | shown impossible | The Rust client gives up, and another client writes | [unseen-wait](unseen-wait.md) |
 | K10 | partly fixed | A direct pipeline is reordered. Open across connections | [resent-pipeline-reversed](resent-pipeline-reversed.md) |
 | K11 | partly fixed | Fast clocks. Steps are fixed only under running nodes, but no node can see a wrong start or a slew | [bad-time-server](bad-time-server.md) |
@@ -491,11 +492,11 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K109 | open | Tests that failed under load | [untaken-write](untaken-write.md) |
 | W1 | fixed | Stale reads | [stale-read-by-stamp](stale-read-by-stamp.md) |
 | W2 | fixed | The kernel's ticks | [unseen-wait](unseen-wait.md) |
-| W3 | fixed | A paused proxy | [unseen-wait](unseen-wait.md) |
+| W3 | partly fixed | A paused proxy | [unseen-wait](unseen-wait.md) |
 | W4 | fixed | An overtaken script | [script-overtaken](script-overtaken.md) |
 | W5 | fixed | Torn parts | [torn-parts](torn-parts.md) |
 | W6 | partly fixed | A client that closes at once | [unseen-wait](unseen-wait.md) |
-| W7 | fixed | The exceptions for unanswered writes | [unseen-wait](unseen-wait.md) |
+| W7 | partly fixed | The exceptions for unanswered writes | [unseen-wait](unseen-wait.md) |
 | W8 | shown impossible | Delays on the way | [unseen-wait](unseen-wait.md) |
 | W9 | partly fixed | A master's hidden pause | [master-hides-pause](master-hides-pause.md) |
 | W10 | open | The order of two closes | [unseen-wait](unseen-wait.md) |

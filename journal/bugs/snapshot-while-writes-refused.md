@@ -1,6 +1,6 @@
 # No snapshot could be taken while too few machines were left for writes
 
-**State:** fixed.
+**State:** partly fixed.
 
 **Who found it.** An independent test of the operator's tools (`operator/snapshot_while_writes_refused`).
 
@@ -16,3 +16,5 @@ A bound on numbers for the whole log would have been simpler, and wrong: a repla
 **Cost.** The first step in a slot with unsaved writes goes through the undo log.
 
 **Test.** `a_snapshot_gets_what_is_saved_and_waits_for_nothing_else`.
+
+**What is left.** An independent test of the fix overwrote keys in pipelines while one of four nodes died. In 5 of 10 runs the snapshot still hung, probably because the cleaner had taken a saved value that an unsaved write replaces. No test shows that yet.

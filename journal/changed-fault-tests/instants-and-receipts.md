@@ -9,3 +9,7 @@
 | `a_partial_cut_or_damaged_snapshot_is_refused_before_anything_is_changed` | Its lone parts wait for no others. | No assertion has changed. |
 | The audit's `dying-proxy` | It restores with `--allow-mixed-cuts`. | It takes its parts in turn on purpose, and restores only keys of the first. |
 | `a_dry_run_fails_if_the_keys_or_those_of_one_slot_cannot_fit` | It waits for the dry run's verdict. | It failed once on that verdict. In four of five starts, nodes of 0.4.0 served all slots while they still offered 121 MiB, which the test's 115 MiB would fit. The verdicts and sizes are unchanged. |
+
+## The independent check
+
+It found the simulator's clients **too loose**, which still stands: they accept `-FORGOTTEN` in a struck slot for ever, and should do so only for requests from before the loss. The five other changes that it saw are as strict. It did not see that of the dry run.
