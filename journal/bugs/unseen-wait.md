@@ -1,6 +1,6 @@
 # The write of a client whose wait nobody saw replaces a newer one
 
-**State:** fixed for K1 to K4, K8, W2, W3 and W7, and in part for W6. [The last section](#what-is-left) has what is open or impossible.
+**State:** fixed for K1 to K4, W2, W3 and W7, and in part for W6. K8 is open at nodes. [The last section](#what-is-left) has what is open or impossible.
 
 **Who found it.** Each release's audit lost a few values this way. A review of the promises then counted the exceptions that the manual had gained for them.
 
@@ -15,7 +15,7 @@ Nothing is vouched for without end unless the client has acknowledged a reply si
 - **The close is dated without ticks.** It came after the client's last data, which the kernel dates exactly, and after the proxy's last look for closes, which is now made every 5 ms. If the socket was full, the date is the last sign of the client before that. That covers K4, whose last packets come long after the close.
 - **Not every write undoes another.** Counts, pushes and other fields of a hash stand beside a newer write, unless that has replaced the key.
 - **A doubt goes to the confirmed write.** If the proxy saw the close over 20 ms late, what the master has forgotten counts too.
-- **A server without the memory to look for a stuck close** refuses the contested write, where it used to run it (K8).
+- **A proxy without the memory to look for a stuck close** refuses the contested write, where it used to run it (K8).
 
 The judgement of waits is still there, since it decides who holds up others, who is dismissed, and what happens below feature level 8. But a value that the master remembers no longer rests on it.
 
@@ -28,7 +28,11 @@ The judgement of waits is still there, since it decides who holds up others, who
 
 **The cost.** An unread write that is held up and contested is dropped, even if its client wanted it. So is an uncontested one whose proxy stood still while its slot moved or its master forgot. An idle proxy wakes 200 times a second. The stamp has two new modes, which need level 8.
 
-**The tests** are in [`yielding.rs`](../../crates/proxy/tests/safeguards/yielding.rs), with `a_node_without_the_memory_to_read_on_refuses_the_write`, the mutant `NeverYield` and the model's flaw `TrustTicks`. [Two tests changed](../changed-fault-tests/yielding.md).
+**The tests** are in [`yielding.rs`](../../crates/proxy/tests/safeguards/yielding.rs), with `a_node_without_the_memory_to_read_on_refuses_no_write_of_a_loader`, the mutant `NeverYield` and the model's flaw `TrustTicks`. [Two tests changed](../changed-fault-tests/yielding.md).
+
+## The fix of K8 at nodes is undone
+
+Since 8662bfd3, a node refused a contested write if it lacked the memory to look for a stuck close. An independent test of that fix (`live_loader_late.py DIRECT=1 LOADERS=8`) found that this refused 21,757 of 40,000 writes of eight healthy loaders that shared one key in 50. Release 0.4.0 refused none. The search reads up to 16 MB for each client, and memory counts as short from 64 MB, so the search made the shortage itself. One refusal then bars the writes behind it. A node now runs such a write again, so K8 is open there: `known_bug_a_node_without_the_memory_to_read_on_runs_a_write_that_may_be_abandoned`. We have not tried waiting for memory, or for the acknowledgement of a reply.
 
 ## What is left
 

@@ -31,7 +31,6 @@ use scatterback_protocol::{Clock, Slot, Time};
 use scatterback_resp::parser::{Parsed, Parser};
 
 const NOT_JOINED: &str = "TRYAGAIN this node has not joined the cluster; after a power cut, an operator must run `scatterback confirm-disks`";
-const CANNOT_READ_ON: &str = "TRYAGAIN another client has written this key, and the node lacks the buffer memory to see whether this one has given up";
 /// What parsing and answering a request costs, in bytes copied.
 const REQUEST_WORK: usize = 1024;
 /// What scouting a window of small requests costs.
@@ -239,12 +238,6 @@ impl Connection {
                     || self.session.has_hung_up && self.bear_with_stall(context).is_none() =>
             {
                 self.refuse(&request::late(now), tally, context)
-            }
-            // Only reading on would show whether a close is stuck behind it.
-            Stop::Held(_, Cause::Late)
-                if !self.session.has_hung_up && is_memory_short(context.shared) =>
-            {
-                self.refuse(CANNOT_READ_ON, tally, context)
             }
             // Otherwise all later writes to its slot would wait for a client that has timed out.
             Stop::Held(_, Cause::OwnJob | Cause::Reserved)
@@ -589,7 +582,8 @@ impl Connection {
     #[inline]
     fn stamp(&mut self, context: &Context) -> Stamp {
         let mut until = self.sender.vouch(context.clock.now);
-        if until <= context.clock.now && !self.session.has_hung_up && self.input.has_read_on() {
+        let cannot_read_on = || self.input.has_read_on() || is_memory_short(context.shared);
+        if until <= context.clock.now && !self.session.has_hung_up && cannot_read_on() {
             until = Time::NEVER;
         }
         Stamp {

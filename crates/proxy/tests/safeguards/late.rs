@@ -594,17 +594,30 @@ fn on_a_contested_key_it_is_refused_only_until_it_has_taken_a_reply() {
 }
 
 /// Its close lies behind far more than the proxy's socket holds, and its first reply takes long.
-#[test]
-fn a_loader_that_ends_its_input_at_once_loses_no_write_to_a_contested_key_by_a_long_wait() {
+fn load_against(rival: &str) -> (Node, String) {
     let node = Node::new(Fault::Delays);
     let loader = node.rig.connect();
     (SockRef::from(&loader.0).set_send_buffer_size(4 << 20)).unwrap();
     let rest = format!(";SET {{k}}b {}", "v".repeat(200)).repeat(3000);
     let mut loader = half_close(loader, &format!("APPEND k old{rest}"));
     sleep(PATIENCE * 3);
-    node.write_elsewhere("APPEND k new");
+    node.write_elsewhere(rival);
     node.is_over.store(true, SeqCst);
     let replies = loader.read(3001);
+    (node, replies)
+}
+
+#[test]
+fn a_loader_that_ends_its_input_at_once_loses_only_the_write_that_a_set_has_passed() {
+    let (node, replies) = load_against("SET k new");
+    assert!(replies.starts_with("-LATE"), "{replies:.200}");
+    assert!(replies.ends_with(&" +OK".repeat(3000)), "{replies:.400}");
+    assert_eq!(node.finally("GET k"), NEW);
+}
+
+#[test]
+fn a_loader_that_ends_its_input_at_once_loses_no_write_to_a_contested_key_by_a_long_wait() {
+    let (_node, replies) = load_against("APPEND k new");
     assert!(
         replies.starts_with(":6") && !replies.contains('-'),
         "{replies:.100}"

@@ -49,6 +49,7 @@ fn a_client_that_has_closed_at_once_can_go_on_at_another_proxy() {
         ["SET k old", "SET k new", "GET k", NEW],
         ["SET k old", "APPEND k new", "GET k", NEW],
         ["SET k old", "DEL k", "GET k", "$-1"],
+        ["APPEND k old", "SET k new", "GET k", NEW],
         ["APPEND k old", "SET k new KEEPTTL", "GET k", NEW],
         ["DEL k {k}old", "SET k new", "GET k", NEW],
         ["MSET k old a 1", "SET k new", "GET k", NEW],
