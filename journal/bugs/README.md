@@ -41,6 +41,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [reads-among-slow-processors](reads-among-slow-processors.md): Among overloaded processors, one read in a while took over 200 ms
 - [refused-across-slots](refused-across-slots.md): Three kinds of request that work within a slot were refused across slots
 - [resent-pipeline-reversed](resent-pipeline-reversed.md): A write that is sent again runs after the ones behind it
+- [resent-script-reversed](resent-script-reversed.md): A pipeline that is sent again is reversed behind a script's undeclared key
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
 - [script-time-goes-back](script-time-goes-back.md): A script can see an earlier time than the request before it
 - [second-pass-scan](second-pass-scan.md): A paused second scan misses keys without an error
@@ -57,6 +58,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
+- [write-after-newer-flush](write-after-newer-flush.md): An abandoned write runs after a newer flush
 
 ## Shown not to occur
 
