@@ -24,6 +24,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [innocent-request-given-up](innocent-request-given-up.md): Plain writes got `-INDOUBT` within 3 s when partitions had many masters declared dead
 - [island-hides-new-owners](island-hides-new-owners.md): A dead master that was cut off with other nodes did not lead its clients to the new owners
 - [largest-elements](largest-elements.md): Elements that were within the documented limit were refused
+- [left-by-the-later-fixes](left-by-the-later-fixes.md): Six bugs beside the later fixes
 - [left-by-the-proxys-fixes](left-by-the-proxys-fixes.md): What the proxy's fixes missed or broke
 - [lesser-differences-at-the-proxy](lesser-differences-at-the-proxy.md): Lesser differences between the proxy and a node
 - [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle

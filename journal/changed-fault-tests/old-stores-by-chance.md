@@ -8,3 +8,7 @@
 | the mutant `FreeBeforeSynced` | It escaped, since at level 8 `accept-loss` [keeps the copies](../bugs/loss-takes-intact-data.md) that it used to lose. | Its scene also runs at the lowest level, and the mutant is hunted there. |
 
 An independent check, by the diff, found the first as strict. The second keeps its assertion, but nothing bounds how many worlds get their true disks back.
+A second check agreed, and noted that `FreeBeforeSynced` is now hunted at no default level. **Nobody has checked the change to `reads_go_on_when_all_disks…`.**
+
+That check also saw two changes to tests that were new with these fixes. `a_failed_disk_is_needed_while…` got one master and another assertion, which it found as sharp.
+`a_node_that_is_stopped_waits…` now has really busy new owners, where it had delayed the leaver's offers, because [its fix changed](../bugs/leaver-waits-wrongly.md).

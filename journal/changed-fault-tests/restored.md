@@ -37,3 +37,12 @@ None of them hangs the product.
 | `tls_evicted_client_crash` | The same. And a job no longer keeps the serving thread busy. | With a pause of the node in its place, the client is closed five times and the node lives. | `a_client_that_is_dropped_for_its_memory_is_sent_nothing_more`, which has the cause but no TLS |
 | `short_heads_pile_up` | A busy machine makes too few writes in its 55 s. | It behaved unchanged, with 1.1 MiB on the disks. | `short_heads_are_merged_although_they_hold_no_garbage` |
 | `rename_overwrites` | It waits for a renaming to be half done, which no longer happens. | | Its test had been deleted. `a_renaming_whose_reply_is_lost_undoes_no_write_to_the_new_key` is new. |
+
+## The independent check
+
+It went by the diffs, and found all as strict or stricter, with these reservations, which still stand:
+
+- **W31:** the audit now tries a missed read again even where no loss is expected, which is weaker than before. And it excuses any refusal in every scenario that names keys, although only one needed that.
+- **W38:** `cuts` is stricter and has failed, so P72 does not count as kept.
+- **W39:** `AnyProcessConfirms` is not hunted with spares, so it is not restored.
+- It did not judge the four old scripts.
