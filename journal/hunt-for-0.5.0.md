@@ -17,6 +17,14 @@ Nobody has tried delayed or repeated packets on real processes, etcd 3.5 or 3.6,
 - **A harness can be blind.** One that harms disks by wrapping the C library never reached reads, since nodes make that system call directly.
 - **Any change of timing deals the simulator's seeds anew.** After the fixes, 7 of 2,000 failed. Four came from [one fix](bugs/leaver-waits-wrongly.md), and three from [older gaps](bugs/ends-needlessly-unproven.md).
 
+## The checks of 2ba96468
+
+These used a development build on a busy machine.
+
+- **The audit failed one promise.** It ran 16 of its scenarios with seed 10935: 8.7 million requests and 252 faults, with no lost write and no illegal history. It found 58 promises kept, and left 78 unchecked.
+  P37 broke in `accept-loss`, where a write that was in flight got `-INDOUBT` from the proxy after 7 s. That comes from [a fix](bugs/once-after-a-loss.md): its receipt may be lost, so it is no longer repeated. We did not change the audit.
+- All 21 scripts that had shown lost data or a wrong answer in 0.4.0 behave in their default variants, and so do ten older ones. The other older scripts were not run as a whole.
+
 ## Leads that nobody has followed
 
 - A false death restarts a node's wait of 10 minutes before it drops receipts, so frequent ones might fill its memory.
