@@ -12,7 +12,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md): A long script kept its keys after its client had timed out and closed
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
-- [closed-waiter-pops](closed-waiter-pops.md): A worker that has closed at the proxy takes the next job
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
 - [dead-pages-during-replay](dead-pages-during-replay.md): Dead pages piled up while a slot moved, until clients got `-OOM`
 - [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
@@ -345,7 +344,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `clients/queued_jobs_time_out` | fixed |  | [queued-jobs-time-out](queued-jobs-time-out.md) |
 | `clients/timed_script_in_doubt` | fixed |  | [timed-script-half-applied](timed-script-half-applied.md) |
 | `clients/once_stray_given_up` | fixed |  | [once-stray-given-up](once-stray-given-up.md) |
-| `clients/long_wait_loses_turn` | open |  | [lesser-differences-at-the-proxy](lesser-differences-at-the-proxy.md) |
+| `clients/long_wait_loses_turn` | fixed |  | [long-wait-loses-turn](long-wait-loses-turn.md) |
 | `clients/read_only_fcall` | open |  | [lesser-differences-at-the-proxy](lesser-differences-at-the-proxy.md) |
 | `reports/rollout_beside_eviction` | fixed |  | [rollout-beside-eviction](rollout-beside-eviction.md) |
 | `reports/chart_arguments` | fixed |  | [chart-arguments](chart-arguments.md) |
@@ -372,7 +371,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `rust_dropped_settle` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
 | `rust_unrouted_write` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
 | `rust_given_up_pop` | fixed |  | [rust-blocking-commands](rust-blocking-commands.md) |
-| `closed_waiter_pops` | open |  | [closed-waiter-pops](closed-waiter-pops.md) |
+| `closed_waiter_pops` | fixed | Except in a fault's first 150 ms | [closed-waiter-pops](closed-waiter-pops.md) |
 | `function_rivals` | fixed |  | [function-changes-undone](function-changes-undone.md) |
 | `rust_one_doubt_stops_all` | partly fixed | Open for a script without keys whose home is out of reach | [rust-abandoned-writes](rust-abandoned-writes.md) |
 | `dead_link_holds_trade` | fixed |  | [dead-link-holds-trade](dead-link-holds-trade.md) |

@@ -6,7 +6,6 @@
 
 | script | how it shows | cause | a way to fix it | test |
 |---|---|---|---|---|
-| `long_wait_loses_turn` | A client that has blocked for a minute is served after a later one. | The proxy cuts a wait into requests of 60 s, since receipts expire. | The node could order its line by the wait in a request's stamp. | `known_bug_a_client_that_has_blocked_for_a_minute_loses_its_turn` |
 | `read_only_fcall` | A read-only user cannot call a function that only reads, unless it has the flag `no-writes`. | The proxy sends `FCALL_RO`, so that nothing writes outside `ONCE`. | A node could run it with writes forbidden, when a proxy asks. | `known_bug_a_read_only_user_cannot_call_a_function_without_flags` |
 
 Two more were seen once, and have no test: `SCRIPT EXISTS` gives 1 for a script that did not compile, and a write of exactly 131,072 arguments is too large.

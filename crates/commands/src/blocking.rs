@@ -4,6 +4,9 @@
 //! from the start when one of its keys is written, when its time is up, or when its slot has left.
 //! So it keeps every rule that other requests do: its pop is one record, `ONCE` looks for its
 //! receipt on each run, and a slot that has moved gets it `-MOVED`.
+//!
+//! The close of a proxy's client does not show here. So a proxy keeps vouching for its waiters, and one whose
+//! time has run out gets `-LATE` in place of an element (rule: waiters-are-vouched-for).
 
 use crate::arguments::{Args, parse_integer};
 use crate::families::streams::deliveries;
@@ -11,7 +14,7 @@ use crate::host::{Access, Host};
 use crate::jobs::{self, Task};
 use crate::outcome::{Blocked, Outcome, Stop, error};
 use crate::receipts::RequestId;
-use crate::request::{Call, Request};
+use crate::request::{Call, Request, late};
 use crate::score::parse_double;
 use crate::session::Session;
 use crate::table::Command;
@@ -19,7 +22,8 @@ use crate::view::LOOKUP_WORK;
 use scatterback_keyspace::collection::{Collection, Type};
 use scatterback_keyspace::stream::{self, StreamId};
 use scatterback_log::{Kind, Log, Write};
-use scatterback_probes::Mark;
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::late::earlier;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::{AssignmentId, Slot, Time};
 use scatterback_resp::shape::{Keys, hexadecimal_seconds, stream_option};
@@ -55,8 +59,22 @@ pub struct Wait {
     ends_with_error: bool,
     blocked: Box<Blocked>,
     group: Option<Arc<[u8]>>,
+    /// When its client began to wait.
+    since: Time,
+    proxied: Option<Proxied>,
     /// The memory that it takes, here and in [`Waiters`].
     pub footprint: usize,
+}
+
+/// What a proxy has said by `CLIENT WAITER`.
+#[derive(Clone, Copy)]
+pub struct Proxied {
+    /// It is about the connection's request that follows so many others.
+    pub request: u64,
+    pub name: i64,
+    pub vouched_until: Time,
+    /// By earlier requests, here or at other nodes.
+    pub waited: Duration,
 }
 
 /// The blocked clients, and which of them should be run again.
@@ -66,6 +84,8 @@ pub struct Waiters {
     /// For each key, its clients by their tickets: first come, first served.
     by_key: BTreeMap<Vec<u8>, Line>,
     by_deadline: BTreeSet<(Time, ClientId)>,
+    /// For those of proxies, by their names.
+    vouched_until: BTreeMap<i64, Time>,
     by_slot: BTreeMap<(Slot, Option<AssignmentId>), BTreeSet<ClientId>>,
     /// The keys that were written and are being offered to their clients.
     written: VecDeque<Vec<u8>>,
@@ -79,10 +99,14 @@ pub struct Waiters {
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Ticket {
     group: Option<Arc<[u8]>>,
-    number: u64,
+    /// When it began to wait, and a count that breaks ties.
+    number: (Time, u64),
 }
 
+const LAST_NUMBER: (Time, u64) = (Time::NEVER, u64::MAX);
+
 struct Waiter {
+    name: Option<i64>,
     ticket: Ticket,
     place: (Slot, Option<AssignmentId>),
     until: Time,
@@ -110,6 +134,15 @@ pub fn run<'a>(
 ) -> Outcome {
     request.tally.may_block = true;
     let (now, wait) = (request.clock.now, request.session.wait.as_deref());
+    if let Some(proxied) = wait.and_then(|it| it.proxied)
+        && request.session.job.is_none()
+        && request.shared.waiters.vouched_until.get(&proxied.name) <= Some(&now)
+        && !Mutant::PopForUnvouchedWaiter.is_on()
+    {
+        return Err(Stop::Refused(
+            late(request.shared.written.reading(now)).into(),
+        ));
+    }
     let attempt = Attempt {
         may_block: wait.is_none_or(|wait| now < wait.until),
         ends_with_error: wait.is_some_and(|wait| wait.ends_with_error),
@@ -134,6 +167,7 @@ pub fn run<'a>(
         }
         let slot = slot.unwrap_or_default();
         let timeout = blocked.timeout.filter(|&timeout| timeout < TIMEOUT_MAX);
+        let proxied = (request.session.proxied).filter(|it| it.request == request.session.requests);
         let wait = request.session.wait.get_or_insert_with(|| {
             Box::new(Wait {
                 slot,
@@ -142,6 +176,8 @@ pub fn run<'a>(
                 ends_with_error: false,
                 blocked: blocked.clone(),
                 group: group.map(Arc::from),
+                since: proxied.map_or(now, |it| earlier(now, it.waited)),
+                proxied,
                 footprint: (blocked.keys.iter())
                     .map(|key| KEY_OVERHEAD_BYTES + 3 * key.len())
                     .chain(group.map(<[u8]>::len))
@@ -270,10 +306,12 @@ impl Waiters {
         }
         self.remove(client);
         self.last_ticket += 1;
+        (self.vouched_until).extend(wait.proxied.map(|it| (it.name, it.vouched_until)));
         let waiter = Waiter {
+            name: wait.proxied.map(|it| it.name),
             ticket: Ticket {
                 group: wait.group.clone(),
-                number: self.last_ticket,
+                number: (wait.since, self.last_ticket),
             },
             place,
             until: wait.until,
@@ -295,6 +333,9 @@ impl Waiters {
         let Some(waiter) = self.by_client.remove(&client) else {
             return;
         };
+        if let Some(name) = waiter.name {
+            self.vouched_until.remove(&name);
+        }
         self.ended.push((waiter.ticket, waiter.keys));
         self.by_deadline.remove(&(waiter.until, client));
         if let Some(clients) = self.by_slot.get_mut(&waiter.place) {
@@ -303,6 +344,11 @@ impl Waiters {
                 self.by_slot.remove(&waiter.place);
             }
         }
+    }
+
+    /// For `CLIENT VOUCH`.
+    pub fn vouch(&mut self, name: i64, until: Time) {
+        (self.vouched_until.entry(name)).and_modify(|it| *it = until.max(*it));
     }
 
     pub fn has_ended(&self) -> bool {
@@ -365,7 +411,7 @@ impl Waiters {
             && let Some(Bound::Excluded(last)) = &mut line.next_offer
             && line.clients.get(last) == Some(&client)
         {
-            last.number = u64::MAX;
+            last.number = LAST_NUMBER;
         }
     }
 
@@ -411,7 +457,7 @@ impl Waiters {
             Bound::Excluded(Ticket { group: Some(_), .. }) => from,
             _ => Bound::Excluded(Ticket {
                 group: None,
-                number: u64::MAX,
+                number: LAST_NUMBER,
             }),
         };
         loop {

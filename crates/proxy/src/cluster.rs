@@ -1,6 +1,7 @@
 //! The proxy's side toward the nodes: the map, and the links that all clients share.
 
 use crate::clients::Clients;
+use crate::commands::waiters::Waiters;
 use crate::hang_ups::HangUps;
 use crate::link::{Dial, Link};
 use crate::machine::{ColdSlots, Coldness, LinkClock, Order, Routes};
@@ -40,6 +41,7 @@ pub struct Cluster {
     pub departures: RefCell<Departures<Node>>,
     pub hang_ups: HangUps,
     pub order: Rc<Order>,
+    pub waiters: Waiters,
     pub send_threads: Rc<SendThreads>,
     started_at: Instant,
     /// Sets this process's links apart from all others' in `CLIENT FENCE`.
@@ -212,6 +214,7 @@ impl Cluster {
             departures: RefCell::default(),
             hang_ups: HangUps::new()?,
             order: Rc::default(),
+            waiters: Waiters::default(),
             send_threads: SendThreads::start()?,
             started_at: Instant::now(),
             id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..)),

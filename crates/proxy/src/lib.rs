@@ -52,7 +52,7 @@ use commands::info::Sums;
 use commands::pubsub::Hub;
 use commands::queues::Lines;
 use commands::scripts::Scripts;
-use commands::transit;
+use commands::{transit, waiters};
 use futures_util::future::join_all;
 use scatterback_client::routing::Follower;
 use scatterback_client::routing::{Informants, map};
@@ -174,6 +174,7 @@ impl Proxy {
             () = serve => Ok(()),
             () = self.cluster.hang_ups.follow() => Ok(()),
             () = node_clocks::follow(&self.cluster) => Ok(()),
+            () = waiters::keep_vouching(&self.cluster) => Ok(()),
             failure = follow => failure,
         }
     }

@@ -26,4 +26,5 @@ pub mod leases;
 pub mod quorum;
 pub mod recording;
 pub mod trades;
+pub mod waiters;
 pub mod woken;

@@ -451,6 +451,8 @@ listed_enum! {
         StampOutlivesPause,
         /// A proxy vouches for every write for ever (rule: no-late-writes).
         ProxyVouchesForEver,
+        /// A blocked request pops although its proxy no longer vouches for it (rule: waiters-are-vouched-for).
+        PopForUnvouchedWaiter,
         /// A proxy takes a full socket for an open one (rule: no-late-writes).
         ProxyTrustsFullSocket,
         /// A proxy lets writes overtake those of a client that has closed at once (rule: no-late-writes).

@@ -4,6 +4,7 @@ use super::once::CLIENT_BYTES_MAX;
 use super::server::help;
 use super::session::checked_name;
 use crate::arguments::{Args, Keyword, excerpt, integer, parse_integer};
+use crate::blocking::Proxied;
 use crate::outcome::{NO_MAP, Outcome, SYNTAX, error, error_from, refused};
 use crate::pubsub::Scope;
 use crate::reply::Reply;
@@ -11,12 +12,16 @@ use crate::request::Request;
 use crate::session::Session;
 use crate::table::Command;
 use crate::users::Role;
+use crate::view::LOOKUP_WORK;
 use scatterback_protocol::late::STAMP_VERSION;
 use scatterback_protocol::{Addr, LogId, Time};
 use std::collections::BTreeSet;
 
 /// For `CLIENT CLUSTER`.
 const ADDRESSES_MAX: usize = 16_384;
+
+/// One `CLIENT VOUCH` names at most so many waiters.
+pub const VOUCHED_MAX: usize = 256;
 
 /// One `CLIENT LIST` shows, and one `CLIENT KILL` closes, at most so many connections.
 pub const SELECTED_MAX: usize = 10_000;
@@ -154,6 +159,23 @@ pub fn client(request: &mut Request) -> Outcome {
                 .add(client, integer(seq)? as u64);
             reply.ok();
         }
+        ("waiter", [name, until, waited]) => {
+            session.proxied = Some(Proxied {
+                request: session.requests + 1,
+                name: integer(name)?,
+                vouched_until: request.shared.written.time_of(nanoseconds(until)?),
+                waited: nanoseconds(waited)? - Time(0),
+            });
+            reply.ok();
+        }
+        ("vouch", [until, names @ ..]) if names.len() <= VOUCHED_MAX => {
+            let until = request.shared.written.time_of(nanoseconds(until)?);
+            request.tally.work += names.len() * LOOKUP_WORK;
+            for name in names {
+                request.shared.waiters.vouch(integer(name)?, until);
+            }
+            reply.ok();
+        }
         // No key is ever evicted.
         ("no-evict" | "no-touch", [switch]) => is_on(switch).map(|_| reply.ok())?,
         ("info", []) => {
@@ -189,6 +211,10 @@ pub fn client(request: &mut Request) -> Outcome {
         _ => return help(request.args, request.reply),
     }
     Ok(())
+}
+
+fn nanoseconds(text: &[u8]) -> Outcome<Time> {
+    integer(text)?.try_into().map(Time).or(Err(SYNTAX))
 }
 
 fn is_on(switch: &[u8]) -> Outcome<bool> {

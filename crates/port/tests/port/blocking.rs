@@ -287,3 +287,59 @@ fn a_proxys_wait_for_an_element_breaks_no_watch() {
     assert!(rig.read(1).ends_with('a'));
     assert!(rig.ask("MULTI; LLEN q; EXEC").ends_with(":1"));
 }
+
+/// A reading of the node's clock, so much later than now.
+fn in_ms(rig: &mut Rig, ms: u64) -> u64 {
+    rig.ask("CLIENT CLOCK")[1..].parse::<u64>().unwrap() + ms * 1_000_000
+}
+
+#[test]
+fn a_proxys_waiter_takes_something_only_while_it_is_vouched_for() {
+    for (take, give) in [
+        ("BLPOP q 0", "RPUSH q job"),
+        ("BLMOVE q {q}2 LEFT LEFT 0", "RPUSH q job"),
+        ("BZPOPMIN q 0", "ZADD q 1 job"),
+        (
+            "XREADGROUP GROUP g c BLOCK 0 NOACK STREAMS s >",
+            "XADD s * f job",
+        ),
+    ] {
+        let mut rig = Rig::new();
+        rig.ask("XGROUP CREATE s g 0 MKSTREAM");
+        let until = in_ms(&mut rig, 100);
+        for client in 1..=3 {
+            let once = format!("ONCE p{client} 1 0 {START_MS}");
+            rig.send(
+                client,
+                &format!("CLIENT WAITER {client} {until} 0;{once} {take}"),
+            );
+        }
+        let delayed = in_ms(&mut rig, 150);
+        rig.wait_ms(200);
+        let fresh = in_ms(&mut rig, 100);
+        rig.ask(&format!(
+            "CLIENT VOUCH {delayed} 2 3;CLIENT VOUCH {fresh} 3 4"
+        ));
+        rig.ask(give);
+        for client in [1, 2] {
+            assert!(rig.read(client).starts_with("+OK -LATE "), "{take}");
+        }
+        assert!(rig.read(3).contains("job"), "{take}");
+    }
+}
+
+#[test]
+fn a_proxys_waiter_stands_in_line_by_all_the_time_that_it_has_waited() {
+    let mut rig = Rig::new();
+    rig.wait_ms(10_000);
+    rig.send(1, "BLPOP q 0");
+    rig.wait_ms(50_000);
+    let until = in_ms(&mut rig, 100);
+    rig.send(2, &format!("CLIENT WAITER 2 {until} 40000000000;BLPOP q 0"));
+    rig.send(3, &format!("CLIENT WAITER 3 {until} 60000000000;BLPOP q 0"));
+    rig.ask("RPUSH q a b c");
+    assert_eq!(
+        [3, 1, 2].map(|it| rig.read(it).pop().unwrap()),
+        ['a', 'b', 'c']
+    );
+}

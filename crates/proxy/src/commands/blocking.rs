@@ -1,9 +1,11 @@
 //! Commands that block, such as `BLPOP`. Each has a link to itself, so that it holds up nobody.
 //!
 //! A pop goes inside `ONCE` like any write. A long wait is cut into slices with a ticket each,
-//! since a node keeps receipts only for some minutes after a request was first sent.
+//! since a node keeps receipts only for some minutes after a request was first sent. The node is told
+//! how long the client has waited, so that it keeps its place in line.
 
 use super::plan::attempts_across;
+use super::waiters;
 use crate::cluster::Cluster;
 use crate::replies::{unexpected, unless_error};
 use crate::request::{Body, Kind, Origin, Request};
@@ -63,13 +65,14 @@ impl Blocking {
     ) -> Result<Option<Vec<u8>>, Error> {
         let _blocked = cluster.counters.blocked.raise();
         let mut cancelled = pin!(cancelled);
-        let end = Instant::now() + self.wait().unwrap_or_default();
+        let since = Instant::now();
+        let end = since + self.wait().unwrap_or_default();
         self.pin_stream_ends(cluster, origin).await?;
         loop {
             let arrived = Instant::now();
             let (origin, slice_end) = (Origin { arrived, ..origin }, end.min(arrived + SLICE));
             match self
-                .run_slice(cluster, origin, slice_end, cancelled.as_mut())
+                .run_slice(cluster, origin, (since, slice_end), cancelled.as_mut())
                 .await?
             {
                 Some(reply) if frames::is_nil(&reply) && slice_end < end => {}
@@ -82,13 +85,16 @@ impl Blocking {
         &self,
         cluster: &Cluster,
         origin: Origin,
-        end: Instant,
+        (since, end): (Instant, Instant),
         mut cancelled: Pin<&mut impl Future<Output = ()>>,
     ) -> Result<Option<Vec<u8>>, Error> {
         let kind = self.kind;
         let mut attempts = kind.attempts(cluster, self.slot, origin);
         let mut failure = None;
+        let writer = origin.client.filter(|_| kind.writes());
+        let pipeline = writer.and_then(|ask| cluster.hang_ups.pipeline_of(ask));
         loop {
+            let is_repeat = failure.is_some();
             let next_node = async {
                 if let Some((error, node)) = failure.take() {
                     attempts.pause_after(error, node).await?;
@@ -100,6 +106,13 @@ impl Blocking {
                 node = next_node => node?,
                 () = cancelled.as_mut() => break,
             };
+            if let Some(pipeline) = pipeline
+                .as_ref()
+                .filter(|it| is_repeat && waiters::has_left(it))
+            {
+                pipeline.host.output.client().ending.set();
+                break;
+            }
             let (private, began) = (cluster.take_private(node, origin.caller), Instant::now());
             let wait = end.saturating_duration_since(began).max(SLICE_MIN);
             private.link.allow_silence(wait);
@@ -107,7 +120,12 @@ impl Blocking {
             let request = Request::new(self.slot, kind, &command);
             let attempt = async {
                 Ok::<_, Error>(match attempts.clear(node, &private.link).await? {
-                    Ok(()) => attempts.send(&request, &private.link).await,
+                    Ok(()) => {
+                        let to = (node, &private.link);
+                        let _waiter = (pipeline.as_ref())
+                            .and_then(|it| waiters::announce(cluster, it, to, since));
+                        attempts.send(&request, &private.link).await
+                    }
                     Err(failure) => Err(failure),
                 })
             };

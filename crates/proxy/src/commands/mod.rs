@@ -17,5 +17,6 @@ pub mod slowlog;
 pub mod split;
 pub mod transit;
 pub mod unfinished;
+pub mod waiters;
 pub mod watch;
 pub mod whole;

@@ -59,7 +59,7 @@ impl LinkClock {
         self.0.is_unable.get() || self.takes_stamps()
     }
 
-    pub(super) fn takes_stamps(&self) -> bool {
+    pub fn takes_stamps(&self) -> bool {
         !self.0.readings.borrow().is_empty()
     }
 
@@ -102,7 +102,7 @@ impl LinkClock {
     }
 
     /// A time that the master's clock had reached when `later` had passed since the proxy's showed `own`.
-    pub(super) fn translate(&self, own: Time, later: Duration) -> Time {
+    pub fn translate(&self, own: Time, later: Duration) -> Time {
         let readings = self.0.readings.borrow();
         match readings.iter().rfind(|it| it.own <= own) {
             _ if own == Time::NEVER => own,

@@ -290,16 +290,6 @@ fn a_long_request_runs_although_it_has_queued_beyond_the_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "its wait is cut")]
-fn known_bug_a_client_that_has_blocked_for_a_minute_loses_its_turn() {
-    let rig = Rig::new(1, |_| None);
-    rig.connect().ask("BLPOP jobs 600", 1);
-    let sent = rig.await_request("BLPOP", 0).command;
-    let seconds: f64 = sent.rsplit(' ').next().unwrap().parse().unwrap();
-    assert!(seconds > 500.0, "its wait is cut, and it will queue anew");
-}
-
-#[test]
 #[should_panic(expected = "a node refuses that")]
 fn known_bug_a_read_only_user_cannot_call_a_function_without_flags() {
     let rig = Rig::with(1, crate::rig::with_users, |it| {

@@ -11,4 +11,5 @@ mod port;
 mod rig;
 mod scripts;
 mod stopping;
+mod waiters;
 mod yielding;

@@ -86,6 +86,25 @@ fn forward(world: &mut World, subject: Subject, key: &str, stamps: &[Time]) {
     }
 }
 
+/// A proxy falls silent behind a blocked pop, and keeps its link open (rule: waiters-are-vouched-for).
+pub fn waiter_is_left_by_a_silent_proxy(world: &mut World) {
+    let subject @ Subject { master, .. } = settled_subject(world);
+    let key = key_beside(world, subject);
+    let Time(until) = stamps(world, None)[master] + MS * 150;
+    let link = world.listen(master, &format!("CLIENT WAITER 1 {until} 0"));
+    world.say(link, &format!("BLPOP {key} 0"));
+    world.run_for(MS * 300);
+    ask(world, subject, &format!("RPUSH {key} job"));
+    if ask(world, subject, &format!("LPOP {key}")) != Reply::Bulk("job".into()) {
+        Promise::RightAnswers.fail(format!("the job in {key} was popped for nobody"));
+    }
+}
+
+#[test]
+fn a_silent_proxys_waiter_takes_no_job() {
+    play(5, waiter_is_left_by_a_silent_proxy);
+}
+
 /// A connection that has had one reply, and stamps its writes.
 struct ProxyLink {
     listener: usize,

@@ -329,8 +329,7 @@ fn a_rename_across_slots_loses_no_write() {
 }
 
 #[test]
-#[should_panic(expected = "the job is lost")]
-fn known_bug_a_waiter_that_has_closed_at_a_paused_proxy_takes_the_next_job() {
+fn a_waiter_that_has_closed_at_a_paused_proxy_takes_no_job() {
     use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
     let fixture = Fixture::start_with_fixed_slots(Settings::default());
     let proxy = Proxy::start(&fixture, "");
