@@ -336,7 +336,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `failover/heir_cannot_read` | partly fixed | The script behaves. Open for links that are cut during the replay | [heir-cannot-read](heir-cannot-read.md) |
 | `clients/proxy_fast_clock` | fixed |  | [proxy-fast-clock](proxy-fast-clock.md) |
 | `trades/unreadable_under_four` | open |  | [promised-keys-unreadable](promised-keys-unreadable.md) |
-| `trades/locked_by_cut_link` | open |  | [not-yet-tried](not-yet-tried.md) |
+| `trades/locked_by_cut_link` | fixed |  | [locked-by-cut-link](locked-by-cut-link.md) |
 | `record/stop_while_loading` | fixed |  | [stop-while-loading](stop-while-loading.md) |
 | `operator/snapshot_while_writes_refused` | partly fixed |  | [snapshot-while-writes-refused](snapshot-while-writes-refused.md) |
 | `storage/promised_keys_stay_locked` | open |  | [promised-keys-unreadable](promised-keys-unreadable.md) |

@@ -6,7 +6,6 @@
 
 | script | how it shows | cause |
 |---|---|---|
-| `trades/locked_by_cut_link` | With one link cut between two masters, 13 to 20 of 48 keys get `-UNAVAILABLE` until it is mended. | `Ask`, `Commit` and `Abort` take only the direct link, and nothing acts on a promise that grows old. |
 | `operator/roll_passes_broken_coordinator` | With a `failure-timeout` of 4 s, `fleet roll-control` stops all three coordinators although none comes back. | `status` lists a standby for 16 beats after its death, and `fleet` waits a fixed 4 s. |
 | `operator/roll_refuses_writes` | In a roll at 55% full, 7 to 36% of new keys get `-OOM`. | The reserve counts only nodes that are up, so while one rack is away it keeps room for a second. |
 | `record/oom_when_empty` | A nearly empty cluster answers `-OOM` when two of its four nodes pause. | With two nodes up and `absorb` 2, the reserve holds back all memory. |

@@ -15,6 +15,7 @@
 //! | `expiry`, `cluster_time`, `clock_panel` | the wall clock by which keys expire |
 //! | `offer` | the slots that the node could give away, and to whom |
 //! | `indirect_probes` | probing a peer on the coordinator's behalf |
+//! | `trade_routes` | the way round a cut link to another master |
 //! | `report`, `traffic` | figures for the coordinator and for operators |
 
 mod clock_panel;
@@ -33,6 +34,7 @@ mod neighbours;
 mod node;
 mod offer;
 mod report;
+mod trade_routes;
 mod traffic;
 
 pub use halves::BackupHalf;

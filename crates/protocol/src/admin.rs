@@ -404,6 +404,9 @@ pub struct Figures {
     /// It has lately refused a write for lack of memory.
     #[cbor(n(48), default)]
     pub is_out_of_memory: bool,
+    /// How many masters its requests across slots reach only through other nodes.
+    #[cbor(n(66), default)]
+    pub cut_links: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]

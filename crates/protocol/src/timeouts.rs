@@ -82,6 +82,9 @@ impl Timing {
         heartbeat = 16;
         /// Each time that a node has left its pings unanswered for this long, another detour is tried.
         detour = 8;
+        /// How long a master may leave a trade's questions unanswered before it is probed, and then before each
+        /// other route is tried.
+        trade_route = 3;
         /// Between the [pulses](crate::pulse) of a process that has been punctual.
         pulse = 1 / 5;
         /// How soon a late pulse counts for half as much.

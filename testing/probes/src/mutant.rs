@@ -198,6 +198,8 @@ listed_enum! {
         RepairForgetsHead,
         /// The coordinator reaches a node only by their own link.
         NoDetours,
+        /// A trade's messages take only the link between its two masters.
+        TradesTakeNoDetour,
         /// A lender stops while its last chunk is still on its way.
         SentSlotsHaveArrived,
         /// A node that is stopping gives up while another keeps all new owners busy.

@@ -235,7 +235,9 @@ fn tone(state: NodeState) -> Tone {
     use NodeState::*;
     match state {
         Down | DiskFailed | Serves(_) => Tone::Bad,
-        Silent | Shunned(_) | LinkCut | DiskLow | ReadOnly | Slow | Hot => Tone::Warn,
+        Silent | Shunned(_) | LinkCut | LinksToMastersCut(_) | DiskLow | ReadOnly | Slow | Hot => {
+            Tone::Warn
+        }
         Draining | Stopping | Copying(_) => Tone::Busy,
         Ok => Tone::Ok,
         Retired => Tone::Gone,

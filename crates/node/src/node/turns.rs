@@ -10,6 +10,7 @@ use scatterback_protocol::{Clock, ClusterId, Time};
 impl Machine for Node {
     fn handle(&mut self, now: Time, input: Input, out: &mut Outbox) {
         let sent = out.messages.len();
+        let input = self.trade_routes.unpack(input, self.cluster(), now);
         let input = self.detours.unpack(input, self.cluster(), now);
         if !halves::is_only_for_backup(&input) {
             self.serving_due = Time(0);
@@ -79,6 +80,7 @@ impl Machine for Node {
             self.poll_gossip(now, out),
             self.poll_offer(now, out),
             self.free_remains(now),
+            self.trade_routes.steer(out, sent, self.link.map(), now),
         ];
         self.backup.send_orders(out);
         self.detours.repeat(out, sent, now);

@@ -1,6 +1,7 @@
 //! Which connection a message takes, or whether it is a datagram.
 
 use super::{Message, ToBackup, ToMaster, ToNode};
+use crate::detour::{Cargo, Detour};
 use crate::pubsub::PubSubMessage;
 use crate::takeover::DirectoryRuns;
 use crate::trade::TradeMessage;
@@ -48,7 +49,21 @@ impl Message {
             Message::Master(ToMaster::Chunk(_) | ToMaster::MigrationChunk(_))
             | Message::PubSub(PubSubMessage::Deliver { .. })
             | Message::Backup(ToBackup::Fetched { .. } | ToBackup::KeepDirectory(_)) => Lane::Bulk,
-            Message::Node(ToNode::Trade(it))
+            Message::Node(it) => it.lane(),
+            Message::Detour(Detour::To(_, cargo) | Detour::From(_, cargo))
+                if let Cargo::Node(it) = &**cargo =>
+            {
+                it.lane()
+            }
+            _ => Lane::Urgent,
+        }
+    }
+}
+
+impl ToNode {
+    fn lane(&self) -> Lane {
+        match self {
+            ToNode::Trade(it)
                 if it.iter().map(TradeMessage::bytes).sum::<usize>() > URGENT_BYTES_MAX =>
             {
                 Lane::Bulk

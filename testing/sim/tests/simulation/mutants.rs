@@ -75,6 +75,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         NoDetours => crate::cut_links::master_crashes_while_three_jurors_lack_the_coordinator,
         ReturnFromNewHeir => woken::heir_dies_before_its_first_head_counts,
         HeirTestsNoLink => crate::cut_links::heir_lacks_its_links_to_the_heads_backups,
+        TradesTakeNoDetour => {
+            return Some((trades::setup, trades::link_between_two_masters_is_cut));
+        }
         LeaverAwaitsNoTurn => {
             return Some((
                 crate::restarts::with_keys_everywhere,

@@ -1,6 +1,6 @@
 //! Players in different slots pay each other while their masters fail (rule: trades-lock-first).
 
-use crate::stage::{SECOND, Stage, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, play_with};
 use scatterback_protocol::Slot;
 use scatterback_protocol::message::{Message, ToNode};
 use scatterback_sim::clients::Reply;
@@ -75,7 +75,8 @@ pub fn list_expires_under_a_trade(world: &mut World) {
     }
 }
 
-pub fn players_pay_each_other_amid_faults(world: &mut World) {
+/// The players' keys, and the time for their `ONCE`.
+fn purses_and_time(world: &mut World) -> (Vec<String>, String) {
     let tags = world
         .workload
         .keys
@@ -96,16 +97,65 @@ pub fn players_pay_each_other_amid_faults(world: &mut World) {
         panic!("no time")
     };
     let sent_ms = format!("{}000", String::from_utf8_lossy(seconds));
+    (purses, sent_ms)
+}
+
+/// Each call lets them pay for so many ticks, and returns how often each has paid.
+fn payers(purses: &[String], sent_ms: &str) -> impl FnMut(&mut World, u32) -> [i64; 4] {
     let mut payers: [Payer; 4] = Default::default();
-    let mut run = |world: &mut World, ticks| {
+    move |world, ticks| {
         for _ in 0..ticks {
             (0..)
                 .zip(&mut payers)
-                .for_each(|(name, it)| it.act(world, name, &purses, &sent_ms));
+                .for_each(|(name, it)| it.act(world, name, purses, sent_ms));
             world.run_for(TICK);
         }
         payers.each_ref().map(|it| it.paid)
+    }
+}
+
+#[test]
+fn trades_go_on_while_the_link_between_two_masters_is_cut() {
+    play_with(setup, link_between_two_masters_is_cut);
+}
+
+/// Every payer also reads all purses, so none may stay locked.
+pub fn link_between_two_masters_is_cut(world: &mut World) {
+    let (purses, sent_ms) = purses_and_time(world);
+    let mut run = payers(&purses, &sent_ms);
+    let owners = purses
+        .iter()
+        .filter_map(|it| world.observer.owner(Slot::of(it.as_bytes())));
+    let owners = Vec::from_iter(BTreeSet::from_iter(owners));
+    let ways = [(owners[0], owners[1]), (owners[1], owners[0])];
+    let cut = [&ways[..], &ways[..1], &ways[1..]][world.setup.seed as usize % 3].to_vec();
+    let cut_links = |world: &mut World| -> usize {
+        let nodes = world.operator().status().unwrap().nodes;
+        nodes
+            .iter()
+            .filter_map(|it| Some(it.health?.cut_links))
+            .sum()
     };
+    let mut before = run(world, 100);
+    world.obstruct(Fate::Lost, FOREVER, move |it| {
+        cut.contains(&(it.from, it.to))
+    });
+    for _ in 0..3 {
+        let mut counts = (0..(2 * SECOND).div_duration_f32(TICK) as u32).map(|_| run(world, 1));
+        let after = counts.find(|after| before.iter().zip(after).all(|(old, &new)| new >= old + 3));
+        before = after.unwrap_or_else(|| Promise::Recovery.fail("a cut link stops trades for 2 s"));
+    }
+    world.run_for(2 * SECOND);
+    assert_eq!(cut_links(world), 2);
+    world.heal_network();
+    run(world, TICKS_PER_ROUND / 6);
+    world.run_for(2 * SECOND);
+    assert_eq!(cut_links(world), 0);
+}
+
+pub fn players_pay_each_other_amid_faults(world: &mut World) {
+    let (purses, sent_ms) = purses_and_time(world);
+    let mut run = payers(&purses, &sent_ms);
     for _ in 0..ROUNDS {
         let slot = Slot::of(purses[world.rng.usize(..PLAYERS)].as_bytes());
         let Some(victim) = world.observer.owner(slot) else {
