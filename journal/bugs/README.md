@@ -41,7 +41,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [reads-among-slow-processors](reads-among-slow-processors.md): Among overloaded processors, one read in a while took over 200 ms
 - [refused-across-slots](refused-across-slots.md): Three kinds of request that work within a slot were refused across slots
 - [resent-pipeline-reversed](resent-pipeline-reversed.md): A write that is sent again runs after the ones behind it
-- [resent-script-reversed](resent-script-reversed.md): A pipeline that is sent again is reversed behind a script's undeclared key
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
 - [script-time-goes-back](script-time-goes-back.md): A script can see an earlier time than the request before it
 - [second-pass-scan](second-pass-scan.md): A paused second scan misses keys without an error
@@ -78,6 +77,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [chart-arguments](chart-arguments.md): The chart's pods did not start on IPv6, or with a number for their memory
 - [close-during-reset-wait](close-during-reset-wait.md): A write overtook a client that closed while the node was waiting for a reset
 - [closed-blocked-client](closed-blocked-client.md): An element was popped for a client that had long gone
+- [closed-waiter-pops](closed-waiter-pops.md): A worker that has closed at the proxy takes the next job
 - [config-patterns](config-patterns.md): Pipelined `CONFIG GET` with long patterns had a node declared dead
 - [costly-pattern](costly-pattern.md): Other users' patterns, or a full inbox, made a node skip subscribers silently
 - [counter-reached-again](counter-reached-again.md): A master relied on a commit that the store had lost, because the store had reached its counter again
@@ -151,6 +151,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [long-pop](long-pop.md): A pop that had been blocked for ten minutes lost its receipt at once
 - [long-shard-channels](long-shard-channels.md): Long sharded channels stalled a node at each change of the map
 - [long-unsubscribe](long-unsubscribe.md): `UNSUBSCRIBE` without names could garble its own replies
+- [long-wait-loses-turn](long-wait-loses-turn.md): A client that had blocked for a minute at the proxy lost its turn
 - [loss-of-answered-log](loss-of-answered-log.md): `accept-loss` could give up a log whose backups had just answered
 - [loss-takes-intact-data](loss-takes-intact-data.md): `accept-loss` of a lost head destroyed data that was intact
 - [loss-understates-keys](loss-understates-keys.md): `accept-loss` said "up to about 201" keys, and lost 5,257
@@ -161,6 +162,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [mass-hang-up](mass-hang-up.md): A node was declared dead when clients with many subscriptions, watches or blocked keys hung up
 - [memory-mode-loses-old-keys](memory-mode-loses-old-keys.md): With `--durability memory`, a power cut lost keys that had long been synced
 - [message-order](message-order.md): One channel's messages changed places through the proxy
+- [message-passes-doubt](message-passes-doubt.md): A message went out behind a write that was in doubt
 - [minority-clocks](minority-clocks.md): A minority of wrong clocks deleted every key that had an expiry, once some right machines were down
 - [misplaced-entries](misplaced-entries.md): One misplaced write on one disk could win over two sound replicas
 - [mute-node-stays-silent](mute-node-stays-silent.md): A standby named a running node as silent, and the operator waited for it
@@ -207,6 +209,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [rename-forgets-ties](rename-forgets-ties.md): A value that was moved to another key forgot its transaction
 - [rename-overwrites](rename-overwrites.md): `RENAME` between slots overwrote acknowledged writes to the new key
 - [repair-deletes-intact-copy](repair-deletes-intact-copy.md): A repair could delete an intact copy that had failed one read
+- [resent-script-reversed](resent-script-reversed.md): A pipeline that is sent again is reversed behind a script's undeclared key
 - [restore-after-loss](restore-after-loss.md): After `accept-loss`, `restore` repaired no torn collection, and later snapshots could not be restored
 - [restore-fast-clock](restore-fast-clock.md): `restore` loaded nothing from a machine whose clock was over five minutes fast
 - [restore-into-an-equal-cluster](restore-into-an-equal-cluster.md): A snapshot did not restore into an equal, empty cluster
@@ -263,6 +266,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [three-silent-nodes](three-silent-nodes.md): A login at the proxy took seconds if three nodes of its map were silent
 - [timed-script-half-applied](timed-script-half-applied.md): A script that read the time kept its debit and failed its credit
 - [timeout-used-up](timeout-used-up.md): A command that was pipelined behind a long blocking pop got no retries
+- [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
 - [tls-evicted-client-crash](tls-evicted-client-crash.md): A read-only client over TLS could make a node abort
 - [tombstones-never-fit](tombstones-never-fit.md): After one crash, a slot with many deleted keys fitted on no other node
 - [tombstones-take-the-room](tombstones-take-the-room.md): After two failures, old tombstones took the room that was kept for the dead masters

@@ -8,7 +8,5 @@
 |---|---|---|
 | The Rust client's `XREAD BLOCK … $` skipped a confirmed entry and answered nil, after 5 of 5 crashes of its master. | It sends `$` again, where the proxy first resolves it. | Not tried |
 | With [a cut link to a channel's owner](third-link-loses-messages.md), a subscriber got none of 20 messages once the publisher's node had restarted. | Only three of the announcements go to all nodes, so a later incarnation hears none. | Not tried |
-| A `PUBLISH` behind 1,000 pipelined `SET`s went out although one got `-INDOUBT`. | The guard goes by when the proxy read the request, and not by when it was sent. | It had no guard |
-| Behind a stuck `MSET`, pipelined `GET`s timed out one by one, 7.5 s each with `--timeout 3s`. | Not traced | It stalls too |
 | After all disks had returned errors and a node had crashed, its log was still unproven 70 s after they were mended. `status` offered `accept-loss`, but a restart of all nodes recovered everything. | Not traced | Yes |
 | Parts of a snapshot that were stopped and started again took 46 s, and not 4. | The stopped parts' notes last that long. | No |

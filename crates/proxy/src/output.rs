@@ -11,7 +11,6 @@ use std::io;
 use std::rc::Rc;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
-use tokio::time::Instant;
 
 /// The most requests of one client that may be under way.
 const WINDOW_MAX: usize = 512;
@@ -34,8 +33,10 @@ pub struct Output {
     /// A request has been answered, or replies have been sent.
     progress: Notify,
     is_progress_awaited: Cell<bool>,
-    /// When a request last ended that may yet take effect, whether or not the client wanted its reply.
-    pub doubted_at: Cell<Option<Instant>>,
+    /// The last request that has ended and may yet take effect, whether or not the client wanted its reply.
+    last_doubt: Cell<Option<u64>>,
+    /// When the client sent its present input, it may have had the replies to so many requests.
+    seen: Cell<u64>,
 }
 
 /// Which replies the client wants, as `CLIENT REPLY` says.
@@ -95,7 +96,8 @@ impl Output {
             has_unsent: Notify::new(),
             progress: Notify::new(),
             is_progress_awaited: Cell::new(false),
-            doubted_at: Cell::new(None),
+            last_doubt: Cell::new(None),
+            seen: Cell::new(0),
         }
     }
 
@@ -142,7 +144,7 @@ impl Output {
         if reply.starts_with(b"-INDOUBT ")
             && !frames::error(reply).is_some_and(|it| it.contains(MESSAGE_LOST))
         {
-            self.doubted_at.set(Some(Instant::now()));
+            self.last_doubt.update(|it| it.max(Some(place)));
         }
         // Any later reply would pass for a sign that this request has run.
         if !is_wanted && self.is_for_hanging_up(reply) {
@@ -173,6 +175,20 @@ impl Output {
             state.unsent.extend_from_slice(next);
         }
         self.note_progress();
+    }
+
+    pub fn has_doubt(&self) -> bool {
+        self.last_doubt.get().is_some()
+    }
+
+    /// Whether the client has sent its present input without knowing that an earlier request is in doubt.
+    pub fn has_unseen_doubt(&self) -> bool {
+        self.last_doubt.get() >= Some(self.seen.get())
+    }
+
+    /// Input has come after a pause between two requests, so it was not waiting behind earlier input.
+    pub fn note_fresh_input(&self) {
+        self.seen.set(self.oldest().0);
     }
 
     fn is_for_hanging_up(&self, reply: &[u8]) -> bool {

@@ -247,9 +247,7 @@ impl<'c> Attempts<'c> {
     }
 
     fn note_failed(&self, error: &Error) {
-        self.pipeline
-            .iter()
-            .for_each(|it| it.note_failed(self, error));
+        self.pipeline.iter().for_each(|it| it.failures.note(error));
     }
 
     async fn pause_until(&self, at: Instant, owner: Option<Node>) {

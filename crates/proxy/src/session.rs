@@ -277,11 +277,16 @@ impl Session {
     }
 
     async fn read(&mut self, buffer: &mut Vec<u8>) -> Option<Instant> {
+        let is_between_requests = buffer.is_empty();
         let read = self.input.read(buffer, &self.client);
-        match self.identity.role {
+        let arrived = match self.identity.role {
             Some(_) => read.await,
             None => timeout_at(self.authenticate_by, read).await.ok()?,
+        };
+        if is_between_requests && self.transaction.is_none() && self.input.has_waited.get() {
+            self.output().note_fresh_input();
         }
+        arrived
     }
 
     fn admit_unauthenticated(&mut self, parser: &Parser, is_whole: bool) -> bool {
@@ -376,7 +381,7 @@ impl Session {
         if matches!(name, "wait" | "waitaof") {
             self.await_turn().await?;
             // The doubt never ends, so no later `WAIT` on this connection could be answered either.
-            if self.output().doubted_at.get().is_some() {
+            if self.output().has_doubt() {
                 self.client.ending.set();
                 return Err(mistake(AFTER_DOUBT));
             }
@@ -527,7 +532,7 @@ impl Session {
         self.await_turn().await?;
         let (pipeline, client) = (self.pipeline.clone(), self.client.clone());
         // Its client has sent it without knowing that the write which it announces may be unsaved.
-        if name.ends_with("publish") && self.output().doubted_at.get() > Some(origin.arrived) {
+        if name.ends_with("publish") && self.output().has_unseen_doubt() {
             return Err(mistake(AFTER_DOUBT));
         }
         // These cannot go inside `ONCE`, so no master checks whether they are late.
@@ -803,7 +808,11 @@ impl Session {
         let scripting = (uses_any_key && !slots.is_empty()).then(|| self.pipeline.begin_script());
         if origin.caller.may_publish || slots.is_empty() || uses_any_key && plan.is_across() {
             self.await_turn().await?;
-        } else if !self.output().is_all_answered() {
+        }
+        let follows_doubt = self.output().has_unseen_doubt();
+        if follows_doubt && plan.may_publish_at_once() {
+            return Err(plan.fail(&self.pipeline, mistake(AFTER_DOUBT)));
+        } else if follows_doubt || !self.output().is_all_answered() {
             plan.run_behind(self.output().next_place());
         }
         let (is_indivisible, writes_anywhere) = (plan.withholds(), plan.changes_keys());

@@ -6,6 +6,7 @@ use super::pubsub::{Family, may_publish};
 use super::watch::Watch;
 use crate::cluster::Cluster;
 use crate::machine::{Keys, Place};
+use crate::output::Output;
 use crate::pipeline::Pipeline;
 use crate::replies::{self, mistake, unexpected};
 use crate::request::{Attempts, Body, Kind, Origin, Request};
@@ -20,6 +21,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot: give them the same hash tag, as in {user1}coins and {user1}items";
+
+const MESSAGES_DROPPED: &str = "it has run, but its messages were not sent, since an earlier command of this connection is in doubt";
 
 #[derive(Default)]
 pub struct Plan {
@@ -41,7 +44,7 @@ pub struct Plan {
     strays: bool,
     /// It goes across slots even if it names only one.
     is_trade: bool,
-    may_publish: bool,
+    seems_to_publish: bool,
     /// Every `PUBLISH` and `SPUBLISH`: its position, and its channel.
     channels: Vec<(usize, Family, Vec<u8>)>,
     /// Its place in a pipeline whose earlier commands its scripts' messages must wait for.
@@ -139,7 +142,7 @@ impl Plan {
         self.strays |= entry.strays(args);
         self.has_script |= command.is_script();
         self.uses_any_key |= entry.is_script();
-        self.may_publish |= publishes;
+        self.seems_to_publish |= publishes;
         self.bytes += command.bytes() + 2 * size_of::<Command>();
         self.commands.push(command);
     }
@@ -156,9 +159,8 @@ impl Plan {
         self.watch = Some(watch);
     }
 
-    /// It goes under its client's own `ONCE`. Anything that could have messages then waits for its turn.
+    /// It goes under its client's own `ONCE`.
     pub fn name(&mut self, once: Once) -> Result<(), Error> {
-        self.may_publish |= !self.is_single || self.has_script;
         self.once = Some(once);
         let keyless = || mistake("ERR within ONCE, a transaction must name a key");
         self.home.map(drop).ok_or_else(keyless)
@@ -198,8 +200,15 @@ impl Plan {
         self.has_script && self.has_effect || self.slots.values().any(|it| !it.is_empty())
     }
 
+    /// Within a client's own `ONCE`, anything that could have messages counts.
     pub fn may_publish(&self) -> bool {
-        self.may_publish
+        self.seems_to_publish || self.once.is_some() && (!self.is_single || self.has_script)
+    }
+
+    /// Whether it may have messages that the proxy cannot hold back. A lone script's receipt has no room for them.
+    pub fn may_publish_at_once(&self) -> bool {
+        (self.seems_to_publish || self.is_single && self.may_publish())
+            && !self.once.as_ref().is_some_and(Once::is_settling)
     }
 
     pub async fn run(
@@ -208,10 +217,39 @@ impl Plan {
         pipeline: Rc<Pipeline>,
         origin: Origin,
     ) -> Result<Vec<u8>, Error> {
-        let (cluster, output) = (&*proxy.cluster, &pipeline.host.output);
-        if let Some((once, home)) = self.once.clone().zip(self.home) {
-            return Box::pin(self.run_named(&once, home, (&proxy, &pipeline), origin)).await;
+        let (cluster, failures) = (&*proxy.cluster, &pipeline.failures);
+        let slots = Vec::from_iter(self.slots.keys().copied());
+        let result = match (
+            failures.admit(cluster, &slots, origin),
+            self.once.clone().zip(self.home),
+        ) {
+            (Err(error), _) => Err(error),
+            (_, Some((once, home))) => {
+                Box::pin(self.run_named(&once, home, (&proxy, &pipeline), origin)).await
+            }
+            (_, None) => self.run_unnamed(&proxy, &pipeline, origin).await,
+        };
+        (result.inspect_err(|error| failures.note_end(cluster, &slots, origin, error)))
+            .map_err(|error| self.fail(&pipeline, error))
+    }
+
+    /// A client that has hung up may send it again (rule: refusals-are-not-overtaken).
+    pub fn fail(&self, pipeline: &Pipeline, error: Error) -> Error {
+        if self.once.is_some() && pipeline.has_hung_up() {
+            // It may have failed before it could show which other slots it uses.
+            let others = (self.uses_any_key || self.strays).then_some(None);
+            (pipeline.failures).note_unseen(self.slots.keys().copied().map(Some).chain(others));
         }
+        error
+    }
+
+    async fn run_unnamed(
+        &mut self,
+        proxy: &Proxy,
+        pipeline: &Rc<Pipeline>,
+        origin: Origin,
+    ) -> Result<Vec<u8>, Error> {
+        let (cluster, output) = (&*proxy.cluster, &pipeline.host.output);
         let withholds = self.withholds();
         (self.commands).extend(withholds.then(|| Command::keyless("PUBSUB").arg("WITHHOLD")));
         let first_channel = self.channels.first().map(|it| Slot::of(&it.2));
@@ -219,7 +257,7 @@ impl Plan {
             Some(slot) => slot,
             None => any_node::slot(cluster, origin).await?,
         };
-        let reply = self.send(&proxy, &pipeline, slot, origin);
+        let reply = self.send(proxy, pipeline, slot, origin);
         let reply = output.client().unless_dismissed(reply).await?;
         let reply = replies::unless_error(reply.unwrap_or_else(|| nil(origin)))?;
         if !withholds && (self.channels.is_empty() || self.is_single) || frames::is_nil(&reply) {
@@ -230,9 +268,7 @@ impl Plan {
         if let Some(messages) = items.pop_if(|_| withholds) {
             (self.slots.keys()).for_each(|&slot| pipeline.note_written(slot));
             for message in frames::items(&messages).into_iter().flatten() {
-                if let Some(place) = self.behind {
-                    output.await_earlier(place).await;
-                }
+                self.await_turn_to_publish(output).await?;
                 publish(message, None, cluster, origin).await?;
             }
         }
@@ -247,6 +283,18 @@ impl Plan {
         match self.is_single {
             true => items.pop().ok_or_else(unexpected),
             false => Ok(replies::array(&items)),
+        }
+    }
+
+    /// A message may announce the earlier writes, so it does not go out while one of them is in doubt.
+    async fn await_turn_to_publish(&self, output: &Output) -> Result<(), Error> {
+        let Some(place) = self.behind else {
+            return Ok(());
+        };
+        output.await_earlier(place).await;
+        match output.has_unseen_doubt() {
+            true => Err(Error::Unknown(MESSAGES_DROPPED.into())),
+            false => Ok(()),
         }
     }
 
@@ -271,6 +319,7 @@ impl Plan {
         {
             (self.slots.keys()).for_each(|&slot| pipeline.note_written(slot));
             for (number, message) in frames::items(messages).into_iter().flatten().enumerate() {
+                self.await_turn_to_publish(&pipeline.host.output).await?;
                 let step = once.step(&number.to_string());
                 publish(message, Some(step), &proxy.cluster, origin).await?;
             }

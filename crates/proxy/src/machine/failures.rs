@@ -1,4 +1,4 @@
-//! What a client's failed writes mean for its later ones.
+//! What a client's failed requests mean for its later ones.
 //!
 //! A client that has hung up may not see the error, and may send its pipeline again. Within its own `ONCE`, the
 //! failed write would then run, and those behind it would not run again. So those run only if the client is
@@ -6,18 +6,25 @@
 //!
 //! A write that is in doubt may still be on its way. The client's later ones then count as another writer's,
 //! which makes it late (rule: no-late-writes).
+//!
+//! The requests that have used up their time behind one that timed out get no attempt, or each would wait as long.
 
-use super::Course;
-use foldhash::HashSet;
+use super::{Course, Instant, Origin, Routes};
+use foldhash::{HashMap, HashSet};
 use scatterback_client::Error;
+use scatterback_client::routing::is_lasting;
 use scatterback_resp::slot::Slot;
 use std::cell::{Cell, RefCell};
 
+const TIMED_OUT_IN_LINE: &str = "an earlier command for its slot has timed out";
+
 #[derive(Default)]
-pub(super) struct Failures {
+pub struct Failures {
     /// The slots in which the client's own `ONCE` has failed since it hung up. None stands for all.
     unseen: RefCell<HashSet<Option<Slot>>>,
     doubts: Cell<u32>,
+    /// The slots of the requests that have lately timed out, and when, by the first of those slots.
+    timeouts: RefCell<HashMap<Slot, (Vec<Slot>, Instant)>>,
 }
 
 impl Failures {
@@ -27,14 +34,36 @@ impl Failures {
         }
     }
 
-    /// A write to these slots has failed, and its client has hung up.
-    pub fn note_unseen(&self, course: &Course, slots: Vec<Slot>) {
-        if is_named_by_client(course) {
-            let slots = slots
-                .into_iter()
-                .map(Some)
-                .chain(course.is_unlisted.then_some(None));
-            self.unseen.borrow_mut().extend(slots);
+    /// The client's own `ONCE` on these slots has failed, and it has hung up. None stands for all.
+    pub fn note_unseen(&self, slots: impl Iterator<Item = Option<Slot>>) {
+        self.unseen.borrow_mut().extend(slots);
+    }
+
+    /// A request for these slots, which are in order, has ended with this error.
+    pub fn note_end(&self, routes: &impl Routes, slots: &[Slot], origin: Origin, error: &Error) {
+        let (now, timeout) = (routes.now(), routes.timeout());
+        if let ([first, ..], Error::NoEffect(why) | Error::Unknown(why)) = (slots, error)
+            && now >= origin.arrived + timeout
+            && !is_lasting(why, false)
+            && why != TIMED_OUT_IN_LINE
+        {
+            let mut timeouts = self.timeouts.borrow_mut();
+            timeouts.retain(|_, it| now < it.1 + timeout);
+            timeouts.insert(*first, (slots.to_vec(), now));
+        }
+    }
+
+    /// Fails if a request that is to begin was out of time already when one for no other slots timed out.
+    #[inline]
+    pub fn admit(&self, routes: &impl Routes, slots: &[Slot], origin: Origin) -> Result<(), Error> {
+        let timeouts = self.timeouts.borrow();
+        let is_in_vain = (slots.iter().filter_map(|it| timeouts.get(it))).any(|(theirs, at)| {
+            origin.arrived + routes.timeout() <= *at
+                && theirs.iter().all(|it| slots.binary_search(it).is_ok())
+        });
+        match is_in_vain {
+            true => Err(Error::NoEffect(TIMED_OUT_IN_LINE.into())),
+            false => Ok(()),
         }
     }
 

@@ -53,6 +53,17 @@ pub(super) enum Work {
     Job(Rc<Box<dyn FnOnce()>>, Claim),
 }
 
+impl Work {
+    pub fn single(&mut self) -> Option<&mut Single> {
+        match self {
+            Work::Read(it) | Work::Reread(it) | Work::Write(it, _) | Work::Rewrite(it, _) => {
+                Some(it)
+            }
+            Work::Job(..) => None,
+        }
+    }
+}
+
 /// What the job of this command may change, in each of the slots that it has.
 pub(super) fn claims_of<H: Host>(
     lines: &HashMap<Slot, Line<H>>,

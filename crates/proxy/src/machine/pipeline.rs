@@ -43,7 +43,7 @@ pub struct Pipeline<H: Host> {
     id: u64,
     order: Rc<Order>,
     voucher: Voucher,
-    failures: Failures,
+    pub(crate) failures: Failures,
     /// A write that only its client's input holds a place for has been sent as one that yields.
     has_yielded_alone: Cell<bool>,
     standing: Cell<Standing>,
@@ -349,12 +349,8 @@ impl<H: Host> Pipeline<H> {
             .find_map(|(slot, it)| self.obstacle_of(ask, Some(slot), &it.keys))
     }
 
-    /// Such a write has ended with an error that may pass.
-    pub fn note_failed(&self, course: &Course, error: &Error) {
-        self.failures.note(error);
-        if self.voucher.has_hung_up() {
-            self.failures.note_unseen(course, self.slots_of(course));
-        }
+    pub fn has_hung_up(&self) -> bool {
+        self.voucher.has_hung_up()
     }
 
     fn slots_of(&self, course: &Course) -> Vec<Slot> {
@@ -628,19 +624,19 @@ impl<H: Host> Pipeline<H> {
     #[inline]
     fn foresee_waiting(self: &Rc<Self>, slot: Slot, line: &mut Line<H>) {
         if !line.waiting.is_empty() {
-            let singles = line.waiting.iter_mut().filter_map(|work| match work {
-                Work::Read(it) | Work::Reread(it) | Work::Write(it, _) | Work::Rewrite(it, _) => {
-                    Some(it)
-                }
-                Work::Job(..) => None,
-            });
+            let singles = line.waiting.iter_mut().filter_map(Work::single);
             super::cold::announce(self, slot, singles);
         }
     }
 
-    fn begin(self: &Rc<Self>, slot: Slot, line: &mut Line<H>, work: Work) {
+    fn begin(self: &Rc<Self>, slot: Slot, line: &mut Line<H>, mut work: Work) {
         let routes = self.host.routes();
         let owner = (routes.owner(slot)).filter(|_| self.standing.get() != Standing::Dismissed);
+        if let Some(it) = work.single()
+            && let Err(error) = self.failures.admit(routes, &[slot], it.origin)
+        {
+            return self.host.answer(it.ask.place, Err(error));
+        }
         let gathers = matches!(work, Work::Write(..));
         let batch = match (work, owner) {
             (Work::Read(first), Some(node)) => return self.begin_reads(slot, line, node, first),
@@ -848,6 +844,7 @@ impl<H: Host> Pipeline<H> {
             }
             Next::Failed(error) => {
                 self.failures.note(&error);
+                (self.failures).note_end(routes, &[batch.course.slot], batch.course.origin, &error);
                 batch.course.end(routes)
             }
             Next::Answered => batch.course.end(routes),

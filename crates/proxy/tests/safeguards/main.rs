@@ -1,6 +1,7 @@
 //! What the proxy does about late requests, lost subscriptions, silent nodes and greedy clients,
 //! against several scripted nodes.
 
+mod behind_failures;
 mod giving_up;
 mod late;
 mod left_behind;

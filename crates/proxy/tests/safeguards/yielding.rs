@@ -232,3 +232,20 @@ fn known_bug_a_half_close_on_a_unix_socket_can_overtake_a_close_over_tcp() {
         "the closes have counted in the wrong order"
     );
 }
+
+#[test]
+fn a_pipeline_that_is_sent_again_keeps_its_order_on_a_scripts_undeclared_key() {
+    let node = Node::new(Fault::Refuses);
+    let pipeline = [
+        once(1, "SET {a}shared old"),
+        once(2, "EVAL \"return redis.call('SET', 'k', 'first')\" 1 {a}x").replace(" 2 1 ", " 2 0 "),
+        once(3, "SET k new").replace(" 3 2 ", " 3 0 "),
+    ]
+    .join(";");
+    drop(node.waiting(&pipeline));
+    sleep(PATIENCE);
+    node.write_elsewhere("SET {a}shared 2");
+    node.finally("PING");
+    assert_eq!(node.rig.connect().ask(&pipeline, 3), "+OK +OK +OK");
+    assert_eq!(node.finally("GET k"), NEW);
+}

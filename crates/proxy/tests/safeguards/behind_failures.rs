@@ -1,0 +1,70 @@
+//! Commands that are pipelined behind one that fails.
+
+use crate::rig::Rig;
+use std::time::Duration;
+
+fn doubting() -> Rig {
+    Rig::real(
+        |_| {},
+        |it| {
+            it.command
+                .contains("doubtful")
+                .then(|| "-FORGOTTEN it may have run".into())
+        },
+    )
+}
+
+#[test]
+fn no_message_goes_out_behind_a_write_in_doubt_however_long_the_pipeline() {
+    let rig = doubting();
+    let mut client = rig.connect();
+    let pipeline = format!("SET doubtful 1;{}PUBLISH news early", "PING;".repeat(5000));
+    rig.while_paused(|| drop(client.ask(&pipeline, 0)));
+    assert!(client.read(5002).ends_with("is in doubt"));
+    assert_eq!(client.ask("PUBLISH news knowingly", 1), ":0");
+    assert!(rig.seen("early").is_empty());
+}
+
+#[test]
+fn nor_does_that_of_a_script_or_a_transaction() {
+    let hidden = "EVAL \"return redis.call('PUB' .. 'LISH', 'news', 'early')\" 1 a";
+    let [named, named_exec] = [hidden, "EXEC"].map(|it| crate::late::once(1, it));
+    for (request, expected) in [
+        ("MULTI;SET a 1;PUBLISH news early;EXEC", "was not run"),
+        (&hidden.replace("' .. '", ""), "was not run"),
+        (&named, "was not run"),
+        (hidden, "were not sent"),
+        (&format!("WATCH a;UNWATCH;{hidden}"), "were not sent"),
+        (&hidden.replace("1 a", "2 a b"), "were not sent"),
+        (&hidden.replace("1 a", "0"), "were not sent"),
+        (&format!("MULTI;{hidden};{named_exec}"), "were not sent"),
+    ] {
+        let (rig, pipeline) = (doubting(), format!("SET doubtful 1;{request}"));
+        let replies = rig.connect().ask(&pipeline, pipeline.split(';').count());
+        assert!(replies.contains(expected), "{request}: {replies}");
+        assert!(rig.seen("PUBLISH").is_empty(), "{request}");
+    }
+}
+
+/// Each attempt could take as long again. Here they would succeed, which shows that they are not made.
+#[test]
+fn requests_that_are_out_of_time_behind_one_that_has_timed_out_fail_with_it() {
+    for later in ["GET a", "SET a 1", "MSET a 1 b 1", "EVAL return 1 a"] {
+        let rig = Rig::real(
+            |it| it.timeout = Duration::from_millis(500),
+            |it| {
+                it.command
+                    .contains("stuck")
+                    .then(|| "-TRYAGAIN later".into())
+            },
+        );
+        let mut client = rig.connect();
+        rig.while_paused(|| drop(client.ask(&format!("SET a stuck;{later};{later}"), 0)));
+        let replies = client.read(3);
+        assert_eq!(
+            replies.matches("has timed out").count(),
+            2,
+            "{later}: {replies}"
+        );
+    }
+}
