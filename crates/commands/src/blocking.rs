@@ -8,7 +8,7 @@
 //! The close of a proxy's client does not show here. So a proxy keeps vouching for its waiters, and one whose
 //! time has run out gets `-LATE` in place of an element (rule: waiters-are-vouched-for).
 
-use crate::arguments::{Args, parse_integer};
+use crate::arguments::{Args, Keyword, parse_integer};
 use crate::families::streams::deliveries;
 use crate::host::{Access, Host};
 use crate::jobs::{self, Task};
@@ -62,8 +62,48 @@ pub struct Wait {
     /// When its client began to wait.
     since: Time,
     proxied: Option<Proxied>,
+    taking: Option<Taking>,
     /// The memory that it takes, here and in [`Waiters`].
     pub footprint: usize,
+}
+
+/// How a waiter takes from its key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Taking {
+    /// The command that adds at the other end.
+    appender: &'static str,
+    /// It writes another key too.
+    moves: bool,
+}
+
+impl Taking {
+    fn of(command: &Command, args: Args) -> Option<Taking> {
+        let opposite = |end: &[u8]| {
+            if end.eq_ignore_ascii_case(b"left") {
+                "rpush"
+            } else {
+                "lpush"
+            }
+        };
+        let (appender, moves) = match command.name().as_str() {
+            "blpop" => ("rpush", false),
+            "brpop" => ("lpush", false),
+            "brpoplpush" => ("lpush", true),
+            "blmove" => (opposite(args[3]), true),
+            "blmpop" => (
+                opposite(args.get(3 + command.keys_in(args).count())?),
+                false,
+            ),
+            "xread" | "xreadgroup" => ("xadd", false),
+            _ => return None,
+        };
+        Some(Taking { appender, moves })
+    }
+
+    fn is_appended_by(self, command: &Command, args: Args) -> bool {
+        let trims = |word: &&[u8]| matches!(Keyword::new(word).as_str(), "maxlen" | "minid");
+        command.name().as_str() == self.appender && !args[2..].iter().any(trims)
+    }
 }
 
 /// What a proxy has said by `CLIENT WAITER`.
@@ -122,6 +162,8 @@ struct Line {
     next_offer: Option<Bound<Ticket>>,
     /// What [`stream::news_of`] said of the key's last write.
     news: Option<u64>,
+    /// If it has been the same for all its clients.
+    taking: Option<Taking>,
 }
 
 /// Runs a command that may block, with an id if it came in `ONCE`.
@@ -178,6 +220,7 @@ pub fn run<'a>(
                 group: group.map(Arc::from),
                 since: proxied.map_or(now, |it| earlier(now, it.waited)),
                 proxied,
+                taking: Taking::of(command, args),
                 footprint: (blocked.keys.iter())
                     .map(|key| KEY_OVERHEAD_BYTES + 3 * key.len())
                     .chain(group.map(<[u8]>::len))
@@ -320,6 +363,8 @@ impl Waiters {
         };
         for key in &waiter.keys {
             let line = self.by_key.entry(key.clone()).or_default();
+            line.taking =
+                (wait.taking).filter(|_| line.clients.is_empty() || line.taking == wait.taking);
             line.clients.insert(waiter.ticket.clone(), client);
         }
         self.by_deadline.insert((waiter.until, client));
@@ -386,6 +431,31 @@ impl Waiters {
                 self.offer(write.key);
             }
         }
+    }
+
+    /// Whether it could make a difference if the waiters were served between these commands, and not after them.
+    pub fn must_come_between<'a>(
+        &self,
+        mut commands: impl Iterator<Item = (&'static Command, Args<'a>)>,
+    ) -> bool {
+        let awaited = |(command, args): (&'static Command, Args<'a>)| {
+            (command.keys_in(args)).filter_map(|key| self.by_key.get_key_value(key))
+        };
+        if self.by_key.is_empty() {
+            return false;
+        }
+        let Some((key, line)) = commands.find_map(|it| awaited(it).next()) else {
+            return false;
+        };
+        commands.any(
+            |(command, args)| match (line.taking, awaited((command, args)).next()) {
+                (None, _) => true,
+                (Some(taking), None) => taking.moves,
+                (Some(taking), Some((other, _))) => {
+                    other != key || !taking.is_appended_by(command, args)
+                }
+            },
+        )
     }
 
     /// Those that anybody waits for.

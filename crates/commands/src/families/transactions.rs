@@ -4,7 +4,7 @@ use super::once::PREFIX_ARGS;
 use crate::arguments::{Args, Keyword};
 use crate::jobs::{self, Task};
 use crate::lookahead::{self, DRY_RUN_WORK};
-use crate::outcome::{Outcome, Stop, error, error_from};
+use crate::outcome::{Outcome, Stop, error, error_from, refused};
 use crate::parser::REQUEST_BYTES_MAX;
 use crate::receipts::{self, RequestId};
 use crate::request::{Call, Request};
@@ -22,6 +22,9 @@ const OVERHEAD_BYTES: usize = 48;
 /// As the last command of a transaction, this says that the others need not survive a loss together
 /// (rule: no-torn-transactions). Nodes of every release accept it.
 pub const END_OF_BATCH: [&[u8]; 2] = [b"PING", b"batched-writes"];
+/// A proxy sends the writes of a batch one by one after any such error.
+const HIDES_FROM_WAITERS: Stop =
+    refused("ERR a blocked client must be served between these writes");
 
 #[derive(Clone, Default)]
 pub struct Transaction {
@@ -224,6 +227,14 @@ impl Transaction {
             ));
         }
         let (watched, arena) = (&request.session.watched, request.arena);
+        if let [writes @ .., _] = &self.queued[..]
+            && self.is_batch()
+            && request.session.job.is_none()
+            && (request.shared.waiters)
+                .must_come_between(writes.iter().map(|it| (it.command, self.args(it, arena))))
+        {
+            return Err(HIDES_FROM_WAITERS);
+        }
         let slot = common_slot(
             self.queued
                 .iter()

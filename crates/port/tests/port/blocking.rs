@@ -343,3 +343,30 @@ fn a_proxys_waiter_stands_in_line_by_all_the_time_that_it_has_waited() {
         ['a', 'b', 'c']
     );
 }
+
+#[test]
+fn a_proxys_batch_is_refused_if_a_waiter_would_miss_what_happens_within_it() {
+    let (pop, read) = ("BRPOP q {q}2 0", "XREAD BLOCK 0 STREAMS q $");
+    for (wait, writes, is_refused) in [
+        (pop, "LPUSH q a;LTRIM q 1 0", true),
+        (pop, "LPUSH q a;RPOP q", true),
+        (pop, "RPUSH q a;RPUSH q b", true),
+        (pop, "LPUSH {q}2 a;LPUSH q b", true),
+        (pop, "DEL {q}n;LPUSH q a;INCR {q}n;LPUSH q b", false),
+        ("BLMPOP 0 1 q LEFT", "RPUSH q a;RPUSH q b", false),
+        ("BLMOVE q {q}2 LEFT LEFT 0", "RPUSH q a;RPUSH q b", false),
+        ("BLMOVE q {q}2 LEFT LEFT 0", "RPUSH q a;LPOP {q}2", true),
+        ("BZPOPMIN q 0", "ZADD q 2 a;ZADD q 1 b", true),
+        (read, "XADD q * f a;XADD q MAXLEN 1 * f b", true),
+        (read, "XADD q * f a;XADD q * f b", false),
+    ] {
+        let mut rig = Rig::new();
+        rig.send(1, wait);
+        let replies = rig.ask(&format!("MULTI;{writes};PING batched-writes;EXEC;DBSIZE"));
+        assert_eq!(
+            replies.ends_with("between these writes :0"),
+            is_refused,
+            "{writes}: {replies}"
+        );
+    }
+}
