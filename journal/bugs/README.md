@@ -397,7 +397,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K11 | partly fixed | Fast clocks. Steps are fixed only under running nodes, but no node can see a wrong start or a slew | [bad-time-server](bad-time-server.md) |
 | K12 | fixed | A seed of another cluster | [foreign-seed](foreign-seed.md) |
 | K13 | partly fixed | Disks that go back. One case is fixed, and the rest shown impossible | [old-disk-testifies](old-disk-testifies.md), [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
-| K14 | open | A store that goes back. Shown impossible but for its 4.5 s | [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
+| K14 | partly fixed | A store that goes back. Its 4.5 s are fixed, and the rest is shown impossible | [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
 | K15 | open | `durability = "memory"`, which is the user's choice | [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
 | K16 | partly fixed | Patches on a lost value | [patches-lost-with-their-base](patches-lost-with-their-base.md) |
 | K17 | fixed | One machine under two names | [one-host-many-machines](one-host-many-machines.md) |

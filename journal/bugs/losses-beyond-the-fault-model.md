@@ -1,6 +1,6 @@
 # Four ways to lose a write that need more than two faults, or a setting
 
-**State:** one part of K14 is open. K13, the rest of K14, and K19 are shown impossible to fix, and K15 is the user's choice. This also covers W16 and W19. These are arguments, and we ran nothing but the one test.
+**State:** one part of K14 is fixed. K13, the rest of K14, and K19 are shown impossible to fix, and K15 is the user's choice. This also covers W16 and W19. The rest are arguments.
 
 **Who listed them.** A reading of the journal and the manual at 6d0e8037.
 
@@ -14,11 +14,15 @@ Either takes harm to all three copies of the write.
 
 If the store and the nodes' disks go back together to a clean stop, the bytes are again those of an innocent history. An operator's word and `confirm-disks = "off"` are chosen, and are no defaults.
 
-**The 4.5 s are open.** A standby that had the store in sight that recently takes over without the word of three silent machines. That rests on time: the members wait 5 s for each other, so going back sooner takes three old disks.
-If that happens, and the active coordinator dies, and the master and all three backups that know better are cut off, the standby accepts the old state. `known_bug_a_store_that_goes_back_within_seconds_is_trusted_while_its_witnesses_are_away` shows it.
+**The 4.5 s are fixed.** A standby that had the store in sight that recently takes over without the word of three silent machines. That rests on the members' wait of 5 s, which a member skipped if all others had shown it logs no better than its own.
+So three old disks could take the store back within a second. If the active coordinator died then, and the master and all three backups that knew better were cut off, the standby accepted the old state.
 
-Deleting the exception is no fix. A rack that fails with the active coordinator would then need an operator, as `a_rack_that_fails_during_a_short_outage_of_the_store_needs_no_operator` shows.
-What is left to try is to trust the store only while a majority of its members are the very processes that the standby last saw.
+Deleting the standby's exception is no fix. A rack that fails with the active coordinator would then need an operator, as `a_rack_that_fails_during_a_short_outage_of_the_store_needs_no_operator` shows.
+Our next idea was to trust the store only while most of its members are the very processes that the standby last saw. We did not build it: it needs a new question to each member, and the fault was in the members' own special case.
+
+**The fix** deletes that case, `may_be_behind`. Every member that finds no quorum waits 5 s, unless the cluster is new. The cost is that a restart of the whole store takes 5 s where it could take under 1 s.
+`nor_does_any_member_after_all_have_restarted` shows it on real members, and failed without the fix. It replaces an expected failure in the simulator, which swapped the store in an instant and has no members.
+Members that are resumed from snapshots of their memory do not restart, so nothing makes them wait.
 
 ## `durability = "memory"` (K15)
 

@@ -5,14 +5,14 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use std::time::Duration;
 
-/// A member of the store that may lack a commit votes no sooner than this after its start, whatever
-/// its settings are.
-pub const WAIT_IF_BEHIND: Duration = Duration::from_secs(5);
+/// A member of the store that finds no quorum votes no sooner than this after its start, whatever
+/// its settings are. Even logs that all agree may lack a commit.
+pub const WAIT_BEFORE_VOTING: Duration = Duration::from_secs(5);
 /// So a store that a coordinator has had in sight within this time has lost no commit
 /// (rule: store-never-goes-back).
 pub const RESTART_MIN: Duration = Duration::from_millis(4500);
 // The margin is for the two machines' clocks, whose rates may differ.
-const _: () = assert!(RESTART_MIN.as_millis() * 10 <= WAIT_IF_BEHIND.as_millis() * 9);
+const _: () = assert!(RESTART_MIN.as_millis() * 10 <= WAIT_BEFORE_VOTING.as_millis() * 9);
 
 /// Both requests are linearizable.
 #[derive(Clone, Debug, Encode, Decode)]

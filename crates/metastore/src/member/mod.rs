@@ -21,7 +21,7 @@ use crate::gateway::{self, Gateway};
 use crate::tls::StoreTls;
 use rule::{Decision, Delay, Log, Seen};
 use scatterback_names::Host;
-use scatterback_protocol::store::WAIT_IF_BEHIND;
+use scatterback_protocol::store::WAIT_BEFORE_VOTING;
 use scatterback_runtime::tls::Realm;
 use scatterback_runtime::{DataDir, Error};
 use serde_json::{Value, json};
@@ -133,7 +133,7 @@ impl Launcher {
         // Since when the rule has let this member start, without a break.
         let mut chosen_since = None;
         let (mut last_decision, mut seen) = (None, Vec::new());
-        let behind_until = Instant::now() + WAIT_IF_BEHIND;
+        let may_vote_at = Instant::now() + WAIT_BEFORE_VOTING;
         loop {
             // The attempt to join may take long, so the decision rests on a fresh look.
             if let Some(via) = self.find_quorum(gateway, &seen)
@@ -151,8 +151,7 @@ impl Launcher {
             // decide at once, at least one therefore counts the other.
             let is_due = |decision, seen: &[_]| {
                 chosen_since.is_some_and(|since| self.is_due(decision, since, seen, announcer))
-                    && (Instant::now() >= behind_until
-                        || !rule::may_be_behind(log, &self.shown(announcer)))
+                    && (decision == Decision::Found || Instant::now() >= may_vote_at)
             };
             let is_last_look = last_decision.is_some_and(|decision| is_due(decision, &seen));
             announcer.announce(if is_last_look {

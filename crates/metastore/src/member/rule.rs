@@ -150,12 +150,6 @@ pub fn may_pass_over_a_commit(log: Log, others: &[(&str, Seen)], shown: &[Option
     matches!(log, Log::Ends { .. }) && better.count() >= 2
 }
 
-/// Whether another member may have a better log than this one, by what each has last `shown`.
-pub fn may_be_behind(log: Log, shown: &[Option<Log>]) -> bool {
-    let may_be_better = |theirs: &Option<Log>| theirs.is_none_or(|it| it.end() > log.end());
-    matches!(log, Log::Ends { .. }) && shown.iter().any(may_be_better)
-}
-
 /// Whether a member that starts now has enough others with logs to make a quorum with.
 pub fn may_make_quorum(others: &[(&str, Seen)]) -> bool {
     let may_vote = |seen: Seen| seen.runs_etcd() || seen.log() >= Some(Log::LossAccepted);

@@ -1,6 +1,6 @@
 //! A cluster with data in it.
 
-use crate::harness::{PROGRAM, Ports, eventually};
+use crate::harness::{PROGRAM, Ports, TIMEOUT, eventually};
 use crate::traffic::{Traffic, connect};
 use redis::cluster::{ClusterClient, ClusterConnection};
 use redis::{Cmd, Commands, FromRedisValue, RedisResult};
@@ -13,6 +13,9 @@ use tempfile::TempDir;
 
 /// Several segments for each master.
 const KEYS: usize = 1500;
+
+/// After this, a request for one of those keys leaves a node that may be paused.
+const SILENCE: Duration = Duration::from_secs(2);
 
 pub struct Fixture {
     pub cluster: Cluster,
@@ -61,7 +64,7 @@ impl Fixture {
     }
 
     pub fn write_data(&self) {
-        let mut client = self.stock_client();
+        let mut client = self.stock_client_with(SILENCE);
         for index in 0..KEYS {
             eventually("a key is written", || {
                 client.set::<_, _, ()>(key(index), value(index))
@@ -79,14 +82,14 @@ impl Fixture {
     }
 
     pub fn check_data_with(&self, check: impl Fn(Option<&str>, &str)) {
-        let mut client = self.stock_client();
+        let mut client = self.stock_client_with(SILENCE);
         for index in 0..KEYS {
             let found: Option<String> = eventually("a key answers", || {
                 // This client asks for a new map only on MOVED, so it would call a dead node for
                 // ever.
                 client
                     .get(key(index))
-                    .inspect_err(|_| client = self.stock_client())
+                    .inspect_err(|_| client = self.stock_client_with(SILENCE))
             });
             check(found.as_deref(), &value(index));
         }
@@ -169,7 +172,13 @@ impl Fixture {
             .clone()
     }
 
+    /// It sends a request again after its timeout, so that is long: a write must not run twice
+    /// merely because the machine is busy.
     pub fn stock_client(&self) -> ClusterConnection {
+        self.stock_client_with(TIMEOUT)
+    }
+
+    fn stock_client_with(&self, timeout: Duration) -> ClusterConnection {
         let seeds: Vec<_> = self
             .cluster
             .client_addrs()
@@ -177,7 +186,7 @@ impl Fixture {
             .map(|addr| format!("redis://{addr}"))
             .collect();
         let client = ClusterClient::builder(seeds)
-            .response_timeout(Duration::from_secs(2))
+            .response_timeout(timeout)
             .build()
             .unwrap();
         eventually("a stock client connects", || client.get_connection())

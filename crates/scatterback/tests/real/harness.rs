@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_scatterback");
 
 /// Far more than anything should take, even on two busy cores.
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Nineteen ports that no other test has, in this process or another. The twentieth is the claim,
 /// and the one before the first is for a proxy.

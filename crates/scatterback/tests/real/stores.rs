@@ -321,6 +321,23 @@ fn nor_does_one_that_is_set_to_wait_less_for_silent_members() {
     vote_with_an_old_disk("1s");
 }
 
+/// Logs that agree may all have gone back, so the wait holds for them too.
+#[test]
+fn nor_does_any_member_after_all_have_restarted() {
+    let (mut members, mut written) = (Members::start(), Vec::new());
+    write_more(&mut *members.store(&ALL), &mut written);
+    members.expect_everywhere(&written);
+    members.kill(&ALL);
+    let began = Instant::now();
+    members.spawn(&ALL);
+    members.expect_at(&[0], &written);
+    let took = began.elapsed();
+    assert!(
+        took > Duration::from_millis(4500),
+        "the store was back after {took:?}"
+    );
+}
+
 fn vote_with_an_old_disk(wait_for_members: &'static str) {
     let (mut members, _) = commit_without_the_last_two();
     members.kill(&ALL);
