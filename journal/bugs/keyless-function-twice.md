@@ -8,7 +8,7 @@
 
 **Cause.** The receipt lay in the slot of the first key that the code touched. [For scripts](script-twice.md), that slot depends on the request alone. A function's code is no part of its request.
 
-**Fix.** Within `ONCE`, a node refuses to run a function in a request that has no slot yet, alone or in a transaction. It uses the error on which the proxy and the Rust client, also those of 0.4.0, send the request across slots with a fixed home.
+**Fix.** Within `ONCE`, a node refuses to run a function in a request that has no slot yet, alone or in a transaction. The proxy and the Rust client then send it across slots, with a fixed home.
 `SETTLE` still runs the code to find the slot, since an attempt at a node of 0.4.0 may have left a receipt there.
 
 | option | verdict |
@@ -19,3 +19,12 @@
 **Cost.** Such a call takes one more round trip, and is a trade. A direct client that wraps it in `ONCE` itself must declare a key. The proxy never allowed that form.
 
 **Test.** `no_receipt_lies_where_the_code_of_a_function_has_put_it` in the client port's `functions.rs`.
+
+## A bug in the fix
+
+An independent test of the upgrade, `old_proxy_fcall`, crashed a node while the proxy was still that of 0.4.0. Such calls got `-INDOUBT`, or an error about a `ONCE` that their client had not sent, in 5 of 5 runs.
+We had assumed that 0.4.0 answers the refusal with a trade. It drops the `ONCE` instead.
+
+A connection with `CLIENT NO-HOLD ON` now gets the error for a script that strays to another slot, which every release answers with a trade. Refusing only from level 8 would have left old Rust clients exposed from then on.
+The cost: 0.4.0's proxy ends a watched transaction with such a call with nil once, as after any first stray. And at level 6, where no function exists, the call gets that error in place of "Function not found".
+`our_own_clients_are_told_to_send_a_call_without_keys_across_slots` failed without the change.

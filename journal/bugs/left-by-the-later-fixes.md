@@ -10,5 +10,5 @@
 | With [a cut link to a channel's owner](third-link-loses-messages.md), a subscriber got none of 20 messages once the publisher's node had restarted. | Only three of the announcements go to all nodes, so a later incarnation hears none. | Not tried |
 | A `PUBLISH` behind 1,000 pipelined `SET`s went out although one got `-INDOUBT`. | The guard goes by when the proxy read the request, and not by when it was sent. | It had no guard |
 | Behind a stuck `MSET`, pipelined `GET`s timed out one by one, 7.5 s each with `--timeout 3s`. | Not traced | It stalls too |
-| After all disks had returned errors and a node had crashed, its log was still unproven 70 s after they were mended. `status` offered `accept-loss`, but a restart of all nodes recovered everything. | Not traced | Yes |
+| After all disks had returned errors and a node had crashed, its log was still unproven 70 s after they were mended. `status` offered `accept-loss`, but a restart of all nodes recovered everything. | The logs show a failed sync of the head on all three backups. Each then calls its copy damaged until it restarts, since the kernel may have dropped pages. | Yes |
 | Parts of a snapshot that were stopped and started again took 46 s, and not 4. | The stopped parts' notes last that long. | No |

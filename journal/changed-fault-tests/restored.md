@@ -42,7 +42,8 @@ None of them hangs the product.
 
 It went by the diffs, and found all as strict or stricter, with these reservations, which still stand:
 
-- **W31:** the audit now tries a missed read again even where no loss is expected, which is weaker than before. And it excuses any refusal in every scenario that names keys, although only one needed that.
 - **W38:** `cuts` is stricter and has failed, so P72 does not count as kept.
 - **W39:** `AnyProcessConfirms` is not hunted with spares, so it is not restored.
 - It did not judge the four old scripts.
+
+It also objected that the audit tried a missed read again even where no loss is expected, and excused any refusal in every scenario that names keys. The audit now does as it asked: it tries again only where a loss is expected, and excuses only `-UNAVAILABLE` except in `store-goes-back`.

@@ -180,7 +180,11 @@ fn run_cached(call: &mut Call, may_write: bool) -> Outcome {
 fn run_function(call: &mut Call, may_write: bool) -> Outcome {
     // Its first key would decide where the receipt lies, and the next attempt may meet other code.
     if call.slot.is_none() && call.first_sent_ms.is_some() && !call.is_settling {
-        return Err(refused(UNREPEATABLE));
+        // Every proxy and Rust client answers the first of these with a trade.
+        return Err(refused(match call.is_no_hold {
+            true => OTHER_SLOT,
+            false => UNREPEATABLE,
+        }));
     }
     let name = call.args[1];
     let (library, writes) = ScriptCache::function(&mut call.scripts, name, &mut call.keys)?;

@@ -105,6 +105,7 @@ impl Launcher {
             );
             claim.withheld_until += time;
         }
+        self.give_way_after_failed_join(&gateway);
         let others = self.others.iter().map(|other| other.peer_addr);
         let state = Seen::Waiting(self.log_now(claim));
         let announcer = TcpListener::bind(addr)
@@ -120,6 +121,24 @@ impl Launcher {
         let accept_loss = self.data_dir.join(ACCEPT_LOSS_FILE);
         unless_absent(std::fs::remove_file(accept_loss)).map_err(|it| self.folder_error(it))?;
         Err(etcd.args(&self.extra_flags).exec().into())
+    }
+
+    /// A member that was added but has never served may fail at each start, and would take the next turn
+    /// each time. So it stays silent until those that wait have passed it over.
+    fn give_way_after_failed_join(&self, gateway: &Gateway) {
+        let has_failed = |members: &Value| {
+            let us = self.find(members, self.myself.peer_addr);
+            us.is_some_and(|us| !has_served(us)) && gateway::list(members).iter().any(has_served)
+        };
+        let another_waits =
+            || (self.look_around(gateway, None).iter()).any(|it| it.1.log().is_some());
+        let until = Instant::now() + LISTING_TIMEOUT * 2;
+        while Instant::now() < until
+            && self.member_lists(gateway).iter().any(has_failed)
+            && another_waits()
+        {
+            std::thread::sleep(ROUND_PAUSE);
+        }
     }
 
     /// Returns how to start etcd, and whether enough other members are there to make a quorum.

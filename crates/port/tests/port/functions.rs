@@ -103,6 +103,15 @@ fn no_receipt_lies_where_the_code_of_a_function_has_put_it() {
     assert_eq!(rig.ask(&format!("{once} FCALL gone 0")), refusal);
 }
 
+/// On the other refusal, a proxy or Rust client of release 0.4.0 would go on without `ONCE`.
+#[test]
+fn our_own_clients_are_told_to_send_a_call_without_keys_across_slots() {
+    let mut rig = with_function("return server.call('INCR', 'n')");
+    let call = format!("CLIENT NO-HOLD ON; ONCE me 1 0 {START_MS} FCALL f 0; EXISTS n");
+    let refusal = scatterback_protocol::trade::OTHER_SLOT;
+    assert_eq!(rig.ask(&call), format!("+OK -{refusal} :0"));
+}
+
 #[test]
 fn an_attempt_whose_receipt_may_have_been_dropped_is_in_doubt() {
     let mut rig = Rig::new();

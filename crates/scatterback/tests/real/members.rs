@@ -24,6 +24,8 @@ pub struct Members {
     pub wait_for_members: &'static str,
     /// The members whose etcd takes 8 s to start.
     pub slow: &'static [usize],
+    /// The members whose etcd exits at once.
+    pub failing: &'static [usize],
     /// The wrappers on one side of this do not reach those on the other.
     pub apart: [&'static [usize]; 2],
     ports: Ports,
@@ -36,6 +38,7 @@ impl Members {
             children: Default::default(),
             wait_for_members: "1s",
             slow: &[],
+            failing: &[],
             apart: [&[], &[]],
             ports: Ports::claim(),
             dir: TempDir::new().unwrap(),
@@ -77,7 +80,9 @@ impl Members {
                 .args(["--wait-for-members", self.wait_for_members, "--data-dir"])
                 .arg(self.data_dir(member));
             if self.slow.contains(&member) {
-                command.env("PATH", self.path_with_slow_etcd(member));
+                command.env("PATH", self.path_where_etcd_first_runs("sleep 8", member));
+            } else if self.failing.contains(&member) {
+                command.env("PATH", self.path_where_etcd_first_runs("exit 1", member));
             }
             if member == SPARE {
                 command.arg(format!("--replaces={}", self.peer_addr(4)));
@@ -96,13 +101,13 @@ impl Members {
         }
     }
 
-    fn path_with_slow_etcd(&self, member: usize) -> String {
+    fn path_where_etcd_first_runs(&self, line: &str, member: usize) -> String {
         let (dir, path) = (
             self.data_dir(member).with_extension("bin"),
             std::env::var("PATH").unwrap(),
         );
         let script =
-            format!("#!/bin/sh\nPATH='{path}'\n[ $1 = --version ] || sleep 8\nexec etcd \"$@\"\n");
+            format!("#!/bin/sh\nPATH='{path}'\n[ $1 = --version ] || {line}\nexec etcd \"$@\"\n");
         fs::create_dir_all(&dir).unwrap();
         fs::write(dir.join("etcd"), script).unwrap();
         fs::set_permissions(dir.join("etcd"), fs::Permissions::from_mode(0o755)).unwrap();

@@ -356,6 +356,29 @@ fn vote_with_an_old_disk(wait_for_members: &'static str) {
     );
 }
 
+/// As with a full disk under systemd. Member 0 comes first by its name.
+#[test]
+fn a_member_that_keeps_failing_to_join_lets_a_sound_one_pass() {
+    let mut members = Members::start();
+    members.failing = &[0];
+    let restart_if_exited = |members: &mut Members| {
+        let exit = members.children[0].as_mut().unwrap().try_wait().unwrap();
+        exit.map(|_| members.spawn(&[0])).ok_or("it still runs")
+    };
+    members.kill(&[0]);
+    members.spawn(&[0]);
+    eventually("its etcd has failed", || restart_if_exited(&mut members));
+    members.kill(&[3]);
+    members.spawn(&[3]);
+    eventually("the sound member is back", || {
+        let _ = restart_if_exited(&mut members);
+        match members.store(&[3]).answer(StoreRequest::Load) {
+            StoreReply::Loaded { .. } => Ok(()),
+            other => Err(other),
+        }
+    });
+}
+
 /// Member 2 is needed for the quorum each time, and serves for longer than a start may take.
 #[test]
 fn a_member_that_has_served_after_each_start_does_not_hold_back() {
