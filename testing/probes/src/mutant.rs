@@ -198,6 +198,8 @@ listed_enum! {
         RepairForgetsHead,
         /// The coordinator reaches a node only by their own link.
         NoDetours,
+        /// A trade's messages take only the link between its two masters.
+        TradesTakeNoDetour,
         /// A lender stops while its last chunk is still on its way.
         SentSlotsHaveArrived,
         /// A node that is stopping gives up while another keeps all new owners busy.
@@ -451,6 +453,8 @@ listed_enum! {
         StampOutlivesPause,
         /// A proxy vouches for every write for ever (rule: no-late-writes).
         ProxyVouchesForEver,
+        /// A blocked request pops although its proxy no longer vouches for it (rule: waiters-are-vouched-for).
+        PopForUnvouchedWaiter,
         /// A proxy takes a full socket for an open one (rule: no-late-writes).
         ProxyTrustsFullSocket,
         /// A proxy lets writes overtake those of a client that has closed at once (rule: no-late-writes).
