@@ -103,6 +103,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [failback-copies-twice](failback-copies-twice.md): Slots that went home in two commits were copied for nothing
 - [failback-lost-write](failback-lost-write.md): Two plain crashes lost writes that were acknowledged after both
 - [failback-stalls-heir](failback-stalls-heir.md): A node that gave slots back uncopied stalled in proportion to their size
+- [failing-member-takes-every-turn](failing-member-takes-every-turn.md): A member of the store with a full disk kept sound ones out
 - [fast-clock-joins](fast-clock-joins.md): One node with a fast wall clock deleted nine tenths of the cluster's keys that had an expiry
 - [fatal-request-repeated](fatal-request-repeated.md): The proxy and the Rust client repeated a request that killed one master after another
 - [fence-on-used-ids](fence-on-used-ids.md): A fence that came after the last change of the map kept a node from backing up living masters
@@ -368,6 +369,8 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `function_change_repeated` | fixed |  | [function-changes-undone](function-changes-undone.md) |
 | `function_rollback_undone` | fixed |  | [function-changes-undone](function-changes-undone.md) |
 | `keyless_function_twice` | fixed |  | [keyless-function-twice](keyless-function-twice.md) |
+| `old_proxy_fcall` | fixed | From the fix above | [keyless-function-twice](keyless-function-twice.md) |
+| `full_member_blocks_others` | fixed |  | [failing-member-takes-every-turn](failing-member-takes-every-turn.md) |
 | `rust_dropped_settle` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
 | `rust_unrouted_write` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
 | `rust_given_up_pop` | fixed |  | [rust-blocking-commands](rust-blocking-commands.md) |
