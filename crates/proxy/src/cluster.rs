@@ -8,6 +8,7 @@ use crate::machine::{ColdSlots, Coldness, LinkClock, Order, Routes};
 use crate::map::{Map, Node};
 use crate::outlet::SendThreads;
 use crate::stats::Counters;
+use crate::undeclared::Stuck;
 use crate::{Access, Config};
 use foldhash::HashMap;
 use scatterback_client::Login;
@@ -42,6 +43,7 @@ pub struct Cluster {
     pub hang_ups: HangUps,
     pub order: Rc<Order>,
     pub waiters: Waiters,
+    pub stuck: Stuck,
     pub send_threads: Rc<SendThreads>,
     started_at: Instant,
     /// Sets this process's links apart from all others' in `CLIENT FENCE`.
@@ -215,6 +217,7 @@ impl Cluster {
             hang_ups: HangUps::new()?,
             order: Rc::default(),
             waiters: Waiters::default(),
+            stuck: Stuck::default(),
             send_threads: SendThreads::start()?,
             started_at: Instant::now(),
             id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..)),

@@ -6,6 +6,7 @@ use crate::commands::connection::role_of;
 use crate::machine::Keys;
 use crate::pipeline::Pipeline;
 use crate::request::Origin;
+use crate::undeclared::limit_wait;
 use scatterback_client::Error;
 use scatterback_commands::{Command as Entry, Role};
 use scatterback_resp::parser::{Parsed, Parser};
@@ -15,7 +16,7 @@ use scatterback_resp::words::{Args, Keyword};
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
 use std::rc::Rc;
-use tokio::task::yield_now;
+use tokio::task::{spawn_local, yield_now};
 use tokio::time::Instant;
 
 const REQUESTS_A_TURN: u64 = 256;
@@ -89,6 +90,12 @@ impl Foresight {
             }
         }
         pipeline.note_rest_seen();
+        if pipeline.undeclared().is_some() {
+            spawn_local(limit_wait(
+                pipeline.host.cluster.clone(),
+                Rc::downgrade(&pipeline),
+            ));
+        }
         if !self.may_write && pipeline.rest_bytes() > 0 && !has_writer(&pipeline, logins).await {
             pipeline.pass(u64::MAX);
         }

@@ -212,11 +212,6 @@ fn keep_from_harm(pipeline: &Rc<Pipeline>, departed_bytes: usize) {
     let (seat, output) = (&pipeline.host, &pipeline.host.output);
     let (client, has_stalled) = (output.client(), seat.stalls.get() > STALLS_MAX);
     let is_stuck = has_stalled && seat.is_held_up.get();
-    // Its scripts would stop all writes for as long as its input lasts.
-    seat.looks.update(|it| it.saturating_add(1));
-    if seat.looks.get() > STALLS_MAX {
-        pipeline.release_undeclared();
-    }
     // It could keep its keys from others for ever.
     let does_not_read = has_stalled && output.is_left_unread() && pipeline.is_waited_for(false);
     // One master's outage would stop all writes. A client that would not learn of a refusal is spared.

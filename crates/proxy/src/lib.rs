@@ -10,7 +10,7 @@
 //! | `input`, `session` | one client's requests, and how each is run |
 //! | [`machine`] | the core, without I/O: the order of effects, retries, and stamps against late writes |
 //! | `pipeline`, `hang_ups`, `dated` | what that core needs of a client's socket, and of the runtime |
-//! | `foresight` | the writes in the input that a client has left by hanging up |
+//! | `foresight`, `undeclared` | the writes in the input that a client has left by hanging up, and how long others wait for its scripts |
 //! | `output` | the order of one client's replies |
 //! | `commands` | whatever cannot simply be passed on |
 //! | `request` | one request's attempts, for the commands that run in a task |
@@ -40,6 +40,7 @@ mod replies;
 mod request;
 mod session;
 mod stats;
+mod undeclared;
 
 pub use commands::unfinished::UnfinishedMoves;
 pub use listener::Listener;

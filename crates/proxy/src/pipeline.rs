@@ -57,8 +57,6 @@ pub struct Seat {
     pub is_held_up: Cell<bool>,
     /// How often it has been looked at since then, after it had hung up.
     pub stalls: Cell<u32>,
-    /// The same since it has hung up.
-    pub looks: Cell<u32>,
     pub trades: Semaphore,
     /// A job with a script is under way.
     is_scripting: watch::Sender<bool>,
@@ -102,7 +100,6 @@ impl Seat {
             cannot_read_on: Cell::new(false),
             is_held_up: Cell::new(false),
             stalls: Cell::new(0),
-            looks: Cell::new(0),
             trades: Semaphore::new(TRADES_MAX),
             is_scripting: watch::Sender::new(false),
         }

@@ -806,7 +806,11 @@ impl Session {
         origin.caller.may_publish = plan.may_publish();
         let uses_any_key = plan.uses_any_key();
         let scripting = (uses_any_key && !slots.is_empty()).then(|| self.pipeline.begin_script());
-        if origin.caller.may_publish || slots.is_empty() || uses_any_key && plan.is_across() {
+        if origin.caller.may_publish
+            || plan.has_function
+            || slots.is_empty()
+            || uses_any_key && plan.is_across()
+        {
             self.await_turn().await?;
         }
         let follows_doubt = self.output().has_unseen_doubt();

@@ -13,6 +13,7 @@ use scatterback_resp::frames::Scanner;
 use scatterback_resp::parser::{Parsed, Parser};
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::thread::{sleep, spawn};
 use std::time::{Duration, Instant};
@@ -33,6 +34,9 @@ const RUN_AND_DIE: &str = "run and die";
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// For the tests in which it should never pass.
 const LONG_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// In a test, that ends only one task. A release build would abort.
+static HAS_PROXY_PANICKED: AtomicBool = AtomicBool::new(false);
 
 #[test]
 fn after_a_lost_answer_only_a_receipt_settles_a_write() {
@@ -542,7 +546,16 @@ fn start_proxy(
 ) -> (SocketAddr, oneshot::Sender<()>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (addr, (life, death)) = (listener.local_addr().unwrap(), oneshot::channel());
-    spawn(move || run_proxy(listener, death, node, timeout, login));
+    static HOOK: std::sync::Once = std::sync::Once::new();
+    HOOK.call_once(|| {
+        let usual = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            HAS_PROXY_PANICKED.fetch_or(std::thread::current().name() == Some("proxy"), SeqCst);
+            usual(panic)
+        }))
+    });
+    let thread = std::thread::Builder::new().name("proxy".into());
+    (thread.spawn(move || run_proxy(listener, death, node, timeout, login))).unwrap();
     (addr, life)
 }
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 /// Stands for any longer wait.
 const FOR_EVER: Duration = Duration::from_secs(20 * 365 * 24 * 3600);
-/// A node refuses a longer timeout, as Redis does.
-const TIMEOUT_MS_MAX: f64 = 9e18;
+/// A node refuses a longer timeout, as Redis does, since its end would not fit a signed count from 1970.
+const TIMEOUT_MS_MAX: f64 = i64::MAX as f64 - 1.7e12;
 
 /// How many arguments of `ONCE`, its name among them, come before the command that it wraps.
 pub const ONCE_PREFIX_ARGS: usize = 5;

@@ -38,6 +38,8 @@ pub struct Plan {
     has_effect: bool,
     /// It has a script that may write, and so may publish.
     has_script: bool,
+    /// That is a function, whose text the proxy cannot look through for messages.
+    pub has_function: bool,
     /// It has any script, and only running that shows which keys it uses (rule: scripts-hold-all-keys).
     uses_any_key: bool,
     /// It has a `SORT` that may use keys of other slots.
@@ -141,6 +143,7 @@ impl Plan {
         self.has_effect |= has_effect;
         self.strays |= entry.strays(args);
         self.has_script |= command.is_script();
+        self.has_function |= args[0].eq_ignore_ascii_case(b"fcall");
         self.uses_any_key |= entry.is_script();
         self.seems_to_publish |= publishes;
         self.bytes += command.bytes() + 2 * size_of::<Command>();

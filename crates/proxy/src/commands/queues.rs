@@ -4,6 +4,7 @@ use super::blocking::Blocking;
 use super::plan::attempts_across;
 use crate::clients::{Client, Latch};
 use crate::cluster::{Caller, Cluster};
+use crate::machine::GIVEN_UP;
 use crate::replies::{self, unexpected, unless_error};
 use crate::request::{Attempts, Kind, Origin, Request};
 use foldhash::HashMap;
@@ -152,6 +153,7 @@ struct Pool {
 
 struct Pop {
     command: Command,
+    deadline: Instant,
     has_left: Latch,
     reply: RefCell<Option<Result<Vec<u8>, Error>>>,
 }
@@ -177,6 +179,7 @@ impl Pool {
         let (has_left, reply) = Default::default();
         let own = Rc::new(Pop {
             command,
+            deadline: origin.arrived + cluster.timeout,
             has_left,
             reply,
         });
@@ -246,6 +249,7 @@ async fn pop_together(home: Slot, pops: &[Rc<Pop>], cluster: &Cluster, origin: O
     for pop in pops {
         *pop.reply.borrow_mut() = match &outcome {
             Ok(_) | Err(Error::Server(_)) => items.next().map(|it| unless_error(it.to_vec())),
+            Err(Error::NoEffect(_)) if Instant::now() < pop.deadline => None,
             Err(error) => Some(Err(error.clone())),
         };
     }
@@ -360,7 +364,13 @@ async fn send(
     tokio::select! {
         biased;
         () = cancelled => {}
-        reply = attempts.run(request) => return unless_error(reply?),
+        reply = attempts.run(request) => match reply {
+            // An attempt has seen the close first.
+            Err(Error::Unknown(why)) if why.ends_with(GIVEN_UP) => {
+                return unless_error(attempts.settle().await?.ok_or(Error::Server(why))?);
+            }
+            reply => return unless_error(reply?),
+        },
     }
     match request.kind.writes() {
         true => unless_error(attempts.settle().await?.unwrap_or_default()),

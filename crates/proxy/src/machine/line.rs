@@ -2,8 +2,9 @@
 
 use super::batch::{Batch, Single};
 use super::order::Claim;
-use super::{Ask, Host, Lane, Node};
+use super::{Ask, Host, Lane, Node, Outcome, Routes, unless_refused};
 use foldhash::HashMap;
+use scatterback_client::Error;
 use scatterback_resp::slot::Slot;
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -51,6 +52,44 @@ pub(super) enum Work {
     Rewrite(Single, Claim),
     /// Each slot that it waits for holds a reference to it, and the last to come free starts it.
     Job(Rc<Box<dyn FnOnce()>>, Claim),
+}
+
+impl<H: Host> Line<H> {
+    pub fn end_read(&mut self, host: &H, slot: Slot, mut read: Single, outcome: Outcome) {
+        let Turn::Reads(reads) = &mut self.turn else {
+            panic!("a read was answered while its slot had none under way");
+        };
+        if let Err(Error::Unknown(_)) = outcome {
+            read.losses.note(reads.node);
+        }
+        match outcome.and_then(unless_refused) {
+            Ok(reply) if reads.to_repeat.is_empty() => {
+                host.answer_read(read.ask.place, reply, &reads.link, reads.lane)
+            }
+            other => {
+                if let Err(failure) = &other {
+                    let routes = host.routes();
+                    routes.cold().note_failure(slot, failure, routes.time());
+                }
+                let is_long = matches!(other, Err(Error::NoEffect(why)) if why == scatterback_protocol::ALONE);
+                reads.to_repeat.push((read, is_long))
+            }
+        }
+        reads.unanswered -= 1;
+        if reads.unanswered > 0 {
+            return;
+        }
+        while let Some((read, is_long)) = reads.to_repeat.pop() {
+            // If one of them kills masters, it must not take the others along to their end. And a long one
+            // would be refused again each time that the others are repeated.
+            let goes_alone = is_long || reads.to_repeat.is_empty() || read.losses.is_last_chance();
+            self.waiting.push_front(match goes_alone {
+                true => Work::Reread(read),
+                false => Work::Read(read),
+            });
+        }
+        self.turn = Turn::Nothing;
+    }
 }
 
 impl Work {

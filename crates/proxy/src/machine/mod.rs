@@ -15,6 +15,7 @@
 //! | `link_clock` | a master's clock, in which stamps are written |
 //! | `order` | the writes of clients that have hung up, which later ones must not overtake |
 //! | `rest` | those of them that the session has yet to take |
+//! | `release` | their scripts, once later writes have gone ahead |
 
 mod batch;
 mod clearance;
@@ -25,6 +26,7 @@ mod line;
 mod link_clock;
 mod order;
 mod pipeline;
+mod release;
 mod request;
 mod rest;
 mod voucher;

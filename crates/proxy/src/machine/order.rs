@@ -17,6 +17,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 use std::rc::Rc;
+use tokio::sync::Notify;
 
 /// In place of a key's hash.
 const ANY_KEY: u32 = 0;
@@ -54,7 +55,7 @@ pub struct Order {
     /// sender each time, so that that one yields to them.
     pub(super) breaches: Cell<u32>,
     /// When a session last took a request from long input that its client had left.
-    pub(super) advanced_at: Cell<Option<Instant>>,
+    pub(crate) advanced_at: Cell<Option<Instant>>,
 }
 
 /// A write that later ones wait for.
@@ -63,6 +64,8 @@ pub struct Listed {
     /// Where its first attempt is, until that fails.
     way: RefCell<Option<Way>>,
     waiters: RefCell<Vec<Waiter>>,
+    /// A write has begun to wait for it, or it has ended.
+    pub wanted: Notify,
 }
 
 /// What one command may change in one slot. Once it is listed, others wait until it is dropped.
@@ -151,7 +154,9 @@ impl Order {
             (slot.is_none() || next_slot == slot).then_some((next_slot, next))
         };
         let keys = std::iter::successors(Some((slot, ANY_KEY)), next_key);
-        keys.chain(all).try_fold(Time::NEVER, at_key)
+        // One that may change any key waits for a script in its declared slots, and so never goes ahead of it.
+        let counts = |it: &_| slot.is_some() || *it != (None, UNDECLARED);
+        keys.chain(all).filter(counts).try_fold(Time::NEVER, at_key)
     }
 
     /// Lets the writes go on whose obstacles have moved.
@@ -169,6 +174,7 @@ impl Listed {
     /// `then` is called when this write has been sent or has ended.
     pub fn on_progress(&self, then: impl FnOnce() + 'static) {
         self.waiters.borrow_mut().push(Box::new(then));
+        self.wanted.notify_one();
     }
 }
 
@@ -187,11 +193,16 @@ impl Claim {
             client,
             way: RefCell::default(),
             waiters: RefCell::default(),
+            wanted: Notify::new(),
         });
         self.unlist();
         let entry = |&key: &u32| ((slot, key, self.number), listed.clone());
         (order.listed.borrow_mut()).extend(self.keys.0.iter().map(entry));
         self.listing = Some((order.clone(), slot, listed));
+    }
+
+    pub fn listed(&self) -> Option<Rc<Listed>> {
+        self.listing.as_ref().map(|it| it.2.clone())
     }
 
     pub fn is_waited_for(&self) -> bool {
@@ -212,6 +223,7 @@ impl Claim {
 
     pub fn unlist(&mut self) {
         if let Some((order, slot, listed)) = self.listing.take() {
+            listed.wanted.notify_one();
             for &key in &self.keys.0 {
                 order.listed.borrow_mut().remove(&(slot, key, self.number));
             }

@@ -16,7 +16,8 @@ use super::clearance::{Clearance, waited_in_vain};
 use super::failures::Failures;
 use super::line::{Line, Reads, Turn, Wait, Work, claims_of};
 use super::order::{Claim, Keys, Listed, Number, Order};
-use super::request::{encode_one, unless_refused};
+use super::release::Release;
+use super::request::encode_one;
 use super::rest::Rest;
 use super::voucher::Voucher;
 use super::{
@@ -28,7 +29,7 @@ use scatterback_client::routing::{Losses, pause};
 use scatterback_client::{Command, Error};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{Stamp, Verdict};
+use scatterback_protocol::late::{GRACE, Stamp, Verdict};
 use scatterback_protocol::time::drift;
 use scatterback_resp::slot::Slot;
 use std::cell::{Cell, RefCell};
@@ -44,14 +45,11 @@ pub struct Pipeline<H: Host> {
     order: Rc<Order>,
     voucher: Voucher,
     pub(crate) failures: Failures,
-    /// A write that only its client's input holds a place for has been sent as one that yields.
-    has_yielded_alone: Cell<bool>,
     standing: Cell<Standing>,
     /// Once it is patient, the number of its next command.
     next_number: Cell<Number>,
     rest: RefCell<Option<Rest>>,
-    /// Since when later writes may have gone ahead of that input's scripts, on keys that those have not declared.
-    released_at: Cell<Time>,
+    release: Release,
     /// How many of its requests the session has passed.
     passed: Cell<u64>,
     /// Only the slots on which something is under way.
@@ -81,11 +79,10 @@ impl<H: Host> Pipeline<H> {
             order,
             voucher,
             failures: Failures::default(),
-            has_yielded_alone: Cell::new(false),
             standing: Cell::new(Standing::Connected),
             next_number: Cell::default(),
             rest: RefCell::default(),
-            released_at: Cell::new(Time::NEVER),
+            release: Release::default(),
             passed: Cell::new(0),
             lines: RefCell::default(),
             waits: Cell::new(0),
@@ -175,21 +172,32 @@ impl<H: Host> Pipeline<H> {
     pub fn give_way(&self, from: Place) {
         let now = self.host.routes().time();
         self.voucher.give_way(from, now);
-        self.note_release(now);
+        self.release.note(&self.order, now);
         self.pass(u64::MAX);
     }
 
     /// The same only for the keys that its scripts have not declared (rule: scripts-hold-all-keys).
     pub fn release_undeclared(&self) {
         if (self.rest.borrow_mut().as_mut()).is_some_and(Rest::release_undeclared) {
-            self.note_release(self.host.routes().time());
+            // The client may have gone on at another proxy since its close.
+            let at = self
+                .host
+                .routes()
+                .time()
+                .min(self.voucher.seen_at() + GRACE);
+            self.release.note(&self.order, at);
         }
         self.tidy();
     }
 
-    fn note_release(&self, now: Time) {
-        self.released_at.update(|it| it.min(now));
-        (self.order.breaches).update(|it| it.wrapping_add(self.has_yielded_alone.take().into()));
+    pub fn undeclared(&self) -> Option<Rc<Listed>> {
+        self.rest.borrow().as_ref()?.undeclared()
+    }
+
+    /// How many requests the session has passed, and the slots in which it waits.
+    pub fn progress(&self) -> (u64, Vec<Slot>) {
+        let slots = self.lines.borrow().keys().copied().collect();
+        (self.passed.get(), slots)
     }
 
     pub fn rest_bytes(&self) -> usize {
@@ -335,7 +343,7 @@ impl<H: Host> Pipeline<H> {
                 if let Some(stamp) = stamp.filter(|it| it.until == Time::NEVER) {
                     stamp.until = stamp.sent;
                 }
-                self.has_yielded_alone.set(course.has_yielded);
+                self.release.has_yielded.set(course.has_yielded);
                 cleared
             }
         };
@@ -430,11 +438,13 @@ impl<H: Host> Pipeline<H> {
             return Ok(Clearance::NeedsClock);
         }
         let mut until = self.voucher.vouch(&self.host, ask, time);
-        if course.is_unlisted && self.released_at.get() != Time::NEVER {
-            if course.is_late {
-                return Err(course.abandon(Error::NoEffect(super::GAVE_WAY.into())));
-            }
-            until = until.min(self.released_at.get());
+        let mut is_common = false;
+        if course.is_unlisted
+            && let Some(at) = self.release.until(|| self.voucher.last_taken(&self.host))
+        {
+            let is_last = !(self.rest.borrow().iter()).all(|it| it.writes_after(self.passed.get()));
+            is_common = self.release.choose_name(course, is_last)?;
+            until = until.min(at);
         }
         // Where no master checks the stamp, any that has expired is taken for late.
         let is_checked = course.retries.ticket.is_some() && clock.takes_stamps();
@@ -474,7 +484,11 @@ impl<H: Host> Pipeline<H> {
             ticket.stamp = clock.takes_stamps().then(|| Stamp {
                 until,
                 sent: clock.translate(time, Default::default()),
-                writer: self.failures.writer(self.id) ^ u64::from(self.order.breaches.get()) << 32,
+                writer: (self.release).writer(
+                    &self.order,
+                    self.failures.writer(self.id),
+                    is_common,
+                ),
                 finishes: false,
                 waited: waited - drift(waited),
                 follows: Some(follows).filter(|&it| it != Time::NEVER),
@@ -691,44 +705,10 @@ impl<H: Host> Pipeline<H> {
         reads.link.send(
             read,
             |read, wire| encode_one(&read.command, wire),
-            move |read, outcome| this.change(slot, |line| this.end_read(slot, line, read, outcome)),
+            move |read, outcome| {
+                this.change(slot, |line| line.end_read(&this.host, slot, read, outcome))
+            },
         );
-    }
-
-    fn end_read(&self, slot: Slot, line: &mut Line<H>, mut read: Single, outcome: Outcome) {
-        let Turn::Reads(reads) = &mut line.turn else {
-            panic!("a read was answered while its slot had none under way");
-        };
-        if let Err(Error::Unknown(_)) = outcome {
-            read.losses.note(reads.node);
-        }
-        match outcome.and_then(unless_refused) {
-            Ok(reply) if reads.to_repeat.is_empty() => {
-                (self.host).answer_read(read.ask.place, reply, &reads.link, reads.lane)
-            }
-            other => {
-                if let Err(failure) = &other {
-                    let routes = self.host.routes();
-                    routes.cold().note_failure(slot, failure, routes.time());
-                }
-                let is_long = matches!(other, Err(Error::NoEffect(why)) if why == scatterback_protocol::ALONE);
-                reads.to_repeat.push((read, is_long))
-            }
-        }
-        reads.unanswered -= 1;
-        if reads.unanswered > 0 {
-            return;
-        }
-        while let Some((read, is_long)) = reads.to_repeat.pop() {
-            // If one of them kills masters, it must not take the others along to their end. And a long one
-            // would be refused again each time that the others are repeated.
-            let goes_alone = is_long || reads.to_repeat.is_empty() || read.losses.is_last_chance();
-            line.waiting.push_front(match goes_alone {
-                true => Work::Reread(read),
-                false => Work::Read(read),
-            });
-        }
-        line.turn = Turn::Nothing;
     }
 
     /// The line must have no turn.

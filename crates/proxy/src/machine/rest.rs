@@ -3,7 +3,7 @@
 //! All of that input has arrived, since the close has. It counts as writing everything until it has been
 //! looked through, and then each key is listed until the session has passed its last use.
 
-use super::order::{Claim, Keys, Number, Order, UNDECLARED};
+use super::order::{Claim, Keys, Listed, Number, Order, UNDECLARED};
 use foldhash::HashMap;
 use scatterback_resp::slot::Slot;
 use std::collections::VecDeque;
@@ -58,11 +58,18 @@ impl Rest {
         }
     }
 
-    /// Lets the writes go on that wait for its scripts' undeclared keys. False if there are none.
+    /// What writes wait for on the keys that its scripts have not declared.
+    pub fn undeclared(&self) -> Option<Rc<Listed>> {
+        self.keys.get(&(None, UNDECLARED))?.1.listed()
+    }
+
+    /// Lets those go on. False if it has no such claim.
     pub fn release_undeclared(&mut self) -> bool {
-        let key = (None, UNDECLARED);
-        self.keys.get(&key).is_some_and(|it| it.1.is_waited_for())
-            && self.keys.remove(&key).is_some()
+        self.keys.remove(&(None, UNDECLARED)).is_some()
+    }
+
+    pub fn writes_after(&self, request: u64) -> bool {
+        self.uses.back().is_some_and(|last| last.0 > request)
     }
 
     pub fn note_seen(&mut self) {

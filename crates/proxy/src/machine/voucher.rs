@@ -227,6 +227,18 @@ impl Voucher {
         (self.has_queued).update(|it| it || now - self.replied_at.get() < LOADER_PATIENCE);
     }
 
+    /// For a client that has hung up: when it was last sent a reply, if it still reads and has taken that.
+    pub fn last_taken(&self, host: &impl Host) -> Option<Time> {
+        let (_, sighting) = self.look(host);
+        let has_all = sighting.socket == Socket::HungUp && !sighting.has_unacknowledged;
+        (has_all && self.presence.get().still_reads()).then(|| self.replied_at.get())
+    }
+
+    /// It had not closed by then.
+    pub fn seen_at(&self) -> Time {
+        self.presence.get().seen_at()
+    }
+
     pub fn has_queued(&self) -> bool {
         self.has_queued.get()
     }

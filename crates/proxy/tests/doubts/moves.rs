@@ -583,9 +583,31 @@ fn a_pop_whose_element_a_rival_has_taken_tries_its_other_lists_however_late_it_i
 #[test]
 fn a_pop_across_slots_takes_every_timeout_that_a_node_takes() {
     let rig = Rig::with_trades(LONG_TIMEOUT, |_, _| RUN.into());
-    for timeout in ["0x1", "-0.0001", "1e0"] {
+    for timeout in ["0x1", "-0.0001", "1e0", "9007199254740991"] {
         rig.node.port.ask("RPUSH low job");
         let reply = rig.connect().ask(&format!("BLPOP high low {timeout}"), 1);
         assert_eq!(reply, "*2 $3 low $3 job", "{timeout}");
     }
+}
+
+#[test]
+fn a_pop_that_loses_its_race_after_its_client_has_left_ends_in_order() {
+    let gate = Gate::default();
+    let at_node = gate.clone();
+    let rig = Rig::new(LONG_TIMEOUT, move |request, _| match request {
+        _ if request.starts_with("LLEN") => ":1".into(),
+        _ if request.contains("LPOP") => {
+            at_node.pass();
+            HANG_UP.into()
+        }
+        // The pop's saved reply.
+        _ => "$-1".into(),
+    });
+    let mut worker = rig.connect();
+    worker.ask("BLPOP high low 0", 0);
+    gate.await_arrival();
+    worker.0.shutdown(std::net::Shutdown::Write).unwrap();
+    assert_eq!(worker.0.read(&mut [0]).unwrap_or(0), 0);
+    gate.open();
+    assert!(!HAS_PROXY_PANICKED.load(SeqCst));
 }

@@ -457,3 +457,14 @@ fn neither_wait_nor_a_message_vouches_for_a_write_that_is_in_doubt() {
         }
     }
 }
+
+/// Published by the proxy afterwards, its messages could follow those of another client's later call.
+#[test]
+fn a_pipelined_function_publishes_within_its_own_step() {
+    let rig = Rig::new(2, |_| None);
+    let mut client = rig.connect();
+    rig.while_paused(|| drop(client.ask("GET a;FCALL bump 1 b", 0)));
+    client.read(2);
+    assert_eq!(rig.await_request("bump", 0).command, "FCALL bump 1 b");
+    assert!(!is_overtaken("SET KEY2 slow;FCALL news 1 KEY0", 2));
+}

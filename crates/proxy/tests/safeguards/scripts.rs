@@ -1,6 +1,7 @@
 //! Scripts that use keys which they have not declared (rule: scripts-hold-all-keys).
 
 use crate::giving_up::{await_clients, half_close};
+use crate::late::{Fault, Node};
 use crate::rig::Rig;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -106,4 +107,54 @@ fn all_runs_that_a_client_has_sent_behind_scripts_before_closing_without_reading
     rig.connect().ask(&format!("{scripts}SET last 1"), 0);
     rig.await_request("last", 0);
     assert_eq!(rig.connect().ask("EXISTS k0 k1 k2 k3 k4 k5 k6 k7", 1), ":8");
+}
+
+/// Each client leaves its scripts, of which those with `old` are held up until a write of another key has gone ahead.
+fn count_after_release(fault: Fault, clients: &[&str]) -> String {
+    let node = Node::new(fault);
+    node.rig.connect().ask("SET x 0", 1);
+    for scripts in clients {
+        node.close_at_once(
+            &scripts.replace("COUNT", "EVAL \"return redis.call('INCR', 'total')\""),
+        );
+    }
+    assert_eq!(node.rig.connect().ask("MSET x 1 y 1", 1), "+OK");
+    node.finally("GET total")
+}
+
+#[test]
+fn a_script_that_is_under_way_when_others_go_ahead_makes_none_of_its_clients_late() {
+    assert_eq!(
+        count_after_release(
+            Fault::Delays,
+            &["CLIENT REPLY OFF;COUNT 2 a old;COUNT 1 a;COUNT 1 a"]
+        ),
+        "$1 3"
+    );
+}
+
+#[test]
+fn nor_do_the_scripts_of_departed_clients_make_each_other_late() {
+    assert_eq!(
+        count_after_release(Fault::Refuses, &["COUNT 1 old"; 3]),
+        "$1 3"
+    );
+}
+
+/// A quarter of a second for each would outlast the wait for the reply.
+#[test]
+fn a_write_does_not_wait_for_each_of_many_departed_clients_scripts_in_turn() {
+    let node = Node::with(Fault::Refuses, |it| it.timeout = Duration::from_secs(60));
+    (0..100).for_each(|_| node.close_at_once("EVAL return 1 old"));
+    assert_eq!(node.rig.connect().ask("SET k new", 1), "+OK");
+}
+
+#[test]
+fn a_script_that_others_have_passed_still_yields_to_an_earlier_write_at_another_proxy() {
+    let node = Node::new(Fault::Refuses);
+    node.close_at_once(&format!("{SET} 1 a k old"));
+    std::thread::sleep(crate::late::PATIENCE);
+    node.write_elsewhere("SET k new");
+    assert_eq!(node.rig.connect().ask("SET x 1", 1), "+OK");
+    assert_eq!(node.finally("GET k"), "$3 new");
 }

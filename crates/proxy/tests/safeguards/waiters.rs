@@ -1,6 +1,6 @@
 //! What the proxy tells the nodes of its blocked clients (rule: waiters-are-vouched-for).
 
-use crate::rig::Rig;
+use crate::rig::{Request, Rig, stay_silent};
 
 #[test]
 fn a_waiter_that_is_refused_as_late_waits_on_in_its_place_and_is_vouched_for() {
@@ -23,4 +23,42 @@ fn a_waiter_that_is_refused_as_late_waits_on_in_its_place_and_is_vouched_for() {
     assert!(vouch.starts_with("CLIENT VOUCH") && first[0] != second[0] && first[2] < second[2]);
     rig.connect().ask("RPUSH jobs job", 1);
     assert_eq!(worker.read(1), "*2 $4 jobs $3 job");
+}
+
+/// Their shared request is in doubt. The proxy then finds its refusal and the first worker's close together.
+#[test]
+fn a_worker_that_stays_gets_no_doubt_of_one_that_has_left() {
+    let barrier = std::sync::Arc::new(std::sync::Barrier::new(2));
+    let passed = barrier.clone();
+    let is_shared = |it: &Request| it.command.matches("BLPOP").count() > 1;
+    let rig = Rig::real(
+        |_| {},
+        move |it| match it.repeats {
+            0 if is_shared(it) => it.hang_up().or_else(|| stay_silent()),
+            _ if is_shared(it) => stay_silent(),
+            0 if it.command.contains("BRPOP") => {
+                passed.wait();
+                Some("*2\r\n+low\r\n+other".into())
+            }
+            _ => None,
+        },
+    );
+    rig.connect().ask("RPUSH low job", 1);
+    let [_first, leaver, mut stayer] = ["BRPOP", "BLPOP", "BLPOP"].map(|pop| {
+        let (mut worker, looks) = (rig.connect(), rig.seen("LLEN").len());
+        worker.ask(&format!("{pop} high low 60"), 0);
+        rig.await_request("LLEN", looks);
+        // This goes on the same link, so that look has its answer by then.
+        rig.connect().ask("GET high", 1);
+        worker
+    });
+    barrier.wait();
+    let repeat = rig.await_request("BLPOP", 1);
+    std::thread::sleep(crate::late::PATIENCE);
+    rig.while_paused(|| {
+        repeat.write(b"-LATE 1 another client has written\r\n");
+        drop(leaver);
+        repeat.hang_up();
+    });
+    assert_eq!(stayer.read(1), "*2 $3 low $3 job");
 }
