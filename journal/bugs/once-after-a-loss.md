@@ -14,6 +14,8 @@ Two other places for that time were not built. An entry in each slot needs thous
 **What remains.** A client whose clock is ahead by more than the time between the master's death and the acceptance is not protected. Covering the five minutes that `sent-ms` may lead would refuse every new request for that long.
 
 **Cost.** A request that was in doubt at a loss is refused even if it had not run, also in the slots of earlier losses.
+The proxy then answers `-INDOUBT`, which broke the audit's P37. No other answer is true: the cleaner or an heir may have copied the write without its receipt, and its messages or the other half of a trade may have had their effects.
+Sparing the losses of only a log's end was considered, and fails for the last three reasons.
 
 **Deleted keys.** If the segment with a tombstone is lost and the older value survives, the disks hold what they would if that segment had held other keys' writes. A key directory can say which keys the segment may have had, but it can be lost too, and has false hits.
 So the only rule that always works is to withhold every older key, which is the state that `accept-loss` ends.

@@ -24,4 +24,9 @@ These were mended with it:
 
 **Tests.** In the proxy's `doubts/moves.rs`: `a_pop_whose_element_a_rival_has_taken_tries_its_other_lists_however_late_it_is`, `a_pop_passes_over_no_list_that_is_filled_meanwhile` and those near them. In the port's tests: `a_proxys_wait_for_an_element_breaks_no_watch`.
 
-**A panic**, found by an independent test of that fix (`pop_kills_proxy`). At level 6, a pop that lost its race after its client had closed polled a finished future again. The future now stays ready. The repository has no test of this yet.
+**A panic**, found by an independent test of that fix (`pop_kills_proxy`). At level 6, a pop that lost its race after its client had closed polled a finished future again. The future now stays ready. The test is `a_pop_that_loses_its_race_after_its_client_has_left_ends_in_order`.
+
+**A shared doubt**, found by the same test (`pooled_pop_shares_doubt`). A shared request runs as its leader's. If it was in doubt when an attempt saw that the leader had gone, every worker got `-INDOUBT`. It is now settled, as when the session sees the close first.
+A refusal now ends only the pops that are out of time themselves. The test is `a_worker_that_stays_gets_no_doubt_of_one_that_has_left`.
+
+**A huge timeout**, found by an independent test of the clients (`huge_timeout_one_list`). The proxy took one of over 9e18 ms for malformed, and sent only the first list, to get the node's error. Its limit is now the node's. `a_pop_across_slots_takes_every_timeout_that_a_node_takes` has that case.

@@ -3,6 +3,7 @@
 use crate::giving_up::{await_clients, half_close};
 use crate::late::{Fault, Node};
 use crate::rig::Rig;
+use crate::yielding::send_and_close;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, UNIX_EPOCH};
@@ -114,9 +115,12 @@ fn count_after_release(fault: Fault, clients: &[&str]) -> String {
     let node = Node::new(fault);
     node.rig.connect().ask("SET x 0", 1);
     for scripts in clients {
-        node.close_at_once(
-            &scripts.replace("COUNT", "EVAL \"return redis.call('INCR', 'total')\""),
-        );
+        let scripts = scripts.replace("COUNT", "EVAL \"return redis.call('INCR', 'total')\"");
+        node.rig.while_paused(|| {
+            send_and_close(node.rig.connect(), &scripts);
+            std::thread::sleep(crate::late::PATIENCE)
+        });
+        node.rig.await_request("old", 0);
     }
     assert_eq!(node.rig.connect().ask("MSET x 1 y 1", 1), "+OK");
     node.finally("GET total")
@@ -145,7 +149,7 @@ fn nor_do_the_scripts_of_departed_clients_make_each_other_late() {
 #[test]
 fn a_write_does_not_wait_for_each_of_many_departed_clients_scripts_in_turn() {
     let node = Node::with(Fault::Refuses, |it| it.timeout = Duration::from_secs(60));
-    (0..100).for_each(|_| node.close_at_once("EVAL return 1 old"));
+    (0..100).for_each(|_| node.close_at_once("CLIENT REPLY OFF;EVAL return 1 old"));
     assert_eq!(node.rig.connect().ask("SET k new", 1), "+OK");
 }
 

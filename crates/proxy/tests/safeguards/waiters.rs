@@ -25,7 +25,7 @@ fn a_waiter_that_is_refused_as_late_waits_on_in_its_place_and_is_vouched_for() {
     assert_eq!(worker.read(1), "*2 $4 jobs $3 job");
 }
 
-/// Their shared request is in doubt. The proxy then finds its refusal and the first worker's close together.
+/// Their shared request is in doubt and then late, during the last chance of a worker that has closed at once.
 #[test]
 fn a_worker_that_stays_gets_no_doubt_of_one_that_has_left() {
     let barrier = std::sync::Arc::new(std::sync::Barrier::new(2));
@@ -35,7 +35,7 @@ fn a_worker_that_stays_gets_no_doubt_of_one_that_has_left() {
         |_| {},
         move |it| match it.repeats {
             0 if is_shared(it) => it.hang_up().or_else(|| stay_silent()),
-            _ if is_shared(it) => stay_silent(),
+            _ if is_shared(it) => Some("-LATE 1 another client has written".into()),
             0 if it.command.contains("BRPOP") => {
                 passed.wait();
                 Some("*2\r\n+low\r\n+other".into())
@@ -43,22 +43,19 @@ fn a_worker_that_stays_gets_no_doubt_of_one_that_has_left() {
             _ => None,
         },
     );
-    rig.connect().ask("RPUSH low job", 1);
-    let [_first, leaver, mut stayer] = ["BRPOP", "BLPOP", "BLPOP"].map(|pop| {
-        let (mut worker, looks) = (rig.connect(), rig.seen("LLEN").len());
-        worker.ask(&format!("{pop} high low 60"), 0);
+    rig.connect().ask("RPUSH low job job", 1);
+    let join = |send: &mut dyn FnMut()| {
+        let looks = rig.seen("LLEN").len();
+        send();
         rig.await_request("LLEN", looks);
         // This goes on the same link, so that look has its answer by then.
         rig.connect().ask("GET high", 1);
-        worker
-    });
+    };
+    let [mut first, mut stayer] = [(); 2].map(|()| rig.connect());
+    join(&mut || drop(first.ask("BRPOP high low 60", 0)));
+    crate::yielding::send_and_close(rig.connect(), "BLPOP high low 60");
+    rig.connect().ask("GET high", 1);
+    join(&mut || drop(stayer.ask("BLPOP high low 60", 0)));
     barrier.wait();
-    let repeat = rig.await_request("BLPOP", 1);
-    std::thread::sleep(crate::late::PATIENCE);
-    rig.while_paused(|| {
-        repeat.write(b"-LATE 1 another client has written\r\n");
-        drop(leaver);
-        repeat.hang_up();
-    });
     assert_eq!(stayer.read(1), "*2 $3 low $3 job");
 }

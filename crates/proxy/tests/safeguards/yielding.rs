@@ -20,7 +20,7 @@ fn healthy() -> (Node, Connection) {
 }
 
 /// The close leaves with the requests, which is also what a wait looks like while the kernel's ticks stand still.
-fn send_and_close(mut client: Connection, commands: &str) {
+pub fn send_and_close(mut client: Connection, commands: &str) {
     SockRef::from(&client.0).set_tcp_cork(true).unwrap();
     client.ask(commands, 0);
 }
