@@ -9,7 +9,7 @@ Writes stopped waiting for such a script after a second, but only if one was wai
 Now the first waiter releases a script that is overdue. It is overdue after half a second if no departed client advances, and after 20 ms if an earlier one is stuck at the same master. Its first stamps reach that far, so the wait cannot be shorter.
 
 **The refusals.** A half-closed loader lost 1,500 of 2,000 scripts. A release during an attempt gives all the proxy's writers new names, so that the attempt yields to them. The loader got one too, and that attempt's write then counted as a rival's. It now keeps its name.
-A reply that it takes also moves its stamps on, so a real conflict costs one script and not all the rest.
+A reply that it takes also moves its stamps on, so one real conflict no longer costs all the rest. With a rival that counts the same key up every 5 ms, it still lost 718 of 2,000, where it had lost about 1,400.
 
 Two more came to light by reading, and their tests failed:
 

@@ -149,7 +149,7 @@ fn nor_do_the_scripts_of_departed_clients_make_each_other_late() {
 #[test]
 fn a_write_does_not_wait_for_each_of_many_departed_clients_scripts_in_turn() {
     let node = Node::with(Fault::Refuses, |it| it.timeout = Duration::from_secs(60));
-    (0..100).for_each(|_| node.close_at_once("CLIENT REPLY OFF;EVAL return 1 old"));
+    (0..200).for_each(|_| node.close_at_once("CLIENT REPLY OFF;EVAL return 1 old"));
     assert_eq!(node.rig.connect().ask("SET k new", 1), "+OK");
 }
 

@@ -1,6 +1,8 @@
 //! What the proxy tells the nodes of its blocked clients (rule: waiters-are-vouched-for).
 
 use crate::rig::{Request, Rig, stay_silent};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Barrier};
 
 #[test]
 fn a_waiter_that_is_refused_as_late_waits_on_in_its_place_and_is_vouched_for() {
@@ -28,8 +30,10 @@ fn a_waiter_that_is_refused_as_late_waits_on_in_its_place_and_is_vouched_for() {
 /// Their shared request is in doubt and then late, during the last chance of a worker that has closed at once.
 #[test]
 fn a_worker_that_stays_gets_no_doubt_of_one_that_has_left() {
-    let barrier = std::sync::Arc::new(std::sync::Barrier::new(2));
+    let barrier = Arc::new(Barrier::new(2));
     let passed = barrier.clone();
+    let has_leader = Arc::new(AtomicBool::new(false));
+    let may_join = has_leader.clone();
     let is_shared = |it: &Request| it.command.matches("BLPOP").count() > 1;
     let rig = Rig::real(
         |_| {},
@@ -40,22 +44,24 @@ fn a_worker_that_stays_gets_no_doubt_of_one_that_has_left() {
                 passed.wait();
                 Some("*2\r\n+low\r\n+other".into())
             }
+            _ if it.command == "LLEN mid" && !may_join.load(SeqCst) => {
+                Some("-TRYAGAIN later".into())
+            }
             _ => None,
         },
     );
     rig.connect().ask("RPUSH low job job", 1);
-    let join = |send: &mut dyn FnMut()| {
-        let looks = rig.seen("LLEN").len();
-        send();
-        rig.await_request("LLEN", looks);
-        // This goes on the same link, so that look has its answer by then.
-        rig.connect().ask("GET high", 1);
-    };
     let [mut first, mut stayer] = [(); 2].map(|()| rig.connect());
-    join(&mut || drop(first.ask("BRPOP high low 60", 0)));
-    crate::yielding::send_and_close(rig.connect(), "BLPOP high low 60");
+    first.ask("BRPOP high mid low 60", 0);
+    rig.await_request("BRPOP", 0);
+    stayer.ask("BLPOP mid high low 60", 0);
+    rig.await_request("LLEN mid", 0);
+    crate::yielding::send_and_close(rig.connect(), "BLPOP high mid low 60");
+    // These go on the same link as the looks at the lists, and so are answered after them.
     rig.connect().ask("GET high", 1);
-    join(&mut || drop(stayer.ask("BLPOP high low 60", 0)));
+    has_leader.store(true, SeqCst);
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    rig.connect().ask("GET high", 1);
     barrier.wait();
     assert_eq!(stayer.read(1), "*2 $3 low $3 job");
 }
