@@ -117,9 +117,8 @@ func (s *scene) startTraders() {
 			if c.fixed = t.proxies[c.rng.IntN(3)].clientAddr; g.pending.Load() >= 5 {
 				return
 			}
-			// A script that uses keys which it has not declared may be overtaken, which overtakeScripts checks apart.
 			ops := []*op{c.trade(g)}
-			for last := ops[0]; c.rng.IntN(3) == 0 && len(ops) < 3 && last.form != watched && (last.form != script || last.declares != nil); last = ops[len(ops)-1] {
+			for last := ops[0]; c.rng.IntN(3) == 0 && len(ops) < 3 && last.form != watched; last = ops[len(ops)-1] {
 				ops = append(ops, c.trade(g))
 			}
 			c.do(ops...)
