@@ -376,6 +376,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `keyless_function_twice` | fixed |  | [keyless-function-twice](keyless-function-twice.md) |
 | `old_proxy_fcall` | fixed | From the fix above | [keyless-function-twice](keyless-function-twice.md) |
 | `full_member_blocks_others` | fixed |  | [failing-member-takes-every-turn](failing-member-takes-every-turn.md) |
+| `keyless_script_in_doubt` | fixed | From an earlier fix | [timed-script-half-applied](timed-script-half-applied.md) |
 | `rust_dropped_settle` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
 | `rust_unrouted_write` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
 | `rust_given_up_pop` | fixed |  | [rust-blocking-commands](rust-blocking-commands.md) |

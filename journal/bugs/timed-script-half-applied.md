@@ -21,3 +21,9 @@ Sending every script without keys as a trade would have spared the proxy the cha
 **Cost.** Such a script is now a trade, with its locks. With `--split-writes=off` it may span slots, since only a trade can run it exactly once. At level 6, which has no trades, a lost reply still gives `-INDOUBT`.
 
 **Tests.** `a_script_without_keys_is_whole_although_it_reads_the_time_or_publishes` and `the_rust_client_applies_no_half_of_a_script` in `real/proxy/scripts.rs`, and `a_script_without_keys_that_reads_the_time_runs_once_through_a_lost_reply` in the proxy's `safeguards/scripts.rs`.
+
+## A needless `-INDOUBT` from the fix
+
+An independent test of the clients, `keyless_script_in_doubt`, reset the proxy's links under a script without keys whose first command spans slots. It got `-INDOUBT` in 3 of 3 runs, although it had not run.
+After a lost attempt the proxy asks with `SETTLE`, which runs the script to find its slot. That took only one of the two refusals that come before any slot for "has not run". It now takes both.
+`a_script_whose_first_command_spans_slots_is_settled_as_not_run` failed without that.

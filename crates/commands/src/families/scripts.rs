@@ -247,11 +247,12 @@ fn run(
     call.reply.resp3 = invocation.resp3;
     let paid = call.keys.charge(work.saturating_sub(charged));
     disown_reserved_code(&mut reply);
-    let is_unrepeatable = matches!(&stop, Some(Stop::Refused(why)) if why == UNREPEATABLE);
+    let needs_trade =
+        matches!(&stop, Some(Stop::Refused(why)) if why == UNREPEATABLE || why == OTHER_SLOT);
     match outcome {
         Ok(()) => paid.map(|()| call.reply.encoded(&reply)),
         // No attempt has got past this point, so the receipt lies where the rest of the request leads.
-        Err(_) if call.is_settling && call.slot.is_none() && is_unrepeatable => {
+        Err(_) if call.is_settling && call.slot.is_none() && needs_trade => {
             paid.map(|()| call.reply.null())
         }
         Err(_) => Err(stop.unwrap_or(TOO_MUCH)),

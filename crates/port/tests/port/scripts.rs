@@ -254,3 +254,12 @@ fn a_digest_of_the_wrong_length_is_reported_before_a_wrong_number_of_keys() {
     let reply = rig.ask(&format!("EVALSHA {} 1", "0".repeat(40)));
     assert!(reply.starts_with("-ERR Number of keys"), "{reply}");
 }
+
+#[test]
+fn a_script_whose_first_command_spans_slots_is_settled_as_not_run() {
+    let mut rig = Rig::new();
+    let settle = format!("ONCE c 1 SETTLE {START_MS} EVAL");
+    send(&mut rig, &settle, "redis.call('DEL', 'a', 'b')", "0");
+    rig.save();
+    assert_eq!(rig.read(0), "*0");
+}
