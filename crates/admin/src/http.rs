@@ -5,18 +5,16 @@
 //! share of memory, threads and time, whatever it sends.
 
 use rustls::{ServerConnection, StreamOwned};
+use scatterback_runtime::lobby::serve_on_threads;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// Further callers are hung up on.
 const CALLERS_MAX: usize = 32;
 const HEAD_BYTES_MAX: usize = 16 << 10;
 const HEADERS_MAX: usize = 64;
 /// For the whole of a request to arrive, and again for the whole of its response to be taken.
 const TIMEOUT: Duration = Duration::from_secs(5);
-const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
 pub const OK: &str = "200 OK";
 pub const UNAUTHORIZED: &str = "401 Unauthorized";
@@ -49,8 +47,8 @@ pub struct Response {
 }
 
 /// A socket on which all reads and writes together must end in time.
-struct Hurried {
-    socket: TcpStream,
+struct Hurried<'a> {
+    socket: &'a TcpStream,
     deadline: Instant,
 }
 
@@ -92,26 +90,13 @@ pub fn serve(
     tls: Option<Accept>,
     answer: impl Fn(&Request) -> Response + Send + Sync + 'static,
 ) {
-    // Each caller's thread holds a clone, so that they can be counted.
-    let server = Arc::new((tls, answer));
-    for caller in listener
-        .incoming()
-        .filter(|_| Arc::strong_count(&server) <= CALLERS_MAX)
-    {
-        let server = server.clone();
-        let spawn = |caller| {
-            std::thread::Builder::new()
-                .spawn(move || converse(caller, server.0.as_ref(), &server.1))
-        };
-        // The process may be out of files or threads for a while.
-        if caller.and_then(spawn).is_err() {
-            std::thread::sleep(PAUSE_AFTER_ERROR);
-        }
-    }
+    serve_on_threads(listener, CALLERS_MAX, move |caller| {
+        drop(converse(caller, tls.as_ref(), &answer))
+    });
 }
 
 fn converse(
-    socket: TcpStream,
+    socket: &TcpStream,
     tls: Option<&Accept>,
     answer: impl Fn(&Request) -> Response,
 ) -> io::Result<()> {
@@ -164,8 +149,8 @@ fn read_request(caller: &mut impl Read) -> io::Result<Request> {
     }
 }
 
-impl Hurried {
-    fn new(socket: TcpStream) -> Hurried {
+impl Hurried<'_> {
+    fn new(socket: &TcpStream) -> Hurried<'_> {
         let deadline = Instant::now() + TIMEOUT;
         Hurried { socket, deadline }
     }
@@ -176,14 +161,14 @@ impl Hurried {
     }
 }
 
-impl Read for Hurried {
+impl Read for Hurried<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.socket.set_read_timeout(self.time_left())?;
         self.socket.read(buffer)
     }
 }
 
-impl Write for Hurried {
+impl Write for Hurried<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.socket.set_write_timeout(self.time_left())?;
         self.socket.write(bytes)
@@ -210,6 +195,7 @@ mod tests {
             socket.write_all(request.as_bytes()).unwrap();
             socket
         };
+        let _idle = Vec::from_iter((0..CALLERS_MAX).map(|_| send("")));
         let _kept_open = [
             "GET /health HTTP/1.1\r\nContent-Length: 5000\r\n\r\n",
             "GET /health HTTP/1.1\r\nContent-Length: 9000000000000000000\r\n\r\n",

@@ -757,6 +757,10 @@ impl ClientPort for Clients {
         }
     }
 
+    fn awaits_login(&self, client: ClientId) -> bool {
+        (self.connections.get(client)).is_some_and(|it| it.session.role.is_none())
+    }
+
     fn receive(&mut self, client: ClientId, bytes: &[u8]) {
         self.has_news = true;
         self.shared.stats.input_bytes += bytes.len() as u64;

@@ -89,8 +89,11 @@ pub struct ClientId(pub usize);
 pub trait ClientPort {
     fn open(&mut self, client: ClientId);
 
-    /// Says where a connection comes from, which only operators are shown.
+    /// Says where a connection comes from.
     fn set_address(&mut self, client: ClientId, addr: Addr);
+
+    /// Whether it has yet to log in. Until then, the driver may close it to make room.
+    fn awaits_login(&self, client: ClientId) -> bool;
 
     fn receive(&mut self, client: ClientId, bytes: &[u8]);
 

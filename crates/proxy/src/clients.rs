@@ -11,8 +11,10 @@
 
 use scatterback_client::Error;
 use scatterback_commands::Command as Entry;
+use scatterback_runtime::lobby::Lobby;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::rc::{Rc, Weak};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -34,6 +36,10 @@ pub struct Clients {
     /// How many of the clients have hung up.
     departed: Cell<usize>,
     by_id: RefCell<BTreeMap<u64, Weak<Client>>>,
+    /// Those that have yet to finish their handshakes or to log in.
+    strangers: RefCell<Lobby>,
+    /// They may not use up the files that other clients and the links need.
+    strangers_max: usize,
 }
 
 /// What others may know of one connection, and do to it.
@@ -86,6 +92,8 @@ impl Clients {
             last_id: Cell::new(0),
             departed: Cell::new(0),
             by_id: RefCell::default(),
+            strangers: RefCell::default(),
+            strangers_max: scatterback_runtime::raise_file_limit() / 2,
         })
     }
 
@@ -130,6 +138,20 @@ impl Clients {
     /// order, and keep nobody out until those seats are taken too.
     pub fn has_seat(&self) -> bool {
         self.count() - self.departed.get().min(self.clients_max) < self.clients_max
+    }
+
+    /// Closes strangers' connections while one more client would be too many.
+    pub fn make_room(&self) {
+        while (!self.has_seat() || self.strangers.borrow().len() >= self.strangers_max)
+            && let Some(stranger) = self.push_out_stranger()
+        {
+            stranger.kill();
+        }
+    }
+
+    fn push_out_stranger(&self) -> Option<Rc<Client>> {
+        let id = self.strangers.borrow_mut().push_out()?;
+        self.by_id.borrow().get(&(id as u64))?.upgrade()
     }
 
     pub fn count_ever(&self) -> u64 {
@@ -181,6 +203,15 @@ impl Clients {
 }
 
 impl Client {
+    /// Until it is [welcomed](Self::welcome), it may be closed to make room.
+    pub fn treat_as_stranger(&self, ip: IpAddr) {
+        self.all.strangers.borrow_mut().enter(self.id as usize, ip);
+    }
+
+    pub fn welcome(&self) {
+        self.all.strangers.borrow_mut().leave(self.id as usize);
+    }
+
     #[inline]
     pub fn note_command(&self, entry: &'static Entry, arrived: Instant) {
         self.commands.update(|it| it + 1);
@@ -277,6 +308,7 @@ impl Client {
 impl Drop for Client {
     fn drop(&mut self) {
         self.all.by_id.borrow_mut().remove(&self.id);
+        self.all.strangers.borrow_mut().leave(self.id as usize);
         (self.all.departed).update(|it| it - usize::from(self.has_departed.get()));
     }
 }

@@ -9,7 +9,7 @@ use scatterback_runtime::tls::Acceptor;
 use scatterback_runtime::{last_traffic, note_arrivals};
 use std::future::poll_fn;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::pin::pin;
 use std::rc::Rc;
@@ -156,6 +156,7 @@ fn admit(
     greeter: Option<Rc<Greeter>>,
 ) {
     let (addr, tcp) = tcp.unzip();
+    proxy.clients.make_room();
     if !proxy.clients.has_seat() {
         // A new socket has room for this, so the write does not wait.
         spawn_local(async move {
@@ -167,6 +168,9 @@ fn admit(
     }
     let (cluster, raw) = (&proxy.cluster, socket.as_raw_fd());
     let client = (proxy.clients).add(addr.map_or_else(|| "unix".into(), |it| it.to_string()));
+    if greeter.is_some() || cluster.has_users() {
+        client.treat_as_stranger(addr.map_or(Ipv4Addr::UNSPECIFIED.into(), |it| it.ip()));
+    }
     let seat = Seat::new(cluster.clone(), &client, raw, tcp);
     // Nothing has been sent to it since the handshake, after which it may have waited to be accepted.
     let [age, ..] = last_traffic(raw);
@@ -179,13 +183,19 @@ fn admit(
         let Some(greeter) = greeter else {
             return session::serve(proxy, pipeline, socket).await;
         };
-        match timeout(
+        let greeting = timeout(
             UNAUTHENTICATED_TIMEOUT,
             greeter.greet(socket, &pipeline.host),
-        )
-        .await
-        {
-            Ok(Ok(stream)) => session::serve(proxy, pipeline, stream).await,
+        );
+        let stream = tokio::select! {
+            result = greeting => result.ok(),
+            () = client.killed.wait() => None,
+        };
+        if !proxy.cluster.has_users() {
+            client.welcome();
+        }
+        match stream {
+            Some(Ok(stream)) => session::serve(proxy, pipeline, stream).await,
             _ => pipeline.pass(u64::MAX),
         }
     });

@@ -18,6 +18,7 @@ mod inspector;
 pub mod keeper;
 mod listener;
 mod live;
+pub mod lobby;
 mod mailbox;
 mod network;
 mod notes;

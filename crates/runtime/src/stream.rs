@@ -44,6 +44,7 @@ struct Tls {
     fruitful_records: usize,
     /// See [`Stream::take_tls_work`].
     work: usize,
+    ciphertext_bytes: usize,
 }
 
 /// Follows the framing of incoming records, because rustls does not say how many it has processed.
@@ -94,6 +95,11 @@ impl Stream {
         self.tls
             .as_mut()
             .map_or(0, |tls| std::mem::take(&mut tls.work))
+    }
+
+    /// All that it has read, if it has TLS.
+    pub fn ciphertext_bytes(&self) -> Option<usize> {
+        self.tls.as_ref().map(|tls| tls.ciphertext_bytes)
     }
 
     /// Reads, and sets `last` to the arrival of the last byte that it took from the socket.
@@ -192,6 +198,7 @@ impl Tls {
             records: RecordCounter::default(),
             fruitful_records: 0,
             work: 0,
+            ciphertext_bytes: 0,
         }
     }
 
@@ -215,6 +222,7 @@ impl Tls {
                 self.records.feed(&buffer[unread.start..][..taken]);
                 self.work += (self.records.count - counted) * RECORD_WORK;
                 unread.start += taken;
+                self.ciphertext_bytes += taken;
                 let state = self
                     .session
                     .process_new_packets()

@@ -262,6 +262,21 @@ fn strangers_cannot_use_up_the_files_or_keep_a_peer_out() {
 }
 
 #[test]
+fn a_flood_does_not_push_out_a_slow_caller_at_another_address() {
+    let a = Peer::start(SLOW);
+    let slow = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    slow.bind(&Addr::new(unused_addr().ip(), 0).into()).unwrap();
+    slow.connect(&a.addr.into()).unwrap();
+    let count = (scatterback_runtime::raise_file_limit() / 8).min(2048) + 150;
+    let mut flood = Vec::from_iter((0..count).map(|_| TcpStream::connect(a.addr).unwrap()));
+    flood[0].set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert_eq!(flood[0].read(&mut [0]).ok(), Some(0));
+    // A hello of an unknown version gets an answer.
+    (&slow).write_all(b"SCBK\xff\xff").unwrap();
+    assert_eq!((&slow).read(&mut [0]).ok(), Some(1));
+}
+
+#[test]
 #[cfg(target_env = "gnu")]
 #[expect(unsafe_code)]
 fn a_server_lets_no_freed_blocks_pile_up_to_be_merged_in_one_call() {

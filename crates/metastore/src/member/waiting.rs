@@ -7,11 +7,12 @@ use super::rule::{Log, Seen};
 use crate::gateway::Gateway;
 use crate::tls::StoreTls;
 use scatterback_names::Host;
+use scatterback_runtime::lobby::serve_on_threads;
 use serde_json::json;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
-use std::sync::{Arc, Mutex, Weak};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 const PATH: &str = "/scatterback/waiting";
@@ -19,9 +20,7 @@ const PATH: &str = "/scatterback/waiting";
 const MEMBER_HEADER: &str = "scatterback-member";
 const SOCKET_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUEST_BYTES_MAX: u64 = 8192;
-/// One more caller takes the place of the one that has been there longest.
 const CALLERS_MAX: usize = 64;
-const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
 /// The server. Its threads and its sockets end when the process becomes etcd.
 #[derive(Clone)]
@@ -79,25 +78,10 @@ impl Announcer {
     }
 
     fn serve(&self, listener: &TcpListener, tls: Option<StoreTls>) {
-        let mut callers = VecDeque::<Weak<TcpStream>>::new();
-        for caller in listener.incoming() {
-            callers.retain(|it| it.strong_count() > 0);
-            if callers.len() >= CALLERS_MAX
-                && let Some(oldest) = callers.pop_front().and_then(|it| it.upgrade())
-            {
-                drop(oldest.shutdown(Shutdown::Both));
-            }
-            let (server, tls) = (self.clone(), tls.clone());
-            let spawn = |caller| {
-                let caller = Arc::new(caller);
-                callers.push_back(Arc::downgrade(&caller));
-                std::thread::Builder::new().spawn(move || server.answer(&caller, tls.as_ref()))
-            };
-            // The process may be out of files or threads for a while.
-            if caller.and_then(spawn).is_err() {
-                std::thread::sleep(PAUSE_AFTER_ERROR);
-            }
-        }
+        let server = self.clone();
+        serve_on_threads(listener, CALLERS_MAX, move |caller| {
+            drop(server.answer(caller, tls.as_ref()))
+        });
     }
 
     fn answer(&self, caller: &TcpStream, tls: Option<&StoreTls>) -> io::Result<()> {

@@ -190,6 +190,7 @@ impl Identity {
         password: &[u8],
     ) -> Result<(), Error> {
         self.role = Some(role_of(cluster, origin, user, password).await?);
+        self.client.welcome();
         let (user, password) = (
             String::from_utf8_lossy(user).into_owned(),
             password.to_vec(),

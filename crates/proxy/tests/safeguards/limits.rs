@@ -369,3 +369,28 @@ fn a_request_across_slots_waits_for_a_node_that_has_not_heard_of_the_new_level()
     );
     assert_eq!(rig.connect().ask("MSET a 1 b 1", 1), "+OK");
 }
+
+#[test]
+fn connections_without_a_login_make_room_for_a_user_and_push_out_none() {
+    let adjust = |it: &mut scatterback_proxy::Config| {
+        with_users(it);
+        it.clients_max = 20;
+    };
+    let rig = Rig::with(1, adjust, |it| {
+        (it.command == "CLIENT ROLE").then(|| "+admin".into())
+    });
+    let mut connections = Vec::new();
+    for number in 0..60 {
+        let mut connection = rig.connect();
+        let (request, expected) = match number % 25 {
+            0 => ("AUTH boss a", "+OK"),
+            _ => ("PING", "-NOAUTH"),
+        };
+        let reply = connection.ask(request, 1);
+        assert!(reply.starts_with(expected), "{number}: {reply}");
+        connections.push(connection);
+    }
+    for user in connections.iter_mut().step_by(25) {
+        assert!(user.ask("PING", 1).starts_with("+PONG"));
+    }
+}

@@ -4,6 +4,7 @@ use crate::arrivals::{Arrival, Calendar, note_arrivals};
 use crate::clock;
 use crate::driver::Source;
 use crate::listener::{Listener, TURNS_FOR_BACKLOG};
+use crate::lobby::Lobby;
 use crate::readiness::Readiness;
 use crate::send_thread::SendThread;
 use crate::stream::Stream;
@@ -40,6 +41,11 @@ const FIRST_REPLY_BYTES_MAX: usize = 8 << 10;
 
 /// Clients may not use up the files that peers and the disk need.
 const FILES_RESERVED: usize = 4096;
+/// So many connections may have yet to finish their handshakes or to log in. After a failure, all clients
+/// connect at once.
+const STRANGERS_MAX: usize = 16_384;
+/// What they may have sent together, since all of it may be held in memory.
+const STRANGERS_BYTES_MAX: usize = 32 << 20;
 
 pub struct Clients {
     pub listener: Listener,
@@ -47,11 +53,13 @@ pub struct Clients {
     send_thread: Rc<SendThread>,
     sockets: Slab<Socket>,
     sockets_max: usize,
+    strangers: Lobby,
+    strangers_bytes: usize,
     /// Each with a time since which its input may have been waiting.
     to_read: VecDeque<(usize, Time)>,
-    /// The same for those whose input is a TLS hello, and for TLS clients that have hung up. They have queues
+    /// Those whose input is a TLS hello, and TLS clients that have hung up. They have queues
     /// of their own, so that no request waits behind a storm of them.
-    to_greet: VecDeque<(usize, Time)>,
+    to_greet: Lobby,
     to_see_off: VecDeque<(usize, Time)>,
     to_write: VecDeque<usize>,
     /// The sockets whose hang-ups the port has yet to be told of.
@@ -73,6 +81,8 @@ struct Socket {
     stream: Stream,
     readiness: Readiness,
     broken: bool,
+    /// How much it has sent, for as long as it is a stranger.
+    bytes_as_stranger: Option<usize>,
     /// That of the last data that was read, until its hang-up has been dated.
     arrival: Option<Arrival>,
     /// Whether its key is in the queue of that name already.
@@ -89,8 +99,10 @@ impl Clients {
             send_thread,
             sockets: Slab::new(),
             sockets_max: files_max - FILES_RESERVED.min(files_max / 2),
+            strangers: Lobby::default(),
+            strangers_bytes: 0,
             to_read: VecDeque::new(),
-            to_greet: VecDeque::new(),
+            to_greet: Lobby::default(),
             to_see_off: VecDeque::new(),
             to_write: VecDeque::new(),
             hung_up: Vec::new(),
@@ -159,6 +171,7 @@ impl Clients {
         port: &mut dyn ClientPort,
     ) -> bool {
         self.noticed_before = std::mem::replace(&mut self.noticed_until, looked);
+        self.make_room(port);
         self.find_hang_ups(now, port);
         // A flood has short lulls, so each turn without a crowd makes up for only one with.
         self.crowded_turns = match self.listener.due() <= now {
@@ -186,7 +199,7 @@ impl Clients {
             bytes += self.read(next, &mut scratch[..READ_BYTES_MAX], port);
         }
         for _ in 0..self.to_greet.len().min(HELLOS_PER_TURN_MAX) {
-            let next = self.to_greet.pop_front().expect("it has so many");
+            let next = (self.to_greet.call_next().expect("it has so many"), looked);
             bytes += self.read(next, &mut scratch[..READ_BYTES_MAX], port);
         }
         bytes > 0
@@ -248,9 +261,8 @@ impl Clients {
             poll_again |= sent > 0 && port.advance(ClientId(key), sent);
             self.plan_next(key, port);
         }
-        let has_read_all = [&self.to_read, &self.to_greet, &self.to_see_off]
-            .iter()
-            .all(|it| it.is_empty());
+        let has_read_all =
+            self.to_read.is_empty() && self.to_greet.is_empty() && self.to_see_off.is_empty();
         if !poll_again && has_read_all && self.to_write.is_empty() {
             self.listener.due()
         } else {
@@ -259,7 +271,7 @@ impl Clients {
     }
 
     fn admit(&mut self, mut stream: TcpStream, port: &mut dyn ClientPort) {
-        if self.sockets.len() >= self.sockets_max {
+        if self.sockets.len() - self.strangers.len() >= self.sockets_max {
             drop(stream.write(b"-ERR max number of clients reached\r\n"));
             return;
         }
@@ -287,17 +299,53 @@ impl Clients {
                 ending,
                 full: false,
             };
+            port.open(ClientId(key));
+            port.set_address(ClientId(key), addr);
+            let is_stranger = session.is_some() || port.awaits_login(ClientId(key));
+            if is_stranger {
+                self.strangers.enter(key, addr.ip());
+            }
             self.sockets.insert(Socket {
                 stream: Stream::new(stream, session.map(Into::into)),
                 readiness,
                 broken: false,
+                bytes_as_stranger: is_stranger.then_some(0),
                 arrival: Some(Arrival::default()),
                 in_to_read: false,
                 in_to_write: false,
             });
-            port.open(ClientId(key));
-            port.set_address(ClientId(key), addr);
             self.plan_read_since(key, self.accepted_until);
+            self.make_room(port);
+        }
+    }
+
+    fn make_room(&mut self, port: &mut dyn ClientPort) {
+        while (self.sockets.len() > self.sockets_max
+            || self.strangers.len() > STRANGERS_MAX
+            || self.strangers_bytes > STRANGERS_BYTES_MAX)
+            && let Some(key) = self.strangers.push_out()
+        {
+            // It may have logged in, and still wait for the reply.
+            self.review_stranger(key, 0, port);
+            if self.sockets[key].bytes_as_stranger.is_some() {
+                self.close(key, port);
+            }
+        }
+    }
+
+    /// Counts what a stranger has sent, with so much more plaintext, or notes that it is one no more.
+    #[inline]
+    fn review_stranger(&mut self, key: usize, more: usize, port: &dyn ClientPort) {
+        let socket = &mut self.sockets[key];
+        let Some(before) = socket.bytes_as_stranger.take() else {
+            return;
+        };
+        self.strangers_bytes -= before;
+        if socket.stream.is_handshaking() || port.awaits_login(ClientId(key)) {
+            let bytes = socket.stream.ciphertext_bytes().unwrap_or(before + more);
+            self.strangers_bytes += *socket.bytes_as_stranger.insert(bytes);
+        } else {
+            self.strangers.leave(key);
         }
     }
 
@@ -319,6 +367,8 @@ impl Clients {
         let last = socket.arrival.as_mut().unwrap_or(&mut unwanted);
         let result = socket.stream.read_with_arrival(buffer, last);
         let tls_work = socket.stream.take_tls_work();
+        self.review_stranger(key, *result.as_ref().unwrap_or(&0), port);
+        let socket = &mut self.sockets[key];
         match result {
             Ok(length @ 1..) if !socket.broken => {
                 socket
@@ -380,6 +430,7 @@ impl Clients {
         if socket.broken || (!can_send && port.is_finished(ClientId(key))) {
             return self.close(key, port);
         }
+        self.review_stranger(key, 0, port);
         if can_send {
             self.plan_write(key);
         }
@@ -397,8 +448,12 @@ impl Clients {
             && socket.readiness.readable
             && !std::mem::replace(&mut socket.in_to_read, true)
         {
+            if socket.stream.awaits_hello()
+                && let Some(ip) = self.strangers.address_of(key)
+            {
+                return self.to_greet.enter(key, ip);
+            }
             let queue = match self.tls {
-                Some(_) if socket.stream.awaits_hello() => &mut self.to_greet,
                 Some(_) if socket.readiness.ending => &mut self.to_see_off,
                 _ => &mut self.to_read,
             };
@@ -415,7 +470,9 @@ impl Clients {
     }
 
     fn close(&mut self, key: usize, port: &mut dyn ClientPort) {
-        self.sockets.remove(key);
+        self.strangers_bytes -= self.sockets.remove(key).bytes_as_stranger.unwrap_or(0);
+        self.strangers.leave(key);
+        self.to_greet.leave(key);
         port.close(ClientId(key));
     }
 }

@@ -4,7 +4,7 @@ use What::{Close, Input};
 use mio::{Events, Poll};
 use scatterback_protocol::Addr;
 use scatterback_protocol::late::Sighting;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Shutdown, TcpStream as Caller};
 use std::time::Duration;
 
@@ -20,6 +20,9 @@ struct Record {
     neglects: BTreeMap<u16, Time>,
     told_until: Time,
     looks: usize,
+    has_users: bool,
+    /// Any input counts as a login.
+    strangers: BTreeSet<ClientId>,
 }
 
 /// Stands for the writes that a client has left behind, or for one of a client that stays.
@@ -33,7 +36,11 @@ impl ClientPort for Record {
     fn set_address(&mut self, client: ClientId, addr: Addr) {
         self.numbers.insert(client, addr.port());
     }
+    fn awaits_login(&self, client: ClientId) -> bool {
+        self.has_users && self.strangers.contains(&client)
+    }
     fn receive(&mut self, client: ClientId, _: &[u8]) {
+        self.strangers.remove(&client);
         self.inputs
             .entry(self.numbers[&client])
             .or_insert(clock::now());
@@ -74,7 +81,9 @@ impl ClientPort for Record {
     fn is_finished(&self, _: ClientId) -> bool {
         false
     }
-    fn open(&mut self, _: ClientId) {}
+    fn open(&mut self, client: ClientId) {
+        self.strangers.insert(client);
+    }
     fn close(&mut self, _: ClientId) {}
 }
 
@@ -369,4 +378,24 @@ fn a_storm_of_hellos_delays_neither_a_read_nor_a_write() {
     rig.turn();
     assert!(rig.place_of((&caller, Input)).is_some());
     rig.turn_until(|_| storm.iter().all(|it| unread_bytes(it.as_raw_fd()) > 0));
+}
+
+#[test]
+fn connections_without_a_login_make_room_for_a_user_and_push_out_none() {
+    let mut rig = Rig::new();
+    (rig.port.has_users, rig.clients.sockets_max) = (true, 4);
+    let mut callers = Vec::new();
+    // The rig's own first connection is the fourth.
+    for _ in 0..3 {
+        callers.extend(rig.crowd(10));
+        let mut user = rig.connect();
+        send(&mut user, false);
+        rig.turn_until(|rig| rig.clients.listener.accepted() == rig.clients.listener.arrived());
+        assert!(rig.port.inputs.contains_key(&number_of(&user)));
+        callers.push(user);
+    }
+    callers.extend(rig.crowd(10));
+    rig.turn_until(|rig| rig.clients.listener.accepted() == rig.clients.listener.arrived());
+    let is_user = |(key, _): &(usize, _)| !rig.port.awaits_login(ClientId(*key));
+    assert_eq!(rig.clients.sockets.iter().filter(is_user).count(), 4);
 }

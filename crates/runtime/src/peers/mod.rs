@@ -14,6 +14,7 @@ pub(crate) use connection::socket_for;
 
 use crate::driver::Source;
 use crate::listener::Listener;
+use crate::lobby::Lobby;
 use crate::send_thread::SendThread;
 use crate::stream::Stream;
 use crate::tls::{PeerSettings, PeerTls};
@@ -25,7 +26,7 @@ use scatterback_protocol::message::{Lane, Message, ToCoordinator, ToNode};
 use scatterback_protocol::{Addr, ClusterId, Time, Timing};
 use slab::Slab;
 use socket2::SockRef;
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::IpAddr;
 use std::rc::Rc;
@@ -48,6 +49,9 @@ const HANDSHAKE_TIMEOUTS: u32 = 3;
 /// the limit on files if that is less. A thousand nodes may be calling on both lanes at once.
 const OUTSIDERS_MAX: usize = 2048;
 
+/// What each of their two lines may take of a turn, in bytes: about 16 steps of handshakes.
+const OUTSIDERS_WORK_MAX: usize = 2 << 20;
+
 /// What a read from an operator counts as in a turn, in bytes: as much as a handshake. A request is
 /// short, but its answer may describe the whole cluster.
 const OPERATOR_READ_WORK: usize = 256 << 10;
@@ -63,8 +67,11 @@ pub struct Peers {
     addr: Addr,
     timing: Timing,
     connections: Slab<Connection>,
-    /// The keys of strangers' and operators' connections, by when they were opened.
-    outsiders: BTreeSet<(Time, usize)>,
+    /// The keys of strangers' and operators' connections.
+    outsiders: Lobby,
+    /// Those of them that have something to read, apart so that no member waits behind them. The second
+    /// line is for TLS hellos, so that a handshake which has begun does not either.
+    outsiders_to_read: [Lobby; 2],
     outsiders_max: usize,
     /// The newest connection with each peer, whichever side made it. Older ones are only read.
     routes: HashMap<(Addr, Lane), usize>,
@@ -105,7 +112,8 @@ impl Peers {
             addr,
             timing,
             connections: Slab::new(),
-            outsiders: BTreeSet::new(),
+            outsiders: Lobby::default(),
+            outsiders_to_read: Default::default(),
             outsiders_max: OUTSIDERS_MAX.min(files_max / 8),
             routes: HashMap::new(),
             to_read: Default::default(),
@@ -125,7 +133,7 @@ impl Peers {
         let (was_readable, was_full) = (connection.readiness.readable, connection.readiness.full);
         connection.readiness.notice(event);
         if connection.readiness.readable && !was_readable {
-            self.to_read[connection.lane as usize].push_back(key);
+            self.plan_read(key);
         }
         if was_full {
             self.plan_write(key);
@@ -138,7 +146,9 @@ impl Peers {
             !self.to_write[lane as usize].is_empty()
                 || !self.to_read[lane as usize].is_empty() && is_read(lane)
         };
-        if has_work(Lane::Urgent) || has_work(Lane::Bulk) {
+        let outsiders_wait = self.outsiders_to_read.iter().any(|it| !it.is_empty());
+        if has_work(Lane::Urgent) || has_work(Lane::Bulk) || outsiders_wait && is_read(Lane::Urgent)
+        {
             return Time(0);
         }
         let dial = self.dials.front().map_or(Time::NEVER, |dial| dial.due);
@@ -148,18 +158,19 @@ impl Peers {
     /// Accepts connections, and gives up those whose time is over.
     pub fn maintain(&mut self, now: Time) {
         for stream in self.listener.accept(now) {
-            if let Ok(key) = self.adopt(stream, |tls| Ok(tls.accept()?.into()), now) {
+            if let Ok(caller) = stream.peer_addr()
+                && let Ok(key) = self.adopt(stream, |tls| Ok(tls.accept()?.into()), now)
+            {
                 // Its first message has usually arrived already.
                 self.connections[key].readiness.readable = true;
-                self.to_read[Lane::Urgent as usize].push_back(key);
-                self.outsiders.insert((now, key));
+                self.outsiders.enter(key, caller.ip());
+                self.plan_read(key);
             }
         }
-        // A member says hello within milliseconds, so the oldest is the least likely to be one.
         while self.outsiders.len() > self.outsiders_max
-            && let Some(&(_, oldest)) = self.outsiders.first()
+            && let Some(key) = self.outsiders.push_out()
         {
-            self.remove(oldest);
+            self.remove(key);
         }
         while let Some(dial) = self.dials.pop_front_if(|dial| dial.due <= now) {
             self.check_dial(dial, now);
@@ -186,31 +197,82 @@ impl Peers {
                 break;
             };
             unvisited -= 1;
-            let Some(connection) = self.connections.get_mut(key) else {
-                continue;
-            };
-            connection.last_used = now;
-            let was_handshaking = connection.stream.is_handshaking();
-            let result = connection.read(scratch, &mut self.items);
-            bytes += connection.stream.take_tls_work();
-            bytes += usize::from(connection.is_operator) * OPERATOR_READ_WORK;
-            let goes_on = lane == Lane::Bulk && self.items.is_empty();
-            match self.deliver(key, inputs).and(result) {
-                Ok(length) => {
-                    bytes += length;
-                    let connection = &self.connections[key];
-                    if connection.readiness.readable && goes_on && length > 0 {
-                        self.to_read[lane as usize].push_front(key);
-                        unvisited += 1;
-                    } else if connection.readiness.readable {
-                        self.to_read[connection.lane as usize].push_back(key);
-                    }
-                    if was_handshaking {
-                        self.plan_write(key);
-                    }
+            // The key may have passed to a new caller.
+            if self.connections.contains(key) && self.outsiders.address_of(key).is_none() {
+                let (work, is_within_message) = self.read(key, now, scratch, inputs);
+                bytes += work;
+                if lane == Lane::Bulk && is_within_message {
+                    self.to_read[lane as usize].push_front(key);
+                    unvisited += 1;
+                } else {
+                    self.plan_read(key);
                 }
-                Err(end) => self.close(key, end, inputs),
             }
+        }
+        if lane == Lane::Urgent {
+            self.receive_from_outsiders(now, scratch, inputs);
+        }
+    }
+
+    fn receive_from_outsiders(&mut self, now: Time, scratch: &mut [u8], inputs: &mut Vec<Input>) {
+        for line in 0..self.outsiders_to_read.len() {
+            let (mut work, mut visited) = (0, Vec::new());
+            while work < OUTSIDERS_WORK_MAX
+                && let Some(key) = self.outsiders_to_read[line].call_next()
+            {
+                work += self.read(key, now, scratch, inputs).0;
+                visited.push(key);
+            }
+            visited.into_iter().for_each(|key| self.plan_read(key));
+        }
+    }
+
+    /// Makes one read. Returns how many bytes that counts as, and whether more of its message has arrived.
+    fn read(
+        &mut self,
+        key: usize,
+        now: Time,
+        scratch: &mut [u8],
+        inputs: &mut Vec<Input>,
+    ) -> (usize, bool) {
+        let connection = &mut self.connections[key];
+        connection.last_used = now;
+        let was_handshaking = connection.stream.is_handshaking();
+        let awaited_hello = connection.stream.awaits_hello();
+        let result = connection.read(scratch, &mut self.items);
+        // It may have waited long for our answer, and needs a round trip more.
+        if awaited_hello
+            && !connection.stream.awaits_hello()
+            && let Some(ip) = self.outsiders.address_of(key)
+        {
+            self.outsiders.enter(key, ip);
+        }
+        let work = connection.stream.take_tls_work()
+            + usize::from(connection.is_operator) * OPERATOR_READ_WORK;
+        let goes_on = self.items.is_empty() && connection.readiness.readable;
+        match self.deliver(key, inputs).and(result) {
+            Ok(length) => {
+                if was_handshaking {
+                    self.plan_write(key);
+                }
+                (work + length, goes_on && length > 0)
+            }
+            Err(end) => {
+                self.close(key, end, inputs);
+                (work, false)
+            }
+        }
+    }
+
+    fn plan_read(&mut self, key: usize) {
+        let Some(connection) = self.connections.get(key).filter(|it| it.readiness.readable) else {
+            return;
+        };
+        match self.outsiders.address_of(key) {
+            Some(ip) => {
+                self.outsiders_to_read[usize::from(connection.stream.awaits_hello())].enter(key, ip)
+            }
+            None => self.to_read[connection.lane as usize].push_back(key),
         }
     }
 
@@ -306,7 +368,7 @@ impl Peers {
                     let addr = if connection.is_operator {
                         connection.stream.socket.peer_addr()?
                     } else {
-                        self.outsiders.remove(&(connection.opened, key));
+                        self.outsiders.leave(key);
                         addr
                     };
                     self.introduce(key, addr, lane)?;
@@ -503,7 +565,10 @@ impl Peers {
 
     fn remove(&mut self, key: usize) -> Connection {
         self.forget_route(key);
-        self.outsiders.remove(&(self.connections[key].opened, key));
+        self.outsiders.leave(key);
+        for line in &mut self.outsiders_to_read {
+            line.leave(key);
+        }
         self.connections.remove(key)
     }
 
