@@ -7,7 +7,7 @@
 use rustls::{ServerConnection, StreamOwned};
 use scatterback_runtime::lobby::serve_on_threads;
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{IpAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 const CALLERS_MAX: usize = 32;
@@ -37,6 +37,7 @@ pub struct Request {
     pub path: String,
     pub host: String,
     pub authorization: String,
+    pub from: IpAddr,
     wants_body: bool,
 }
 
@@ -101,14 +102,15 @@ fn converse(
     answer: impl Fn(&Request) -> Response,
 ) -> io::Result<()> {
     socket.set_nodelay(true)?;
+    let from = socket.peer_addr()?.ip();
     let mut caller = Hurried::new(socket);
     let Some(accept) = tls else {
-        let request = read_request(&mut caller)?;
+        let request = read_request(&mut caller, from)?;
         let response = answer(&request).encode(request.wants_body);
         return Hurried::new(caller.socket).write_all(response.as_bytes());
     };
     let mut stream = StreamOwned::new(accept()?, caller);
-    let request = read_request(&mut stream)?;
+    let request = read_request(&mut stream, from)?;
     let response = answer(&request).encode(request.wants_body);
     stream.sock = Hurried::new(stream.sock.socket);
     stream.write_all(response.as_bytes())?;
@@ -116,7 +118,7 @@ fn converse(
     stream.flush()
 }
 
-fn read_request(caller: &mut impl Read) -> io::Result<Request> {
+fn read_request(caller: &mut impl Read, from: IpAddr) -> io::Result<Request> {
     let (mut head, mut length) = ([0; HEAD_BYTES_MAX], 0);
     loop {
         match caller.read(&mut head[length..])? {
@@ -144,6 +146,7 @@ fn read_request(caller: &mut impl Read) -> io::Result<Request> {
             path: path.unwrap_or_default().into(),
             host: header("host"),
             authorization: header("authorization"),
+            from,
             wants_body: parsed.method != Some("HEAD"),
         });
     }

@@ -28,7 +28,7 @@
 //! | `walks` | keeping moves from cutting scans and flushes short |
 //! | `next_map`, `failovers` | pushing the map to proxies, and news of a death to stock clients |
 //! | `script_cache`, `stats` | compiled scripts, and the counters of `INFO` |
-//! | `watches`, `users` | what `WATCH` and `AUTH` check |
+//! | `watches`, `users`, `guesses` | what `WATCH` and `AUTH` check |
 //! | `arguments`, `decimal`, `score` | Redis's numbers |
 
 pub mod announcing;
@@ -39,6 +39,7 @@ mod decimal;
 mod departed;
 mod failovers;
 pub mod families;
+pub mod guesses;
 mod host;
 pub mod jobs;
 pub mod lookahead;

@@ -76,6 +76,7 @@ pub struct Shared {
     /// It is made for the first script, and taken while one runs.
     pub(crate) sandbox: Option<scatterback_lua::Sandbox>,
     pub(crate) failovers: Failovers,
+    pub(crate) guesses: crate::guesses::Guesses,
     pub(crate) ledger: Ledger,
     pub(crate) written: Written,
     pub(crate) new_keys: NewKeys,

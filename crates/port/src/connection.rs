@@ -31,6 +31,7 @@ use scatterback_protocol::{Clock, Slot, Time};
 use scatterback_resp::parser::{Parsed, Parser};
 
 const NOT_JOINED: &str = "TRYAGAIN this node has not joined the cluster; after a power cut, an operator must run `scatterback confirm-disks`";
+const GUESSING: &str = "ERR too many wrong passwords have come from this address: wait for the reply to a login before ending the input";
 /// What parsing and answering a request costs, in bytes copied.
 const REQUEST_WORK: usize = 1024;
 /// What scouting a window of small requests costs.
@@ -232,6 +233,16 @@ impl Connection {
                 return Some(Step::Blocked(work));
             }
             Stop::Held(_, Cause::SameMap) => return Some(Step::AwaitsMap),
+            // Others' writes would wait with it.
+            Stop::Held(_, Cause::Guessing) if self.session.has_hung_up => {
+                self.output.reply.error(GUESSING);
+                self.session.quitting = true;
+            }
+            Stop::Held(_, cause @ Cause::Guessing) if self.hold_until(cause, now).is_none() => {
+                self.session.delayed_login = Some(self.session.requests);
+                self.session.began = None;
+                return Some(Step::Worked(work));
+            }
             // The acknowledgement of an earlier reply would show that the client is still there.
             Stop::Held(_, Cause::Late)
                 if self.output.is_empty() && self.sender.has_given_up(now)
@@ -669,6 +680,10 @@ impl Connection {
     fn hold_until(&mut self, cause: Cause, now: Time) -> Option<Time> {
         if cause == Cause::Announcing {
             return Some(self.session.subscribing_since.unwrap_or(now) + ANNOUNCING_MAX);
+        }
+        // The logins on a proxy's link are those of many clients, and wait together.
+        if cause == Cause::Guessing && !self.session.no_hold {
+            return hold::retry_at(cause, self.session.began.unwrap_or(now), &self.session, now);
         }
         if matches!(cause, Cause::OwnJob | Cause::Reserved) {
             // A job uses up none of the time for which a request may be held.

@@ -3,6 +3,7 @@
 //! The requests behind it wait with it. Refusing it sooner would not help them, since they must not
 //! overtake it (rule: refusals-are-not-overtaken).
 
+use scatterback_commands::guesses::LOGIN_DELAY;
 use scatterback_commands::session::Session;
 use scatterback_commands::waits::BACKLOG_MAX;
 pub use scatterback_commands::waits::HOLD_MAX;
@@ -26,6 +27,7 @@ pub fn retry_at(cause: Cause, since: Time, session: &Session, now: Time) -> Opti
         Cause::Backlog | Cause::Cleaner | Cause::Late | Cause::Kept | Cause::Departed => {
             since + BACKLOG_MAX
         }
+        Cause::Guessing => since + LOGIN_DELAY,
         // Within a lease it is confirmed, or the slot is not served any more.
         Cause::Unconfirmed => Time::NEVER,
         // It waits only for itself and for older jobs, which have limits of their own.

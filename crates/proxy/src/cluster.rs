@@ -13,6 +13,7 @@ use scatterback_client::Login;
 use scatterback_client::routing::{
     Departures, Follower, Home, OVERDUE, SILENCE_MAX, Senders, Stream, Ticket, survey_seeds,
 };
+use scatterback_commands::guesses::Guesses;
 use scatterback_protocol::Time;
 use scatterback_resp::slot::{Slot, SlotRange};
 use scatterback_runtime::Live;
@@ -39,6 +40,8 @@ pub struct Cluster {
     pub answerer: Cell<Option<Node>>,
     pub departures: RefCell<Departures<Node>>,
     pub hang_ups: HangUps,
+    /// Only for the log, since the nodes see no client's address. They do the slowing.
+    pub guesses: RefCell<Guesses>,
     pub order: Rc<Order>,
     pub send_threads: Rc<SendThreads>,
     started_at: Instant,
@@ -211,6 +214,7 @@ impl Cluster {
             answerer: Cell::new(None),
             departures: RefCell::default(),
             hang_ups: HangUps::new()?,
+            guesses: RefCell::default(),
             order: Rc::default(),
             send_threads: SendThreads::start()?,
             started_at: Instant::now(),

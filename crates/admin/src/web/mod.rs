@@ -57,15 +57,17 @@ impl Site {
         Ok(site)
     }
 
-    /// Answers HTTPS requests for ever, from those whose name and password `admits` accepts.
+    /// Answers HTTPS requests for ever, from those whose address, name and password `admits` accepts.
     pub fn serve_with_login(
         self,
         listener: &TcpListener,
         tls: Accept,
-        admits: impl Fn(&[u8], &[u8]) -> bool + Send + Sync + 'static,
+        admits: impl Fn(IpAddr, &[u8], &[u8]) -> bool + Send + Sync + 'static,
     ) {
         let answer = move |request: &Request| match login(&request.authorization) {
-            Some((name, password)) if admits(&name, &password) => self.answer(&request.path),
+            Some((name, password)) if admits(request.from, &name, &password) => {
+                self.answer(&request.path)
+            }
             _ => Response::text(UNAUTHORIZED, "log in as one of the cluster's users"),
         };
         http::serve(listener, Some(tls), answer);

@@ -1,10 +1,12 @@
 //! `AUTH`, and the check that every request passes.
 
 use super::transactions;
-use crate::outcome::{Outcome, SYNTAX, Stop, error, refused};
+use crate::guesses::Guesser;
+use crate::outcome::{Cause, Outcome, SYNTAX, Stop, error, refused};
 use crate::request::Request;
 use crate::table::Command;
 use crate::users;
+use scatterback_protocol::Slot;
 
 /// Until it has authenticated, a connection is closed for a larger request, or for more requests
 /// than this. So an unauthenticated client can make a node hold next to nothing.
@@ -31,7 +33,22 @@ pub fn log_in(request: &mut Request, name: &[u8], password: &[u8]) -> Outcome {
             "ERR AUTH called without any password configured: this node has no users",
         ));
     }
+    let (session, guesses, now) = (
+        &request.session,
+        &mut request.shared.guesses,
+        request.clock.now,
+    );
+    let guesser = Guesser {
+        ip: session.origin.addr.map(|it| it.ip()),
+        is_logged_in: session.role.is_some(),
+    };
+    if guesses.are_many_from(guesser, now) && session.delayed_login != Some(session.requests) {
+        return Err(Stop::Held(Slot::default(), Cause::Guessing));
+    }
     let role = users::role_of(users, name, password);
+    if role.is_none() {
+        guesses.note(guesser, name, users, now);
+    }
     request.session.role = Some(role.ok_or(error("WRONGPASS invalid username-password pair"))?);
     request.session.user = name.into();
     Ok(())

@@ -12,6 +12,7 @@ mod expensive;
 mod fields;
 mod functions;
 mod groups;
+mod guesses;
 mod hashes;
 mod holding;
 mod hostile;

@@ -2,13 +2,16 @@
 
 use crate::clients::Client;
 use crate::cluster::{Caller, Cluster, Lane};
+use crate::machine::Routes;
 use crate::replies::{self, OK, mistake, unexpected, unless_error};
 use crate::request::Origin;
 use crate::{Proxy, any_node};
 use scatterback_client::{Command, Error, Login};
+use scatterback_commands::guesses::Guesser;
 use scatterback_commands::{REDIS_VERSION, Role};
 use scatterback_resp::frames;
 use scatterback_resp::words::{Args, Keyword, parse_integer};
+use std::net::SocketAddr;
 use std::rc::Rc;
 
 pub const NOT_AUTHENTICATED: &str = "NOAUTH Authentication required.";
@@ -189,7 +192,21 @@ impl Identity {
         user: &[u8],
         password: &[u8],
     ) -> Result<(), Error> {
-        self.role = Some(role_of(cluster, origin, user, password).await?);
+        let role = role_of(cluster, origin, user, password).await;
+        if role
+            .as_ref()
+            .is_err_and(|it| it.to_string().contains("WRONGPASS"))
+        {
+            let guesser = Guesser {
+                ip: self.client.addr.parse().ok().map(|it: SocketAddr| it.ip()),
+                is_logged_in: self.role.is_some(),
+            };
+            cluster
+                .guesses
+                .borrow_mut()
+                .note(guesser, user, &[], cluster.time());
+        }
+        self.role = Some(role?);
         self.client.welcome();
         let (user, password) = (
             String::from_utf8_lossy(user).into_owned(),

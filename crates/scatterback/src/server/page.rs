@@ -5,13 +5,16 @@ use crate::{flags, users};
 use anyhow::{Context, Result};
 use clap::Args;
 use scatterback_admin::web::{Outage, Site};
+use scatterback_commands::guesses::{Guesser, Guesses, LOGIN_DELAY};
 use scatterback_commands::role_of;
 use scatterback_protocol::Addr;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
 use scatterback_runtime::admin::Admin;
+use scatterback_runtime::clock;
 use scatterback_runtime::tls::{Acceptor, PeerTls};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::Duration;
 
 /// This is long enough for a standby to take over.
@@ -61,8 +64,22 @@ fn serve(site: Site, addr: Addr, tls_dir: &Path, users_file: &Path) -> Result<()
     let acceptor = acceptor.context("--page-addr needs a certificate for browsers")?;
     let accept = move || acceptor.accept();
     let users = users::follow(users_file, |_| ())?;
-    let admits =
-        move |name: &[u8], password: &[u8]| role_of(&users.get(), name, password).is_some();
+    let guesses = Mutex::<Guesses>::default();
+    let admits = move |ip, name: &[u8], password: &[u8]| {
+        let guesser = Guesser {
+            ip: Some(ip),
+            is_logged_in: false,
+        };
+        let guesses = || guesses.lock().expect("nothing panics under this lock");
+        if guesses().are_many_from(guesser, clock::now()) {
+            std::thread::sleep(LOGIN_DELAY);
+        }
+        let is_right = role_of(&users.get(), name, password).is_some();
+        if !is_right {
+            guesses().note(guesser, name, &users.get(), clock::now());
+        }
+        is_right
+    };
     let listener = TcpListener::bind(addr).with_context(|| format!("cannot listen on {addr}"))?;
     let serve = move || site.serve_with_login(&listener, Box::new(accept), admits);
     std::thread::Builder::new()
