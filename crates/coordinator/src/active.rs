@@ -480,7 +480,8 @@ impl Active {
         };
         if self.detector.has_all_healths() {
             let view = View::new(&self.store, &self.detector);
-            let reserve = Reserve::of_cluster(view, &incoming, turn.config);
+            let mut reserve = Reserve::of_cluster(view, &incoming, turn.config);
+            reserve.succeed(self.detector.reserve(), view, turn);
             self.detector.set_reserve(reserve);
         }
     }

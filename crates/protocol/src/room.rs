@@ -54,7 +54,7 @@ impl Budget {
         };
         let mut fullest = Vec::from_iter(0..nodes.len());
         fullest.sort_by_key(|&place| Reverse(nodes[place].live_bytes));
-        fullest.truncate(absorb);
+        fullest.truncate(losable_count(absorb, nodes));
         let racks = losable(racks, nodes).map(|rack| capacity(rack));
         let needed_bytes = racks.fold(capacity(&fullest), f64::max);
         let grain = nodes.iter().map(grain_of).max();
@@ -75,6 +75,11 @@ impl Budget {
 
 pub fn grain_of(node: &Health) -> u64 {
     node.largest_slots[SLOTS_REPORTED - 1]
+}
+
+/// No limit could make room for all nodes.
+fn losable_count(absorb: usize, nodes: &[Health]) -> usize {
+    absorb.min(nodes.len().saturating_sub(1))
 }
 
 /// No limit could make room for the only rack.
@@ -109,6 +114,7 @@ pub fn growth_left(nodes: &[Health], absorb: usize, racks: &[Vec<usize>]) -> usi
 /// The worst ways for `count` of these nodes to fail. The victims are those with the most data or
 /// with the largest slots, or else just one of those together with the nodes that have most room.
 pub fn worst_failures(nodes: &[Health], count: usize) -> Vec<Failure> {
+    let count = losable_count(count, nodes);
     let most = |figure: fn(&Health) -> u64| {
         let mut places: Vec<usize> = (0..nodes.len()).collect();
         places.sort_by_key(|&place| Reverse(figure(&nodes[place])));

@@ -14,13 +14,16 @@
 //! A master is told how much its clients may add, and not how much it may hold. Otherwise the room
 //! that slots leave behind when they move would be filled again, although they take as much
 //! elsewhere. See `journal/full-memory.md`.
+//!
+//! A node that restarts takes its memory away for a while, and its data may be held twice. That uses the
+//! reserve, and is no reason to hold back more. So each node keeps the allowance that it had before.
 
-use crate::Config;
 use crate::view::View;
+use crate::{Config, Turn};
 use scatterback_protocol::health::Health;
-use scatterback_protocol::map::Duty;
+use scatterback_protocol::map::{Duty, Member};
 use scatterback_protocol::room::{self, Budget};
-use scatterback_protocol::{LogId, NodeId};
+use scatterback_protocol::{LogId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The room that is kept for a large slot exceeds it by one part in this many, so that it can grow.
@@ -40,6 +43,20 @@ pub struct Reserve {
     kept_bytes: BTreeMap<LogId, u64>,
     /// How much the masters of those slots may hold in all.
     live_bytes_max: BTreeMap<LogId, u64>,
+    /// What each node's clients may add. During restarts, that is what is left from before.
+    allowances: BTreeMap<NodeId, Allowance>,
+    /// The same by log, during restarts only.
+    carried_bytes: BTreeMap<LogId, u64>,
+    /// The last restart shows in the figures until then.
+    restarts_end: Time,
+}
+
+/// Clients could add so many bytes when the log had grown by so many.
+#[derive(Clone, Copy)]
+struct Allowance {
+    bytes: u64,
+    log: LogId,
+    grown_bytes: i64,
 }
 
 /// One limit, in the terms of two of a master's figures.
@@ -66,7 +83,7 @@ impl Reserve {
         let (members, heard): (Vec<_>, Vec<_>) = heard.unzip();
         let profiles = || members.iter().map(|it| &it.profile);
         let places = |domain| room::places_by(domain, profiles()).into_values();
-        let racks = Vec::from_iter(config.absorbed().flat_map(places));
+        let mut racks = Vec::from_iter(config.absorbed().flat_map(places));
         // A node that is on its way out offers no room, but its own clients may go on writing.
         let (mut offered, mut leaving) = (heard.clone(), BTreeSet::new());
         for (member, (log, health)) in members.iter().zip(&mut offered) {
@@ -75,7 +92,17 @@ impl Reserve {
                 leaving.insert(*log);
             }
         }
-        let mut reserve = Reserve::new(offered, config.absorb, &racks);
+        // One of those that stay has to survive, or no limit could make room.
+        let absorb = config
+            .absorb
+            .min((offered.len() - leaving.len()).saturating_sub(1));
+        let stayers_in = |rack: &[usize]| {
+            rack.iter()
+                .filter(|&&it| members[it].duty == Duty::Full)
+                .count()
+        };
+        racks.retain(|it| stayers_in(it) < offered.len() - leaving.len());
+        let mut reserve = Reserve::new(offered, absorb, &racks);
         reserve.excused.retain(|it| !leaving.contains(it));
         reserve.healths.extend(heard);
         reserve
@@ -123,6 +150,52 @@ impl Reserve {
             excused,
             kept_bytes,
             live_bytes_max,
+            allowances: BTreeMap::new(),
+            carried_bytes: BTreeMap::new(),
+            restarts_end: Time(0),
+        }
+    }
+
+    /// Takes the place of the `last` reserve, and keeps its allowances if nodes are restarting and none has failed.
+    pub fn succeed(&mut self, last: Option<&Reserve>, view: View, turn: &Turn) {
+        let map = &view.state.map;
+        let is_restarting =
+            |it: &Member| it.duty == Duty::Leaving && view.state.logs.contains_key(&it.log);
+        let has_failed = |it: &Member| it.duty == Duty::Full && !it.up;
+        if let Some(last) = last
+            && !(last.allowances.keys()).any(|it| map.members.get(it).is_some_and(has_failed))
+        {
+            let is_returning =
+                turn.now < last.restarts_end && map.assignments().any(|it| it.is_return());
+            self.restarts_end = match is_returning || map.members.values().any(is_restarting) {
+                true => turn.now + turn.config.timing.copy_delay(),
+                false => last.restarts_end,
+            };
+            if turn.now < self.restarts_end {
+                self.allowances = last.allowances.clone();
+            }
+        }
+        for &Member { id, log, .. } in map.up() {
+            let Some(&Health { grown_bytes, .. }) = self.healths.get(&log) else {
+                continue;
+            };
+            let carried = self.allowances.get(&id).map(|it| match it.log == log {
+                true => it
+                    .bytes
+                    .saturating_add_signed(it.grown_bytes.saturating_sub(grown_bytes)),
+                false => it.bytes,
+            });
+            let most = self.limit_of(log).map_or(0, |it| it.grown_bytes_max);
+            let bytes = carried.unwrap_or(most.saturating_sub(grown_bytes).max(0) as u64);
+            self.allowances.insert(
+                id,
+                Allowance {
+                    bytes,
+                    log,
+                    grown_bytes,
+                },
+            );
+            self.carried_bytes.extend(carried.map(|it| (log, it)));
         }
     }
 
@@ -134,7 +207,14 @@ impl Reserve {
         // Its tombstones will soon be free memory, of which it holds back only the usual share.
         let mut health = *self.healths.get(&node)?;
         health.live_bytes = health.live_bytes.saturating_sub(health.tombstone_bytes);
-        let live_bytes_max = self.growth_limit(node, health);
+        let carried = self.carried_bytes.get(&node);
+        let carried = carried.map_or(0, |&it| {
+            health
+                .live_bytes
+                .saturating_add(it)
+                .min(health.capacity_bytes)
+        });
+        let live_bytes_max = self.growth_limit(node, health).max(carried);
         let grown_bytes_max = (health.grown_bytes.saturating_add_unsigned(live_bytes_max))
             .saturating_sub_unsigned(health.live_bytes);
         Some(Limit {
@@ -210,6 +290,42 @@ mod tests {
         assert_eq!(limit_with(6, Duty::Draining), limit_with(5, Duty::Full));
     }
 
+    /// Six nodes are 60% full. Returns what the first may add before and after the last goes down with this duty,
+    /// and once it has added a megabyte.
+    fn allowances_around_exit(duty: Duty) -> [i64; 3] {
+        let (mut store, mut driver) = (testing::store(6), testing::Driver::new());
+        driver.config.absorb = 2;
+        let mut last = None;
+        [(600, 0), (720, 0), (721, 1)].map(|(live, grown)| {
+            let detector = driver.detector(&store, |node| Health {
+                live_bytes: live * 1_000_000,
+                grown_bytes: grown * 1_000_000,
+                ..testing::healthy(node)
+            });
+            let (view, turn) = (View::new(&store, &detector), driver.turn());
+            let mut reserve = Reserve::of_cluster(view, &BTreeMap::new(), turn.config);
+            reserve.succeed(last.as_ref(), view, &turn);
+            store.propose_member(Member {
+                duty,
+                up: false,
+                ..testing::member(6)
+            });
+            testing::commit(&mut store);
+            last.insert(reserve)
+                .limit_of(LogId(1))
+                .unwrap()
+                .grown_bytes_max
+                / 1_000_000
+                - grown
+        })
+    }
+
+    #[test]
+    fn a_restart_leaves_the_allowances_as_they_were_and_a_failure_does_not() {
+        assert_eq!(allowances_around_exit(Duty::Leaving), [66, 66, 65]);
+        assert_eq!(allowances_around_exit(Duty::Full), [66, 0, 0]);
+    }
+
     fn with_one_slot(bytes: u64) -> Health {
         Health {
             largest_slots: [bytes, 0, 0, 0],
@@ -221,6 +337,12 @@ mod tests {
 
     fn percent_full(nodes: &[Health]) -> u64 {
         nodes.iter().map(|it| it.live_bytes).sum::<u64>() * 100 / CAPACITY / nodes.len() as u64
+    }
+
+    #[test]
+    fn no_room_is_kept_for_the_failure_of_all_nodes() {
+        let percent = |count| percent_full(&fill(vec![with_one_slot(0); count], 100, &[]));
+        assert_eq!([1, 2, 3].map(percent), [100, 49, 33]);
     }
 
     #[test]

@@ -96,6 +96,10 @@ impl Detector {
         self.reserve = Some(reserve);
     }
 
+    pub fn reserve(&self) -> Option<&Reserve> {
+        self.reserve.as_ref()
+    }
+
     /// Notes whether all data has its copies. No master speaks for a dead log, so none may be needed.
     pub fn review_copies(&mut self, state: &State) {
         let map = &state.map;
