@@ -2,9 +2,9 @@
 //! (rule: woken-memory-is-a-prefix).
 //!
 //! This cuts a recovery short, and leaves every slot where it was before the verdict. So it is done
-//! even if rebalancing is off. See `journal/woken-masters.md`.
+//! even if rebalancing is off, or waits for a client that scans each master. That client is told to begin
+//! again. See `journal/woken-masters.md`.
 
-use super::survey::awaits_walks;
 use super::{Inputs, Offer};
 use crate::Turn;
 use crate::store::{State, Store};
@@ -93,7 +93,7 @@ fn returnable(
     let end = dead.and_then(|record| record.valid_end());
     let is_whole = end.is_some_and(|end| !end.has_gap() || Mutant::ReturnDespiteGap.is_on())
         && (inputs.recoveries.get(earlier)).is_some_and(|it| !it.is_giving_up());
-    if !(stays && is_whole) || awaits_walks(map, inputs.detector) {
+    if !(stays && is_whole) {
         return Vec::new();
     }
     let with_epoch = |it: &Assignment| Some((it.epoch_of_return(earlier, woken)?, it.clone()));

@@ -141,6 +141,17 @@ fn a_restart_makes_no_copies_and_leaves_the_map_as_it_was() {
 }
 
 #[test]
+fn a_direct_scan_does_not_hold_up_the_return() {
+    play_with(races::setup, |world| {
+        let subject = world.subject();
+        let other = world.nodes().find(|&it| it != subject.master).unwrap();
+        expect(world, other, "KEYS nothing", "[]");
+        world.run_for(SECOND * 2);
+        restart(world, subject, |_, _| ());
+    });
+}
+
+#[test]
 fn an_image_that_is_lost_damaged_or_cut_short_costs_no_key() {
     let harms: [fn(&mut Vec<u8>, usize); 3] = [
         |it, _| it.clear(),
