@@ -9,6 +9,7 @@ mod differential;
 mod examples;
 mod faults;
 mod fixture;
+mod fleet;
 mod hanging_up;
 mod harness;
 mod intruders;
