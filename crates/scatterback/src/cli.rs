@@ -92,6 +92,7 @@ enum Command {
 }
 
 pub fn main() -> ExitCode {
+    crate::core_dumps::leave_memory_out_if_unwanted();
     Build::set_own_commit(env!("BUILT_FROM_COMMIT"));
     let program = config::extend(Cli::command());
     let argv = match config::with_file(&program, std::env::args_os().collect()) {

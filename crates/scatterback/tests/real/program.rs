@@ -237,3 +237,17 @@ fn processes(home: &Home) -> Vec<Process> {
 fn is_listening(process: &Process) -> bool {
     TcpStream::connect(process.peer_addr).is_ok()
 }
+
+#[test]
+fn a_limit_of_0_keeps_memory_out_of_a_core_dump_that_is_made_all_the_same() {
+    // The error quotes the file, which is no TOML.
+    let script = r#"ulimit -c 0; exec "$0" generate /proc/self/coredump_filter"#;
+    let output = Command::new("sh")
+        .args(["-c", script, PROGRAM])
+        .output()
+        .unwrap();
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("00000000"),
+        "{output:?}"
+    );
+}
