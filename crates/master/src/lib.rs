@@ -215,6 +215,13 @@ impl Master {
             || self.takeovers.open_slots().next().is_some()
     }
 
+    /// A count that grows as those slots advance. None while some may do so unseen, since they await new copies.
+    pub fn progress_of_moves(&self, lends: bool) -> Option<u64> {
+        let awaits_copies =
+            !lends && self.slots_sent() > 0 || self.takeovers.open_slots().next().is_some();
+        (!awaits_copies).then_some(self.migrating.chunks_taken)
+    }
+
     /// Once true, the node must end this master.
     pub fn is_dead(&self, map: &ClusterMap) -> bool {
         self.is_sealed || map.alive(self.me.id, self.me.log).is_none()

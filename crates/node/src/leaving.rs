@@ -14,7 +14,7 @@ use std::time::Duration;
 /// A disk that takes longer than this to sync is not waited for. It is not in the table of timeouts,
 /// since it has nothing to do with the network.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
-/// A move shows no progress until it ends. So the wait for one is extended for each so much data.
+/// New copies show no progress until they are made. So the wait for a move is extended for each so much data.
 const BYTES_PER_WAIT: u64 = 32 << 20;
 /// The next process is expected to read the memory at least this fast, however small the keys.
 const LOADED_BYTES_PER_MS: u64 = 200_000;
@@ -30,8 +30,9 @@ enum Stage {
     HandingOver {
         slots_kept: usize,
         progressed: Time,
-        /// When its moves last had all that they need to end.
+        /// When its moves last had all that they need to end, and did not stand still.
         could_move: Time,
+        progress: Option<u64>,
         /// When slots were last on their way, or had to wait for other moves.
         was_migrating: Time,
         ask: Retry,
@@ -67,6 +68,8 @@ pub struct Handover {
     pub slots_kept: usize,
     /// Slots are on their way, or their last writes are being saved for that.
     pub is_migrating: bool,
+    /// See [`Master::progress_of_moves`](scatterback_master::Master::progress_of_moves).
+    pub progress: Option<u64>,
     /// A coordinator is there to record the end of a move, and the master has enough backups. If it
     /// has too few, so have the new owners.
     pub can_move: bool,
@@ -106,6 +109,7 @@ impl Leaving {
                     slots_kept,
                     progressed: now,
                     could_move: now,
+                    progress: None,
                     was_migrating: now,
                     ask: Retry::default(),
                 };
@@ -137,6 +141,7 @@ impl Leaving {
                 slots_kept,
                 progressed,
                 could_move,
+                progress,
                 was_migrating,
                 ask,
             } => {
@@ -146,7 +151,9 @@ impl Leaving {
                 if *slots_kept != handover.slots_kept {
                     (*slots_kept, *progressed) = (handover.slots_kept, now);
                 }
-                if handover.can_move {
+                let last = std::mem::replace(progress, handover.progress);
+                let stands_still = handover.is_migrating && last.is_some() && last == *progress;
+                if handover.can_move && !stands_still {
                     *could_move = now;
                 }
                 let waits_since =
@@ -230,6 +237,7 @@ mod tests {
             is_heard,
             slots_kept,
             is_migrating,
+            progress: None,
             can_move: true,
             live_bytes: 0,
             awaits_cleaner: false,
@@ -288,6 +296,32 @@ mod tests {
             (134, false),
         ];
         assert_eq!(moments.map(stops_at), [false, false, false, false, true]);
+    }
+
+    fn stops_at<const N: usize>(moments: [(u64, Option<u64>); N]) -> [bool; N] {
+        let (mut leaving, out) = (Leaving::new(Timing::default()), &mut Outbox::default());
+        leaving.begin(Time(0), Some(8));
+        moments.map(|(seconds, progress)| {
+            let handover = Handover {
+                progress,
+                live_bytes: 12_000_000_000,
+                ..handover(true, 8, true)
+            };
+            let now = Time(0) + Duration::from_secs(seconds);
+            leaving.poll(now, Some(handover), false, out) == Next::StopServing
+        })
+    }
+
+    #[test]
+    fn a_large_node_gives_up_a_move_that_stands_still() {
+        let moments = [(1, 0), (30, 1), (60, 2), (91, 2), (92, 2)].map(|(at, it)| (at, Some(it)));
+        assert_eq!(stops_at(moments), [false, false, false, false, true]);
+    }
+
+    #[test]
+    #[should_panic(expected = "the stop hangs")]
+    fn known_bug_a_large_node_waits_long_for_copies_that_are_stuck() {
+        assert_eq!(stops_at([(1700, None)]), [true], "the stop hangs");
     }
 
     #[test]
