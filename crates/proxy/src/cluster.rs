@@ -1,6 +1,7 @@
 //! The proxy's side toward the nodes: the map, and the links that all clients share.
 
 use crate::clients::Clients;
+use crate::commands::waiters::Waiters;
 use crate::hang_ups::HangUps;
 use crate::link::{Dial, Link};
 use crate::machine::{ColdSlots, Coldness, LinkClock, Order, Routes};
@@ -43,6 +44,7 @@ pub struct Cluster {
     /// Only for the log, since the nodes see no client's address. They do the slowing.
     pub guesses: RefCell<Guesses>,
     pub order: Rc<Order>,
+    pub waiters: Waiters,
     pub send_threads: Rc<SendThreads>,
     started_at: Instant,
     /// Sets this process's links apart from all others' in `CLIENT FENCE`.
@@ -216,6 +218,7 @@ impl Cluster {
             hang_ups: HangUps::new()?,
             guesses: RefCell::default(),
             order: Rc::default(),
+            waiters: Waiters::default(),
             send_threads: SendThreads::start()?,
             started_at: Instant::now(),
             id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..)),

@@ -75,6 +75,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         NoDetours => crate::cut_links::master_crashes_while_three_jurors_lack_the_coordinator,
         ReturnFromNewHeir => woken::heir_dies_before_its_first_head_counts,
         HeirTestsNoLink => crate::cut_links::heir_lacks_its_links_to_the_heads_backups,
+        TradesTakeNoDetour => {
+            return Some((trades::setup, trades::link_between_two_masters_is_cut));
+        }
         LeaverAwaitsNoTurn => {
             return Some((
                 crate::restarts::with_keys_everywhere,
@@ -337,6 +340,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         OvertakeDeparted => {
             return Some((late::without_pulses, late::clients_hang_up_and_write_again));
         }
+        PopForUnvouchedWaiter => late::waiter_is_left_by_a_silent_proxy,
         OvertakeRefused => late::pipeline_meets_a_slow_replay,
         TrustHeadAfterReboot => return Some((setup_in_memory, races::power_is_lost_everywhere)),
         _ => return None,
