@@ -34,8 +34,8 @@ pub struct Session {
     pub role: Option<Role>,
     pub requests_as_unauthenticated: u8,
     pub was_seen_as_unauthenticated: bool,
-    /// The number of the last request that has waited for [`LOGIN_DELAY`](crate::guesses::LOGIN_DELAY).
-    pub delayed_login: Option<u64>,
+    /// The front request has waited for [`LOGIN_DELAY`](crate::guesses::LOGIN_DELAY).
+    pub is_login_delayed: bool,
     /// The client would rather retry than have a request held.
     pub no_hold: bool,
     /// It has sent `CLIENT SHARED ON`, since it carries many clients' requests.

@@ -172,6 +172,11 @@ impl Master {
         None
     }
 
+    /// Some client is scanning each master, so its dormant slots return later.
+    pub fn prolong_claim(&mut self, now: Time) {
+        (self.claim.iter_mut()).for_each(|it| it.prolong(now, self.timing));
+    }
+
     /// None if the slot is not this master's.
     #[inline]
     pub fn service(&self, slot: Slot, now: Time) -> Option<Service<'_>> {

@@ -28,6 +28,7 @@ pub struct Claim {
     pub earlier: LogId,
     /// From then on, the memory is worth more for other slots.
     lapses: Time,
+    began: Time,
     ask: Retry,
 }
 
@@ -77,8 +78,14 @@ impl Claim {
         Claim {
             earlier,
             lapses: now + timing.copy_delay(),
+            began: now,
             ask: Retry::default(),
         }
+    }
+
+    /// The coordinator holds the slots back for a client that scans each master. That time does not count.
+    pub fn prolong(&mut self, now: Time, timing: Timing) {
+        self.lapses = now.min(self.began + timing.return_delay()) + timing.copy_delay();
     }
 
     pub fn has_lapsed(&self, now: Time) -> bool {

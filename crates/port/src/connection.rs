@@ -239,7 +239,7 @@ impl Connection {
                 self.session.quitting = true;
             }
             Stop::Held(_, cause @ Cause::Guessing) if self.hold_until(cause, now).is_none() => {
-                self.session.delayed_login = Some(self.session.requests);
+                self.session.is_login_delayed = true;
                 self.session.began = None;
                 return Some(Step::Worked(work));
             }
@@ -338,6 +338,7 @@ impl Connection {
         (self.session.requests, self.session.wait) = (self.session.requests + 1, None);
         (self.session.listing, self.session.job, self.session.trade) = (None, None, None);
         self.session.reruns = Default::default();
+        self.session.is_login_delayed = false;
         self.input.pop()
     }
 

@@ -185,6 +185,9 @@ impl Timing {
         copy_delay = 300;
         /// The same once it has returned, and its slots are failing back.
         copy_delay_once_back = 1200;
+        /// How long a client that scans each master may hold up the return of slots to a node that has them in
+        /// memory. It outlasts one scan's hold, and ends before their copying begins.
+        return_delay = 700;
         /// How long a new owner waits on one word from the coordinator that copying can wait.
         postponement = 40;
         /// How long after a death the dead log's segments with two copies are left unrepaired.

@@ -42,7 +42,7 @@ pub fn log_in(request: &mut Request, name: &[u8], password: &[u8]) -> Outcome {
         ip: session.origin.addr.map(|it| it.ip()),
         is_logged_in: session.role.is_some(),
     };
-    if guesses.are_many_from(guesser, now) && session.delayed_login != Some(session.requests) {
+    if guesses.are_many_from(guesser, now) && !session.is_login_delayed {
         return Err(Stop::Held(Slot::default(), Cause::Guessing));
     }
     let role = users::role_of(users, name, password);

@@ -117,9 +117,10 @@ impl<'a> EarlyFailback<'a> {
         }
         let health = self.inputs.detector.health(lender.id);
         let may_have_them = lender.up && health.is_none_or(|it| it.has_dormant_slots);
-        Some(
-            lender.load_time.filter(|_| may_have_them)? + self.config.timing.copy_delay_once_back(),
-        )
+        // Failback would have them wait for a woken master, if a scan did not hold it up.
+        let is_woken = health.is_some() && self.config.rebalance && !self.may_rebalance;
+        let load_time = lender.load_time.or(is_woken.then_some(Duration::ZERO));
+        Some(load_time.filter(|_| may_have_them)? + self.config.timing.copy_delay_once_back())
     }
 
     fn may_take(&self, target: &Member) -> bool {

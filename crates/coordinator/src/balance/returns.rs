@@ -2,9 +2,9 @@
 //! (rule: woken-memory-is-a-prefix).
 //!
 //! This cuts a recovery short, and leaves every slot where it was before the verdict. So it is done
-//! even if rebalancing is off, or waits for a client that scans each master. That client is told to begin
-//! again. See `journal/woken-masters.md`.
+//! even if rebalancing is off. See `journal/woken-masters.md`.
 
+use super::survey::awaits_walks;
 use super::{Inputs, Offer};
 use crate::Turn;
 use crate::store::{State, Store};
@@ -18,6 +18,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Returns {
     /// For each woken master's log: the dead log that it has in memory, and until when to believe that.
     claims: BTreeMap<LogId, (LogId, Time)>,
+    /// When each of them first asked.
+    first_claims: BTreeMap<LogId, Time>,
 }
 
 impl Returns {
@@ -30,6 +32,12 @@ impl Returns {
         inputs: Inputs,
         turn: &mut Turn,
     ) {
+        self.first_claims
+            .retain(|&log, _| draft.live_log(log).is_some());
+        self.first_claims.entry(woken).or_insert(turn.now);
+        if self.must_wait(woken, draft, inputs, turn) {
+            return;
+        }
         let map = &draft.map;
         let assignments = returnable(woken, earlier, draft, inputs).into_iter();
         let owners = assignments.filter_map(|(_, it)| Some(map.owner(&it)?.profile.peer_addr));
@@ -60,6 +68,9 @@ impl Returns {
         self.claims.retain(|_, (_, until)| turn.now < *until);
         let mut has_any = false;
         for (&woken, &(earlier, _)) in &self.claims {
+            if self.must_wait(woken, store.draft(), inputs, turn) {
+                continue;
+            }
             for (epoch, old) in returnable(woken, earlier, store.draft(), inputs) {
                 if old.log != offer.log || !offer.reached.contains(&woken) {
                     continue;
@@ -76,6 +87,14 @@ impl Returns {
             }
         }
         has_any
+    }
+
+    /// A return has every heir tell a client that scans each master to begin again. So it waits for that
+    /// client, but not until the claim lapses.
+    fn must_wait(&self, woken: LogId, draft: &State, inputs: Inputs, turn: &Turn) -> bool {
+        let has_time = |&since: &Time| turn.now < since + turn.config.timing.return_delay();
+        self.first_claims.get(&woken).is_some_and(has_time)
+            && awaits_walks(&draft.map, inputs.detector)
     }
 }
 

@@ -141,14 +141,27 @@ fn a_restart_makes_no_copies_and_leaves_the_map_as_it_was() {
 }
 
 #[test]
-fn a_direct_scan_does_not_hold_up_the_return() {
-    play_with(races::setup, |world| {
-        let subject = world.subject();
-        let other = world.nodes().find(|&it| it != subject.master).unwrap();
-        expect(world, other, "KEYS nothing", "[]");
-        world.run_for(SECOND * 2);
-        restart(world, subject, |_, _| ());
-    });
+fn a_restart_makes_no_copies_although_a_client_scans_once_or_all_the_time() {
+    for goes_on in [false, true] {
+        play_with(races::setup, |world| {
+            let subject = world.subject();
+            let other = world.nodes().find(|&it| it != subject.master).unwrap();
+            let scan = |world: &mut World| {
+                let request = world.workload.text(0, "SCAN 0");
+                world.try_at(other, request);
+            };
+            scan(world);
+            world.run_for(SECOND * 2);
+            stop(world, subject.master);
+            world.start(subject.master);
+            let is_back = |_| {
+                goes_on.then(|| scan(world));
+                world.run_until(SECOND * 5, |world| has_returned(world, subject))
+            };
+            assert!((0..8).any(is_back));
+            await_no_sources(world);
+        });
+    }
 }
 
 #[test]
