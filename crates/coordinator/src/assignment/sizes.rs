@@ -78,6 +78,11 @@ impl Forecast {
         let mut incoming: BTreeMap<NodeId, u64> = BTreeMap::new();
         let is_taken_over = |it: &&Assignment| !it.sources.is_empty() && map.owner(it).is_some();
         for assignment in map.assignments().filter(is_taken_over) {
+            // Slots that were dormant are in those bytes already.
+            let health = inputs.detector.health(assignment.node);
+            if assignment.is_return() && health.is_some_and(|it| it.has_dormant_slots) {
+                continue;
+            }
             let bytes = match self.needs.get(&assignment.id) {
                 Some(&bytes) => bytes,
                 None => memory_bytes(estimator.sizes(assignment, average)),
