@@ -52,6 +52,21 @@ fn a_guesser_that_hangs_up_learns_nothing_and_holds_up_no_write() {
 }
 
 #[test]
+#[should_panic(expected = "guesses are checked at once")]
+fn known_bug_a_user_who_poses_as_a_proxy_has_many_guesses_checked_at_once() {
+    let mut rig = after_guesses();
+    rig.send(
+        0,
+        &("CLIENT NO-HOLD ON".to_owned() + &";AUTH wrong".repeat(100)),
+    );
+    rig.wait_ms(1000);
+    assert!(
+        rig.read(0).matches("WRONGPASS").count() < 20,
+        "guesses are checked at once"
+    );
+}
+
+#[test]
 fn the_logins_that_a_proxy_checks_on_one_link_wait_together() {
     let mut rig = after_guesses();
     rig.ask("CLIENT NO-HOLD ON");
