@@ -195,29 +195,19 @@ fn unit(role: Role, settings: &Table) -> Result<String> {
         Role::Node => include_str!("../../../../deploy/scatterback-node.service"),
         Role::Proxy => include_str!("../../../../deploy/scatterback-proxy.service"),
     };
-    let data_dir_of = |role: Role| {
-        let own = settings.get(role.command())?.get("data-dir");
-        own.or(settings.get("data-dir"))?.as_str()
-    };
+    let data_dir = settings[role.command()]
+        .get("data-dir")
+        .or(settings.get("data-dir"));
     let is_unusual =
         |dir: &&str| role != Role::Proxy && *dir != format!("{STATE}/{}", role.short());
-    let Some(dir) = data_dir_of(role).filter(is_unusual) else {
+    let Some(dir) = data_dir.and_then(|dir| dir.as_str()).filter(is_unusual) else {
         return Ok(text.into());
     };
     if dir.contains(|it: char| it.is_whitespace() || "%\"'\\".contains(it)) {
         bail!("systemd would misread the data-dir {dir}: use no spaces, quotes, \\ or % in it");
     }
-    let mut text = text.to_owned();
-    if role == Role::StoreMember {
-        let overlaps = |it: &&str| Path::new(it).starts_with(dir) || Path::new(dir).starts_with(it);
-        if let Some(other) = data_dir_of(Role::Node).filter(overlaps) {
-            bail!(
-                "the store's data-dir {dir} and the node's {other} belong to different users, so neither can be within the other"
-            );
-        }
-        let take_over = format!("\nExecStartPre=+chown -R scatterback-store {dir}/\nExecStart=");
-        text = text.replace("\nExecStart=", &take_over);
-    }
+    // systemd changes the owner only of the usual folder. A rollback would lock all members out of another.
+    let text = text.replace("\nUser=scatterback-store\n", "\nUser=scatterback\n");
     Ok(text
         .replace("\nUMask=", &format!("\nReadWritePaths={dir}\nUMask="))
         .replacen("\nAfter=", &format!("\nRequiresMountsFor={dir}\nAfter="), 1))
