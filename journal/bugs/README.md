@@ -41,7 +41,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [reads-among-slow-processors](reads-among-slow-processors.md): Among overloaded processors, one read in a while took over 200 ms
 - [refused-across-slots](refused-across-slots.md): Three kinds of request that work within a slot were refused across slots
 - [resent-pipeline-reversed](resent-pipeline-reversed.md): A write that is sent again runs after the ones behind it
-- [resent-script-reversed](resent-script-reversed.md): A pipeline that is sent again is reversed behind a script's undeclared key
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
 - [script-time-goes-back](script-time-goes-back.md): A script can see an earlier time than the request before it
 - [second-pass-scan](second-pass-scan.md): A paused second scan misses keys without an error
@@ -71,6 +70,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [bad-sector-no-start](bad-sector-no-start.md): One unreadable sector in its journal kept a node from ever starting
 - [bad-subcommand-in-transaction](bad-subcommand-in-transaction.md): A transaction with a mistake in a subcommand ran in part
 - [bad-time-server](bad-time-server.md): One bad time server deleted every key that had a lifetime
+- [batch-skips-waiters](batch-skips-waiters.md): The proxy's batches hid pushes from blocked clients
 - [batched-lifetime-short](batched-lifetime-short.md): Through the proxy, a pipelined EXPIRE counted from before the writes ahead of it
 - [blocked-out-of-order](blocked-out-of-order.md): Blocked clients were served out of order when the log was backlogged
 - [budget-outruns-repair](budget-outruns-repair.md): The chart let machines be replaced before their copies were made again
@@ -78,6 +78,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [chart-arguments](chart-arguments.md): The chart's pods did not start on IPv6, or with a number for their memory
 - [close-during-reset-wait](close-during-reset-wait.md): A write overtook a client that closed while the node was waiting for a reset
 - [closed-blocked-client](closed-blocked-client.md): An element was popped for a client that had long gone
+- [closed-waiter-pops](closed-waiter-pops.md): A worker that has closed at the proxy takes the next job
 - [config-patterns](config-patterns.md): Pipelined `CONFIG GET` with long patterns had a node declared dead
 - [costly-pattern](costly-pattern.md): Other users' patterns, or a full inbox, made a node skip subscribers silently
 - [counter-reached-again](counter-reached-again.md): A master relied on a commit that the store had lost, because the store had reached its counter again
@@ -103,6 +104,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [failback-copies-twice](failback-copies-twice.md): Slots that went home in two commits were copied for nothing
 - [failback-lost-write](failback-lost-write.md): Two plain crashes lost writes that were acknowledged after both
 - [failback-stalls-heir](failback-stalls-heir.md): A node that gave slots back uncopied stalled in proportion to their size
+- [failing-member-takes-every-turn](failing-member-takes-every-turn.md): A member of the store with a full disk kept sound ones out
 - [fast-clock-joins](fast-clock-joins.md): One node with a fast wall clock deleted nine tenths of the cluster's keys that had an expiry
 - [fatal-request-repeated](fatal-request-repeated.md): The proxy and the Rust client repeated a request that killed one master after another
 - [fence-on-used-ids](fence-on-used-ids.md): A fence that came after the last change of the map kept a node from backing up living masters
@@ -151,6 +153,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [long-pop](long-pop.md): A pop that had been blocked for ten minutes lost its receipt at once
 - [long-shard-channels](long-shard-channels.md): Long sharded channels stalled a node at each change of the map
 - [long-unsubscribe](long-unsubscribe.md): `UNSUBSCRIBE` without names could garble its own replies
+- [long-wait-loses-turn](long-wait-loses-turn.md): A client that had blocked for a minute at the proxy lost its turn
 - [loss-of-answered-log](loss-of-answered-log.md): `accept-loss` could give up a log whose backups had just answered
 - [loss-takes-intact-data](loss-takes-intact-data.md): `accept-loss` of a lost head destroyed data that was intact
 - [loss-understates-keys](loss-understates-keys.md): `accept-loss` said "up to about 201" keys, and lost 5,257
@@ -161,6 +164,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [mass-hang-up](mass-hang-up.md): A node was declared dead when clients with many subscriptions, watches or blocked keys hung up
 - [memory-mode-loses-old-keys](memory-mode-loses-old-keys.md): With `--durability memory`, a power cut lost keys that had long been synced
 - [message-order](message-order.md): One channel's messages changed places through the proxy
+- [message-passes-doubt](message-passes-doubt.md): A message went out behind a write that was in doubt
 - [minority-clocks](minority-clocks.md): A minority of wrong clocks deleted every key that had an expiry, once some right machines were down
 - [misplaced-entries](misplaced-entries.md): One misplaced write on one disk could win over two sound replicas
 - [mute-node-stays-silent](mute-node-stays-silent.md): A standby named a running node as silent, and the operator waited for it
@@ -207,6 +211,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [rename-forgets-ties](rename-forgets-ties.md): A value that was moved to another key forgot its transaction
 - [rename-overwrites](rename-overwrites.md): `RENAME` between slots overwrote acknowledged writes to the new key
 - [repair-deletes-intact-copy](repair-deletes-intact-copy.md): A repair could delete an intact copy that had failed one read
+- [resent-script-reversed](resent-script-reversed.md): A pipeline that is sent again is reversed behind a script's undeclared key
 - [restore-after-loss](restore-after-loss.md): After `accept-loss`, `restore` repaired no torn collection, and later snapshots could not be restored
 - [restore-fast-clock](restore-fast-clock.md): `restore` loaded nothing from a machine whose clock was over five minutes fast
 - [restore-into-an-equal-cluster](restore-into-an-equal-cluster.md): A snapshot did not restore into an equal, empty cluster
@@ -263,6 +268,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [three-silent-nodes](three-silent-nodes.md): A login at the proxy took seconds if three nodes of its map were silent
 - [timed-script-half-applied](timed-script-half-applied.md): A script that read the time kept its debit and failed its credit
 - [timeout-used-up](timeout-used-up.md): A command that was pipelined behind a long blocking pop got no retries
+- [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
 - [tls-evicted-client-crash](tls-evicted-client-crash.md): A read-only client over TLS could make a node abort
 - [tombstones-never-fit](tombstones-never-fit.md): After one crash, a slot with many deleted keys fitted on no other node
 - [tombstones-take-the-room](tombstones-take-the-room.md): After two failures, old tombstones took the room that was kept for the dead masters
@@ -368,6 +374,8 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `function_change_repeated` | fixed |  | [function-changes-undone](function-changes-undone.md) |
 | `function_rollback_undone` | fixed |  | [function-changes-undone](function-changes-undone.md) |
 | `keyless_function_twice` | fixed |  | [keyless-function-twice](keyless-function-twice.md) |
+| `old_proxy_fcall` | fixed | From the fix above | [keyless-function-twice](keyless-function-twice.md) |
+| `full_member_blocks_others` | fixed |  | [failing-member-takes-every-turn](failing-member-takes-every-turn.md) |
 | `rust_dropped_settle` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
 | `rust_unrouted_write` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
 | `rust_given_up_pop` | fixed |  | [rust-blocking-commands](rust-blocking-commands.md) |
@@ -396,7 +404,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K11 | partly fixed | Fast clocks. Steps are fixed only under running nodes, but no node can see a wrong start or a slew | [bad-time-server](bad-time-server.md) |
 | K12 | fixed | A seed of another cluster | [foreign-seed](foreign-seed.md) |
 | K13 | partly fixed | Disks that go back. One case is fixed, and the rest shown impossible | [old-disk-testifies](old-disk-testifies.md), [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
-| K14 | open | A store that goes back. Shown impossible but for its 4.5 s | [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
+| K14 | partly fixed | A store that goes back. Its 4.5 s are fixed, and the rest is shown impossible | [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
 | K15 | open | `durability = "memory"`, which is the user's choice | [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
 | K16 | partly fixed | Patches on a lost value | [patches-lost-with-their-base](patches-lost-with-their-base.md) |
 | K17 | fixed | One machine under two names | [one-host-many-machines](one-host-many-machines.md) |
