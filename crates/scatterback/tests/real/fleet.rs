@@ -10,10 +10,21 @@ const SSH: &str = "cp now stopped";
 const STATUS: &str = r#"
 third=,null
 [ -e stopped ] && [ $(($(cat now) - $(cat stopped))) -gt 9 ] && third=
-echo '{"failure_timeout": TIMEOUT, "store": {"members": []}, "racks": {"coordinators": [null,null'$third']}}'"#;
+echo '{"failure_timeout": TIMEOUT, "slots_moving": 0, "recoveries": [], "nodes": [],
+    "store": {"members": [{"state": "Leader", "alarm": ALARM}]}, "racks": {"coordinators": [null,null'$third']}}'"#;
 
 #[test]
 fn a_roll_stands_still_behind_a_coordinator_whose_death_is_slow_to_show() {
+    assert_eq!(restarts("roll-control", "null"), 1);
+}
+
+#[test]
+fn a_roll_stands_still_while_the_store_refuses_writes() {
+    assert_eq!(restarts("roll-hosts a", "null"), 1);
+    assert_eq!(restarts("roll-hosts a", "\"NoSpace\""), 0);
+}
+
+fn restarts(command: &str, alarm: &str) -> usize {
     let dir = tempfile::tempdir().unwrap();
     let timeout = serde_json::to_string(&std::time::Duration::from_secs(4)).unwrap();
     fs::create_dir(dir.path().join("lists")).unwrap();
@@ -24,10 +35,10 @@ fn a_roll_stands_still_behind_a_coordinator_whose_death_is_slow_to_show() {
     ] {
         fs::write(dir.path().join(name), text).unwrap();
     }
-    let status = STATUS.replace("TIMEOUT", &timeout);
+    let status = STATUS.replace("TIMEOUT", &timeout).replace("ALARM", alarm);
     let script = format!(
         "sleep() {{ {SLEEP}; }}; ssh() {{ {SSH}; }}; scatterback() {{ {status}; }}
-        export -f sleep ssh scatterback; bash fleet roll-control"
+        export -f sleep ssh scatterback; bash fleet {command}"
     );
     let mut bash = Command::new("bash");
     let output = bash
@@ -36,5 +47,5 @@ fn a_roll_stands_still_behind_a_coordinator_whose_death_is_slow_to_show() {
         .output()
         .unwrap();
     let text = String::from_utf8_lossy(&output.stdout);
-    assert_eq!(text.matches("Restarting").count(), 1, "{output:?}");
+    text.matches("Restarting").count()
 }
