@@ -1,4 +1,4 @@
-# Six bugs for which no fix has been tried
+# Bugs for which no fix has been tried
 
 **State:** open
 
@@ -6,8 +6,4 @@
 
 | script | how it shows | cause |
 |---|---|---|
-| `operator/roll_passes_broken_coordinator` | With a `failure-timeout` of 4 s, `fleet roll-control` stops all three coordinators although none comes back. | `status` lists a standby for 16 beats after its death, and `fleet` waits a fixed 4 s. |
-| `operator/roll_refuses_writes` | In a roll at 55% full, 7 to 36% of new keys get `-OOM`. | The reserve counts only nodes that are up, so while one rack is away it keeps room for a second. |
-| `record/oom_when_empty` | A nearly empty cluster answers `-OOM` when two of its four nodes pause. | With two nodes up and `absorb` 2, the reserve holds back all memory. |
-| `operator/restart_after_scan` | After one direct `SCAN`, a restarted node's slots return in 22 s, not 3, and its data is written twice. | The return is held for 30 s after a scan, and the claim lapses after 15 s. |
 | `storage/lowered_segment_size` | After `segment-size` is lowered, the proxy refuses some requests for a single larger value. | Trades and plans lack [the allowance for inherited values](lowered-segment-size.md). |

@@ -1,0 +1,19 @@
+# A node could read the other roles' keys
+
+**State:** partly fixed. This is K44, and part of W28.
+
+**Who found it.** The manual admitted it.
+
+**Cause.** All four units ran as `scatterback`, and that group could read every key. So could an application that was in the group for the sake of the proxy's socket.
+
+**Fix.** The coordinator, the store's member and the proxy have users of their own, who alone can read their secrets. The node keeps the old one, so its replicas need no new owner.
+etcd may read its key again at any time. So [`install`](../../deploy/install) leaves a key open to the group while its process still runs as the old user, says so, and closes it at the next push.
+
+**What failed.** c891c40a also had the store's unit take over a `data-dir` in an unusual place. By reading, a rollback's push would then take that folder from all five running members at once. Such a member now keeps the old user.
+`InaccessiblePaths` alone would not do, since one user's processes can reach each other's files through `/proc`.
+
+**Cost.** An upgrade needs a second push.
+
+**What is left.** That member's key. A node's own key still gives all data, since any node may have to recover any log. A removed host's certificates stay valid until the authorities are replaced: we did not try a list of revoked ones.
+
+**Test.** `each_role_runs_as_a_user_of_its_own`. The units have not run under a real systemd.

@@ -1,0 +1,21 @@
+# Wrong passwords were neither slowed nor logged
+
+**State:** fixed, except for a user who poses as a proxy. This is K45, and part of W28. Files are still not encrypted, and hashes are still SHA-256.
+
+**Who found it.** The manual admitted it. One connection to a node of ef12d6f9 tried 55,209 passwords in 2 s, and the log had no line. It now tries 18.
+
+**Fix.** [`Guesses`](../../crates/commands/src/guesses.rs) counts and logs them by address. After ten, each login from there waits 250 ms *before* it is checked, at nodes and at the web page. A proxy logs its client's address, and its clients wait at the node.
+A held login whose client has hung up is refused, or all writes would wait behind it.
+
+| design | verdict |
+|---|---|
+| Delay only the error | A guesser hangs up after a millisecond without an answer. |
+| So many checks a second for each address | It alone bounds the rate, but one application with an old password would lock out all others on its machine. |
+| A slow hash | A stranger could stall the serving thread with it. |
+| A fixed wait for every login from that address | Chosen. A connection gets four guesses a second, and nobody is locked out. |
+
+**Cost.** Right passwords wait too, at a guesser's address or proxy.
+
+**What is left.** Many connections guess side by side. A proxy checks all its clients on one link, so the logins on a link with `CLIENT NO-HOLD ON` wait together. Otherwise a thousand guessers would hold up its others for minutes. Any user can send that command, and to prevent it would take a new kind of user.
+
+**Tests.** [guesses.rs](../../crates/port/tests/port/guesses.rs), with `known_bug_a_user_who_poses_as_a_proxy_has_many_guesses_checked_at_once`.
