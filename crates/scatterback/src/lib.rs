@@ -12,6 +12,7 @@ mod certs;
 pub mod cli;
 mod config;
 mod confirm_disks;
+mod core_dumps;
 pub mod drain;
 mod expiry;
 pub mod flags;
