@@ -109,8 +109,8 @@ impl Taking {
 /// What a proxy has said by `CLIENT WAITER`.
 #[derive(Clone, Copy)]
 pub struct Proxied {
-    /// It is about the connection's request that follows so many others.
-    pub request: u64,
+    /// It is about this session's request that follows so many others.
+    pub request: (u64, u64),
     pub name: i64,
     pub vouched_until: Time,
     /// By earlier requests, here or at other nodes.
@@ -124,6 +124,8 @@ pub struct Waiters {
     /// For each key, its clients by their tickets: first come, first served.
     by_key: BTreeMap<Vec<u8>, Line>,
     by_deadline: BTreeSet<(Time, ClientId)>,
+    /// The last `CLIENT WAITER` of each connection.
+    pub(crate) announced: BTreeMap<ClientId, Proxied>,
     /// For those of proxies, by their names.
     vouched_until: BTreeMap<i64, Time>,
     by_slot: BTreeMap<(Slot, Option<AssignmentId>), BTreeSet<ClientId>>,
@@ -209,7 +211,13 @@ pub fn run<'a>(
         }
         let slot = slot.unwrap_or_default();
         let timeout = blocked.timeout.filter(|&timeout| timeout < TIMEOUT_MAX);
-        let proxied = (request.session.proxied).filter(|it| it.request == request.session.requests);
+        let announced = request
+            .shared
+            .waiters
+            .announced
+            .remove(&request.session.origin.client);
+        let proxied =
+            announced.filter(|it| it.request == (request.session.id, request.session.requests));
         let wait = request.session.wait.get_or_insert_with(|| {
             Box::new(Wait {
                 slot,

@@ -3,7 +3,7 @@
 pub mod freshness;
 pub mod refusals;
 
-use crate::blocking::{Proxied, Wait};
+use crate::blocking::Wait;
 use crate::families::client::{Generation, Inquiry};
 use crate::families::functions::Pending;
 use crate::families::listing::Listing;
@@ -75,7 +75,6 @@ pub struct Session {
     pub freshness: Freshness,
     /// What the front request is blocked for.
     pub wait: Option<Box<Wait>>,
-    pub proxied: Option<Proxied>,
     /// The client sends nothing more, and may have gone.
     pub has_hung_up: bool,
     /// Nothing more is run, and the connection ends when its replies are sent.

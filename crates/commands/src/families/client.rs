@@ -160,12 +160,15 @@ pub fn client(request: &mut Request) -> Outcome {
             reply.ok();
         }
         ("waiter", [name, until, waited]) => {
-            session.proxied = Some(Proxied {
-                request: session.requests + 1,
-                name: integer(name)?,
-                vouched_until: request.shared.written.time_of(nanoseconds(until)?),
-                waited: nanoseconds(waited)? - Time(0),
-            });
+            request.shared.waiters.announced.insert(
+                session.origin.client,
+                Proxied {
+                    request: (session.id, session.requests + 1),
+                    name: integer(name)?,
+                    vouched_until: request.shared.written.time_of(nanoseconds(until)?),
+                    waited: nanoseconds(waited)? - Time(0),
+                },
+            );
             reply.ok();
         }
         ("vouch", [until, names @ ..]) if names.len() <= VOUCHED_MAX => {
