@@ -9,7 +9,6 @@ A name such as `disk/dead_disk_counts` is that of a script from one of those. [T
 
 Many of these have [a test that is expected to fail](../../testing/expected-failures.md).
 
-- [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md): A long script kept its keys after its client had timed out and closed
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
@@ -36,7 +35,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [patches-lost-with-their-base](patches-lost-with-their-base.md): `accept-loss` dropped intact patches, and served the older value
 - [paused-scan](paused-scan.md): A scan of each master that paused missed keys in silence
 - [promised-keys-unreadable](promised-keys-unreadable.md): With under four machines, the keys that trades were writing cannot be read
-- [proxy-gives-up-in-short-outage](proxy-gives-up-in-short-outage.md): The proxy fails requests at once in an outage of one second
 - [rarely-failing-disk](rarely-failing-disk.md): A disk that failed one sync in a hundred counts as a copy
 - [reads-among-slow-processors](reads-among-slow-processors.md): Among overloaded processors, one read in a while took over 200 ms
 - [refused-across-slots](refused-across-slots.md): Three kinds of request that work within a slot were refused across slots
@@ -67,6 +65,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 ## Fixed
 
 - [abandoned-head-kept](abandoned-head-kept.md): A backup whose disk had hung kept the file of an empty head
+- [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md): A long script kept its keys after its client had timed out and closed
 - [bad-sector-no-start](bad-sector-no-start.md): One unreadable sector in its journal kept a node from ever starting
 - [bad-subcommand-in-transaction](bad-subcommand-in-transaction.md): A transaction with a mistake in a subcommand ran in part
 - [bad-time-server](bad-time-server.md): One bad time server deleted every key that had a lifetime
@@ -203,6 +202,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [precedence](precedence.md): A node let newer writes overtake those of a client that it could not tell had gone
 - [promise-given-up-in-a-replay](promise-given-up-in-a-replay.md): After an accepted loss, half of a trade's keys were served with their old values
 - [proxy-fast-clock](proxy-fast-clock.md): A proxy whose clock was over five minutes fast refused every write
+- [proxy-gives-up-in-short-outage](proxy-gives-up-in-short-outage.md): The proxy fails requests at once in an outage of one second
 - [proxy-hides-pause](proxy-hides-pause.md): After a proxy's hidden pause, an abandoned write replaces an acknowledged one
 - [proxy-memory](proxy-memory.md): The proxy's limit on memory bounded nothing during an outage
 - [proxy-stop-drops-replies](proxy-stop-drops-replies.md): On SIGTERM, the proxy dropped the replies to writes that it had applied
@@ -332,7 +332,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `trades/script_names_key_by_time` | fixed |  | [script-names-key-by-time](script-names-key-by-time.md) |
 | `trades/job_starved_by_trades` | fixed |  | [job-starved-by-trades](job-starved-by-trades.md) |
 | `trades/starved_on_saturated_disks` | fixed |  | [trades-begun-again-for-ever](trades-begun-again-for-ever.md) |
-| `trades/abandoned_script_keeps_locks` | partly fixed | Open at the proxy | [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md) |
+| `trades/abandoned_script_keeps_locks` | fixed |  | [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md) |
 | `storage/full_disks_del_frees_nothing` | fixed |  | [full-disks-keep-intents](full-disks-keep-intents.md) |
 | `storage/large_del_never_ends` | fixed |  | [trades-begun-again-for-ever](trades-begun-again-for-ever.md) |
 | `types/script_key_from_time` | fixed |  | [script-names-key-by-time](script-names-key-by-time.md) |
@@ -353,7 +353,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `clients/timed_script_in_doubt` | fixed |  | [timed-script-half-applied](timed-script-half-applied.md) |
 | `clients/once_stray_given_up` | fixed |  | [once-stray-given-up](once-stray-given-up.md) |
 | `clients/long_wait_loses_turn` | fixed |  | [long-wait-loses-turn](long-wait-loses-turn.md) |
-| `clients/read_only_fcall` | open |  | [lesser-differences-at-the-proxy](lesser-differences-at-the-proxy.md) |
+| `clients/read_only_fcall` | fixed |  | [lesser-differences-at-the-proxy](lesser-differences-at-the-proxy.md) |
 | `reports/rollout_beside_eviction` | fixed |  | [rollout-beside-eviction](rollout-beside-eviction.md) |
 | `reports/chart_arguments` | fixed |  | [chart-arguments](chart-arguments.md) |
 | `reports/restore_newer_encodings` | fixed | Some other types are refused by name | [restore-newer-encodings](restore-newer-encodings.md) |
@@ -372,7 +372,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `wait_confirms_unsaved_write` | fixed |  | [wait-confirms-unsaved-write](wait-confirms-unsaved-write.md) |
 | `lost_segment_stops_other_collections` | open |  | [lost-segment-stops-other-collections](lost-segment-stops-other-collections.md) |
 | `no_majority_expires_keys` | fixed |  | [bad-time-server](bad-time-server.md) |
-| `proxy_gives_up_in_short_outage` | open |  | [proxy-gives-up-in-short-outage](proxy-gives-up-in-short-outage.md) |
+| `proxy_gives_up_in_short_outage` | fixed |  | [proxy-gives-up-in-short-outage](proxy-gives-up-in-short-outage.md) |
 | `function_change_repeated` | fixed |  | [function-changes-undone](function-changes-undone.md) |
 | `function_rollback_undone` | fixed |  | [function-changes-undone](function-changes-undone.md) |
 | `keyless_function_twice` | fixed |  | [keyless-function-twice](keyless-function-twice.md) |

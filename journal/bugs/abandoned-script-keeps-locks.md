@@ -1,6 +1,6 @@
 # A long script kept its keys after its client had timed out and closed
 
-**State:** open at the proxy. It is fixed for clients that connect to nodes, at feature level 8.
+**State:** fixed, from feature level 8 on
 
 **Found by** an independent test of requests across slots, `abandoned_script_keeps_locks`.
 
@@ -12,7 +12,9 @@
 
 **The cost** is one new kind of message, which only trades that last over 10 ms cause.
 
-**The second cause** is that the proxy keeps its own connection open, so the node never learns that the client has gone. No fix has been tried. The proxy would have to close that one link without sending the request again, and let later writes pass it only once its stamp has run out.
-Meanwhile `SCRIPT KILL` ends such a script, and so does `job-time`.
+**The second cause** is that the proxy keeps its own connection open, so the node never learns that the client has gone.
 
-**The tests** are `a_trade_whose_client_has_given_up_ends_once_another_request_waits_for_it` and `known_bug_a_long_request_goes_on_after_its_client_at_a_proxy_has_given_up`.
+**Its fix.** A long script has a link to itself. When its client has given up, the proxy ends that link's sending side, and the node applies its rule for direct clients. Closing the link was not built: it would leave the script in doubt, and end those that nobody waits for.
+As at a node, a client that waits, ends its input and still reads can now get `-LATE` for such a script.
+
+**The tests** are `a_trade_whose_client_has_given_up_ends_once_another_request_waits_for_it` and `a_long_script_whose_client_at_a_proxy_has_given_up_ends_once_a_write_waits_for_it`.

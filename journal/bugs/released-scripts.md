@@ -20,4 +20,4 @@ Two more came to light by reading, and their tests failed:
 
 **What remains.** The scripts of a client that takes no reply are still late once their master has forgotten the writes since its close. Those that are released together can be late for one that was under way.
 
-**Tests.** The last four in the proxy's `safeguards/scripts.rs`. Only the two scripts check the 20 ms and the replies. The simulator does not run this part of the proxy.
+**Tests.** `nor_do_the_scripts_of_departed_clients_make_each_other_late` and the three around it. Only the two scripts check the 20 ms and the replies. The simulator does not run this part of the proxy.

@@ -6,6 +6,7 @@ use crate::hang_ups::HangUps;
 use crate::link::{Dial, Link};
 use crate::machine::{ColdSlots, Coldness, LinkClock, Order, Routes};
 use crate::map::{Map, Node};
+use crate::outages::Outages;
 use crate::outlet::SendThreads;
 use crate::stats::Counters;
 use crate::undeclared::Stuck;
@@ -65,6 +66,7 @@ pub struct Cluster {
     pub last_loss_at: Cell<Option<Instant>>,
     pub loss_told_to_all: tokio::sync::Mutex<Option<Instant>>,
     cold: ColdSlots,
+    outages: Outages,
     clocks: RefCell<HashMap<Node, LinkClock>>,
     shared: RefCell<HashMap<(Node, Caller, Lane), Rc<Link>>>,
     /// The links of [`Lane::Alone`]. One is in use for as long as anybody else has it.
@@ -79,6 +81,8 @@ type Pool = Vec<Rc<Link>>;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Caller {
     pub user: Option<UserId>,
+    /// Its requests go without `ONCE`, so they must not write even if its user has since been allowed to.
+    pub is_read_only: bool,
     pub resp3: bool,
     /// The request is deep in a pipeline. A node runs a link's requests in order, so it goes apart
     /// from those of clients that send only a few at a time.
@@ -123,7 +127,8 @@ pub struct PrivateLink {
 impl PrivateLink {
     /// Whether it is logged in as this caller's user, and speaks its protocol.
     pub fn suits(&self, caller: Caller) -> bool {
-        (self.caller.user, self.caller.resp3) == (caller.user, caller.resp3)
+        let login = |it: Caller| (it.user, it.is_read_only, it.resp3);
+        login(self.caller) == login(caller)
     }
 }
 
@@ -162,6 +167,10 @@ impl Routes for Cluster {
 
     fn cold(&self) -> &ColdSlots {
         &self.cold
+    }
+
+    fn outwaits(&self, refusal: &str) -> bool {
+        self.outages.note(refusal, self.now(), self.timeout)
     }
 
     fn has_yielding_writes(&self) -> bool {
@@ -236,6 +245,7 @@ impl Cluster {
             last_loss_at: Cell::new(None),
             loss_told_to_all: Default::default(),
             cold: ColdSlots::default(),
+            outages: Outages::default(),
             clocks: RefCell::default(),
             shared: RefCell::default(),
             alone: RefCell::default(),
@@ -313,7 +323,11 @@ impl Cluster {
     pub fn next_in_series(&self, caller: Caller) -> (String, i64) {
         self.generation.update(|it| it + 1);
         let user = caller.user.map_or(0, |UserId(position)| position + 1);
-        let name = format!("{:x}-{user}-{}", self.id, u8::from(caller.resp3));
+        let name = format!(
+            "{:x}-{user}-{}",
+            self.id,
+            u8::from(caller.resp3) + 2 * u8::from(caller.is_read_only)
+        );
         (name, self.generation.get())
     }
 
@@ -432,6 +446,7 @@ impl Cluster {
             tls: self.access.get().tls.clone(),
             login: caller.user.map(login),
             resp3: caller.resp3,
+            is_read_only: caller.is_read_only,
             carries_parts: caller.is_part,
             maps: self.maps.subscribe(),
             last_loss: self.last_loss.clone(),

@@ -14,6 +14,7 @@
 //! | `output` | the order of one client's replies |
 //! | `commands` | whatever cannot simply be passed on |
 //! | `request` | one request's attempts, for the commands that run in a task |
+//! | `outages` | how long a missing part of a log is waited for |
 //! | `last_message` | keeping a dead node's last message from coming after later ones |
 //! | `fence`, `any_node` | requests that `ONCE` cannot guard, and those that need no particular node |
 //! | `cluster`, `link` | connections to nodes |
@@ -33,6 +34,7 @@ mod link;
 mod listener;
 pub mod machine;
 mod node_clocks;
+mod outages;
 mod outlet;
 mod output;
 mod pipeline;

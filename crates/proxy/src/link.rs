@@ -43,6 +43,7 @@ pub struct Dial {
     pub tls: Option<Tls>,
     pub login: Option<Login>,
     pub resp3: bool,
+    pub is_read_only: bool,
     pub carries_parts: bool,
     pub maps: watch::Receiver<Arc<Map>>,
     /// The version of the last map that a node had left.
@@ -68,6 +69,7 @@ struct Shared {
     owed: RefCell<VecDeque<Owed>>,
     has_unsent: Notify,
     dropped: Notify,
+    is_hanging_up: Cell<bool>,
     was_connected: Cell<bool>,
     closed: Latch,
     /// Rises whenever something arrives, or a request finds nothing owed.
@@ -117,12 +119,18 @@ impl Link {
 
     /// Whether it is open, and owes nothing.
     pub fn is_idle(&self) -> bool {
-        !self.is_closed() && self.0.owed.borrow().is_empty()
+        !self.is_closed() && !self.0.is_hanging_up.get() && self.0.owed.borrow().is_empty()
     }
 
     /// All that it owes fails. No further reply is handed out, even if a callback calls this.
     pub fn close(&self) {
         self.0.closed.set();
+    }
+
+    /// Ends its sending side. The node then treats what it owes like the requests of a client that has hung up.
+    pub fn hang_up(&self) {
+        self.0.is_hanging_up.set(true);
+        self.0.has_unsent.notify_one();
     }
 
     pub async fn closed(&self) {
@@ -250,6 +258,9 @@ impl Dial {
             // A long request is then refused too, and goes again on a link of its own.
             greetings.push(Command::keyless("CLIENT").arg("SHARED").arg("ON"));
         }
+        if self.is_read_only {
+            greetings.push(Command::keyless("CLIENT").arg("ROLE").arg("READ-ONLY"));
+        }
         if self.carries_parts {
             greetings.push(Command::keyless("CLIENT").arg("PARTS").arg("ON"));
         }
@@ -337,6 +348,10 @@ impl Shared {
             self.set_backlog(self.unsent.borrow().len());
             sending.clear();
             sending.shrink_to(SPARE_BYTES);
+            if self.is_hanging_up.get() && self.unsent.borrow().is_empty() {
+                writer.shutdown().await?;
+                return std::future::pending().await;
+            }
         }
     }
 

@@ -11,17 +11,24 @@ use crate::map::Node;
 use crate::pipeline::Pipeline;
 use scatterback_client::routing::Ticket;
 use scatterback_client::{Command, Error};
+use scatterback_protocol::late::reading_in;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use std::ops::{Deref, DerefMut};
+use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+/// A node takes a much earlier close for that of a client which wants no reply.
+const SHOWS_A_WAIT: Duration = Duration::from_millis(100);
 
 /// Makes the attempts at a request, and the pauses between them.
 pub struct Attempts<'c> {
     pub cluster: &'c Cluster,
     course: Course,
+    pub has_script: bool,
     /// That of a write's client, which clears each attempt.
     pipeline: Option<Rc<Pipeline>>,
 }
@@ -89,6 +96,7 @@ impl<'c> Attempts<'c> {
         Attempts {
             cluster,
             course: Course::new(cluster, slot, origin),
+            has_script: false,
             pipeline: None,
         }
     }
@@ -125,10 +133,27 @@ impl<'c> Attempts<'c> {
             // A command that may have begun in parts has to end so.
             caller.is_part &= !self.retries.in_doubt;
             let link = self.cluster.link(node, caller, self.lane(request.kind));
+            let mut refusal = None;
             let mut outcome = match self.clear(node, &link).await? {
-                Ok(()) => self.in_time(self.send(request, &link)).await,
+                Ok(()) => {
+                    let mut attempt = pin!(self.in_time(self.send(request, &link)));
+                    tokio::select! {
+                        biased;
+                        outcome = &mut attempt => outcome,
+                        Some(given_up) = self.await_giving_up() => {
+                            refusal = Some(given_up);
+                            link.hang_up();
+                            attempt.await
+                        }
+                    }
+                }
                 Err(failure) => Err(failure),
             };
+            if let (Some(refusal), Err(Error::NoEffect(why))) = (refusal, &outcome)
+                && reading_in(why).is_some()
+            {
+                return Err(self.abandon(refusal)).inspect_err(|it| self.note_failed(it));
+            }
             if self.retries.in_doubt
                 && outcome.is_ok()
                 && (caller.may_publish || request.commands().iter().any(Command::is_script))
@@ -151,6 +176,16 @@ impl<'c> Attempts<'c> {
                 }
             }
         }
+    }
+
+    /// Only its node can tell whether a long script is in another's way. So that is told when the client gives up,
+    /// and this returns the error for the case that it ends the script. None for any other request.
+    async fn await_giving_up(&self) -> Option<Error> {
+        let ask = (self.origin.client).filter(|_| self.retries.is_alone && self.has_script)?;
+        let pipeline = self.cluster.hang_ups.pipeline_of(ask)?;
+        sleep(SHOWS_A_WAIT).await;
+        pipeline.host.has_hung_up.wait().await;
+        pipeline.confirm(ask, Instant::now()).await.err()
     }
 
     /// It must come before each attempt at a write, and [`Self::send`] straight after it. The outer error is

@@ -671,6 +671,8 @@ impl Session {
         // What goes without `ONCE` must not write, even if the user has since been allowed to.
         words[0] = match (is_by_name, self.writes(entry)) {
             (_, true) if is_function => b"FCALL",
+            // Its link then forbids writes.
+            (_, false) if name == "fcall" && proxy.cluster.home.has_yielding_writes() => b"FCALL",
             (_, false) if is_function => b"FCALL_RO",
             (false, true) => b"EVAL",
             (false, false) => b"EVAL_RO",

@@ -86,7 +86,13 @@ fn requests_that_queue_for_a_slot_that_is_not_ready_are_announced_once() {
 fn a_refusal_is_passed_on_only_while_nothing_can_have_been_applied() {
     for refusal in ["-OOM full", "-UNAVAILABLE a segment is missing"] {
         let answer = |script: &[&'static str]| Rig::in_turn(script).connect().ask("INCR a", 1);
-        assert_eq!(answer(&["-TRYAGAIN", refusal, ":1"]), refusal);
+        assert_eq!(answer(&["-TRYAGAIN", refusal]), refusal);
+        let after_a_brief_one = if refusal == "-OOM full" {
+            refusal
+        } else {
+            ":1"
+        };
+        assert_eq!(answer(&["-TRYAGAIN", refusal, ":1"]), after_a_brief_one);
         assert_eq!(answer(&[HANG_UP, refusal, refusal, ":1"]), ":1");
         assert!(answer(&[HANG_UP, refusal]).contains("may have been applied"));
     }

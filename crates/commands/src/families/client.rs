@@ -95,6 +95,10 @@ pub fn client(request: &mut Request) -> Outcome {
             }
         }
         ("role", []) => reply.optional(session.role.map(|role| role.name().as_bytes())),
+        ("role", [role]) if role.eq_ignore_ascii_case(b"read-only") => {
+            session.role = session.role.min(Some(Role::ReadOnly));
+            reply.ok();
+        }
         ("getname", []) => reply.optional(Some(&session.name[..]).filter(|name| !name.is_empty())),
         ("setname", [name]) => {
             session.name = checked_name(name)?.into();

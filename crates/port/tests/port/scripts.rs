@@ -263,3 +263,14 @@ fn a_script_whose_first_command_spans_slots_is_settled_as_not_run() {
     rig.save();
     assert_eq!(rig.read(0), "*0");
 }
+
+#[test]
+fn a_connection_can_give_up_its_right_to_write() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.ask("SET a 1;CLIENT ROLE READ-ONLY"), "+OK +OK");
+    assert!(eval(&mut rig, "return redis.call('DEL', 'a')", "1 a").starts_with('-'));
+    assert_eq!(
+        eval(&mut rig, "return redis.call('GET', 'a')", "1 a"),
+        "$1 1"
+    );
+}

@@ -213,6 +213,7 @@ impl Identity {
             password.to_vec(),
         );
         self.client.user.replace(user.clone());
+        self.caller.is_read_only = self.role == Some(Role::ReadOnly);
         self.caller.user = Some(cluster.register(Login { user, password }));
         Ok(())
     }

@@ -398,6 +398,7 @@ impl Plan {
                 },
             };
             let mut attempts = request.attempts(cluster, origin);
+            attempts.has_script = self.uses_any_key;
             self.once.iter().for_each(|it| it.name(&mut attempts));
             let reply = match watch.take() {
                 Some(watch) => return watch.commit(attempts, &request).await,
@@ -444,6 +445,7 @@ impl Plan {
         let request = Request::new(slot, kind, &command);
         let mut attempts = attempts_across(&request, cluster, origin);
         (attempts.is_unlisted, attempts.retries.in_doubt) = (is_unlisted, in_doubt);
+        attempts.has_script = self.uses_any_key;
         self.once.iter().for_each(|it| it.name(&mut attempts));
         let reply = attempts.run(&request).await;
         watch.into_iter().for_each(|it| it.end(cluster));

@@ -71,6 +71,22 @@ impl Scripts {
         Ok(self.get(name))
     }
 
+    /// The text of an `EVAL` is remembered before any node has compiled it.
+    async fn forget_if_broken(
+        &self,
+        cluster: &Cluster,
+        origin: Origin,
+        name: &[u8],
+    ) -> Result<(), Error> {
+        if let Some(text) = self.get(name) {
+            let load = Command::keyless("SCRIPT").arg("LOAD").arg(&text);
+            if (any_node::question(cluster, origin, load).await?).starts_with(b"-ERR") {
+                self.0.borrow_mut().young.remove(&name.to_ascii_lowercase());
+            }
+        }
+        Ok(())
+    }
+
     pub async fn script(
         &self,
         cluster: &Cluster,
@@ -92,15 +108,19 @@ impl Scripts {
             ("exists", names @ [_, ..]) => {
                 let mut found = Vec::new();
                 for name in names {
+                    self.forget_if_broken(cluster, origin, name).await?;
                     let exists = self.find(cluster, origin, name, None).await?.is_some();
                     found.push(replies::integer(exists.into()));
                 }
                 Ok(replies::array(&found))
             }
-            ("show", [name]) => match self.get(name) {
-                Some(text) => Ok(replies::build(false, |reply| reply.bulk(text))),
-                None => ask(home_of(name)).await,
-            },
+            ("show", [name]) => {
+                self.forget_if_broken(cluster, origin, name).await?;
+                match self.get(name) {
+                    Some(text) => Ok(replies::build(false, |reply| reply.bulk(text))),
+                    None => ask(home_of(name)).await,
+                }
+            }
             ("flush", _) => {
                 let reply = whole::tell_all(cluster, origin, args).await?;
                 self.0.take();

@@ -151,6 +151,8 @@ impl Course {
             // Nothing has failed, although it may have used up its time behind its client's other long requests.
             self.retries.deadline = self.retries.deadline.max(now + ATTEMPT_MIN);
         }
+        self.retries.outwait_unavailable = matches!(&failure, Error::NoEffect(why)
+            if why.starts_with("UNAVAILABLE") && routes.outwaits(why));
         let retry = (self.retries).after(failure, Some(node.addr), waiters, now)?;
         routes.counters().retries.add(1);
         if self.is_late {
@@ -196,7 +198,7 @@ impl Course {
     }
 
     /// What the client is told if no further attempt is made, for this reason.
-    pub(super) fn abandon(&self, why: Error) -> Error {
+    pub fn abandon(&self, why: Error) -> Error {
         match why {
             Error::NoEffect(why) | Error::Server(why) if self.retries.in_doubt => {
                 Error::Unknown(why)

@@ -74,6 +74,11 @@ pub trait Routes {
     /// Whether the nodes know the stamps of writes that yield.
     fn has_yielding_writes(&self) -> bool;
 
+    /// Whether a request that has just got this `-UNAVAILABLE` is to be sent again.
+    fn outwaits(&self, _refusal: &str) -> bool {
+        false
+    }
+
     /// Whose links a request for this slot shares.
     fn caller_for(&self, slot: Slot, caller: Caller) -> Caller {
         let is_cold = self.cold().of(slot, || self.time()) == Coldness::Cold;

@@ -290,22 +290,7 @@ fn a_long_request_runs_although_it_has_queued_beyond_the_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "a node refuses that")]
-fn known_bug_a_read_only_user_cannot_call_a_function_without_flags() {
-    let rig = Rig::with(1, crate::rig::with_users, |it| {
-        (it.command == "CLIENT ROLE").then(|| "+read-only".into())
-    });
-    rig.connect().ask("AUTH reader secret;FCALL peek 1 a", 2);
-    let sent = rig.await_request("peek", 0).command;
-    assert!(
-        !sent.starts_with("FCALL_RO"),
-        "a node refuses that without `no-writes`"
-    );
-}
-
-#[test]
-#[should_panic(expected = "it was not ridden out")]
-fn known_bug_the_proxy_does_not_ride_out_a_log_that_is_briefly_incomplete() {
+fn the_proxy_rides_out_a_log_that_is_briefly_incomplete() {
     let rig = Rig::new(1, |it| {
         (it.command == "SET a 1" && it.repeats == 0)
             .then(|| "-UNAVAILABLE log 7 is incomplete".into())
@@ -383,4 +368,19 @@ fn connections_without_a_login_make_room_for_a_user_and_push_out_none() {
     for user in connections.iter_mut().step_by(25) {
         assert!(user.ask("PING", 1).starts_with("+PONG"));
     }
+}
+
+#[test]
+fn a_read_only_users_function_goes_as_it_is_on_a_link_that_cannot_write() {
+    let rig = Rig::real(crate::rig::with_users, |it| match &*it.command {
+        "CLIENT ROLE" => Some("+read-only".into()),
+        command => command.starts_with("AUTH").then(|| "+OK".into()),
+    });
+    rig.connect().ask("AUTH reader secret;FCALL peek 1 a", 2);
+    let (call, limits) = (
+        rig.await_request("peek", 0),
+        rig.seen("CLIENT ROLE READ-ONLY"),
+    );
+    assert_eq!(call.command, "FCALL peek 1 a");
+    assert!(limits.iter().any(|it| it.shares_connection_with(&call)));
 }

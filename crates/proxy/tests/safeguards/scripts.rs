@@ -162,3 +162,15 @@ fn a_script_that_others_have_passed_still_yields_to_an_earlier_write_at_another_
     assert_eq!(node.rig.connect().ask("SET x 1", 1), "+OK");
     assert_eq!(node.finally("GET k"), "$3 new");
 }
+
+#[test]
+fn a_script_that_did_not_compile_does_not_exist() {
+    let rig = Rig::real(|_| {}, |_| None);
+    for (text, exists) in [("return", "*1 :1"), ("retrun", "*1 :0")] {
+        let name = sha1_smol::Sha1::from(text).digest();
+        let replies = rig
+            .connect()
+            .ask(&format!("EVAL {text} 1 a;SCRIPT EXISTS {name}"), 2);
+        assert!(replies.ends_with(exists), "{replies}");
+    }
+}

@@ -123,8 +123,7 @@ fn a_long_request_holds_up_no_other_of_a_rust_client() {
 }
 
 #[test]
-#[should_panic(expected = "a write waits for the script of a client that has given up")]
-fn known_bug_a_long_request_goes_on_after_its_client_at_a_proxy_has_given_up() {
+fn a_long_script_whose_client_at_a_proxy_has_given_up_ends_once_a_write_waits_for_it() {
     let (proxy, fixture) = start();
     let (key, mut script) = (fixture.key_on("node-1").0, proxy.connect());
     script.send(&format!("EVAL \"{ENDLESS}\" 1 {key}"));
@@ -139,11 +138,10 @@ fn known_bug_a_long_request_goes_on_after_its_client_at_a_proxy_has_given_up() {
     });
     std::thread::sleep(Duration::from_millis(500));
     drop(script);
-    let mut writer = proxy.connect();
-    writer.send(&format!("SET {key} 0"));
-    std::thread::sleep(Duration::from_secs(2));
+    let began = std::time::Instant::now();
+    assert_eq!(proxy.connect().ask(&format!("SET {key} 0")), "+OK");
     assert!(
-        is_reserved().is_none(),
-        "a write waits for the script of a client that has given up"
+        began.elapsed() < Duration::from_secs(30),
+        "only `job-time` has ended it"
     );
 }
