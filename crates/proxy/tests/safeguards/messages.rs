@@ -468,3 +468,16 @@ fn a_pipelined_function_publishes_within_its_own_step() {
     assert_eq!(rig.await_request("bump", 0).command, "FCALL bump 1 b");
     assert!(!is_overtaken("SET KEY2 slow;FCALL news 1 KEY0", 2));
 }
+
+#[test]
+#[should_panic(expected = "its messages go out in a later step")]
+fn known_bug_a_pipelined_script_that_hides_its_messages_publishes_outside_its_step() {
+    let rig = Rig::new(2, |it| it.command.contains("stuck").then(|| stay_silent()));
+    let mut client = rig.connect();
+    client.ask("GET stuck;EVAL concealed 1 b", 0);
+    let sent = rig.await_request("concealed", 0).command;
+    assert!(
+        !sent.contains("WITHHOLD"),
+        "its messages go out in a later step"
+    );
+}

@@ -174,3 +174,17 @@ fn a_script_that_did_not_compile_does_not_exist() {
         assert!(replies.ends_with(exists), "{replies}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the script is dropped")]
+fn known_bug_a_script_that_others_have_passed_is_dropped_after_many_unrelated_writes() {
+    let node = Node::new(Fault::Refuses);
+    node.close_at_once(&format!("{SET} 1 a k old"));
+    assert_eq!(node.rig.connect().ask("SET x 1", 1), "+OK");
+    let (port, writes) = (
+        node.rig.nodes.port.as_ref().unwrap(),
+        format!("DEL{}", " x".repeat(100)),
+    );
+    (0..1400).for_each(|_| drop(port.ask(&writes)));
+    assert_eq!(node.finally("GET k"), "$3 old", "the script is dropped");
+}
