@@ -129,8 +129,8 @@ pub fn serve_on_threads(
             std::thread::sleep(PAUSE_AFTER_ERROR);
             continue;
         };
-        if Arc::strong_count(&server) > places * THREADS_PER_PLACE {
-            continue;
+        while Arc::strong_count(&server) > places * THREADS_PER_PLACE {
+            std::thread::sleep(Duration::from_millis(1));
         }
         let (socket, shared) = (Arc::new(socket), server.clone());
         let (lobby, sockets) = &mut *server.0.lock().unwrap();

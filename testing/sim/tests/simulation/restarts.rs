@@ -2,12 +2,13 @@
 //! (rule: an-image-is-the-memory).
 
 use crate::on_demand::{expect, write_in_own_segment};
-use crate::races;
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
 use crate::woken::{await_no_sources, has_returned, well_filled};
+use crate::{races, room};
 use scatterback_probes::Mark;
 use scatterback_protocol::message::Message::{Backup, Coordinator, Master};
 use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster};
+use scatterback_sim::clients::KeyKind;
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::{Promise, Setup, World};
@@ -354,4 +355,53 @@ pub fn last_chunks_are_slow(world: &mut World) {
     if world.run_until(SECOND * 3 / 2, |it| !it.is_running(master)) {
         Promise::Stability.fail("a node exits before its slots have arrived");
     }
+}
+
+/// Five nodes have no room for two more failures, and the sixth none for its own data twice.
+#[test]
+fn a_restart_at_over_half_full_refuses_no_new_key() {
+    let setup = |seed| Setup {
+        absorb: 2,
+        memory_bytes: 256 << 10,
+        rebalance: false,
+        ..crate::limits::small_memories(seed)
+    };
+    play_with(setup, |world| {
+        let (master, keys) = (
+            world.subject().master,
+            world.keys(|it| it.kind == KeyKind::Cold),
+        );
+        let mut grown = vec![Vec::new(); 6];
+        let mut spare = Vec::new();
+        for key in keys {
+            let owner = room::master_of(world, key);
+            if grown[owner].len() < 135 {
+                assert!(room::grow(world, key));
+                grown[owner].push(key);
+            } else if owner == master {
+                spare.push(key);
+            }
+        }
+        let health = room::healths(world)[master];
+        assert!(health.live_bytes > health.capacity_bytes / 2, "{health:?}");
+        let write_for_a_while = |world: &mut World| {
+            for _ in 0..150 {
+                world.run_for(SECOND / 50);
+                let owner = room::master_of(world, spare[0]);
+                for command in ["SET @new 1", "DEL @new"] {
+                    let request = world.workload.text(spare[0], command);
+                    assert!(
+                        !world
+                            .try_at(owner, request)
+                            .is_some_and(|it| it.is_error("OOM"))
+                    );
+                }
+            }
+        };
+        stop(world, master);
+        write_for_a_while(world);
+        world.start(master);
+        write_for_a_while(world);
+        room::shrink(world, grown.concat());
+    });
 }

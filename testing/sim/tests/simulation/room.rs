@@ -33,13 +33,13 @@ fn cold_keys_by_slot(world: &World) -> BTreeMap<Slot, Vec<usize>> {
     slots
 }
 
-fn master_of(world: &World, key: usize) -> Id {
+pub fn master_of(world: &World, key: usize) -> Id {
     let slot = world.workload.keys[key].slot;
     world.observer.owner(slot).expect("it has a master")
 }
 
 /// Returns whether there was room.
-fn grow(world: &mut World, key: usize) -> bool {
+pub fn grow(world: &mut World, key: usize) -> bool {
     world.run_for(SECOND / 50);
     grow_at_once(world, key)
 }
@@ -51,7 +51,7 @@ fn grow_at_once(world: &mut World, key: usize) -> bool {
 }
 
 /// Returns them in the order of the nodes' ids.
-fn healths(world: &mut World) -> Vec<Health> {
+pub fn healths(world: &mut World) -> Vec<Health> {
     world.run_for(SECOND * 2);
     let mut nodes = world
         .operator()
@@ -71,7 +71,7 @@ fn healths(world: &mut World) -> Vec<Health> {
 }
 
 /// The checks after a script write every key, and need room for that.
-fn shrink(world: &mut World, keys: impl IntoIterator<Item = usize>) {
+pub fn shrink(world: &mut World, keys: impl IntoIterator<Item = usize>) {
     keys.into_iter().for_each(|key| world.delete(key));
 }
 
