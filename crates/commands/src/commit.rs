@@ -202,7 +202,12 @@ pub(crate) fn current<'l>(
     };
     let decision = settled(log, slot, &decision_key(slot, intent.commit), final_above)?;
     match decision.map(|it| it.kind) {
-        Some(Kind::Promise) => Err(Obstacle::Undecided),
+        Some(Kind::Promise) => {
+            let counts = log
+                .outcome(slot, intent.commit)
+                .ok_or(Obstacle::Undecided)?;
+            Ok(Some(intent.current(counts)))
+        }
         kind => Ok(Some(intent.current(kind == Some(Kind::Decision)))),
     }
 }

@@ -97,7 +97,8 @@ impl<'a> Reader<'_, 'a> {
             false => self.find(log, key)?,
         };
         if decision.is_some_and(|it| it.kind == Kind::Promise) && !Mutant::ReadPastPromise.is_on() {
-            return Err(Stop::Held(self.slot, Cause::Locked));
+            let counts = log.outcome(self.slot, intent.commit);
+            return Ok(intent.current(counts.ok_or(Stop::Held(self.slot, Cause::Locked))?));
         }
         Ok(intent.current(decision.is_some_and(|it| it.kind == Kind::Decision)))
     }

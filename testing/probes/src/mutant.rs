@@ -200,6 +200,10 @@ listed_enum! {
         NoDetours,
         /// A trade's messages take only the link between its two masters.
         TradesTakeNoDetour,
+        /// Writes that too few machines are left to save stay in the log (rule: stranded-writes-are-dropped).
+        KeepStrandedWrites,
+        /// Votes and verdicts go out although their records were dropped (rule: stranded-writes-are-dropped).
+        TellOfDroppedWrites,
         /// A lender stops while its last chunk is still on its way.
         SentSlotsHaveArrived,
         /// A node that is stopping gives up while another keeps all new owners busy.

@@ -235,9 +235,8 @@ fn tone(state: NodeState) -> Tone {
     use NodeState::*;
     match state {
         Down | DiskFailed | Serves(_) => Tone::Bad,
-        Silent | Shunned(_) | LinkCut | LinksToMastersCut(_) | DiskLow | ReadOnly | Slow | Hot => {
-            Tone::Warn
-        }
+        Silent | Shunned(_) | LinkCut | Stranded | LinksToMastersCut(_) | DiskLow | ReadOnly
+        | Slow | Hot => Tone::Warn,
         Draining | Stopping | Copying(_) => Tone::Busy,
         Ok => Tone::Ok,
         Retired => Tone::Gone,

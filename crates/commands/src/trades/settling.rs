@@ -83,7 +83,10 @@ impl Doubts {
             first: slot,
             last: slot,
         });
-        promises.any(|it| self.promises.get(&it).is_none_or(|it| it.0 <= before))
+        promises.any(|it| {
+            log.outcome(slot, it.1).is_none()
+                && self.promises.get(&it).is_none_or(|it| it.0 <= before)
+        })
     }
 
     pub fn note_done(&mut self, message: &TradeMessage) {
@@ -247,6 +250,14 @@ pub fn apply(
             takes_removals(host).then_some(())?;
             return (host.log().give_up_promise(slot, commit, in_doubt)).then_some(());
         }
+        let is_news = host.log().outcome(slot, commit).is_none();
+        if is_news && matches!(host.writes(), Writes::Refused(_)) {
+            host.log().note_outcome(slot, commit, is_commit);
+            if is_commit {
+                shared.trades.work += announce(host.log(), slot, commit, shared) * KEY_WORK;
+            }
+            shared.trades.note_freed(slot);
+        }
         let kind = if is_commit {
             Kind::Decision
         } else {
@@ -257,7 +268,7 @@ pub fn apply(
             ..Write::tombstone(&key)
         }];
         takes_removals(host).then(|| host.log().append_removal(slot, &outcome).ok())??;
-        if is_commit {
+        if is_commit && is_news {
             shared.trades.work += announce(host.log(), slot, commit, shared) * KEY_WORK;
         }
         host.log().tidy_at_once(slot, commit);

@@ -300,6 +300,19 @@ impl Log {
         commits.filter(|it| it.1.is_promised).map(|it| *it.0)
     }
 
+    /// Whether such a commit counts, if that is known although it could not be written.
+    pub fn outcome(&self, slot: Slot, id: u64) -> Option<bool> {
+        self.observers.commits.all.get(&(slot, id))?.outcome
+    }
+
+    /// Lets readers go by an outcome that is final. The promise stays until it can be replaced.
+    pub fn note_outcome(&mut self, slot: Slot, id: u64, counts: bool) {
+        let commit = self.observers.commits.all.entry((slot, id));
+        commit.and_modify(|it| it.outcome = Some(counts));
+        // For `last_change`.
+        self.reserve_numbers(1);
+    }
+
     /// Those that the node's map shows.
     #[inline]
     pub fn losses(&self) -> &Losses {

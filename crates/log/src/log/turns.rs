@@ -21,6 +21,9 @@ pub fn compaction_turn(log: &mut Log, wall_ms: u64, write_waits: bool) -> bool {
             true => candidates.most_memory_garbage(write_waits),
             false => candidates.most_composite_garbage(),
         };
+        if !log.tail.release_to_cleaner(&log.store, victim.as_slice()) {
+            return true;
+        }
         (log.compactor).start(log.store.buffers_mut(), victim, wall_ms);
     }
     log.compactor.advance(&mut log.store, pressure)
@@ -36,7 +39,9 @@ pub fn merge_turn(log: &mut Log, wall_ms: u64, write_waits: bool, is_compacting:
         let (buffers, pinned) = (log.store.buffers(), log.sweeper.visiting());
         let candidates = Candidates::new(buffers, &log.tail, pinned, log.memory());
         let victims = (log.merger).choose_victims(&candidates, backlog, &log.disk_log);
-        if !(log.merger).start(log.store.buffers_mut(), victims, wall_ms) {
+        if !log.tail.release_to_cleaner(&log.store, &victims) {
+            return true;
+        } else if !(log.merger).start(log.store.buffers_mut(), victims, wall_ms) {
             let garbage_max = backlog.open_garbage_max();
             return garbage_max.is_some_and(|most| close_open_buffers(log, most));
         }

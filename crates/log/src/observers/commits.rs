@@ -46,6 +46,8 @@ pub(crate) struct Traces {
     pub is_decided: bool,
     /// Another slot's owner decides it, and has yet to say how.
     pub is_promised: bool,
+    /// Whether it counts, if that owner has said so while nothing could be written.
+    pub outcome: Option<bool>,
     /// Alive for as long as it may yet be decided.
     pub runner: Weak<()>,
     /// The ids, in order, of the collections that it writes ahead.
@@ -64,11 +66,11 @@ impl Commits {
     /// The clients' keys that are in intents, and so not counted by the index.
     pub fn key_count(&self, slots: SlotRange) -> u64 {
         let commits = self.within(slots);
-        (commits.map(|(_, it)| it.keys[usize::from(it.is_decided)])).sum()
+        (commits.map(|(_, it)| it.keys[usize::from(it.counts())])).sum()
     }
 
     pub fn decided(&self, slot: Slot) -> Vec<u64> {
-        let decided = self.of(slot).filter(|(_, it)| it.is_decided);
+        let decided = self.of(slot).filter(|(_, it)| it.counts());
         decided.map(|(&(_, id), _)| id).collect()
     }
 
@@ -77,7 +79,7 @@ impl Commits {
     pub fn current<'a>(&self, entry: Entry<'a>) -> Entry<'a> {
         Intent::of(&entry).map_or(entry, |intent| {
             let traces = self.all.get(&(entry.slot, intent.commit));
-            intent.current(traces.is_some_and(|it| it.is_decided))
+            intent.current(traces.is_some_and(Traces::counts))
         })
     }
 
@@ -126,6 +128,10 @@ impl Commits {
 }
 
 impl Traces {
+    fn counts(&self) -> bool {
+        self.is_decided || self.outcome == Some(true)
+    }
+
     pub fn is_running(&self) -> bool {
         self.runner.strong_count() > 0
     }

@@ -17,6 +17,9 @@ use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange};
 use undo::UndoLog;
 use unsaved::{Run, Unsaved};
 
+/// A key that was written more often than this since its last saved write is not worth the search.
+const STEPS_BACK_MAX: usize = 256;
+
 #[derive(Default)]
 pub(crate) struct Tail {
     head: Option<Handle>,
@@ -150,33 +153,57 @@ impl Tail {
 
     /// The entry that the key would have if the log ended with its last saved record.
     pub fn get_saved<'a>(
-        &self,
+        &'a self,
         store: &'a Store,
         slot: Slot,
         key: &[u8],
         steps: &mut usize,
     ) -> Result<Option<Entry<'a>>, Superseded> {
-        match store.locate(slot, key) {
-            Some(newest) => self.undo.last_saved(store, newest, steps),
-            None => Ok(None),
-        }
+        let Some(newest) = store.locate(slot, key) else {
+            return Ok(None);
+        };
+        let saved = self
+            .undo
+            .last_saved(store, newest, (steps, STEPS_BACK_MAX))?;
+        Ok(saved.map(Encoded::decode))
     }
 
     /// The slot as it would be if the log ended with its last saved record.
-    pub fn saved_slot<'a>(&self, store: &'a Store, slot: Slot) -> Result<SlotAsOf<'a>, Superseded> {
+    pub fn saved_slot<'a>(
+        &'a self,
+        store: &'a Store,
+        slot: Slot,
+    ) -> Result<SlotAsOf<'a>, Superseded> {
         let (mut state, first, last) = (SlotAsOf::present(self.last_seq), slot, slot);
         if self.unsaved.has_write_to(SlotRange { first, last }) {
-            for (location, before) in self.undo.replacements(store) {
-                let unsaved = store.entry(location);
-                if unsaved.slot() == slot {
-                    state.last_seq = state.last_seq.min(Seq(unsaved.verified().seq().0 - 1));
-                    state
-                        .replaced
-                        .extend(before?.map(|it| store.entry(it).verified()));
-                }
+            let mut unsaved = self.undo.replacements(store).map(|it| store.entry(it.0));
+            if let Some(first) = unsaved.find(|it| it.slot() == slot) {
+                state.last_seq = Seq(first.verified().seq().0 - 1);
             }
+            let versions = self.undo.saved_versions(store, |it| it == slot)?;
+            state
+                .replaced
+                .extend(versions.into_iter().filter_map(|it| it.1));
         }
         Ok(state)
+    }
+
+    /// For each key whose newest entry is unsaved: where that is, and the last that is saved.
+    pub fn saved_versions<'a>(
+        &'a self,
+        store: &'a Store,
+    ) -> Result<Vec<(Location, Option<Encoded<'a>>)>, Superseded> {
+        self.undo.saved_versions(store, |_| true)
+    }
+
+    /// Whether some records that count as unsaved may be with the backups.
+    pub fn holds_saves(&self) -> bool {
+        self.held.is_some()
+    }
+
+    /// Must have returned true before the cleaner takes these buffers. Each call does a turn's work.
+    pub fn release_to_cleaner(&mut self, store: &Store, victims: &[Handle]) -> bool {
+        victims.is_empty() || self.undo.copy_from(store, victims)
     }
 
     /// Forgets the unsaved records, which will never be sent. Returns their entries in order, each

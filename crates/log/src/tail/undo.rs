@@ -1,26 +1,51 @@
 //! An undo log, for reading a key as it was before its unsaved writes.
 //!
 //! Nobody has been told of an unsaved write, so a reader may be put before it, and need not wait.
-//! Each such write therefore notes what it replaced. That entry is garbage, and the cleaner is not
-//! kept from moving it: the note only serves to tell whether it has.
+//! Each such write therefore notes what it replaced. That entry is garbage, so it is copied aside
+//! if the cleaner comes to its buffer.
 
 use crate::store::damage::Verify;
-use crate::store::{BufferId, Location, SlotState, Store};
-use scatterback_format::entry::Entry;
+use crate::store::{BufferId, Handle, Location, SlotState, Store};
+use scatterback_format::entry::Encoded;
 use scatterback_probes::Mutant;
 use scatterback_protocol::{Seq, Slot};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-/// A key that was written more often than this since its last saved write is not worth the search.
-const STEPS_BACK_MAX: usize = 256;
+/// This memory is not part of the log's.
+const COPIED_BYTES_MAX: usize = 64 << 20;
+const COPIED_BYTES_A_TURN: usize = 1 << 20;
 
 /// The key's last saved entry is no longer to be found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Superseded;
 
-/// It has one note for each unsaved entry, in order.
 #[derive(Default)]
-pub(super) struct UndoLog(VecDeque<Replacement>);
+pub(super) struct UndoLog {
+    /// One for each unsaved entry, in order.
+    notes: VecDeque<Replacement>,
+    copies: Copies,
+}
+
+/// Saved entries that the cleaner may have destroyed, by the numbers of those that have replaced them.
+#[derive(Default)]
+struct Copies {
+    entries: BTreeMap<Seq, Box<[u8]>>,
+    bytes: usize,
+}
+
+impl Copies {
+    fn add(&mut self, by: Seq, entry: Encoded) {
+        if self.bytes + entry.len() <= COPIED_BYTES_MAX && !self.entries.contains_key(&by) {
+            self.bytes += entry.len();
+            self.entries.insert(by, entry.bytes().into());
+        }
+    }
+
+    fn get(&self, by: Seq) -> Result<Encoded<'_>, Superseded> {
+        let bytes = self.entries.get(&by).ok_or(Superseded)?;
+        Ok(Encoded::parse(bytes).map_err(|_| Superseded)?.verified())
+    }
+}
 
 /// An unsaved entry, and what its key had before.
 struct Replacement {
@@ -75,6 +100,9 @@ impl UndoLog {
             None => Before::Nothing,
             Some(location) => {
                 let buffer = &store.buffers()[store.buffers().unpack(location).0];
+                if buffer.is_being_cleaned() {
+                    self.copies.add(seq, store.entry(location));
+                }
                 Before::Entry {
                     location,
                     buffer: buffer.id(),
@@ -82,7 +110,7 @@ impl UndoLog {
                 }
             }
         };
-        self.0.push_back(Replacement {
+        self.notes.push_back(Replacement {
             seq,
             location,
             before,
@@ -90,30 +118,67 @@ impl UndoLog {
     }
 
     pub fn forget_through(&mut self, saved: Seq) {
-        self.0.drain(..self.0.partition_point(|it| it.seq <= saved));
+        self.notes
+            .drain(..self.notes.partition_point(|it| it.seq <= saved));
+        for (_, copy) in self.copies.entries.extract_if(..=saved, |_, _| true) {
+            self.copies.bytes -= copy.len();
+        }
+    }
+
+    /// Copies what unsaved writes have replaced in these buffers. Returns false if that takes another turn.
+    pub fn copy_from(&mut self, store: &Store, victims: &[Handle]) -> bool {
+        let most = self.copies.bytes + COPIED_BYTES_A_TURN;
+        for note in &self.notes {
+            if let Before::Entry { location, .. } = note.before
+                && victims.contains(&store.buffers().unpack(location).0)
+                && note.before.find(store).is_ok()
+            {
+                self.copies.add(note.seq, store.entry(location));
+                if self.copies.bytes > most {
+                    return false;
+                }
+            }
+        }
+        true
     }
 
     /// Steps back from a key's newest entry, at `location`, to the last that is saved.
     pub fn last_saved<'a>(
-        &self,
+        &'a self,
         store: &'a Store,
         mut location: Location,
-        steps: &mut usize,
-    ) -> Result<Option<Entry<'a>>, Superseded> {
-        for _ in 0..STEPS_BACK_MAX {
+        (steps, steps_max): (&mut usize, usize),
+    ) -> Result<Option<Encoded<'a>>, Superseded> {
+        for _ in 0..steps_max {
             // An entry that is passed over is not checked. If its number were damaged, no note would
             // match it, and so it would be checked as the one to return.
             let entry = store.entry(location);
             let Some(before) = self.before(entry.seq(), location) else {
-                return Ok(Some(entry.verified().decode()));
+                return Ok(Some(entry.verified()));
             };
-            match before.find(store)? {
-                Some(earlier) => location = earlier,
-                None => return Ok(None),
+            match before.find(store) {
+                Ok(Some(earlier)) => location = earlier,
+                Ok(None) => return Ok(None),
+                Err(Superseded) => return self.copies.get(entry.seq()).map(Some),
             }
             *steps += 1;
         }
         Err(Superseded)
+    }
+
+    /// For each key of the `wanted` slots whose newest entry is unsaved: where that is, and the last that is saved.
+    pub fn saved_versions<'a>(
+        &'a self,
+        store: &'a Store,
+        wanted: impl Fn(Slot) -> bool,
+    ) -> Result<Vec<(Location, Option<Encoded<'a>>)>, Superseded> {
+        let is_newest = |&it: &Location| {
+            wanted(store.entry(it).slot()) && store.find_live(store.start_lookup(it)).is_some()
+        };
+        let newest = self.notes.iter().map(|it| it.location).filter(is_newest);
+        newest
+            .map(|it| Ok((it, self.last_saved(store, it, (&mut 0, usize::MAX))?)))
+            .collect()
     }
 
     /// Each unsaved entry in order, with the one that it replaced.
@@ -121,7 +186,9 @@ impl UndoLog {
         &self,
         store: &Store,
     ) -> impl Iterator<Item = (Location, Result<Option<Location>, Superseded>)> {
-        self.0.iter().map(|it| (it.location, it.before.find(store)))
+        self.notes
+            .iter()
+            .map(|it| (it.location, it.before.find(store)))
     }
 
     /// Returns `None` if the entry is saved. Its number alone cannot tell, because a replayed entry
@@ -129,11 +196,11 @@ impl UndoLog {
     fn before(&self, seq: Seq, location: Location) -> Option<Before> {
         // The numbers have gaps only where a takeover has skipped some.
         let guess = self
-            .0
-            .get(seq.0.checked_sub(self.0.front()?.seq.0)? as usize);
+            .notes
+            .get(seq.0.checked_sub(self.notes.front()?.seq.0)? as usize);
         let found = match guess.filter(|it| it.seq == seq) {
             Some(found) => found,
-            None => &self.0[self.0.binary_search_by_key(&seq, |it| it.seq).ok()?],
+            None => &self.notes[self.notes.binary_search_by_key(&seq, |it| it.seq).ok()?],
         };
         (found.location == location).then_some(found.before)
     }

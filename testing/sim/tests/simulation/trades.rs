@@ -153,6 +153,68 @@ pub fn link_between_two_masters_is_cut(world: &mut World) {
     assert_eq!(cut_links(world), 0);
 }
 
+pub fn four_machines(seed: u64) -> Setup {
+    Setup {
+        segment_bytes: 16 << 10,
+        memory_bytes: 4 << 20,
+        ..Setup::plain(seed, 4)
+    }
+}
+
+#[test]
+fn all_keys_of_trades_can_be_read_while_writes_are_refused() {
+    play_with(four_machines, one_of_four_machines_fails);
+}
+
+/// Afterwards the payers repeat their requests, and find that each has run once.
+pub fn one_of_four_machines_fails(world: &mut World) {
+    let (purses, sent_ms) = purses_and_time(world);
+    let mut run = payers(&purses, &sent_ms);
+    for round in 0..3 {
+        let ticks = world.rng.u32(100..200);
+        run(world, ticks);
+        let victim = world.rng.usize(..4);
+        world.kill(victim);
+        run(world, 20);
+        world.run_for(SECOND * 2);
+        let shown = read_purses(world, &purses);
+        // No recovery may find the writes that were dropped.
+        if round == 1 {
+            world.kill((victim + 1) % 4);
+            world.start((victim + 1) % 4);
+        }
+        world.start(victim);
+        world.operator().demand_recovery(false);
+        if read_purses(world, &purses) != shown {
+            Promise::RightAnswers.fail("a write that reads had passed has come back");
+        }
+    }
+    run(world, 400);
+}
+
+/// Also reads them in the ways that wait for more than one key.
+fn read_purses(world: &mut World, purses: &[String]) -> Vec<i64> {
+    let mut read = |key: &str, command: String| {
+        let owner = world.observer.owner(Slot::of(key.as_bytes()));
+        let client = world.listen(owner.expect("the slot is served"), &command);
+        world.run_until(SECOND / 4, |it| !it.heard(client).is_empty());
+        let reply = world.heard(client).first();
+        (reply.and_then(sum))
+            .unwrap_or_else(|| Promise::Recovery.fail(format!("{command} got {reply:?}")))
+    };
+    let (mut coins, mut totals) = (Vec::new(), Vec::new());
+    for key in purses {
+        let (home, all) = (Slot::of(key.as_bytes()), purses.join(" "));
+        coins.push(read(key, format!("GET {key}")));
+        totals.push(read(key, format!("ACROSS {home} CALL MGET {all}")));
+        read(key, "DBSIZE".into());
+    }
+    if coins.iter().sum::<i64>() != 0 || totals.iter().any(|&it| it != 0) {
+        Promise::RightAnswers.fail(format!("half of a trade shows: {coins:?} {totals:?}"));
+    }
+    coins
+}
+
 pub fn players_pay_each_other_amid_faults(world: &mut World) {
     let (purses, sent_ms) = purses_and_time(world);
     let mut run = payers(&purses, &sent_ms);
