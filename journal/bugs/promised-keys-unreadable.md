@@ -1,6 +1,6 @@
-# With under four machines, the keys that trades were writing cannot be read
+# With under four machines, the keys that trades were writing could not be read
 
-**State:** open.
+**State:** partly fixed. It is open for a master with an unsaved write to a slot that it is taking over.
 
 **Found by** independent tests of requests across slots and of storage, `unreadable_under_four` and `promised_keys_stay_locked`.
 
@@ -14,9 +14,33 @@
 
 Each trade also bars its masters from answering any read with the value from before an unsaved write.
 
-**Why it is open.** No fix has been tried. The first two states need only an outcome that is kept in memory, and a bar for single keys. The third is the hard one, and both scripts are likely to have some trades in it.
-A reader of the old value would come before the trade. But the trade counts from when it held its locks (`trades-lock-first`), and a write that came after it may have been acknowledged before the crash, such as one to a key that it had only read. So the old value can be a wrong answer.
+`DBSIZE`, `SCAN`, `KEYS`, transactions and long reads also waited for unsaved writes, with or without trades.
 
-A fix has to show that no participant has let such a write through, or keep the locks until the verdict is saved. Both change the rule and its model. Until then the keys wait.
+**No read can simply pass the third state.** A trade counts from when it held its locks. Suppose that it has read `a` and written `b`, and that a later `SET a` was acknowledged before the crash. A reader who now gets the old `b` comes before the trade, and yet after that `SET`.
+The new `b` is no better, since the verdict may never be saved. So the trade must be made never to count, or the `SET` must never have been let through.
 
-**The test** is `known_bug_a_promised_key_cannot_be_read_while_writes_are_refused`, which sets up the third state.
+| option | why not |
+|---|---|
+| Keep the locks until the verdict is saved | A crash loses them, so an heir would have to find all promises before it took a `SET`. |
+| Have each read ask all parties whether a write got through | One write to any of the keys blocks them all again, and scans still wait. |
+| Save the last writes on the master's own disk as the third | That weakens "three other machines". |
+| Let the master give up its log, and be recovered | All three would do so at once, and stop their keys. |
+| **Undo the unsaved writes** | We built only this. |
+
+**The fix.** A head that takes no writes counts only once the store has recorded where the log ends. From then on the unsaved writes are in the master's memory alone, so it may drop them ([`stranded-writes-are-dropped`](../../docs/rules.md#stranded-writes-are-dropped)).
+It does so after 0.7 s. That turns the third state into the first, and leaves nothing for any other read to wait for. In the first two states, a participant now keeps the outcome in memory, and readers go by that.
+
+The entries that come back were garbage, and a merge may be about to take them off the disks. So they go into a side segment, which all merges wait for. If the cleaner comes to one before the drop, it is [copied aside](snapshot-while-writes-refused.md).
+
+**The cost.** A direct client's write in flight loses its connection after about a second. It used to succeed if a fourth machine came within 10 s. A read whose reply was waiting for such a write loses its connection too.
+
+**The tests.** `all_keys_of_trades_can_be_read_while_writes_are_refused` kills one of four nodes amid trades. It demands every kind of read after 2 s, and the same values after a restart and after another crash. It catches the mutants `KeepStrandedWrites`, which is the old code, and `TellOfDroppedWrites`.
+`a_promised_key_can_be_read_while_writes_are_refused` sets up each state. It replaces the expected failure, which demanded the old value while the verdict could still count, and so was wrong by the argument above.
+The log's model, in `dropping_the_unsaved_records_leaves_exactly_the_saved_ones`, drops records amid cleaning, patches and crashes. It loses data if merges do not wait.
+
+## What is left
+
+The master drops all or nothing, since later writes may depend on earlier ones. It drops nothing in these cases, and `status` then shows `takes no writes, and some reads wait`.
+
+- An unsaved write was made during its slot's replay, or in a slot with a missing segment. The replay discards what that write replaces, and would have to read it again (`known_bug_a_write_during_a_replay_cannot_be_dropped`).
+- The replaced entries do not fit into the free memory, or the cleaner has taken over 64 MiB of them.

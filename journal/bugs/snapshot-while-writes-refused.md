@@ -1,6 +1,6 @@
 # No snapshot could be taken while too few machines were left for writes
 
-**State:** partly fixed.
+**State:** partly fixed. It is open where a master [cannot drop its unsaved writes](promised-keys-unreadable.md#what-is-left).
 
 **Who found it.** An independent test of the operator's tools (`operator/snapshot_while_writes_refused`).
 
@@ -11,10 +11,13 @@
 **Fix.** A capture shows its slot as it is saved, with the entries that unsaved writes have replaced, which the undo log names. The changes that follow stop at the last saved record, and so does [the instant](../instants.md).
 A bound on numbers for the whole log would have been simpler, and wrong: a replayed entry can have a higher number than an unsaved write to another slot. The script's snapshot now takes 1 s.
 
-**What remains.** If the undo log has lost track of a replaced entry, that slot still waits for the save, as a read of that key does. So does a slot with an open promise below level 8.
+**Below level 8,** a slot with an open promise still waits.
 
 **Cost.** The first step in a slot with unsaved writes goes through the undo log.
 
 **Test.** `a_snapshot_gets_what_is_saved_and_waits_for_nothing_else`.
 
-**What is left.** An independent test of the fix overwrote keys in pipelines while one of four nodes died. In 5 of 10 runs the snapshot still hung, probably because the cleaner had taken a saved value that an unsaved write replaces. No test shows that yet.
+**The second fix.** An independent test of the first, `snapshot_hangs_after_cleaning`, overwrote keys in pipelines while one of four nodes died. In 5 of 10 runs the snapshot still hung, because the cleaner had taken a saved value that an unsaved write replaced.
+The undo log now copies such values aside before the cleaner takes their buffer, and as they are replaced in a buffer that it has taken. The master also [drops its unsaved writes](promised-keys-unreadable.md) after 0.7 s.
+
+That costs a pass over the undo log for each job of the cleaner, and up to 64 MiB outside the log's memory. The log's model now fails if any saved value cannot be read.
