@@ -21,7 +21,7 @@ use crate::gateway::{self, Gateway};
 use crate::tls::StoreTls;
 use rule::{Decision, Delay, Log, Seen};
 use scatterback_names::Host;
-use scatterback_protocol::store::WAIT_IF_BEHIND;
+use scatterback_protocol::store::WAIT_BEFORE_VOTING;
 use scatterback_runtime::tls::Realm;
 use scatterback_runtime::{DataDir, Error};
 use serde_json::{Value, json};
@@ -105,6 +105,7 @@ impl Launcher {
             );
             claim.withheld_until += time;
         }
+        self.give_way_after_failed_join(&gateway);
         let others = self.others.iter().map(|other| other.peer_addr);
         let state = Seen::Waiting(self.log_now(claim));
         let announcer = TcpListener::bind(addr)
@@ -122,6 +123,24 @@ impl Launcher {
         Err(etcd.args(&self.extra_flags).exec().into())
     }
 
+    /// A member that was added but has never served may fail at each start, and would take the next turn
+    /// each time. So it stays silent until those that wait have passed it over.
+    fn give_way_after_failed_join(&self, gateway: &Gateway) {
+        let has_failed = |members: &Value| {
+            let us = self.find(members, self.myself.peer_addr);
+            us.is_some_and(|us| !has_served(us)) && gateway::list(members).iter().any(has_served)
+        };
+        let another_waits =
+            || (self.look_around(gateway, None).iter()).any(|it| it.1.log().is_some());
+        let until = Instant::now() + LISTING_TIMEOUT * 2;
+        while Instant::now() < until
+            && self.member_lists(gateway).iter().any(has_failed)
+            && another_waits()
+        {
+            std::thread::sleep(ROUND_PAUSE);
+        }
+    }
+
     /// Returns how to start etcd, and whether enough other members are there to make a quorum.
     fn await_turn(
         &self,
@@ -133,7 +152,7 @@ impl Launcher {
         // Since when the rule has let this member start, without a break.
         let mut chosen_since = None;
         let (mut last_decision, mut seen) = (None, Vec::new());
-        let behind_until = Instant::now() + WAIT_IF_BEHIND;
+        let may_vote_at = Instant::now() + WAIT_BEFORE_VOTING;
         loop {
             // The attempt to join may take long, so the decision rests on a fresh look.
             if let Some(via) = self.find_quorum(gateway, &seen)
@@ -151,8 +170,7 @@ impl Launcher {
             // decide at once, at least one therefore counts the other.
             let is_due = |decision, seen: &[_]| {
                 chosen_since.is_some_and(|since| self.is_due(decision, since, seen, announcer))
-                    && (Instant::now() >= behind_until
-                        || !rule::may_be_behind(log, &self.shown(announcer)))
+                    && (decision == Decision::Found || Instant::now() >= may_vote_at)
             };
             let is_last_look = last_decision.is_some_and(|decision| is_due(decision, &seen));
             announcer.announce(if is_last_look {
