@@ -9,9 +9,11 @@ use crate::outcome::{Cause, OUT_OF_MEMORY, Outcome, Stop, too_large};
 use crate::shared::Shared;
 use scatterback_keyspace::borrowed::awaits_check;
 use scatterback_keyspace::plan::Plan;
+use scatterback_keyspace::survey;
 use scatterback_log::{
     AppendError, Entry, Intent, Kind, Log, RunningCommit, Write, WriteList, decision_key,
 };
+use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Seq, Slot};
 
 /// Dropping it before its last record is appended undoes it.
@@ -172,10 +174,36 @@ pub(crate) fn stage(
         let Obstacle::Unsettled(key) = obstacle else {
             continue;
         };
-        let unavailable = |why| Stop::Refused(format!("UNAVAILABLE {why}").into());
-        host.fetch(slot, key).map_err(unavailable)?;
+        fetch(host, slot, key)?;
     }
     Ok(awaited.is_empty().then_some(intents))
+}
+
+/// As [`Host::fetch`], but the key may also stand for a [search through a collection](survey), which then takes a step.
+pub(crate) fn fetch(host: &mut dyn Host, slot: Slot, key: &[u8]) -> Outcome<Fetch> {
+    let (Some(id), Access::Restoring { final_above, .. }) =
+        (survey::collection_of(slot, key), host.access(slot))
+    else {
+        let unavailable = |why| Stop::Refused(format!("UNAVAILABLE {why}").into());
+        return host.fetch(slot, key).map_err(unavailable);
+    };
+    let (log, mut obstacles) = (host.log(), Vec::new());
+    let unvisited = log.surveys.take(slot, id);
+    let unvisited = survey::step((slot, id), unvisited, |key| {
+        current(log, slot, key, Some(final_above))
+            .map_err(|it| obstacles.push(it))
+            .ok()
+    });
+    log.surveys.put(slot, id, unvisited);
+    obstacles
+        .into_iter()
+        .try_fold(Fetch::Ended, |first, obstacle| {
+            let next = match obstacle {
+                Obstacle::Unsettled(page) => fetch(host, slot, &page)?,
+                Obstacle::Undecided => Fetch::Later,
+            };
+            Ok(if first == Fetch::Ended { next } else { first })
+        })
 }
 
 /// Why it is not known yet what a key has.

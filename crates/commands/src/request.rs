@@ -466,12 +466,12 @@ impl<'a> Request<'a> {
     fn fetch(&mut self, slot: Slot, keys: &[&[u8]]) -> Outcome {
         let (mut outcome, mut first) = (Ok(()), Fetch::Ended);
         for key in keys {
-            match self.host.fetch(slot, key) {
+            match crate::commit::fetch(self.host, slot, key) {
                 Ok(fetch) => {
                     self.tally.began_fetch |= matches!(fetch, Fetch::Begun(_) | Fetch::Ended);
                     first = if first == Fetch::Ended { fetch } else { first };
                 }
-                Err(why) => outcome = Err(unavailable(why)),
+                Err(refusal) => outcome = Err(refusal),
             }
         }
         self.tally.fetch.get_or_insert(first);

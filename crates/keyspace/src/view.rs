@@ -12,12 +12,13 @@ use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN};
 use crate::plan::{Plan, Sizes};
 use crate::read_ahead::Hint;
 use crate::reader::Reader;
+use crate::survey;
 use crate::ties::{self, Inherited, Togetherness};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use hashbrown::HashTable;
 use scatterback_cost::Deadline;
-use scatterback_log::{Entry, FarTies, FieldTimes, Kind, Log, Ties, Write, hidden_tag};
+use scatterback_log::{Entry, FarTies, FieldTimes, Gap, Kind, Log, Ties, Write, hidden_tag};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::losses::Losses;
 use scatterback_protocol::{AssignmentId, FeatureLevel, Seq, Slot};
@@ -784,7 +785,7 @@ impl<'a, 'log> View<'a, 'log> {
     }
 
     /// Holds a request whose writes a check after a loss could yet undo, or be misled by.
-    pub fn check_gap(&self) -> Outcome {
+    pub fn check_gap(&mut self) -> Outcome {
         let gap = match &self.source {
             Source::Log(log) => log.gap(self.slot),
             Source::Loan(loan) => loan.0.terms.gap,
@@ -793,11 +794,22 @@ impl<'a, 'log> View<'a, 'log> {
         let Some(gap) = gap else {
             return Ok(());
         };
-        let has_read = self.effects.hits + self.effects.misses > 0;
-        if (self.effects.writes.iter()).any(|it| gap.bars(it, has_read, self.final_above)) {
-            return Err(Stop::Held(self.slot, Cause::NotReady));
+        let (slot, final_above, effects) = (self.slot, self.final_above, &mut self.effects);
+        let has_read = effects.hits + effects.misses > 0;
+        let mut outcome = Ok(());
+        for write in (effects.writes.iter()).filter(|it| gap.bars(it, has_read, final_above)) {
+            let awaited = |log: &Log| survey::awaited_by(write, log, slot, final_above);
+            let awaited = match (&self.source, gap) {
+                (Source::Log(log), Gap::Open) => awaited(log),
+                (Source::Loan(loan), Gap::Open) => loan.0.with_log(|log| awaited(log))?,
+                _ => return Err(Stop::Held(slot, Cause::NotReady)),
+            };
+            if let Some(key) = awaited {
+                effects.awaited.push(self.arena.alloc_slice_copy(&key));
+                outcome = Err(Stop::Held(slot, Cause::NotReady));
+            }
         }
-        Ok(())
+        outcome
     }
 
     /// Ends the view, so that its writes can be appended to the log that it borrowed.

@@ -204,6 +204,8 @@ listed_enum! {
         KeepStrandedWrites,
         /// Votes and verdicts go out although their records were dropped (rule: stranded-writes-are-dropped).
         TellOfDroppedWrites,
+        /// A collection takes writes although one of its pages is in a missing segment (rule: no-torn-collections).
+        SurveySkipsPages,
         /// A lender stops while its last chunk is still on its way.
         SentSlotsHaveArrived,
         /// A node that is stopping gives up while another keeps all new owners busy.

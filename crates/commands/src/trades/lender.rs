@@ -1,11 +1,12 @@
 //! A participant's part in a trade, up to its vote.
 
 use super::{BATCH_BYTES, FREED_A_TURN, Heard, own_log};
-use crate::commit::{Obstacle, awaits_disk_room, current, stage, takes_writes};
+use crate::commit::{Obstacle, awaits_disk_room, current, fetch, stage, takes_writes};
 use crate::host::{Host, Writes};
 use crate::outcome::{OUT_OF_MEMORY, Outcome, Stop, refused, too_large};
 use crate::shared::Shared;
 use scatterback_keyspace::borrowed::tie_share;
+use scatterback_keyspace::survey;
 use scatterback_log::{
     AppendError, Gap, Grip, Kind, Log, RunningCommit, Write, WriteList, decision_key,
 };
@@ -432,15 +433,22 @@ fn append(
         {
             return Ok(false);
         }
-        let log = host.log();
-        // The check after a loss withholds every key that it finds in an intent.
-        let bars =
-            |gap: Gap| gap != Gap::Open || writes.iter().any(|it| gap.bars(&it, true, final_above));
-        if log.gap(slot).is_some_and(bars) {
-            return Err(refused(
-                "UNAVAILABLE part of the log of one of its keys is missing",
-            ));
+        match host.log().gap(slot) {
+            None => {}
+            Some(Gap::Open) => {
+                let awaited = |it| survey::awaited_by(&it, host.log(), slot, final_above);
+                if let Some(key) = writes.iter().find_map(awaited) {
+                    return fetch(host, slot, &key).map(|_| false);
+                }
+            }
+            // The check after a loss withholds every key that it finds in an intent.
+            Some(_) => {
+                return Err(refused(
+                    "UNAVAILABLE part of the log of one of its keys is missing",
+                ));
+            }
         }
+        let log = host.log();
         let commit = match &mut loan.commit {
             Some(_) if !log.takes_part() => return Ok(false),
             Some(it) if !log.is_intact(it) => {

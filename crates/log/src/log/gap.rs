@@ -1,7 +1,8 @@
 //! Parts of a source that are missing.
 
 use crate::{Kind, Ties, Write};
-use scatterback_protocol::Seq;
+use scatterback_protocol::{Seq, Slot};
+use std::collections::BTreeMap;
 
 /// Why a slot that is being replayed may lack some of its entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,10 +27,39 @@ impl Gap {
             Gap::Accepted => (write.ties != Ties::None || has_read, final_above),
             Gap::Uncopied(inherited_up_to) => (write.ties != Ties::None, Some(inherited_up_to)),
         };
-        // A large collection may have pages in a missing segment (rule: no-torn-collections). Its id is the
-        // number of its first entry.
-        let is_at_risk =
-            |id: &[u8; 8]| Seq(u64::from_le_bytes(*id)) <= newest_at_risk.unwrap_or_default();
-        must_wait || write.kind == Kind::Root && write.value.first_chunk().is_some_and(is_at_risk)
+        must_wait || Gap::at_risk(write, newest_at_risk).is_some()
+    }
+
+    /// The id of the collection that this writes, if it may have pages in a missing segment
+    /// (rule: no-torn-collections). An id is the number of the collection's first entry.
+    pub fn at_risk(write: &Write, newest_at_risk: Option<Seq>) -> Option<u64> {
+        let id = write
+            .value
+            .first_chunk()
+            .filter(|_| write.kind == Kind::Root);
+        Some(u64::from_le_bytes(*id?)).filter(|&it| Seq(it) <= newest_at_risk.unwrap_or_default())
+    }
+}
+
+/// The searches through collections for a page that may be in a missing segment. Each has the pages that it is yet
+/// to visit.
+#[derive(Default)]
+pub struct Surveys(BTreeMap<(Slot, u64), Vec<u64>>);
+
+impl Surveys {
+    /// Whether every page of the collection has been settled.
+    pub fn is_whole(&self, slot: Slot, collection: u64) -> bool {
+        self.0.get(&(slot, collection)).is_some_and(Vec::is_empty)
+    }
+
+    /// None if that search has not begun.
+    pub fn take(&mut self, slot: Slot, collection: u64) -> Option<Vec<u64>> {
+        self.0.remove(&(slot, collection))
+    }
+
+    /// Says how far it has come.
+    pub fn put(&mut self, slot: Slot, collection: u64, mut unvisited: Vec<u64>) {
+        unvisited.shrink_to_fit();
+        self.0.insert((slot, collection), unvisited);
     }
 }

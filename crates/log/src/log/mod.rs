@@ -6,7 +6,7 @@ mod gap;
 
 pub use commits::RunningCommit;
 pub use config::Config;
-pub use gap::Gap;
+pub use gap::{Gap, Surveys};
 
 pub mod image;
 mod rollback;
@@ -39,6 +39,8 @@ pub struct Log {
     pub reservations: Reservations,
     /// The log itself takes no notice of these.
     pub locks: crate::Locks,
+    /// The log only forgets these, together with the keys that are settled.
+    pub surveys: Surveys,
     config: Config,
     is_winding_down: bool,
     /// Whether appends may store only what they change. That needs feature level 7, and is worth the
@@ -67,6 +69,7 @@ impl Log {
     pub fn new(config: Config) -> Log {
         Log {
             locks: Default::default(),
+            surveys: Surveys::default(),
             reservations: Reservations::new(config.hash_seed),
             config,
             is_winding_down: false,
@@ -616,6 +619,7 @@ impl Log {
     /// Must be called whenever the slots that are being replayed, or their sources, have changed.
     pub fn forget_settled(&mut self) {
         self.replay.forget_settled();
+        self.surveys = Surveys::default();
     }
 
     /// Whether a replay has shown a key to have been settled wrongly, since this was last asked.

@@ -46,6 +46,42 @@ fn a_collection_that_may_be_torn_takes_no_write_and_a_new_one_does() {
 }
 
 #[test]
+fn a_collection_without_pages_in_the_missing_segment_takes_writes() {
+    play_with(races::setup, sound_and_torn_collections_are_written);
+}
+
+pub fn sound_and_torn_collections_are_written(world: &mut World) {
+    let subject = world.subject();
+    for _ in 0..12 {
+        ask(
+            world,
+            subject.master,
+            &format!("RPUSH @older {}", "x".repeat(300)),
+        );
+    }
+    let (subject, owner) = tear_collection(world);
+    let home = world.workload.keys[subject.key].slot;
+    expect(
+        world,
+        owner,
+        &format!("ACROSS {home} CALL RPUSH @torn doomed"),
+        "-UNAVAILABLE",
+    );
+    expect(world, owner, "RPUSH @torn doomed", "-UNAVAILABLE");
+    let mut pushes = [
+        "RPUSH @older kept".into(),
+        format!("ACROSS {home} CALL RPUSH @older kept"),
+    ];
+    pushes.rotate_left(world.setup.seed as usize % 2);
+    expect(world, owner, &pushes[0], "13");
+    expect(world, owner, &pushes[1], "14");
+    accept_loss(world, subject);
+    expect_only_sound_collections(world, subject);
+    let owner = world.subject_of(subject.key).master;
+    expect(world, owner, "LRANGE @older 12 -1", "[kept kept]");
+}
+
+#[test]
 fn a_torn_collection_is_not_served_while_the_replay_is_unfinished() {
     play_with(races::setup, |world| {
         world.hinder_replays(1, Fate::Lost);
