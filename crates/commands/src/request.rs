@@ -632,6 +632,7 @@ impl<'a> Request<'a> {
         // A request that has read no key replaces values, and does not change them.
         log.may_patch =
             effects.hits > 0 && self.shared.feature_level >= Some(FeatureLevel::RELEASE_0_4);
+        log.are_sizes_checked = effects.are_sizes_checked;
         let appended = match first_sent_ms {
             Some(sent_ms) if effects.only_removes => {
                 log.append_removal_sent_at(slot, writes, sent_ms)
@@ -640,7 +641,7 @@ impl<'a> Request<'a> {
             None if effects.only_removes => log.append_removal(slot, writes),
             None => log.append(slot, writes),
         };
-        log.may_patch = false;
+        (log.may_patch, log.are_sizes_checked) = (false, false);
         let seq = appended.map_err(|error| match error {
             AppendError::OutOfMemory => self.refuse_growth(slot, writes),
             AppendError::CleanerBehind => Stop::Held(slot, Cause::Cleaner),

@@ -5,9 +5,8 @@
 //! 2. Other writes are staged as intents. Clients' keys come last, and so are often spared that.
 //! 3. What is left then goes into the record that decides (rule: one-record-decides).
 
-use crate::outcome::{Outcome, too_large};
 use crate::pages::{self, Owned};
-use scatterback_log::{KEY_BYTES_MAX, Kind, Log, Write, WriteList, hidden_tag};
+use scatterback_log::{Kind, Log, Write, WriteList, hidden_tag};
 use scatterback_protocol::Slot;
 use std::collections::VecDeque;
 
@@ -36,7 +35,6 @@ pub struct Sizes {
     part_bytes: usize,
     last_bytes: usize,
     may_stage: bool,
-    value_bytes_max: usize,
 }
 
 impl Sizes {
@@ -47,7 +45,6 @@ impl Sizes {
             part_bytes: log.part_bytes(),
             last_bytes: (LAST_PARTS * log.part_bytes()).min(turn_work / BYTE_WORK),
             may_stage,
-            value_bytes_max: log.value_bytes_max(),
         }
     }
 }
@@ -55,12 +52,7 @@ impl Sizes {
 impl Plan {
     /// There is at most one write for each key. The request has made the collections with `new_ids`,
     /// which are in order.
-    pub fn new(slot: Slot, writes: &[Write], new_ids: &[u64], sizes: Sizes) -> Outcome<Plan> {
-        let is_too_large =
-            |it: &Write| it.key.len() > KEY_BYTES_MAX || it.value.len() > sizes.value_bytes_max;
-        if writes.iter().any(is_too_large) {
-            return Err(too_large(sizes.value_bytes_max));
-        }
+    pub fn new(slot: Slot, writes: &[Write], new_ids: &[u64], sizes: Sizes) -> Plan {
         let bytes: usize = writes.iter().map(Write::encoded_bytes).sum();
         let is_small = bytes <= sizes.last_bytes;
         let is_visible = |write: &Write| !write.key.starts_with(&hidden_tag(slot));
@@ -91,13 +83,13 @@ impl Plan {
         let fitting = (rest.iter().rev())
             .map_while(|it| room.checked_sub(it.encoded_bytes()).map(|left| room = left));
         let (staged, last) = rest.split_at(rest.len().saturating_sub(fitting.count().max(1)));
-        Ok(Plan {
+        Plan {
             slot,
             collections,
             ahead: in_parts(ahead.iter().map(|&(_, &it)| it), sizes.part_bytes),
             staged: in_parts(staged.iter().map(|&&it| it), sizes.part_bytes),
             last: last.iter().map(|&&it| it).collect(),
-        })
+        }
     }
 }
 

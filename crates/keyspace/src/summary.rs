@@ -21,6 +21,10 @@ pub struct Effects<'a> {
     pub first_expiry_ms: Option<u64>,
     /// The keys that were not settled, and have to be fetched.
     pub awaited: ArenaVec<'a, &'a [u8]>,
+    /// The keys whose values a job or a trade has found to be beyond the log's limit, with their lengths.
+    pub(crate) oversized: ArenaVec<'a, (&'a [u8], usize)>,
+    /// The writes have passed [`View::check_sizes`].
+    pub are_sizes_checked: bool,
     /// What it has cost so far, in bytes copied.
     pub work: usize,
     /// How many of the keys that it looked up were there.
@@ -43,6 +47,8 @@ impl<'a> Effects<'a> {
             newest_seen: Seq(0),
             first_expiry_ms: None,
             awaited: ArenaVec::new_in(arena),
+            oversized: ArenaVec::new_in(arena),
+            are_sizes_checked: false,
             work: 0,
             hits: 0,
             misses: 0,

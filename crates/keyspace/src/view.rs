@@ -3,22 +3,22 @@
 //! A view changes nothing in the log. It notes the newest entry that was looked at, which the reply
 //! must wait for, and collects the writes, which become one record or are dropped together.
 
+mod ending;
+
 pub use crate::summary::{Effects, Summary};
 
 use crate::borrowed::Borrowed;
 use crate::collection::Hash;
-use crate::loan::{self, Copies, Loan};
+use crate::loan::{Copies, Loan};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN};
-use crate::plan::{Plan, Sizes};
 use crate::read_ahead::Hint;
 use crate::reader::Reader;
-use crate::survey;
 use crate::ties::{self, Inherited, Togetherness};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use hashbrown::HashTable;
 use scatterback_cost::Deadline;
-use scatterback_log::{Entry, FarTies, FieldTimes, Gap, Kind, Log, Ties, Write, hidden_tag};
+use scatterback_log::{Entry, FarTies, FieldTimes, Kind, Log, Ties, Write, hidden_tag};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::losses::Losses;
 use scatterback_protocol::{AssignmentId, FeatureLevel, Seq, Slot};
@@ -685,133 +685,6 @@ impl<'a, 'log> View<'a, 'log> {
         }
     }
 
-    /// Gives the writes their ties, once the request has run (rule: no-torn-transactions).
-    #[inline]
-    pub fn tie_writes(&mut self) {
-        let writes = &mut self.effects.writes;
-        if writes.len() > 1 || !writes.is_empty() && !self.inherited.is_empty() {
-            let (place, may_tie) = match self.source {
-                Source::Log(log) => ((Some(log), self.slot, log.last_seq()), self.may_tie),
-                // A trade's writes only inherit here. Each slot's owner adds the rest.
-                _ => ((None, self.slot, Seq(0)), false),
-            };
-            let may_tie = may_tie && self.togetherness == Togetherness::Needed;
-            // It is too late to refuse the request for this, but it shortens the turn.
-            self.effects.work += ties::tie(writes, &mut self.inherited, may_tie, place, self.arena);
-        }
-    }
-
-    /// Ends a job's run: reserves the keys that it writes, ties them, and puts them in order.
-    pub fn plan(&mut self, sizes: Sizes) -> Outcome<Plan> {
-        self.check_deadline()?;
-        let Source::Loan(source) = &self.source else {
-            unreachable!("only a job has a plan")
-        };
-        let (loan, writes) = (&source.0, &mut self.effects.writes);
-        let mut has_intent = false;
-        for write in (writes.iter()).filter(|it| !it.key.starts_with(&hidden_tag(self.slot))) {
-            has_intent |= loan.with_key(write.key, true, |log| {
-                Ok(log.is_intent(self.slot, write.key))
-            })?;
-        }
-        let may_tie = self.may_tie && self.togetherness == Togetherness::Needed;
-        let is_quick = writes.len() + self.inherited.len() <= TIED_IN_LOG_MAX;
-        let mut tie = |log: Option<&Log>, after| {
-            ties::tie(
-                writes,
-                &mut self.inherited,
-                may_tie,
-                (log, self.slot, after),
-                self.arena,
-            )
-        };
-        match is_quick {
-            true => loan.with_log(|log| tie(Some(log), log.last_seq()))?,
-            false => tie(None, loan.with_log(|log| log.last_seq())?),
-        };
-        // Tidying may yet write that key's old value with a number that would pass for this request's.
-        for write in writes
-            .iter_mut()
-            .filter(|it| has_intent && it.ties != Ties::None)
-        {
-            write.ties = ties::unlisted(write.ties, self.arena);
-        }
-        self.check_gap()?;
-        let writes = &self.effects.writes;
-        self.set_aside(writes.iter().map(Write::encoded_bytes).sum())?;
-        Plan::new(self.slot, writes, &loan.new_ids, sizes)
-    }
-
-    /// Takes on what a job has done, with the writes of its last record. Those have their ties.
-    pub fn adopt<'w>(&mut self, job: &Summary, writes: impl Iterator<Item = Write<'w>>) {
-        let (effects, arena) = (&mut self.effects, self.arena);
-        for write in writes {
-            effects.work += LOOKUP_WORK / 2 + write.encoded_bytes();
-            effects.writes.push(Write {
-                kind: write.kind,
-                expires_at_ms: write.expires_at_ms,
-                key: arena.alloc_slice_copy(write.key),
-                value: arena.alloc_slice_copy(write.value),
-                ties: loan::copy_ties(write.ties, arena),
-            });
-        }
-        (effects.awaited).extend(job.awaited.iter().map(|it| &*arena.alloc_slice_copy(it)));
-        (effects.only_removes, effects.only_expiries) = (job.only_removes, job.only_expiries);
-        effects.newest_seen = effects.newest_seen.max(job.newest_seen);
-        effects.hits += job.counts[0];
-        effects.misses += job.counts[1];
-        effects.expired += job.counts[2];
-        effects.expired_fields += job.expired_fields;
-        self.count_use_of_time(job.has_used_time);
-        self.rely_on(job.first_expiry_ms);
-        self.may_tie = false;
-    }
-
-    /// Ends a job's view.
-    pub fn into_summary(self) -> Summary {
-        let effects = self.effects;
-        let awaited = effects.awaited.iter().take(AWAITED_MAX);
-        Summary {
-            only_removes: effects.only_removes,
-            has_used_time: self.has_used_time.get(),
-            work: effects.work,
-            only_expiries: effects.only_expiries,
-            newest_seen: effects.newest_seen,
-            first_expiry_ms: effects.first_expiry_ms,
-            awaited: awaited.map(|it| it.to_vec()).collect(),
-            counts: [effects.hits, effects.misses, effects.expired],
-            expired_fields: effects.expired_fields,
-        }
-    }
-
-    /// Holds a request whose writes a check after a loss could yet undo, or be misled by.
-    pub fn check_gap(&mut self) -> Outcome {
-        let gap = match &self.source {
-            Source::Log(log) => log.gap(self.slot),
-            Source::Loan(loan) => loan.0.terms.gap,
-            Source::Borrowed(_) => None,
-        };
-        let Some(gap) = gap else {
-            return Ok(());
-        };
-        let (slot, final_above, effects) = (self.slot, self.final_above, &mut self.effects);
-        let has_read = effects.hits + effects.misses > 0;
-        let mut outcome = Ok(());
-        for write in (effects.writes.iter()).filter(|it| gap.bars(it, has_read, final_above)) {
-            let awaited = |log: &Log| survey::awaited_by(write, log, slot, final_above);
-            let awaited = match (&self.source, gap) {
-                (Source::Log(log), Gap::Open) => awaited(log),
-                (Source::Loan(loan), Gap::Open) => loan.0.with_log(|log| awaited(log))?,
-                _ => return Err(Stop::Held(slot, Cause::NotReady)),
-            };
-            if let Some(key) = awaited {
-                effects.awaited.push(self.arena.alloc_slice_copy(&key));
-                outcome = Err(Stop::Held(slot, Cause::NotReady));
-            }
-        }
-        outcome
-    }
-
     /// Ends the view, so that its writes can be appended to the log that it borrowed.
     pub fn into_effects(mut self) -> Effects<'a> {
         self.effects.work += self.prefetch_work;
@@ -841,6 +714,11 @@ impl<'a, 'log> View<'a, 'log> {
             Source::Loan(it) => it.1.find(&it.0, reader, self.seed, key)?,
             Source::Borrowed(it) => it.1.find_borrowed(&it.0, reader, self.seed, key)?,
         };
+        if !matches!(self.source, Source::Log(_))
+            && let Some(entry) = entry.filter(|it| it.value.len() > self.value_bytes_max())
+        {
+            self.effects.oversized.push((key, entry.value.len()));
+        }
         match entry.map_or(Ties::None, |entry| entry.ties) {
             Ties::None => {}
             ties if FarTies::are_broken(ties, self.source.losses()) => self.has_met_torn = true,

@@ -137,9 +137,7 @@ impl Run {
             }
             Err(stop) => return Err(stop),
             Ok(()) if has_overflowed => return Err(TOO_MUCH),
-            Ok(()) if keys.writes().iter().any(|it| it.value.len() > most) => {
-                return Err(too_large(most));
-            }
+            Ok(()) if let Err(refusal) = keys.check_sizes() => return Err(refusal),
             Ok(()) if let Some(lack) = lacks(&mut unread, keys.work())? => return Ok(lack),
             Ok(()) => {}
         }

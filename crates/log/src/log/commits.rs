@@ -287,10 +287,12 @@ impl Log {
         writes: &[Write],
         only_removes: bool,
     ) -> Result<Seq, AppendError> {
+        self.are_sizes_checked = true;
         let appended = match only_removes {
             true => self.append_removal(slot, writes),
             false => self.append(slot, writes),
         };
+        self.are_sizes_checked = false;
         appended.inspect(|&seq| self.observers.commits.last_write = seq)
     }
 

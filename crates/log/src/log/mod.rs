@@ -46,6 +46,8 @@ pub struct Log {
     /// Whether appends may store only what they change. That needs feature level 7, and is worth the
     /// comparison only for values that were made from the old ones.
     pub may_patch: bool,
+    /// Whether whoever appends has made sure that any value beyond the limit was there before.
+    pub are_sizes_checked: bool,
     store: Store,
     tail: Tail,
     /// See [`Log::forbid_writes`].
@@ -74,6 +76,7 @@ impl Log {
             config,
             is_winding_down: false,
             may_patch: false,
+            are_sizes_checked: false,
             store: Store::new(config),
             tail: Tail::default(),
             forbidden: Vec::new(),

@@ -23,7 +23,10 @@ pub(super) fn check_size<'a, 'w>(
     }
     let old_bytes = |write: &Write| log.get(slot, write.key).map(|old| old.value.len());
     let tombstones = writes.iter().filter(|it| it.kind == Kind::Tombstone);
-    let deleted_bytes = tombstones.filter_map(old_bytes).max().unwrap_or(0);
+    let deleted_bytes = match log.are_sizes_checked {
+        true => usize::MAX,
+        false => tombstones.filter_map(old_bytes).max().unwrap_or(0),
+    };
     let fits = |write: &Write| log.budget.check_size(&[*write]).is_ok();
     let is_inherited = |write: &Write| {
         let is_moved = (log.value_bytes_max() + 1..=deleted_bytes).contains(&write.value.len());

@@ -89,6 +89,7 @@ pub fn sweep_turn(log: &mut Log, wall_ms: u64, may_append: bool, write_waits: bo
         let is_free = log.reservations.holder(slot, &key).is_none();
         // (rule: trades-lock-first)
         let is_lent = log.locks.is_lent(&key) && !Mutant::ExpireLent.is_on();
+        let may_append = may_append && !log.forbidden.iter().any(|it| it.contains(slot));
         let may_append = may_append && !is_lent && (is_free || Mutant::ExpireReserved.is_on());
         if may_append {
             turn.append();

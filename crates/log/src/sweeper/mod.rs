@@ -147,7 +147,15 @@ impl Sweeper {
                 } else if store.find_live(lookup).is_some() {
                     // A newer entry may still be to come, which the tombstone would hide.
                     let is_replaying = store.index().state(slot) == Some(SlotState::Replaying);
-                    if !is_replaying || Mutant::ExpireDuringReplay.is_on() {
+                    // No source knows of a collection that was made here.
+                    let id = entry
+                        .decode()
+                        .value
+                        .first_chunk()
+                        .filter(|_| entry.kind() == Kind::Root);
+                    let is_own =
+                        id.is_some_and(|&it| orphans.is_made_here(slot, u64::from_le_bytes(it)));
+                    if !is_replaying || is_own || Mutant::ExpireDuringReplay.is_on() {
                         return Some((slot, entry.key().to_vec()));
                     }
                     sweep.walk.leave_expired();

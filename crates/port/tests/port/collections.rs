@@ -593,8 +593,7 @@ fn pages_that_are_made_and_replaced_during_a_replay_are_freed_during_it() {
 }
 
 #[test]
-#[should_panic(expected = "an expired collection keeps its pages")]
-fn known_bug_a_collection_that_expires_during_a_replay_keeps_its_pages() {
+fn a_collection_that_is_made_and_expires_during_a_replay_is_freed_during_it() {
     let mut rig = Rig::new();
     rig.ask("SET other 1");
     begin_replay(&mut rig, true);

@@ -297,7 +297,38 @@ fn values_from_larger_segments_are_moved_whole_but_not_multiplied() {
 }
 
 #[test]
-#[should_panic(expected = "key, value or request too large: a value may have")]
-fn known_bug_one_request_cannot_write_two_values_from_larger_segments() {
+fn one_request_writes_two_values_from_larger_segments() {
     demand_after_lowering_the_segment_size("MULTI;PERSIST {k}a;PERSIST {k}b;EXEC");
+}
+
+#[test]
+fn trades_and_receipts_take_values_from_larger_segments() {
+    let (mut rig, value) = (Rig::new(), "v".repeat(100_000));
+    for key in ["a", "b", "c"] {
+        rig.ask(&format!("SET {key} {value};RPUSH list {value} x"));
+    }
+    rig.recover_with_segments_of(64 << 10);
+    let mut number = 0;
+    let mut ask = |rig: &mut Rig, command: &str| {
+        number += 1;
+        let sent_ms = rig.clock.wall_ms;
+        rig.ask(&format!(
+            "ONCE me {number} {} {sent_ms} {command}",
+            number - 1
+        ))
+    };
+    assert!(ask(&mut rig, "ACROSS 0 CALL COPY a x").contains("too large"));
+    assert_eq!(ask(&mut rig, "ACROSS 0 CALL DEL a x"), ":1");
+    assert_eq!(ask(&mut rig, "ACROSS 0 CALL RENAME b x"), "+OK");
+    let shown = rig.ask("GET c");
+    assert!(ask(&mut rig, "GETEX c EX 100") == shown);
+    for _ in 0..3 {
+        assert!(ask(&mut rig, "LPOP list") == shown);
+        assert_eq!(ask(&mut rig, "LPOP list"), "$1 x");
+    }
+    rig.recover_with_segments_of(64 << 10);
+    assert_eq!(
+        rig.ask("EXISTS a;EXISTS b;STRLEN x;STRLEN c"),
+        ":0 :0 :100000 :100000"
+    );
 }

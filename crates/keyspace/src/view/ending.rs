@@ -1,0 +1,163 @@
+//! What is done with a view's writes once its commands have run.
+
+use super::{AWAITED_MAX, LOOKUP_WORK, Source, Summary, TIED_IN_LOG_MAX, View};
+use crate::outcome::{Cause, Outcome, Stop, too_large};
+use crate::plan::{Plan, Sizes};
+use crate::ties::{self, Togetherness};
+use crate::{loan, survey};
+use scatterback_log::{Gap, KEY_BYTES_MAX, Log, Ties, Write, hidden_tag};
+use scatterback_protocol::Seq;
+use std::collections::BTreeMap;
+
+impl View<'_, '_> {
+    /// Gives the writes their ties, once the request has run (rule: no-torn-transactions).
+    #[inline]
+    pub fn tie_writes(&mut self) {
+        let writes = &mut self.effects.writes;
+        if writes.len() > 1 || !writes.is_empty() && !self.inherited.is_empty() {
+            let (place, may_tie) = match self.source {
+                Source::Log(log) => ((Some(log), self.slot, log.last_seq()), self.may_tie),
+                // A trade's writes only inherit here. Each slot's owner adds the rest.
+                _ => ((None, self.slot, Seq(0)), false),
+            };
+            let may_tie = may_tie && self.togetherness == Togetherness::Needed;
+            // It is too late to refuse the request for this, but it shortens the turn.
+            self.effects.work += ties::tie(writes, &mut self.inherited, may_tie, place, self.arena);
+        }
+    }
+
+    /// Ends a job's run: reserves the keys that it writes, ties them, and puts them in order.
+    pub fn plan(&mut self, sizes: Sizes) -> Outcome<Plan> {
+        self.check_deadline()?;
+        let Source::Loan(source) = &self.source else {
+            unreachable!("only a job has a plan")
+        };
+        let (loan, writes) = (&source.0, &mut self.effects.writes);
+        let mut has_intent = false;
+        for write in (writes.iter()).filter(|it| !it.key.starts_with(&hidden_tag(self.slot))) {
+            has_intent |= loan.with_key(write.key, true, |log| {
+                Ok(log.is_intent(self.slot, write.key))
+            })?;
+        }
+        let may_tie = self.may_tie && self.togetherness == Togetherness::Needed;
+        let is_quick = writes.len() + self.inherited.len() <= TIED_IN_LOG_MAX;
+        let mut tie = |log: Option<&Log>, after| {
+            ties::tie(
+                writes,
+                &mut self.inherited,
+                may_tie,
+                (log, self.slot, after),
+                self.arena,
+            )
+        };
+        match is_quick {
+            true => loan.with_log(|log| tie(Some(log), log.last_seq()))?,
+            false => tie(None, loan.with_log(|log| log.last_seq())?),
+        };
+        // Tidying may yet write that key's old value with a number that would pass for this request's.
+        for write in writes
+            .iter_mut()
+            .filter(|it| has_intent && it.ties != Ties::None)
+        {
+            write.ties = ties::unlisted(write.ties, self.arena);
+        }
+        let new_ids = loan.new_ids.clone();
+        self.check_gap()?;
+        self.check_sizes()?;
+        let writes = &self.effects.writes;
+        self.set_aside(writes.iter().map(Write::encoded_bytes).sum())?;
+        Ok(Plan::new(self.slot, writes, &new_ids, sizes))
+    }
+
+    /// Takes on what a job has done, with the writes of its last record. Those have their ties.
+    pub fn adopt<'w>(&mut self, job: &Summary, writes: impl Iterator<Item = Write<'w>>) {
+        let (effects, arena) = (&mut self.effects, self.arena);
+        for write in writes {
+            effects.work += LOOKUP_WORK / 2 + write.encoded_bytes();
+            effects.writes.push(Write {
+                kind: write.kind,
+                expires_at_ms: write.expires_at_ms,
+                key: arena.alloc_slice_copy(write.key),
+                value: arena.alloc_slice_copy(write.value),
+                ties: loan::copy_ties(write.ties, arena),
+            });
+        }
+        (effects.awaited).extend(job.awaited.iter().map(|it| &*arena.alloc_slice_copy(it)));
+        (effects.only_removes, effects.only_expiries) = (job.only_removes, job.only_expiries);
+        effects.newest_seen = effects.newest_seen.max(job.newest_seen);
+        effects.are_sizes_checked = true;
+        effects.hits += job.counts[0];
+        effects.misses += job.counts[1];
+        effects.expired += job.counts[2];
+        effects.expired_fields += job.expired_fields;
+        self.count_use_of_time(job.has_used_time);
+        self.rely_on(job.first_expiry_ms);
+        self.may_tie = false;
+    }
+
+    /// Ends a job's view.
+    pub fn into_summary(self) -> Summary {
+        let effects = self.effects;
+        let awaited = effects.awaited.iter().take(AWAITED_MAX);
+        Summary {
+            only_removes: effects.only_removes,
+            has_used_time: self.has_used_time.get(),
+            work: effects.work,
+            only_expiries: effects.only_expiries,
+            newest_seen: effects.newest_seen,
+            first_expiry_ms: effects.first_expiry_ms,
+            awaited: awaited.map(|it| it.to_vec()).collect(),
+            counts: [effects.hits, effects.misses, effects.expired],
+            expired_fields: effects.expired_fields,
+        }
+    }
+
+    /// Holds a request whose writes a check after a loss could yet undo, or be misled by.
+    pub fn check_gap(&mut self) -> Outcome {
+        let gap = match &self.source {
+            Source::Log(log) => log.gap(self.slot),
+            Source::Loan(loan) => loan.0.terms.gap,
+            Source::Borrowed(_) => None,
+        };
+        let Some(gap) = gap else {
+            return Ok(());
+        };
+        let (slot, final_above, effects) = (self.slot, self.final_above, &mut self.effects);
+        let has_read = effects.hits + effects.misses > 0;
+        let mut outcome = Ok(());
+        for write in (effects.writes.iter()).filter(|it| gap.bars(it, has_read, final_above)) {
+            let awaited = |log: &Log| survey::awaited_by(write, log, slot, final_above);
+            let awaited = match (&self.source, gap) {
+                (Source::Log(log), Gap::Open) => awaited(log),
+                (Source::Loan(loan), Gap::Open) => loan.0.with_log(|log| awaited(log))?,
+                _ => return Err(Stop::Held(slot, Cause::NotReady)),
+            };
+            if let Some(key) = awaited {
+                effects.awaited.push(self.arena.alloc_slice_copy(&key));
+                outcome = Err(Stop::Held(slot, Cause::NotReady));
+            }
+        }
+        outcome
+    }
+
+    /// For a job or a trade, whose records the log cannot judge one by one. A value from a log with larger segments
+    /// may be written again or moved, but not grow or be multiplied.
+    pub fn check_sizes(&self) -> Outcome {
+        let (most, writes) = (self.value_bytes_max(), &self.effects.writes);
+        let read = BTreeMap::from_iter(self.effects.oversized.iter().copied());
+        let replaced = writes.iter().filter_map(|it| read.get(it.key).copied());
+        let written = writes
+            .iter()
+            .map(|it| it.value.len())
+            .filter(|&it| it > most);
+        let (mut replaced, mut written) = (Vec::from_iter(replaced), Vec::from_iter(written));
+        replaced.sort_unstable();
+        written.sort_unstable();
+        let fit = written
+            .into_iter()
+            .rev()
+            .all(|it| Some(it) <= replaced.pop())
+            && writes.iter().all(|it| it.key.len() <= KEY_BYTES_MAX);
+        fit.then_some(()).ok_or_else(|| too_large(most))
+    }
+}
