@@ -13,6 +13,9 @@ use scatterback_protocol::losses::Losses;
 use scatterback_protocol::{AssignmentId, Seq, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// The collections that a trade makes have aliases from this on, beyond all that it could borrow.
+pub(crate) const FIRST_NEW_ALIAS: u64 = 1 << 32;
+
 /// The copies, by the keys under which the view knows them.
 #[derive(Clone)]
 pub struct Borrowed {
@@ -106,7 +109,7 @@ impl Borrowed {
         let mut made = BTreeMap::new();
         for anchor in writes.iter().filter(|it| it.kind == Kind::Anchor) {
             let (_, alias, _) = split(anchor.key.strip_prefix(&self.mark)?)?;
-            if alias >= self.first_new_alias() {
+            if alias >= FIRST_NEW_ALIAS {
                 let slot = Slot::of(crate::pages::Pages::anchored_key(anchor.value)?);
                 made.insert(alias, (slot, new_id(slot)?));
             }
@@ -136,13 +139,9 @@ impl Borrowed {
         Some(shares)
     }
 
-    pub(crate) fn first_new_alias(&self) -> u64 {
-        self.collections.len() as u64
-    }
-
     /// None if the key is yet to be borrowed.
     pub(crate) fn find<'s>(&'s self, key: &'s [u8]) -> Option<Entry<'s>> {
-        let is_new = |(_, alias, _)| alias >= self.first_new_alias();
+        let is_new = |(_, alias, _)| alias >= FIRST_NEW_ALIAS;
         let write = match key
             .strip_prefix(&self.mark)
             .and_then(split)

@@ -46,6 +46,7 @@ pub mod sorted_set;
 pub mod stream;
 pub mod string;
 mod summary;
+pub mod supply;
 pub mod survey;
 mod ties;
 mod tree;

@@ -7,18 +7,21 @@ mod ending;
 
 pub use crate::summary::{Effects, Summary};
 
-use crate::borrowed::Borrowed;
+use crate::borrowed::{Borrowed, FIRST_NEW_ALIAS};
 use crate::collection::Hash;
 use crate::loan::{Copies, Loan};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN};
 use crate::read_ahead::Hint;
 use crate::reader::Reader;
+use crate::supply::Supply;
 use crate::ties::{self, Inherited, Togetherness};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use hashbrown::HashTable;
 use scatterback_cost::Deadline;
-use scatterback_log::{Entry, FarTies, FieldTimes, Kind, Log, Ties, Write, hidden_tag};
+use scatterback_log::{
+    Entry, FarTies, FieldTimes, KEY_BYTES_MAX, Kind, Log, Ties, Write, hidden_tag,
+};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::losses::Losses;
 use scatterback_protocol::{AssignmentId, FeatureLevel, Seq, Slot};
@@ -116,7 +119,7 @@ pub struct View<'a: 'log, 'log> {
 enum Source<'a, 'log> {
     Log(&'log Log),
     Loan(Box<(Loan, Copies<'a>)>),
-    Borrowed(Box<(Arc<Borrowed>, Copies<'a>)>),
+    Borrowed(Box<(Arc<Borrowed>, Copies<'a>, Option<Arc<Supply>>)>),
 }
 
 impl Source<'_, '_> {
@@ -172,8 +175,10 @@ impl<'a, 'log> View<'a, 'log> {
     }
 
     /// A view like `home`, but of keys in any slots.
-    pub fn across(home: &Self, copies: Arc<Borrowed>) -> Self {
-        let source = Source::Borrowed(Box::new((copies, Copies::default())));
+    pub fn across(home: &Self, copies: Arc<Borrowed>, supply: Option<Arc<Supply>>) -> Self {
+        // Only a job can wait.
+        let supply = supply.filter(|_| matches!(home.source, Source::Loan(_)));
+        let source = Source::Borrowed(Box::new((copies, Copies::default(), supply)));
         let mut it = View::of(source, home.slot, None, home.wall_ms, home.seed, home.arena);
         (it.may_tie, it.may_chunk, it.deadline) = (home.may_tie, home.may_chunk, home.deadline);
         (it.work_max, it.bytes_max, it.level) = (home.work_max, home.bytes_max, home.level);
@@ -183,6 +188,24 @@ impl<'a, 'log> View<'a, 'log> {
     /// Whether it was made by [`Self::across`].
     pub fn is_across(&self) -> bool {
         matches!(self.source, Source::Borrowed(_))
+    }
+
+    /// If it has a [`Supply`], waits until these keys are borrowed.
+    pub fn borrow<'k>(&mut self, keys: impl Iterator<Item = &'k [u8]>) -> Outcome {
+        if let Source::Borrowed(source) = &self.source
+            && let (copies, _, Some(supply)) = &**source
+            && let lacking = keys.filter(|it| !copies.has(it) && self.position(it).is_none())
+            && let wanted = Vec::from_iter(
+                lacking
+                    .filter(|it| it.len() <= KEY_BYTES_MAX)
+                    .map(Vec::from),
+            )
+            && !wanted.is_empty()
+            && let (supply, Source::Borrowed(source)) = (supply.clone(), &mut self.source)
+        {
+            return supply.wait_for(wanted, Arc::make_mut(&mut source.0));
+        }
+        Ok(())
     }
 
     /// What it has written so far.
@@ -540,7 +563,7 @@ impl<'a, 'log> View<'a, 'log> {
         match &mut self.source {
             Source::Log(log) => Seq(log.last_seq().0 + 1 + self.effects.writes.len() as u64),
             Source::Loan(loan) => loan.0.take_id(),
-            Source::Borrowed(it) => Seq(it.0.first_new_alias() + self.effects.writes.len() as u64),
+            Source::Borrowed(_) => Seq(FIRST_NEW_ALIAS + self.effects.writes.len() as u64),
         }
     }
 

@@ -13,6 +13,7 @@ use crate::table::Command;
 use crate::trades::check_name;
 use crate::users::Role;
 use crate::view::STEP_WORK;
+use crate::written::Overwrites;
 use scatterback_lua::{Answer, Invocation, Script, Server};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::trade::{OTHER_SLOT, UNREPEATABLE};
@@ -315,6 +316,13 @@ impl Gateway<'_, '_, '_> {
         let needed = match self.call.keys.is_across() {
             true => {
                 (command.keys_in(args)).try_for_each(|it| check_name(&self.call.keys, it))?;
+                // The keys that are only replaced are borrowed together at the end.
+                let is_blind =
+                    matches!(command.name().as_str(), "set" | "setex" | "psetex" | "mset")
+                        && Overwrites::of(command, args).is_some();
+                if !is_blind {
+                    self.call.keys.borrow(command.keys_in(args))?;
+                }
                 self.call.slot
             }
             false if command.strays(args) => return Err(self.other_slot()),

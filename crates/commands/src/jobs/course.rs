@@ -125,7 +125,11 @@ fn perform_on_either_thread<'a>(
     if let Some(id) = id.filter(|_| request.session.job.is_none()) {
         request.session.job = take_over(&mut request.shared.jobs, slot, id);
     }
-    let is_short = || task.bytes() <= short_work / 2 && !request.session.reruns.is_starved(task);
+    let is_short = || {
+        task.bytes() <= short_work / 2
+            && !task.needs_thread()
+            && !request.session.reruns.is_starved(task)
+    };
     if request.session.job.is_none() && (must_stay || is_short()) {
         let outcome = request.on_slot(slot, |call| {
             if !must_stay {

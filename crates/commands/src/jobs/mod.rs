@@ -179,6 +179,11 @@ impl Jobs {
         })
     }
 
+    /// Some job may have got what it waits for.
+    pub(crate) fn nudge(&mut self) {
+        self.has_changed = true;
+    }
+
     /// A trade has let go of some keys.
     pub(crate) fn note_unlocked(&mut self, log: &Log) {
         self.has_changed |= log.reservations.awaited().next().is_some();

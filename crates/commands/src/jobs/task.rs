@@ -62,6 +62,11 @@ impl<'a> Task<'a, '_> {
         }
     }
 
+    #[inline]
+    pub(super) fn needs_thread(self) -> bool {
+        matches!(self, Task::Trade(run, _) if run.supply.is_some())
+    }
+
     pub(super) fn has_script(self) -> bool {
         match self {
             Task::Command(command, ..) => command.is_script(),

@@ -98,6 +98,8 @@ pub struct Progress {
     /// A participant has said no, perhaps with an error for the client.
     pub failure: Option<Option<String>>,
     pub runs: u32,
+    /// Even after many of those, one has lacked a client's key, and not only pages.
+    pub lacked_keys: bool,
     /// What those have cost. Waits for faults and for other requests do not count.
     pub spent: Duration,
     pub last_run_began: Time,
@@ -225,6 +227,7 @@ impl Attempts {
                     woken.push(it.client);
                 }
             }
+            it.follow_job();
             ahead += it.progress.awaited.len() + it.progress.unasked.len();
             it.ask_some(&mut work, now, out);
             let lender = |slot| it.progress.parties[slot].loan.map(|it| it.0);
@@ -317,6 +320,9 @@ impl Progress {
                 party.is_unjudged = false;
                 for (entry, &mark) in WriteList::checked(entries)?.iter().zip(marks) {
                     Arc::make_mut(self.borrowed.as_mut()?).add(slot, entry);
+                    if let Some(supply) = self.run.as_ref().and_then(|it| it.supply.as_ref()) {
+                        supply.add(slot, entry);
+                    }
                     if mark != 0 {
                         Arc::make_mut(&mut self.marks).insert(entry.key.into(), mark);
                     }
@@ -350,6 +356,25 @@ impl Attempt {
 
     pub fn be_patient(&mut self, patience: Duration) {
         self.terms.patience = patience.clamp(self.terms.patience, PATIENCE_MAX);
+    }
+
+    /// Borrows the keys for which its job waits.
+    fn follow_job(&mut self) {
+        let run = self
+            .progress
+            .run
+            .as_ref()
+            .filter(|_| !self.progress.is_waiting());
+        if let Some(keys) = run.and_then(|it| it.supply.as_ref()?.take_wanted()) {
+            let mut wanted = BTreeMap::<_, WriteList>::new();
+            for key in BTreeSet::from_iter(keys) {
+                wanted
+                    .entry(Slot::of(&key))
+                    .or_default()
+                    .push(Write::tombstone(&key));
+            }
+            self.borrow(wanted);
+        }
     }
 
     /// Asks further participants, until the turn has done enough `work`.

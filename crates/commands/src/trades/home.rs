@@ -257,6 +257,7 @@ impl Attempt {
         let limits = request.shared.config.jobs.limits;
         let guesses = progress.has_run_often();
         if guesses && progress.spent > limits.time {
+            request.session.job = None;
             let limit = format!("--job-time {:?}", limits.time);
             let text = format!("ERR the request ran for too long ({limit}), and has had no effect");
             return Err(Stop::Refused(text.into()));
@@ -275,10 +276,16 @@ impl Attempt {
                     .collect(),
                 receipt: id.map(|it| (it.client.into(), it.seq)),
                 has_script: self.terms.needs.has_script,
+                supply: (guesses && self.terms.needs.has_script && progress.lacked_keys)
+                    .then(Arc::default),
                 finding: Default::default(),
             })
         });
         self.deadline = request.clock.now + self.terms.patience;
+        if run.supply.as_ref().is_some_and(|it| it.answer()) {
+            progress.spent += ROUND_TRIP;
+            request.shared.jobs.nudge();
+        }
         match jobs::perform(request, Some(self.id.home), id, Task::Trade(&run, args)) {
             Err(Stop::Held(_, Cause::Trading)) => {
                 request.session.job = None;
@@ -300,13 +307,15 @@ impl Attempt {
         }
     }
 
-    fn borrow(&mut self, mut wanted: BTreeMap<Slot, WriteList>) {
+    pub(super) fn borrow(&mut self, mut wanted: BTreeMap<Slot, WriteList>) {
         let slow = std::mem::take(&mut self.slow);
         if wanted.keys().any(|it| slow.contains(it)) {
             wanted.retain(|it, _| slow.contains(it));
         }
         self.progress.is_queued = self.progress.parties.is_empty() && wanted.len() > FEW_SLOTS;
         for (slot, keys) in wanted {
+            self.progress.lacked_keys |=
+                self.progress.has_run_often() && keys.iter().any(|it| Slot::of(it.key) == slot);
             self.progress.parties.entry(slot).or_default().wanted = keys;
             self.progress.unasked.push_back(slot);
         }

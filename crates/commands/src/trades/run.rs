@@ -10,6 +10,7 @@ use crate::request::Call;
 use crate::view::{LOOKUP_WORK, Summary, View};
 use crate::written::Named;
 use scatterback_keyspace::borrowed::Borrowed;
+use scatterback_keyspace::supply::Supply;
 use scatterback_log::{KEY_BYTES_MAX, Kind, Write, WriteList};
 use scatterback_protocol::Slot;
 use scatterback_protocol::trade::{FOREIGN_CHANNEL, asking_for_home};
@@ -33,6 +34,8 @@ pub struct Run {
     pub(super) guesses: bool,
     /// As far as earlier runs have shown. The first runs no command.
     pub has_script: bool,
+    /// A script that has lacked keys so often runs as a job, and waits for each that it lacks.
+    pub supply: Option<Arc<Supply>>,
     pub(super) finding: Mutex<Option<(Needs, Finding)>>,
 }
 
@@ -106,7 +109,7 @@ impl Run {
         {
             return Ok(lack);
         }
-        let across = View::across(&call.keys, self.borrowed.clone());
+        let across = View::across(&call.keys, self.borrowed.clone(), self.supply.clone());
         let own = std::mem::replace(&mut call.keys, across);
         let outcome = order.run(call, |key| self.marks.get(key).copied());
         let mut keys = std::mem::replace(&mut call.keys, own);
@@ -115,6 +118,10 @@ impl Run {
         call.keys.count_use_of_time(keys.has_used_time());
         let (reply, has_overflowed) = (call.reply.written().to_vec(), call.reply.overflowed());
         call.reply.rewind(0);
+        // The next run has them all from its start, with their marks and ids.
+        if self.supply.as_ref().is_some_and(|it| it.is_used()) {
+            return Ok(Finding::Lacks(BTreeMap::new(), keys.work()));
+        }
         // A script may write keys that it has neither named nor read.
         let written = keys.writes().iter().map(|it| it.key);
         let unread = written.filter(|it| !self.borrowed.is_hidden(it) && !self.borrowed.has(it));
