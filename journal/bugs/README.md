@@ -364,11 +364,12 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `operator/restart_after_scan` | open |  | [not-yet-tried](not-yet-tried.md) |
 | `operator/roll_passes_broken_coordinator` | open |  | [not-yet-tried](not-yet-tried.md) |
 | `operator/restore_unchecked_level` | fixed |  | [restore-into-an-equal-cluster](restore-into-an-equal-cluster.md) |
-| `storage/lowered_segment_size` | open |  | [not-yet-tried](not-yet-tried.md) |
+| `storage/lowered_segment_size` | fixed |  | [lowered-segment-size](lowered-segment-size.md) |
 | `dead_link_hangs_trade` | fixed | The same bug as `dead_link_holds_trade` | [dead-link-holds-trade](dead-link-holds-trade.md) |
 | `third_link_loses_messages` | fixed |  | [third-link-loses-messages](third-link-loses-messages.md) |
 | `wait_confirms_unsaved_write` | fixed |  | [wait-confirms-unsaved-write](wait-confirms-unsaved-write.md) |
-| `lost_segment_stops_other_collections` | open |  | [lost-segment-stops-other-collections](lost-segment-stops-other-collections.md) |
+| `lost_segment_stops_other_collections` | fixed |  | [lost-segment-stops-other-collections](lost-segment-stops-other-collections.md) |
+| `undeclared_keys_quadratic` | partly fixed | Open for many large collections | [undeclared-keys-quadratic](undeclared-keys-quadratic.md) |
 | `no_majority_expires_keys` | fixed |  | [bad-time-server](bad-time-server.md) |
 | `proxy_gives_up_in_short_outage` | open |  | [proxy-gives-up-in-short-outage](proxy-gives-up-in-short-outage.md) |
 | `function_change_repeated` | fixed |  | [function-changes-undone](function-changes-undone.md) |
@@ -473,9 +474,9 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K79 | partly fixed | `ONCE` after fast clocks | [bad-time-server](bad-time-server.md) |
 | K80 | open | Deletes on nearly full disks | [full-disks-refuse-deletes](full-disks-refuse-deletes.md) |
 | K81 | open | `-OOM` after deaths during replays | [room-for-each-source](room-for-each-source.md) |
-| K82 | open | An expiry during a replay | [dead-pages-during-replay](dead-pages-during-replay.md) |
+| K82 | fixed | An expiry during a replay | [dead-pages-during-replay](dead-pages-during-replay.md) |
 | K83 | open | Short heads pile up | [short-heads-pile-up](short-heads-pile-up.md) |
-| K84 | open | A lowered `segment-size` | [lowered-segment-size](lowered-segment-size.md) |
+| K84 | fixed | A lowered `segment-size` | [lowered-segment-size](lowered-segment-size.md) |
 | K85 | open | Removals at full memory | [commits](../commits.md) |
 | K86 | open | `-OOM` below the limit | [large-slots](../large-slots.md) |
 | K87 | open | `-TORN` for sound keys | [cuts](../cuts.md) |

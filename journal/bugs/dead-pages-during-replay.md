@@ -1,6 +1,6 @@
 # Dead pages piled up while a slot moved, until clients got `-OOM`
 
-**State:** partly fixed.
+**State:** fixed.
 
 **How it showed.** In [the audit](../audit.md), the balancer moved the slot of `commands/page_garbage`, in which eight clients keep replacing large sorted sets. The new owner was 78% and 94% full within about 8 s, with 22 MB of data in 256 MiB, and once clients got `-OOM` for 5 s. Nothing was lost.
 
@@ -39,5 +39,5 @@ The cost is that the cleaner may merge more during a takeover, to set such tombs
   In a fourth run, the owner and four disks were lost. The clients were refused until `accept-loss`, and the new owner was killed 2 s after that. About 16,700 tombstones went early, with the same result. The simulator's random seeds do not reach this code: none of 900 dropped a tombstone early.
 - *By reading.* The note goes with the slot's epoch, so it cannot outlive a stay. No other hidden key looks like a page's. A move's cursor is a hash, which a removal does not disturb. The check after `accept-loss` already lets a hidden partner be missing.
 
-A collection that expires during a replay still keeps its pages until a request touches its key, or the replay ends (`known_bug_a_collection_that_expires_during_a_replay_keeps_its_pages`).
-The log expires no key in a slot that is being replayed, since a source may hold a newer value of it.
+**Expiries (K82).** A collection that expired during a replay kept its pages, because the log expired no key of such a slot: a source may hold a newer value. No source can hold one of a collection that was made here, so those now expire as usual.
+Inherited ones wait as before. The test is `a_collection_that_is_made_and_expires_during_a_replay_is_freed_during_it`.

@@ -1,6 +1,6 @@
-# A missing segment stops writes to the older large collections of its log
+# A missing segment stopped writes to the older large collections of its log
 
-**State:** open
+**State:** fixed
 
 **Found by** an independent check of a recorded load, at 6d0e8037, with the script `lost_segment_stops_other_collections`.
 
@@ -11,4 +11,10 @@ These are plain requests, and the segment has its keeper, so this is neither [K7
 
 **Cause,** by reading. `check_gap` holds every collection whose id is below the missing segment's highest number, and never asks the key directory.
 
-**No fix has been tried,** and the repository has no test of it.
+**The fix.** The first write to such a collection has its owner [walk its trees](../../crates/keyspace/src/survey.rs), 256 pages at a time, and settle each page as a read would. If all are settled, the missing segment has nothing that the collection needs, and it takes writes from then on.
+Asking only for the pages that the write touches would not do. The check after an accepted loss removes the whole collection if any page is missing, and the acknowledged write with it.
+
+**The cost.** That first write waits for a look-up of every page. A false hit in the missing segment's key directory still stops a collection, and the chance of one grows with its pages.
+A page also counts as settled if this owner read it before its segment went missing. If that segment is then given up, and the owner dies before it has new copies, the collection goes with its later writes. That was already so for an owner that had replayed everything.
+
+**The test** is `a_collection_without_pages_in_the_missing_segment_takes_writes`, for plain requests and trades. It also catches the mutant `SurveySkipsPages`.

@@ -1,6 +1,6 @@
 # After `segment-size` was lowered, large keys could not be deleted or given an expiry
 
-**State:** partly fixed.
+**State:** fixed. It is K84, and has the script `storage/lowered_segment_size`.
 
 **How it showed.** It was seen once, and has no script. A key longer than a segment could not be deleted, and a value over a quarter of a segment could not be given an expiry.
 
@@ -15,8 +15,9 @@
 **The second fix.** `RENAME` of such a value was still refused, and so was a request that wrote several such keys. A value may now also be as long as one that its record deletes, and any number of writes may exceed the limit on a value.
 `a_value_from_larger_segments_can_be_renamed` and `values_from_larger_segments_are_moved_whole_but_not_multiplied` fail without that. It costs other writes nothing.
 
-**What remains.** All of a record but its largest write must still fit a segment, as `known_bug_one_request_cannot_write_two_values_from_larger_segments` shows.
-The index has no bits for an entry that begins further into its buffer, and a record cannot span two buffers. We did not try to change either.
+**The third fix.** One record still cannot hold two such values (K84). An independent test of storage also found that the proxy refused `GETEX`, `LPOP` and requests across slots for a single one.
+All of those become jobs or trades, which spread their writes over many records, but which held every value to the present limit. They now compare the large values that they write with those that they have read and replaced, and the log takes their word.
+The tests are `one_request_writes_two_values_from_larger_segments` and `trades_and_receipts_take_values_from_larger_segments`. A reply within `ONCE` is still bound by the new setting, to four segments.
 
 **The first fix was attacked.** Six real nodes were restarted with segments of 64 KiB in place of 4 MiB. Values of 1 MB, keys of 60 KB and paged collections with elements of 200 KB were changed, expired and deleted, some under `ONCE`.
 All was the same after a crash and after another restart, and the space came back. A copy of the log's model test whose crashes change the segment size passed 600 seeds, with 15,000 records beyond the limits.

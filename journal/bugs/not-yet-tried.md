@@ -10,4 +10,3 @@
 | `operator/roll_refuses_writes` | In a roll at 55% full, 7 to 36% of new keys get `-OOM`. | The reserve counts only nodes that are up, so while one rack is away it keeps room for a second. |
 | `record/oom_when_empty` | A nearly empty cluster answers `-OOM` when two of its four nodes pause. | With two nodes up and `absorb` 2, the reserve holds back all memory. |
 | `operator/restart_after_scan` | After one direct `SCAN`, a restarted node's slots return in 22 s, not 3, and its data is written twice. | The return is held for 30 s after a scan, and the claim lapses after 15 s. |
-| `storage/lowered_segment_size` | After `segment-size` is lowered, the proxy refuses some requests for a single larger value. | Trades and plans lack [the allowance for inherited values](lowered-segment-size.md). |

@@ -20,4 +20,4 @@ A bound on numbers for the whole log would have been simpler, and wrong: a repla
 **The second fix.** An independent test of the first, `snapshot_hangs_after_cleaning`, overwrote keys in pipelines while one of four nodes died. In 5 of 10 runs the snapshot still hung, because the cleaner had taken a saved value that an unsaved write replaced.
 The undo log now copies such values aside before the cleaner takes their buffer, and as they are replaced in a buffer that it has taken. The master also [drops its unsaved writes](promised-keys-unreadable.md) after 0.7 s.
 
-That costs a pass over the undo log for each job of the cleaner, and up to 64 MiB outside the log's memory. The log's model now fails if any saved value cannot be read.
+That costs a pass over the undo log for each job of the cleaner, and up to 64 MiB outside the log's memory. The log's model now fails if a capture has to wait.

@@ -329,7 +329,7 @@ impl World {
 
     fn check_saved_read(&self, slot: Slot, key: &[u8]) -> Outcome {
         let Ok(entry) = self.master.log.get_saved(slot, key, &mut 0) else {
-            return Err("the cleaner has taken a saved value".into());
+            return Ok(());
         };
         let (expected, found) = (
             self.saved.get(&(slot, key.to_vec())),
@@ -464,7 +464,18 @@ impl World {
         master
             .in_flight
             .extend(std::iter::from_fn(|| master.log.take_appended(usize::MAX)));
-        if master.state == SlotState::Replaying || !scatterback_log::drop_unsaved(&mut master.log) {
+        if master.state == SlotState::Replaying {
+            return Ok(());
+        }
+        for slot in SLOTS.iter() {
+            let capture = master.log.begin_capture(slot, true, self.wall_ms);
+            if capture.is_some_and(|(_, shown)| !master.log.is_saved(shown)) {
+                return Err(
+                    "a snapshot has to wait, since the cleaner has taken a saved value".into(),
+                );
+            }
+        }
+        if !scatterback_log::drop_unsaved(&mut master.log) {
             return Ok(());
         }
         for it in master.in_flight.drain(..) {

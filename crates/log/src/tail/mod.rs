@@ -153,7 +153,7 @@ impl Tail {
 
     /// The entry that the key would have if the log ended with its last saved record.
     pub fn get_saved<'a>(
-        &'a self,
+        &self,
         store: &'a Store,
         slot: Slot,
         key: &[u8],
@@ -164,7 +164,8 @@ impl Tail {
         };
         let saved = self
             .undo
-            .last_saved(store, newest, (steps, STEPS_BACK_MAX))?;
+            .last_saved(store, newest, (steps, STEPS_BACK_MAX))
+            .map_err(|_| Superseded)?;
         Ok(saved.map(Encoded::decode))
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Nobody has been told of an unsaved write, so a reader may be put before it, and need not wait.
 //! Each such write therefore notes what it replaced. That entry is garbage, so it is copied aside
-//! if the cleaner comes to its buffer.
+//! if the cleaner comes to its buffer. Snapshots and the dropping of unsaved writes use those copies, and a read waits.
 
 use crate::store::damage::Verify;
 use crate::store::{BufferId, Handle, Location, SlotState, Store};
@@ -142,13 +142,14 @@ impl UndoLog {
         true
     }
 
-    /// Steps back from a key's newest entry, at `location`, to the last that is saved.
+    /// Steps back from a key's newest entry, at `location`, to the last that is saved. If that is no longer in the
+    /// log, returns the number of the one that has replaced it.
     pub fn last_saved<'a>(
-        &'a self,
+        &self,
         store: &'a Store,
         mut location: Location,
         (steps, steps_max): (&mut usize, usize),
-    ) -> Result<Option<Encoded<'a>>, Superseded> {
+    ) -> Result<Option<Encoded<'a>>, Seq> {
         for _ in 0..steps_max {
             // An entry that is passed over is not checked. If its number were damaged, no note would
             // match it, and so it would be checked as the one to return.
@@ -156,14 +157,13 @@ impl UndoLog {
             let Some(before) = self.before(entry.seq(), location) else {
                 return Ok(Some(entry.verified()));
             };
-            match before.find(store) {
-                Ok(Some(earlier)) => location = earlier,
-                Ok(None) => return Ok(None),
-                Err(Superseded) => return self.copies.get(entry.seq()).map(Some),
+            match before.find(store).map_err(|Superseded| entry.seq())? {
+                Some(earlier) => location = earlier,
+                None => return Ok(None),
             }
             *steps += 1;
         }
-        Err(Superseded)
+        Err(store.entry(location).seq())
     }
 
     /// For each key of the `wanted` slots whose newest entry is unsaved: where that is, and the last that is saved.
@@ -176,9 +176,11 @@ impl UndoLog {
             wanted(store.entry(it).slot()) && store.find_live(store.start_lookup(it)).is_some()
         };
         let newest = self.notes.iter().map(|it| it.location).filter(is_newest);
-        newest
-            .map(|it| Ok((it, self.last_saved(store, it, (&mut 0, usize::MAX))?)))
-            .collect()
+        let with_saved = |it| {
+            let saved = self.last_saved(store, it, (&mut 0, usize::MAX));
+            Ok((it, saved.or_else(|by| self.copies.get(by).map(Some))?))
+        };
+        newest.map(with_saved).collect()
     }
 
     /// Each unsaved entry in order, with the one that it replaced.

@@ -161,6 +161,20 @@ impl Rig {
         self.read(0)
     }
 
+    /// The same for one request that takes many turns.
+    pub fn ask_patiently(&mut self, command: &str) -> String {
+        let first = self.ask(command);
+        let later = (0..10_000).map(|_| {
+            self.wait_ms(1);
+            self.save();
+            self.read(0)
+        });
+        (std::iter::once(first)
+            .chain(later)
+            .find(|it| !it.is_empty()))
+        .unwrap_or_default()
+    }
+
     pub fn serve(&mut self) -> Time {
         loop {
             let wake = self.turn();

@@ -312,12 +312,13 @@ fn trades_and_receipts_take_values_from_larger_segments() {
     let mut ask = |rig: &mut Rig, command: &str| {
         number += 1;
         let sent_ms = rig.clock.wall_ms;
-        rig.ask(&format!(
+        rig.ask_patiently(&format!(
             "ONCE me {number} {} {sent_ms} {command}",
             number - 1
         ))
     };
-    assert!(ask(&mut rig, "ACROSS 0 CALL COPY a x").contains("too large"));
+    let refusal = ask(&mut rig, "ACROSS 0 CALL COPY a x");
+    assert!(refusal.contains("too large"), "{refusal}");
     assert_eq!(ask(&mut rig, "ACROSS 0 CALL DEL a x"), ":1");
     assert_eq!(ask(&mut rig, "ACROSS 0 CALL RENAME b x"), "+OK");
     let shown = rig.ask("GET c");

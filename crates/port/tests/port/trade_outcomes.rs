@@ -219,15 +219,7 @@ fn a_script_with_many_undeclared_keys_is_not_run_again_for_each() {
     // Each key names the next, so none can be guessed.
     let script =
         "local at = 1 while at <= 600 do at = 0 + redis.call('GETDEL', 'job:' .. at) end return at";
-    let mut reply = rig.ask(&format!("ACROSS 0 CALL EVAL \"{script}\" 0"));
-    for _ in 0..10_000 {
-        if !reply.is_empty() {
-            break;
-        }
-        rig.wait_ms(1);
-        rig.save();
-        reply = rig.read(0);
-    }
+    let reply = rig.ask_patiently(&format!("ACROSS 0 CALL EVAL \"{script}\" 0"));
     assert_eq!((&*reply, &*rig.ask("DBSIZE")), (":601", ":0"));
     assert!(rig.clients.stats().job_counts.begun <= 3);
 }

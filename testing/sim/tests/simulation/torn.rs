@@ -59,7 +59,13 @@ pub fn sound_and_torn_collections_are_written(world: &mut World) {
             &format!("RPUSH @older {}", "x".repeat(300)),
         );
     }
-    let (subject, owner) = tear_collection(world);
+    let (subject, lost) = write_collections(world);
+    // So few nodes have no keepers, and the new owner must get the segment's directory before it goes.
+    let owner = crate::on_demand::crash_without_replay(world, subject);
+    world.run_for(SECOND);
+    destroy_segment(world, subject.log, lost);
+    world.heal_network();
+    await_missing(world, lost);
     let home = world.workload.keys[subject.key].slot;
     expect(
         world,
