@@ -13,7 +13,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
-- [dead-pages-during-replay](dead-pages-during-replay.md): Dead pages piled up while a slot moved, until clients got `-OOM`
 - [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
@@ -28,11 +27,10 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [lesser-differences-at-the-proxy](lesser-differences-at-the-proxy.md): Lesser differences between the proxy and a node
 - [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
 - [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md): Four ways to lose a write that need more than two faults, or a setting
-- [lost-segment-stops-other-collections](lost-segment-stops-other-collections.md): A missing segment stops writes to the older large collections of its log
-- [lowered-segment-size](lowered-segment-size.md): After `segment-size` was lowered, large keys could not be deleted or given an expiry
 - [master-hides-pause](master-hides-pause.md): After a master's hidden pause, an abandoned write replaces a direct one
 - [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
-- [not-yet-tried](not-yet-tried.md): Six bugs for which no fix has been tried
+- [loader-read-just-before-its-close](loader-read-just-before-its-close.md): A loader's abandoned additions ran after its newer write
+- [undeclared-keys-quadratic](undeclared-keys-quadratic.md): A script's undeclared keys took quadratic time
 - [patches-lost-with-their-base](patches-lost-with-their-base.md): `accept-loss` dropped intact patches, and served the older value
 - [paused-scan](paused-scan.md): A scan of each master that paused missed keys in silence
 - [promised-keys-unreadable](promised-keys-unreadable.md): With under four machines, the keys that trades were writing cannot be read
@@ -121,6 +119,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [full-disk-no-start](full-disk-no-start.md): A node whose disk had filled up could not restart
 - [full-disks-keep-intents](full-disks-keep-intents.md): On full disks, deleting every key freed nothing
 - [function-changes-undone](function-changes-undone.md): Confirmed changes of functions were undone
+- [function-messages-reordered](function-messages-reordered.md): A pipelined function's messages arrived out of order
 - [glance-misses-last-field](glance-misses-last-field.md): A glance did not see a hash end with its last field
 - [gone-client](gone-client.md): At the proxy, the writes of a client that had timed out replaced newer values
 - [half-closed-client](half-closed-client.md): A client that shut down its sending side got no replies, and most of its requests were dropped
@@ -208,6 +207,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [queued-jobs-time-out](queued-jobs-time-out.md): A healthy cluster refused the tail of a pipeline of long requests
 - [receipts-fill-reserve](receipts-fill-reserve.md): The receipts of removals filled the room that is kept for failures
 - [receipts-outrun-sweeper](receipts-outrun-sweeper.md): Receipts could be made faster than they were deleted
+- [released-scripts](released-scripts.md): Departed clients' scripts stalled a proxy's writes, and were refused needlessly
 - [rename-forgets-ties](rename-forgets-ties.md): A value that was moved to another key forgot its transaction
 - [rename-overwrites](rename-overwrites.md): `RENAME` between slots overwrote acknowledged writes to the new key
 - [repair-deletes-intact-copy](repair-deletes-intact-copy.md): A repair could delete an intact copy that had failed one read
@@ -356,13 +356,13 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `reports/chart_arguments` | fixed |  | [chart-arguments](chart-arguments.md) |
 | `reports/restore_newer_encodings` | fixed | Some other types are refused by name | [restore-newer-encodings](restore-newer-encodings.md) |
 | `trades/refused_across_slots` | partly fixed | Open for `SPUBLISH` | [refused-across-slots](refused-across-slots.md) |
-| `record/oom_when_empty` | open |  | [not-yet-tried](not-yet-tried.md) |
-| `operator/roll_refuses_writes` | open |  | [not-yet-tried](not-yet-tried.md) |
+| `record/oom_when_empty` | fixed |  | [oom-with-room](oom-with-room.md) |
+| `operator/roll_refuses_writes` | fixed |  | [oom-with-room](oom-with-room.md) |
 | `operator/rack_exits_without_handover` | fixed |  | [leaver-waits-wrongly](leaver-waits-wrongly.md) |
 | `operator/restore_inflates_bitmaps` | fixed |  | [restore-into-an-equal-cluster](restore-into-an-equal-cluster.md) |
 | `operator/restore_runs_out_of_room` | fixed |  | [restore-into-an-equal-cluster](restore-into-an-equal-cluster.md) |
-| `operator/restart_after_scan` | open |  | [not-yet-tried](not-yet-tried.md) |
-| `operator/roll_passes_broken_coordinator` | open |  | [not-yet-tried](not-yet-tried.md) |
+| `operator/restart_after_scan` | fixed |  | [restart-after-scan](restart-after-scan.md) |
+| `operator/roll_passes_broken_coordinator` | fixed |  | [roll-passes-broken-coordinator](roll-passes-broken-coordinator.md) |
 | `operator/restore_unchecked_level` | fixed |  | [restore-into-an-equal-cluster](restore-into-an-equal-cluster.md) |
 | `storage/lowered_segment_size` | fixed |  | [lowered-segment-size](lowered-segment-size.md) |
 | `dead_link_hangs_trade` | fixed | The same bug as `dead_link_holds_trade` | [dead-link-holds-trade](dead-link-holds-trade.md) |

@@ -172,6 +172,11 @@ impl Master {
         None
     }
 
+    /// Some client is scanning each master, so its dormant slots return later.
+    pub fn prolong_claim(&mut self, now: Time) {
+        (self.claim.iter_mut()).for_each(|it| it.prolong(now, self.timing));
+    }
+
     /// None if the slot is not this master's.
     #[inline]
     pub fn service(&self, slot: Slot, now: Time) -> Option<Service<'_>> {
@@ -213,6 +218,13 @@ impl Master {
         let arrived = if lends { self.slots_sent() } else { 0 };
         leaving.map(|it| it.slots.count()).sum::<usize>() > arrived
             || self.takeovers.open_slots().next().is_some()
+    }
+
+    /// A count that grows as those slots advance. None while some may do so unseen, since they await new copies.
+    pub fn progress_of_moves(&self, lends: bool) -> Option<u64> {
+        let awaits_copies =
+            !lends && self.slots_sent() > 0 || self.takeovers.open_slots().next().is_some();
+        (!awaits_copies).then_some(self.migrating.chunks_taken)
     }
 
     /// Once true, the node must end this master.

@@ -8,12 +8,14 @@ use crate::machine::{ColdSlots, Coldness, LinkClock, Order, Routes};
 use crate::map::{Map, Node};
 use crate::outlet::SendThreads;
 use crate::stats::Counters;
+use crate::undeclared::Stuck;
 use crate::{Access, Config};
 use foldhash::HashMap;
 use scatterback_client::Login;
 use scatterback_client::routing::{
     Departures, Follower, Home, OVERDUE, SILENCE_MAX, Senders, Stream, Ticket, survey_seeds,
 };
+use scatterback_commands::guesses::Guesses;
 use scatterback_protocol::Time;
 use scatterback_resp::slot::{Slot, SlotRange};
 use scatterback_runtime::Live;
@@ -40,8 +42,11 @@ pub struct Cluster {
     pub answerer: Cell<Option<Node>>,
     pub departures: RefCell<Departures<Node>>,
     pub hang_ups: HangUps,
+    /// Only for the log, since the nodes see no client's address. They do the slowing.
+    pub guesses: RefCell<Guesses>,
     pub order: Rc<Order>,
     pub waiters: Waiters,
+    pub stuck: Stuck,
     pub send_threads: Rc<SendThreads>,
     started_at: Instant,
     /// Sets this process's links apart from all others' in `CLIENT FENCE`.
@@ -213,8 +218,10 @@ impl Cluster {
             answerer: Cell::new(None),
             departures: RefCell::default(),
             hang_ups: HangUps::new()?,
+            guesses: RefCell::default(),
             order: Rc::default(),
             waiters: Waiters::default(),
+            stuck: Stuck::default(),
             send_threads: SendThreads::start()?,
             started_at: Instant::now(),
             id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..)),

@@ -305,7 +305,9 @@ fn one_request_writes_two_values_from_larger_segments() {
 fn trades_and_receipts_take_values_from_larger_segments() {
     let (mut rig, value) = (Rig::new(), "v".repeat(100_000));
     for key in ["a", "b", "c"] {
-        rig.ask(&format!("SET {key} {value};RPUSH list {value} x"));
+        rig.send_bytes(0, &encode(&["SET", key, &value]));
+        rig.send_bytes(0, &encode(&["RPUSH", "list", &value, "x"]));
+        assert!(rig.ask("PING").ends_with("+PONG"));
     }
     rig.recover_with_segments_of(64 << 10);
     let mut number = 0;

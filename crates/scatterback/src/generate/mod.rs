@@ -206,6 +206,8 @@ fn unit(role: Role, settings: &Table) -> Result<String> {
     if dir.contains(|it: char| it.is_whitespace() || "%\"'\\".contains(it)) {
         bail!("systemd would misread the data-dir {dir}: use no spaces, quotes, \\ or % in it");
     }
+    // systemd changes the owner only of the usual folder. A rollback would lock all members out of another.
+    let text = text.replace("\nUser=scatterback-store\n", "\nUser=scatterback\n");
     Ok(text
         .replace("\nUMask=", &format!("\nReadWritePaths={dir}\nUMask="))
         .replacen("\nAfter=", &format!("\nRequiresMountsFor={dir}\nAfter="), 1))
@@ -214,6 +216,18 @@ fn unit(role: Role, settings: &Table) -> Result<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_role_runs_as_a_user_of_its_own() {
+        let users = Role::ALL.map(|role| {
+            let text = unit(role, &format!("[{}]", role.command()).parse().unwrap()).unwrap();
+            text.lines()
+                .find(|it| it.starts_with("User="))
+                .unwrap()
+                .to_owned()
+        });
+        assert_eq!(BTreeSet::from(users).len(), Role::ALL.len());
+    }
 
     #[test]
     fn a_data_folder_that_systemd_would_misread_is_refused() {
