@@ -95,6 +95,10 @@ pub fn client(request: &mut Request) -> Outcome {
             }
         }
         ("role", []) => reply.optional(session.role.map(|role| role.name().as_bytes())),
+        ("role", [role]) if role.eq_ignore_ascii_case(b"read-only") => {
+            session.role = session.role.min(Some(Role::ReadOnly));
+            reply.ok();
+        }
         ("getname", []) => reply.optional(Some(&session.name[..]).filter(|name| !name.is_empty())),
         ("setname", [name]) => {
             session.name = checked_name(name)?.into();
@@ -160,12 +164,15 @@ pub fn client(request: &mut Request) -> Outcome {
             reply.ok();
         }
         ("waiter", [name, until, waited]) => {
-            session.proxied = Some(Proxied {
-                request: session.requests + 1,
-                name: integer(name)?,
-                vouched_until: request.shared.written.time_of(nanoseconds(until)?),
-                waited: nanoseconds(waited)? - Time(0),
-            });
+            request.shared.waiters.announced.insert(
+                session.origin.client,
+                Proxied {
+                    request: (session.id, session.requests + 1),
+                    name: integer(name)?,
+                    vouched_until: request.shared.written.time_of(nanoseconds(until)?),
+                    waited: nanoseconds(waited)? - Time(0),
+                },
+            );
             reply.ok();
         }
         ("vouch", [until, names @ ..]) if names.len() <= VOUCHED_MAX => {
