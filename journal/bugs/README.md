@@ -12,7 +12,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
-- [dead-pages-during-replay](dead-pages-during-replay.md): Dead pages piled up while a slot moved, until clients got `-OOM`
 - [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
@@ -27,11 +26,10 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [lesser-differences-at-the-proxy](lesser-differences-at-the-proxy.md): Lesser differences between the proxy and a node
 - [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
 - [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md): Four ways to lose a write that need more than two faults, or a setting
-- [lost-segment-stops-other-collections](lost-segment-stops-other-collections.md): A missing segment stops writes to the older large collections of its log
-- [lowered-segment-size](lowered-segment-size.md): After `segment-size` was lowered, large keys could not be deleted or given an expiry
 - [master-hides-pause](master-hides-pause.md): After a master's hidden pause, an abandoned write replaces a direct one
 - [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
-- [not-yet-tried](not-yet-tried.md): Six bugs for which no fix has been tried
+- [loader-read-just-before-its-close](loader-read-just-before-its-close.md): A loader's abandoned additions ran after its newer write
+- [undeclared-keys-quadratic](undeclared-keys-quadratic.md): A script's undeclared keys took quadratic time
 - [patches-lost-with-their-base](patches-lost-with-their-base.md): `accept-loss` dropped intact patches, and served the older value
 - [paused-scan](paused-scan.md): A scan of each master that paused missed keys in silence
 - [promised-keys-unreadable](promised-keys-unreadable.md): With under four machines, the keys that trades were writing cannot be read
@@ -342,11 +340,11 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `failover/cut_link_strands_master` | fixed |  | [cut-link-to-coordinator](cut-link-to-coordinator.md) |
 | `failover/heir_cannot_read` | partly fixed | The script behaves. Open for links that are cut during the replay | [heir-cannot-read](heir-cannot-read.md) |
 | `clients/proxy_fast_clock` | fixed |  | [proxy-fast-clock](proxy-fast-clock.md) |
-| `trades/unreadable_under_four` | open |  | [promised-keys-unreadable](promised-keys-unreadable.md) |
+| `trades/unreadable_under_four` | partly fixed | The script behaves. Open for unsaved writes during a takeover | [promised-keys-unreadable](promised-keys-unreadable.md) |
 | `trades/locked_by_cut_link` | fixed |  | [locked-by-cut-link](locked-by-cut-link.md) |
 | `record/stop_while_loading` | fixed |  | [stop-while-loading](stop-while-loading.md) |
 | `operator/snapshot_while_writes_refused` | partly fixed |  | [snapshot-while-writes-refused](snapshot-while-writes-refused.md) |
-| `storage/promised_keys_stay_locked` | open |  | [promised-keys-unreadable](promised-keys-unreadable.md) |
+| `storage/promised_keys_stay_locked` | partly fixed | The script behaves. Open for unsaved writes during a takeover | [promised-keys-unreadable](promised-keys-unreadable.md) |
 | `storage/expired_key_stops_reads` | fixed |  | [expired-key-stops-reads](expired-key-stops-reads.md) |
 | `clients/rust_client_no_build` | fixed |  | [rust-client-no-build](rust-client-no-build.md) |
 | `clients/queued_jobs_time_out` | fixed |  | [queued-jobs-time-out](queued-jobs-time-out.md) |
@@ -358,19 +356,20 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `reports/chart_arguments` | fixed |  | [chart-arguments](chart-arguments.md) |
 | `reports/restore_newer_encodings` | fixed | Some other types are refused by name | [restore-newer-encodings](restore-newer-encodings.md) |
 | `trades/refused_across_slots` | partly fixed | Open for `SPUBLISH` | [refused-across-slots](refused-across-slots.md) |
-| `record/oom_when_empty` | open |  | [not-yet-tried](not-yet-tried.md) |
-| `operator/roll_refuses_writes` | open |  | [not-yet-tried](not-yet-tried.md) |
+| `record/oom_when_empty` | fixed |  | [oom-with-room](oom-with-room.md) |
+| `operator/roll_refuses_writes` | fixed |  | [oom-with-room](oom-with-room.md) |
 | `operator/rack_exits_without_handover` | fixed |  | [leaver-waits-wrongly](leaver-waits-wrongly.md) |
 | `operator/restore_inflates_bitmaps` | fixed |  | [restore-into-an-equal-cluster](restore-into-an-equal-cluster.md) |
 | `operator/restore_runs_out_of_room` | fixed |  | [restore-into-an-equal-cluster](restore-into-an-equal-cluster.md) |
-| `operator/restart_after_scan` | open |  | [not-yet-tried](not-yet-tried.md) |
-| `operator/roll_passes_broken_coordinator` | open |  | [not-yet-tried](not-yet-tried.md) |
+| `operator/restart_after_scan` | fixed |  | [restart-after-scan](restart-after-scan.md) |
+| `operator/roll_passes_broken_coordinator` | fixed |  | [roll-passes-broken-coordinator](roll-passes-broken-coordinator.md) |
 | `operator/restore_unchecked_level` | fixed |  | [restore-into-an-equal-cluster](restore-into-an-equal-cluster.md) |
-| `storage/lowered_segment_size` | open |  | [not-yet-tried](not-yet-tried.md) |
+| `storage/lowered_segment_size` | fixed |  | [lowered-segment-size](lowered-segment-size.md) |
 | `dead_link_hangs_trade` | fixed | The same bug as `dead_link_holds_trade` | [dead-link-holds-trade](dead-link-holds-trade.md) |
 | `third_link_loses_messages` | fixed |  | [third-link-loses-messages](third-link-loses-messages.md) |
 | `wait_confirms_unsaved_write` | fixed |  | [wait-confirms-unsaved-write](wait-confirms-unsaved-write.md) |
-| `lost_segment_stops_other_collections` | open |  | [lost-segment-stops-other-collections](lost-segment-stops-other-collections.md) |
+| `lost_segment_stops_other_collections` | fixed |  | [lost-segment-stops-other-collections](lost-segment-stops-other-collections.md) |
+| `undeclared_keys_quadratic` | partly fixed | Open for many large collections | [undeclared-keys-quadratic](undeclared-keys-quadratic.md) |
 | `no_majority_expires_keys` | fixed |  | [bad-time-server](bad-time-server.md) |
 | `proxy_gives_up_in_short_outage` | fixed |  | [proxy-gives-up-in-short-outage](proxy-gives-up-in-short-outage.md) |
 | `function_change_repeated` | fixed |  | [function-changes-undone](function-changes-undone.md) |
@@ -475,9 +474,9 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K79 | partly fixed | `ONCE` after fast clocks | [bad-time-server](bad-time-server.md) |
 | K80 | open | Deletes on nearly full disks | [full-disks-refuse-deletes](full-disks-refuse-deletes.md) |
 | K81 | open | `-OOM` after deaths during replays | [room-for-each-source](room-for-each-source.md) |
-| K82 | open | An expiry during a replay | [dead-pages-during-replay](dead-pages-during-replay.md) |
+| K82 | fixed | An expiry during a replay | [dead-pages-during-replay](dead-pages-during-replay.md) |
 | K83 | open | Short heads pile up | [short-heads-pile-up](short-heads-pile-up.md) |
-| K84 | open | A lowered `segment-size` | [lowered-segment-size](lowered-segment-size.md) |
+| K84 | fixed | A lowered `segment-size` | [lowered-segment-size](lowered-segment-size.md) |
 | K85 | open | Removals at full memory | [commits](../commits.md) |
 | K86 | open | `-OOM` below the limit | [large-slots](../large-slots.md) |
 | K87 | open | `-TORN` for sound keys | [cuts](../cuts.md) |

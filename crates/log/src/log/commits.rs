@@ -287,10 +287,12 @@ impl Log {
         writes: &[Write],
         only_removes: bool,
     ) -> Result<Seq, AppendError> {
+        self.are_sizes_checked = true;
         let appended = match only_removes {
             true => self.append_removal(slot, writes),
             false => self.append(slot, writes),
         };
+        self.are_sizes_checked = false;
         appended.inspect(|&seq| self.observers.commits.last_write = seq)
     }
 
@@ -298,6 +300,19 @@ impl Log {
     pub fn promises(&self, slots: SlotRange) -> impl Iterator<Item = (Slot, u64)> {
         let commits = self.observers.commits.within(slots);
         commits.filter(|it| it.1.is_promised).map(|it| *it.0)
+    }
+
+    /// Whether such a commit counts, if that is known although it could not be written.
+    pub fn outcome(&self, slot: Slot, id: u64) -> Option<bool> {
+        self.observers.commits.all.get(&(slot, id))?.outcome
+    }
+
+    /// Lets readers go by an outcome that is final. The promise stays until it can be replaced.
+    pub fn note_outcome(&mut self, slot: Slot, id: u64, counts: bool) {
+        let commit = self.observers.commits.all.entry((slot, id));
+        commit.and_modify(|it| it.outcome = Some(counts));
+        // For `last_change`.
+        self.reserve_numbers(1);
     }
 
     /// Those that the node's map shows.

@@ -6,14 +6,14 @@ mod gap;
 
 pub use commits::RunningCommit;
 pub use config::Config;
-pub use gap::Gap;
+pub use gap::{Gap, Surveys};
 
 pub mod image;
 mod rollback;
 mod size;
 mod turns;
 
-pub use rollback::Prefix;
+pub use rollback::{Prefix, drop_unsaved};
 
 use crate::cleaner::{Compactor, Merger};
 use crate::disk_log::{DiskLog, Revision, RevisionId};
@@ -39,11 +39,15 @@ pub struct Log {
     pub reservations: Reservations,
     /// The log itself takes no notice of these.
     pub locks: crate::Locks,
+    /// The log only forgets these, together with the keys that are settled.
+    pub surveys: Surveys,
     config: Config,
     is_winding_down: bool,
     /// Whether appends may store only what they change. That needs feature level 7, and is worth the
     /// comparison only for values that were made from the old ones.
     pub may_patch: bool,
+    /// Whether whoever appends has made sure that any value beyond the limit was there before.
+    pub are_sizes_checked: bool,
     store: Store,
     tail: Tail,
     /// See [`Log::forbid_writes`].
@@ -67,10 +71,12 @@ impl Log {
     pub fn new(config: Config) -> Log {
         Log {
             locks: Default::default(),
+            surveys: Surveys::default(),
             reservations: Reservations::new(config.hash_seed),
             config,
             is_winding_down: false,
             may_patch: false,
+            are_sizes_checked: false,
             store: Store::new(config),
             tail: Tail::default(),
             forbidden: Vec::new(),
@@ -504,6 +510,11 @@ impl Log {
         self.disk_log.take_revision()
     }
 
+    /// False while the cleaner's victims may be the only place on disk of a live entry (rule: stranded-writes-are-dropped).
+    pub fn may_remove_buffers(&self) -> bool {
+        !self.disk_log.is_restoring()
+    }
+
     /// Says that a recovery would now read the revision's `added`, and no longer its `removed`.
     pub fn revision_done(&mut self, id: RevisionId) {
         if self.disk_log.finish(self.store.buffers_mut(), id) {
@@ -611,6 +622,7 @@ impl Log {
     /// Must be called whenever the slots that are being replayed, or their sources, have changed.
     pub fn forget_settled(&mut self) {
         self.replay.forget_settled();
+        self.surveys = Surveys::default();
     }
 
     /// Whether a replay has shown a key to have been settled wrongly, since this was last asked.
