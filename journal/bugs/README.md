@@ -10,10 +10,12 @@ A name such as `disk/dead_disk_counts` is that of a script from one of those. [T
 Many of these have [a test that is expected to fail](../../testing/expected-failures.md).
 
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
+- [batch-skips-waiters](batch-skips-waiters.md): The proxy's batches hid pushes from blocked clients
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
 - [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
+- [function-messages-reordered](function-messages-reordered.md): A pipelined function's messages arrived out of order
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
 - [halves-without-a-trace](halves-without-a-trace.md): After `accept-loss`, a deletion can outlast the rest of its transaction
 - [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
@@ -29,6 +31,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [master-hides-pause](master-hides-pause.md): After a master's hidden pause, an abandoned write replaces a direct one
 - [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
 - [loader-read-just-before-its-close](loader-read-just-before-its-close.md): A loader's abandoned additions ran after its newer write
+- [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
 - [undeclared-keys-quadratic](undeclared-keys-quadratic.md): A script's undeclared keys took quadratic time
 - [patches-lost-with-their-base](patches-lost-with-their-base.md): `accept-loss` dropped intact patches, and served the older value
 - [paused-scan](paused-scan.md): A scan of each master that paused missed keys in silence
@@ -67,7 +70,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [bad-sector-no-start](bad-sector-no-start.md): One unreadable sector in its journal kept a node from ever starting
 - [bad-subcommand-in-transaction](bad-subcommand-in-transaction.md): A transaction with a mistake in a subcommand ran in part
 - [bad-time-server](bad-time-server.md): One bad time server deleted every key that had a lifetime
-- [batch-skips-waiters](batch-skips-waiters.md): The proxy's batches hid pushes from blocked clients
 - [batched-lifetime-short](batched-lifetime-short.md): Through the proxy, a pipelined EXPIRE counted from before the writes ahead of it
 - [blocked-out-of-order](blocked-out-of-order.md): Blocked clients were served out of order when the log was backlogged
 - [budget-outruns-repair](budget-outruns-repair.md): The chart let machines be replaced before their copies were made again
@@ -118,7 +120,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [full-disk-no-start](full-disk-no-start.md): A node whose disk had filled up could not restart
 - [full-disks-keep-intents](full-disks-keep-intents.md): On full disks, deleting every key freed nothing
 - [function-changes-undone](function-changes-undone.md): Confirmed changes of functions were undone
-- [function-messages-reordered](function-messages-reordered.md): A pipelined function's messages arrived out of order
 - [glance-misses-last-field](glance-misses-last-field.md): A glance did not see a hash end with its last field
 - [gone-client](gone-client.md): At the proxy, the writes of a client that had timed out replaced newer values
 - [half-closed-client](half-closed-client.md): A client that shut down its sending side got no replies, and most of its requests were dropped
@@ -268,7 +269,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [three-silent-nodes](three-silent-nodes.md): A login at the proxy took seconds if three nodes of its map were silent
 - [timed-script-half-applied](timed-script-half-applied.md): A script that read the time kept its debit and failed its credit
 - [timeout-used-up](timeout-used-up.md): A command that was pipelined behind a long blocking pop got no retries
-- [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
 - [tls-evicted-client-crash](tls-evicted-client-crash.md): A read-only client over TLS could make a node abort
 - [tombstones-never-fit](tombstones-never-fit.md): After one crash, a slot with many deleted keys fitted on no other node
 - [tombstones-take-the-room](tombstones-take-the-room.md): After two failures, old tombstones took the room that was kept for the dead masters

@@ -1,6 +1,6 @@
 # The proxy's batches hid pushes from blocked clients
 
-**State:** fixed
+**State:** fixed within one slot, and open across slots
 
 **Found by** an independent test of the clients, with the script `batch_skips_waiters`. It needs no fault, and 0.4.0 has it too.
 
@@ -16,3 +16,5 @@ The usual queue stays batched: further pushes at the end from which no waiter ta
 **Cost.** Other pipelines to a key with waiters, such as of `ZADD` or `XADD MAXLEN`, wait for the backups once for each write. That was not measured.
 
 **Test.** `a_proxys_batch_is_refused_if_a_waiter_would_miss_what_happens_within_it`.
+
+**Across slots**, a waiter is only woken by a push, and pops in a later request. So it misses an element that is trimmed at once, with or without a batch (`batch_forms`, from an independent test of this fix). No fix was tried. The node would have to keep the key for that pop.

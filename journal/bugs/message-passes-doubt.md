@@ -14,3 +14,5 @@ Any other script runs with its messages withheld. If it has some, they are dropp
 **What remains.** A client that pauses within its pipeline until the doubt is reported looks like one that has read the reply.
 
 **Tests.** `no_message_goes_out_behind_a_write_in_doubt_however_long_the_pipeline` and the one after it.
+
+**On a busy connection the doubt never ended**, as an independent test of this fix found (`doubt_never_ends`). Its input never ran dry, and each dropped message counted as a new doubt. Those no longer count. A doubt now also ends once the session has taken all the input that had come by then, and 8 MiB more if the socket may have been full. The test is `a_doubt_ends_on_a_connection_that_is_never_idle`.

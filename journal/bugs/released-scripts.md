@@ -21,3 +21,5 @@ Two more came to light by reading, and their tests failed:
 **What remains.** The scripts of a client that takes no reply are still late once their master has forgotten the writes since its close. Those that are released together can be late for one that was under way.
 
 **Tests.** `nor_do_the_scripts_of_departed_clients_make_each_other_late` and the three around it. Only the two scripts check the 20 ms and the replies. The simulator does not run this part of the proxy.
+
+**The common name lost a confirmed value**, as an independent test of this fix found (`common_name_overwrites`). A script that had ended in doubt arrived after a later one, which was no rival under the same name. That name now changes after each such doubt. The test is `a_released_script_that_is_in_doubt_replaces_no_later_released_one`.

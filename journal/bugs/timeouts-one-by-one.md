@@ -1,6 +1,6 @@
 # Pipelined requests timed out one after another
 
-**State:** fixed
+**State:** fixed for the same slots, and open for others
 
 **Found by** an independent test of the proxy's fixes, with the script `reads_time_out_one_by_one`.
 
@@ -13,3 +13,5 @@
 **Cost.** A read that is pipelined behind a write of its slot that times out now fails too, where it might have been served.
 
 **Test.** `requests_that_are_out_of_time_behind_one_that_has_timed_out_fail_with_it`.
+
+**What remains** was found by an independent test of this fix (`timeouts_still_one_by_one`). Scripts and requests across slots with differing keys still time out in turn, and so do `PUBLISH` and `WATCH`. No fix was tried. The rule would have to go by the silent master, which a trade's failure does not name.

@@ -34,6 +34,8 @@ use std::time::Duration;
 
 /// How often the slots of blocked clients are checked for having left.
 const SLOT_CHECK_PERIOD: Duration = Duration::from_millis(20);
+/// Later writes to its keys wait so long for a waiter that has got `-LATE`, whose client may well be there.
+const KEPT_FOR_RETURN: Duration = Duration::from_millis(200);
 /// A longer timeout is taken as none.
 const TIMEOUT_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 /// What a key that is waited for takes beyond its three copies. Most of it is its line of clients.
@@ -178,11 +180,20 @@ pub fn run<'a>(
 ) -> Outcome {
     request.tally.may_block = true;
     let (now, wait) = (request.clock.now, request.session.wait.as_deref());
-    if let Some(proxied) = wait.and_then(|it| it.proxied)
+    if let Some(Wait {
+        proxied: Some(proxied),
+        blocked,
+        ..
+    }) = wait
         && request.session.job.is_none()
         && request.shared.waiters.vouched_until.get(&proxied.name) <= Some(&now)
         && !Mutant::PopForUnvouchedWaiter.is_on()
     {
+        (request.shared.written).keep(
+            &blocked.keys,
+            request.standing.stamp.writer,
+            now..now + KEPT_FOR_RETURN,
+        );
         return Err(Stop::Refused(
             late(request.shared.written.reading(now)).into(),
         ));

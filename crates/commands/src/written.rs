@@ -348,6 +348,14 @@ impl Written {
         }
     }
 
+    /// The same for a blocked request that is refused without being run.
+    pub fn keep(&mut self, keys: &[Vec<u8>], writer: u64, during: Range<Time>) {
+        for key in keys {
+            let during = during.clone();
+            (self.kept.entry(hash(&key[..])).or_default()).push_back(Keeper { writer, during });
+        }
+    }
+
     /// Whether the running request must wait for another's repeat. It had been `sent_by` that time.
     #[inline]
     pub fn is_kept(&mut self, writer: u64, sent_by: impl Fn() -> Time, now: Time) -> bool {

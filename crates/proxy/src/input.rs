@@ -5,7 +5,7 @@ use crate::clients::{Charge, Client};
 use crate::foresight::{Change, Foresight};
 use crate::link::read_more;
 use crate::pipeline::Pipeline;
-use scatterback_protocol::late::{GRACE, READ_ON_BYTES};
+use scatterback_protocol::late::{FULL_BYTES, GRACE, READ_ON_BYTES};
 use scatterback_resp::parser::Parser;
 use scatterback_runtime::unread_bytes;
 use std::cell::{Cell, RefCell};
@@ -102,6 +102,13 @@ impl Input {
         self.pipeline.note_input(read.ended, read.drained);
         seat.awaits_input.set(false);
         Some(now)
+    }
+
+    /// How much the client may have sent beyond what the session has read.
+    pub fn backlog_bytes(&self) -> usize {
+        let unread = self.pipeline.host.socket.get().map_or(0, unread_bytes);
+        let held_back = if unread < FULL_BYTES { 0 } else { EARLY_BYTES };
+        self.state.borrow().charge.bytes() + unread + held_back
     }
 
     fn take_ahead(&self, buffer: &mut Vec<u8>) -> Option<Read> {

@@ -1,6 +1,7 @@
 //! A client's replies, put back in the order of its requests and written to its socket.
 
 use crate::clients::{Charge, Client};
+use crate::commands::plan::MESSAGES_DROPPED;
 use crate::commands::pubsub::MESSAGE_LOST;
 use crate::link::SPARE_BYTES;
 use crate::machine::{GAVE_WAY, GIVEN_UP, Place};
@@ -37,6 +38,8 @@ pub struct Output {
     last_doubt: Cell<Option<u64>>,
     /// When the client sent its present input, it may have had the replies to so many requests.
     seen: Cell<u64>,
+    /// The same for its input from this byte on.
+    seen_later: Cell<Option<(u64, usize)>>,
 }
 
 /// Which replies the client wants, as `CLIENT REPLY` says.
@@ -98,6 +101,7 @@ impl Output {
             is_progress_awaited: Cell::new(false),
             last_doubt: Cell::new(None),
             seen: Cell::new(0),
+            seen_later: Cell::new(None),
         }
     }
 
@@ -142,7 +146,8 @@ impl Output {
             panic!("a request was answered twice");
         };
         if reply.starts_with(b"-INDOUBT ")
-            && !frames::error(reply).is_some_and(|it| it.contains(MESSAGE_LOST))
+            && !frames::error(reply)
+                .is_some_and(|it| it.contains(MESSAGE_LOST) || it.contains(MESSAGES_DROPPED))
         {
             self.last_doubt.update(|it| it.max(Some(place)));
         }
@@ -184,6 +189,18 @@ impl Output {
     /// Whether the client has sent its present input without knowing that an earlier request is in doubt.
     pub fn has_unseen_doubt(&self) -> bool {
         self.last_doubt.get() >= Some(self.seen.get())
+    }
+
+    /// The requests in so many bytes of input have begun. `sent` is how many the client may have sent by now.
+    pub fn note_input_taken(&self, taken: usize, sent: impl FnOnce() -> usize) {
+        match self.seen_later.get() {
+            Some((seen, from)) if taken >= from || seen <= self.seen.get() => {
+                self.seen.update(|it| it.max(seen));
+                self.seen_later.set(None);
+            }
+            None if self.has_unseen_doubt() => self.seen_later.set(Some((self.oldest().0, sent()))),
+            _ => {}
+        }
     }
 
     /// Input has come after a pause between two requests, so it was not waiting behind earlier input.

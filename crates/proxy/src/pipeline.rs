@@ -238,6 +238,11 @@ impl Pipeline {
                 true => run.await,
                 false => output.client().unless_dismissed(run).await,
             };
+            let may_yet_run =
+                matches!(result, Err(Error::Unknown(_))) || output.client().is_dismissed.is_set();
+            if may_yet_run && this.has_hung_up() {
+                cluster.order.doubts.update(|it| it.wrapping_add(1));
+            }
             output.fill(place, &replies::of(result, cluster));
             held.into_iter().for_each(|slot| this.release(slot));
         });

@@ -61,6 +61,7 @@ struct Session {
     client: Rc<Client>,
     pipeline: Rc<Pipeline>,
     input: Rc<Input>,
+    read_bytes: usize,
     identity: Identity,
     transaction: Option<Transaction>,
     watch: Option<Watch>,
@@ -92,6 +93,7 @@ pub async fn serve(
     let (client, input) = (output.client().clone(), Input::new(reader, &pipeline));
     let mut session = Session {
         input: input.clone(),
+        read_bytes: 0,
         identity: Identity::new(&proxy.cluster, &client),
         transaction: None,
         watch: None,
@@ -277,13 +279,17 @@ impl Session {
     }
 
     async fn read(&mut self, buffer: &mut Vec<u8>) -> Option<Instant> {
-        let is_between_requests = buffer.is_empty();
+        let (begun, read_bytes) = (buffer.len(), self.read_bytes);
+        (self.output()).note_input_taken(read_bytes - begun, || {
+            read_bytes + self.input.backlog_bytes()
+        });
         let read = self.input.read(buffer, &self.client);
         let arrived = match self.identity.role {
             Some(_) => read.await,
             None => timeout_at(self.authenticate_by, read).await.ok()?,
         };
-        if is_between_requests && self.transaction.is_none() && self.input.has_waited.get() {
+        self.read_bytes += buffer.len() - begun;
+        if begun == 0 && self.transaction.is_none() && self.input.has_waited.get() {
             self.output().note_fresh_input();
         }
         arrived

@@ -370,3 +370,13 @@ fn a_proxys_batch_is_refused_if_a_waiter_would_miss_what_happens_within_it() {
         );
     }
 }
+
+#[test]
+fn later_writes_wait_briefly_for_a_waiter_that_was_not_vouched_for() {
+    let mut rig = Rig::new();
+    rig.send(1, "CLIENT WAITER 1 0 0;BLPOP q 0");
+    assert_eq!(rig.ask("RPUSH q job;DEL q"), ":1");
+    rig.wait_ms(250);
+    rig.save();
+    assert_eq!(rig.read(0), ":1");
+}

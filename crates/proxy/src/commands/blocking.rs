@@ -12,6 +12,7 @@ use crate::request::{Body, Kind, Origin, Request};
 use scatterback_client::routing::Losses;
 use scatterback_client::{Command, Error};
 use scatterback_commands::Command as Entry;
+use scatterback_protocol::late::reading_in;
 use scatterback_resp::frames;
 use scatterback_resp::shape::Keys;
 use scatterback_resp::slot::Slot;
@@ -144,6 +145,12 @@ impl Blocking {
                 Ok(reply) => return attempts.confirm(&request, reply).await.map(Some),
                 Err(error) => {
                     attempts.note_loss(&error, node);
+                    // The node has turned it away since the proxy stood still, which may have used up its time.
+                    if !is_repeat
+                        && matches!(&error, Error::NoEffect(why) if reading_in(why).is_some())
+                    {
+                        attempts.retries.deadline = Instant::now() + cluster.timeout;
+                    }
                     if wait.min(began.elapsed()) >= INNOCENT_AFTER {
                         attempts.losses = Losses::default();
                     }

@@ -22,7 +22,7 @@ use std::rc::Rc;
 
 const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot: give them the same hash tag, as in {user1}coins and {user1}items";
 
-const MESSAGES_DROPPED: &str = "it has run, but its messages were not sent, since an earlier command of this connection is in doubt";
+pub const MESSAGES_DROPPED: &str = "it has run, but its messages were not sent, since an earlier command of this connection is in doubt";
 
 #[derive(Default)]
 pub struct Plan {

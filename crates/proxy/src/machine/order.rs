@@ -54,6 +54,8 @@ pub struct Order {
     /// How often writes were let past one that counted on this order. To the masters, the proxy is another
     /// sender each time, so that that one yields to them.
     pub(super) breaches: Cell<u32>,
+    /// How many jobs of clients that had hung up have ended while an attempt may still be on its way.
+    pub(crate) doubts: Cell<u32>,
     /// When a session last took a request from long input that its client had left.
     pub(crate) advanced_at: Cell<Option<Instant>>,
 }

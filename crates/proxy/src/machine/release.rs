@@ -45,10 +45,11 @@ impl Release {
         Ok(is_last && !self.has_tried_common.get())
     }
 
-    /// The name under which a client writes, or the common one.
+    /// The name under which a client writes, or the common one. That changes after a doubt, since nobody
+    /// waits for such a script any more.
     pub fn writer(&self, order: &Order, client: u64, is_common: bool) -> u64 {
         let name = if is_common {
-            client >> 32 << 32
+            client >> 32 << 32 | u64::from(order.doubts.get().reverse_bits())
         } else {
             client
         };

@@ -68,3 +68,47 @@ fn requests_that_are_out_of_time_behind_one_that_has_timed_out_fail_with_it() {
         );
     }
 }
+
+/// Each request is sent while the node has the one before, so the proxy never has to wait for input.
+#[test]
+fn a_doubt_ends_on_a_connection_that_is_never_idle() {
+    let client = std::sync::Arc::new(std::sync::OnceLock::<std::net::TcpStream>::new());
+    let (sender, calls) = (client.clone(), std::sync::Mutex::new(0..19));
+    let hidden = "EVAL \"return redis.call('PUB' .. 'LISH', 'news', 1)\" 1 a";
+    let rig = Rig::real(
+        |_| {},
+        move |it| {
+            if it.command.contains("EVAL") && calls.lock().unwrap().next().is_some() {
+                std::io::Write::write_all(&mut sender.wait(), format!("{hidden}\r\n").as_bytes())
+                    .unwrap();
+            }
+            it.command
+                .contains("doubtful")
+                .then(|| "-FORGOTTEN it may have run".into())
+        },
+    );
+    let mut connection = rig.connect();
+    connection.0.set_nodelay(true).unwrap();
+    client.set(connection.0.try_clone().unwrap()).unwrap();
+    let replies = connection.ask(&format!("SET doubtful 1;{hidden}"), 21);
+    assert!(replies.ends_with(&" :0".repeat(15)), "{replies}");
+}
+
+#[test]
+#[should_panic(expected = "it gets an attempt of its own")]
+fn known_bug_requests_for_other_slots_of_a_silent_master_time_out_in_turn() {
+    let rig = Rig::with(
+        1,
+        |it| it.timeout = Duration::from_millis(500),
+        |it| {
+            it.command
+                .contains("EVAL")
+                .then(|| "-TRYAGAIN later".into())
+        },
+    );
+    let replies = rig.connect().ask("EVAL first 1 a;EVAL second 1 b", 2);
+    assert!(
+        replies.contains("has timed out"),
+        "it gets an attempt of its own"
+    );
+}

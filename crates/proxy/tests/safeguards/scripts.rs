@@ -188,3 +188,39 @@ fn known_bug_a_script_that_others_have_passed_is_dropped_after_many_unrelated_wr
     (0..1400).for_each(|_| drop(port.ask(&writes)));
     assert_eq!(node.finally("GET k"), "$3 old", "the script is dropped");
 }
+
+#[test]
+fn a_released_script_that_is_in_doubt_replaces_no_later_released_one() {
+    // Both are held up until others have gone ahead. The first is then on its way when it ends in doubt.
+    let flags = Arc::new([(); 3].map(|()| AtomicBool::new(false)));
+    let shared = flags.clone();
+    let rig = Rig::real(
+        |it| it.timeout *= 10,
+        move |it| {
+            let is_old = it.command.contains("old");
+            if is_old && it.command.starts_with("ACROSS") {
+                if it.repeats > 0 {
+                    return Some("-FORGOTTEN it may have run".into());
+                }
+                it.hang_up();
+                while !shared[2].load(SeqCst) {
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            }
+            let is_held = it.command.contains("EVAL") && !shared[usize::from(!is_old)].load(SeqCst);
+            is_held.then(|| "-TRYAGAIN later".into())
+        },
+    );
+    for (flag, value) in flags.iter().zip(["old", "new"]) {
+        send_and_close(rig.connect(), &format!("{SET} 1 {value} k {value}"));
+        rig.await_request(value, 0);
+        assert_eq!(rig.connect().ask("SET x 1", 1), "+OK");
+        flag.store(true, SeqCst);
+        assert!(await_clients(&rig, 0, 60));
+    }
+    assert_eq!(rig.connect().ask("GET k", 1), "$3 new");
+    let writes = rig.nodes.port.as_ref().unwrap().writes();
+    flags[2].store(true, SeqCst);
+    rig.await_writes(writes + 1);
+    assert_eq!(rig.connect().ask("GET k", 1), "$3 new");
+}

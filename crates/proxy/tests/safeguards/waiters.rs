@@ -65,3 +65,19 @@ fn a_worker_that_stays_gets_no_doubt_of_one_that_has_left() {
     barrier.wait();
     assert_eq!(stayer.read(1), "*2 $3 low $3 job");
 }
+
+#[test]
+#[should_panic(expected = "the waiter has missed it")]
+fn known_bug_a_waiter_across_slots_misses_an_element_that_is_removed_at_once() {
+    let rig = Rig::real(|_| {}, |_| None);
+    let mut worker = rig.connect();
+    worker.ask("BRPOP urgent jobs 0", 0);
+    rig.await_request("BLMOVE jobs", 0);
+    let popped = rig
+        .nodes
+        .port
+        .as_ref()
+        .unwrap()
+        .ask("LPUSH jobs job;RPOP jobs");
+    assert_eq!(popped, "$-1", "the waiter has missed it");
+}
