@@ -221,11 +221,14 @@ impl<R> Worker<R> {
 impl<R> Drop for Worker<R> {
     fn drop(&mut self) {
         self.stop();
-        self.control.state.lock().is_dismissed = true;
+        let mut state = self.control.state.lock();
+        state.is_dismissed = true;
         self.control.has_changed.notify_all();
-        let is_stepped = matches!(self.control.common.pace, Pace::Stepped { .. });
-        // Its thread may take a moment to end, and when it does must not show in a simulation.
-        if is_stepped || self.status() == Status::Done {
+        // Its thread may take a moment to drop what it shares, and when it does must not show in a simulation.
+        if let Pace::Stepped { .. } = self.control.common.pace {
+            (self.control.has_changed).wait_while(&mut state, |it| it.status != Status::Done);
+        }
+        if state.status == Status::Done {
             self.control.free();
         }
     }
