@@ -24,6 +24,7 @@
 
 An independent test of the upgrade, `old_proxy_fcall`, crashed a node while the proxy was still that of 0.4.0. Such calls got `-INDOUBT`, or an error about a `ONCE` that their client had not sent, in 5 of 5 runs.
 We had assumed that 0.4.0 answers the refusal with a trade. It drops the `ONCE` instead.
+That also lost data: in `old_proxy_fcall_late`, abandoned calls replaced 28 to 36 of 360 newer values after a brief cut. Both scripts now behave.
 
 A connection with `CLIENT NO-HOLD ON` now gets the error for a script that strays to another slot, which every release answers with a trade. Refusing only from level 8 would have left old Rust clients exposed from then on.
 The cost: 0.4.0's proxy ends a watched transaction with such a call with nil once, as after any first stray. And at level 6, where no function exists, the call gets that error in place of "Function not found".

@@ -135,7 +135,9 @@ pub fn error_from(text: String) -> Stop {
 pub fn too_large(value_bytes_max: usize) -> Stop {
     let limits = format!(
         "a value may have {value_bytes_max} bytes, and so may an element together with its \
-         header of a few bytes. Below feature level 6, one request's changes must fit a segment"
+         header of a few bytes. A key may have {} bytes. \
+         Below feature level 6, one request's changes must fit a segment",
+        scatterback_log::KEY_BYTES_MAX
     );
     Stop::Refused(format!("{TOO_LARGE}: {limits}").into())
 }
@@ -145,4 +147,14 @@ pub fn wrong_arity(command: &str) -> Stop {
     error_from(format!(
         "ERR wrong number of arguments for '{command}' command"
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_refusal_of_what_is_too_large_names_the_limit_on_keys() {
+        assert!(matches!(too_large(9), Stop::Refused(why) if why.contains("key may have 65535")));
+    }
 }

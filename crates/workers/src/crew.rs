@@ -261,3 +261,24 @@ impl Drop for Control {
         self.free();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stepped_thread_has_let_go_of_everything_once_it_is_dismissed() {
+        let (time, shared) = (Duration::from_millis(100), Arc::new(()));
+        let pace = Pace::Stepped {
+            checks: 1,
+            pause: time,
+        };
+        let (crew, held) = (Crew::new(Limits { time, bytes: 1 }, pace), shared.clone());
+        let work = move || {
+            std::thread::sleep(time);
+            drop(held);
+        };
+        drop(crew.place(0).unwrap().start(0, work).unwrap());
+        assert_eq!(Arc::strong_count(&shared), 1);
+    }
+}

@@ -42,7 +42,8 @@ impl CutOff {
             }
         }
         let (earlier, mut dead) = (std::mem::take(&mut self.since), Vec::new());
-        if connected * 2 <= map.up().count() {
+        // One whose own links are known to be bad says nothing of the network.
+        if connected * 2 <= map.up().filter(|it| !self.is_suspected(it.id)).count() {
             return dead;
         }
         for (node, log, is_isolated) in cut_off {
@@ -82,6 +83,21 @@ mod tests {
             assert_eq!(cut_off.verdicts(view, &driver.turn()).len(), deaths);
             assert_eq!(cut_off.is_suspected(NodeId(1)), deaths > 0);
         }
+    }
+
+    #[test]
+    fn a_node_that_has_lost_its_slots_for_its_links_shields_no_other() {
+        let (store, mut driver) = (testing::store(4), Driver::new());
+        let detector = driver.detector(&store, |node| Health {
+            is_cut_off: node.0 <= 2,
+            slots_kept: (node.0 > 1).into(),
+            ..healthy(node)
+        });
+        let (view, mut cut_off) = (View::new(&store, &detector), CutOff::default());
+        cut_off.declared.insert(NodeId(1));
+        assert_eq!(cut_off.verdicts(view, &driver.turn()), []);
+        driver.ticks += driver.config.ticks_in(Timing::cut_off);
+        assert_eq!(cut_off.verdicts(view, &driver.turn()), [LogId(2)]);
     }
 
     #[test]
