@@ -6,7 +6,7 @@ use crate::failovers;
 use crate::families::{auth, channels, transactions};
 use crate::host::{Access, Host, Writes};
 use crate::jobs::{self, Jobs, Reach, Task};
-use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused};
+use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused, too_large};
 use crate::pubsub::{PubSub, Publication, Stamp};
 use crate::receipts::Ledger;
 use crate::reply::Reply;
@@ -645,14 +645,7 @@ impl<'a> Request<'a> {
         let seq = appended.map_err(|error| match error {
             AppendError::OutOfMemory => self.refuse_growth(slot, writes),
             AppendError::CleanerBehind => Stop::Held(slot, Cause::Cleaner),
-            AppendError::TooLarge => {
-                let most = self.host.log().value_bytes_max();
-                let limits = format!(
-                    "a value may have {most} bytes, and so may an element together with its \
-                     header of a few bytes. One request's writes must fit a segment"
-                );
-                Stop::Refused(format!("ERR key, value or request too large: {limits}").into())
-            }
+            AppendError::TooLarge => too_large(self.host.log().value_bytes_max()),
         })?;
         self.tally.appended_bytes += self.host.log().unsaved_bytes() - unsaved_before;
         self.session.freshness.note_write();
