@@ -221,11 +221,14 @@ impl<R> Worker<R> {
 impl<R> Drop for Worker<R> {
     fn drop(&mut self) {
         self.stop();
-        self.control.state.lock().is_dismissed = true;
+        let mut state = self.control.state.lock();
+        state.is_dismissed = true;
         self.control.has_changed.notify_all();
-        let is_stepped = matches!(self.control.common.pace, Pace::Stepped { .. });
-        // Its thread may take a moment to end, and when it does must not show in a simulation.
-        if is_stepped || self.status() == Status::Done {
+        // Its thread may take a moment to drop what it shares, and when it does must not show in a simulation.
+        if let Pace::Stepped { .. } = self.control.common.pace {
+            (self.control.has_changed).wait_while(&mut state, |it| it.status != Status::Done);
+        }
+        if state.status == Status::Done {
             self.control.free();
         }
     }
@@ -256,5 +259,26 @@ impl Control {
 impl Drop for Control {
     fn drop(&mut self) {
         self.free();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stepped_thread_has_let_go_of_everything_once_it_is_dismissed() {
+        let (time, shared) = (Duration::from_millis(100), Arc::new(()));
+        let pace = Pace::Stepped {
+            checks: 1,
+            pause: time,
+        };
+        let (crew, held) = (Crew::new(Limits { time, bytes: 1 }, pace), shared.clone());
+        let work = move || {
+            std::thread::sleep(time);
+            drop(held);
+        };
+        drop(crew.place(0).unwrap().start(0, work).unwrap());
+        assert_eq!(Arc::strong_count(&shared), 1);
     }
 }
