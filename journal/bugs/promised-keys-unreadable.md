@@ -38,6 +38,9 @@ The entries that come back were garbage, and a merge may be about to take them o
 `a_promised_key_can_be_read_while_writes_are_refused` sets up each state. It replaces the expected failure, which demanded the old value while the verdict could still count, and so was wrong by the argument above.
 The log's model, in `dropping_the_unsaved_records_leaves_exactly_the_saved_ones`, drops records amid cleaning, patches and crashes. It loses data if merges do not wait.
 
+**The audit then found a second cause.** In its scenario `refused-writes`, one read across slots had no answer for 5 s, in 5 of 5 runs. The proxy kept repeating the refused writes to its keys. Those keep their age, so they took the locks first each time, only to be refused.
+A trade within `ONCE` is now refused before it locks anything if its home cannot write, and 2 of 2 runs pass. The test is `a_trade_that_cannot_save_its_receipt_locks_nothing`. By reading, the same can still happen on nearly full disks, where a trade must run to show whether it only removes.
+
 ## What is left
 
 The master drops all or nothing, since later writes may depend on earlier ones. It drops nothing in these cases, and `status` then shows `takes no writes, and some reads wait`.

@@ -7,7 +7,7 @@ use super::run::{Finding, NAME_TAKEN, Ran, Run};
 use super::settling::{tell_verdict, verdict_key};
 use super::{BATCH_BYTES, PATIENCE, PATIENCE_MAX, TIME_FOR_EACH, Trades, lender, own_log};
 use crate::arguments::{Args, Keyword};
-use crate::commit::awaits_disk_room;
+use crate::commit::{awaits_disk_room, takes_writes};
 use crate::families::transactions;
 use crate::host::Writes;
 use crate::jobs::{self, Task};
@@ -211,6 +211,10 @@ impl Attempt {
                     // It has been answered from its receipt.
                     None => return Ok(()),
                     Some(Finding::Lacks(wanted, work)) => {
+                        // Its repeats keep their age, so their locks would starve the reads of its keys.
+                        if id.is_some() && self.progress.parties.is_empty() {
+                            takes_writes(true, request.host)?;
+                        }
                         // A unit of work takes about a nanosecond.
                         self.progress.spent += ROUND_TRIP + Duration::from_nanos(work as u64);
                         self.borrow(wanted)

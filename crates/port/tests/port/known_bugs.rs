@@ -59,3 +59,37 @@ fn known_bug_a_write_during_a_replay_cannot_be_dropped() {
         "the write stays"
     );
 }
+
+#[test]
+#[should_panic(expected = "-OOM")]
+fn known_bug_a_large_trim_is_refused_at_the_limit_on_growth() {
+    let mut rig = Rig::new();
+    rig.recover_with_segments_of(64 << 10);
+    for batch in 0..40 {
+        let pairs =
+            (batch * 500..(batch + 1) * 500).map(|it| format!(" {it} {}", it * 7919 % 20_011));
+        assert_eq!(
+            rig.ask_patiently(&format!("ZADD z{}", String::from_iter(pairs))),
+            ":500"
+        );
+    }
+    let grown = rig.host.log.grown_bytes();
+    rig.host.log.set_grown_bytes_max(grown);
+    assert_eq!(rig.ask_patiently("ZREMRANGEBYRANK z 0 1999"), ":2000");
+}
+
+#[test]
+#[should_panic(expected = "it ran again for each")]
+fn known_bug_a_script_runs_again_for_each_large_collection_in_another_slot() {
+    let (mut rig, items) = (Rig::new(), format!(" {}", "x".repeat(500)).repeat(10));
+    (1..=100).for_each(|it| assert_eq!(rig.ask(&format!("RPUSH list:{it}{items}")), ":10"));
+    let script = "for i = 1, 100 do redis.call('LPOP', 'list:' .. i) end return 1";
+    assert_eq!(
+        rig.ask_patiently(&format!("ACROSS 0 CALL EVAL \"{script}\" 0")),
+        ":1"
+    );
+    assert!(
+        rig.clients.stats().job_counts.begun < 50,
+        "it ran again for each"
+    );
+}

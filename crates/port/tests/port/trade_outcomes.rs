@@ -223,3 +223,17 @@ fn a_script_with_many_undeclared_keys_is_not_run_again_for_each() {
     assert_eq!((&*reply, &*rig.ask("DBSIZE")), (":601", ":0"));
     assert!(rig.clients.stats().job_counts.begun <= 3);
 }
+
+/// Its repeats keep their age, so they would go ahead of every read of its keys.
+#[test]
+fn a_trade_that_cannot_save_its_receipt_locks_nothing() {
+    let mut rig = Rig::new();
+    rig.host.writes = scatterback_commands::Writes::Refused("too few machines");
+    let (sent_ms, before) = (rig.clock.wall_ms, rig.host.log.last_seq());
+    let reply = rig.ask(&format!(
+        "ONCE me 1 0 {sent_ms} ACROSS 15495 CALL MSET a 1 b 1"
+    ));
+    assert_eq!(reply, "-TRYAGAIN too few machines");
+    // The attempt takes one number, and each loan would take more.
+    assert_eq!(rig.host.log.last_seq(), before.next());
+}
