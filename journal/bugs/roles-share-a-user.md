@@ -17,3 +17,5 @@ etcd may read its key again at any time. So [`install`](../../deploy/install) le
 **What is left.** That member's key. A node's own key still gives all data, since any node may have to recover any log. A removed host's certificates stay valid until the authorities are replaced: we did not try a list of revoked ones.
 
 **Test.** `each_role_runs_as_a_user_of_its_own`. We also ran `install` with a stand-in for `systemctl`, and each user could read only its own secrets. The units have not run under a real systemd.
+
+**Attacked.** An independent test found that the store's new user could not reach its folder if the node's `data-dir` was `/var/lib/scatterback`. The group may now pass through.

@@ -4,7 +4,7 @@
 
 **Who found it.** The manual admitted it. One connection to a node of ef12d6f9 tried 55,209 passwords in 2 s, and the log had no line. It now tries 18.
 
-**Fix.** [`Guesses`](../../crates/commands/src/guesses.rs) counts and logs them by address. After ten, each login from there waits 250 ms *before* it is checked, at nodes and at the web page. A proxy logs its client's address, and its clients wait at the node.
+**Fix.** [`Guesses`](../../crates/commands/src/guesses.rs) counts and logs them by address. After ten, each login from there waits 250 ms for its answer, right or wrong, at nodes and at the web page. A proxy logs its client's address, and its clients wait at the node.
 A held login whose client has hung up is refused, or all writes would wait behind it.
 
 | design | verdict |
@@ -19,3 +19,13 @@ A held login whose client has hung up is refused, or all writes would wait behin
 **What is left.** Many connections guess side by side. A proxy checks all its clients on one link, so the logins on a link with `CLIENT NO-HOLD ON` wait together. Otherwise a thousand guessers would hold up its others for minutes. Any user can send that command, and to prevent it would take a new kind of user.
 
 **Tests.** [guesses.rs](../../crates/port/tests/port/guesses.rs), with `known_bug_a_user_who_poses_as_a_proxy_has_many_guesses_checked_at_once`.
+
+**Attacked.** An independent test found three bugs in the wait, of which the first locked users out.
+
+| script | cause | now |
+|---|---|---|
+| `right_password_refused` | A held login ran again whenever the log advanced or input came, and each run counted toward the 16 requests of a stranger. Our tests had an idle node. | It counts once. |
+| `pipelined_login_closed` | The writes behind waiting logins filled the strangers' 32 MiB. | The password is checked at once, and only the answer waits. With a right one, a connection is no stranger. |
+| `seats` | At a full proxy, each client was pushed out during its wait, and its retry pushed out the next. | One whose login is under way gives way only to a smaller crowd. |
+
+The tests are `a_right_login_that_waits_counts_once_and_need_not_make_room` and `a_caller_whose_login_is_under_way_gives_way_only_to_a_smaller_crowd`.

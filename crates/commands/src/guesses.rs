@@ -1,6 +1,6 @@
 //! Wrong passwords, by where they came from.
 //!
-//! After a few, every login from there waits before it is checked. If only the wrong ones waited, a guesser
+//! After a few, every login from there waits for its answer. If only the wrong ones waited, a guesser
 //! would take the silence for an answer. The wait is fixed, so nobody can lock a neighbour out.
 
 use crate::users::User;
@@ -37,6 +37,20 @@ pub struct Guesser {
     pub ip: Option<IpAddr>,
     /// A proxy checks its clients' passwords on a link that has logged in. Its new links must not wait for those.
     pub is_logged_in: bool,
+}
+
+/// How far a connection's front request is in waiting for [`LOGIN_DELAY`].
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum LoginWait {
+    /// It does not wait.
+    #[default]
+    None,
+    /// It waits, and will be refused.
+    Wrong,
+    /// It waits, and its connection need not make room for others.
+    Right,
+    /// It is to be answered now.
+    Over,
 }
 
 impl Guesses {

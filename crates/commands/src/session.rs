@@ -34,8 +34,7 @@ pub struct Session {
     pub role: Option<Role>,
     pub requests_as_unauthenticated: u8,
     pub was_seen_as_unauthenticated: bool,
-    /// The front request has waited for [`LOGIN_DELAY`](crate::guesses::LOGIN_DELAY).
-    pub is_login_delayed: bool,
+    pub login_wait: crate::guesses::LoginWait,
     /// The client would rather retry than have a request held.
     pub no_hold: bool,
     /// It has sent `CLIENT SHARED ON`, since it carries many clients' requests.

@@ -14,6 +14,7 @@ use scatterback_commands::announcing;
 use scatterback_commands::blocking;
 use scatterback_commands::families::client::{self, Action, Inquiry};
 use scatterback_commands::families::functions::Messenger;
+use scatterback_commands::guesses::LoginWait;
 use scatterback_commands::jobs;
 use scatterback_commands::next_map::MapWaiters;
 use scatterback_commands::session::{Origin, Session};
@@ -774,7 +775,9 @@ impl ClientPort for Clients {
     }
 
     fn awaits_login(&self, client: ClientId) -> bool {
-        (self.connections.get(client)).is_some_and(|it| it.session.role.is_none())
+        (self.connections.get(client)).is_some_and(|it| {
+            it.session.role.is_none() && it.session.login_wait != LoginWait::Right
+        })
     }
 
     fn receive(&mut self, client: ClientId, bytes: &[u8]) {

@@ -16,6 +16,7 @@ use scatterback_commands::families::functions::Pending;
 use scatterback_commands::families::once::PREFIX_ARGS;
 use scatterback_commands::families::slowlog;
 use scatterback_commands::families::transactions::{self, Transaction};
+use scatterback_commands::guesses::LoginWait;
 use scatterback_commands::lookahead::{self, DRY_RUN_WORK};
 use scatterback_commands::request::{self, Request, Standing, Tally};
 use scatterback_commands::session::{Session, refusals::Refusals};
@@ -239,7 +240,7 @@ impl Connection {
                 self.session.quitting = true;
             }
             Stop::Held(_, cause @ Cause::Guessing) if self.hold_until(cause, now).is_none() => {
-                self.session.is_login_delayed = true;
+                self.session.login_wait = LoginWait::Over;
                 self.session.began = None;
                 return Some(Step::Worked(work));
             }
@@ -338,7 +339,7 @@ impl Connection {
         (self.session.requests, self.session.wait) = (self.session.requests + 1, None);
         (self.session.listing, self.session.job, self.session.trade) = (None, None, None);
         self.session.reruns = Default::default();
-        self.session.is_login_delayed = false;
+        self.session.login_wait = LoginWait::None;
         self.input.pop()
     }
 
@@ -539,7 +540,8 @@ impl Connection {
     /// Counts a request that comes before authentication, and returns whether it is within the
     /// limits.
     fn admit_unauthenticated(&mut self, is_incomplete: bool) -> bool {
-        self.session.requests_as_unauthenticated += u8::from(!is_incomplete);
+        let is_new = !is_incomplete && self.session.login_wait == LoginWait::None;
+        self.session.requests_as_unauthenticated += u8::from(is_new);
         self.session.requests_as_unauthenticated <= UNAUTHENTICATED_REQUESTS_MAX
             && !self.input.front_exceeds(UNAUTHENTICATED_BYTES_MAX)
     }

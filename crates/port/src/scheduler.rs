@@ -84,8 +84,10 @@ impl Scheduler {
         }
         self.held.retain(|&client, hold| {
             let is_due = hold.until <= now
-                || !matches!(hold.cause, Cause::OwnJob | Cause::Reserved)
-                    && hold.conditions.have_changed(hold.slot, host);
+                || !matches!(
+                    hold.cause,
+                    Cause::OwnJob | Cause::Reserved | Cause::Guessing
+                ) && hold.conditions.have_changed(hold.slot, host);
             match is_due {
                 true => {
                     self.line.push(client, Lane::Ordinary);

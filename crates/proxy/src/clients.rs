@@ -58,6 +58,8 @@ pub struct Client {
     pub killed: Latch,
     /// It has hung up, and the proxy does not go on with its requests, since that would harm others.
     pub is_dismissed: Latch,
+    /// A node is checking its password.
+    pub is_logging_in: Cell<bool>,
     has_departed: Cell<bool>,
     /// The part of `bytes` that its unanswered requests take.
     request_bytes: Cell<usize>,
@@ -110,6 +112,7 @@ impl Clients {
             ending: Latch::default(),
             killed: Latch::default(),
             is_dismissed: Latch::default(),
+            is_logging_in: Cell::new(false),
             has_departed: Cell::new(false),
             request_bytes: Cell::new(0),
             bytes: Cell::new(0),
@@ -141,17 +144,22 @@ impl Clients {
     }
 
     /// Closes strangers' connections while one more client would be too many.
-    pub fn make_room(&self) {
+    pub fn make_room(&self, newcomer: IpAddr) {
         while (!self.has_seat() || self.strangers.borrow().len() >= self.strangers_max)
-            && let Some(stranger) = self.push_out_stranger()
+            && let Some(stranger) = self.push_out_stranger(newcomer)
         {
             stranger.kill();
         }
     }
 
-    fn push_out_stranger(&self) -> Option<Rc<Client>> {
-        let id = self.strangers.borrow_mut().push_out()?;
-        self.by_id.borrow().get(&(id as u64))?.upgrade()
+    fn push_out_stranger(&self, newcomer: IpAddr) -> Option<Rc<Client>> {
+        let client = |id| self.by_id.borrow().get(&(id as u64))?.upgrade();
+        let is_busy = |id| client(id).is_some_and(|it| it.is_logging_in.get());
+        let id = self
+            .strangers
+            .borrow_mut()
+            .push_out_for(newcomer, is_busy)?;
+        client(id)
     }
 
     pub fn count_ever(&self) -> u64 {

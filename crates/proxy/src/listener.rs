@@ -156,7 +156,8 @@ fn admit(
     greeter: Option<Rc<Greeter>>,
 ) {
     let (addr, tcp) = tcp.unzip();
-    proxy.clients.make_room();
+    let ip = addr.map_or(Ipv4Addr::UNSPECIFIED.into(), |it| it.ip());
+    proxy.clients.make_room(ip);
     if !proxy.clients.has_seat() {
         // A new socket has room for this, so the write does not wait.
         spawn_local(async move {
@@ -169,7 +170,7 @@ fn admit(
     let (cluster, raw) = (&proxy.cluster, socket.as_raw_fd());
     let client = (proxy.clients).add(addr.map_or_else(|| "unix".into(), |it| it.to_string()));
     if greeter.is_some() || cluster.has_users() {
-        client.treat_as_stranger(addr.map_or(Ipv4Addr::UNSPECIFIED.into(), |it| it.ip()));
+        client.treat_as_stranger(ip);
     }
     let seat = Seat::new(cluster.clone(), &client, raw, tcp);
     // Nothing has been sent to it since the handshake, after which it may have waited to be accepted.

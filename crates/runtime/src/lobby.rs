@@ -75,10 +75,41 @@ impl Lobby {
 
     /// Removes the caller that is to make room: the oldest of the largest crowd.
     pub fn push_out(&mut self) -> Option<usize> {
-        let (.., network) = self.networks.largest_first.first()?;
-        let &(_, (_, caller), _) = self.addresses[network].largest_first.first()?;
+        let (caller, _) = self.next_out()?;
         self.leave(caller);
         Some(caller)
+    }
+
+    /// The same, but a caller that `is_busy` with its login gives way only to a `newcomer` of a clearly smaller
+    /// crowd. Equals would push each other out before any got in. The next call then tries another.
+    pub fn push_out_for(
+        &mut self,
+        newcomer: IpAddr,
+        is_busy: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
+        let (caller, ip) = self.next_out()?;
+        let mut sizes = std::iter::zip(self.crowds_of(ip), self.crowds_of(newcomer));
+        if is_busy(caller) && sizes.all(|(own, other)| own <= other + 1) {
+            self.enter(caller, ip);
+            return None;
+        }
+        self.push_out()
+    }
+
+    fn next_out(&self) -> Option<(usize, IpAddr)> {
+        let (.., network) = self.networks.largest_first.first()?;
+        let &(_, (_, caller), ip) = self.addresses[network].largest_first.first()?;
+        Some((caller, ip))
+    }
+
+    /// How many callers are in this address's network, and how many at the address.
+    fn crowds_of(&self, ip: IpAddr) -> [usize; 2] {
+        let network = network_of(ip);
+        let at_address = self
+            .addresses
+            .get(&network)
+            .and_then(|it| it.tickets.get(&ip));
+        [self.networks.tickets.get(&network), at_address].map(|it| it.map_or(0, BTreeSet::len))
     }
 
     /// Removes the caller that is to be served next: the oldest of the smallest crowd.
@@ -162,6 +193,16 @@ mod tests {
             lobby.enter(caller, ip.parse().unwrap());
         }
         lobby
+    }
+
+    #[test]
+    fn a_caller_whose_login_is_under_way_gives_way_only_to_a_smaller_crowd() {
+        let mut lobby = lobby_of(&["10.0.0.1", "10.0.0.1", "10.0.0.2"]);
+        let gives_way = |ip: &str| lobby.push_out_for(ip.parse().unwrap(), |_| true).is_some();
+        assert_eq!(
+            ["10.0.0.1", "10.0.0.2", "10.0.0.3", "10.0.0.3"].map(gives_way),
+            [false, false, true, false]
+        );
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! `AUTH`, and the check that every request passes.
 
 use super::transactions;
-use crate::guesses::Guesser;
+use crate::guesses::{Guesser, LoginWait};
 use crate::outcome::{Cause, Outcome, SYNTAX, Stop, error, refused};
 use crate::request::Request;
 use crate::table::Command;
@@ -42,10 +42,11 @@ pub fn log_in(request: &mut Request, name: &[u8], password: &[u8]) -> Outcome {
         ip: session.origin.addr.map(|it| it.ip()),
         is_logged_in: session.role.is_some(),
     };
-    if guesses.are_many_from(guesser, now) && !session.is_login_delayed {
+    let role = users::role_of(users, name, password);
+    if guesses.are_many_from(guesser, now) && session.login_wait != LoginWait::Over {
+        request.session.login_wait = role.map_or(LoginWait::Wrong, |_| LoginWait::Right);
         return Err(Stop::Held(Slot::default(), Cause::Guessing));
     }
-    let role = users::role_of(users, name, password);
     if role.is_none() {
         guesses.note(guesser, name, users, now);
     }

@@ -165,8 +165,9 @@ impl Reserve {
         if let Some(last) = last
             && !(last.allowances.keys()).any(|it| map.members.get(it).is_some_and(has_failed))
         {
-            let is_returning =
-                turn.now < last.restarts_end && map.assignments().any(|it| it.is_return());
+            let is_returning = turn.now < last.restarts_end
+                && (map.assignments().any(|it| it.is_return())
+                    || self.healths.values().any(|it| it.has_dormant_slots));
             self.restarts_end = match is_returning || map.members.values().any(is_restarting) {
                 true => turn.now + turn.config.timing.copy_delay(),
                 false => last.restarts_end,

@@ -75,3 +75,17 @@ fn the_logins_that_a_proxy_checks_on_one_link_wait_together() {
     rig.wait_ms(250);
     assert!(rig.read(0).ends_with("+OK"));
 }
+
+#[test]
+fn a_right_login_that_waits_counts_once_and_need_not_make_room() {
+    let mut rig = after_guesses();
+    rig.send(1, "AUTH wrong");
+    rig.send(2, "AUTH secret");
+    assert_eq!(
+        [1, 2].map(|it| rig.clients.awaits_login(ClientId(it))),
+        [true, false]
+    );
+    (0..40).for_each(|_| rig.send(2, "PING"));
+    rig.wait_ms(250);
+    assert_eq!(rig.read(2).matches("PONG").count(), 40);
+}

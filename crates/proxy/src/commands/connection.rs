@@ -192,7 +192,9 @@ impl Identity {
         user: &[u8],
         password: &[u8],
     ) -> Result<(), Error> {
+        self.client.is_logging_in.set(true);
         let role = role_of(cluster, origin, user, password).await;
+        self.client.is_logging_in.set(false);
         if role
             .as_ref()
             .is_err_and(|it| it.to_string().contains("WRONGPASS"))

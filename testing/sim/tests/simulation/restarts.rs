@@ -402,6 +402,14 @@ fn a_restart_at_over_half_full_refuses_no_new_key() {
         write_for_a_while(world);
         world.start(master);
         write_for_a_while(world);
+        // The same again, while a scan holds the slots back.
+        await_no_sources(world);
+        let scan = world.workload.text(0, "SCAN 0");
+        world.try_at(usize::from(master == 0), scan);
+        stop(world, master);
+        world.start(master);
+        world.run_for(SECOND * 16);
+        write_for_a_while(world);
         room::shrink(world, grown.concat());
     });
 }
