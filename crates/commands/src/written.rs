@@ -42,8 +42,8 @@ pub struct Written {
     members: Ring,
     /// The running request does more than add to its keys, and write members by name.
     may_undo_any: bool,
-    /// Any key may have been written before this.
-    flushed_until: Time,
+    /// Who has flushed. Any key may have been written before those times.
+    flushes: Writers,
     /// For each key, the late writes for whose repeats it is kept, the oldest first.
     kept: foldhash::HashMap<u64, VecDeque<Keeper>>,
     swept_at: Time,
@@ -81,6 +81,7 @@ struct Entry {
 }
 
 /// The last write of a key, and the time of the last by anyone else and by another sender.
+#[derive(Default)]
 struct Writers {
     last: (u64, Time),
     other: Option<Time>,
@@ -291,12 +292,12 @@ impl Written {
         }
     }
 
-    pub fn note_flush(&mut self, now: Time) {
-        self.flushed_until = Time(now.0 + 1);
+    pub fn note_flush(&mut self, writer: u64, now: Time) {
+        self.flushes.add(writer, Time(now.0 + 1));
     }
 
     pub(crate) fn has_forgotten(&self, time: Time) -> bool {
-        time < self.flushed_until.max(self.keys.known_since)
+        time < self.flushes.last.1.max(self.keys.known_since)
     }
 
     /// Whether anyone may have written any key since that time.
@@ -330,7 +331,8 @@ impl Written {
             !ring.named.is_empty()
                 && (stamp.is_from_before(forgotten) || ring.has_rival(undoes, stamp))
         };
-        is_late(&mut self.keys, &|_| may_undo_any)
+        self.flushes.last_rival(stamp) > Some(stamp.until)
+            || is_late(&mut self.keys, &|_| may_undo_any)
             || is_late(&mut self.members, &|member| member & OVERWRITTEN != 0)
     }
 

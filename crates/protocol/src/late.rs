@@ -170,6 +170,8 @@ pub struct Presence {
     seen_at: Time,
     waiting_since: Time,
     replied_at: Time,
+    /// When the last reply was sent that it has acknowledged since it hung up.
+    taken_at: Time,
     /// A close that was stuck would have come by then, since the socket has had room.
     unstuck_at: Time,
     is_deep: bool,
@@ -186,7 +188,7 @@ enum State {
     Suspect(bool),
     /// It has hung up without a wait that shows. The flag is the same.
     Hasty(bool),
-    /// It has hung up, and has taken a reply since. That does not expire, or loaders would lose their writes.
+    /// It has hung up, and has taken a reply since. If it closes now, only the next reply will show that.
     Patient,
     Gone,
 }
@@ -252,13 +254,16 @@ impl Presence {
             (Open | Emptied | Full, Socket::Full) => Full,
             (Open | Emptied | Full, _) => self.judge_close(now, sighting),
             (Suspect(_), Socket::Reset) => Gone,
-            (Hasty(_), Socket::Reset) => Hasty(false),
+            (Hasty(_) | Patient, Socket::Reset) => Hasty(false),
             (Suspect(true) | Hasty(true), _) if !sighting.has_unacknowledged => Patient,
             (settled, _) => settled,
         };
         self.note_poll(now);
         if !self.has_hung_up() && !sighting.has_unacknowledged {
             self.seen_at = self.seen_at.max(self.replied_at);
+        }
+        if self.still_reads() && !sighting.has_unacknowledged {
+            self.taken_at = self.replied_at;
         }
     }
 
@@ -307,6 +312,11 @@ impl Presence {
     /// Whether it has hung up, and has shown since that it still reads.
     pub fn still_reads(&self) -> bool {
         self.state == State::Patient
+    }
+
+    /// It had only ended its input by then, if it has ever shown that.
+    pub fn taken_at(&self) -> Time {
+        self.taken_at
     }
 
     /// It had not closed by then.

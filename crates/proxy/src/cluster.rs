@@ -303,6 +303,7 @@ impl Cluster {
     }
 
     /// The name of a caller's series of fenced links, and a number above all that it has had.
+    /// By the id in the name, a master tells this proxy's flushes from those to which its writes yield.
     pub fn next_in_series(&self, caller: Caller) -> (String, i64) {
         self.generation.update(|it| it + 1);
         let user = caller.user.map_or(0, |UserId(position)| position + 1);

@@ -83,6 +83,7 @@ impl Foresight {
             {
                 charge.set(pipeline.rest_bytes());
                 if !client.is_memory_ample() && charge.bytes() > BYTES_ALWAYS_ALLOWED {
+                    pipeline.host.is_unproven.set(!self.may_write);
                     return charge;
                 }
                 yield_now().await;

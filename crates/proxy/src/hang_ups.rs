@@ -20,6 +20,8 @@ use tokio::time::{Instant, sleep};
 const BETWEEN_DISMISSALS: Duration = Duration::from_millis(250);
 /// One that holds up others may stand still for so many looks.
 const STALLS_MAX: u32 = 4;
+/// So long a time without a look is a pause. TCP sends nothing again in a shorter one.
+const PAUSE_MIN: Duration = Duration::from_millis(150);
 /// In place of a client's id.
 const LISTENER: u64 = 0;
 
@@ -40,6 +42,8 @@ pub struct HangUps {
     calendar: RefCell<Calendar>,
     /// Every close that had arrived by then has been told.
     told_until: Cell<Instant>,
+    /// When the proxy's last pause began and ended.
+    last_pause: Cell<Option<(Instant, Instant)>>,
 }
 
 impl HangUps {
@@ -56,6 +60,7 @@ impl HangUps {
             untold: RefCell::default(),
             calendar: RefCell::default(),
             told_until: Cell::new(Instant::now()),
+            last_pause: Cell::default(),
         })
     }
 
@@ -104,6 +109,22 @@ impl HangUps {
         self.told_until.get()
     }
 
+    fn pause_ending(&self, now: Instant) -> Option<(Instant, Instant)> {
+        Some((self.told_until.get(), now)).filter(|it| now - it.0 > PAUSE_MIN)
+    }
+
+    /// What has come during a pause counts as having come at its start.
+    pub fn age_before_pause(&self, age: Duration) -> Duration {
+        let now = Instant::now();
+        let mut pauses = self
+            .last_pause
+            .get()
+            .into_iter()
+            .chain(self.pause_ending(now));
+        let pause = pauses.find(|&(began, ended)| (now - ended..now - began).contains(&age));
+        pause.map_or(age, |(began, _)| now - began)
+    }
+
     /// When a TCP socket's last data arrived. `last` is the arrival of what was last read.
     pub fn date_last_data(&self, socket: RawFd, last: Arrival) -> Option<Instant> {
         let date = self.calendar.borrow_mut().date_close(socket, last).ok()?;
@@ -125,6 +146,7 @@ impl HangUps {
                 sleep(GRACE / 4).await;
                 let began = Instant::now();
                 self.look(false);
+                self.last_pause.update(|it| self.pause_ending(began).or(it));
                 self.told_until.set(began);
             }
         };
@@ -221,7 +243,12 @@ fn keep_from_harm(pipeline: &Rc<Pipeline>, departed_bytes: usize) {
     let does_not_read = has_stalled && output.is_left_unread() && pipeline.is_waited_for(false);
     // One master's outage would stop all writes. A client that would not learn of a refusal is spared.
     let spreads_outage = is_stuck && !output.has_declined_replies() && pipeline.is_waited_for(true);
-    if does_not_read || spreads_outage {
+    // Only a login that nobody has seen could let it write.
+    let is_only_in_the_way = seat.is_unproven.get()
+        && seat.looks.get() > STALLS_MAX
+        && pipeline.has_unseen_rest()
+        && pipeline.is_waited_for(true);
+    if does_not_read || spreads_outage || is_only_in_the_way {
         seat.has_given_way.set();
         pipeline.give_way(output.next_place());
     }

@@ -211,6 +211,7 @@ impl Input {
     async fn foresee(&self, at: Position<'_>) {
         let (seat, client) = (&self.pipeline.host, self.pipeline.host.output.client());
         seat.has_hung_up.wait().await;
+        seat.is_unproven.update(|it| it && !at.may_write);
         if self.pipeline.has_unseen_rest() && self.state.borrow().foresight.is_none() {
             // A short input is looked through even if memory is short, since all writes wait until then.
             let has_room =
@@ -227,6 +228,8 @@ impl Input {
                     may_write: at.may_write,
                 };
                 state.foresight = Some(spawn_local(foresight.list(self.pipeline.clone())));
+            } else {
+                seat.is_unproven.set(!at.may_write);
             }
         }
         std::future::pending().await

@@ -14,9 +14,9 @@ use futures_util::FutureExt;
 use scatterback_client::Error;
 use scatterback_client::routing::pause;
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{Sighting, Socket, Verdict};
+use scatterback_protocol::late::{FULL_BYTES, Sighting, Socket, Verdict};
 use scatterback_resp::slot::Slot;
-use scatterback_runtime::{Arrival, has_gone, sight, unacknowledged_bytes};
+use scatterback_runtime::{Arrival, has_gone, sight, unacknowledged_bytes, unread_bytes};
 use std::cell::Cell;
 use std::os::fd::RawFd;
 use std::rc::Rc;
@@ -53,6 +53,8 @@ pub struct Seat {
     pub must_read_on: Notify,
     /// There is no room to read further ahead.
     pub cannot_read_on: Cell<bool>,
+    /// There was no room to look through the input that it has left, and its present user may not write.
+    pub is_unproven: Cell<bool>,
     /// Since its last reply, one of its requests has had to pause.
     pub is_held_up: Cell<bool>,
     /// How often it has been looked at since then, after it had hung up.
@@ -100,6 +102,7 @@ impl Seat {
             awaits_input: Cell::new(true),
             must_read_on: Notify::new(),
             cannot_read_on: Cell::new(false),
+            is_unproven: Cell::new(false),
             is_held_up: Cell::new(false),
             stalls: Cell::new(0),
             looks: Cell::new(0),
@@ -112,6 +115,12 @@ impl Seat {
     fn socket_with_replies(&self) -> Option<RawFd> {
         self.tray.iter().for_each(Tray::send_now);
         self.socket.get()
+    }
+
+    /// The socket may have dropped packets or held them back. The client's machine sends those some 200 ms
+    /// later, even if the client has closed by then, so their dates show nothing.
+    fn is_crowded(&self) -> bool {
+        (self.socket.get()).is_some_and(|it| unread_bytes(it) >= 2 * FULL_BYTES)
     }
 
     pub fn is_tcp(&self) -> bool {
@@ -146,10 +155,16 @@ impl Host for Seat {
     }
 
     fn sight(&self) -> Sighting {
-        self.socket_with_replies().map(sight).unwrap_or(Sighting {
+        let mut sighting = self.socket_with_replies().map(sight).unwrap_or(Sighting {
             socket: Socket::Reset,
             ..Sighting::default()
-        })
+        });
+        if sighting.socket == Socket::Full || sighting.socket != Socket::Open && self.is_crowded() {
+            for age in [&mut sighting.since_data, &mut sighting.since_packet] {
+                *age = self.cluster.hang_ups.age_before_pause(*age);
+            }
+        }
+        sighting
     }
 
     fn read_on(&self) -> bool {
@@ -174,6 +189,10 @@ impl Host for Seat {
         let (hang_ups, time_of) = (&self.cluster.hang_ups, |it| self.cluster.time_of(it));
         let tcp = self.socket.get().zip(self.arrival.as_ref());
         let last_data = tcp.and_then(|(socket, last)| hang_ups.date_last_data(socket, last.get()));
+        let last_data = last_data.map(|at| match self.is_crowded() {
+            true => Instant::now() - hang_ups.age_before_pause(at.elapsed()),
+            false => at,
+        });
         (time_of(hang_ups.told_until()), last_data.map(time_of))
     }
 

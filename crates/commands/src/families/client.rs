@@ -48,6 +48,14 @@ pub struct Generation {
     generation: i64,
 }
 
+impl Generation {
+    /// A writer of the proxy whose series this is. Its name begins with the proxy's id.
+    pub fn writer(&self) -> Option<u64> {
+        let (id, _) = str::from_utf8(&self.name).ok()?.split_once('-')?;
+        Some((u128::from_str_radix(id, 16).ok()? as u64) << 32)
+    }
+}
+
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Action {
     #[default]

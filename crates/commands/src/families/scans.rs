@@ -265,7 +265,8 @@ pub fn flushall(request: &mut Request) -> Outcome {
     if request.session.flush_cursor.is_none() {
         request.admit_flush()?;
     }
-    request.shared.written.note_flush(request.clock.now);
+    let proxy = request.session.fence.as_ref().and_then(|it| it.writer());
+    (request.shared.written).note_flush(proxy.unwrap_or(request.session.id), request.clock.now);
     let cursor = begin_step(request, request.session.flush_cursor.unwrap_or(0))?;
     let cursor = match request.session.flush_cursor {
         // It would delete what the client goes on to write over another connection.

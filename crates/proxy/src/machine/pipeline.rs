@@ -332,8 +332,9 @@ impl<H: Host> Pipeline<H> {
                     .ticket
                     .as_mut()
                     .and_then(|it| it.stamp.as_mut());
-                if let Some(stamp) = stamp.filter(|it| it.until == Time::NEVER) {
-                    stamp.until = stamp.sent;
+                let is_reading = (self.voucher).is_reading(&self.host, self.host.routes().time());
+                if let Some(stamp) = stamp.filter(|it| it.until == Time::NEVER || is_reading) {
+                    stamp.until = stamp.until.min(stamp.sent);
                 }
                 self.has_yielded_alone.set(course.has_yielded);
                 cleared

@@ -187,8 +187,13 @@ impl Voucher {
     ) -> (Time, Option<Yield>) {
         let presence = self.presence.get();
         let doubt = match self.close.get() {
-            Some(_) if presence.still_reads() || host.still_reads() => None,
-            Some(close) => (until == Time::NEVER || is_excused).then_some(close),
+            Some(_) if until != Time::NEVER && !is_excused => None,
+            Some(_) if self.is_reading(host, now) => {
+                let until = clock.translate(presence.taken_at(), LOADER_PATIENCE);
+                return (until.max(clock.translate(now, GRACE)), None);
+            }
+            Some(_) if presence.still_reads() => Some((presence.taken_at(), Yield::ToKnown)),
+            Some((after, yields)) => Some((after.max(presence.taken_at()), yields)),
             None if is_excused && presence.is_in_doubt() => {
                 Some((presence.seen_at(), Yield::ToKnown))
             }
@@ -220,6 +225,13 @@ impl Voucher {
                 Some(yields),
             ),
         }
+    }
+
+    /// Whether it has only ended its input. Over TCP, a close after that sends nothing, so a reply's proof expires.
+    pub fn is_reading(&self, host: &impl Host, now: Time) -> bool {
+        let presence = self.presence.get();
+        presence.still_reads() && now < presence.taken_at() + LOADER_PATIENCE
+            || presence.has_hung_up() && host.still_reads()
     }
 
     /// One of its writes waits for another client's. That is no excuse for an earlier silence.
@@ -262,7 +274,8 @@ impl Voucher {
             return at;
         }
         let until = || self.presence.get().vouch(ask.sent_after);
-        if until() - now < GRACE / 4 && now - self.looked_at.get() >= LOOK_LASTS {
+        let may_be_stale = until() - now < GRACE / 4 || self.presence.get().still_reads();
+        if may_be_stale && now - self.looked_at.get() >= LOOK_LASTS {
             self.look(host);
         }
         until()
@@ -280,8 +293,8 @@ impl Voucher {
             || now - self.replied_at.get() < LOADER_PATIENCE;
         let is_streaming = self.is_streaming.get() && now - self.replied_at.get() < STREAM_PATIENCE;
         let verdict = match self.presence.get() {
-            it if it.has_hung_up() && host.still_reads() => Verdict::Again(Time::NEVER),
-            it if has_yielded && it.has_hung_up() && !it.still_reads() => Verdict::GivenUp,
+            _ if self.is_reading(host, now) => Verdict::Again(Time::NEVER),
+            it if has_yielded && it.has_hung_up() => Verdict::GivenUp,
             it => it.after_late(now),
         };
         match verdict {

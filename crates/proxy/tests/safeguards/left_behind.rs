@@ -730,6 +730,17 @@ fn no_write_overtakes_one_that_a_departed_client_has_left_behind_a_login() {
     }
 }
 
+#[test]
+fn a_departed_reader_with_more_input_than_can_be_looked_through_holds_up_no_write() {
+    let (rig, _) = with_roles_and_memory(512 << 10);
+    let reader = "AUTH user read-only;CLIENT REPLY OFF;WATCH slow;AUTH user wrong";
+    let writes = Vec::from_iter((0..3000).map(|it| format!("SET {it} v"))).join(";");
+    let _departed = half_close(rig.connect(), &format!("{reader};{writes}"));
+    rig.await_request("slow", 0);
+    let replies = rig.connect().ask("AUTH user read-write;SET k new", 2);
+    assert_eq!(replies, "+OK +OK");
+}
+
 fn many_wrong_logins() -> String {
     Vec::from_iter((0..17).map(|it| format!("AUTH nobody {it}"))).join(";")
 }

@@ -102,6 +102,33 @@ fn a_wait_that_a_paused_proxy_cannot_see_lets_no_write_replace_a_newer_one() {
     }
 }
 
+#[test]
+fn a_client_that_has_ended_its_input_and_taken_a_reply_can_still_give_up() {
+    let node = Node::new(Fault::Refuses);
+    let mut client = node.rig.connect();
+    SockRef::from(&client.0).set_tcp_cork(true).unwrap();
+    client.ask("SET a 1;SET k old;SET b old", 0);
+    client.0.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(client.read(1), "+OK");
+    sleep(PATIENCE * 3);
+    drop(client);
+    node.write_elsewhere("SET k new");
+    assert_eq!(node.finally("MGET k b"), "*2 $3 new $3 old");
+}
+
+#[test]
+fn a_write_yields_to_a_newer_flush_but_not_to_its_own_clients() {
+    close_at_once_and_go_on(&[
+        ["SET k old", "FLUSHALL", "GET k", "$-1"],
+        ["RPUSH k old", "FLUSHDB", "LLEN k", ":0"],
+        ["MSET k old a 1", "FLUSHALL", "GET k", "$-1"],
+    ]);
+    let node = Node::new(Fault::Refuses);
+    node.close_at_once("FLUSHALL;SET k old");
+    sleep(PATIENCE);
+    assert_eq!(node.finally("GET k"), "$3 old");
+}
+
 fn accepted_locally(node: &Node) -> UnixStream {
     let mut client = node.rig.connect_locally();
     client.write_all(b"PING\r\n").unwrap();
@@ -161,6 +188,32 @@ fn a_large_value_whose_end_comes_after_the_pause_replaces_no_newer_one() {
     sleep(PATIENCE);
     send_and_close(client, "");
     assert_eq!(node.finally("STRLEN k"), ":3");
+}
+
+/// The test sends the last packets by hand, as the machine of a client that has closed would.
+#[test]
+fn what_reaches_a_full_socket_during_a_pause_is_no_sign_of_its_client() {
+    for ends_in_pause in [false, true] {
+        let (node, mut client) = healthy();
+        let value = "old".repeat(23_000);
+        let request = format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$69003\r\n{value}");
+        let mut open = None;
+        node.rig.while_paused(|| {
+            client.0.write_all(request.as_bytes()).unwrap();
+            sleep(PATIENCE);
+            node.write_elsewhere("SET k new");
+            sleep(PATIENCE);
+            client.0.write_all(b"old").unwrap();
+            match ends_in_pause {
+                true => send_and_close(client, ""),
+                false => open = Some(client),
+            }
+            sleep(PATIENCE);
+        });
+        sleep(PATIENCE);
+        open.into_iter().for_each(|it| send_and_close(it, ""));
+        assert_eq!(node.finally("STRLEN k"), ":3", "{ends_in_pause}");
+    }
 }
 
 #[test]
