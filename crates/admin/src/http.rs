@@ -5,18 +5,16 @@
 //! share of memory, threads and time, whatever it sends.
 
 use rustls::{ServerConnection, StreamOwned};
+use scatterback_runtime::lobby::serve_on_threads;
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::sync::Arc;
+use std::net::{IpAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
-/// Further callers are hung up on.
 const CALLERS_MAX: usize = 32;
 const HEAD_BYTES_MAX: usize = 16 << 10;
 const HEADERS_MAX: usize = 64;
 /// For the whole of a request to arrive, and again for the whole of its response to be taken.
 const TIMEOUT: Duration = Duration::from_secs(5);
-const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
 pub const OK: &str = "200 OK";
 pub const UNAUTHORIZED: &str = "401 Unauthorized";
@@ -39,6 +37,7 @@ pub struct Request {
     pub path: String,
     pub host: String,
     pub authorization: String,
+    pub from: IpAddr,
     wants_body: bool,
 }
 
@@ -49,8 +48,8 @@ pub struct Response {
 }
 
 /// A socket on which all reads and writes together must end in time.
-struct Hurried {
-    socket: TcpStream,
+struct Hurried<'a> {
+    socket: &'a TcpStream,
     deadline: Instant,
 }
 
@@ -92,38 +91,26 @@ pub fn serve(
     tls: Option<Accept>,
     answer: impl Fn(&Request) -> Response + Send + Sync + 'static,
 ) {
-    // Each caller's thread holds a clone, so that they can be counted.
-    let server = Arc::new((tls, answer));
-    for caller in listener
-        .incoming()
-        .filter(|_| Arc::strong_count(&server) <= CALLERS_MAX)
-    {
-        let server = server.clone();
-        let spawn = |caller| {
-            std::thread::Builder::new()
-                .spawn(move || converse(caller, server.0.as_ref(), &server.1))
-        };
-        // The process may be out of files or threads for a while.
-        if caller.and_then(spawn).is_err() {
-            std::thread::sleep(PAUSE_AFTER_ERROR);
-        }
-    }
+    serve_on_threads(listener, CALLERS_MAX, move |caller| {
+        drop(converse(caller, tls.as_ref(), &answer))
+    });
 }
 
 fn converse(
-    socket: TcpStream,
+    socket: &TcpStream,
     tls: Option<&Accept>,
     answer: impl Fn(&Request) -> Response,
 ) -> io::Result<()> {
     socket.set_nodelay(true)?;
+    let from = socket.peer_addr()?.ip();
     let mut caller = Hurried::new(socket);
     let Some(accept) = tls else {
-        let request = read_request(&mut caller)?;
+        let request = read_request(&mut caller, from)?;
         let response = answer(&request).encode(request.wants_body);
         return Hurried::new(caller.socket).write_all(response.as_bytes());
     };
     let mut stream = StreamOwned::new(accept()?, caller);
-    let request = read_request(&mut stream)?;
+    let request = read_request(&mut stream, from)?;
     let response = answer(&request).encode(request.wants_body);
     stream.sock = Hurried::new(stream.sock.socket);
     stream.write_all(response.as_bytes())?;
@@ -131,7 +118,7 @@ fn converse(
     stream.flush()
 }
 
-fn read_request(caller: &mut impl Read) -> io::Result<Request> {
+fn read_request(caller: &mut impl Read, from: IpAddr) -> io::Result<Request> {
     let (mut head, mut length) = ([0; HEAD_BYTES_MAX], 0);
     loop {
         match caller.read(&mut head[length..])? {
@@ -159,13 +146,14 @@ fn read_request(caller: &mut impl Read) -> io::Result<Request> {
             path: path.unwrap_or_default().into(),
             host: header("host"),
             authorization: header("authorization"),
+            from,
             wants_body: parsed.method != Some("HEAD"),
         });
     }
 }
 
-impl Hurried {
-    fn new(socket: TcpStream) -> Hurried {
+impl Hurried<'_> {
+    fn new(socket: &TcpStream) -> Hurried<'_> {
         let deadline = Instant::now() + TIMEOUT;
         Hurried { socket, deadline }
     }
@@ -176,14 +164,14 @@ impl Hurried {
     }
 }
 
-impl Read for Hurried {
+impl Read for Hurried<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.socket.set_read_timeout(self.time_left())?;
         self.socket.read(buffer)
     }
 }
 
-impl Write for Hurried {
+impl Write for Hurried<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.socket.set_write_timeout(self.time_left())?;
         self.socket.write(bytes)
@@ -210,6 +198,7 @@ mod tests {
             socket.write_all(request.as_bytes()).unwrap();
             socket
         };
+        let _idle = Vec::from_iter((0..CALLERS_MAX).map(|_| send("")));
         let _kept_open = [
             "GET /health HTTP/1.1\r\nContent-Length: 5000\r\n\r\n",
             "GET /health HTTP/1.1\r\nContent-Length: 9000000000000000000\r\n\r\n",

@@ -141,6 +141,30 @@ fn a_restart_makes_no_copies_and_leaves_the_map_as_it_was() {
 }
 
 #[test]
+fn a_restart_makes_no_copies_although_a_client_scans_once_or_all_the_time() {
+    for goes_on in [false, true] {
+        play_with(races::setup, |world| {
+            let subject = world.subject();
+            let other = world.nodes().find(|&it| it != subject.master).unwrap();
+            let scan = |world: &mut World| {
+                let request = world.workload.text(0, "SCAN 0");
+                world.try_at(other, request);
+            };
+            scan(world);
+            world.run_for(SECOND * 2);
+            stop(world, subject.master);
+            world.start(subject.master);
+            let is_back = |_| {
+                goes_on.then(|| scan(world));
+                world.run_until(SECOND * 5, |world| has_returned(world, subject))
+            };
+            assert!((0..8).any(is_back));
+            await_no_sources(world);
+        });
+    }
+}
+
+#[test]
 fn an_image_that_is_lost_damaged_or_cut_short_costs_no_key() {
     let harms: [fn(&mut Vec<u8>, usize); 3] = [
         |it, _| it.clear(),
