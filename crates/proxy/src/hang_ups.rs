@@ -240,7 +240,7 @@ fn keep_from_harm(pipeline: &Rc<Pipeline>, departed_bytes: usize) {
     let spreads_outage = is_stuck && !output.has_declined_replies() && pipeline.is_waited_for(true);
     // Only a login that nobody has seen could let it write.
     let is_only_in_the_way = seat.is_unproven.get()
-        && seat.looks.get() > STALLS_MAX
+        && has_stalled
         && pipeline.has_unseen_rest()
         && pipeline.is_waited_for(true);
     if does_not_read || spreads_outage || is_only_in_the_way {
