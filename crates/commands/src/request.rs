@@ -6,7 +6,7 @@ use crate::failovers;
 use crate::families::{auth, channels, transactions};
 use crate::host::{Access, Host, Writes};
 use crate::jobs::{self, Jobs, Reach, Task};
-use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused};
+use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused, too_large};
 use crate::pubsub::{PubSub, Publication, Stamp};
 use crate::receipts::Ledger;
 use crate::reply::Reply;
@@ -466,12 +466,12 @@ impl<'a> Request<'a> {
     fn fetch(&mut self, slot: Slot, keys: &[&[u8]]) -> Outcome {
         let (mut outcome, mut first) = (Ok(()), Fetch::Ended);
         for key in keys {
-            match self.host.fetch(slot, key) {
+            match crate::commit::fetch(self.host, slot, key) {
                 Ok(fetch) => {
                     self.tally.began_fetch |= matches!(fetch, Fetch::Begun(_) | Fetch::Ended);
                     first = if first == Fetch::Ended { fetch } else { first };
                 }
-                Err(why) => outcome = Err(unavailable(why)),
+                Err(refusal) => outcome = Err(refusal),
             }
         }
         self.tally.fetch.get_or_insert(first);
@@ -632,6 +632,7 @@ impl<'a> Request<'a> {
         // A request that has read no key replaces values, and does not change them.
         log.may_patch =
             effects.hits > 0 && self.shared.feature_level >= Some(FeatureLevel::RELEASE_0_4);
+        log.are_sizes_checked = effects.are_sizes_checked;
         let appended = match first_sent_ms {
             Some(sent_ms) if effects.only_removes => {
                 log.append_removal_sent_at(slot, writes, sent_ms)
@@ -640,18 +641,11 @@ impl<'a> Request<'a> {
             None if effects.only_removes => log.append_removal(slot, writes),
             None => log.append(slot, writes),
         };
-        log.may_patch = false;
+        (log.may_patch, log.are_sizes_checked) = (false, false);
         let seq = appended.map_err(|error| match error {
             AppendError::OutOfMemory => self.refuse_growth(slot, writes),
             AppendError::CleanerBehind => Stop::Held(slot, Cause::Cleaner),
-            AppendError::TooLarge => {
-                let most = self.host.log().value_bytes_max();
-                let limits = format!(
-                    "a value may have {most} bytes, and so may an element together with its \
-                     header of a few bytes. One request's writes must fit a segment"
-                );
-                Stop::Refused(format!("ERR key, value or request too large: {limits}").into())
-            }
+            AppendError::TooLarge => too_large(self.host.log().value_bytes_max()),
         })?;
         self.tally.appended_bytes += self.host.log().unsaved_bytes() - unsaved_before;
         self.session.freshness.note_write();

@@ -3,21 +3,25 @@
 //! A view changes nothing in the log. It notes the newest entry that was looked at, which the reply
 //! must wait for, and collects the writes, which become one record or are dropped together.
 
+mod ending;
+
 pub use crate::summary::{Effects, Summary};
 
-use crate::borrowed::Borrowed;
+use crate::borrowed::{Borrowed, FIRST_NEW_ALIAS};
 use crate::collection::Hash;
-use crate::loan::{self, Copies, Loan};
+use crate::loan::{Copies, Loan};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN};
-use crate::plan::{Plan, Sizes};
 use crate::read_ahead::Hint;
 use crate::reader::Reader;
+use crate::supply::Supply;
 use crate::ties::{self, Inherited, Togetherness};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use hashbrown::HashTable;
 use scatterback_cost::Deadline;
-use scatterback_log::{Entry, FarTies, FieldTimes, Kind, Log, Ties, Write, hidden_tag};
+use scatterback_log::{
+    Entry, FarTies, FieldTimes, KEY_BYTES_MAX, Kind, Log, Ties, Write, hidden_tag,
+};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::losses::Losses;
 use scatterback_protocol::{AssignmentId, FeatureLevel, Seq, Slot};
@@ -115,7 +119,7 @@ pub struct View<'a: 'log, 'log> {
 enum Source<'a, 'log> {
     Log(&'log Log),
     Loan(Box<(Loan, Copies<'a>)>),
-    Borrowed(Box<(Arc<Borrowed>, Copies<'a>)>),
+    Borrowed(Box<(Arc<Borrowed>, Copies<'a>, Option<Arc<Supply>>)>),
 }
 
 impl Source<'_, '_> {
@@ -171,8 +175,10 @@ impl<'a, 'log> View<'a, 'log> {
     }
 
     /// A view like `home`, but of keys in any slots.
-    pub fn across(home: &Self, copies: Arc<Borrowed>) -> Self {
-        let source = Source::Borrowed(Box::new((copies, Copies::default())));
+    pub fn across(home: &Self, copies: Arc<Borrowed>, supply: Option<Arc<Supply>>) -> Self {
+        // Only a job can wait.
+        let supply = supply.filter(|_| matches!(home.source, Source::Loan(_)));
+        let source = Source::Borrowed(Box::new((copies, Copies::default(), supply)));
         let mut it = View::of(source, home.slot, None, home.wall_ms, home.seed, home.arena);
         (it.may_tie, it.may_chunk, it.deadline) = (home.may_tie, home.may_chunk, home.deadline);
         (it.work_max, it.bytes_max, it.level) = (home.work_max, home.bytes_max, home.level);
@@ -182,6 +188,24 @@ impl<'a, 'log> View<'a, 'log> {
     /// Whether it was made by [`Self::across`].
     pub fn is_across(&self) -> bool {
         matches!(self.source, Source::Borrowed(_))
+    }
+
+    /// If it has a [`Supply`], waits until these keys are borrowed.
+    pub fn borrow<'k>(&mut self, keys: impl Iterator<Item = &'k [u8]>) -> Outcome {
+        if let Source::Borrowed(source) = &self.source
+            && let (copies, _, Some(supply)) = &**source
+            && let lacking = keys.filter(|it| !copies.has(it) && self.position(it).is_none())
+            && let wanted = Vec::from_iter(
+                lacking
+                    .filter(|it| it.len() <= KEY_BYTES_MAX)
+                    .map(Vec::from),
+            )
+            && !wanted.is_empty()
+            && let (supply, Source::Borrowed(source)) = (supply.clone(), &mut self.source)
+        {
+            return supply.wait_for(wanted, Arc::make_mut(&mut source.0));
+        }
+        Ok(())
     }
 
     /// What it has written so far.
@@ -539,7 +563,7 @@ impl<'a, 'log> View<'a, 'log> {
         match &mut self.source {
             Source::Log(log) => Seq(log.last_seq().0 + 1 + self.effects.writes.len() as u64),
             Source::Loan(loan) => loan.0.take_id(),
-            Source::Borrowed(it) => Seq(it.0.first_new_alias() + self.effects.writes.len() as u64),
+            Source::Borrowed(_) => Seq(FIRST_NEW_ALIAS + self.effects.writes.len() as u64),
         }
     }
 
@@ -684,122 +708,6 @@ impl<'a, 'log> View<'a, 'log> {
         }
     }
 
-    /// Gives the writes their ties, once the request has run (rule: no-torn-transactions).
-    #[inline]
-    pub fn tie_writes(&mut self) {
-        let writes = &mut self.effects.writes;
-        if writes.len() > 1 || !writes.is_empty() && !self.inherited.is_empty() {
-            let (place, may_tie) = match self.source {
-                Source::Log(log) => ((Some(log), self.slot, log.last_seq()), self.may_tie),
-                // A trade's writes only inherit here. Each slot's owner adds the rest.
-                _ => ((None, self.slot, Seq(0)), false),
-            };
-            let may_tie = may_tie && self.togetherness == Togetherness::Needed;
-            // It is too late to refuse the request for this, but it shortens the turn.
-            self.effects.work += ties::tie(writes, &mut self.inherited, may_tie, place, self.arena);
-        }
-    }
-
-    /// Ends a job's run: reserves the keys that it writes, ties them, and puts them in order.
-    pub fn plan(&mut self, sizes: Sizes) -> Outcome<Plan> {
-        self.check_deadline()?;
-        let Source::Loan(source) = &self.source else {
-            unreachable!("only a job has a plan")
-        };
-        let (loan, writes) = (&source.0, &mut self.effects.writes);
-        let mut has_intent = false;
-        for write in (writes.iter()).filter(|it| !it.key.starts_with(&hidden_tag(self.slot))) {
-            has_intent |= loan.with_key(write.key, true, |log| {
-                Ok(log.is_intent(self.slot, write.key))
-            })?;
-        }
-        let may_tie = self.may_tie && self.togetherness == Togetherness::Needed;
-        let is_quick = writes.len() + self.inherited.len() <= TIED_IN_LOG_MAX;
-        let mut tie = |log: Option<&Log>, after| {
-            ties::tie(
-                writes,
-                &mut self.inherited,
-                may_tie,
-                (log, self.slot, after),
-                self.arena,
-            )
-        };
-        match is_quick {
-            true => loan.with_log(|log| tie(Some(log), log.last_seq()))?,
-            false => tie(None, loan.with_log(|log| log.last_seq())?),
-        };
-        // Tidying may yet write that key's old value with a number that would pass for this request's.
-        for write in writes
-            .iter_mut()
-            .filter(|it| has_intent && it.ties != Ties::None)
-        {
-            write.ties = ties::unlisted(write.ties, self.arena);
-        }
-        self.check_gap()?;
-        let writes = &self.effects.writes;
-        self.set_aside(writes.iter().map(Write::encoded_bytes).sum())?;
-        Plan::new(self.slot, writes, &loan.new_ids, sizes)
-    }
-
-    /// Takes on what a job has done, with the writes of its last record. Those have their ties.
-    pub fn adopt<'w>(&mut self, job: &Summary, writes: impl Iterator<Item = Write<'w>>) {
-        let (effects, arena) = (&mut self.effects, self.arena);
-        for write in writes {
-            effects.work += LOOKUP_WORK / 2 + write.encoded_bytes();
-            effects.writes.push(Write {
-                kind: write.kind,
-                expires_at_ms: write.expires_at_ms,
-                key: arena.alloc_slice_copy(write.key),
-                value: arena.alloc_slice_copy(write.value),
-                ties: loan::copy_ties(write.ties, arena),
-            });
-        }
-        (effects.awaited).extend(job.awaited.iter().map(|it| &*arena.alloc_slice_copy(it)));
-        (effects.only_removes, effects.only_expiries) = (job.only_removes, job.only_expiries);
-        effects.newest_seen = effects.newest_seen.max(job.newest_seen);
-        effects.hits += job.counts[0];
-        effects.misses += job.counts[1];
-        effects.expired += job.counts[2];
-        effects.expired_fields += job.expired_fields;
-        self.count_use_of_time(job.has_used_time);
-        self.rely_on(job.first_expiry_ms);
-        self.may_tie = false;
-    }
-
-    /// Ends a job's view.
-    pub fn into_summary(self) -> Summary {
-        let effects = self.effects;
-        let awaited = effects.awaited.iter().take(AWAITED_MAX);
-        Summary {
-            only_removes: effects.only_removes,
-            has_used_time: self.has_used_time.get(),
-            work: effects.work,
-            only_expiries: effects.only_expiries,
-            newest_seen: effects.newest_seen,
-            first_expiry_ms: effects.first_expiry_ms,
-            awaited: awaited.map(|it| it.to_vec()).collect(),
-            counts: [effects.hits, effects.misses, effects.expired],
-            expired_fields: effects.expired_fields,
-        }
-    }
-
-    /// Holds a request whose writes a check after a loss could yet undo, or be misled by.
-    pub fn check_gap(&self) -> Outcome {
-        let gap = match &self.source {
-            Source::Log(log) => log.gap(self.slot),
-            Source::Loan(loan) => loan.0.terms.gap,
-            Source::Borrowed(_) => None,
-        };
-        let Some(gap) = gap else {
-            return Ok(());
-        };
-        let has_read = self.effects.hits + self.effects.misses > 0;
-        if (self.effects.writes.iter()).any(|it| gap.bars(it, has_read, self.final_above)) {
-            return Err(Stop::Held(self.slot, Cause::NotReady));
-        }
-        Ok(())
-    }
-
     /// Ends the view, so that its writes can be appended to the log that it borrowed.
     pub fn into_effects(mut self) -> Effects<'a> {
         self.effects.work += self.prefetch_work;
@@ -829,6 +737,11 @@ impl<'a, 'log> View<'a, 'log> {
             Source::Loan(it) => it.1.find(&it.0, reader, self.seed, key)?,
             Source::Borrowed(it) => it.1.find_borrowed(&it.0, reader, self.seed, key)?,
         };
+        if !matches!(self.source, Source::Log(_))
+            && let Some(entry) = entry.filter(|it| it.value.len() > self.value_bytes_max())
+        {
+            self.effects.oversized.push((key, entry.value.len()));
+        }
         match entry.map_or(Ties::None, |entry| entry.ties) {
             Ties::None => {}
             ties if FarTies::are_broken(ties, self.source.losses()) => self.has_met_torn = true,
