@@ -20,6 +20,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [heir-cannot-read](heir-cannot-read.md): An heir that could not read the dead log kept its slots
 - [innocent-request-given-up](innocent-request-given-up.md): Plain writes got `-INDOUBT` within 3 s when partitions had many masters declared dead
 - [island-hides-new-owners](island-hides-new-owners.md): A dead master that was cut off with other nodes did not lead its clients to the new owners
+- [large-write-at-a-pause](large-write-at-a-pause.md): A large write that was given up at a paused proxy replaces a newer one
 - [largest-elements](largest-elements.md): Elements that were within the documented limit were refused
 - [left-by-the-later-fixes](left-by-the-later-fixes.md): Six bugs beside the later fixes
 - [left-by-the-proxys-fixes](left-by-the-proxys-fixes.md): What the proxy's fixes missed or broke
@@ -53,7 +54,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
-- [write-after-newer-flush](write-after-newer-flush.md): An abandoned write runs after a newer flush
+- [half-close-then-timeout](half-close-then-timeout.md): A client that had ended its input was vouched for without end
+- [reader-holds-up-writes](reader-holds-up-writes.md): A read-only user holds up all writes at a proxy
 
 ## Shown not to occur
 
@@ -292,6 +294,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [watch-refused](watch-refused.md): A transaction ran unguarded after a `WATCH` that got `-CROSSSLOT` or was too large
 - [watched-keys-kill](watched-keys-kill.md): A wide MSET got masters declared dead while many other keys were watched
 - [wide-transaction-kills](wide-transaction-kills.md): One wide transaction got masters declared dead
+- [write-after-newer-flush](write-after-newer-flush.md): An abandoned write runs after a newer flush
 - [write-without-effect](write-without-effect.md): A write that found nothing to change overtook a closed client's
 
 ## Every report against 0.4.0
@@ -400,7 +403,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K1 | fixed | A wait that the kernel's ticks missed | [unseen-wait](unseen-wait.md) |
 | K2 | partly fixed | A client that closes at once. Its first 20 ms are shown impossible | [unseen-wait](unseen-wait.md) |
 | K3 | partly fixed | A paused proxy, with TLS, `QUIT` or a Unix socket | [unseen-wait](unseen-wait.md) |
-| K4 | open | A large write at a paused proxy | [unseen-wait](unseen-wait.md) |
+| K4 | fixed | A large write at a paused proxy | [large-write-at-a-pause](large-write-at-a-pause.md) |
 | K5 | shown impossible | A write or close that is delayed on its way | [unseen-wait](unseen-wait.md) |
 | K6 | open | The order of two closes | [unseen-wait](unseen-wait.md) |
 | K7 | partly fixed | A master's hidden pause | [master-hides-pause](master-hides-pause.md) |
@@ -439,7 +442,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K40 | open | Damaged members of the store | [audit](../audit.md) |
 | K41 | open | 1,000 nodes on a starved host | [starting-a-thousand-nodes](../starting-a-thousand-nodes.md) |
 | K42 | open | A flood of connections | [known issues](../../docs/known-issues.md) |
-| K43 | open | A reader holds up writes | [known issues](../../docs/known-issues.md) |
+| K43 | partly fixed | A reader holds up writes | [reader-holds-up-writes](reader-holds-up-writes.md) |
 | K44 | open | Keys and certificates | [known issues](../../docs/known-issues.md) |
 | K45 | open | Passwords and unencrypted files | [known issues](../../docs/known-issues.md) |
 | K46 | open | 1,000 nodes on one machine | [thousand-on-one-machine](thousand-on-one-machine.md) |

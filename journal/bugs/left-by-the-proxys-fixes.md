@@ -4,5 +4,5 @@
 
 **Found by** independent tests of the fixes for [unseen waits](unseen-wait.md), [scripts](script-overtaken.md) and [pops](pop-gives-false-nil.md). All but the first are regressions from 0.4.0. The causes come from reading. No fix has been tried, and none has a test in the repository.
 
-- `half_close_then_timeout`: a client ends its input, takes a reply, and then closes. Its write replaces a newer one, since `State::Patient` never ends. It should yield from its last acknowledged reply on.
+- `half_close_then_timeout` has [its own entry](half-close-then-timeout.md).
 - `unread_write_dropped`: a close on a Unix socket is dated at the start of the proxy's pause, so its write is dropped for an older one.

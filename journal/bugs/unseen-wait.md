@@ -1,6 +1,6 @@
 # The write of a client whose wait nobody saw replaces a newer one
 
-**State:** open for K4, and for K8 at nodes. It is fixed for K1 and W2, and in part for K2, K3, W3, W6 and W7. [The last section](#what-is-left) has what is open or impossible.
+**State:** open for K8 at nodes. It is fixed for K1 and W2, and in part for K2, K3, W3, W6 and W7. [The last section](#what-is-left) has what is open or impossible.
 
 **Who found it.** Each release's audit lost a few values this way. A review of the promises then counted the exceptions that the manual had gained for them.
 
@@ -50,7 +50,7 @@ Since 8662bfd3, a node refused a contested write if it lacked the memory to look
 
 **`yield_misses_newer_write`.** A newer `HSETNX`, `SMOVE` or `SET XX` counted like an `INCR`, so an older addition or write to a member undid it. Any command that is not known to be harmless now marks its key as altered. A trade that counts in a member yields to any write of that key. So more contested, unread writes are dropped. The test is in `yielding.rs`.
 
-**`k4_tls`.** A client's kernel tops up a full socket 200 ms later, even after the close, and that passed for a sign of life. 39f4f015 dated what reaches a full socket during a pause at the pause's start. In one run that saved all values of 130 KB or more, but lost two of 70 KB that had been safe. It is withdrawn, and K4 stays open. The repository has no test of this yet.
+**`k4_tls`.** A client's kernel tops up a full socket 200 ms later, even after the close, and that passed for a sign of life. 39f4f015 dated what reaches a full socket during a pause at the pause's start. In one run that saved all values of 130 KB or more, but lost two of 70 KB that had been safe. It was withdrawn, and [later completed](large-write-at-a-pause.md).
 
 **`live_loader_late`.** Looking for many loaders' closes used up the proxy's memory, and it then refused their contested writes. A loader that has taken a reply within a second now counts as connected, so K8 remains for one that gives up sooner. The repository has no test of this yet.
 
