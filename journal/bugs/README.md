@@ -10,16 +10,19 @@ A name such as `disk/dead_disk_counts` is that of a script from one of those. [T
 Many of these have [a test that is expected to fail](../../testing/expected-failures.md).
 
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
+- [batch-skips-waiters](batch-skips-waiters.md): The proxy's batches hid pushes from blocked clients
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
 - [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
+- [function-messages-reordered](function-messages-reordered.md): A pipelined function's messages arrived out of order
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
 - [halves-without-a-trace](halves-without-a-trace.md): After `accept-loss`, a deletion can outlast the rest of its transaction
 - [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
 - [heir-cannot-read](heir-cannot-read.md): An heir that could not read the dead log kept its slots
 - [innocent-request-given-up](innocent-request-given-up.md): Plain writes got `-INDOUBT` within 3 s when partitions had many masters declared dead
 - [island-hides-new-owners](island-hides-new-owners.md): A dead master that was cut off with other nodes did not lead its clients to the new owners
+- [large-write-at-a-pause](large-write-at-a-pause.md): A large write that was given up at a paused proxy replaces a newer one
 - [largest-elements](largest-elements.md): Elements that were within the documented limit were refused
 - [left-by-the-later-fixes](left-by-the-later-fixes.md): Six bugs beside the later fixes
 - [left-by-the-proxys-fixes](left-by-the-proxys-fixes.md): What the proxy's fixes missed or broke
@@ -29,6 +32,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [master-hides-pause](master-hides-pause.md): After a master's hidden pause, an abandoned write replaces a direct one
 - [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
 - [loader-read-just-before-its-close](loader-read-just-before-its-close.md): A loader's abandoned additions ran after its newer write
+- [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
 - [undeclared-keys-quadratic](undeclared-keys-quadratic.md): A script's undeclared keys took quadratic time
 - [patches-lost-with-their-base](patches-lost-with-their-base.md): `accept-loss` dropped intact patches, and served the older value
 - [paused-scan](paused-scan.md): A scan of each master that paused missed keys in silence
@@ -53,7 +57,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
-- [write-after-newer-flush](write-after-newer-flush.md): An abandoned write runs after a newer flush
+- [half-close-then-timeout](half-close-then-timeout.md): A client that had ended its input was vouched for without end
+- [reader-holds-up-writes](reader-holds-up-writes.md): A read-only user holds up all writes at a proxy
 
 ## Shown not to occur
 
@@ -67,7 +72,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [bad-sector-no-start](bad-sector-no-start.md): One unreadable sector in its journal kept a node from ever starting
 - [bad-subcommand-in-transaction](bad-subcommand-in-transaction.md): A transaction with a mistake in a subcommand ran in part
 - [bad-time-server](bad-time-server.md): One bad time server deleted every key that had a lifetime
-- [batch-skips-waiters](batch-skips-waiters.md): The proxy's batches hid pushes from blocked clients
 - [batched-lifetime-short](batched-lifetime-short.md): Through the proxy, a pipelined EXPIRE counted from before the writes ahead of it
 - [blocked-out-of-order](blocked-out-of-order.md): Blocked clients were served out of order when the log was backlogged
 - [budget-outruns-repair](budget-outruns-repair.md): The chart let machines be replaced before their copies were made again
@@ -118,7 +122,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [full-disk-no-start](full-disk-no-start.md): A node whose disk had filled up could not restart
 - [full-disks-keep-intents](full-disks-keep-intents.md): On full disks, deleting every key freed nothing
 - [function-changes-undone](function-changes-undone.md): Confirmed changes of functions were undone
-- [function-messages-reordered](function-messages-reordered.md): A pipelined function's messages arrived out of order
 - [glance-misses-last-field](glance-misses-last-field.md): A glance did not see a hash end with its last field
 - [gone-client](gone-client.md): At the proxy, the writes of a client that had timed out replaced newer values
 - [half-closed-client](half-closed-client.md): A client that shut down its sending side got no replies, and most of its requests were dropped
@@ -268,7 +271,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [three-silent-nodes](three-silent-nodes.md): A login at the proxy took seconds if three nodes of its map were silent
 - [timed-script-half-applied](timed-script-half-applied.md): A script that read the time kept its debit and failed its credit
 - [timeout-used-up](timeout-used-up.md): A command that was pipelined behind a long blocking pop got no retries
-- [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
 - [tls-evicted-client-crash](tls-evicted-client-crash.md): A read-only client over TLS could make a node abort
 - [tombstones-never-fit](tombstones-never-fit.md): After one crash, a slot with many deleted keys fitted on no other node
 - [tombstones-take-the-room](tombstones-take-the-room.md): After two failures, old tombstones took the room that was kept for the dead masters
@@ -292,6 +294,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [watch-refused](watch-refused.md): A transaction ran unguarded after a `WATCH` that got `-CROSSSLOT` or was too large
 - [watched-keys-kill](watched-keys-kill.md): A wide MSET got masters declared dead while many other keys were watched
 - [wide-transaction-kills](wide-transaction-kills.md): One wide transaction got masters declared dead
+- [write-after-newer-flush](write-after-newer-flush.md): An abandoned write runs after a newer flush
 - [write-without-effect](write-without-effect.md): A write that found nothing to change overtook a closed client's
 
 ## Every report against 0.4.0
@@ -400,7 +403,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K1 | fixed | A wait that the kernel's ticks missed | [unseen-wait](unseen-wait.md) |
 | K2 | partly fixed | A client that closes at once. Its first 20 ms are shown impossible | [unseen-wait](unseen-wait.md) |
 | K3 | partly fixed | A paused proxy, with TLS, `QUIT` or a Unix socket | [unseen-wait](unseen-wait.md) |
-| K4 | open | A large write at a paused proxy | [unseen-wait](unseen-wait.md) |
+| K4 | fixed | A large write at a paused proxy | [large-write-at-a-pause](large-write-at-a-pause.md) |
 | K5 | shown impossible | A write or close that is delayed on its way | [unseen-wait](unseen-wait.md) |
 | K6 | open | The order of two closes | [unseen-wait](unseen-wait.md) |
 | K7 | partly fixed | A master's hidden pause | [master-hides-pause](master-hides-pause.md) |
@@ -439,7 +442,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K40 | open | Damaged members of the store | [audit](../audit.md) |
 | K41 | open | 1,000 nodes on a starved host | [starting-a-thousand-nodes](../starting-a-thousand-nodes.md) |
 | K42 | open | A flood of connections | [known issues](../../docs/known-issues.md) |
-| K43 | open | A reader holds up writes | [known issues](../../docs/known-issues.md) |
+| K43 | partly fixed | A reader holds up writes | [reader-holds-up-writes](reader-holds-up-writes.md) |
 | K44 | open | Keys and certificates | [known issues](../../docs/known-issues.md) |
 | K45 | open | Passwords and unencrypted files | [known issues](../../docs/known-issues.md) |
 | K46 | open | 1,000 nodes on one machine | [thousand-on-one-machine](thousand-on-one-machine.md) |

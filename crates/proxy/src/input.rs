@@ -5,7 +5,7 @@ use crate::clients::{Charge, Client};
 use crate::foresight::{Change, Foresight};
 use crate::link::read_more;
 use crate::pipeline::Pipeline;
-use scatterback_protocol::late::{GRACE, READ_ON_BYTES};
+use scatterback_protocol::late::{FULL_BYTES, GRACE, READ_ON_BYTES};
 use scatterback_resp::parser::Parser;
 use scatterback_runtime::unread_bytes;
 use std::cell::{Cell, RefCell};
@@ -102,6 +102,13 @@ impl Input {
         self.pipeline.note_input(read.ended, read.drained);
         seat.awaits_input.set(false);
         Some(now)
+    }
+
+    /// How much the client may have sent beyond what the session has read.
+    pub fn backlog_bytes(&self) -> usize {
+        let unread = self.pipeline.host.socket.get().map_or(0, unread_bytes);
+        let held_back = if unread < FULL_BYTES { 0 } else { EARLY_BYTES };
+        self.state.borrow().charge.bytes() + unread + held_back
     }
 
     fn take_ahead(&self, buffer: &mut Vec<u8>) -> Option<Read> {
@@ -211,6 +218,7 @@ impl Input {
     async fn foresee(&self, at: Position<'_>) {
         let (seat, client) = (&self.pipeline.host, self.pipeline.host.output.client());
         seat.has_hung_up.wait().await;
+        seat.is_unproven.update(|it| it && !at.may_write);
         if self.pipeline.has_unseen_rest() && self.state.borrow().foresight.is_none() {
             // A short input is looked through even if memory is short, since all writes wait until then.
             let has_room =
@@ -227,6 +235,8 @@ impl Input {
                     may_write: at.may_write,
                 };
                 state.foresight = Some(spawn_local(foresight.list(self.pipeline.clone())));
+            } else {
+                seat.is_unproven.set(!at.may_write);
             }
         }
         std::future::pending().await
