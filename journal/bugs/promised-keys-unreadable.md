@@ -27,7 +27,7 @@ The new `b` is no better, since the verdict may never be saved. So the trade mus
 | Let the master give up its log, and be recovered | All three would do so at once, and stop their keys. |
 | **Undo the unsaved writes** | We built only this. |
 
-**The fix.** A head that takes no writes counts only once the store has recorded where the log ends. From then on the unsaved writes are in the master's memory alone, so it may drop them ([`stranded-writes-are-dropped`](../../docs/rules.md#stranded-writes-are-dropped)).
+**The fix.** A head that takes no writes counts only once the store has recorded where the log ends. From then on the unsaved writes are in the master's memory alone, so it may drop them.
 It does so after 0.7 s. That turns the third state into the first, and leaves nothing for any other read to wait for. In the first two states, a participant now keeps the outcome in memory, and readers go by that.
 
 The entries that come back were garbage, and a merge may be about to take them off the disks. So they go into a side segment, which all merges wait for. If the cleaner comes to one before the drop, it is [copied aside](snapshot-while-writes-refused.md).

@@ -1,6 +1,6 @@
 # No snapshot could be taken while too few machines were left for writes
 
-**State:** partly fixed. It is open where a master [cannot drop its unsaved writes](promised-keys-unreadable.md#what-is-left).
+**State:** partly fixed. It is open for a slot with an unsaved write from during its replay, and beyond 64 MiB of copies.
 
 **Who found it.** An independent test of the operator's tools (`operator/snapshot_while_writes_refused`).
 
@@ -18,6 +18,6 @@ A bound on numbers for the whole log would have been simpler, and wrong: a repla
 **Test.** `a_snapshot_gets_what_is_saved_and_waits_for_nothing_else`.
 
 **The second fix.** An independent test of the first, `snapshot_hangs_after_cleaning`, overwrote keys in pipelines while one of four nodes died. In 5 of 10 runs the snapshot still hung, because the cleaner had taken a saved value that an unsaved write replaced.
-The undo log now copies such values aside before the cleaner takes their buffer, and as they are replaced in a buffer that it has taken. The master also [drops its unsaved writes](promised-keys-unreadable.md) after 0.7 s.
+The undo log now copies such values aside before the cleaner takes their buffer, and as they are replaced in a buffer that it has taken.
 
 That costs a pass over the undo log for each job of the cleaner, and up to 64 MiB outside the log's memory. The log's model now fails if a capture has to wait.

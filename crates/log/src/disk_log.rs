@@ -19,8 +19,7 @@ pub struct RevisionId(pub u64);
 /// revision is saved, swaps `added` for `removed` in one digest, and calls
 /// [`crate::Log::revision_done`].
 ///
-/// One that removes buffers also waits for [`crate::Log::may_remove_buffers`]. Otherwise the revisions that the
-/// master has taken do not depend on each other. Either list may be empty, and even both.
+/// The revisions that the master has taken do not depend on each other. Either list may be empty, and even both.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Revision {
     /// What to pass to [`crate::Log::revision_done`].
@@ -54,8 +53,6 @@ pub(crate) struct DiskLog {
     /// The pending merges that have folded composites. Until one is done, the disk needs their chains,
     /// which no longer pin anything.
     folding: BTreeSet<RevisionId>,
-    /// Those that hold entries which were garbage until unsaved writes were dropped.
-    restoring: BTreeSet<RevisionId>,
     bytes: usize,
     planned_bytes: usize,
     bytes_max: usize,
@@ -74,7 +71,6 @@ impl DiskLog {
             last_id: 0,
             merges_pending: 0,
             folding: BTreeSet::new(),
-            restoring: BTreeSet::new(),
             bytes: 0,
             planned_bytes: 0,
             bytes_max: config.memory_bytes / 2 * 3 + 8 * config.segment_bytes,
@@ -146,17 +142,6 @@ impl DiskLog {
         self.offer(buffers, added, Vec::new())
     }
 
-    /// Offers buffers of entries that were garbage, and are live again.
-    pub fn offer_restored(&mut self, buffers: &mut Buffers, added: Vec<Handle>) {
-        self.planned_bytes += buffers.sum(&added, Buffer::disk_bytes);
-        let id = self.offer(buffers, added, Vec::new());
-        self.restoring.insert(id);
-    }
-
-    pub fn is_restoring(&self) -> bool {
-        !self.restoring.is_empty()
-    }
-
     pub fn offer_merge(
         &mut self,
         buffers: &mut Buffers,
@@ -196,7 +181,6 @@ impl DiskLog {
             return false;
         };
         self.folding.remove(&id);
-        self.restoring.remove(&id);
         self.merges_pending -= usize::from(!removed.is_empty());
         self.bytes += buffers.sum(&added, Buffer::disk_bytes);
         self.bytes -= buffers.sum(&removed, Buffer::disk_bytes);

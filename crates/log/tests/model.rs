@@ -40,17 +40,6 @@ struct Master {
     /// Each with the number that must be saved first.
     revisions: Vec<(Revision, Seq)>,
     awaited: Vec<RevisionId>,
-    /// How many bytes of each buffer were dropped unsaved.
-    dropped: BTreeMap<BufferId, usize>,
-}
-
-/// Whether the unsaved records are dropped now and then (rule: stranded-writes-are-dropped).
-#[derive(Clone, Copy, PartialEq)]
-enum Drops {
-    Never,
-    Rightly,
-    /// A merge does not wait for the entries that were restored.
-    Hastily,
 }
 
 struct World {
@@ -61,7 +50,6 @@ struct World {
     delete_percent: u32,
     /// Most writes change a little of the old value, and may become patches.
     edits: bool,
-    drops: Drops,
     wall_ms: u64,
     assignments: [AssignmentId; 4],
     master: Master,
@@ -113,23 +101,6 @@ fn no_patched_value_is_lost_either() {
 }
 
 #[test]
-fn dropping_the_unsaved_records_leaves_exactly_the_saved_ones() {
-    let run = |seed, drops| {
-        World {
-            drops,
-            edits: seed % 2 == 1,
-            ..World::new(seed)
-        }
-        .run()
-    };
-    for seed in 0..std::env::var("SEEDS").map_or(100, |seeds| seeds.parse().unwrap()) {
-        run(seed, Drops::Rightly).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
-    }
-    assert!(Mark::UnsavedWriteUndone.take_hits() > 1000);
-    assert!((0..100).any(|seed| run(seed, Drops::Hastily).is_err()));
-}
-
-#[test]
 fn a_tombstone_dropped_too_soon_is_noticed() {
     for mutant in [
         Mutant::TombstoneDroppedEarly,
@@ -168,7 +139,6 @@ impl Master {
             in_flight: VecDeque::new(),
             revisions: Vec::new(),
             awaited: Vec::new(),
-            dropped: BTreeMap::new(),
         }
     }
 
@@ -203,7 +173,6 @@ impl World {
             saved: Keys::new(),
             unsaved: BTreeMap::new(),
             edits: false,
-            drops: Drops::Never,
         }
     }
 
@@ -239,7 +208,6 @@ impl World {
                 963 => self.rewrite(),
                 964 if self.rng.u32(..8) == 0 => self.reassign_slot(),
                 965 if self.rng.u32(..3) == 0 => self.crash(),
-                966..972 if self.drops != Drops::Never => self.drop_unsaved()?,
                 _ => {}
             }
             let used = self.master.log.usage().used_bytes as usize;
@@ -276,12 +244,7 @@ impl World {
         assert_eq!(usage.keys, self.current.len() as u64);
         assert_eq!(
             usage.disk_bytes as usize,
-            self.master
-                .disk
-                .values()
-                .map(Vec::len)
-                .chain(self.master.dropped.values().copied())
-                .sum()
+            self.master.disk.values().map(Vec::len).sum()
         );
         assert!(
             usage.disk_bytes <= usage.live_bytes * 13 / 10 + 2 * self.config.segment_bytes as u64
@@ -327,9 +290,15 @@ impl World {
         Ok(())
     }
 
-    fn check_saved_read(&self, slot: Slot, key: &[u8]) -> Outcome {
+    fn check_saved_read(&mut self, slot: Slot, key: &[u8]) -> Outcome {
         let Ok(entry) = self.master.log.get_saved(slot, key, &mut 0) else {
-            return Ok(());
+            let capture = self.master.log.begin_capture(slot, true, self.wall_ms);
+            return match capture.is_none_or(|(_, shown)| self.master.log.is_saved(shown)) {
+                true => Ok(()),
+                false => {
+                    Err("a snapshot has to wait, since the cleaner has taken a saved value".into())
+                }
+            };
         };
         let (expected, found) = (
             self.saved.get(&(slot, key.to_vec())),
@@ -431,9 +400,7 @@ impl World {
         let Some(position) = self.rng.choice(0..master.revisions.len()) else {
             return;
         };
-        let (revision, after) = &master.revisions[position];
-        let may_remove = master.log.may_remove_buffers() || self.drops == Drops::Hastily;
-        if !(master.log.is_saved(*after) && (may_remove || revision.removed.is_empty())) {
+        if !master.log.is_saved(master.revisions[position].1) {
             return;
         }
         let (revision, _) = master.revisions.swap_remove(position);
@@ -449,40 +416,13 @@ impl World {
             master.disk.insert(side.buffer, bytes.to_vec());
         }
         for buffer in revision.removed {
-            let (saved, dropped) = (master.disk.remove(&buffer), master.dropped.remove(&buffer));
-            assert!(
-                saved.is_some() || dropped.is_some(),
-                "only buffers on disk are removed"
-            );
+            master
+                .disk
+                .remove(&buffer)
+                .expect("only buffers on disk are removed");
         }
         master.log.revision_done(revision.id);
         master.awaited.retain(|&id| id != revision.id);
-    }
-
-    fn drop_unsaved(&mut self) -> Outcome {
-        let master = &mut self.master;
-        master
-            .in_flight
-            .extend(std::iter::from_fn(|| master.log.take_appended(usize::MAX)));
-        if master.state == SlotState::Replaying {
-            return Ok(());
-        }
-        for slot in SLOTS.iter() {
-            let capture = master.log.begin_capture(slot, true, self.wall_ms);
-            if capture.is_some_and(|(_, shown)| !master.log.is_saved(shown)) {
-                return Err(
-                    "a snapshot has to wait, since the cleaner has taken a saved value".into(),
-                );
-            }
-        }
-        if !scatterback_log::drop_unsaved(&mut master.log) {
-            return Ok(());
-        }
-        for it in master.in_flight.drain(..) {
-            *master.dropped.entry(it.buffer).or_default() += it.range.len();
-        }
-        self.current = self.saved.clone();
-        compare(&self.saved, &contents(&master.log))
     }
 
     fn rewrite(&mut self) {

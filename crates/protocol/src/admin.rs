@@ -407,7 +407,7 @@ pub struct Figures {
     /// How many masters its requests across slots reach only through other nodes.
     #[cbor(n(66), default)]
     pub cut_links: usize,
-    /// It has writes that it can neither save nor drop, so some reads wait.
+    /// It has writes that too few machines are left to save, so some reads wait.
     #[cbor(n(67), default)]
     pub has_stranded_writes: bool,
 }

@@ -260,12 +260,7 @@ impl PubSub {
         self.forwarder = Forwarder::default();
         self.unsaved_replies.clear();
         self.undelivered_replies.clear();
-        self.drop_unsaved_from(Seq(0));
-    }
-
-    /// Drops the messages that wait for this record or a later one.
-    pub fn drop_unsaved_from(&mut self, first: Seq) {
-        let abandoned = self.unsaved.split_off(&(first, 0)).into_values();
+        let abandoned = std::mem::take(&mut self.unsaved).into_values();
         self.queued_bytes -= abandoned.map(|it| it.footprint()).sum::<usize>();
     }
 

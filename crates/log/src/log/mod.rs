@@ -13,7 +13,7 @@ mod rollback;
 mod size;
 mod turns;
 
-pub use rollback::{Prefix, drop_unsaved};
+pub use rollback::Prefix;
 
 use crate::cleaner::{Compactor, Merger};
 use crate::disk_log::{DiskLog, Revision, RevisionId};
@@ -508,11 +508,6 @@ impl Log {
     /// The next change that the master is to make to the log on disk.
     pub fn take_revision(&mut self) -> Option<Revision> {
         self.disk_log.take_revision()
-    }
-
-    /// False while the cleaner's victims may be the only place on disk of a live entry (rule: stranded-writes-are-dropped).
-    pub fn may_remove_buffers(&self) -> bool {
-        !self.disk_log.is_restoring()
     }
 
     /// Says that a recovery would now read the revision's `added`, and no longer its `removed`.

@@ -1,5 +1,5 @@
-//! Undoes the unsaved records, for a master that cannot save them (rule: stranded-writes-are-dropped), or
-//! to carry the memory of one that was declared dead over to the same node's next (rule: woken-memory-is-a-prefix).
+//! Carries a log's memory over from a master that was declared dead to the same node's next one
+//! (rule: woken-memory-is-a-prefix).
 //!
 //! The dead log ends somewhere among the unsaved records. So all of those are undone, and the next
 //! master replays from the backups whichever of them count.
@@ -7,7 +7,7 @@
 use super::Log;
 use crate::disk_log::RevisionId;
 use crate::store::damage::Verify;
-use crate::store::{Found, KeyHash, Location, Observer, SlotState};
+use crate::store::{Location, Observer, SlotState};
 use scatterback_format::entry::{Encoded, Write};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange};
@@ -82,79 +82,6 @@ impl Prefix {
     }
 }
 
-/// Makes the log end with its last saved record. No recovery may be able to find a later one.
-///
-/// Returns false, and changes nothing, if some key's saved entry is not known, or there is no room for those yet.
-pub fn drop_unsaved(log: &mut Log) -> bool {
-    let (memory, store) = (log.memory(), &log.store);
-    let Ok(versions) = log.tail.saved_versions(store) else {
-        return false;
-    };
-    // The check after a loss would not make its writes again.
-    let has_gap = |&(it, _): &(Location, _)| log.gap(store.entry(it).slot()).is_some();
-    let bytes: usize = versions.iter().filter_map(|it| Some(it.1?.len())).sum();
-    let (buffers, claim) = (store.buffers(), (bytes, memory.limits.ceiling_bytes));
-    if log.tail.holds_saves()
-        || versions.iter().any(has_gap)
-        || !log.backpressure.has_room(claim, &memory, buffers)
-        || buffers.spare_handles() / 2 <= 2 * bytes / buffers.segment_bytes()
-    {
-        return false;
-    }
-    let copy = |(at, it): (_, Option<Encoded>)| (at, it.map(|it| (it.seq(), it.bytes().to_vec())));
-    let mut versions = Vec::from_iter(versions.into_iter().map(copy));
-    versions.sort_by_key(|(_, it)| it.as_ref().map(|it| it.0));
-    log.tail.abandon_unsaved(&mut log.store);
-    log.observers.captures.forget_all();
-    log.observers.commits.end_all();
-    log.reservations.clear();
-    let mut sides = Vec::new();
-    for (location, saved) in versions {
-        let lookup = log.store.start_lookup(location);
-        let found = log.store.find_live(lookup).expect("each key comes once");
-        remove(log, lookup.hash, found);
-        if let Some((_, bytes)) = saved {
-            let side = log
-                .store
-                .buffers_mut()
-                .side_with_room(&mut sides, bytes.len());
-            let location = log.store.push(side, bytes.len(), |out| {
-                let entry = Encoded::parse(&bytes).expect("it has been checked");
-                entry.copy_to(entry.assignment(), out)
-            });
-            log.store
-                .link(lookup.hash, None, location, &mut log.observers);
-        }
-    }
-    if !sides.is_empty() {
-        log.disk_log.offer_restored(log.store.buffers_mut(), sides);
-    }
-    log.budget.note_growth(
-        memory.store.value_bytes(),
-        log.store.footprint().value_bytes(),
-    );
-    log.sweeper.note_tombstone_replayed();
-    true
-}
-
-/// Leaves a key without any entry. To the observers, that is a delete.
-fn remove(log: &mut Log, hash: KeyHash, found: Found) {
-    Mark::UnsavedWriteUndone.hit();
-    let newest = log.store.entry(found.location);
-    let delete = Write::tombstone(newest.key());
-    let mut bytes = vec![0; delete.encoded_bytes()];
-    delete.encode(
-        hash.slot,
-        newest.assignment(),
-        newest.seq(),
-        true,
-        &mut bytes,
-    );
-    let tombstone = Encoded::parse(&bytes).expect("it has just been encoded");
-    log.observers.observe(hash, Some(newest), tombstone);
-    log.store.remove(hash, found);
-}
-
 struct Undo<'a> {
     log: &'a mut Log,
     saved: Seq,
@@ -174,7 +101,20 @@ impl Undo<'_> {
         if newest.seq() <= self.saved || Mutant::WokenKeepsUnsaved.is_on() {
             return None;
         }
-        remove(self.log, hash, found);
+        Mark::UnsavedWriteUndone.hit();
+        // To the observers, this is a delete.
+        let delete = Write::tombstone(newest.key());
+        let mut bytes = vec![0; delete.encoded_bytes()];
+        delete.encode(
+            hash.slot,
+            newest.assignment(),
+            newest.seq(),
+            true,
+            &mut bytes,
+        );
+        let tombstone = Encoded::parse(&bytes).expect("it has just been encoded");
+        self.log.observers.observe(hash, Some(newest), tombstone);
+        self.log.store.remove(hash, found);
         Some(hash.slot)
     }
 

@@ -189,19 +189,6 @@ impl Tail {
         Ok(state)
     }
 
-    /// For each key whose newest entry is unsaved: where that is, and the last that is saved.
-    pub fn saved_versions<'a>(
-        &'a self,
-        store: &'a Store,
-    ) -> Result<Vec<(Location, Option<Encoded<'a>>)>, Superseded> {
-        self.undo.saved_versions(store, |_| true)
-    }
-
-    /// Whether some records that count as unsaved may be with the backups.
-    pub fn holds_saves(&self) -> bool {
-        self.held.is_some()
-    }
-
     /// Must have returned true before the cleaner takes these buffers. Each call does a turn's work.
     pub fn release_to_cleaner(&mut self, store: &Store, victims: &[Handle]) -> bool {
         victims.is_empty() || self.undo.copy_from(store, victims)

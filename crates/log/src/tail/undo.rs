@@ -2,7 +2,7 @@
 //!
 //! Nobody has been told of an unsaved write, so a reader may be put before it, and need not wait.
 //! Each such write therefore notes what it replaced. That entry is garbage, so it is copied aside
-//! if the cleaner comes to its buffer. Snapshots and the dropping of unsaved writes use those copies, and a read waits.
+//! if the cleaner comes to its buffer. Snapshots use those copies, and a read waits.
 
 use crate::store::damage::Verify;
 use crate::store::{BufferId, Handle, Location, SlotState, Store};

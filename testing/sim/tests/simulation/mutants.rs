@@ -160,9 +160,6 @@ fn script(mutant: Mutant) -> Option<Script> {
         FunctionsOverwritten => functions::all_nodes_load_at_once,
         ExpireLent => return Some((jobs::setup, trades::list_expires_under_a_trade)),
         SurveySkipsPages => torn::sound_and_torn_collections_are_written,
-        KeepStrandedWrites | TellOfDroppedWrites => {
-            return Some((trades::four_machines, trades::one_of_four_machines_fails));
-        }
         JobIgnoresWatermark => {
             return Some((
                 jobs::setup,
