@@ -1,6 +1,6 @@
 # One cut link between two masters locked keys for as long as it lasted
 
-**State:** fixed, from feature level 8 on.
+**State:** partly fixed, from feature level 8 on.
 
 **Found by** an independent test of requests across slots, `trades/locked_by_cut_link`.
 
@@ -18,3 +18,5 @@ They also carry every kind of message, so a master would keep a backup that it r
 **The cost.** A probe every 0.15 to 0.3 s to a master that keeps a trade waiting. Trades between the two masters stop for about half a second when the link is cut, and then take one more hop.
 
 **The test** is `trades_go_on_while_the_link_between_two_masters_is_cut`. It cuts either direction or both, and demands that every client gets on in each 2 s of the cut. The mutant `TradesTakeNoDetour` is the old code.
+
+**What is left.** An independent test of the fix dropped only the large packets on the link. The small probes pass, so no detour is taken. No fix has been tried, and no test shows it.

@@ -1,6 +1,6 @@
-# With under four machines, the keys that trades were writing could not be read
+# With under four machines, the keys that trades were writing cannot be read
 
-**State:** partly fixed. It is open for a master with an unsaved write to a slot that it is taking over.
+**State:** open. Only a trade whose outcome is final, and whose participant has saved all its records, no longer stops reads.
 
 **Found by** independent tests of requests across slots and of storage, `unreadable_under_four` and `promised_keys_stay_locked`.
 
@@ -27,23 +27,34 @@ The new `b` is no better, since the verdict may never be saved. So the trade mus
 | Let the master give up its log, and be recovered | All three would do so at once, and stop their keys. |
 | **Undo the unsaved writes** | We built only this. |
 
-**The fix.** A head that takes no writes counts only once the store has recorded where the log ends. From then on the unsaved writes are in the master's memory alone, so it may drop them.
-It does so after 0.7 s. That turns the third state into the first, and leaves nothing for any other read to wait for. In the first two states, a participant now keeps the outcome in memory, and readers go by that.
+## What is fixed
 
-The entries that come back were garbage, and a merge may be about to take them off the disks. So they go into a side segment, which all merges wait for. If the cleaner comes to one before the drop, it is [copied aside](snapshot-while-writes-refused.md).
+In the first two states, a participant keeps the outcome in memory, and readers go by that (`a_promised_key_whose_outcome_is_final_can_be_read_while_writes_are_refused`).
+`status` shows `takes no writes, and some reads wait` for a master with unsaved writes (`the_status_names_a_master_whose_writes_cannot_be_saved`).
 
-**The cost.** A direct client's write in flight loses its connection after about a second. It used to succeed if a fourth machine came within 10 s. A read whose reply was waiting for such a write loses its connection too.
+The audit's scenario `refused-writes` found another cause. One read across slots had no answer for 5 s, in 5 of 5 runs, while the proxy kept repeating refused writes. Those keep their age, so they took the locks first each time.
+A trade within `ONCE` is now refused before it locks anything if its home cannot write (`a_trade_that_cannot_save_its_receipt_locks_nothing`).
 
-**The tests.** `all_keys_of_trades_can_be_read_while_writes_are_refused` kills one of four nodes amid trades. It demands every kind of read after 2 s, and the same values after a restart and after another crash. It catches the mutants `KeepStrandedWrites`, which is the old code, and `TellOfDroppedWrites`.
-`a_promised_key_can_be_read_while_writes_are_refused` sets up each state. It replaces the expected failure, which demanded the old value while the verdict could still count, and so was wrong by the argument above.
-The log's model, in `dropping_the_unsaved_records_leaves_exactly_the_saved_ones`, drops records amid cleaning, patches and crashes. It loses data if merges do not wait.
+## The fix that we undid
 
-**The audit then found a second cause.** In its scenario `refused-writes`, one read across slots had no answer for 5 s, in 5 of 5 runs. The proxy kept repeating the refused writes to its keys. Those keep their age, so they took the locks first each time, only to be refused.
-A trade within `ONCE` is now refused before it locks anything if its home cannot write, and 2 of 2 runs pass. The test is `a_trade_that_cannot_save_its_receipt_locks_nothing`. By reading, the same can still happen on nearly full disks, where a trade must run to show whether it only removes.
+It was added in 72a277ce, and removed in 9bac1daf.
+
+A head that takes no writes counts only once the store has recorded where the log ends. From then on the unsaved writes are in the master's memory alone, so it may drop them. It did so after 0.7 s, and closed the connections that waited for them.
+That turned the third state into the first, and left nothing for other reads to wait for. Both scripts behaved, and so did the audit's scenario and 250 random seeds.
+
+An independent test of the fix then found three faults.
+
+- **It lost confirmed keys,** 3,340 of 4,000 in `merge_outruns_restore`. The entries that come back were garbage, and a merge may be about to take them off the disks. So they went into a side segment, for which all merges were to wait.
+  We wrote that condition, and the log's model used it and showed that it is needed. But the master never asked it. The model stands in for the master, so it could not notice, and our scripted scene did not either.
+  Merely adding the call may deadlock on full disks, where the side segment needs the room that only a merge frees.
+- **A blocked `XREAD … $` kept the id of a dropped entry,** and missed confirmed ones (`xread_waits_behind_dropped_id`).
+- **The drop was one turn of any length,** 113 ms for 170 kB of deletes.
+
+The old bug only makes reads wait, so we undid the fix. Another attempt needs answers to those three, and a scene on whole nodes with a merge under way. It also could not drop a write that was made during its slot's replay.
 
 ## What is left
 
-The master drops all or nothing, since later writes may depend on earlier ones. It drops nothing in these cases, and `status` then shows `takes no writes, and some reads wait`.
-
-- An unsaved write was made during its slot's replay, or in a slot with a missing segment. The replay discards what that write replaces, and would have to read it again (`known_bug_a_write_during_a_replay_cannot_be_dropped`).
-- The replaced entries do not fit into the free memory, or the cleaner has taken over 64 MiB of them.
+- Keys in the third state wait, and so do the other keys with unsaved writes at their masters. Scans and counts wait for any unsaved write. That is not impossible to fix, as the attempt shows.
+  The tests are `known_bug_not_all_keys_of_trades_can_be_read_while_writes_are_refused` and `known_bug_a_promised_key_cannot_be_read_while_writes_are_refused`. The second's answer is right only once its verdict can no longer count.
+- An independent test found that waiting scripts with over 16 undeclared keys starve reads across slots (`refused_writes_starve_reads`). That was before trades within `ONCE` were refused early.
+  By reading, they can still do so on nearly full disks, where a trade must run to show whether it only removes.
