@@ -22,7 +22,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [heir-cannot-read](heir-cannot-read.md): An heir that could not read the dead log kept its slots
 - [innocent-request-given-up](innocent-request-given-up.md): Plain writes got `-INDOUBT` within 3 s when partitions had many masters declared dead
 - [island-hides-new-owners](island-hides-new-owners.md): A dead master that was cut off with other nodes did not lead its clients to the new owners
-- [large-write-at-a-pause](large-write-at-a-pause.md): A large write that was given up at a paused proxy replaces a newer one
 - [largest-elements](largest-elements.md): Elements that were within the documented limit were refused
 - [left-by-the-later-fixes](left-by-the-later-fixes.md): Six bugs beside the later fixes
 - [left-by-the-proxys-fixes](left-by-the-proxys-fixes.md): What the proxy's fixes missed or broke
@@ -139,6 +138,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [key-directory-false-alarm](key-directory-false-alarm.md): A node logged that a key directory was wrong
 - [keyless-function-twice](keyless-function-twice.md): An `FCALL` without keys ran twice
 - [killed-client-overtakes](killed-client-overtakes.md): A killed client's message overtook its writes
+- [large-write-at-a-pause](large-write-at-a-pause.md): A large write that was given up at a paused proxy replaces a newer one
 - [large-slot-stays](large-slot-stays.md): A drain never ended if a slot needed over half of another node's free memory
 - [largest-pop](largest-pop.md): The largest elements could be pushed through the proxy, but not popped
 - [last-journal-record](last-journal-record.md): One flipped bit in the last record of a journal cost that record

@@ -8,4 +8,4 @@
 
 **What is left.** Each such connection still costs that second, and one that keeps getting replies costs more. Giving way at once would end the order that `no_write_overtakes_a_login_that_there_is_no_room_to_read_ahead` demands.
 
-**The test** is `a_departed_reader_with_more_input_than_can_be_looked_through_holds_up_no_write`.
+**The test** is `a_departed_readers_unseen_input_gives_way`.

@@ -730,15 +730,32 @@ fn no_write_overtakes_one_that_a_departed_client_has_left_behind_a_login() {
     }
 }
 
-#[test]
-fn a_departed_reader_with_more_input_than_can_be_looked_through_holds_up_no_write() {
+/// The reader has left more input than can be looked through. Returns the time from its close to the reply.
+fn write_behind_unseen_reader() -> std::time::Duration {
     let (rig, _) = with_roles_and_memory(512 << 10);
     let reader = "AUTH user read-only;CLIENT REPLY OFF;WATCH slow;AUTH user wrong";
     let writes = Vec::from_iter((0..3000).map(|it| format!("SET {it} v"))).join(";");
+    let began = std::time::Instant::now();
     let _departed = half_close(rig.connect(), &format!("{reader};{writes}"));
     rig.await_request("slow", 0);
     let replies = rig.connect().ask("AUTH user read-write;SET k new", 2);
     assert_eq!(replies, "+OK +OK");
+    began.elapsed()
+}
+
+#[test]
+fn a_departed_readers_unseen_input_gives_way() {
+    write_behind_unseen_reader();
+}
+
+#[test]
+#[should_panic(expected = "the write has waited for a reader")]
+fn known_bug_a_departed_readers_unseen_input_holds_up_writes_for_a_second() {
+    let waited = write_behind_unseen_reader();
+    assert!(
+        waited.as_millis() < 500,
+        "the write has waited for a reader"
+    );
 }
 
 fn many_wrong_logins() -> String {

@@ -269,6 +269,22 @@ fn known_bug_a_client_that_has_closed_at_once_behind_a_flush_cannot_go_on_at_ano
 }
 
 #[test]
+#[should_panic(expected = "the later write was dropped")]
+fn known_bug_an_unread_write_on_a_paused_proxys_unix_socket_is_dropped_for_an_older_one() {
+    let (node, _) = healthy();
+    let mut client = accepted_locally(&node);
+    node.rig.while_paused(|| {
+        sleep(PATIENCE);
+        node.write_elsewhere("SET k first");
+        sleep(PATIENCE);
+        client.write_all(b"SET k new\r\n").unwrap();
+        drop(client);
+    });
+    node.rig.await_request("new", 0);
+    assert_eq!(node.finally("GET k"), NEW, "the later write was dropped");
+}
+
+#[test]
 #[should_panic(expected = "the closes have counted in the wrong order")]
 fn known_bug_a_half_close_on_a_unix_socket_can_overtake_a_close_over_tcp() {
     let (node, _) = healthy();
