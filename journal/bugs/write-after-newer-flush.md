@@ -10,4 +10,6 @@ An independent test of [the fix of K3](unseen-wait.md) found it (`k3_flush.py`, 
 
 **The cost.** An unread write that is held up is dropped if another sender flushes any slots of its master meanwhile.
 
+**What the fix broke at first.** An independent test (`own_flush.py`, 18 of 18) found writes dropped for their own client's flush. A proxy becomes another sender whenever it lets writes pass one that yields, but its links keep their name. That count now takes only 12 of the sender's 32 bits, and flushes go by the other 20 (`no_write_yields_to_a_flush_of_its_own_proxy_even_after_a_breach`). By reading, a write that is on its way when its client gives way can therefore still follow a flush through the same proxy.
+
 **The test** is `a_write_yields_to_a_newer_flush_but_not_to_its_own_clients`.

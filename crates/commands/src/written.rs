@@ -16,7 +16,7 @@ use crate::table::Command;
 use foldhash::fast::FixedState;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{GRACE, Stamp, sender_of};
+use scatterback_protocol::late::{GRACE, Stamp, proxy_of, sender_of};
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash};
 use std::ops::Range;
@@ -293,7 +293,7 @@ impl Written {
     }
 
     pub fn note_flush(&mut self, writer: u64, now: Time) {
-        self.flushes.add(writer, Time(now.0 + 1));
+        self.flushes.add(proxy_of(writer), Time(now.0 + 1));
     }
 
     pub(crate) fn has_forgotten(&self, time: Time) -> bool {
@@ -331,7 +331,8 @@ impl Written {
             !ring.named.is_empty()
                 && (stamp.is_from_before(forgotten) || ring.has_rival(undoes, stamp))
         };
-        self.flushes.last_rival(stamp) > Some(stamp.until)
+        let writer = proxy_of(stamp.writer);
+        self.flushes.last_rival(Stamp { writer, ..stamp }) > Some(stamp.until)
             || is_late(&mut self.keys, &|_| may_undo_any)
             || is_late(&mut self.members, &|member| member & OVERWRITTEN != 0)
     }
@@ -600,6 +601,25 @@ mod tests {
             };
             assert_eq!(written.conflicts(stamp), is_late);
             assert_eq!(written.is_late(stamp, Time(1)), yields == ToPossible);
+        }
+    }
+
+    #[test]
+    fn no_write_yields_to_a_flush_of_its_own_proxy_even_after_a_breach() {
+        use scatterback_protocol::late::{Yield, after_breaches};
+        let (own, other) = (0x1234_5678 << 32, 0x8765_4321 << 32);
+        let mut written = Written::default();
+        written.note_flush(own, Time(5));
+        written.name(b"k", true);
+        for breaches in [0, 1, 5000, u32::MAX] {
+            for proxy in [own, other] {
+                let stamp = Stamp {
+                    writer: after_breaches(proxy | 7, breaches),
+                    yields: Some(Yield::ToKnown),
+                    ..Stamp::default()
+                };
+                assert_eq!(written.conflicts(stamp), proxy == other);
+            }
         }
     }
 

@@ -65,6 +65,19 @@ pub fn sender_of(writer: u64) -> u32 {
     (writer >> 32) as u32
 }
 
+/// These bits of a writer's number change each time that its proxy breaches its own order.
+const BREACHES: u64 = 0xfff << 32;
+
+/// A writer's number once its proxy has become another sender so many times.
+pub fn after_breaches(writer: u64, breaches: u32) -> u64 {
+    writer ^ (u64::from(breaches) << 32 & BREACHES)
+}
+
+/// What the numbers of one proxy's writers share even through those.
+pub fn proxy_of(writer: u64) -> u64 {
+    u64::from(sender_of(writer)) << 32 & !BREACHES
+}
+
 impl Stamp {
     /// Whether the write is late because nothing is known of those before that time.
     pub fn is_from_before(&self, known_since: Time) -> bool {

@@ -5,6 +5,7 @@ use super::{Course, GAVE_WAY, Order};
 use scatterback_client::Error;
 use scatterback_protocol::Time;
 use scatterback_protocol::late::GRACE;
+use scatterback_protocol::late::after_breaches;
 use std::cell::Cell;
 
 #[derive(Default)]
@@ -53,6 +54,6 @@ impl Release {
         } else {
             client
         };
-        name ^ u64::from(order.breaches.get().wrapping_sub(self.breaches.get())) << 32
+        after_breaches(name, order.breaches.get().wrapping_sub(self.breaches.get()))
     }
 }
