@@ -9,7 +9,8 @@
 
 use scatterback_probes::Mutant;
 use scatterback_protocol::clocks::{
-    Ballot, Certainty, ClockReading, Patience, Vote, WORD_MS, machine_count, speakers,
+    Ballot, Certainty, ClockReading, LASTING_STEP, Patience, TOLERANCE_MS, Vote, WORD_MS,
+    machine_count, speakers,
 };
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Member};
@@ -50,6 +51,10 @@ pub struct ClockPanel {
     accepted: Option<RangeInclusive<i64>>,
     recorded_step: Option<i64>,
     accepted_until: Time,
+    /// The last time that others were heard to keep, for as long as this node has none.
+    hearsay: Option<i64>,
+    /// Since when each round has found most wall clocks behind this node's time.
+    behind_since: Option<Time>,
 }
 
 struct Doubt {
@@ -85,6 +90,10 @@ impl ClockPanel {
 
     pub fn last_doubt_ended(&self) -> Time {
         self.last_doubt_ended
+    }
+
+    pub fn hearsay(&self) -> Option<i64> {
+        self.hearsay
     }
 
     pub fn begin_incarnation(&mut self, now: Time) {
@@ -155,8 +164,10 @@ impl ClockPanel {
         let is_new = self.round_began.is_none_or(|it| now >= it + heartbeat);
         if is_new {
             if let Some(began) = self.round_began {
-                self.is_split =
-                    self.ballot(own, true).is_split() && !Mutant::IgnoreSplitTime.is_on();
+                let ballot = self.ballot(own, true);
+                self.is_split = ballot.is_split() && !Mutant::IgnoreSplitTime.is_on();
+                let is_behind = own.kept.is_some_and(|it| ballot.is_behind(it));
+                self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
                 if self.doubt.is_some() {
                     verdict = self.judge(now, own, true);
                 } else if self.is_split {
@@ -203,7 +214,13 @@ impl ClockPanel {
             is_census: self.seats.len() == self.others,
             machines: self.machines,
             accepted: self.accepted.clone(),
-            recorded_step: self.recorded_step,
+            recorded_step: (self
+                .hearsay
+                .map(|it| it.saturating_add(TOLERANCE_MS as i64 + 1)))
+            .or(self.recorded_step),
+            has_step_lasted: Mutant::FollowBriefStepBack.is_on()
+                || (self.behind_since.zip(self.round_began))
+                    .is_some_and(|(since, now)| now >= since + LASTING_STEP),
         };
         if is_over && ballot.is_census {
             ballot.asked = ballot.votes.len();
@@ -217,6 +234,8 @@ impl ClockPanel {
 
     fn judge(&mut self, now: Time, own: Vote, is_over: bool) -> Option<i64> {
         let ballot = self.ballot(own, is_over);
+        self.hearsay = (ballot.kept_time().or(self.hearsay))
+            .filter(|_| own.kept.is_none() && !Mutant::ForgetHeardTime.is_on());
         let verdict = ballot.verdict(own).or_else(|| {
             let patience = &mut self.doubt.as_mut()?.patience;
             ballot.last_resort(patience.is_over(&ballot, now, self.timing))
@@ -249,6 +268,11 @@ impl ClockPanel {
         if self.wants_all {
             // Over time, a node then asks at most twice as many questions as its panel gets.
             self.next_census = now + self.timing.heartbeat() * (self.others / PANEL_SEATS) as u32;
+        }
+        if let Some(lasted_at) =
+            (self.behind_since.map(|it| it + LASTING_STEP)).filter(|&it| now < it)
+        {
+            self.next_census = self.next_census.min(lasted_at);
         }
         for seat in self.seats.values_mut() {
             (seat.vote, seat.questions, seat.is_due) = (None, 0, true);
@@ -458,6 +482,7 @@ mod tests {
         for vote in cluster.votes.iter_mut().skip(100) {
             vote.wall = -HOUR_MS;
         }
+        cluster.run(LASTING_STEP.as_secs(), &[0]);
         cluster.run(3, &[0, -HOUR_MS]);
         assert!(cluster.all_keep(-HOUR_MS));
     }
@@ -486,19 +511,17 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the time stays behind")]
-    fn known_bug_a_brief_step_back_leaves_the_time_behind() {
+    fn a_brief_step_back_leaves_no_trace() {
         let mut cluster = five_nodes();
-        for (wall, seconds) in [(-HOUR_MS, 2), (0, 30)] {
+        for (wall, seconds) in [(-HOUR_MS, 2), (0, 30), (-HOUR_MS, 110), (0, 2)] {
             cluster.votes.iter_mut().for_each(|it| it.wall = wall);
-            cluster.run(seconds, &[0, -HOUR_MS]);
+            cluster.run(seconds, &[0]);
         }
         assert_eq!(cluster.votes[0].kept, Some(0), "the time stays behind");
     }
 
     #[test]
-    #[should_panic(expected = "the step is followed")]
-    fn known_bug_nodes_that_restart_with_fast_clocks_follow_them_once_the_others_restart() {
+    fn nodes_that_restart_with_fast_clocks_do_not_follow_them_once_no_other_has_a_time() {
         let mut cluster = five_nodes();
         let restart = |cluster: &mut Cluster, node: usize, wall| {
             cluster.votes[node] = Vote { wall, kept: None };
@@ -509,8 +532,10 @@ mod tests {
         (0..4).for_each(|node| restart(&mut cluster, node, HOUR_MS));
         cluster.run(10, &[0]);
         restart(&mut cluster, 4, 0);
-        cluster.run(10, &[0, HOUR_MS]);
-        assert_ne!(cluster.votes[0].kept, Some(HOUR_MS), "the step is followed");
+        // It only answers. What it may conclude is up to the map, which the simulator's tests cover.
+        cluster.due[4] = Time::NEVER;
+        cluster.run(10, &[0]);
+        assert_eq!(cluster.votes[0].kept, None);
     }
 
     /// Only so many of the machines stay up, and all of those but the last drift an hour ahead. Returns

@@ -2,10 +2,10 @@
 //!
 //! That is its own wall clock for as long as the other machines agree with it. A jump of that clock
 //! shows against the monotonic one, and is taken off again in the same turn. So it has no effect
-//! unless a vote shows that most clocks have jumped back too, or an operator accepts their step ahead.
+//! unless a vote shows that most clocks have jumped back for good, or an operator accepts their step.
 
 use scatterback_protocol::Clock;
-use scatterback_protocol::clocks::{TOLERANCE_MS, agree};
+use scatterback_protocol::clocks::{TOLERANCE_MS, Vote, agree};
 use scatterback_protocol::time::drift;
 
 #[derive(Default)]
@@ -49,6 +49,11 @@ impl ClusterTime {
     /// The machine's own wall clock at the last poll.
     pub fn wall_ms(&self) -> u64 {
         self.last.wall_ms
+    }
+
+    /// That clock as an offset.
+    pub fn wall_offset(&self) -> i64 {
+        Vote::new(self.last.now, self.last.wall_ms, None).wall
     }
 
     /// The cluster's time at the last poll, once that is known.

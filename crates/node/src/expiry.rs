@@ -149,8 +149,15 @@ impl ExpiryClock {
         }
     }
 
+    /// A node that has no time reports a step ahead of the one that it has heard (rule: steps-need-a-word).
     pub fn clock_ahead_ms(&self) -> i64 {
-        self.wall_ms().wrapping_sub(self.now_ms()) as i64
+        let heard = self
+            .panel
+            .hearsay()
+            .filter(|_| self.time.cluster_ms().is_none());
+        (heard.map(|it| self.time.wall_offset().saturating_sub(it)))
+            .filter(|&it| it > TOLERANCE_MS as i64)
+            .unwrap_or(self.wall_ms().wrapping_sub(self.now_ms()) as i64)
     }
 
     pub fn swept_for_map(&self) -> Option<u64> {

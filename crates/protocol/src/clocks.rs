@@ -16,6 +16,9 @@ use std::time::Duration;
 pub const TOLERANCE_MS: u64 = 2000;
 /// An operator's word holds for clocks that are this near the time that it names, and for this long.
 pub const WORD_MS: u64 = 10_000;
+/// A step back is followed without a word once it has lasted this long. It may be the mending of fast clocks,
+/// by which absolute deadlines come early.
+pub const LASTING_STEP: Duration = Duration::from_secs(120);
 
 /// A node's answer to [`ToNode::AskTime`](crate::message::ToNode::AskTime).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -95,8 +98,11 @@ pub struct Ballot {
     pub machines: usize,
     /// The times to which the wall clocks may step, by an operator's word.
     pub accepted: Option<RangeInclusive<i64>>,
-    /// See [`ClusterMap::clock_step_ms`].
+    /// Clocks from here on have stepped ahead, by a time that the asker has heard earlier, or else by
+    /// [`ClusterMap::clock_step_ms`].
     pub recorded_step: Option<i64>,
+    /// The clocks have been behind the asker's time for [`LASTING_STEP`].
+    pub has_step_lasted: bool,
 }
 
 /// Times the wait for machines that do not answer. It begins anew whenever more have answered.
@@ -109,8 +115,7 @@ pub struct Patience {
 impl ClockStatus {
     /// Whether the nodes may be waiting for an operator to accept the time of their wall clocks.
     pub fn may_need_word(&self) -> bool {
-        self.lacks_majority && self.wrong.iter().any(|it| it.ahead_ms > 0)
-            || !self.unsettled.is_empty()
+        self.lacks_majority || !self.unsettled.is_empty()
     }
 }
 
@@ -157,7 +162,7 @@ impl Ballot {
             time => time.map(|it| if is_outvoted { it } else { asker.wall }),
         };
         by_walls.or_else(|| {
-            let kept = median(self.kept())?;
+            let kept = self.kept_time()?;
             let left = own.filter(|&it| !agree(it, kept));
             // A wall clock that bears the asker out may show a correction which its node has yet to
             // follow.
@@ -179,21 +184,40 @@ impl Ballot {
     /// Whether wall clocks that agree on this time may set it (rule: steps-need-a-word).
     fn may_follow(&self, time: i64) -> bool {
         let kept = self.kept();
-        let behind = kept.iter().filter(|&&it| it < time && !agree(it, time));
+        let behind = kept.iter().filter(|&&it| is_behind(it, time));
         match self.accepted.as_ref().is_some_and(|it| it.contains(&time)) {
             true => true,
             // A machine that has yet to answer may keep a time.
             false if kept.is_empty() => {
                 self.is_complete_census() && self.recorded_step.is_none_or(|it| time < it)
             }
+            false if self.is_step_back(time) => self.has_step_lasted,
             false => behind.count() * 2 <= kept.len(),
         }
+    }
+
+    /// Whether a running node's clock may have gone back to this time, and no node has followed yet. Once one has, all do, so
+    /// that they keep one time.
+    fn is_step_back(&self, time: i64) -> bool {
+        let has_stepped = |it: &Vote| it.kept.is_some() && agree(it.wall, time);
+        self.kept().into_iter().all(|it| is_behind(time, it))
+            && (self.votes.iter().any(has_stepped) || !self.is_complete_census())
+    }
+
+    /// Whether most of these wall clocks agree on an earlier time.
+    pub fn is_behind(&self, own: i64) -> bool {
+        majority(self.walls(), self.asked).is_some_and(|it| is_behind(it, own))
+    }
+
+    /// The middle one of the times that these machines keep.
+    pub fn kept_time(&self) -> Option<i64> {
+        median(self.kept())
     }
 
     /// The time from which the wall clocks have stepped ahead. Machines that stood still and were then put
     /// right keep such a time too, so a few of them settle nothing.
     fn time_before_step(&self, own: Option<i64>) -> Option<i64> {
-        let (kept, time) = (self.kept(), median(self.kept())?);
+        let (kept, time) = (self.kept(), self.kept_time()?);
         let keepers = kept.iter().filter(|&&it| agree(it, time)).count();
         let is_unopposed = keepers == kept.len()
             && is_most(keepers, self.asked - usize::from(own.is_none()))
@@ -211,7 +235,7 @@ impl Ballot {
     /// missing machines could prove right. A clock that drifts or stands still takes the kept time with
     /// it, so nobody can tell then who has erred.
     pub fn is_split(&self) -> bool {
-        let (walls, middle) = (self.walls(), median(self.kept()));
+        let (walls, middle) = (self.walls(), self.kept_time());
         let is_rival = |&Vote { wall, kept }: &Vote| {
             (kept.zip(middle)).is_some_and(|(it, middle)| agree(it, wall) && !agree(it, middle))
                 && self.may_win(&walls, wall)
@@ -242,7 +266,7 @@ impl Ballot {
         let slowest = || walls.first().copied().filter(is_half);
         let are_enough = self.votes.len() >= self.machines.min(COPIES);
         let time = match self.votes.len() >= self.machines || !walls.iter().any(may_win) {
-            true => (median(self.kept()).or_else(slowest)).filter(|_| are_enough),
+            true => self.kept_time().or_else(slowest).filter(|_| are_enough),
             false => walls.iter().copied().find(|it| are_given_up && is_half(it)),
         };
         // A majority that has given no verdict has stepped.
@@ -300,6 +324,10 @@ pub fn agree(one_ms: i64, other_ms: i64) -> bool {
     one_ms.abs_diff(other_ms) <= TOLERANCE_MS
 }
 
+fn is_behind(one_ms: i64, other_ms: i64) -> bool {
+    one_ms < other_ms && !agree(one_ms, other_ms)
+}
+
 /// Of two in the middle this is the earlier, by which keys expire later.
 pub fn median(mut clocks: Vec<i64>) -> Option<i64> {
     let middle = clocks.len().checked_sub(1)? / 2;
@@ -320,7 +348,7 @@ fn majority(mut clocks: Vec<i64>, machines: usize) -> Option<i64> {
 
 /// The clocks must be in order.
 fn agreeing(clocks: &[i64], with: i64) -> usize {
-    let first = clocks.partition_point(|&it| it < with && !agree(it, with));
+    let first = clocks.partition_point(|&it| is_behind(it, with));
     clocks[first..].partition_point(|&it| agree(it, with))
 }
 
@@ -339,6 +367,7 @@ mod tests {
                 machines,
                 accepted: None,
                 recorded_step: None,
+                has_step_lasted: false,
             };
             ballot.last_resort(are_given_up)
         };
@@ -362,6 +391,7 @@ mod tests {
                 machines: hours.len(),
                 accepted: None,
                 recorded_step: None,
+                has_step_lasted: false,
             };
             ballot.last_resort(true)
         };
@@ -384,6 +414,7 @@ mod tests {
                 machines: 7,
                 accepted: None,
                 recorded_step: None,
+                has_step_lasted: false,
             };
             assert_eq!(ballot.verdict(vote(0)), Some(0));
         }

@@ -28,6 +28,8 @@ pub struct Clocks {
     /// Once all nodes have the time, any number of clocks may step ahead (rule: steps-need-a-word). The step is
     /// recorded before the last node that knows better crashes.
     pub has_bad_server: bool,
+    /// Any number may also step back, briefly, as long as one of their nodes keeps its time.
+    pub steps_back: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -53,6 +55,8 @@ pub enum Flaw {
     FollowAnyStep,
     /// They do once all nodes have restarted.
     ForgetStep,
+    /// They do as soon as they have stepped back.
+    FollowBriefStepBack,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -117,6 +121,7 @@ impl Clocks {
             },
             recorded_step: (self.has_bad_server && self.flaw != Some(Flaw::ForgetStep))
                 .then_some(HOUR_MS),
+            has_step_lasted: self.flaw == Some(Flaw::FollowBriefStepBack),
         };
         let are_given_up = are_given_up && self.flaw != Some(Flaw::AwaitForEver);
         let last_resort = || ballot.last_resort(are_given_up).filter(|_| !me.is_sure);
@@ -215,9 +220,12 @@ impl Model for Clocks {
         }
         next.sort_unstable();
         let is_paused = |it: &&Machine| it.kept == Some(-1) && !it.is_sure;
+        let is_held = self.steps_back && next.iter().any(|it| it.wall < 0 && it.kept.is_some());
         let wrong = next
             .iter()
-            .filter(|it| it.wall < 0 || it.wall > 0 && !self.has_bad_server || is_paused(it))
+            .filter(|it| {
+                it.wall < 0 && !is_held || it.wall > 0 && !self.has_bad_server || is_paused(it)
+            })
             .count();
         let paused = next.iter().filter(is_paused).count();
         let has_sound = next.iter().any(|it| it.wall == 0 && it.kept == Some(0));

@@ -7,12 +7,18 @@ const THREE_OF_SEVEN: Clocks = Clocks {
     paused: 0,
     one_is_sound: false,
     has_bad_server: false,
+    steps_back: false,
     flaw: None,
 };
 const BAD_SERVER: Clocks = Clocks {
     wrong: 0,
     has_bad_server: true,
     ..THREE_OF_SEVEN
+};
+const STEPS_BACK: Clocks = Clocks {
+    machines: 5,
+    steps_back: true,
+    ..BAD_SERVER
 };
 const THREE_PAUSED: Clocks = Clocks {
     paused: 3,
@@ -70,6 +76,11 @@ fn a_step_ahead_of_any_number_of_clocks_misleads_no_node() {
     });
 }
 
+#[test]
+fn a_brief_step_back_of_any_number_of_clocks_misleads_no_node() {
+    check(STEPS_BACK);
+}
+
 /// This is the limit that docs/guarantees.md states.
 #[test]
 fn paused_machines_and_slow_clocks_can_decide_if_no_sound_machine_has_a_time() {
@@ -91,6 +102,7 @@ fn each_flaw_in_counting_the_clocks_has_a_counterexample() {
         (Flaw::NoDoubtAfterPause, ONE_PAUSED, RIGHT_TIME),
         (Flaw::FollowAnyStep, BAD_SERVER, RIGHT_TIME),
         (Flaw::ForgetStep, BAD_SERVER, RIGHT_TIME),
+        (Flaw::FollowBriefStepBack, STEPS_BACK, RIGHT_TIME),
         (Flaw::AwaitForEver, TWO_OF_SIX, GOES_ON),
         (Flaw::LetTheRestDecide, THREE_OF_SEVEN, RIGHT_TIME),
     ] {

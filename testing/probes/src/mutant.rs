@@ -82,6 +82,10 @@ listed_enum! {
         FollowAnyStep,
         /// It does so once all nodes have restarted (rule: steps-need-a-word).
         ForgetClockStep,
+        /// A node without a time forgets the one that it has heard (rule: steps-need-a-word).
+        ForgetHeardTime,
+        /// The time follows most wall clocks at once when they step back (rule: steps-need-a-word).
+        FollowBriefStepBack,
         /// A job renews a key that has expired by the watermark (rule: only-saved-is-shown).
         JobIgnoresWatermark,
         /// A `WATCH` passes although its slot has been with another owner.

@@ -54,7 +54,7 @@ pub fn record_step(detector: &Detector, store: &mut Store) {
         .into_iter()
         .filter_map(|it| detector.health(it.id));
     let (ahead, others): (Vec<_>, Vec<_>) = reports
-        .filter(|it| it.certainty == Some(Certainty::Sure))
+        .filter(|it| it.certainty == Some(Certainty::Sure) || it.clock_ahead_ms > 0)
         .partition(|it| it.clock_ahead_ms > 0);
     let machines = machine_count(map);
     // Half of the machines can set the time after a restart.

@@ -1,4 +1,4 @@
-//! One time server sets most wall clocks ahead (rule: steps-need-a-word).
+//! One time server sets most wall clocks wrong (rule: steps-need-a-word).
 
 use crate::clocks::{
     HOUR_MS, clock_status, exists, expect_its_whole_life_and_no_more, expiring_subject,
@@ -97,5 +97,56 @@ fn the_step_is_followed_once_an_operator_vouches_for_its_time() {
             assert!(!exists(world, key), "it has not expired");
             assert_eq!(world.observer.map.clock_step_ms, None);
         });
+    }
+}
+
+/// The last node that has kept the time restarts later.
+pub fn most_nodes_restart_into_a_step(world: &mut World) {
+    let key = expiring_subject(world).key;
+    set_expiring(world, key, SECOND * 600);
+    for node in world.nodes().skip(1) {
+        world.kill(node);
+        stray(world, node, HOUR_MS);
+    }
+    world.nodes().skip(1).for_each(|node| world.start(node));
+    world.run_for(SECOND * 8);
+    for node in world.nodes().take(1) {
+        world.kill(node);
+        world.run_for(SECOND * 3 * (world.setup.seed % 2) as u32);
+        world.start(node);
+    }
+    world.run_for(SECOND * 15);
+    world.nodes().for_each(|it| drop(world.try_get_at(it, key)));
+    world.check_history();
+    mend(world);
+    world.run_for(SECOND * 4);
+    assert!(exists(world, key), "it has expired early");
+    assert_eq!(world.observer.map.clock_step_ms, None);
+}
+
+#[test]
+fn a_step_that_nodes_meet_as_they_restart_is_not_followed() {
+    play(5, most_nodes_restart_into_a_step);
+}
+
+pub fn clocks_step_back_and_return(world: &mut World) {
+    let key = expiring_subject(world).key;
+    for is_set_meanwhile in [false, true] {
+        set_expiring(world, key, SECOND * 22);
+        world.nodes().for_each(|node| stray(world, node, -HOUR_MS));
+        world.run_for(SECOND * 2);
+        if is_set_meanwhile {
+            set_expiring(world, key, SECOND * 20);
+        }
+        mend(world);
+        expect_its_whole_life_and_no_more(world, key);
+        assert_eq!(clock_status(world), Default::default());
+    }
+}
+
+#[test]
+fn a_brief_step_back_changes_no_lifetime() {
+    for nodes in [4, 13] {
+        play(nodes, clocks_step_back_and_return);
     }
 }

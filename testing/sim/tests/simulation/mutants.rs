@@ -115,6 +115,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         IgnoreSplitTime => clocks::fast_clocks_creep_while_right_machines_are_down,
         DeadlineUnconfirmed => clocks::master_wakes_to_a_write_with_a_lifetime,
         FollowAnyStep => crate::clock_steps::time_server_errs_while_nodes_restart_in_turn,
+        ForgetHeardTime => crate::clock_steps::most_nodes_restart_into_a_step,
+        FollowBriefStepBack => crate::clock_steps::clocks_step_back_and_return,
         ForgetClockStep => crate::clock_steps::everything_restarts_after_a_step,
         TrustOwnClock => clocks::master_jumps_either_way,
         ServeWithoutTime => clocks::all_restart_and_one_is_fast,
