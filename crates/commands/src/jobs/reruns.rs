@@ -10,8 +10,8 @@ use crate::outcome::{Cause, Stop, refused};
 use crate::request::Request;
 use scatterback_protocol::{ALONE, Clock};
 
-/// Most scripts that use the time have their keys after fewer runs, and so see the time of their last.
-const RUNS_WITH_NEW_TIME: u8 = 3;
+/// A script whose keys do not depend on the time gets further with each run, and so sees the time of its last.
+const SETBACKS_WITH_NEW_TIME: u8 = 3;
 const MANY_RUNS: u8 = 8;
 
 /// What has become of the front request's runs so far.
@@ -19,6 +19,9 @@ const MANY_RUNS: u8 = 8;
 pub struct Reruns {
     /// Those in which a script has used the time, and lacked a key.
     lacking: u8,
+    /// The work that the last of those had done by then, and how many have got no further than the one before.
+    reached: usize,
+    setbacks: u8,
     /// Those that have met a trade, although one had just let go of keys in the slot.
     locked_out: u8,
     /// The time of all further runs, and when it was read.
@@ -69,8 +72,17 @@ pub(super) fn note(request: &mut Request, task: Task, stop: Stop) -> Stop {
     }
     let session = &mut *request.session;
     session.reruns.lacking = session.reruns.lacking.saturating_add(1);
+    let reached = match task {
+        Task::Trade(run, _) => run.work_until_lack(),
+        _ => request.tally.began_fetch.then_some(request.tally.work),
+    };
+    if let Some(work) = reached
+        && work <= std::mem::replace(&mut session.reruns.reached, work)
+    {
+        session.reruns.setbacks = session.reruns.setbacks.saturating_add(1);
+    }
     // The run would have been refused if the time were in doubt. A pause must show too (rule: clocks-are-outvoted).
-    if session.reruns.lacking >= RUNS_WITH_NEW_TIME
+    if session.reruns.setbacks >= SETBACKS_WITH_NEW_TIME
         && session.reruns.kept.is_none()
         && session.freshness.confirm_beforehand(request.host)
     {

@@ -77,6 +77,14 @@ impl Run {
         Err(Stop::Held(order.home, Cause::Trading))
     }
 
+    /// How far it has come, if it lacks a key.
+    pub fn work_until_lack(&self) -> Option<usize> {
+        match *self.finding.lock().ok()? {
+            Some((_, Finding::Lacks(_, work))) => Some(work),
+            _ => None,
+        }
+    }
+
     pub(super) fn take_finding(&self) -> Option<(Needs, Finding)> {
         self.finding.lock().ok()?.take()
     }

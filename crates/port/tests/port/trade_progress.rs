@@ -292,7 +292,8 @@ fn a_collection_stays_whole_under_a_trade_that_outlasts_it() {
         let items = String::from_iter((0..3000).map(|it| format!(" {it:0100}")));
         ask(rig, 0, &format!("RPUSH b{items}"));
         rig.ask("PEXPIRE b 200");
-        let script = "redis.call('TIME') for i = 1, 150 do redis.call('GET', i) end \
+        let script = "redis.call('GET', 't' .. table.concat(redis.call('TIME'))) \
+            for i = 1, 150 do redis.call('GET', i) end \
         return #redis.call('LRANGE', 'b', 0, -1)";
         receive(rig, 0, &format!("{ACROSS} CALL EVAL_RO SCRIPT 1 b"), script);
         for round in 0..2000 {
@@ -317,7 +318,8 @@ fn a_script_keeps_no_time_from_before_a_doubt_or_from_below_the_watermark() {
     let replies = changes.map(|change| {
         let rig = &mut Rig::new();
         rig.ask("SET b 1 PX 30");
-        let script = "redis.call('TIME') for i = 1, 50 do redis.call('GET', i) end \
+        let script = "redis.call('GET', 't' .. table.concat(redis.call('TIME'))) \
+            for i = 1, 50 do redis.call('GET', i) end \
             return redis.call('PERSIST', 'b')";
         receive(rig, 0, &format!("{ACROSS} CALL EVAL SCRIPT 0"), script);
         assert_eq!(reply_within(rig, 0, 50), "");
@@ -325,6 +327,30 @@ fn a_script_keeps_no_time_from_before_a_doubt_or_from_below_the_watermark() {
         reply_within(rig, 0, 500)
     });
     assert_eq!(replies, [":1", ":0", ":0"]);
+}
+
+/// The script begins so, and comes to its last key after that has been given a lifetime.
+fn expect_time_of_last_key(beginning: &str) {
+    let rig = &mut Rig::new();
+    let script = format!(
+        "{beginning} for i = 1, 50 do redis.call('GET', i) end return redis.call('PTTL', 'b')"
+    );
+    receive(rig, 0, &format!("{ACROSS} CALL EVAL SCRIPT 0"), &script);
+    assert_eq!(reply_within(rig, 0, 50), "");
+    assert_eq!(ask(rig, 1, "SET b 1 PX 60000"), "+OK");
+    let left_ms: u32 = reply_within(rig, 0, 5000)[1..].parse().unwrap();
+    assert!(left_ms <= 60_000, "the time has gone back");
+}
+
+#[test]
+fn a_script_with_many_undeclared_keys_sees_no_time_before_their_writes() {
+    expect_time_of_last_key("redis.call('TIME')");
+}
+
+#[test]
+#[should_panic(expected = "the time has gone back")]
+fn known_bug_a_script_that_names_keys_after_the_time_sees_one_before_their_writes() {
+    expect_time_of_last_key("redis.call('GET', 't' .. redis.call('TIME')[2])");
 }
 
 #[test]

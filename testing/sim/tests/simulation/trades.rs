@@ -57,7 +57,8 @@ fn a_collection_does_not_expire_under_a_trade() {
 /// The trade has the list's header long before it asks for the pages.
 pub fn list_expires_under_a_trade(world: &mut World) {
     let fill = "for i = 1, 100 do redis.call('RPUSH', KEYS[1], string.rep('x', 99)) end";
-    let count = "redis.call('TIME') for i = 1, 9 do redis.call('GET', KEYS[1] .. i) end \
+    let count = "redis.call('GET', KEYS[1] .. table.concat(redis.call('TIME'))) \
+        for i = 1, 9 do redis.call('GET', KEYS[1] .. i) end \
         for i = 1, 6e5 do end return #redis.call('LRANGE', KEYS[1], 0, -1)";
     let key = world.subject().key;
     let key = world.workload.keys[key].name.clone() + ":n";
