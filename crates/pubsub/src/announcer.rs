@@ -134,7 +134,8 @@ impl Announcer {
         }
     }
 
-    /// Announces again the channels that have a new home, and all patterns if a node has joined.
+    /// Announces again the channels that have a new home. If a node has joined, it does so for all patterns,
+    /// and for the channels whose home is silent.
     fn follow_map(&mut self, peers: &Peers) {
         let version = (peers.map.version, peers.myself.log);
         let before = self.checked.replace(version);
@@ -149,9 +150,12 @@ impl Announcer {
         let members: BTreeSet<LogId> = peers.map.up().map(|member| member.log).collect();
         let has_newcomer = !members.is_subset(&self.members);
         self.unconfirmed.retain(|(_, to), _| members.contains(to));
+        let silent = BTreeSet::from_iter(self.unconfirmed.keys().map(|&(_, to)| Some(to)));
         (self.members, self.has_progress) = (members, true);
         for (topic, state) in &mut self.topics {
             let has_new_receiver = match topic {
+                // The newcomer has missed the tries that went to all.
+                Topic::Channel(_) if has_newcomer && silent.contains(&state.home) => true,
                 Topic::Channel(id) => peers.home(id.slot).map(|home| home.log) != state.home,
                 Topic::Pattern(_) => has_newcomer,
             };

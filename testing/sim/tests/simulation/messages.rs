@@ -532,6 +532,26 @@ fn expect_messages(world: &mut World, listener: usize, numbers: impl IntoIterato
 }
 
 #[test]
+fn a_restarted_publisher_learns_of_a_subscriber_that_cannot_reach_the_home() {
+    play_with(setup, |world| {
+        world.run_for(world.setup.timing.resubscription());
+        let [home, subscriber, publisher] = cast(world);
+        world.obstruct(Fate::Lost, FOREVER, move |it| {
+            is_announcement(it) && it.to == home
+        });
+        let listener = subscribe(world, subscriber, "SUBSCRIBE news");
+        for number in 1..=3 {
+            world.run_for(SECOND * 3);
+            world.kill(publisher);
+            world.start(publisher);
+            world.run_for(world.setup.timing.resubscription() + SECOND);
+            world.listen(publisher, &format!("PUBLISH news {number}"));
+        }
+        expect_messages(world, listener, [1, 2, 3]);
+    });
+}
+
+#[test]
 fn a_subscription_misses_nothing_although_its_node_cannot_reach_the_home() {
     play_with(setup, |world| {
         world.run_for(world.setup.timing.resubscription());
