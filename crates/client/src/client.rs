@@ -7,7 +7,7 @@ use crate::once::Senders;
 use crate::request::{Request, result_of};
 use crate::survey::survey_seeds;
 use crate::watch::{Verdict, Watch};
-use crate::{Command, Error, Login, Reply, Slot, Tls};
+use crate::{Command, Error, Login, Reply, Slot, Tls, stream_ends};
 use scatterback_names::{Host, first_addresses};
 use scatterback_protocol::ALONE;
 use scatterback_protocol::trade::{NEEDS_LEVEL, OTHER_SLOT, UNREPEATABLE, home_asked_for};
@@ -136,7 +136,10 @@ impl Client {
 
     /// Runs a command at its key's owner, through redirections and failovers. It is atomic even if its keys
     /// are in several slots, but then it does not block.
-    pub async fn call(&self, command: Command) -> Result<Reply, Error> {
+    pub async fn call(&self, mut command: Command) -> Result<Reply, Error> {
+        if command.wait().is_some() {
+            command = Box::pin(stream_ends::pin(self, command)).await?;
+        }
         self.run(&[], command, true).await
     }
 

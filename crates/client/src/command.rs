@@ -230,7 +230,19 @@ impl Command {
         let (text, mut words) = (timeout.text(wait), Vec::from_iter(self.each_word()));
         let position = timeout.position_in(&words)?;
         words[position] = text.as_bytes();
-        Some(Command::from_words(&words))
+        Some(self.with_words(&words))
+    }
+
+    /// A command that is routed and repeated like this one.
+    pub(crate) fn with_words(&self, words: &[&[u8]]) -> Command {
+        let Command {
+            word_count, words, ..
+        } = Command::from_words(words);
+        Command {
+            word_count,
+            words,
+            ..*self
+        }
     }
 
     /// Its name and its arguments.

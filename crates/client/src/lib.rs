@@ -66,6 +66,7 @@ mod reply;
 mod request;
 mod retry;
 mod shape;
+mod stream_ends;
 mod survey;
 mod watch;
 
@@ -87,6 +88,7 @@ pub mod routing {
         Departures, Losses, Redirection, Retries, Retry, error_of, is_lasting, pause,
     };
     pub use crate::shape::{first_key_of, timeout_of};
+    pub use crate::stream_ends::{BEFORE_ALL_IDS, open_stream_ends};
     pub use crate::survey::survey_seeds;
 
     /// The map, as a node pushes it.

@@ -128,6 +128,21 @@ async fn a_command_that_is_not_known_to_be_a_read_is_never_run_twice() {
 }
 
 #[tokio::test]
+async fn a_blocked_read_of_streams_is_sent_again_with_the_ends_that_it_began_at() {
+    let words = |text: &'static str| Vec::from_iter(text.split(' ').map(str::as_bytes));
+    let read = (words("9000 STREAMS {s}1 {s}2 {s}3 $ 5-5 $").into_iter())
+        .fold(Command::read("XREAD", "BLOCK"), Command::arg);
+    let ends = "*2\r\n*1\r\n*2\r\n$3\r\n7-1\r\n*0\r\n*0";
+    let script = ["+QUEUED", "+QUEUED", ends, HANG_UP, "*0"];
+    let call = async |client: Client| client.call(read.routed_by("s")).await;
+    let (result, seen) = against(Options::default(), &script, call).await;
+    let reads = seen.iter().filter(|it| it[0] == b"XREAD");
+    let ids = Vec::from_iter(reads.map(|it| it[7..].join(&b' ')));
+    assert_eq!(ids, [b"7-1 5-5 0-0"; 2]);
+    assert_eq!(result, Ok(Reply::Array(Vec::new())));
+}
+
+#[tokio::test]
 async fn a_question_whose_answer_is_lost_is_asked_again() {
     for command in [
         Command::read("GET", "a"),

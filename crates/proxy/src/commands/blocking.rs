@@ -9,11 +9,10 @@ use super::waiters;
 use crate::cluster::Cluster;
 use crate::replies::{unexpected, unless_error};
 use crate::request::{Body, Kind, Origin, Request};
-use scatterback_client::routing::Losses;
+use scatterback_client::routing::{BEFORE_ALL_IDS, Losses, open_stream_ends};
 use scatterback_client::{Command, Error};
 use scatterback_commands::Command as Entry;
 use scatterback_resp::frames;
-use scatterback_resp::shape::Keys;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::Args;
 use std::pin::{Pin, pin};
@@ -178,29 +177,14 @@ impl Blocking {
         cluster: &Cluster,
         origin: Origin,
     ) -> Result<(), Error> {
-        // `XREADGROUP` takes no `$`, and the node says so.
-        if self.entry.keys != Keys::Streams || self.entry.writes {
-            return Ok(());
-        }
         let words: Vec<_> = self.words.iter().map(Vec::as_slice).collect();
-        let keys: Vec<_> = Keys::Streams.positions_in(&words).collect();
-        let open = Vec::from_iter(
-            keys.iter()
-                .copied()
-                .filter(|it| words[it + keys.len()] == b"$"),
+        let (open, reads) = open_stream_ends(&words);
+        let slots = Vec::from_iter(
+            reads
+                .iter()
+                .filter_map(|it| it.each_word().nth(1).map(Slot::of)),
         );
-        let last_of = |&key: &usize| {
-            Command::read("XREVRANGE", words[key])
-                .arg("+")
-                .arg("-")
-                .arg("COUNT")
-                .number(1)
-        };
-        let (reads, slots) = (
-            Vec::from_iter(open.iter().map(last_of)),
-            open.iter().map(|&it| Slot::of(words[it])),
-        );
-        let Some(slot) = slots.clone().next() else {
+        let Some(&slot) = slots.first() else {
             return Ok(());
         };
         let reply = if slots.into_iter().all(|it| it == slot) {
@@ -214,7 +198,7 @@ impl Blocking {
                 .await?
         };
         let reply = unless_error(reply)?;
-        for (key, last) in open
+        for (position, last) in open
             .into_iter()
             .zip(frames::items(&reply).ok_or_else(unexpected)?)
         {
@@ -222,7 +206,7 @@ impl Blocking {
             let id = first_item(last)
                 .and_then(first_item)
                 .and_then(frames::string);
-            self.words[key + keys.len()] = id.unwrap_or(b"0-0").to_vec();
+            self.words[position] = id.unwrap_or(BEFORE_ALL_IDS).to_vec();
         }
         Ok(())
     }
