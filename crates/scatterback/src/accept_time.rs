@@ -1,4 +1,4 @@
-//! `scatterback accept-time`: an operator's word that the wall clocks were right to step ahead
+//! `scatterback accept-time`: an operator's word that the wall clocks were right to step
 //! (rule: steps-need-a-word).
 
 use crate::flags::{self, Target};
@@ -36,7 +36,9 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
          The cluster's time will step to it, and every key whose deadline has then passed is gone for good.",
         humantime::format_rfc3339_seconds(SystemTime::now())
     );
-    if let Some(ahead_ms) = status.clocks.wrong.iter().map(|it| it.ahead_ms).max() {
+    if let Some(ahead_ms) = status.clocks.wrong.iter().map(|it| it.ahead_ms).max()
+        && ahead_ms > 0
+    {
         println!(
             "Lifetimes become up to {} s shorter.",
             (ahead_ms + 500) / 1000

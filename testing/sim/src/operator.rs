@@ -150,8 +150,10 @@ impl<'a> Operator<'a> {
         loop {
             self.call_everyone_back();
             let status = self.status();
-            // Clocks that were slow have stepped ahead when they were mended.
-            if status.as_ref().is_some_and(|it| it.clocks.may_need_word()) {
+            // Wrong clocks have stepped when they were mended.
+            if self.world.has_clock_erred
+                && status.as_ref().is_some_and(|it| it.clocks.may_need_word())
+            {
                 self.accept_time(0);
             }
             let Err(complaint) = health::check(self.world, status.as_ref()) else {

@@ -302,10 +302,9 @@ fn clocks_line(status: &Status) -> Option<String> {
     };
     let wrong: Vec<String> = clocks.wrong.iter().map(describe).collect();
     let judge = match clocks.lacks_majority {
-        true if clocks.may_need_word() => {
+        true => {
             "NO MAJORITY agrees, so the cluster keeps the time that it had: mend the clocks, or run `scatterback accept-time` if they are right"
         }
-        true => "NO MAJORITY agrees, so the cluster keeps the time that it had",
         false => "keys expire by the other machines' time",
     };
     (!wrong.is_empty()).then(|| format!("WRONG on {}; {judge}", some_of(&wrong)))
