@@ -3,7 +3,7 @@
 pub mod freshness;
 pub mod refusals;
 
-use crate::blocking::{Proxied, Wait};
+use crate::blocking::Wait;
 use crate::families::client::{Generation, Inquiry};
 use crate::families::functions::Pending;
 use crate::families::listing::Listing;
@@ -34,6 +34,8 @@ pub struct Session {
     pub role: Option<Role>,
     pub requests_as_unauthenticated: u8,
     pub was_seen_as_unauthenticated: bool,
+    /// The front request has waited for [`LOGIN_DELAY`](crate::guesses::LOGIN_DELAY).
+    pub is_login_delayed: bool,
     /// The client would rather retry than have a request held.
     pub no_hold: bool,
     /// It has sent `CLIENT SHARED ON`, since it carries many clients' requests.
@@ -73,7 +75,6 @@ pub struct Session {
     pub freshness: Freshness,
     /// What the front request is blocked for.
     pub wait: Option<Box<Wait>>,
-    pub proxied: Option<Proxied>,
     /// The client sends nothing more, and may have gone.
     pub has_hung_up: bool,
     /// Nothing more is run, and the connection ends when its replies are sent.

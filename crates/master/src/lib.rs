@@ -32,7 +32,7 @@ use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::{ToCoordinator, ToMaster};
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::takeover::{Fetch, FetchId};
-use scatterback_protocol::{Addr, Clock, FeatureLevel, LogId, NodeId, Slot, Time, Timing};
+use scatterback_protocol::{Addr, Clock, FeatureLevel, LogId, NodeId, Seq, Slot, Time, Timing};
 use scatterback_workers::Lendable;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -172,6 +172,11 @@ impl Master {
         None
     }
 
+    /// Some client is scanning each master, so its dormant slots return later.
+    pub fn prolong_claim(&mut self, now: Time) {
+        (self.claim.iter_mut()).for_each(|it| it.prolong(now, self.timing));
+    }
+
     /// None if the slot is not this master's.
     #[inline]
     pub fn service(&self, slot: Slot, now: Time) -> Option<Service<'_>> {
@@ -213,6 +218,13 @@ impl Master {
         let arrived = if lends { self.slots_sent() } else { 0 };
         leaving.map(|it| it.slots.count()).sum::<usize>() > arrived
             || self.takeovers.open_slots().next().is_some()
+    }
+
+    /// A count that grows as those slots advance. None while some may do so unseen, since they await new copies.
+    pub fn progress_of_moves(&self, lends: bool) -> Option<u64> {
+        let awaits_copies =
+            !lends && self.slots_sent() > 0 || self.takeovers.open_slots().next().is_some();
+        (!awaits_copies).then_some(self.migrating.chunks_taken)
     }
 
     /// Once true, the node must end this master.
@@ -507,6 +519,12 @@ impl Master {
             .answer(leaving, &self.log, turn.now, turn.out);
         let open = |slots| self.slots.open(slots);
         answers.min(self.takeovers.replay(&mut self.log, turn, open))
+    }
+
+    /// Drops the writes that too few machines are left to save, and then returns the last number that is saved.
+    /// Whatever waits for a later one must be given up before commands run again.
+    pub fn drop_stranded(&mut self, now: Time) -> Option<Seq> {
+        self.replication.drop_stranded(&mut self.log, now)
     }
 
     /// The second half: clean, and replicate what commands have appended.

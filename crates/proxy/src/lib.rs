@@ -10,10 +10,11 @@
 //! | `input`, `session` | one client's requests, and how each is run |
 //! | [`machine`] | the core, without I/O: the order of effects, retries, and stamps against late writes |
 //! | `pipeline`, `hang_ups`, `dated` | what that core needs of a client's socket, and of the runtime |
-//! | `foresight` | the writes in the input that a client has left by hanging up |
+//! | `foresight`, `undeclared` | the writes in the input that a client has left by hanging up, and how long others wait for its scripts |
 //! | `output` | the order of one client's replies |
 //! | `commands` | whatever cannot simply be passed on |
 //! | `request` | one request's attempts, for the commands that run in a task |
+//! | `outages` | how long a missing part of a log is waited for |
 //! | `last_message` | keeping a dead node's last message from coming after later ones |
 //! | `fence`, `any_node` | requests that `ONCE` cannot guard, and those that need no particular node |
 //! | `cluster`, `link` | connections to nodes |
@@ -33,6 +34,7 @@ mod link;
 mod listener;
 pub mod machine;
 mod node_clocks;
+mod outages;
 mod outlet;
 mod output;
 mod pipeline;
@@ -40,6 +42,7 @@ mod replies;
 mod request;
 mod session;
 mod stats;
+mod undeclared;
 
 pub use commands::unfinished::UnfinishedMoves;
 pub use listener::Listener;

@@ -671,6 +671,8 @@ impl Session {
         // What goes without `ONCE` must not write, even if the user has since been allowed to.
         words[0] = match (is_by_name, self.writes(entry)) {
             (_, true) if is_function => b"FCALL",
+            // Its link then forbids writes.
+            (_, false) if name == "fcall" && proxy.cluster.home.has_yielding_writes() => b"FCALL",
             (_, false) if is_function => b"FCALL_RO",
             (false, true) => b"EVAL",
             (false, false) => b"EVAL_RO",
@@ -806,7 +808,11 @@ impl Session {
         origin.caller.may_publish = plan.may_publish();
         let uses_any_key = plan.uses_any_key();
         let scripting = (uses_any_key && !slots.is_empty()).then(|| self.pipeline.begin_script());
-        if origin.caller.may_publish || slots.is_empty() || uses_any_key && plan.is_across() {
+        if origin.caller.may_publish
+            || plan.has_function
+            || slots.is_empty()
+            || uses_any_key && plan.is_across()
+        {
             self.await_turn().await?;
         }
         let follows_doubt = self.output().has_unseen_doubt();

@@ -18,6 +18,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Returns {
     /// For each woken master's log: the dead log that it has in memory, and until when to believe that.
     claims: BTreeMap<LogId, (LogId, Time)>,
+    /// When each of them first asked.
+    first_claims: BTreeMap<LogId, Time>,
 }
 
 impl Returns {
@@ -30,6 +32,12 @@ impl Returns {
         inputs: Inputs,
         turn: &mut Turn,
     ) {
+        self.first_claims
+            .retain(|&log, _| draft.live_log(log).is_some());
+        self.first_claims.entry(woken).or_insert(turn.now);
+        if self.must_wait(woken, draft, inputs, turn) {
+            return;
+        }
         let map = &draft.map;
         let assignments = returnable(woken, earlier, draft, inputs).into_iter();
         let owners = assignments.filter_map(|(_, it)| Some(map.owner(&it)?.profile.peer_addr));
@@ -60,6 +68,9 @@ impl Returns {
         self.claims.retain(|_, (_, until)| turn.now < *until);
         let mut has_any = false;
         for (&woken, &(earlier, _)) in &self.claims {
+            if self.must_wait(woken, store.draft(), inputs, turn) {
+                continue;
+            }
             for (epoch, old) in returnable(woken, earlier, store.draft(), inputs) {
                 if old.log != offer.log || !offer.reached.contains(&woken) {
                     continue;
@@ -77,6 +88,14 @@ impl Returns {
         }
         has_any
     }
+
+    /// A return has every heir tell a client that scans each master to begin again. So it waits for that
+    /// client, but not until the claim lapses.
+    fn must_wait(&self, woken: LogId, draft: &State, inputs: Inputs, turn: &Turn) -> bool {
+        let has_time = |&since: &Time| turn.now < since + turn.config.timing.return_delay();
+        self.first_claims.get(&woken).is_some_and(has_time)
+            && awaits_walks(&draft.map, inputs.detector)
+    }
 }
 
 /// The assignments that could return now, each with the slot epoch that it would get.
@@ -93,7 +112,7 @@ fn returnable(
     let end = dead.and_then(|record| record.valid_end());
     let is_whole = end.is_some_and(|end| !end.has_gap() || Mutant::ReturnDespiteGap.is_on())
         && (inputs.recoveries.get(earlier)).is_some_and(|it| !it.is_giving_up());
-    if !(stays && is_whole) || awaits_walks(map, inputs.detector) {
+    if !(stays && is_whole) {
         return Vec::new();
     }
     let with_epoch = |it: &Assignment| Some((it.epoch_of_return(earlier, woken)?, it.clone()));

@@ -187,3 +187,39 @@ fn a_removal_that_has_used_up_the_last_room_on_the_disks_waits_for_the_cleaner()
         assert!(rig.ask(&format!("{command} b")).starts_with("-TRYAGAIN"));
     }
 }
+
+/// The trade's records are its promise, its verdict, and the promise's replacement.
+#[test]
+fn a_promised_key_can_be_read_while_writes_are_refused() {
+    for (saved_records, value) in [(0, "old"), (1, "old"), (2, "new")] {
+        let mut rig = Rig::new();
+        rig.ask("SET a old;SET b old");
+        rig.send(2, "WATCH b");
+        rig.send(1, "ACROSS 15495 CALL MSET a new b new");
+        (0..saved_records).for_each(|_| assert!(rig.save_one_record()));
+        rig.host.writes = scatterback_commands::Writes::Refused("too few machines");
+        let saved = rig.host.log.saved_up_to();
+        assert!(scatterback_log::drop_unsaved(&mut rig.host.log));
+        rig.clients.drop_unsaved(saved);
+        rig.send(0, "GET a;GET b;DBSIZE");
+        rig.wait_ms(100);
+        assert_eq!(rig.read(0), format!("$3 {value} $3 {value} :2"));
+        assert_eq!(rig.read(1) == "+OK", value == "new");
+        rig.send(2, "MULTI;GET b;EXEC");
+        assert_eq!(rig.read(2).ends_with("*-1"), value == "new");
+    }
+}
+
+#[test]
+fn a_script_with_many_undeclared_keys_is_not_run_again_for_each() {
+    let mut rig = Rig::new();
+    for number in 1..=600 {
+        rig.ask(&format!("SET job:{number} {}", number + 1));
+    }
+    // Each key names the next, so none can be guessed.
+    let script =
+        "local at = 1 while at <= 600 do at = 0 + redis.call('GETDEL', 'job:' .. at) end return at";
+    let reply = rig.ask_patiently(&format!("ACROSS 0 CALL EVAL \"{script}\" 0"));
+    assert_eq!((&*reply, &*rig.ask("DBSIZE")), (":601", ":0"));
+    assert!(rig.clients.stats().job_counts.begun <= 3);
+}

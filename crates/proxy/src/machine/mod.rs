@@ -15,6 +15,7 @@
 //! | `link_clock` | a master's clock, in which stamps are written |
 //! | `order` | the writes of clients that have hung up, which later ones must not overtake |
 //! | `rest` | those of them that the session has yet to take |
+//! | `release` | their scripts, once later writes have gone ahead |
 
 mod batch;
 mod clearance;
@@ -25,6 +26,7 @@ mod line;
 mod link_clock;
 mod order;
 mod pipeline;
+mod release;
 mod request;
 mod rest;
 mod voucher;
@@ -71,6 +73,11 @@ pub trait Routes {
     fn cold(&self) -> &ColdSlots;
     /// Whether the nodes know the stamps of writes that yield.
     fn has_yielding_writes(&self) -> bool;
+
+    /// Whether a request that has just got this `-UNAVAILABLE` is to be sent again.
+    fn outwaits(&self, _refusal: &str) -> bool {
+        false
+    }
 
     /// Whose links a request for this slot shares.
     fn caller_for(&self, slot: Slot, caller: Caller) -> Caller {
