@@ -1,6 +1,6 @@
 # One bad time server deleted every key that had a lifetime
 
-**State:** fixed for a step under running nodes. [A step at a restart](unrecorded-step.md) is open, and the fix has caused [another bug](brief-step-back.md).
+**State:** fixed. [A step at a restart](unrecorded-step.md) took a second fix, and the first caused [another bug](brief-step-back.md).
 
 **Found by** a review of the documented limits (K11, W11). K79 and K89 are at the end.
 

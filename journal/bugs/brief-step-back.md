@@ -1,6 +1,6 @@
 # A brief step back leaves the cluster's time behind
 
-**State:** open. Release 0.4.0 does not have it.
+**State:** fixed for steps of up to two minutes under running nodes. Longer ones are open. Release 0.4.0 does not have it.
 
 **Found by** an independent test of [the fix that caused it](bad-time-server.md), `brief_step_back`.
 
@@ -9,6 +9,13 @@
 **The cause.** A step back is followed at once, and the return from it is a step ahead, which needs an operator's word.
 
 **What was considered.** Nodes could follow a prompt return to the time that they have left. But the keys that were set in between, locks among them, would then expire early with nobody's word, which `steps-need-a-word` forbids.
-It is safer to hold a step back for some seconds before following it. That changes the rule and its model, and was not built, for lack of time.
+Holding every step back until a word would end the bug for good. But a cluster that has started with fast clocks would then go on deleting the keys of `EXPIREAT` after NTP had mended them, until an operator came.
 
-**The test** is `known_bug_a_brief_step_back_leaves_the_time_behind`.
+**The fix.** A step back is held until each round has found it for two minutes. Once one node has followed, all do, so that they keep one time. `accept-time` has it followed sooner.
+It is held only if some node that keeps a time has stepped itself. Otherwise one machine that has drifted ahead could hold up the right clocks of all that have restarted.
+
+The first version also held the return from a step that an operator had just accepted by mistake, and `all_clocks_but_one_run_ahead_while_writes_are_refused` failed. Such a return is now followed at once.
+
+**The cost.** After fast clocks are mended, absolute deadlines come early for two minutes more.
+
+**The tests** are `a_brief_step_back_changes_no_lifetime` in the simulator, with the mutant `FollowBriefStepBack`, `a_brief_step_back_leaves_no_trace`, and the model's `a_brief_step_back_of_any_number_of_clocks_misleads_no_node`. What is open has `known_bug_a_long_step_back_leaves_the_time_behind`.

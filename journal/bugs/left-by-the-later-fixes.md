@@ -6,7 +6,5 @@
 
 | how it showed | the cause | in 0.4.0 |
 |---|---|---|
-| The Rust client's `XREAD BLOCK … $` skipped a confirmed entry and answered nil, after 5 of 5 crashes of its master. | It sends `$` again, where the proxy first resolves it. | Not tried |
-| With [a cut link to a channel's owner](third-link-loses-messages.md), a subscriber got none of 20 messages once the publisher's node had restarted. | Only three of the announcements go to all nodes, so a later incarnation hears none. | Not tried |
 | After all disks had returned errors and a node had crashed, its log was still unproven 70 s after they were mended. `status` offered `accept-loss`, but a restart of all nodes recovered everything. | The logs show a failed sync of the head on all three backups. Each then calls its copy damaged until it restarts, since the kernel may have dropped pages. | Yes |
 | Parts of a snapshot that were stopped and started again took 46 s, and not 4. | The stopped parts' notes last that long. | No |

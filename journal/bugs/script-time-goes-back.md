@@ -1,6 +1,6 @@
 # A script can see an earlier time than the request before it
 
-**State:** open. Release 0.4.0 does not have it.
+**State:** fixed, except for scripts that name keys after the time. Release 0.4.0 does not have it, since those never ended there.
 
 **Who found it.** An independent test of the fixes of requests across slots.
 
@@ -8,6 +8,8 @@
 
 **The cause.** A script that is run again and again keeps the time of one early run, so that keys which it names after the time stay the same. It does so even if it names none that way, and locks its later keys after that time.
 
-**Why the fix stays.** Without it, such scripts hung for minutes with their keys locked. What is left to try is to keep the time only once a run has dropped a key that the run before had wanted.
+**The fix.** A script whose keys do not depend on the time does more work in each run before it lacks one. So the time is kept only after three runs that have got no further than the one before. That needs no record of which keys a run has used, and holds for trades and replays alike. The script is `script_time_goes_back`.
 
-**The test.** None yet.
+**What is open.** A script that does name keys after the time must still keep one before it has locked them all. Without that, such scripts hung for minutes with their keys locked. By reading, a script in a replay can also pass for one, if others keep shrinking what it reads.
+
+**The tests** are `a_script_with_many_undeclared_keys_sees_no_time_before_their_writes` and `known_bug_a_script_that_names_keys_after_the_time_sees_one_before_their_writes`. [Three older ones changed](../changed-fault-tests/kept-time.md).

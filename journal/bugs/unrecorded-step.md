@@ -1,6 +1,6 @@
 # A bad time server still deletes keys if nodes meet it as they restart
 
-**State:** open. Release 0.4.0 has it too.
+**State:** fixed. Release 0.4.0 has it too.
 
 **Found by** an independent test of [the fix for a bad time server](bad-time-server.md), `unrecorded_step` (K11).
 
@@ -9,6 +9,11 @@
 **The cause.** `record_step` counts only nodes that are sure of the time, so this step never reaches the map. A node in doubt forgets with each round that it has heard a kept time. Once nobody answers with one, `may_follow` believes the wall clocks.
 
 **What was considered.** A node in doubt could remember the kept time. That covers the pause, but not the restart: the fifth node would follow the four clocks itself, and pass their time on. So nodes in doubt must report the step, and the map must record it.
-That changes a safety rule, whose model assumes that every step is recorded. It was not built, for lack of time.
 
-**The test** is `known_bug_nodes_that_restart_with_fast_clocks_follow_them_once_the_others_restart`. It has no coordinator, so a fix that works through the map must move it to the simulator.
+**The fix** does both. A node without a time remembers the one that it has heard, and believes no clocks that are ahead of it. It reports how far its own is ahead, in a field that its health already had, and `record_step` counts that.
+
+**The cost.** If the time that was heard had stood still in a hidden pause, the doubt now outlasts the node that kept it, and takes `accept-time`.
+
+**What no node can see.** If the last node that keeps the time stops before another has heard it, that is a start of the whole cluster with fast clocks. The model still assumes that a step is recorded, so only the simulator checks that it is.
+
+**The tests** are `a_step_that_nodes_meet_as_they_restart_is_not_followed` in the simulator, with the mutant `ForgetHeardTime`, and `nodes_that_restart_with_fast_clocks_do_not_follow_them_once_no_other_has_a_time`.

@@ -12,7 +12,7 @@ These changed when [such a step came to need an operator's word](../bugs/bad-tim
 
 ## An independent review
 
-It judged the changes from their diffs, and ran nothing. Its advice has not been followed yet.
+It judged the changes from their diffs, and ran nothing.
 
 | change | verdict |
 |---|---|
@@ -22,3 +22,12 @@ It judged the changes from their diffs, and ran nothing. Its advice has not been
 | Model's `ALL_LEARN`, `GOES_ON` | Weaker, as admitted, and narrowly. `RIGHT_TIME` is as strict. The new BAD_SERVER model assumes `recorded_step` is always set, which hides [the unrecorded step](../bugs/unrecorded-step.md). |
 | Simulator's operator in `await_health` | Weaker than needed. `may_need_word()` is true whenever any node is unsettled, so every test gets a word, and the census that it forces, even if no clock has stepped. Give it only in runs that stepped a clock. It also passes over [the brief step back](../bugs/brief-step-back.md). |
 | Audit's `clocks` | Not as strict. With one word at the end, no jump ahead (+3, +100, +700, +86400) is followed, and followed jumps back add up. So a master no longer dies while the cluster's time jumps ahead. Accept the time after each jump ahead (on the jumped clock) and after each return. |
+
+## After the review
+
+| test | change |
+|---|---|
+| The simulator's operator | It gives its word only in runs in which a clock was set or stood still. |
+| The audit's `clocks` | It accepts the time after each jump, on a clock that has jumped, and after each return. Each of those first waits 2 s for the nodes' reports. So a master dies with the cluster's time stepped again, but no longer while that step spreads. |
+| The model's `ALL_LEARN` and `GOES_ON` | None. Without the word they contradict the rule. The recording of a step is now checked in the simulator. |
+| `a_thousand_nodes_follow_a_step_of_most_clocks` | [A step back is now held](../bugs/brief-step-back.md) for two minutes. The test demands that no node follows before, and that all do within the same 3 s afterwards. |

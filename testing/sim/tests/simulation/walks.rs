@@ -752,3 +752,18 @@ fn known_bug_a_scan_that_pauses_for_long_misses_the_keys_of_a_master_that_has_re
         });
     });
 }
+
+#[test]
+#[should_panic(expected = "a scan of each master has missed keys")]
+fn known_bug_a_second_scan_that_pauses_for_long_misses_a_drained_masters_keys() {
+    play_with(setup, |world| {
+        world.run_for(SECOND * 20);
+        scan_each_master(world, |_, _, _| {});
+        try_each_master(world, |world, node, _| {
+            if node + 2 == world.nodes().end {
+                world.run_for(SECOND * 70);
+                drain(world, node + 1);
+            }
+        });
+    });
+}
