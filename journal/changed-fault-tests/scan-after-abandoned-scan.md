@@ -8,7 +8,9 @@ It now allows one more try for each master, and checks the keys of the try that 
 
 ## An independent review
 
-It judged the changes from their diffs, and ran nothing. Its advice has not been followed yet.
+It judged the changes from their diffs, and ran nothing.
 
 Acceptable. It is as strict about missed keys: the three scans are unchanged, and the try that passes is checked. The old demand contradicted the fix.
 It is looser than needed about errors: the extra tries are allowed even if the third scan passed with no delay, where the old demand should stand. Its 70 s between scans also keeps it from meeting [the paused second scan](../bugs/second-pass-scan.md).
+
+Since that review, the extra tries are allowed only if the third scan was abandoned or met a fault on its way. The paused second scan has an expected failure of its own.

@@ -20,7 +20,7 @@ pub struct Reruns {
     /// Those in which a script has used the time, and lacked a key.
     lacking: u8,
     /// The work that the last of those had done by then, and how many have got no further than the one before.
-    reached: usize,
+    reached: u32,
     setbacks: u8,
     /// Those that have met a trade, although one had just let go of keys in the slot.
     locked_out: u8,
@@ -76,7 +76,7 @@ pub(super) fn note(request: &mut Request, task: Task, stop: Stop) -> Stop {
         Task::Trade(run, _) => run.work_until_lack(),
         _ => request.tally.began_fetch.then_some(request.tally.work),
     };
-    if let Some(work) = reached
+    if let Some(work) = reached.map(|it| u32::try_from(it).unwrap_or(u32::MAX))
         && work <= std::mem::replace(&mut session.reruns.reached, work)
     {
         session.reruns.setbacks = session.reruns.setbacks.saturating_add(1);

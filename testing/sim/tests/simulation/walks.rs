@@ -436,14 +436,18 @@ fn no_random_schedule_makes_a_scan_of_each_master_miss_keys_in_silence() {
     play_with(setup, |world| {
         world.run_for(SECOND * 20);
         let mut random = fastrand::Rng::with_seed(world.setup.seed);
+        let mut was_interrupted = false;
         for _ in 0..3 {
             (0..random.u8(..4)).for_each(|_| disturb(world, &mut random));
+            was_interrupted = false;
             let mut met = BTreeSet::new();
             let has_passed = world.nodes().all(|node| {
                 let keys = scan_unless_refused(world, node);
                 if random.u8(..4) == 0 {
                     disturb(world, &mut random);
+                    was_interrupted = true;
                 }
+                was_interrupted |= keys.is_none();
                 keys.map(|keys| met.extend(keys)).is_some()
             });
             if has_passed {
@@ -452,7 +456,8 @@ fn no_random_schedule_makes_a_scan_of_each_master_miss_keys_in_silence() {
             world.run_for(SECOND * 70);
         }
         // The last scan may only have paused, so each master that it has not reached may tell it once.
-        assert!((0..=world.nodes().end).any(|_| try_each_master(world, |_, _, _| {}).is_some()));
+        let errors = usize::from(was_interrupted) * world.nodes().end;
+        assert!((0..=errors).any(|_| try_each_master(world, |_, _, _| {}).is_some()));
         world.run_for(SECOND * 70);
         scan_each_master(world, |_, _, _| {});
     });
