@@ -6,7 +6,7 @@ use crate::clocks::{
 };
 use crate::races::setup;
 use crate::stage::{SECOND, Stage, play, play_with};
-use scatterback_sim::World;
+use scatterback_sim::{Promise, World};
 
 /// Returns a key that has ten minutes to live. So many nodes keep their right clocks.
 fn step(world: &mut World, spared: usize) -> usize {
@@ -139,7 +139,12 @@ pub fn clocks_step_back_and_return(world: &mut World) {
             set_expiring(world, key, SECOND * 20);
         }
         mend(world);
-        expect_its_whole_life_and_no_more(world, key);
+        world.run_for(SECOND * 15);
+        assert!(exists(world, key), "it has expired early");
+        world.run_for(SECOND * 8);
+        if exists(world, key) {
+            Promise::RightAnswers.fail("a key has outlived its time");
+        }
         assert_eq!(clock_status(world), Default::default());
     }
 }
