@@ -33,7 +33,7 @@ In the first two states, a participant keeps the outcome in memory, and readers 
 `status` shows `takes no writes, and some reads wait` for a master with unsaved writes (`the_status_names_a_master_whose_writes_cannot_be_saved`).
 
 The audit's scenario `refused-writes` found another cause. One read across slots had no answer for 5 s, in 5 of 5 runs, while the proxy kept repeating refused writes. Those keep their age, so they took the locks first each time.
-A trade within `ONCE` is now refused before it locks anything if its home cannot write (`a_trade_that_cannot_save_its_receipt_locks_nothing`).
+A trade within `ONCE` is now refused before it locks anything if its home cannot write (`a_trade_that_cannot_save_its_receipt_locks_nothing`). An independent test's `refused_writes_starve_reads` showed the same bug, and now behaves.
 
 ## The fix that we undid
 
@@ -56,5 +56,4 @@ The old bug only makes reads wait, so we undid the fix. Another attempt needs an
 
 - Keys in the third state wait, and so do the other keys with unsaved writes at their masters. Scans and counts wait for any unsaved write. That is not impossible to fix, as the attempt shows.
   The tests are `known_bug_not_all_keys_of_trades_can_be_read_while_writes_are_refused` and `known_bug_a_promised_key_cannot_be_read_while_writes_are_refused`. The second's answer is right only once its verdict can no longer count.
-- An independent test found that waiting scripts with over 16 undeclared keys starve reads across slots (`refused_writes_starve_reads`). That was before trades within `ONCE` were refused early.
-  By reading, they can still do so on nearly full disks, where a trade must run to show whether it only removes.
+- By reading, repeated writes can still starve reads across slots on nearly full disks, where a trade must run to show whether it only removes.

@@ -8,7 +8,7 @@
 
 **The cause.** Each key that a trade lacked stopped its script, which then ran again from its start.
 
-**The fix.** After 16 runs, a script that still lacks keys becomes a job. Before each command, its thread [waits](../../crates/keyspace/src/supply.rs) until the home has borrowed that command's keys.
+**The fix.** A script that has lacked keys in over 16 runs in a row becomes a job. Before each command, its thread [waits](../../crates/keyspace/src/supply.rs) until the home has borrowed that command's keys.
 The result of a run that has waited is thrown away, and one more run has all the keys from its start. So what counts is made as before, and no rule has changed.
 
 We thought of letting a run go on as if the key were absent, to gather many keys at once. But many scripts fail on a nil, and a key that is named by another's value would never be found.
@@ -17,4 +17,7 @@ We thought of letting a run go on as if the key were absent, to gather many keys
 
 **The test** is `a_script_with_many_undeclared_keys_is_not_run_again_for_each`.
 
-**What is left,** by reading. A command that lacks a page of a large collection still ends the run, since it may have changed the collection in part. So does a key that is yet to be fetched in a recovery.
+**The fix caused a regression.** At first every run after the sixteenth was such a job, which begins by cloning all the copies. A script over 300 large hashes, each of which ends a run for its page, then took 10 s in place of 0.8 (`script_over_paged_hashes_hangs`, from an independent test).
+A lacking page now begins the count anew. The test is `a_script_that_keeps_lacking_pages_does_not_take_a_job_for_each`.
+
+**What is left.** A command that lacks a page of a large collection still ends the run, since it may have changed the collection in part (`known_bug_a_script_runs_again_for_each_large_collection_in_another_slot`). By reading, so does a key that is yet to be fetched in a recovery.

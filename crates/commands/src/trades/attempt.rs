@@ -98,8 +98,8 @@ pub struct Progress {
     /// A participant has said no, perhaps with an error for the client.
     pub failure: Option<Option<String>>,
     pub runs: u32,
-    /// Even after many of those, one has lacked a client's key, and not only pages.
-    pub lacked_keys: bool,
+    /// So many of the last have lacked clients' keys, and no page.
+    runs_lacking_keys: u32,
     /// What those have cost. Waits for faults and for other requests do not count.
     pub spent: Duration,
     pub last_run_began: Time,
@@ -282,6 +282,23 @@ impl Progress {
 
     pub fn has_run_often(&self) -> bool {
         self.runs > FEW_RUNS
+    }
+
+    pub fn note_lack(&mut self, wanted: &BTreeMap<Slot, WriteList>) {
+        let are_keys =
+            |(&slot, keys): (_, &WriteList)| keys.iter().all(|it| Slot::of(it.key) == slot);
+        let has_lacked_keys = !wanted.is_empty() && wanted.iter().all(are_keys);
+        self.runs_lacking_keys = if has_lacked_keys {
+            self.runs_lacking_keys + 1
+        } else {
+            0
+        };
+    }
+
+    /// Whether a run that waits for its keys is likely to pay. It costs as much as many others, and a page that it
+    /// lacks still ends it.
+    pub fn keeps_lacking_keys(&self) -> bool {
+        self.runs_lacking_keys > FEW_RUNS
     }
 
     pub fn discard_copies(&mut self, SpentCopies(spent): &mut SpentCopies) {

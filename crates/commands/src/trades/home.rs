@@ -217,6 +217,7 @@ impl Attempt {
                         }
                         // A unit of work takes about a nanosecond.
                         self.progress.spent += ROUND_TRIP + Duration::from_nanos(work as u64);
+                        self.progress.note_lack(&wanted);
                         self.borrow(wanted)
                     }
                     Some(Finding::LacksIds(count)) => {
@@ -280,7 +281,7 @@ impl Attempt {
                     .collect(),
                 receipt: id.map(|it| (it.client.into(), it.seq)),
                 has_script: self.terms.needs.has_script,
-                supply: (guesses && self.terms.needs.has_script && progress.lacked_keys)
+                supply: (self.terms.needs.has_script && progress.keeps_lacking_keys())
                     .then(Arc::default),
                 finding: Default::default(),
             })
@@ -318,8 +319,6 @@ impl Attempt {
         }
         self.progress.is_queued = self.progress.parties.is_empty() && wanted.len() > FEW_SLOTS;
         for (slot, keys) in wanted {
-            self.progress.lacked_keys |=
-                self.progress.has_run_often() && keys.iter().any(|it| Slot::of(it.key) == slot);
             self.progress.parties.entry(slot).or_default().wanted = keys;
             self.progress.unasked.push_back(slot);
         }

@@ -82,15 +82,6 @@ fn known_bug_a_large_trim_is_refused_at_the_limit_on_growth() {
 #[test]
 #[should_panic(expected = "it ran again for each")]
 fn known_bug_a_script_runs_again_for_each_large_collection_in_another_slot() {
-    let (mut rig, items) = (Rig::new(), format!(" {}", "x".repeat(500)).repeat(10));
-    (1..=100).for_each(|it| assert_eq!(rig.ask(&format!("RPUSH list:{it}{items}")), ":10"));
-    let script = "for i = 1, 100 do redis.call('LPOP', 'list:' .. i) end return 1";
-    assert_eq!(
-        rig.ask_patiently(&format!("ACROSS 0 CALL EVAL \"{script}\" 0")),
-        ":1"
-    );
-    assert!(
-        rig.clients.stats().job_counts.begun < 50,
-        "it ran again for each"
-    );
+    let [few, many] = [20, 80].map(|it| crate::trade_outcomes::look_into_large_lists(it).0);
+    assert!(many < 6 * few, "it ran again for each");
 }

@@ -236,3 +236,23 @@ fn a_trade_that_cannot_save_its_receipt_locks_nothing() {
     // The attempt takes one number, and each loan would take more.
     assert_eq!(rig.host.log.last_seq(), before.next());
 }
+
+/// Returns the serving thread's work for a script that declares none of them, and how many jobs it took.
+pub fn look_into_large_lists(count: usize) -> (u64, u64) {
+    let (mut rig, items) = (Rig::new(), format!(" {}", "x".repeat(500)).repeat(10));
+    (1..=count).for_each(|it| assert_eq!(rig.ask(&format!("RPUSH list:{it}{items}")), ":10"));
+    let before = rig.clients.stats().work;
+    let script =
+        format!("for i = 1, {count} do redis.call('LINDEX', 'list:' .. i, 0) end return 1");
+    assert_eq!(
+        rig.ask_patiently(&format!("ACROSS 0 CALL EVAL \"{script}\" 0")),
+        ":1"
+    );
+    let after = rig.clients.stats();
+    (after.work - before, after.job_counts.begun)
+}
+
+#[test]
+fn a_script_that_keeps_lacking_pages_does_not_take_a_job_for_each() {
+    assert_eq!(look_into_large_lists(40).1, 0);
+}
