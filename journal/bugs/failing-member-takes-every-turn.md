@@ -1,6 +1,6 @@
 # A member of the store with a full disk kept sound ones out
 
-**State:** fixed. The script is `full_member_blocks_others`.
+**State:** partly fixed. The script is `full_member_blocks_others`.
 
 **Who found it.** An independent test of the operator's tools, at ef12d6f9. Release 0.4.0 has it too.
 
@@ -15,3 +15,5 @@
 **The cost.** A member that was killed while it joined can return up to 10 s later, if others are waiting too.
 
 **The test.** `a_member_that_keeps_failing_to_join_lets_a_sound_one_pass`. Without the fix it gave up after 60 s.
+
+**What is left.** An independent test of the fix, `cut_member_blocks_others`, restarted a member that had lost its link to the leader. It waits for ever, and so does a sound member whose name comes later. ef12d6f9 has that too. No test in the repository shows it.

@@ -21,8 +21,8 @@ Deleting the standby's exception is no fix. A rack that fails with the active co
 Our next idea was to trust the store only while most of its members are the very processes that the standby last saw. We did not build it: it needs a new question to each member, and the fault was in the members' own special case.
 
 **The fix** deletes that case, `may_be_behind`. Every member that finds no quorum waits 5 s, unless the cluster is new. The cost is that a restart of the whole store takes 5 s where it could take under 1 s.
-`nor_does_any_member_after_all_have_restarted` shows it on real members, and failed without the fix. It replaces an expected failure in the simulator, which swapped the store in an instant and has no members.
-Members that are resumed from snapshots of their memory do not restart, so nothing makes them wait.
+`nor_does_any_member_after_all_have_restarted` shows it on real members, and failed without the fix. On a very busy machine it could pass without it.
+Members that are resumed from snapshots of their memory do not restart, so nothing makes them wait. `known_bug_a_store_that_goes_back_within_seconds_is_trusted_while_its_witnesses_are_away` stays for that case. We had deleted it, and an independent check objected.
 
 ## `durability = "memory"` (K15)
 

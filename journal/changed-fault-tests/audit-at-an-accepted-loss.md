@@ -6,6 +6,8 @@
 
 **The change.** The audit excuses an early `-INDOUBT` only if it names `FORGOTTEN`, a loss has been accepted, and the keys were of a master that was given up.
 
+**The independent check** found that justified, but asked that the write must also have been sent before `accept-loss` ended. It now must.
+
 ## What became stricter beside it
 
 - Commands are now pipelined behind scripts with undeclared keys, and must keep their order under all faults.

@@ -46,4 +46,4 @@ It went by the diffs, and found all as strict or stricter, with these reservatio
 - **W39:** `AnyProcessConfirms` is not hunted with spares, so it is not restored.
 - It did not judge the four old scripts.
 
-It also objected that the audit tried a missed read again even where no loss is expected, and excused any refusal in every scenario that names keys. The audit now does as it asked: it tries again only where a loss is expected, and excuses only `-UNAVAILABLE` except in `store-goes-back`.
+It also objected that the audit tried a missed read again even where no loss is expected, and excused any refusal in every scenario that names keys. The audit now does as it asked: it tries again only where a loss is expected, and excuses only `-UNAVAILABLE`, and `-TRYAGAIN` in `store-goes-back`. A second check agreed.

@@ -6,3 +6,5 @@
 Beside thirty other clusters the script can take longer, and the manual allows it a minute. The second run then finds the group that the first has made. The product did nothing wrong.
 
 **The change.** `Fixture::stock_client` waits for 60 s, which also covers the other tests that send such writes. `write_data` and `check_data`, which are safe to repeat and may meet a paused node, keep their 2 s. No assertion, workload or fault has changed.
+
+**The independent check** found it as strict. It noted that one read in `threads.rs` lost an implicit bound, and that one in `damaged_memory.rs` could spend all its time on a silent node. Both keep their 2 s.

@@ -58,7 +58,7 @@ fn damage_and_then(provoke: fn(&mut Fixture, &str)) {
     });
     let log = fs::read_to_string(process.log_path()).unwrap();
     assert!(log.contains("damaged in this process's memory"), "{death}");
-    let value: String = eventually("the key answers", || fixture.stock_client().get(KEY));
+    let value: String = eventually("the key answers", || fixture.hasty_client().get(KEY));
     assert_eq!(value, VALUE);
     fixture.check_data();
 }

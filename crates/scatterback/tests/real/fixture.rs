@@ -14,9 +14,6 @@ use tempfile::TempDir;
 /// Several segments for each master.
 const KEYS: usize = 1500;
 
-/// After this, a request for one of those keys leaves a node that may be paused.
-const SILENCE: Duration = Duration::from_secs(2);
-
 pub struct Fixture {
     pub cluster: Cluster,
     pub settings: Settings,
@@ -64,7 +61,7 @@ impl Fixture {
     }
 
     pub fn write_data(&self) {
-        let mut client = self.stock_client_with(SILENCE);
+        let mut client = self.hasty_client();
         for index in 0..KEYS {
             eventually("a key is written", || {
                 client.set::<_, _, ()>(key(index), value(index))
@@ -82,14 +79,14 @@ impl Fixture {
     }
 
     pub fn check_data_with(&self, check: impl Fn(Option<&str>, &str)) {
-        let mut client = self.stock_client_with(SILENCE);
+        let mut client = self.hasty_client();
         for index in 0..KEYS {
             let found: Option<String> = eventually("a key answers", || {
                 // This client asks for a new map only on MOVED, so it would call a dead node for
                 // ever.
                 client
                     .get(key(index))
-                    .inspect_err(|_| client = self.stock_client_with(SILENCE))
+                    .inspect_err(|_| client = self.hasty_client())
             });
             check(found.as_deref(), &value(index));
         }
@@ -176,6 +173,11 @@ impl Fixture {
     /// merely because the machine is busy.
     pub fn stock_client(&self) -> ClusterConnection {
         self.stock_client_with(TIMEOUT)
+    }
+
+    /// For requests that are safe to repeat, and may meet a paused node.
+    pub fn hasty_client(&self) -> ClusterConnection {
+        self.stock_client_with(Duration::from_secs(2))
     }
 
     fn stock_client_with(&self, timeout: Duration) -> ClusterConnection {

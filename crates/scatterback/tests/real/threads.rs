@@ -88,7 +88,7 @@ fn stop_thread(name: &str) {
     assert_ne!(answer, Some(redis::Value::BulkString("old".into())));
 
     fixture.wait_until_ready();
-    let value: String = fixture.stock_client().get(&key).unwrap();
+    let value: String = fixture.hasty_client().get(&key).unwrap();
     assert_eq!(value, "new");
     fixture.check_data();
 }

@@ -379,6 +379,26 @@ fn coordinator_misses_a_restart_of_the_store(keep_away: fn(&mut World) -> (Id, O
 }
 
 #[test]
+#[should_panic = "a coordinator accepts an old store"]
+fn known_bug_a_store_that_goes_back_within_seconds_is_trusted_while_its_witnesses_are_away() {
+    play_with(with_one_master, |world| {
+        world.run_for(SECOND * 5);
+        let standby = world.await_sent(is_leading).to;
+        world.pause(standby, Step::Receive, FOREVER);
+        let (old, knowing) = write_unknown_to_most(world, Some(standby));
+        world.kill(world.active_coordinator());
+        world.heal_network();
+        world.isolate(&knowing, FOREVER);
+        let (counter, present) = (old.counter, std::mem::replace(&mut world.store, old));
+        world.resume(standby);
+        if world.run_until(SECOND * 20, |world| world.store.counter != counter) {
+            Promise::Stability.fail("a coordinator accepts an old store");
+        }
+        world.store = present;
+    });
+}
+
+#[test]
 fn an_old_store_is_not_trusted_if_only_nodes_that_it_lists_as_dead_have_saved_a_later_counter() {
     play_with(by_default, |world| {
         let returning = Vec::from_iter(world.nodes().take(4));
