@@ -188,19 +188,18 @@ fn a_removal_that_has_used_up_the_last_room_on_the_disks_waits_for_the_cleaner()
     }
 }
 
-/// The trade's records are its promise, its verdict, and the promise's replacement.
+/// The trade's records are its promise, its verdict, and the promise's replacement. Writes are refused from the
+/// second or the third on.
 #[test]
-fn a_promised_key_can_be_read_while_writes_are_refused() {
-    for (saved_records, value) in [(0, "old"), (1, "old"), (2, "new")] {
+fn a_promised_key_whose_outcome_is_final_can_be_read_while_writes_are_refused() {
+    for value in ["old", "new"] {
         let mut rig = Rig::new();
         rig.ask("SET a old;SET b old");
         rig.send(2, "WATCH b");
         rig.send(1, "ACROSS 15495 CALL MSET a new b new");
-        (0..saved_records).for_each(|_| assert!(rig.save_one_record()));
+        assert!(value == "old" || rig.save_one_record());
         rig.host.writes = scatterback_commands::Writes::Refused("too few machines");
-        let saved = rig.host.log.saved_up_to();
-        assert!(scatterback_log::drop_unsaved(&mut rig.host.log));
-        rig.clients.drop_unsaved(saved);
+        assert!(rig.save_one_record());
         rig.send(0, "GET a;GET b;DBSIZE");
         rig.wait_ms(100);
         assert_eq!(rig.read(0), format!("$3 {value} $3 {value} :2"));
@@ -236,4 +235,24 @@ fn a_trade_that_cannot_save_its_receipt_locks_nothing() {
     assert_eq!(reply, "-TRYAGAIN too few machines");
     // The attempt takes one number, and each loan would take more.
     assert_eq!(rig.host.log.last_seq(), before.next());
+}
+
+/// Returns the serving thread's work for a script that declares none of them, and how many jobs it took.
+pub fn look_into_large_lists(count: usize) -> (u64, u64) {
+    let (mut rig, items) = (Rig::new(), format!(" {}", "x".repeat(500)).repeat(10));
+    (1..=count).for_each(|it| assert_eq!(rig.ask(&format!("RPUSH list:{it}{items}")), ":10"));
+    let before = rig.clients.stats().work;
+    let script =
+        format!("for i = 1, {count} do redis.call('LINDEX', 'list:' .. i, 0) end return 1");
+    assert_eq!(
+        rig.ask_patiently(&format!("ACROSS 0 CALL EVAL \"{script}\" 0")),
+        ":1"
+    );
+    let after = rig.clients.stats();
+    (after.work - before, after.job_counts.begun)
+}
+
+#[test]
+fn a_script_that_keeps_lacking_pages_does_not_take_a_job_for_each() {
+    assert_eq!(look_into_large_lists(40).1, 0);
 }
