@@ -57,3 +57,4 @@ The old bug only makes reads wait, so we undid the fix. Another attempt needs an
 - Keys in the third state wait, and so do the other keys with unsaved writes at their masters. Scans and counts wait for any unsaved write. That is not impossible to fix, as the attempt shows.
   The tests are `known_bug_not_all_keys_of_trades_can_be_read_while_writes_are_refused` and `known_bug_a_promised_key_cannot_be_read_while_writes_are_refused`. The second's answer is right only once its verdict can no longer count.
 - By reading, repeated writes can still starve reads across slots on nearly full disks, where a trade must run to show whether it only removes.
+- In `long_trade_blocks_reads`, from an independent test, a refused `MSET` of 8,000 keys kept a wide `MGET` of them from being answered, in 5 of 5 runs. Since trades are refused early, one of two runs behaves. In the other all reads of those keys waited, and `status` showed unsaved writes.
