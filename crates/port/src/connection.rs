@@ -435,7 +435,8 @@ impl Connection {
             self.input.offset()
         };
         let has_lapsed = departed.note_turn(client, work, done)?;
-        if self.session.quitting {
+        // A proxy keeps its clients' order itself, so its long request holds only the keys that it uses.
+        if self.session.quitting || self.session.is_ordered && cause == Some(Cause::OwnJob) {
             departed.leave(client);
             return None;
         }

@@ -351,3 +351,28 @@ fn a_trade_whose_client_has_given_up_ends_once_another_request_waits_for_it() {
     rig.send(1, "INCR b");
     assert_eq!(reply_within(rig, 1, 500), ":1");
 }
+
+#[test]
+fn a_proxys_abandoned_script_is_ended_only_by_a_write_to_its_own_keys() {
+    for request in [
+        "EVAL SCRIPT 1 a".into(),
+        format!("{ACROSS} CALL EVAL SCRIPT 2 a b"),
+    ] {
+        let rig = &mut rig_with_slow_jobs();
+        rig.ask("CLIENT ORDERED ON");
+        receive(
+            rig,
+            0,
+            &request,
+            "redis.call('INCR', 'a') while true do end",
+        );
+        rig.wait_ms(1000);
+        rig.hang_up(0, 1000, false);
+        rig.clients.end_input(ClientId(0));
+        rig.send(1, "INCR {a}other");
+        assert_eq!(reply_within(rig, 1, 500), ":1");
+        assert_eq!(rig.read(0), "", "{request}");
+        rig.send(1, "INCR a");
+        assert_eq!(reply_within(rig, 1, 500), ":1");
+    }
+}

@@ -333,7 +333,15 @@ fn a_proxy_that_has_not_heard_of_the_new_level_shows_no_half_of_a_trade() {
 fn a_proxy_that_has_not_heard_of_the_new_level_deletes_in_one_step() {
     let (rig, _) = with_level_just_raised();
     assert_eq!(rig.connect().ask("DEL a b", 1), ":2");
-    assert!(!rig.seen("CALL DEL a b").is_empty());
+    let tickets = rig.nodes.tickets.lock().unwrap();
+    let whole = tickets
+        .iter()
+        .position(|it| it.1.ends_with("CALL DEL a b"))
+        .unwrap();
+    assert!(
+        tickets[whole..].iter().all(|it| *it == tickets[whole]),
+        "{tickets:?}"
+    );
 }
 
 #[test]

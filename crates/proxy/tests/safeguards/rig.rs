@@ -40,6 +40,8 @@ pub struct Nodes {
     behind: Mutex<Option<usize>>,
     /// In the order in which they arrived.
     seen: Mutex<Vec<Request>>,
+    /// The sender and the number of each `ONCE`, with its command.
+    pub tickets: Mutex<Vec<(String, String)>>,
     clock_readings: AtomicUsize,
 }
 
@@ -93,6 +95,7 @@ impl Rig {
             dead: Mutex::default(),
             behind: Mutex::default(),
             seen: Mutex::default(),
+            tickets: Mutex::default(),
             clock_readings: AtomicUsize::new(0),
         });
         for (node, listener) in listeners.into_iter().enumerate() {
@@ -278,6 +281,12 @@ impl Nodes {
             let words = parser.arguments().iter().map(|it| &bytes[it.clone()]);
             let words = Vec::from_iter(words.map(String::from_utf8_lossy));
             let command = words[if words[0] == "ONCE" { 5 } else { 0 }..].join(" ");
+            if words[0] == "ONCE" {
+                self.tickets
+                    .lock()
+                    .unwrap()
+                    .push((words[1..3].join(" "), command.clone()));
+            }
             if queued.is_none() {
                 unrun.clear();
             }
