@@ -16,6 +16,9 @@ It is held only if some node that keeps a time has stepped itself. Otherwise one
 
 The first version also held the return from a step that an operator had just accepted by mistake, and `all_clocks_but_one_run_ahead_while_writes_are_refused` failed. Such a return is now followed at once.
 
-**The cost.** After fast clocks are mended, absolute deadlines come early for two minutes more.
+An independent test, `fast_boot`, then restarted all nodes 35 s fast, and mended the clocks 4 s later. The hold kept the wrong time, and a lock of 60 s was gone after 25 s.
+So nothing is held for 20 minutes after the nodes have taken their time from the clocks while they had older keys. Its test is `clocks_that_were_fast_at_a_restart_are_followed_as_soon_as_they_are_mended`.
+
+**The cost.** If fast clocks are mended later than that, absolute deadlines, and those from before the clocks were fast, come early for two minutes more. Within those 20 minutes, a brief step back still leaves the time behind.
 
 **The tests** are `a_brief_step_back_changes_no_lifetime` in the simulator, with the mutant `FollowBriefStepBack`, `a_brief_step_back_leaves_no_trace`, and the model's `a_brief_step_back_of_any_number_of_clocks_misleads_no_node`. What is open has `known_bug_a_long_step_back_leaves_the_time_behind`.

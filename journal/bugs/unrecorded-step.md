@@ -1,6 +1,6 @@
 # A bad time server still deletes keys if nodes meet it as they restart
 
-**State:** fixed. Release 0.4.0 has it too.
+**State:** fixed in part. Release 0.4.0 has it too.
 
 **Found by** an independent test of [the fix for a bad time server](bad-time-server.md), `unrecorded_step` (K11).
 
@@ -15,5 +15,10 @@
 **The cost.** If the time that was heard had stood still in a hidden pause, the doubt now outlasts the node that kept it, and takes `accept-time`.
 
 **What no node can see.** If the last node that keeps the time stops before another has heard it, that is a start of the whole cluster with fast clocks. The model still assumes that a step is recorded, so only the simulator checks that it is.
+
+**What is open.** An independent test of this fix, `restart_variants`, lost all keys in two more ways. No fix was tried for either, for lack of time, and each has a `known_bug_…` in `clock_steps.rs`.
+
+- The node that keeps the time is paused or cut off while the others restart. They settle on their clocks without it, and it then follows them.
+- The fast clocks come part of the way back after the last keeper has restarted. The map records what they showed, and not the time that was kept, so they then pass for mended.
 
 **The tests** are `a_step_that_nodes_meet_as_they_restart_is_not_followed` in the simulator, with the mutant `ForgetHeardTime`, and `nodes_that_restart_with_fast_clocks_do_not_follow_them_once_no_other_has_a_time`.

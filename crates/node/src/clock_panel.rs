@@ -22,6 +22,9 @@ use std::time::Duration;
 
 const PANEL_SEATS: usize = 8;
 const CENSUSES_PER_ROUND: usize = 3;
+/// For this long after all nodes have restarted, a step back is taken for the mending of clocks that were fast at boot.
+/// To hold that would shorten the lifetimes of all older keys.
+const MENDING_AFTER_RESTART: Duration = Duration::from_secs(1200);
 
 #[derive(Default)]
 pub struct ClockPanel {
@@ -57,6 +60,10 @@ pub struct ClockPanel {
     behind_since: Option<Time>,
     /// The time that this node has lately left on an operator's word. Clocks that return to it take that word back.
     left_by_word: Option<i64>,
+    /// Keys were being recovered while this node had no time.
+    has_older_keys: bool,
+    /// See [`MENDING_AFTER_RESTART`].
+    mending_until: Time,
 }
 
 struct Doubt {
@@ -160,6 +167,10 @@ impl ClockPanel {
             .clock_step_ms
             .filter(|_| !Mutant::ForgetClockStep.is_on());
         self.recorded_step = step_ms.map(|it| Vote::new(now, it, None).wall);
+        if own.kept.is_none() && self.drawn_for.is_none_or(|it| it.0 != map.version) {
+            self.has_older_keys |=
+                (map.assignments()).any(|it| !it.sources.is_empty() || map.owner(it).is_none());
+        }
         let heartbeat = self.timing.heartbeat();
         let mut verdict = self
             .count_arrivals(now)
@@ -227,6 +238,7 @@ impl ClockPanel {
                     .is_some_and(|(since, now)| now >= since + LASTING_STEP),
         };
         ballot.has_step_lasted |= self.left_by_word.is_some_and(|it| !ballot.outvotes(it));
+        ballot.has_step_lasted |= self.round_began.is_some_and(|it| it < self.mending_until);
         if is_over && ballot.is_census {
             ballot.asked = ballot.votes.len();
         }
@@ -259,6 +271,9 @@ impl ClockPanel {
             && time > kept.saturating_add(TOLERANCE_MS as i64)
         {
             self.left_by_word = Some(kept);
+        }
+        if verdict.is_some() && self.has_older_keys && ballot.kept_time().is_none() {
+            self.mending_until = now + MENDING_AFTER_RESTART;
         }
         if self.doubt.take_if(|_| verdict.is_some()).is_some() {
             self.last_doubt_ended = now;

@@ -12,6 +12,7 @@ use scatterback_protocol::{ALONE, Clock};
 
 /// A script whose keys do not depend on the time gets further with each run, and so sees the time of its last.
 const SETBACKS_WITH_NEW_TIME: u8 = 3;
+const RUNS_WITH_NEW_TIME: u8 = 16;
 const MANY_RUNS: u8 = 8;
 
 /// What has become of the front request's runs so far.
@@ -32,6 +33,11 @@ impl Reruns {
     /// Whether its client would only begin at the beginning, if it sent the request again.
     pub fn has_come_far(&self) -> bool {
         self.lacking >= MANY_RUNS
+    }
+
+    /// One that works through keys up to the present gets further with each run, but so does its end.
+    fn may_chase_the_time(&self) -> bool {
+        self.setbacks >= SETBACKS_WITH_NEW_TIME || self.lacking >= RUNS_WITH_NEW_TIME
     }
 
     pub(crate) fn note_locked_out(&mut self) {
@@ -82,7 +88,7 @@ pub(super) fn note(request: &mut Request, task: Task, stop: Stop) -> Stop {
         session.reruns.setbacks = session.reruns.setbacks.saturating_add(1);
     }
     // The run would have been refused if the time were in doubt. A pause must show too (rule: clocks-are-outvoted).
-    if session.reruns.setbacks >= SETBACKS_WITH_NEW_TIME
+    if session.reruns.may_chase_the_time()
         && session.reruns.kept.is_none()
         && session.freshness.confirm_beforehand(request.host)
     {

@@ -329,17 +329,33 @@ fn a_script_keeps_no_time_from_before_a_doubt_or_from_below_the_watermark() {
     assert_eq!(replies, [":1", ":0", ":0"]);
 }
 
-/// The script begins so, and comes to its last key after that has been given a lifetime.
-fn expect_time_of_last_key(beginning: &str) {
+#[test]
+fn a_script_that_works_through_keys_up_to_the_present_ends() {
     let rig = &mut Rig::new();
     let script = format!(
-        "{beginning} for i = 1, 50 do redis.call('GET', i) end return redis.call('PTTL', 'b')"
+        "local now = redis.call('TIME') \
+        for i = 1, 3 + (now[1] * 1000 + now[2] / 1000 - {}) * 1.1 do redis.call('GET', i) end return 1",
+        rig.clock.wall_ms
     );
     receive(rig, 0, &format!("{ACROSS} CALL EVAL SCRIPT 0"), &script);
-    assert_eq!(reply_within(rig, 0, 50), "");
-    assert_eq!(ask(rig, 1, "SET b 1 PX 60000"), "+OK");
-    let left_ms: u32 = reply_within(rig, 0, 5000)[1..].parse().unwrap();
-    assert!(left_ms <= 60_000, "the time has gone back");
+    assert_eq!(reply_within(rig, 0, 20_000), ":1");
+}
+
+/// The script begins so, and comes to its last key after that has been given a lifetime.
+fn expect_time_of_last_key(beginning: &str) {
+    let script = format!(
+        "{beginning} for i = 1, 12 do redis.call('GET', i) end return redis.call('PTTL', 'b')"
+    );
+    let left_ms = (0..60).map(|turns| {
+        let rig = &mut Rig::new();
+        receive(rig, 0, &format!("{ACROSS} CALL EVAL SCRIPT 0"), &script);
+        (0..turns).for_each(|_| turn(rig, 1));
+        assert_eq!(ask(rig, 1, "SET b 1 PX 60000"), "+OK");
+        reply_within(rig, 0, 5000)[1..].parse::<i64>().unwrap()
+    });
+    let most_ms = left_ms.max().unwrap();
+    assert!(most_ms > 0, "it has never met the key");
+    assert!(most_ms <= 60_000, "the time has gone back");
 }
 
 #[test]

@@ -155,3 +155,62 @@ fn a_brief_step_back_changes_no_lifetime() {
         play(nodes, clocks_step_back_and_return);
     }
 }
+
+/// Returns a key that had a minute to live. So many nodes go on running, with their right clocks.
+fn restart_fast(
+    world: &mut World,
+    spared: usize,
+    error_ms: i64,
+    meanwhile: fn(&mut World),
+) -> usize {
+    let key = expiring_subject(world).key;
+    set_expiring(world, key, SECOND * 60);
+    for node in world.nodes().skip(spared) {
+        world.kill(node);
+        stray(world, node, error_ms);
+    }
+    meanwhile(world);
+    world.nodes().for_each(|node| world.start(node));
+    world.run_for(SECOND * 8);
+    key
+}
+
+#[test]
+fn clocks_that_were_fast_at_a_restart_are_followed_as_soon_as_they_are_mended() {
+    play(5, |world| {
+        let key = restart_fast(world, 0, 35_000, |_| {});
+        mend(world);
+        world.run_for(SECOND * 30);
+        assert!(exists(world, key), "it has expired early");
+    });
+}
+
+fn mend_and_expect(world: &mut World, key: usize) {
+    world.run_for(SECOND * 10);
+    world.nodes().for_each(|it| drop(world.try_get_at(it, key)));
+    mend(world);
+    world.run_for(SECOND * 4);
+    assert!(exists(world, key), "it has expired early");
+}
+
+#[test]
+#[should_panic(expected = "expired early")]
+fn known_bug_a_recorded_step_is_followed_once_the_clocks_come_part_of_the_way_back() {
+    play(5, |world| {
+        let key = restart_fast(world, 1, HOUR_MS, |_| {});
+        world.kill(0);
+        world.start(0);
+        world.run_for(SECOND * 8);
+        (world.nodes().skip(1)).for_each(|it| stray(world, it, HOUR_MS / 2));
+        mend_and_expect(world, key);
+    });
+}
+
+#[test]
+#[should_panic(expected = "expired early")]
+fn known_bug_nodes_that_restart_fast_while_the_others_are_paused_follow_their_clocks() {
+    play(5, |world| {
+        let key = restart_fast(world, 1, HOUR_MS, |world| world.freeze(0, SECOND * 6));
+        mend_and_expect(world, key);
+    });
+}
