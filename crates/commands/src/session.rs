@@ -27,7 +27,8 @@ pub struct Session {
     pub name: Box<[u8]>,
     /// The name and the version of the client's library.
     pub library: Option<Box<[Box<[u8]>; 2]>>,
-    pub user: Box<[u8]>,
+    /// A thin pointer, to keep idle connections small.
+    pub(crate) user: Option<Box<Box<[u8]>>>,
     /// When it was answered, and what it ran. Before the first, when the connection was opened.
     pub last_request: (Time, Option<&'static Command>),
     /// None until it has authenticated. Until then it is an unauthenticated client.
@@ -97,6 +98,11 @@ impl Session {
             role: config.users.is_empty().then_some(Role::Admin),
             ..Session::default()
         }
+    }
+
+    /// The name with which it has logged in, or nothing.
+    pub fn user(&self) -> &[u8] {
+        self.user.as_deref().map_or(&[], |name| name)
     }
 
     /// Ends its watches and subscriptions. They leave the node's tables over the next turns.

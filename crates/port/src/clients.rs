@@ -498,7 +498,7 @@ impl Clients {
         self.abort_each(|Connection { session, .. }| {
             changed
                 .iter()
-                .any(|user| user.name.as_bytes() == &*session.user)
+                .any(|user| user.name.as_bytes() == session.user())
         });
     }
 

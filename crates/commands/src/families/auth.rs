@@ -51,7 +51,7 @@ pub fn log_in(request: &mut Request, name: &[u8], password: &[u8]) -> Outcome {
         guesses.note(guesser, name, users, now);
     }
     request.session.role = Some(role.ok_or(error("WRONGPASS invalid username-password pair"))?);
-    request.session.user = name.into();
+    request.session.user = Some(Box::new(name.into()));
     Ok(())
 }
 

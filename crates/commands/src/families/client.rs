@@ -398,9 +398,9 @@ fn address(addr: Option<Addr>) -> String {
 }
 
 fn user(session: &Session) -> &[u8] {
-    if session.user.is_empty() {
+    if session.user().is_empty() {
         b"default"
     } else {
-        &session.user
+        session.user()
     }
 }
