@@ -56,6 +56,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [store-waits-for-two](store-waits-for-two.md): Three sound members of the store waited for two that had failed
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
 - [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
+- [unread-pipeline-loses-its-end](unread-pipeline-loses-its-end.md): A client that closes without reading loses the end of its pipeline
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
 - [half-close-then-timeout](half-close-then-timeout.md): A client that had ended its input was vouched for without end

@@ -285,6 +285,23 @@ fn known_bug_an_unread_write_on_a_paused_proxys_unix_socket_is_dropped_for_an_ol
 }
 
 #[test]
+#[should_panic(expected = "the end of the pipeline was dropped")]
+fn known_bug_a_client_that_closes_without_reading_loses_the_end_of_its_pipeline() {
+    let (node, _) = healthy();
+    let mut client = accepted_locally(&node);
+    let requests = format!("PING\r\n{}SET k new\r\n", "SET a 1\r\n".repeat(2000));
+    node.rig.while_paused(|| {
+        client.write_all(requests.as_bytes()).unwrap();
+        client.shutdown(Shutdown::Both).unwrap();
+    });
+    assert_eq!(
+        node.finally("GET k"),
+        NEW,
+        "the end of the pipeline was dropped"
+    );
+}
+
+#[test]
 #[should_panic(expected = "the closes have counted in the wrong order")]
 fn known_bug_a_half_close_on_a_unix_socket_can_overtake_a_close_over_tcp() {
     let (node, _) = healthy();
