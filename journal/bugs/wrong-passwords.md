@@ -29,3 +29,4 @@ A held login whose client has hung up is refused, or all writes would wait behin
 | `seats` | At a full proxy, each client was pushed out during its wait, and its retry pushed out the next. | One whose login is under way gives way only to a smaller crowd. |
 
 The tests are `a_right_login_that_waits_counts_once_and_need_not_make_room` and `a_caller_whose_login_is_under_way_gives_way_only_to_a_smaller_crowd`.
+A second test's `seats_two_networks` showed that two crowds could each be the smaller, one by network and one by address. Now only one of those counts (`equal_networks_are_equal_however_many_addresses_they_have`).

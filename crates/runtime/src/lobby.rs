@@ -88,8 +88,9 @@ impl Lobby {
         is_busy: impl Fn(usize) -> bool,
     ) -> Option<usize> {
         let (caller, ip) = self.next_out()?;
-        let mut sizes = std::iter::zip(self.crowds_of(ip), self.crowds_of(newcomer));
-        if is_busy(caller) && sizes.all(|(own, other)| own <= other + 1) {
+        // Only one size counts, or each of two crowds could beat the other.
+        let level = usize::from(network_of(ip) == network_of(newcomer));
+        if is_busy(caller) && self.crowds_of(ip)[level] <= self.crowds_of(newcomer)[level] + 1 {
             self.enter(caller, ip);
             return None;
         }
@@ -203,6 +204,12 @@ mod tests {
             ["10.0.0.1", "10.0.0.2", "10.0.0.3", "10.0.0.3"].map(gives_way),
             [false, false, true, false]
         );
+    }
+
+    #[test]
+    fn equal_networks_are_equal_however_many_addresses_they_have() {
+        let mut lobby = lobby_of(&["10.0.0.1", "10.0.0.1", "10.0.1.1", "10.0.1.2"]);
+        assert_eq!(lobby.push_out_for([10, 0, 1, 3].into(), |_| true), None);
     }
 
     #[test]
