@@ -1,6 +1,6 @@
 # A second master that reached too few backups kept its slots
 
-**State:** fixed. The script is `second_cut_off_master_stays`.
+**State:** open. A fix was undone. The script is `second_cut_off_master_stays`.
 
 **Who found it.** An independent test of the core, at ef12d6f9.
 
@@ -8,8 +8,10 @@
 
 **The cause.** Such a master is declared dead only if most nodes reach enough backups, since otherwise the network is to blame. The node that had already lost its slots counted against that majority, so two of four were too few.
 
-**The fix.** A node that was declared dead for its links, and still lacks them, no longer counts. We rejected leaving the suspect out instead: three of six cut-off masters would then all be declared dead at once.
+**What failed.** 9bd88643 no longer counted a node that had been declared dead for its links. Its unit test passed, and we did not rerun the script. An independent test did, and it still failed.
+The second master was now declared dead, but its slots went to the other cut-off node and back, once a second: 21 deaths against one. By reading, both sound nodes were sources of those slots, and so could not inherit them.
+At 48% full the sound nodes also ran out of memory, and reads failed, which they had not before. That is worse than the bug.
 
-**The cost.** Slots can gather on fewer nodes while several links stay cut.
+**What is left to try** is to declare such a master dead only if connected nodes can inherit its slots, and have the room.
 
-**The test.** `a_node_that_has_lost_its_slots_for_its_links_shields_no_other` failed without the fix.
+**The test.** `known_bug_a_node_that_has_lost_its_slots_for_its_links_shields_another` shows the missing verdict. As we learnt, a fix must also pass a scene with heirs.
