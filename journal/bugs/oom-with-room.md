@@ -20,3 +20,4 @@ That alone left 18 refusals in 5,409 writes: slots that returned counted twice a
 **Tests.** `a_restart_at_over_half_full_refuses_no_new_key`, `a_restart_leaves_the_allowances_as_they_were_and_a_failure_does_not` and `no_room_is_kept_for_the_failure_of_all_nodes`.
 
 **Attacked.** In an independent test's `restart_oom`, the old allowances ended after 15 s while a scan still held the slots back. They now last while any node has dormant slots.
+One case is **open**. With `WAIT=6`, a second node restarts before the first one's slots are back. One node then fills up, and writes get `-OOM` for 3 s. We have not looked for the cause.
