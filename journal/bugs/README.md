@@ -56,6 +56,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [store-waits-for-two](store-waits-for-two.md): Three sound members of the store waited for two that had failed
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
 - [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
+- [unread-pipeline-loses-its-end](unread-pipeline-loses-its-end.md): A client that closes without reading loses the end of its pipeline
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
 - [half-close-then-timeout](half-close-then-timeout.md): A client that had ended its input was vouched for without end
@@ -384,7 +385,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `full_member_blocks_others` | fixed |  | [failing-member-takes-every-turn](failing-member-takes-every-turn.md) |
 | `keyless_script_in_doubt` | fixed | From an earlier fix | [timed-script-half-applied](timed-script-half-applied.md) |
 | `old_proxy_fcall_late` | fixed | The same cause as `old_proxy_fcall` | [keyless-function-twice](keyless-function-twice.md) |
-| `second_cut_off_master_stays` | fixed |  | [second-cut-off-master-stays](second-cut-off-master-stays.md) |
+| `second_cut_off_master_stays` | open | A fix was undone | [second-cut-off-master-stays](second-cut-off-master-stays.md) |
 | `long_key_names_wrong_limit` | fixed |  | [long-key-names-wrong-limit](long-key-names-wrong-limit.md) |
 | `restore_on_full_disks` | open |  | [restore-on-full-disks](restore-on-full-disks.md) |
 | `rust_dropped_settle` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
