@@ -31,3 +31,8 @@ It judged the changes from their diffs, and ran nothing.
 | The audit's `clocks` | It accepts the time after each jump, on a clock that has jumped, and after each return. Each of those first waits 2 s for the nodes' reports. So a master dies with the cluster's time stepped again, but no longer while that step spreads. |
 | The model's `ALL_LEARN` and `GOES_ON` | None. Without the word they contradict the rule. The recording of a step is now checked in the simulator. |
 | `a_thousand_nodes_follow_a_step_of_most_clocks` | [A step back is now held](../bugs/brief-step-back.md) for two minutes. The test demands that no node follows before, and that all do within the same 3 s afterwards. |
+
+A second independent review, again from the diffs, found these stricter than before, and had two objections. Both still stand.
+
+- The audit's `clocks` is not as strict as the original. It ignores the exit code of `accept-time`, so it passes if no step is followed. No master dies within 2 s of a jump, even a minority's, or during a held step. It should check the code, and kill before the word in some rounds.
+- In the simulator, one outvoted clock or hidden pause earns a word for the whole run. Such runs never show that a step back is followed unaided.
