@@ -9,7 +9,23 @@
 | The operator's tools | 6 | 967,000 requests in mixed releases, 57 snapshots under faults, and 31 accepted losses. |
 
 The record was checked against 187 promises: 101 held, 14 were broken, and 72 are unchecked. About 30 of those that held rest on one short probe.
-Nobody has tried delayed or repeated packets on real processes, etcd 3.5 or 3.6, or `fleet` under faults.
+
+## The second hunt, at ef12d6f9
+
+Three more independent tests made 12 finds. Three came from our own fixes, and one of those [lost data during an upgrade](bugs/keyless-function-twice.md).
+
+| part | finds | what held |
+|---|---|---|
+| The core, by a record | 2 | On 8 to 21 nodes with replication threads, 368,099 requests fitted one order, and none of 55,917 acknowledged writes was lost. Of the 187 promises, 89 held, 4 were broken and 94 are unchecked. |
+| The clients | 5 | 880,000 commands matched Valkey through 116 faults. |
+| The operator's tools | 5 | Data stored by 0.3.0 and 0.4.0 opened whole. `fleet` upgraded and rolled back through 22 kills, and 1.1 million requests in mixed releases matched Valkey. |
+
+Nobody has tried delayed or repeated packets on real processes, or etcd 3.5 or 3.6.
+
+Of the 130 scripts for older bugs, 122 behaved on ef12d6f9, none failed, and eight could not set their scenes. Three of those were known, and `bullmq_stalled` could not start its worker.
+`long_pop` and `future_watermark` need the cluster to follow a step of the clocks unasked. `poison_long_key` could not tell on a busy machine. `drain_forgotten` had a write fail there, which we did not trace, and behaved in a second run.
+
+**Each of seven independent tests of the next fixes found a regression.** The worst [lost 3,340 of 4,000 confirmed keys](bugs/promised-keys-unreadable.md), after 2,000 seeds and a model had passed: only the model called the guard that the design needed. We withdrew that fix, [and another](bugs/second-cut-off-master-stays.md).
 
 ## What we learnt
 
@@ -33,3 +49,9 @@ These used a development build on a busy machine.
 - In one of 16 soaks of `accept-loss`, 9 lost keys had their values in surviving replicas, perhaps of an earlier owner.
 - After an upgrade, containers on one host count apart until they restart, and `status` does not say so. A watched `EXEC` at a proxy with a fast clock can abort needlessly.
 - The Rust client seems to report a function change's `-INDOUBT` as a plain error.
+- The manual says that skipping a release stops the process, but this build runs beside 0.3.0.
+- Three `-FORGOTTEN` replies came early and are untraced. Beside lasting cuts, six requests timed out with "slot is not ready yet".
+- A node once exited without a log line just after a SIGSTOP. The test's own shell may have ended it.
+- A write does not wait for a long script that has set its key without reading it, although the manual says so.
+- By reading, a pipeline that has queued beyond `--timeout` may be refused at its first `-MOVED`, and a node may take a new, identical write for a retry.
+- Seven collections that should have lain outside a missing segment once refused writes.

@@ -13,10 +13,13 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [batch-skips-waiters](batch-skips-waiters.md): The proxy's batches hid pushes from blocked clients
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
-- [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
+- [documents-disagree](documents-disagree.md): The documents disagreed in 18 places
+- [failing-member-takes-every-turn](failing-member-takes-every-turn.md): A member of the store with a full disk kept sound ones out
+- [flood-without-login](flood-without-login.md): A flood of connections without a login kept users out, and got a node declared dead
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
 - [function-messages-reordered](function-messages-reordered.md): A pipelined function's messages arrived out of order
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
+- [half-close-then-timeout](half-close-then-timeout.md): A client that had ended its input was vouched for without end
 - [halves-without-a-trace](halves-without-a-trace.md): After `accept-loss`, a deletion can outlast the rest of its transaction
 - [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
 - [heir-cannot-read](heir-cannot-read.md): An heir that could not read the dead log kept its slots
@@ -26,25 +29,27 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [left-by-the-later-fixes](left-by-the-later-fixes.md): Six bugs beside the later fixes
 - [left-by-the-proxys-fixes](left-by-the-proxys-fixes.md): What the proxy's fixes missed or broke
 - [lesser-differences-at-the-proxy](lesser-differences-at-the-proxy.md): Lesser differences between the proxy and a node
-- [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
-- [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md): Four ways to lose a write that need more than two faults, or a setting
-- [master-hides-pause](master-hides-pause.md): After a master's hidden pause, an abandoned write replaces a direct one
-- [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
 - [loader-read-just-before-its-close](loader-read-just-before-its-close.md): A loader's abandoned additions ran after its newer write
 - [locked-by-cut-link](locked-by-cut-link.md): One cut link between two masters locked keys for as long as it lasted
+- [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md): Four ways to lose a write that need more than two faults, or a setting
 - [lowered-segment-size](lowered-segment-size.md): After `segment-size` was lowered, large keys could not be deleted or given an expiry
-- [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
-- [undeclared-keys-quadratic](undeclared-keys-quadratic.md): A script's undeclared keys took quadratic time
+- [master-hides-pause](master-hides-pause.md): After a master's hidden pause, an abandoned write replaces a direct one
+- [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
 - [patches-lost-with-their-base](patches-lost-with-their-base.md): `accept-loss` dropped intact patches, and served the older value
 - [paused-scan](paused-scan.md): A scan of each master that paused missed keys in silence
 - [promised-keys-unreadable](promised-keys-unreadable.md): With under four machines, the keys that trades were writing cannot be read
 - [rarely-failing-disk](rarely-failing-disk.md): A disk that failed one sync in a hundred counts as a copy
+- [reader-holds-up-writes](reader-holds-up-writes.md): A read-only user holds up all writes at a proxy
 - [reads-among-slow-processors](reads-among-slow-processors.md): Among overloaded processors, one read in a while took over 200 ms
 - [refused-across-slots](refused-across-slots.md): Three kinds of request that work within a slot were refused across slots
 - [resent-pipeline-reversed](resent-pipeline-reversed.md): A write that is sent again runs after the ones behind it
+- [restore-on-full-disks](restore-on-full-disks.md): `restore` on full disks waits two minutes, and leaves half-built keys
+- [roles-share-a-user](roles-share-a-user.md): A node could read the other roles' keys
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
 - [script-time-goes-back](script-time-goes-back.md): A script can see an earlier time than the request before it
+- [second-cut-off-master-stays](second-cut-off-master-stays.md): A second master that reached too few backups kept its slots
 - [second-pass-scan](second-pass-scan.md): A paused second scan misses keys without an error
+- [seed-does-not-replay](seed-does-not-replay.md): A seed of the simulator did not replay
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
 - [slow-syncs-long-freeze](slow-syncs-long-freeze.md): When every disk is slow, a crash freezes requests for over 2 s
 - [small-differences](small-differences.md): Small silent differences from Valkey
@@ -52,15 +57,16 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [starved-request](starved-request.md): A costly request can get a node that is starved of a core declared dead
 - [state-outgrows-etcd](state-outgrows-etcd.md): The state outgrew etcd's limit on a request, and no coordinator could become active again
 - [status-overstates](status-overstates.md): `status` said more than the coordinator knew
+- [stop-behind-stuck-move](stop-behind-stuck-move.md): A large node did not stop while its move was stuck
 - [store-loses-a-commit](store-loses-a-commit.md): A store that lost a commit just before a power cut lost acknowledged writes
 - [store-waits-for-two](store-waits-for-two.md): Three sound members of the store waited for two that had failed
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
-- [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
+- [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
+- [undeclared-keys-quadratic](undeclared-keys-quadratic.md): A script's undeclared keys took quadratic time
 - [unread-pipeline-loses-its-end](unread-pipeline-loses-its-end.md): A client that closes without reading loses the end of its pipeline
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
-- [half-close-then-timeout](half-close-then-timeout.md): A client that had ended its input was vouched for without end
-- [reader-holds-up-writes](reader-holds-up-writes.md): A read-only user holds up all writes at a proxy
+- [wrong-passwords](wrong-passwords.md): Wrong passwords were neither slowed nor logged
 
 ## Shown not to occur
 
@@ -89,6 +95,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [cut-off-master](cut-off-master.md): `accept-loss` gave a slot a second owner, and gave up more than it had shown
 - [dead-disk-counts](dead-disk-counts.md): A disk that had died or hung under a running node went on counting as a copy
 - [dead-link-holds-trade](dead-link-holds-trade.md): A dead connection held a request across slots for 300 s
+- [dead-pages-during-replay](dead-pages-during-replay.md): Dead pages piled up while a slot moved, until clients got `-OOM`
 - [deaf-subscriber](deaf-subscriber.md): Subscribers of the proxy went deaf or missed messages, and were not told
 - [doubled-message](doubled-message.md): A subscriber behind the proxy got a message twice
 - [doubted-clock-deletes](doubted-clock-deletes.md): An MGET across slots deleted living keys by a clock that was in doubt
@@ -107,13 +114,13 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [failback-copies-twice](failback-copies-twice.md): Slots that went home in two commits were copied for nothing
 - [failback-lost-write](failback-lost-write.md): Two plain crashes lost writes that were acknowledged after both
 - [failback-stalls-heir](failback-stalls-heir.md): A node that gave slots back uncopied stalled in proportion to their size
-- [failing-member-takes-every-turn](failing-member-takes-every-turn.md): A member of the store with a full disk kept sound ones out
 - [fast-clock-joins](fast-clock-joins.md): One node with a fast wall clock deleted nine tenths of the cluster's keys that had an expiry
 - [fatal-request-repeated](fatal-request-repeated.md): The proxy and the Rust client repeated a request that killed one master after another
 - [fence-on-used-ids](fence-on-used-ids.md): A fence that came after the last change of the map kept a node from backing up living masters
 - [fetches-fill-a-slow-link](fetches-fill-a-slow-link.md): Repeated fetches filled a slow link, so that the end of a log was not copied
 - [few-backups-keeps-slots](few-backups-keeps-slots.md): A master that reached too few backups kept its slots for about 3 s
 - [first-clock-decides](first-clock-decides.md): After a restart of everything, one wrong clock could set the cluster's time, and keys expired early
+- [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
 - [flip-overwrites-harm](flip-overwrites-harm.md): In the simulator, a bit flip could overwrite the record of a harmed disk
 - [flipped-bit-in-a-spare](flipped-bit-in-a-spare.md): A bit that flipped in a spare file made a later head prove nothing
 - [flush-outrun](flush-outrun.md): `FLUSHALL` on every master answered OK and left a fifth of the keys
@@ -130,8 +137,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [head-disks-go-back](head-disks-go-back.md): Disks that went back a moment passed for whole
 - [held-request-runs-twice](held-request-runs-twice.md): A large request that was held during a recovery ran twice in one turn
 - [home-slot](home-slot.md): One node out of reach stopped all logins at some proxies
-- [hung-disk-stops-reads](hung-disk-stops-reads.md): Among five nodes, one hung disk and one crash stopped the reads of most keys
 - [hung-disk](hung-disk.md): Under `--durability memory`, a hung disk silenced its whole node
+- [hung-disk-stops-reads](hung-disk-stops-reads.md): Among five nodes, one hung disk and one crash stopped the reads of most keys
 - [hung-rack-stops-cluster](hung-rack-stops-cluster.md): Hung disks in one of a few racks stopped the masters of all other racks
 - [index-bit-flip](index-bit-flip.md): A flipped bit in the index made a key look absent
 - [inventories-starve-logs](inventories-starve-logs.md): Repeated inventories of one dead log kept other logs from being recovered
@@ -141,8 +148,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [key-directory-false-alarm](key-directory-false-alarm.md): A node logged that a key directory was wrong
 - [keyless-function-twice](keyless-function-twice.md): An `FCALL` without keys ran twice
 - [killed-client-overtakes](killed-client-overtakes.md): A killed client's message overtook its writes
-- [large-write-at-a-pause](large-write-at-a-pause.md): A large write that was given up at a paused proxy replaces a newer one
 - [large-slot-stays](large-slot-stays.md): A drain never ended if a slot needed over half of another node's free memory
+- [large-write-at-a-pause](large-write-at-a-pause.md): A large write that was given up at a paused proxy replaces a newer one
 - [largest-pop](largest-pop.md): The largest elements could be pushed through the proxy, but not popped
 - [last-journal-record](last-journal-record.md): One flipped bit in the last record of a journal cost that record
 - [late-digest](late-digest.md): A late digest of another head was stored with the copies of a log's end
@@ -150,10 +157,12 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [leader-without-store](leader-without-store.md): An active coordinator that had lost the store held up the standbys for 2 s
 - [leaver-loses-its-claim](leaver-loses-its-claim.md): A node that was stopped cleanly sometimes did not get its own slots back
 - [leaver-waits-wrongly](leaver-waits-wrongly.md): A stopping node gave up too soon behind another, and waited too long after lending
+- [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
 - [linked-journal-ignored](linked-journal-ignored.md): A journal that was a symbolic link was written, but never replayed
 - [local-folders](local-folders.md): `local up` overwrote others' files, and `local down` in a copy of a folder stopped the original cluster
 - [local-up-without-proxy](local-up-without-proxy.md): After a reboot, `local up` and `confirm-disks` left no proxy
 - [log-id-reused](log-id-reused.md): The id of a log that the store had forgotten was used again, and the new log was recovered as empty
+- [long-key-names-wrong-limit](long-key-names-wrong-limit.md): The refusal of a long key named only the limit on values
 - [long-pop](long-pop.md): A pop that had been blocked for ten minutes lost its receipt at once
 - [long-shard-channels](long-shard-channels.md): Long sharded channels stalled a node at each change of the map
 - [long-unsubscribe](long-unsubscribe.md): `UNSUBSCRIBE` without names could garble its own replies
@@ -163,6 +172,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [loss-understates-keys](loss-understates-keys.md): `accept-loss` said "up to about 201" keys, and lost 5,257
 - [lost-journal-believed](lost-journal-believed.md): Heads counted as whole although their journal was missing or provably damaged
 - [lost-rename](lost-rename.md): After `accept-loss`, two keys shared one tree, and a `DEL` of one destroyed new writes to the other
+- [lost-segment-stops-other-collections](lost-segment-stops-other-collections.md): A missing segment stopped writes to the older large collections of its log
 - [lower-initial-nodes](lower-initial-nodes.md): Lowering `initial-nodes` did nothing once the nodes had asked to join
 - [lua-differences](lua-differences.md): Five scripts gave other results than in Valkey
 - [mass-hang-up](mass-hang-up.md): A node was declared dead when clients with many subscriptions, watches or blocked keys hung up
@@ -188,6 +198,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [one-address-twice](one-address-twice.md): A node that advertised another's peer address had the sound node declared dead
 - [one-host-many-machines](one-host-many-machines.md): One host could count as several machines
 - [one-node-in-transaction](one-node-in-transaction.md): In a transaction at the proxy, `SCRIPT` and `PUBSUB` spoke for one node only
+- [oom-with-room](oom-with-room.md): `-OOM` during a roll, and in a nearly empty cluster
 - [operator-message](operator-message.md): An operator's certificate was enough to have a node declared dead
 - [outage-never-ends](outage-never-ends.md): After an outage, one node in a crash loop kept an absent node's keys unassigned
 - [page-garbage](page-garbage.md): A node with 22 MB of data in 256 MiB answered `-OOM`, because dead pages piled up
@@ -196,6 +207,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [paused-clock](paused-clock.md): A master whose clocks stood still while it was paused served a stale read
 - [paused-coordinator-sets-time](paused-coordinator-sets-time.md): After a hidden pause, a coordinator set some nodes' time forward, and keys expired early
 - [paused-proxy](paused-proxy.md): A close that got stuck behind a paused proxy let older writes replace a newer one
+- [piped-core-dumps](piped-core-dumps.md): A limit of 0 did not keep data out of core dumps that go to a program
 - [poison-collision](poison-collision.md): Two members with one hash made `SADD` take quadratic time
 - [poison-dump](poison-dump.md): `DUMP` built a payload of hundreds of megabytes before it refused it
 - [poison-long-key](poison-long-key.md): A very long key was hashed again for each member, without charge
@@ -218,6 +230,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [rename-overwrites](rename-overwrites.md): `RENAME` between slots overwrote acknowledged writes to the new key
 - [repair-deletes-intact-copy](repair-deletes-intact-copy.md): A repair could delete an intact copy that had failed one read
 - [resent-script-reversed](resent-script-reversed.md): A pipeline that is sent again is reversed behind a script's undeclared key
+- [restart-after-scan](restart-after-scan.md): One direct `SCAN` made a restart write all of a node's data twice
+- [restarted-publisher](restarted-publisher.md): A restarted publisher's messages were lost behind a cut link
 - [restore-after-loss](restore-after-loss.md): After `accept-loss`, `restore` repaired no torn collection, and later snapshots could not be restored
 - [restore-fast-clock](restore-fast-clock.md): `restore` loaded nothing from a machine whose clock was over five minutes fast
 - [restore-into-an-equal-cluster](restore-into-an-equal-cluster.md): A snapshot did not restore into an equal, empty cluster
@@ -232,15 +246,17 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [retired-replica-kept](retired-replica-kept.md): A backup that had just restarted kept the replicas of retired logs for long
 - [revoked-admin](revoked-admin.md): A removed admin could still list and close a proxy's clients
 - [rivals-share-a-disk](rivals-share-a-disk.md): The rivals of a slow copy of a log's end could make it slower
+- [roll-passes-broken-coordinator](roll-passes-broken-coordinator.md): `fleet` went on with a roll that the cluster could not spare
 - [rollout-beside-eviction](rollout-beside-eviction.md): `helm upgrade` took a second pod while one was down
 - [room-on-disks-and-in-memory](room-on-disks-and-in-memory.md): Four faults in the use of disks and memory
 - [rust-abandoned-writes](rust-abandoned-writes.md): The Rust client settled abandoned writes wrongly
 - [rust-blocking-commands](rust-blocking-commands.md): A blocking command in the Rust client held up others, and lost an element
 - [rust-client-no-build](rust-client-no-build.md): The Rust client did not compile as a dependency
 - [rust-client-script](rust-client-script.md): After a script, the Rust client acknowledged a write that it never applied
+- [rust-xread-skips](rust-xread-skips.md): The Rust client's `XREAD BLOCK … $` skipped entries
 - [scan-outrun](scan-outrun.md): A `SCAN` of each master silently missed keys that were there throughout
-- [script-error-text](script-error-text.md): A script ran twice if its own error read like a refusal of `ONCE`
 - [script-error](script-error.md): A script's own error passed for a refusal by the cluster
+- [script-error-text](script-error-text.md): A script ran twice if its own error read like a refusal of `ONCE`
 - [script-names-key-by-time](script-names-key-by-time.md): A script that named keys after the time never ended
 - [script-overtaken](script-overtaken.md): A script replaced a write that was sent after it
 - [script-twice](script-twice.md): A script without declared keys could run twice
@@ -290,6 +306,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [unit-ignores-mount](unit-ignores-mount.md): A generated unit did not name its data folder's mount
 - [unread-close](unread-close.md): A write overtook those of a closed client at the same proxy, which was not reading that connection
 - [unreadable-disk-returns](unreadable-disk-returns.md): A disk that could write but not read was taken to work again, and counted as a copy
+- [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
 - [urgent-byte](urgent-byte.md): The proxy's byte of urgent data corrupted replies, or lost them
 - [vacated-log-short-of-copies](vacated-log-short-of-copies.md): A log that was ended to find an heir had only two copies, so two more failures lost saved writes
 - [wait-confirms-unsaved-write](wait-confirms-unsaved-write.md): At the proxy, `WAIT` confirmed a write that was not saved
