@@ -15,6 +15,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
 - [documents-disagree](documents-disagree.md): The documents disagreed in 18 places
 - [failing-member-takes-every-turn](failing-member-takes-every-turn.md): A member of the store with a full disk kept sound ones out
+- [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
 - [flood-without-login](flood-without-login.md): A flood of connections without a login kept users out, and got a node declared dead
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
 - [function-messages-reordered](function-messages-reordered.md): A pipelined function's messages arrived out of order
@@ -29,6 +30,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [left-by-the-later-fixes](left-by-the-later-fixes.md): Six bugs beside the later fixes
 - [left-by-the-proxys-fixes](left-by-the-proxys-fixes.md): What the proxy's fixes missed or broke
 - [lesser-differences-at-the-proxy](lesser-differences-at-the-proxy.md): Lesser differences between the proxy and a node
+- [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
 - [loader-read-just-before-its-close](loader-read-just-before-its-close.md): A loader's abandoned additions ran after its newer write
 - [locked-by-cut-link](locked-by-cut-link.md): One cut link between two masters locked keys for as long as it lasted
 - [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md): Four ways to lose a write that need more than two faults, or a setting
@@ -64,6 +66,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
 - [undeclared-keys-quadratic](undeclared-keys-quadratic.md): A script's undeclared keys took quadratic time
 - [unread-pipeline-loses-its-end](unread-pipeline-loses-its-end.md): A client that closes without reading loses the end of its pipeline
+- [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
 - [wrong-passwords](wrong-passwords.md): Wrong passwords were neither slowed nor logged
@@ -120,7 +123,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [fetches-fill-a-slow-link](fetches-fill-a-slow-link.md): Repeated fetches filled a slow link, so that the end of a log was not copied
 - [few-backups-keeps-slots](few-backups-keeps-slots.md): A master that reached too few backups kept its slots for about 3 s
 - [first-clock-decides](first-clock-decides.md): After a restart of everything, one wrong clock could set the cluster's time, and keys expired early
-- [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
 - [flip-overwrites-harm](flip-overwrites-harm.md): In the simulator, a bit flip could overwrite the record of a harmed disk
 - [flipped-bit-in-a-spare](flipped-bit-in-a-spare.md): A bit that flipped in a spare file made a later head prove nothing
 - [flush-outrun](flush-outrun.md): `FLUSHALL` on every master answered OK and left a fifth of the keys
@@ -157,7 +159,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [leader-without-store](leader-without-store.md): An active coordinator that had lost the store held up the standbys for 2 s
 - [leaver-loses-its-claim](leaver-loses-its-claim.md): A node that was stopped cleanly sometimes did not get its own slots back
 - [leaver-waits-wrongly](leaver-waits-wrongly.md): A stopping node gave up too soon behind another, and waited too long after lending
-- [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
 - [linked-journal-ignored](linked-journal-ignored.md): A journal that was a symbolic link was written, but never replayed
 - [local-folders](local-folders.md): `local up` overwrote others' files, and `local down` in a copy of a folder stopped the original cluster
 - [local-up-without-proxy](local-up-without-proxy.md): After a reboot, `local up` and `confirm-disks` left no proxy
@@ -306,7 +307,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [unit-ignores-mount](unit-ignores-mount.md): A generated unit did not name its data folder's mount
 - [unread-close](unread-close.md): A write overtook those of a closed client at the same proxy, which was not reading that connection
 - [unreadable-disk-returns](unreadable-disk-returns.md): A disk that could write but not read was taken to work again, and counted as a copy
-- [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
 - [urgent-byte](urgent-byte.md): The proxy's byte of urgent data corrupted replies, or lost them
 - [vacated-log-short-of-copies](vacated-log-short-of-copies.md): A log that was ended to find an heir had only two copies, so two more failures lost saved writes
 - [wait-confirms-unsaved-write](wait-confirms-unsaved-write.md): At the proxy, `WAIT` confirmed a write that was not saved
@@ -405,6 +405,10 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `second_cut_off_master_stays` | open | A fix was undone | [second-cut-off-master-stays](second-cut-off-master-stays.md) |
 | `long_key_names_wrong_limit` | fixed |  | [long-key-names-wrong-limit](long-key-names-wrong-limit.md) |
 | `restore_on_full_disks` | open |  | [restore-on-full-disks](restore-on-full-disks.md) |
+| `batch_skips_waiters` | partly fixed |  | [batch-skips-waiters](batch-skips-waiters.md) |
+| `function_messages_reordered` | partly fixed |  | [function-messages-reordered](function-messages-reordered.md) |
+| `huge_timeout_one_list` | fixed |  | [pop-gives-false-nil](pop-gives-false-nil.md) |
+| `roll_without_store` | partly fixed |  | [roll-passes-broken-coordinator](roll-passes-broken-coordinator.md) |
 | `rust_dropped_settle` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
 | `rust_unrouted_write` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
 | `rust_given_up_pop` | fixed |  | [rust-blocking-commands](rust-blocking-commands.md) |
@@ -458,13 +462,13 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K36 | open | A cut-off coordinator | [cut-off-coordinator](../cut-off-coordinator.md) |
 | K37 | open | Copies stick on well-filled disks | [full-disks](../full-disks.md) |
 | K38 | partly fixed | Memory outside the limits. Fixed for held patches | [room-on-disks-and-in-memory](room-on-disks-and-in-memory.md) |
-| K39 | open | A stop behind a stuck move | [leaver-waits-wrongly](leaver-waits-wrongly.md) |
+| K39 | partly fixed | A stop behind a stuck move | [stop-behind-stuck-move](stop-behind-stuck-move.md) |
 | K40 | open | Damaged members of the store | [audit](../audit.md) |
 | K41 | open | 1,000 nodes on a starved host | [starting-a-thousand-nodes](../starting-a-thousand-nodes.md) |
-| K42 | open | A flood of connections | [known issues](../../docs/known-issues.md) |
+| K42 | partly fixed | A flood of connections | [flood-without-login](flood-without-login.md) |
 | K43 | partly fixed | A reader holds up writes | [reader-holds-up-writes](reader-holds-up-writes.md) |
-| K44 | open | Keys and certificates | [known issues](../../docs/known-issues.md) |
-| K45 | open | Passwords and unencrypted files | [known issues](../../docs/known-issues.md) |
+| K44 | partly fixed | Keys and certificates | [roles-share-a-user](roles-share-a-user.md) |
+| K45 | partly fixed | Passwords and unencrypted files | [wrong-passwords](wrong-passwords.md) |
 | K46 | open | 1,000 nodes on one machine | [thousand-on-one-machine](thousand-on-one-machine.md) |
 | K47 | open | 100 nodes on a full machine | [where-requests-wait](../where-requests-wait.md) |
 | K48 | open | Slow disks | [slow-syncs-long-freeze](slow-syncs-long-freeze.md) |
@@ -556,7 +560,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | W25 | fixed | Silent gaps in messages | [silent-gaps-at-the-proxy](silent-gaps-at-the-proxy.md) |
 | W26 | open | A fix was undone, since it stopped all writes | [rarely-failing-disk](rarely-failing-disk.md) |
 | W27 | open | Leaks of memory and disk | [dead-pages-during-replay](dead-pages-during-replay.md), [short-heads-pile-up](short-heads-pile-up.md) |
-| W28 | open | Gaps in security | [known issues](../../docs/known-issues.md) |
+| W28 | partly fixed | Gaps in security | [flood-without-login](flood-without-login.md), [roles-share-a-user](roles-share-a-user.md), [wrong-passwords](wrong-passwords.md) |
 | W29 | partly fixed | Deleted expected failures. Those of W6, W10, W13 and W17 are back | [paused-scan](paused-scan.md), [halves-without-a-trace](halves-without-a-trace.md), [unseen-wait](unseen-wait.md) |
 | W30 | fixed | The simulator's excuse | [restored](../changed-fault-tests/restored.md) |
 | W31 | partly fixed | The audit's last reads. Two scenarios still excuse any key's refusal | [restored](../changed-fault-tests/restored.md) |
