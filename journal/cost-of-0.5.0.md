@@ -27,7 +27,23 @@ The command was `scatterback-bench sidecar speed --durability disk --seconds 1`.
 
 The proxy now runs one connection's scripts one at a time, so that [none is overtaken](bugs/script-overtaken.md). The low figures of 6d0e8037 in the last two rows come from the disturbed runs, so they show no gain.
 
+## With the later fixes
+
+The same method compared 6d0e8037 with e56211ad, all through the proxy, with `-r 100000`. The host disturbed the third run of each.
+
+| Requests | Options | 6d0e8037 | e56211ad |
+|---|---|---|---|
+| `SET` | `-c 16 -P 64` | 315,956 / 342,466 / 289,436 | 321,716 / 354,610 / 279,460 |
+| `GET` | `-c 16 -P 64` | 680,595 / 712,604 / 643,791 | 664,908 / 672,359 / 549,261 |
+| `GET`, with the median in µs | `-c 1` | 167 / 159 / 207 | 359 / 359 / 391 |
+| A function with `INCR` of one key | `-c 1 -P 64` | 46,715 / 43,537 / 39,506 | 1,852 / 1,631 / 1,486 |
+| The same function | `-c 64` | 49,505 / 52,576 / 48,544 | 51,573 / 45,086 / 44,603 |
+| `MSET` of two slots | `-c 64` | 25,602 / 24,027 / 22,502 | 25,773 / 23,585 / 23,386 |
+| `LPUSH` to one list | `-c 16 -P 64` | 311,526 / 362,319 / 257,400 | 304,878 / 312,989 / 250,313 |
+| `BRPOP` from that list | `-c 64` | 34,819 / 32,787 / 33,135 | 28,802 / 29,797 / 28,620 |
+
+A lone `GET` takes twice as long, as [three jurors now confirm it](bugs/stale-read-by-stamp.md). Blocking pops lost about 13%.
+
 ## What we do not know
 
-- The latency of a lone `GET` was not kept.
 - We did not trace why direct requests are slower.

@@ -9,6 +9,7 @@ A name such as `disk/dead_disk_counts` is that of a script from one of those. [T
 
 Many of these have [a test that is expected to fail](../../testing/expected-failures.md).
 
+- [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md): A long script kept its keys after its client had timed out and closed
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
 - [batch-skips-waiters](batch-skips-waiters.md): The proxy's batches hid pushes from blocked clients
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
@@ -27,7 +28,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [innocent-request-given-up](innocent-request-given-up.md): Plain writes got `-INDOUBT` within 3 s when partitions had many masters declared dead
 - [island-hides-new-owners](island-hides-new-owners.md): A dead master that was cut off with other nodes did not lead its clients to the new owners
 - [largest-elements](largest-elements.md): Elements that were within the documented limit were refused
-- [left-by-the-later-fixes](left-by-the-later-fixes.md): Six bugs beside the later fixes
+- [left-by-the-later-fixes](left-by-the-later-fixes.md): Two bugs beside the later fixes
 - [left-by-the-proxys-fixes](left-by-the-proxys-fixes.md): What the proxy's fixes missed or broke
 - [lesser-differences-at-the-proxy](lesser-differences-at-the-proxy.md): Lesser differences between the proxy and a node
 - [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
@@ -79,7 +80,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 ## Fixed
 
 - [abandoned-head-kept](abandoned-head-kept.md): A backup whose disk had hung kept the file of an empty head
-- [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md): A long script kept its keys after its client had timed out and closed
 - [bad-sector-no-start](bad-sector-no-start.md): One unreadable sector in its journal kept a node from ever starting
 - [bad-subcommand-in-transaction](bad-subcommand-in-transaction.md): A transaction with a mistake in a subcommand ran in part
 - [bad-time-server](bad-time-server.md): One bad time server deleted every key that had a lifetime
@@ -353,7 +353,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `trades/script_names_key_by_time` | fixed |  | [script-names-key-by-time](script-names-key-by-time.md) |
 | `trades/job_starved_by_trades` | fixed |  | [job-starved-by-trades](job-starved-by-trades.md) |
 | `trades/starved_on_saturated_disks` | fixed |  | [trades-begun-again-for-ever](trades-begun-again-for-ever.md) |
-| `trades/abandoned_script_keeps_locks` | fixed |  | [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md) |
+| `trades/abandoned_script_keeps_locks` | partly fixed | The script behaves. Open at the proxy for a rival across slots | [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md) |
 | `storage/full_disks_del_frees_nothing` | fixed |  | [full-disks-keep-intents](full-disks-keep-intents.md) |
 | `storage/large_del_never_ends` | fixed |  | [trades-begun-again-for-ever](trades-begun-again-for-ever.md) |
 | `types/script_key_from_time` | fixed |  | [script-names-key-by-time](script-names-key-by-time.md) |

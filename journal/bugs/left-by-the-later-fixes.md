@@ -1,4 +1,4 @@
-# Six bugs beside the later fixes
+# Two bugs beside the later fixes
 
 **State:** open. No fix was tried, and no test shows them yet.
 

@@ -418,3 +418,18 @@ fn a_proxys_abandoned_script_is_ended_only_by_a_write_to_its_own_keys() {
         assert_eq!(reply_within(rig, 1, 500), ":1");
     }
 }
+
+#[test]
+#[should_panic = "a trade waits for an abandoned script"]
+fn known_bug_a_trade_does_not_end_a_proxys_abandoned_script() {
+    let rig = &mut rig_with_slow_jobs();
+    rig.ask("CLIENT ORDERED ON");
+    let endless = "redis.call('INCR', 'a') while true do end";
+    receive(rig, 0, "EVAL SCRIPT 1 a", endless);
+    rig.wait_ms(1000);
+    rig.hang_up(0, 1000, false);
+    rig.clients.end_input(ClientId(0));
+    rig.send(1, &format!("{ACROSS} CALL MSET a 1 b 1"));
+    let reply = reply_within(rig, 1, 500);
+    assert!(!reply.is_empty(), "a trade waits for an abandoned script");
+}

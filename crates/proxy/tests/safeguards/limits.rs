@@ -333,6 +333,7 @@ fn a_proxy_that_has_not_heard_of_the_new_level_shows_no_half_of_a_trade() {
 fn a_proxy_that_has_not_heard_of_the_new_level_deletes_in_one_step() {
     let (rig, _) = with_level_just_raised();
     assert_eq!(rig.connect().ask("DEL a b", 1), ":2");
+    let sent = rig.seen("CALL DEL a b").len();
     let tickets = rig.nodes.tickets.lock().unwrap();
     let whole = tickets
         .iter()
@@ -342,6 +343,7 @@ fn a_proxy_that_has_not_heard_of_the_new_level_deletes_in_one_step() {
         tickets[whole..].iter().all(|it| *it == tickets[whole]),
         "{tickets:?}"
     );
+    assert_eq!(sent, tickets.len() - whole);
 }
 
 #[test]
