@@ -25,7 +25,7 @@ Nobody has tried delayed or repeated packets on real processes, or etcd 3.5 or 3
 Of the 130 scripts for older bugs, 122 behaved on ef12d6f9, none failed, and eight could not set their scenes. Three of those were known, and `bullmq_stalled` could not start its worker.
 `long_pop` and `future_watermark` need the cluster to follow a step of the clocks unasked. `poison_long_key` could not tell on a busy machine. `drain_forgotten` had a write fail there, which we did not trace, and behaved in a second run.
 
-**Each of seven independent tests of the next fixes found a regression.** The worst [lost 3,340 of 4,000 confirmed keys](bugs/promised-keys-unreadable.md), after 2,000 seeds and a model had passed: only the model called the guard that the design needed. We withdrew that fix, [and another](bugs/second-cut-off-master-stays.md).
+**Each of eight independent tests of the next fixes found a regression.** The worst [lost 3,340 of 4,000 confirmed keys](bugs/promised-keys-unreadable.md), after 2,000 seeds and a model had passed: only the model called the guard that the design needed. We withdrew that fix, [and another](bugs/second-cut-off-master-stays.md).
 
 ## What we learnt
 

@@ -22,3 +22,6 @@ So nothing is held for 20 minutes after the nodes have taken their time from the
 **The cost.** If fast clocks are mended later than that, absolute deadlines, and those from before the clocks were fast, come early for two minutes more. Within those 20 minutes, a brief step back still leaves the time behind.
 
 **The tests** are `a_brief_step_back_changes_no_lifetime` in the simulator, with the mutant `FollowBriefStepBack`, `a_brief_step_back_leaves_no_trace`, and the model's `a_brief_step_back_of_any_number_of_clocks_misleads_no_node`. What is open has `known_bug_a_long_step_back_leaves_the_time_behind`.
+
+**Still open, and caused by the fix.** An independent test of the last mend, `fast_boot_staggered`, booted five nodes 35 s fast, and restarted three again before the clocks were mended. Locks of 60 s then went at 25 s, in 2 of 2 runs, where ef12d6f9 keeps them.
+By reading, `mending_until` is only in the memory of nodes that took their time from the clocks, and one that learns it from a peer never gets it. No test in the repository shows this.

@@ -21,3 +21,5 @@ We thought of letting a run go on as if the key were absent, to gather many keys
 A lacking page now begins the count anew. The test is `a_script_that_keeps_lacking_pages_does_not_take_a_job_for_each`.
 
 **What is left.** A command that lacks a page of a large collection still ends the run, since it may have changed the collection in part (`known_bug_a_script_runs_again_for_each_large_collection_in_another_slot`). By reading, so does a key that is yet to be fetched in a recovery.
+
+**A further cost.** An independent test, `mixed_pages`, made each 20th of 2,500 undeclared keys a large hash. That script took 19 to 22 s, against 10 to 11 s at ef12d6f9. By reading, it starts a job after 17 runs, which the next page ends.
