@@ -41,6 +41,13 @@ These used a development build on a busy machine.
   P37 broke in `accept-loss`, where a write that was in flight got `-INDOUBT` from the proxy after 7 s. That comes from [a fix](bugs/once-after-a-loss.md): its receipt may be lost, so it is no longer repeated. We did not change the audit.
 - All 21 scripts that had shown lost data or a wrong answer in 0.4.0 behave in their default variants, and so do ten older ones. The other older scripts were not run as a whole.
 
+## The checks of e56211ad
+
+These also used a development build on a busy machine.
+
+- **The audit failed** with seed 21417, in the new scenario `refused-writes`: with three machines, keys that were being written [cannot be read](bugs/promised-keys-unreadable.md). It found no lost write and no illegal history. `store-goes-back` [did not end](changed-fault-tests/restored.md#the-independent-check).
+- Of the 55 scripts that were run for lost data, wrong answers, hangs and stops, 53 behave in their default variants. The other two show that same bug.
+
 ## Leads that nobody has followed
 
 - A false death restarts a node's wait of 10 minutes before it drops receipts, so frequent ones might fill its memory.

@@ -46,4 +46,5 @@ It went by the diffs, and found all as strict or stricter, with these reservatio
 - **W39:** `AnyProcessConfirms` is not hunted with spares, so it is not restored.
 - It did not judge the four old scripts.
 
-It also objected that the audit tried a missed read again even where no loss is expected, and excused any refusal in every scenario that names keys. The audit now does as it asked: it tries again only where a loss is expected, and excuses only `-UNAVAILABLE`, and `-TRYAGAIN` in `store-goes-back`. A second check agreed.
+It also objected that the audit tried a missed read again even where no loss is expected, and excused any refusal in every scenario that names keys. The audit now does as it asked: it tries again only where a loss is expected, and excuses only `-UNAVAILABLE` except in `store-goes-back`. A second check agreed, and noted that only `-TRYAGAIN` is justified there.
+We tried that, and the scenario did not end in 600 s. By reading, it then asks again for thousands of groups, each of which waits 2 s for its refusal. So it still excuses any refusal.
