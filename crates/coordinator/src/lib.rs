@@ -46,7 +46,7 @@ use scatterback_protocol::pulse::PulseOrder;
 use scatterback_protocol::store::RESTART_MIN;
 use scatterback_protocol::store::StoreReply;
 use scatterback_protocol::{Addr, Clock, ClusterId, FeatureLevels, Time, Timing};
-use standby::Standby;
+use standby::{Lateness, Standby};
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
@@ -101,6 +101,7 @@ pub struct Coordinator {
     was_paused: bool,
     /// How many times in quick succession another has taken over from this one, and when last.
     deposed: (u32, Ticks),
+    lateness: Lateness,
     recent_exits: RecentExits,
     pulses: Pulses,
     detours: Detours,
@@ -128,6 +129,7 @@ struct Turn<'a> {
     ticks: Ticks,
     config: &'a Config,
     store_members: &'a [StoreMember],
+    lateness: &'a Lateness,
     pulses: &'a Pulses,
     detours: &'a mut Detours,
     rng: &'a mut fastrand::Rng,
@@ -155,7 +157,11 @@ impl Config {
     }
 
     fn ticks_in(&self, duration: fn(Timing) -> Duration) -> Ticks {
-        (duration(self.timing).as_nanos() / self.tick().as_nanos()) as Ticks
+        self.ticks(duration(self.timing))
+    }
+
+    fn ticks(&self, duration: Duration) -> Ticks {
+        (duration.as_nanos() / self.tick().as_nanos()) as Ticks
     }
 }
 
@@ -171,6 +177,7 @@ impl Coordinator {
             tick_at: Time(0),
             was_paused: false,
             deposed: (0, 0),
+            lateness: Lateness::default(),
             recent_exits: RecentExits::default(),
             pulses: Pulses::new(config.timing),
             detours: Detours::new(config.timing, End::Coordinator),
@@ -223,6 +230,7 @@ impl Coordinator {
                 ticks: self.ticks,
                 config: &self.config,
                 store_members: &self.store_members,
+                lateness: &self.lateness,
                 pulses: &self.pulses,
                 detours: &mut self.detours,
                 rng: &mut self.rng,
@@ -289,6 +297,9 @@ impl Coordinator {
         } = &message
         {
             self.pulses.answered(self.clock.now, incarnation.0);
+        }
+        if let ToCoordinator::Leading { .. } = message {
+            (self.lateness).hear_leader(from, self.clock.now, self.config.timing);
         }
         let highest_counter = self.highest_counter;
         match self.split(out) {
@@ -473,6 +484,9 @@ impl Machine for Coordinator {
         self.clock = clock;
         self.start_anew_if_paused(false);
         let is_tick = clock.now >= self.tick_at;
+        if is_tick && self.ticks > 0 {
+            (self.lateness).note(clock.now - self.tick_at, clock.now, self.config.timing);
+        }
         if is_tick {
             (self.ticks, self.tick_at) = (self.ticks + 1, clock.now + self.config.tick());
         }

@@ -3,7 +3,10 @@
 //! That write makes every later write of the old one fail, so taking over wrongly costs only time.
 
 mod fencing;
+mod lateness;
 mod store_check;
+
+pub use lateness::Lateness;
 
 use crate::membership::Membership;
 use crate::store::{Change, State, Store};
@@ -252,7 +255,10 @@ impl Standby {
             _ if turn.ticks < self.link_blamed_until => timeout * UNREACHED_TIMEOUTS_MAX,
             // The silence of a connection then says little, and a healthy coordinator is the better one.
             (false, true) => turn.config.ticks_in(Timing::doubt) << self.backoff,
-            (false, false) => timeout << self.backoff,
+            (false, false) => {
+                let allowance = turn.lateness.allowance(turn.now, turn.config.timing);
+                (timeout << self.backoff).max(timeout + turn.config.ticks(allowance))
+            }
         };
         match &mut self.step {
             Step::Load { at, leader_is_gone } if turn.ticks >= *at => {
