@@ -11,7 +11,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 - [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md): A long script kept its keys after its client had timed out and closed
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
-- [batch-skips-waiters](batch-skips-waiters.md): The proxy's batches hid pushes from blocked clients
+- [trim-passes-waiter](trim-passes-waiter.md): A trim took the jobs that a proxy's workers were blocked for
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
 - [documents-disagree](documents-disagree.md): The documents disagreed in 18 places
@@ -90,6 +90,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [chart-arguments](chart-arguments.md): The chart's pods did not start on IPv6, or with a number for their memory
 - [close-during-reset-wait](close-during-reset-wait.md): A write overtook a client that closed while the node was waiting for a reset
 - [closed-blocked-client](closed-blocked-client.md): An element was popped for a client that had long gone
+- [batch-skips-waiters](batch-skips-waiters.md): The proxy's batches hid pushes from blocked clients
 - [closed-waiter-pops](closed-waiter-pops.md): A worker that has closed at the proxy takes the next job
 - [config-patterns](config-patterns.md): Pipelined `CONFIG GET` with long patterns had a node declared dead
 - [costly-pattern](costly-pattern.md): Other users' patterns, or a full inbox, made a node skip subscribers silently
@@ -405,7 +406,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `second_cut_off_master_stays` | open | A fix was undone | [second-cut-off-master-stays](second-cut-off-master-stays.md) |
 | `long_key_names_wrong_limit` | fixed |  | [long-key-names-wrong-limit](long-key-names-wrong-limit.md) |
 | `restore_on_full_disks` | open |  | [restore-on-full-disks](restore-on-full-disks.md) |
-| `batch_skips_waiters` | partly fixed |  | [batch-skips-waiters](batch-skips-waiters.md) |
+| `batch_skips_waiters` | fixed |  | [batch-skips-waiters](batch-skips-waiters.md), [trim-passes-waiter](trim-passes-waiter.md) |
 | `function_messages_reordered` | partly fixed |  | [function-messages-reordered](function-messages-reordered.md) |
 | `huge_timeout_one_list` | fixed |  | [pop-gives-false-nil](pop-gives-false-nil.md) |
 | `roll_without_store` | partly fixed |  | [roll-passes-broken-coordinator](roll-passes-broken-coordinator.md) |

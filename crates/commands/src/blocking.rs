@@ -9,6 +9,7 @@
 //! time has run out gets `-LATE` in place of an element (rule: waiters-are-vouched-for).
 
 use crate::arguments::{Args, Keyword, parse_integer};
+use crate::claims::{Claims, removal_by};
 use crate::families::streams::deliveries;
 use crate::host::{Access, Host};
 use crate::jobs::{self, Task};
@@ -19,6 +20,7 @@ use crate::score::parse_double;
 use crate::session::Session;
 use crate::table::Command;
 use crate::view::LOOKUP_WORK;
+use crate::written::Overwrites;
 use scatterback_keyspace::collection::{Collection, Type};
 use scatterback_keyspace::stream::{self, StreamId};
 use scatterback_log::{Kind, Log, Write};
@@ -34,8 +36,6 @@ use std::time::Duration;
 
 /// How often the slots of blocked clients are checked for having left.
 const SLOT_CHECK_PERIOD: Duration = Duration::from_millis(20);
-/// Later writes to its keys wait so long for a waiter that has got `-LATE`, whose client may well be there.
-const KEPT_FOR_RETURN: Duration = Duration::from_millis(200);
 /// A longer timeout is taken as none.
 const TIMEOUT_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 /// What a key that is waited for takes beyond its three copies. Most of it is its line of clients.
@@ -122,6 +122,7 @@ pub struct Proxied {
 /// The blocked clients, and which of them should be run again.
 #[derive(Default)]
 pub struct Waiters {
+    pub(crate) claims: Claims,
     by_client: BTreeMap<ClientId, Waiter>,
     /// For each key, its clients by their tickets: first come, first served.
     by_key: BTreeMap<Vec<u8>, Line>,
@@ -183,17 +184,21 @@ pub fn run<'a>(
     if let Some(Wait {
         proxied: Some(proxied),
         blocked,
+        until,
         ..
     }) = wait
         && request.session.job.is_none()
         && request.shared.waiters.vouched_until.get(&proxied.name) <= Some(&now)
         && !Mutant::PopForUnvouchedWaiter.is_on()
     {
-        (request.shared.written).keep(
-            &blocked.keys,
-            request.standing.stamp.writer,
-            now..now + KEPT_FOR_RETURN,
-        );
+        // Its client may well be there.
+        for key in blocked
+            .keys
+            .iter()
+            .filter(|_| command.writes && now < *until)
+        {
+            (request.shared.waiters.claims).add(request.session.origin.client, key, now);
+        }
         return Err(Stop::Refused(
             late(request.shared.written.reading(now)).into(),
         ));
@@ -207,6 +212,9 @@ pub fn run<'a>(
         }),
     };
     let outcome = jobs::perform(request, slot, id, Task::Command(command, args, attempt));
+    if matches!(outcome, Ok(()) | Err(Stop::Blocked(_) | Stop::Error(_))) {
+        (request.shared.waiters.claims).end_all(request.session.origin.client);
+    }
     if let Err(Stop::Blocked(blocked)) = &outcome {
         // That is the finding of a job which began before the time was up, and nothing will wake it again.
         if !attempt.may_block {
@@ -442,6 +450,9 @@ impl Waiters {
             .iter()
             .filter(|it| it.kind.is_key() || it.kind == Kind::Tombstone)
         {
+            if write.kind == Kind::Tombstone && !self.claims.is_empty() {
+                self.claims.note_emptied(write.key);
+            }
             let Some(line) = self.by_key.get_mut(write.key) else {
                 continue;
             };
@@ -455,8 +466,17 @@ impl Waiters {
     /// Whether it could make a difference if the waiters were served between these commands, and not after them.
     pub fn must_come_between<'a>(
         &self,
-        mut commands: impl Iterator<Item = (&'static Command, Args<'a>)>,
+        mut commands: impl Iterator<Item = (&'static Command, Args<'a>)> + Clone,
+        now: Time,
     ) -> bool {
+        let removes_claimed = |(command, args): (&'static Command, Args<'a>)| {
+            (removal_by(command, args).is_some()
+                || Overwrites::of(command, args).is_some_and(|it| !it.of_members))
+                && command.keys_in(args).any(|key| self.claims.has(key, now))
+        };
+        if !self.claims.is_empty() && commands.clone().any(removes_claimed) {
+            return true;
+        }
         let awaited = |(command, args): (&'static Command, Args<'a>)| {
             (command.keys_in(args)).filter_map(|key| self.by_key.get_key_value(key))
         };

@@ -22,7 +22,7 @@
 //! | `commit` | writes that are too many for one record |
 //! | `trades` | requests on the keys of several slots |
 //! | `lookahead` | dry runs of queued requests, to fetch their keys early in a recovery |
-//! | `blocking` | requests that wait for a key to be written |
+//! | `blocking`, `claims` | requests that wait for a key to be written, and keeping its elements for them |
 //! | `table`, `families` | the commands |
 //! | `receipts`, `sweeper` | data that takes hidden entries, and cleaning those up |
 //! | `walks` | keeping moves from cutting scans and flushes short |
@@ -34,6 +34,7 @@
 pub mod announcing;
 pub mod arguments;
 pub mod blocking;
+mod claims;
 pub mod commit;
 mod decimal;
 mod departed;

@@ -2,6 +2,7 @@
 
 use crate::arguments::{Args, Keyword};
 use crate::blocking::{self, Attempt};
+use crate::claims::removal_by;
 use crate::failovers;
 use crate::families::{auth, channels, transactions};
 use crate::host::{Access, Host, Writes};
@@ -25,6 +26,7 @@ use scatterback_log::{AppendError, Kind, Rank, Write};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::late;
 use scatterback_protocol::takeover::Fetch;
+use scatterback_protocol::trade::Removal;
 use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, SlotRange, Time};
 use std::time::Duration;
 
@@ -541,6 +543,13 @@ impl<'a> Request<'a> {
         if written.is_kept(stamp.writer, sent_by, now) {
             return Err(Stop::Held(slot, Cause::Kept));
         }
+        // The waiter's own pop would wait for the write of a client that has hung up.
+        if !self.session.has_hung_up
+            && stamp.yields.is_none()
+            && (self.shared.waiters.claims).hold_up(written, self.host.log(), now)
+        {
+            return Err(Stop::Held(slot, Cause::Owed));
+        }
         if self.standing.is_forwarded
             && written.may_follow_hidden_pause(stamp, self.host.confirmed_at())
             && !Mutant::StampOutlivesPause.is_on()
@@ -672,7 +681,7 @@ impl<'a> Call<'a, '_> {
         if is_write && self.stamp.finishes && !self.is_scripted && !self.spare_newer(command)? {
             return Ok(());
         }
-        let args = self.args;
+        let (args, puts) = (self.args, self.keys.puts());
         match run(self) {
             Err(Stop::Error(text)) => {
                 self.reply.rewind(before);
@@ -687,6 +696,18 @@ impl<'a> Call<'a, '_> {
         }
         if is_write {
             self.written.name_all(command, args, overwrites);
+        }
+        if is_write
+            && overwrites.is_none_or(|it| it.of_members)
+            && self.keys.puts() > puts
+            && let Some(removal) = removal_by(command, args)
+        {
+            // A move only adds to its destination.
+            let is_move = removal == Removal::Routine && command.destination(args).is_some();
+            (command
+                .keys_in(args)
+                .take(if is_move { 1 } else { usize::MAX }))
+            .for_each(|key| self.written.note_removal(key, removal));
         }
         let replied = self.reply.written().len() - before;
         self.keys.charge(replied * FRESH_BYTE_WORK)

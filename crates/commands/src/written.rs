@@ -17,6 +17,7 @@ use foldhash::fast::FixedState;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_protocol::late::{GRACE, Stamp, proxy_of, sender_of};
+use scatterback_protocol::trade::Removal;
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash};
 use std::ops::Range;
@@ -33,7 +34,8 @@ const MARKS: u64 = OVERWRITTEN | ALTERED;
 const LOST_NS_MAX: u64 = 1 << 60;
 
 /// The keys and the members that a job has named, and whether it may undo any write to those keys.
-pub struct Named([Vec<u64>; 2], bool);
+/// Last come the keys from which it has removed elements, in order.
+pub struct Named([Vec<u64>; 2], bool, Vec<(u64, Removal)>);
 
 #[derive(Default)]
 pub struct Written {
@@ -42,6 +44,8 @@ pub struct Written {
     members: Ring,
     /// The running request does more than add to its keys, and write members by name.
     may_undo_any: bool,
+    /// The keys from which it has removed elements, other than by replacing them.
+    removed: Vec<(u64, Removal)>,
     /// Who has flushed. Any key may have been written before those times.
     flushes: Writers,
     /// For each key, the late writes for whose repeats it is kept, the oldest first.
@@ -133,7 +137,7 @@ impl Overwrites {
     }
 }
 
-fn hash(name: impl Hash) -> u64 {
+pub(crate) fn hash(name: impl Hash) -> u64 {
     FixedState::default().hash_one(name) & !MARKS
 }
 
@@ -194,6 +198,7 @@ impl Written {
     pub fn begin_request(&mut self) {
         self.keys.named.clear();
         self.members.named.clear();
+        self.removed.clear();
         (self.sent_by, self.may_undo_any) = (None, false);
     }
 
@@ -256,11 +261,25 @@ impl Written {
             named.dedup();
             named
         });
-        Named(named, self.may_undo_any)
+        let mut removed = std::mem::take(&mut self.removed);
+        removed.sort_unstable();
+        removed.dedup();
+        Named(named, self.may_undo_any, removed)
+    }
+
+    pub fn note_removal(&mut self, key: &[u8], removal: Removal) {
+        self.removed.push((hash(key), removal));
+    }
+
+    /// The keys whose elements the running request may remove, and how.
+    pub fn removals(&self) -> impl Iterator<Item = (u64, Removal)> {
+        let replaced = self.keys.named.iter().filter(|&it| it & OVERWRITTEN != 0);
+        (replaced.map(|it| (it & !MARKS, Removal::Discard))).chain(self.removed.iter().copied())
     }
 
     /// The running request names all that its job has.
-    pub fn adopt_named(&mut self, Named([keys, members], may_undo_any): &Named) {
+    pub fn adopt_named(&mut self, Named([keys, members], may_undo_any, removed): &Named) {
+        self.removed.extend_from_slice(removed);
         self.may_undo_any |= may_undo_any;
         self.keys.named.extend_from_slice(keys);
         // More would only pass through the ring.
@@ -351,14 +370,6 @@ impl Written {
         }
     }
 
-    /// The same for a blocked request that is refused without being run.
-    pub fn keep(&mut self, keys: &[Vec<u8>], writer: u64, during: Range<Time>) {
-        for key in keys {
-            let during = during.clone();
-            (self.kept.entry(hash(&key[..])).or_default()).push_back(Keeper { writer, during });
-        }
-    }
-
     /// Whether the running request must wait for another's repeat. It had been `sent_by` that time.
     #[inline]
     pub fn is_kept(&mut self, writer: u64, sent_by: impl Fn() -> Time, now: Time) -> bool {
@@ -424,6 +435,18 @@ impl Named {
     /// A lender is not told of members, so a count in one might land on a newer value.
     pub fn only_adds(&self) -> bool {
         !self.1 && self.0[1].is_empty()
+    }
+
+    /// The worst that it does to this key's elements.
+    pub fn removal_from(&self, key: &[u8]) -> Option<Removal> {
+        let key = hash(key);
+        let is_there = |it: &Removal| self.2.binary_search(&(key, *it)).is_ok();
+        match self.0[0].binary_search(&(key | OVERWRITTEN)) {
+            Ok(_) => Some(Removal::Discard),
+            Err(_) => [Removal::Discard, Removal::Routine]
+                .into_iter()
+                .find(is_there),
+        }
     }
 
     pub fn has(&self, key: &[u8]) -> bool {

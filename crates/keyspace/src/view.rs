@@ -76,6 +76,8 @@ pub struct View<'a: 'log, 'log> {
     /// The Unix time in milliseconds by which the whole request judges expiry.
     wall_ms: u64,
     has_used_time: Cell<bool>,
+    /// How often it has been given a write.
+    puts: usize,
     slot: Slot,
     seed: u64,
     source: Source<'a, 'log>,
@@ -226,6 +228,7 @@ impl<'a, 'log> View<'a, 'log> {
             slot,
             wall_ms,
             has_used_time: Cell::new(false),
+            puts: 0,
             seed,
             source,
             work_max: REQUEST_WORK_MAX,
@@ -456,6 +459,11 @@ impl<'a, 'log> View<'a, 'log> {
         Ok(())
     }
 
+    /// It rises with each write, also of a key that has one already.
+    pub fn puts(&self) -> usize {
+        self.puts
+    }
+
     /// A time of expiry that has passed makes this a delete.
     pub fn put(&mut self, key: &'a [u8], kind: Kind, expires_at_ms: Option<u64>, value: &'a [u8]) {
         if self.is_past(expires_at_ms) {
@@ -475,6 +483,7 @@ impl<'a, 'log> View<'a, 'log> {
             value,
             ties: Ties::None,
         };
+        self.puts += 1;
         self.effects.work += key_work(key);
         self.effects.only_expiries = None;
         self.effects.only_removes &= matches!(kind, Kind::Tombstone | Kind::Receipts);

@@ -21,7 +21,7 @@ use scatterback_commands::lookahead::{self, DRY_RUN_WORK};
 use scatterback_commands::request::{self, Request, Standing, Tally};
 use scatterback_commands::session::{Session, refusals::Refusals};
 use scatterback_commands::shared::Shared;
-use scatterback_commands::waits::{BACKED_UP, WAITED_IN_VAIN};
+use scatterback_commands::waits::{BACKED_UP, OWED, WAITED_IN_VAIN};
 use scatterback_commands::{Access, Command, Conditions, Host, Role};
 use scatterback_keyspace::outcome::{Cause, Outcome, Stop, refused};
 use scatterback_keyspace::read_ahead::read_ahead;
@@ -292,6 +292,7 @@ impl Connection {
                         None => NOT_JOINED,
                     },
                     Cause::Locked | Cause::Trading => WAITED_IN_VAIN,
+                    Cause::Owed => OWED,
                     _ => BACKED_UP,
                 };
                 let text = Pending::doubt(&self.session).unwrap_or(text);

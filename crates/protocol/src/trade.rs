@@ -158,6 +158,21 @@ pub struct Prepare {
     /// that, it needs no writes. From feature level 8 on, the home may have left them out.
     #[n(7)]
     pub only_expiries: Option<u64>,
+    /// The worst that its commands do to the elements of one of the `named` keys.
+    #[n(20)]
+    pub removal: Option<Removal>,
+}
+
+/// How a write takes elements out of a key for which clients may be blocked (rule: waiters-come-before-removals).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Removal {
+    /// Another consumer gets them, or they are a stream's, whose readers have usually had them.
+    #[n(0)]
+    Routine,
+    /// Nobody gets them.
+    #[n(1)]
+    Discard,
 }
 
 /// What a participant needs of a request's [stamp](crate::late::Stamp) (rule: no-late-writes).

@@ -178,6 +178,7 @@ impl Proxy {
             () = self.cluster.hang_ups.follow() => Ok(()),
             () = node_clocks::follow(&self.cluster) => Ok(()),
             () = waiters::keep_vouching(&self.cluster) => Ok(()),
+            () = self.lines.claims.keep_telling(&self.cluster) => Ok(()),
             failure = follow => failure,
         }
     }

@@ -461,6 +461,8 @@ listed_enum! {
         ProxyVouchesForEver,
         /// A blocked request pops although its proxy no longer vouches for it (rule: waiters-are-vouched-for).
         PopForUnvouchedWaiter,
+        /// A write removes an element that a proxy's waiter is coming back for (rule: waiters-come-before-removals).
+        RemovalPassesWaiter,
         /// A proxy takes a full socket for an open one (rule: no-late-writes).
         ProxyTrustsFullSocket,
         /// A proxy lets writes overtake those of a client that has closed at once (rule: no-late-writes).

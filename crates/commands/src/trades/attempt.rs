@@ -459,6 +459,10 @@ impl Attempt {
                     loan: party.loan.expect("every party has lent"),
                     writes: writes.into_bytes().into(),
                     is_last,
+                    removal: named
+                        .iter()
+                        .filter_map(|it| ran.named.removal_from(it.key))
+                        .max(),
                     named: named.into_bytes().into(),
                     only_removes: ran.summary.only_removes,
                     only_expiries: self

@@ -14,7 +14,7 @@ use crate::jobs::{self, Task};
 use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::receipts::{self, RequestId};
 use crate::request::{self, Request};
-use crate::waits::{BACKLOG_MAX, WAITED_IN_VAIN};
+use crate::waits::{BACKLOG_MAX, OWED, WAITED_IN_VAIN};
 use scatterback_keyspace::borrowed::{Borrowed, tie_share};
 use scatterback_log::{Kind, Write, WriteList};
 use scatterback_protocol::late::{self, LATE};
@@ -74,6 +74,11 @@ pub fn run<'a>(request: &mut Request<'a>, args: Args<'a>, id: Option<RequestId>)
         }
     };
     let outcome = (request.admit(attempt.id.home)).and_then(|_| attempt.advance(request, args, id));
+    let outcome = match outcome {
+        // The pop that it would wait for needs its locks.
+        Err(Stop::Held(_, Cause::Owed)) => Err(refused(OWED)),
+        outcome => outcome,
+    };
     let (trades, now) = (&mut request.shared.trades, request.clock.now);
     attempt.gives_way = match outcome {
         Err(Stop::Held(_, Cause::Trading | Cause::OwnJob) | Stop::Unfinished) => false,

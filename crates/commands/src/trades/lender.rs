@@ -5,6 +5,8 @@ use crate::commit::{Obstacle, awaits_disk_room, current, fetch, stage, takes_wri
 use crate::host::{Host, Writes};
 use crate::outcome::{OUT_OF_MEMORY, Outcome, Stop, refused, too_large};
 use crate::shared::Shared;
+use crate::waits::OWED;
+use crate::written::hash;
 use scatterback_keyspace::borrowed::tie_share;
 use scatterback_keyspace::survey;
 use scatterback_log::{
@@ -354,6 +356,12 @@ pub fn prepare(
     let is_named = |key: &[u8]| named.binary_search(&key).is_ok();
     if is_late((trade, slot), part.claim, is_named, now, host, shared) {
         return Err(refused(LATE));
+    }
+    // It cannot wait here, since the pop needs its locks (rule: waiters-come-before-removals).
+    if let Some(removal) = part.removal.filter(|_| part.claim.yields.is_none())
+        && (named.iter()).any(|&it| (shared.waiters.claims).bar(hash(it), removal, host.log(), now))
+    {
+        return Err(refused(OWED));
     }
     let (trades, mut has_writes) = (&mut shared.trades, !part.writes.is_empty());
     let ends_at = trades.loans.open[&trade].0;

@@ -105,6 +105,27 @@ fn a_silent_proxys_waiter_takes_no_job() {
     play(5, waiter_is_left_by_a_silent_proxy);
 }
 
+/// The same, but the proxy was only paused, and its client is still there (rule: waiters-come-before-removals).
+pub fn waiter_returns_from_a_paused_proxy(world: &mut World) {
+    let subject @ Subject { master, .. } = settled_subject(world);
+    let key = key_beside(world, subject);
+    let link = world.listen(master, "CLIENT WAITER 1 0 0");
+    world.say(link, &format!("BLPOP {key} 0"));
+    world.run_for(MS * 300);
+    ask(world, subject, &format!("RPUSH {key} job"));
+    world.listen(master, &format!("LTRIM {key} 1 0"));
+    world.run_for(MS * 3000);
+    world.say(link, &format!("BLPOP {key} 0.01"));
+    if !matches!(await_replies(world, link, 3), Some(Reply::Array(popped)) if popped.len() == 2) {
+        Promise::RightAnswers.fail(format!("the waiter has missed the job in {key}"));
+    }
+}
+
+#[test]
+fn a_paused_proxys_waiter_gets_its_job_before_a_trim() {
+    play(5, waiter_returns_from_a_paused_proxy);
+}
+
 /// A connection that has had one reply, and stamps its writes.
 struct ProxyLink {
     listener: usize,
