@@ -25,6 +25,7 @@ mod clients;
 mod cluster;
 mod commands;
 mod dated;
+mod ending;
 mod fence;
 mod foresight;
 mod hang_ups;
@@ -236,7 +237,7 @@ impl Proxy {
         self.clients
             .all()
             .iter()
-            .for_each(|client| client.ending.set());
+            .for_each(|client| client.ending.set_after_input());
         let all_gone = async {
             while self.clients.count() > 0 {
                 sleep(DRAIN_POLL).await;

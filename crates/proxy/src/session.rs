@@ -231,7 +231,7 @@ impl Session {
                 if self.transaction.is_none() {
                     input.pass(request);
                 }
-                if self.client.ending.is_set() {
+                if self.client.ending.drops_input() {
                     return;
                 }
                 // The next request may wait long, and a large one would be held twice meanwhile.
@@ -239,6 +239,9 @@ impl Session {
                     (buffer, start) = (buffer[start..].to_vec(), 0);
                     charge.set(buffer.capacity());
                 }
+            }
+            if start > 0 && self.client.ending.is_set() {
+                return;
             }
             buffer.drain(..start);
             if buffer.is_empty() {
@@ -348,6 +351,10 @@ impl Session {
         let dispatched = Box::pin(self.dispatch_other(entry, name, args, origin)).await;
         if entry.timeout.is_some() {
             *arrived = Instant::now();
+            // A stop may have left it unanswered, and the next reply would pass for its own.
+            if self.client.ending.is_set() {
+                self.client.ending.set();
+            }
         }
         dispatched
     }
