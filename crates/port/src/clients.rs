@@ -807,6 +807,10 @@ impl ClientPort for Clients {
         self.update(client, |it| it.sender.note_neglect(since));
     }
 
+    fn wants_no_replies(&self, client: ClientId) -> bool {
+        (self.connections.get(client)).is_some_and(Connection::wants_no_replies)
+    }
+
     fn end_input(&mut self, client: ClientId) {
         let now = self.now;
         self.update_presence(client, |it| it.end_input(now));

@@ -407,6 +407,8 @@ impl Connection {
     pub fn observe(&mut self, (polled_at, now): (Time, Time), sighting: Sighting) {
         self.sender.presence.note_poll(polled_at);
         self.sender.observe(now, sighting);
+        self.sender.has_unsent_replies =
+            !self.output.released().is_empty() && !sighting.has_unacknowledged;
         self.session.has_hung_up = self.sender.presence.has_hung_up();
         if self.session.has_hung_up && self.session.wait.is_some() {
             self.stop_waiting();
@@ -473,6 +475,11 @@ impl Connection {
         has_more.then_some(SCOUTING_WORK)
     }
 
+    /// Whether it has hung up without giving up its requests. A proxy resets a link in order to stop those.
+    pub fn wants_no_replies(&self) -> bool {
+        self.sender.presence.vouch(Time(0)) == Time::NEVER && !self.session.no_hold
+    }
+
     pub fn wants_look(&self, now: Time) -> bool {
         self.sender.wants_look(self.refusals.is_some(), now)
     }
@@ -497,7 +504,7 @@ impl Connection {
     pub fn advance(&mut self, sent: usize, now: Time) {
         self.output.advance(sent);
         if sent > 0 {
-            (self.sender.presence).note_reply(now, !self.input.has_room());
+            self.sender.note_reply(now, !self.input.has_room());
         }
         if self.output.is_empty() && self.input.is_empty() {
             self.sender.note_idle();
@@ -517,7 +524,7 @@ impl Connection {
     pub fn wants_input(&self) -> bool {
         let has_room = self.input.has_room()
             || self.session.wait.is_some()
-            || self.sender.is_undecided
+            || self.sender.is_undecided && !self.sender.must_not_read_on
             || self.sender.is_scouted;
         has_room && !self.session.quitting && !self.sender.has_input_ended
     }
@@ -595,10 +602,9 @@ impl Connection {
     }
 
     #[inline]
-    fn stamp(&mut self, context: &Context) -> Stamp {
+    fn stamp(&mut self, context: &mut Context) -> Stamp {
         let mut until = self.sender.vouch(context.clock.now);
-        let cannot_read_on = || self.input.has_read_on() || is_memory_short(context.shared);
-        if until <= context.clock.now && !self.session.has_hung_up && cannot_read_on() {
+        if until <= context.clock.now && !self.session.has_hung_up && !self.seeks_close(context) {
             until = Time::NEVER;
         }
         Stamp {
@@ -607,6 +613,25 @@ impl Connection {
             writer: self.session.id,
             ..Stamp::default()
         }
+    }
+
+    /// Whether a late write must wait until enough input is read to show a close. When memory is short, only
+    /// clients that have been silent for long are searched, one at a time, or none might get to its end.
+    #[cold]
+    fn seeks_close(&mut self, context: &mut Context) -> bool {
+        let (now, shared) = (context.clock.now, &mut *context.shared);
+        let (client, is_short) = (self.session.origin.client, is_memory_short(shared));
+        // Replies that cannot leave have filled the client's socket, so its close would have been a reset.
+        let seems_there = self.sender.is_streaming(now) || self.sender.has_unsent_replies;
+        if self.input.has_read_on() || is_short && seems_there {
+            return false;
+        }
+        // A buffer grows by doubling.
+        let fits = shared.census.buffer_bytes + self.input.footprint()
+            < shared.config.buffer_bytes_max / 8 * 7;
+        self.sender.must_not_read_on =
+            is_short && !(fits && shared.departed.may_search(client, now));
+        true
     }
 
     /// Starts fetching what the held request, and those behind it, will wait for next. Returns the

@@ -18,6 +18,11 @@ use std::time::Duration;
 
 /// No client is taken to give up sooner than this.
 pub const GRACE: Duration = Duration::from_millis(20);
+/// A loader's close is delayed by its input, and a busy cluster keeps it waiting. Unless it has had no reply
+/// for this long before its close, its oldest write runs, and the reply shows whether it is there.
+pub const LOADER_PATIENCE: Duration = Duration::from_millis(250);
+/// So long a time without a look is a pause. TCP sends nothing again in a shorter one.
+pub const PAUSE_MIN: Duration = Duration::from_millis(150);
 /// A socket with so much unread input may have had no room for the client's close.
 pub const FULL_BYTES: usize = 32 << 10;
 /// A close is behind at most the buffers of two sockets, so reading this much further finds it.

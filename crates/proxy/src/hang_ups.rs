@@ -4,7 +4,7 @@ use crate::machine::Ask;
 use crate::pipeline::Pipeline;
 use foldhash::{HashMap, HashSet};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{GRACE, Verdict};
+use scatterback_protocol::late::{GRACE, PAUSE_MIN, Verdict};
 use scatterback_runtime::{Arrival, Calendar, clock, has_gone, has_hung_up};
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -20,8 +20,6 @@ use tokio::time::{Instant, sleep};
 const BETWEEN_DISMISSALS: Duration = Duration::from_millis(250);
 /// One that holds up others may stand still for so many looks.
 const STALLS_MAX: u32 = 4;
-/// So long a time without a look is a pause. TCP sends nothing again in a shorter one.
-const PAUSE_MIN: Duration = Duration::from_millis(150);
 /// In place of a client's id.
 const LISTENER: u64 = 0;
 

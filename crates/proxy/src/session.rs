@@ -120,12 +120,12 @@ pub async fn serve(
         }
         Some(hang_up).filter(|it| !it.is_terminated() && !client.killed.is_set())
     };
-    // What waits behind a script would have begun by now without it, so a close must not drop that.
-    let is_scripting = || pipeline.is_scripting();
+    // What waits behind a script would have begun by now without it, so no close may drop that.
+    let must_go_on = || pipeline.is_scripting() || pipeline.wants_no_replies();
     let hang_up = tokio::select! {
         biased;
         hang_up = converse => hang_up,
-        _ = output.write_to(&mut writer, || pipeline.note_progress(), is_scripting) => None,
+        _ = output.write_to(&mut writer, || pipeline.note_progress(), must_go_on) => None,
         () = client.killed.wait() => None,
     };
     pipeline.end_input();

@@ -362,6 +362,12 @@ impl<H: Host> Pipeline<H> {
         self.voucher.has_hung_up()
     }
 
+    /// For a client that takes no more replies: whether it has hung up without giving up its requests.
+    pub fn wants_no_replies(&self) -> bool {
+        self.look();
+        self.voucher.is_patient(&self.host)
+    }
+
     fn slots_of(&self, course: &Course) -> Vec<Slot> {
         let lines = self.lines.borrow();
         let claims = (course.origin.client.iter()).flat_map(|&ask| claims_of(&lines, ask));

@@ -10,16 +10,13 @@ use scatterback_client::Error;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_protocol::late::{
-    GRACE, LATE, Presence, Sighting, Socket, Verdict, Yield, earlier, look,
+    GRACE, LATE, LOADER_PATIENCE, Presence, Sighting, Socket, Verdict, Yield, earlier, look,
 };
 use std::cell::Cell;
 use std::time::Duration;
 
 /// The writes of a deep pipeline share a look for this long. An older look only makes stamps earlier.
 const LOOK_LASTS: Duration = Duration::from_millis(1);
-/// A loader's close is delayed by its input, and a busy cluster keeps it waiting. Unless it has had no reply
-/// for this long before its close, its oldest write runs, and the reply shows whether it is there.
-pub const LOADER_PATIENCE: Duration = Duration::from_millis(250);
 /// Without room to look for its close, a loader counts as connected for this long after it has taken a reply.
 const STREAM_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -275,7 +272,7 @@ impl Voucher {
         self.is_loader.get() || self.is_patient(host)
     }
 
-    fn is_patient(&self, host: &impl Host) -> bool {
+    pub fn is_patient(&self, host: &impl Host) -> bool {
         self.presence.get().vouch(Time(0)) == Time::NEVER || !host.may_have_given_up()
     }
 

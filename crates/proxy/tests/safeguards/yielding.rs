@@ -285,8 +285,7 @@ fn known_bug_an_unread_write_on_a_paused_proxys_unix_socket_is_dropped_for_an_ol
 }
 
 #[test]
-#[should_panic(expected = "the end of the pipeline was dropped")]
-fn known_bug_a_client_that_closes_without_reading_loses_the_end_of_its_pipeline() {
+fn a_client_that_closes_without_reading_has_all_of_its_pipeline_run() {
     let (node, _) = healthy();
     let mut client = accepted_locally(&node);
     let requests = format!("PING\r\n{}SET k new\r\n", "SET a 1\r\n".repeat(2000));
