@@ -21,7 +21,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
 - [function-messages-reordered](function-messages-reordered.md): A pipelined function's messages arrived out of order
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
-- [half-close-then-timeout](half-close-then-timeout.md): A client that had ended its input was vouched for without end
 - [halves-without-a-trace](halves-without-a-trace.md): After `accept-loss`, a deletion can outlast the rest of its transaction
 - [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
 - [heir-cannot-read](heir-cannot-read.md): An heir that could not read the dead log kept its slots
@@ -66,9 +65,9 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
 - [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
 - [undeclared-keys-quadratic](undeclared-keys-quadratic.md): A script's undeclared keys took quadratic time
-- [unread-pipeline-loses-its-end](unread-pipeline-loses-its-end.md): A client that closes without reading loses the end of its pipeline
 - [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
+- [yield-had-gaps](yield-had-gaps.md): Some unread requests did not yield to newer writes
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
 - [wrong-passwords](wrong-passwords.md): Wrong passwords were neither slowed nor logged
 
@@ -136,6 +135,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [function-changes-undone](function-changes-undone.md): Confirmed changes of functions were undone
 - [glance-misses-last-field](glance-misses-last-field.md): A glance did not see a hash end with its last field
 - [gone-client](gone-client.md): At the proxy, the writes of a client that had timed out replaced newer values
+- [half-close-then-timeout](half-close-then-timeout.md): A client that had ended its input was vouched for without end
 - [half-closed-client](half-closed-client.md): A client that shut down its sending side got no replies, and most of its requests were dropped
 - [head-disks-go-back](head-disks-go-back.md): Disks that went back a moment passed for whole
 - [held-request-runs-twice](held-request-runs-twice.md): A large request that was held during a recovery ran twice in one turn
@@ -307,6 +307,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [undeclared-write](undeclared-write.md): The Rust client sent a script again as if it were a read
 - [unit-ignores-mount](unit-ignores-mount.md): A generated unit did not name its data folder's mount
 - [unread-close](unread-close.md): A write overtook those of a closed client at the same proxy, which was not reading that connection
+- [unread-pipeline-loses-its-end](unread-pipeline-loses-its-end.md): A client that closes without reading loses the end of its pipeline
 - [unreadable-disk-returns](unreadable-disk-returns.md): A disk that could write but not read was taken to work again, and counted as a copy
 - [urgent-byte](urgent-byte.md): The proxy's byte of urgent data corrupted replies, or lost them
 - [vacated-log-short-of-copies](vacated-log-short-of-copies.md): A log that was ended to find an heir had only two copies, so two more failures lost saved writes
@@ -428,7 +429,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K1 | fixed | A wait that the kernel's ticks missed | [unseen-wait](unseen-wait.md) |
 | K2 | partly fixed | A client that closes at once. Its first 20 ms are shown impossible | [unseen-wait](unseen-wait.md) |
 | K3 | partly fixed | A paused proxy, with TLS, `QUIT` or a Unix socket | [unseen-wait](unseen-wait.md) |
-| K4 | fixed | A large write at a paused proxy | [large-write-at-a-pause](large-write-at-a-pause.md) |
+| K4 | fixed | A large write at a paused proxy or node | [large-write-at-a-pause](large-write-at-a-pause.md) |
 | K5 | shown impossible | A write or close that is delayed on its way | [unseen-wait](unseen-wait.md) |
 | K6 | open | The order of two closes | [unseen-wait](unseen-wait.md) |
 | K7 | partly fixed | A master's hidden pause | [master-hides-pause](master-hides-pause.md) |
@@ -539,7 +540,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | W3 | partly fixed | A paused proxy | [unseen-wait](unseen-wait.md) |
 | W4 | fixed | An overtaken script | [script-overtaken](script-overtaken.md) |
 | W5 | fixed | Torn parts | [torn-parts](torn-parts.md) |
-| W6 | partly fixed | A client that closes at once | [unseen-wait](unseen-wait.md) |
+| W6 | partly fixed | A client that closes at once | [unseen-wait](unseen-wait.md), [yield-had-gaps](yield-had-gaps.md) |
 | W7 | partly fixed | The exceptions for unanswered writes | [unseen-wait](unseen-wait.md) |
 | W8 | shown impossible | Delays on the way | [unseen-wait](unseen-wait.md) |
 | W9 | partly fixed | A master's hidden pause | [master-hides-pause](master-hides-pause.md) |

@@ -16,7 +16,7 @@
 //! | `host` | what commands need from their node |
 //! | `session` | what they remember about a connection |
 //! | `shared` | the configuration, and what commands share among connections |
-//! | `written`, `departed` | keeping the writes of a client that has gone from replacing later ones |
+//! | `written`, `forgotten`, `departed` | keeping the writes of a client that has gone from replacing later ones |
 //! | `request` | running one request on a `View` of the `keyspace` crate |
 //! | `jobs` | requests that take too long for the serving thread |
 //! | `commit` | writes that are too many for one record |
@@ -40,6 +40,7 @@ mod decimal;
 mod departed;
 mod failovers;
 pub mod families;
+mod forgotten;
 pub mod guesses;
 mod host;
 pub mod jobs;

@@ -5,6 +5,7 @@ use crate::blocking::{self, Attempt};
 use crate::claims::removal_by;
 use crate::failovers;
 use crate::families::{auth, channels, transactions};
+use crate::forgotten;
 use crate::host::{Access, Host, Writes};
 use crate::jobs::{self, Jobs, Reach, Task};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused, too_large};
@@ -264,7 +265,7 @@ impl<'a> Request<'a> {
             return Err(refused("TRYAGAIN this node has not joined the cluster"));
         }
         if self.shared.written.has_named() || !publications.is_empty() {
-            self.admit_write(slot)?;
+            self.admit_write(slot, &effects.writes)?;
         }
         let needs_no_append = effects.writes.is_empty()
             || effects
@@ -531,7 +532,7 @@ impl<'a> Request<'a> {
     /// Whether the write that has just run on a view may take effect. That is asked even if it has changed
     /// nothing, since it might have after the older ones.
     #[inline]
-    fn admit_write(&mut self, slot: Slot) -> Outcome {
+    fn admit_write(&mut self, slot: Slot, writes: &[Write]) -> Outcome {
         // A blocked request keeps the place that it had when it first ran, and a hang-up ends it.
         if self.session.wait.is_some() {
             return Ok(());
@@ -562,24 +563,43 @@ impl<'a> Request<'a> {
         }
         if written.conflicts(stamp) && !Mutant::RunLateWrites.is_on() {
             written.keep_for_repeat(stamp, now);
-        } else if !stamp.is_from_before(self.host.inherited_until())
-            || Mutant::IgnoreEarlierOwner.is_on()
+        } else if (!stamp.is_from_before(self.host.inherited_until())
+            || Mutant::IgnoreEarlierOwner.is_on())
+            && (stamp.yields.is_none() || !self.replaces_forgotten(slot, writes)?)
         {
             return Ok(());
         }
         Err(match self.standing.is_forwarded {
-            true => Stop::Refused(late(written.reading(now)).into()),
+            true => Stop::Refused(late(self.shared.written.reading(now)).into()),
             false => Stop::Held(slot, Cause::Late),
         })
     }
 
-    /// The same for a flush that is to begin, which writes every key.
+    /// For a write that yields. Hidden entries, such as its receipt, do not count.
+    #[cold]
+    fn replaces_forgotten(&mut self, slot: Slot, writes: &[Write]) -> Outcome<bool> {
+        let (replaced, mut unsettled) = (self.shared.written.replaced_of(writes), Vec::new());
+        for key in replaced {
+            match forgotten::may_be_newer(key, self.standing.stamp, self.host, self.shared) {
+                Ok(true) => return Ok(true),
+                Ok(false) => {}
+                Err(forgotten::Unsettled) => unsettled.push(key),
+            }
+        }
+        if unsettled.is_empty() {
+            return Ok(false);
+        }
+        self.fetch(slot, &unsettled)?;
+        Err(Stop::Held(slot, Cause::NotReady))
+    }
+
+    /// Whether a flush may begin, which writes every key.
     pub fn admit_flush(&mut self) -> Outcome {
         self.await_turn(None)?;
-        let until = self.standing.stamp.until;
+        let late::Stamp { until, yields, .. } = self.standing.stamp;
         match self.shared.written.has_any_since(until) || until < self.host.inherited_until() {
-            true => Err(Stop::Held(Slot::default(), Cause::Late)),
-            false => Ok(()),
+            true if yields.is_none() => Err(Stop::Held(Slot::default(), Cause::Late)),
+            _ => Ok(()),
         }
     }
 

@@ -62,6 +62,8 @@ pub struct Session {
     pub inquiry: Option<Box<Inquiry>>,
     /// How far an unfinished `FLUSHALL` has come.
     pub flush_cursor: Option<u64>,
+    /// That has left a key which may still hold some of what it was to delete.
+    pub is_flush_partial: bool,
     pub listing: Option<Box<Listing>>,
     pub function_change: Option<Box<Pending>>,
     /// Since when `CLUSTER NEXTMAP` has been waiting.
@@ -77,6 +79,8 @@ pub struct Session {
     pub wait: Option<Box<Wait>>,
     /// The client sends nothing more, and may have gone.
     pub has_hung_up: bool,
+    /// When the last reply was sent that it has acknowledged since.
+    pub reply_taken_at: Time,
     /// Nothing more is run, and the connection ends when its replies are sent.
     pub quitting: bool,
 }

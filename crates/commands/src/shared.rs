@@ -79,6 +79,7 @@ pub struct Shared {
     pub(crate) guesses: crate::guesses::Guesses,
     pub(crate) ledger: Ledger,
     pub(crate) written: Written,
+    pub marks: crate::forgotten::Marks,
     pub(crate) new_keys: NewKeys,
     /// How many pages of collections were written since the sweeper last looked.
     pub(crate) pages_written: usize,

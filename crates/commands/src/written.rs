@@ -14,6 +14,7 @@
 use crate::arguments::{Args, Keyword};
 use crate::table::Command;
 use foldhash::fast::FixedState;
+use scatterback_log::Write;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_protocol::late::{GRACE, Stamp, proxy_of, sender_of};
@@ -30,6 +31,8 @@ const OVERWRITTEN: u64 = 1;
 /// This one says that any part of it may have been, so that even an addition could undo the write.
 const ALTERED: u64 = 2;
 const MARKS: u64 = OVERWRITTEN | ALTERED;
+/// Both together say that a trade may have written any of its members.
+const IN_MEMBERS: u64 = MARKS;
 /// Whatever a sender claims, a reading of the clock still fits a reply.
 const LOST_NS_MAX: u64 = 1 << 60;
 
@@ -208,6 +211,11 @@ impl Written {
         self.may_undo_any = true;
     }
 
+    /// For a key of a trade, with what [`Named::mark_of`] has said at its home.
+    pub fn name_as(&mut self, key: &[u8], mark: u8) {
+        self.keys.named.push(hash(key) | u64::from(mark) & MARKS);
+    }
+
     /// For a write command that has run.
     #[inline]
     pub fn name_all(&mut self, command: &Command, args: Args, overwrites: Option<Overwrites>) {
@@ -303,7 +311,7 @@ impl Written {
         for ring in [&mut self.keys, &mut self.members] {
             ring.add_named(writer, now, self.sent_by.unwrap_or(now));
         }
-        if sender_of(writer) == 0 && self.has_named() {
+        if proxy_of(writer) == 0 && self.has_named() {
             self.last_direct_at = Some(now);
         }
         if !self.kept.is_empty() {
@@ -317,6 +325,33 @@ impl Written {
 
     pub(crate) fn has_forgotten(&self, time: Time) -> bool {
         time < self.flushes.last.1.max(self.keys.known_since)
+    }
+
+    pub fn has_forgotten_rival(&self, stamp: Stamp) -> bool {
+        self.keys.forgotten.last_rival(stamp) > Some(stamp.until)
+    }
+
+    /// Whether anyone is known to have written this key since that time.
+    pub fn remembers(&mut self, key: &[u8], since: Time) -> bool {
+        self.keys.index_since(since);
+        let writers =
+            [0, OVERWRITTEN, ALTERED, IN_MEMBERS].map(|it| self.keys.index.get(&(hash(key) | it)));
+        writers.into_iter().flatten().any(|it| it.last.1 >= since)
+    }
+
+    /// Whether a rival is known to have replaced all of this key since the stamp.
+    pub fn is_overwritten(&mut self, key: &[u8], stamp: Stamp) -> bool {
+        self.keys.index_since(stamp.until);
+        self.keys.has_other_writer(hash(key) | OVERWRITTEN, stamp)
+    }
+
+    /// The keys of these writes that the running request has named, unless it only adds to them.
+    pub fn replaced_of<'a>(&self, writes: &[Write<'a>]) -> Vec<&'a [u8]> {
+        if !self.may_undo_any && self.members.named.iter().all(|it| it & OVERWRITTEN == 0) {
+            return Vec::new();
+        }
+        let named = foldhash::HashSet::from_iter(self.keys.named.iter().map(|it| it & !MARKS));
+        Vec::from_iter((writes.iter().map(|it| it.key)).filter(|it| named.contains(&hash(it))))
     }
 
     /// Whether anyone may have written any key since that time.
@@ -350,10 +385,15 @@ impl Written {
             !ring.named.is_empty()
                 && (stamp.is_from_before(forgotten) || ring.has_rival(undoes, stamp))
         };
-        let writer = proxy_of(stamp.writer);
+        // Another node's direct client has made none of the flushes here.
+        let writer = Some(proxy_of(stamp.writer)).filter(|&it| it != 0);
+        let writer = writer.unwrap_or(stamp.writer);
         self.flushes.last_rival(Stamp { writer, ..stamp }) > Some(stamp.until)
             || is_late(&mut self.keys, &|_| may_undo_any)
             || is_late(&mut self.members, &|member| member & OVERWRITTEN != 0)
+            || !self.members.named.is_empty()
+                && (self.keys.named.iter())
+                    .any(|it| self.keys.has_other_writer(it | IN_MEMBERS, stamp))
     }
 
     /// The running request is late. If it is a repeat that became so on its way, its keys are kept for the
@@ -450,10 +490,16 @@ impl Named {
     }
 
     pub fn has(&self, key: &[u8]) -> bool {
-        let is_there = |it| self.0[0].binary_search(&it).is_ok();
-        [0, OVERWRITTEN, ALTERED]
-            .into_iter()
-            .any(|mark| is_there(hash(key) | mark))
+        self.mark_of(key).is_some()
+    }
+
+    /// What its lender is to remember of a key, if that is named. Any of its members may have been.
+    pub fn mark_of(&self, key: &[u8]) -> Option<u8> {
+        let is_there = |mark: &u64| self.0[0].binary_search(&(hash(key) | mark)).is_ok();
+        match [OVERWRITTEN, ALTERED, 0].into_iter().find(is_there)? {
+            0 if !self.0[1].is_empty() => Some(IN_MEMBERS as u8),
+            mark => Some(mark as u8),
+        }
     }
 }
 
@@ -500,7 +546,9 @@ impl Ring {
         self.index_since(stamp.until);
         self.named.iter().any(|&it| {
             let has_written = |mark| self.has_other_writer(it & !MARKS | mark, stamp);
-            has_written(OVERWRITTEN) || has_written(ALTERED) || undoes(it) && has_written(0)
+            has_written(OVERWRITTEN)
+                || has_written(ALTERED)
+                || undoes(it) && (has_written(0) || has_written(IN_MEMBERS))
         })
     }
 

@@ -411,6 +411,7 @@ impl Connection {
         self.sender.has_unsent_replies =
             !self.output.released().is_empty() && !sighting.has_unacknowledged;
         self.session.has_hung_up = self.sender.presence.has_hung_up();
+        self.session.reply_taken_at = self.sender.presence.taken_at();
         if self.session.has_hung_up && self.session.wait.is_some() {
             self.stop_waiting();
         }
@@ -483,6 +484,7 @@ impl Connection {
 
     pub fn wants_look(&self, now: Time) -> bool {
         self.sender.wants_look(self.refusals.is_some(), now)
+            || self.session.has_hung_up && self.session.trade.is_some()
     }
 
     /// Whether the front request waits for the driver to look at the socket.

@@ -12,7 +12,7 @@
 //! A client that hangs up without a visible wait may have given up too, or may want no reply. Its writes
 //! *yield*: they are refused only where they would undo what another sender has written since the close.
 
-use crate::Time;
+use crate::{LogId, Time};
 use minicbor::{Decode, Encode};
 use std::time::Duration;
 
@@ -81,6 +81,14 @@ pub fn after_breaches(writer: u64, breaches: u32) -> u64 {
 /// What the numbers of one proxy's writers share even through those.
 pub fn proxy_of(writer: u64) -> u64 {
     u64::from(sender_of(writer)) << 32 & !BREACHES
+}
+
+/// The number by which other masters know a direct client of this log's. They count that node as its sender.
+pub fn abroad(writer: u64, home: LogId) -> u64 {
+    match sender_of(writer) {
+        0 => writer | (1 + home.0 % (BREACHES >> 32)) << 32,
+        _ => writer,
+    }
 }
 
 impl Stamp {

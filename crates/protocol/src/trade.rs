@@ -158,6 +158,9 @@ pub struct Prepare {
     /// that, it needs no writes. From feature level 8 on, the home may have left them out.
     #[n(7)]
     pub only_expiries: Option<u64>,
+    /// For each key in `named`, how much of its value the commands may have replaced. Older builds send none.
+    #[n(8)]
+    pub marks: Option<Vec<u8>>,
     /// The worst that its commands do to the elements of one of the `named` keys.
     #[n(20)]
     pub removal: Option<Removal>,

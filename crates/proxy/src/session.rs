@@ -27,6 +27,7 @@ use futures_util::FutureExt;
 use futures_util::future::FusedFuture;
 use scatterback_client::{Command, Error};
 use scatterback_commands::{Command as Entry, Role, not_in_transaction};
+use scatterback_protocol::late::GRACE;
 use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
@@ -551,6 +552,8 @@ impl Session {
                 | ("function", "delete" | "flush" | "load" | "restore")
         );
         if name.starts_with("flush") {
+            // After that, a close stops the flush. Before it, a close makes it yield.
+            _ = timeout_at(origin.arrived + GRACE, pipeline.host.has_hung_up.wait()).await;
             self.await_departed(origin).await?;
         }
         if is_unchecked {

@@ -7,7 +7,7 @@ use crate::jobs::KILLED;
 use crate::written::Written;
 use scatterback_keyspace::borrowed::Borrowed;
 use scatterback_log::{Write, WriteList};
-use scatterback_protocol::late::{LATE, Stamp};
+use scatterback_protocol::late::{LATE, Stamp, Yield};
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::trade::{
@@ -76,6 +76,8 @@ pub struct Terms {
     pub named_at_once: usize,
     /// When the first attempt failed.
     pub failing_since: Option<Time>,
+    /// The time in the stamp with which a direct client's attempt last had to yield.
+    pub yielded_since: Option<Time>,
     /// For how long it waits for a participant.
     pub patience: Duration,
 }
@@ -221,7 +223,9 @@ impl Attempts {
                 it.note_alive(now);
                 it.progress.is_queued = ahead >= AWAITED_MAX;
                 // It would turn out to be late only after most of its work.
-                let is_late = it.terms.needs.may_write && written.has_forgotten(it.stamp.until);
+                let is_late = it.terms.needs.may_write
+                    && it.stamp.yields != Some(Yield::ToKnown)
+                    && written.has_forgotten(it.stamp.until);
                 if is_late && !it.progress.is_queued {
                     it.progress.failure = Some(Some(LATE.into()));
                     woken.push(it.client);
@@ -437,14 +441,14 @@ impl Attempt {
                 })
             }
             Some((ran, own_writes)) => {
-                let mut named = WriteList::default();
+                let (mut named, mut marks) = (WriteList::default(), Vec::new());
                 let is_at_end = party.unsent.len() <= 1;
                 let (mut keys, most) = (party.keys.iter(), self.terms.named_at_once);
                 while is_at_end
                     && count.max(named.bytes() / KEY_WORK) < most
                     && let Some(key) = keys.next()
                 {
-                    ran.named.has(key.key).then(|| named.push(key));
+                    marks.extend(ran.named.mark_of(key.key).inspect(|_| named.push(key)));
                     count += 1;
                 }
                 drop(keys);
@@ -464,6 +468,7 @@ impl Attempt {
                         .filter_map(|it| ran.named.removal_from(it.key))
                         .max(),
                     named: named.into_bytes().into(),
+                    marks: Some(marks),
                     only_removes: ran.summary.only_removes,
                     only_expiries: self
                         .progress

@@ -2,6 +2,7 @@
 
 use super::{BATCH_BYTES, FREED_A_TURN, Heard, own_log};
 use crate::commit::{Obstacle, awaits_disk_room, current, fetch, stage, takes_writes};
+use crate::forgotten;
 use crate::host::{Host, Writes};
 use crate::outcome::{OUT_OF_MEMORY, Outcome, Stop, refused, too_large};
 use crate::shared::Shared;
@@ -152,30 +153,40 @@ pub fn mark_of(key: &[u8], host: &mut dyn Host, shared: &Shared) -> u64 {
 fn judge(
     (trade, slot): (TradeId, Slot),
     claim: Claim,
-    host: &dyn Host,
+    host: &mut dyn Host,
     shared: &mut Shared,
 ) -> Option<Stamp> {
-    let (loan, written) = (shared.trades.loans.get(trade, slot)?, &mut shared.written);
-    let (keys, lent_at) = std::mem::take(&mut loan.unjudged);
+    let (keys, lent_at) = std::mem::take(&mut shared.trades.loans.get(trade, slot)?.unjudged);
     let stamp = Stamp {
         until: Time(lent_at.0.saturating_sub(claim.overdue_ns.unwrap_or(0))),
-        writer: claim.writer,
+        writer: writer_of(trade, claim, host),
         waited: Duration::from_nanos(claim.age_ns) * claim.is_repeat.into(),
         yields: claim.yields,
         ..Stamp::default()
     };
     for Write { key, .. } in keys.iter().take_while(|_| claim.overdue_ns.is_some()) {
+        let may_be_newer = stamp.yields.is_some()
+            && forgotten::may_be_newer(key, stamp, host, shared).unwrap_or(true);
+        let (loan, written) = (shared.trades.loans.get(trade, slot)?, &mut shared.written);
         written.begin_request();
         written.name(key, false);
-        if written.is_late(stamp, host.inherited_until()) {
+        if may_be_newer || written.is_late(stamp, host.inherited_until()) {
             loan.late.push(Write::tombstone(key));
             if written.is_addition_late(stamp, host.inherited_until()) {
                 loan.late_to_add.push(Write::tombstone(key));
             }
         }
     }
-    written.begin_request();
+    shared.written.begin_request();
     Some(stamp)
+}
+
+/// Each node numbers its own direct clients.
+fn writer_of(trade: TradeId, claim: Claim, host: &dyn Host) -> u64 {
+    match host.myself().is_some_and(|it| it.log == trade.log) {
+        true => claim.writer,
+        false => late::abroad(claim.writer, trade.log),
+    }
 }
 
 /// Whether one of the keys that are `is_named` is [judged](judge) to be late.
@@ -184,7 +195,7 @@ pub fn is_late(
     claim: Claim,
     is_named: impl Fn(&[u8]) -> bool,
     now: Time,
-    host: &dyn Host,
+    host: &mut dyn Host,
     shared: &mut Shared,
 ) -> bool {
     let Some(stamp) = judge((trade, slot), claim, host, shared) else {
@@ -244,14 +255,15 @@ pub fn lend(
     };
     // A page is reached only through its collection's key.
     let visible = || entries.iter().filter(|it| Slot::of(it.key) == slot);
-    let (own, log) = (own_log(host), host.log());
+    let (own, writer) = (own_log(host), writer_of(trade, claim, host));
+    let log = host.log();
     let rivals = visible().flat_map(|it| log.locks.in_the_way(it.key, may_write));
     let rivals = Vec::from_iter(rivals.filter(|&it| it != trade));
     // A home that has yet to hear of a loss here would write ties that are already broken.
     if log.losses().has_struck(slot, trade.losses)
         || shared.announcements.hold_up(slot)
         || rivals.iter().any(|&it| it < trade)
-        || may_write && must_give_way(heard, claim, visible(), now, shared)
+        || may_write && must_give_way(heard, Claim { writer, ..claim }, visible(), now, shared)
         || !(log.reservations).admit_trade(sent_by(heard, claim), slot, visible().map(|it| it.key))
     {
         return Ok(false);
@@ -351,9 +363,15 @@ pub fn prepare(
     let Some(named) = WriteList::checked(&part.named).filter(|_| !is_repeated) else {
         return Ok(true);
     };
-    let mut named = Vec::from_iter(named.iter().map(|it| it.key));
+    let marks = part
+        .marks
+        .iter()
+        .flatten()
+        .copied()
+        .chain(std::iter::repeat(0));
+    let mut named = Vec::from_iter(named.iter().map(|it| it.key).zip(marks));
     named.sort_unstable();
-    let is_named = |key: &[u8]| named.binary_search(&key).is_ok();
+    let is_named = |key: &[u8]| named.binary_search_by_key(&key, |it| it.0).is_ok();
     if is_late((trade, slot), part.claim, is_named, now, host, shared) {
         return Err(refused(LATE));
     }
@@ -384,8 +402,8 @@ pub fn prepare(
     let written = &mut shared.written;
     written.begin_request();
     written.note_sent_by(sent_by(heard, part.claim));
-    named.iter().for_each(|it| written.name(it, false));
-    written.end_request(part.claim.writer, now);
+    named.iter().for_each(|it| written.name_as(it.0, it.1));
+    written.end_request(writer_of(trade, part.claim, host), now);
     let vote = answer(TradeStep::Yes(part.round));
     if !part.is_last {
         trades.outbox.push(vote);

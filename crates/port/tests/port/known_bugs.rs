@@ -1,9 +1,7 @@
 //! Expected failures. Each sets the scene of a known issue, and ends by asserting the right behaviour.
 
 use crate::holding::restore;
-use crate::late::{expiring_stamp, forward, rig};
 use crate::rig::Rig;
-use scatterback_protocol::late::{Stamp, Yield};
 
 #[test]
 #[should_panic(expected = "the healthy key has waited for over a second")]
@@ -20,24 +18,6 @@ fn known_bug_a_healthy_key_waits_behind_one_that_is_being_recovered() {
         in_time.ends_with("$1 v"),
         "the healthy key has waited for over a second"
     );
-}
-
-/// The proxy has seen the close come at once, so it does not have the write dropped for what is merely possible.
-#[test]
-#[should_panic(expected = "the older value has come back")]
-fn known_bug_a_client_that_has_closed_at_once_replaces_a_write_that_the_master_has_forgotten() {
-    let mut rig = rig();
-    let (writer, yields) = (1 << 32, Some(Yield::ToKnown));
-    let stamp = Stamp {
-        writer,
-        yields,
-        ..expiring_stamp(&mut rig)
-    };
-    assert_eq!(rig.ask("SET k new"), "+OK");
-    assert!(forward(&mut rig, 1, stamp, "SET k old").starts_with("-LATE"));
-    (0..140).for_each(|_| drop(rig.ask(&format!("DEL{}", " x".repeat(1000)))));
-    forward(&mut rig, 2, stamp, "SET k old");
-    assert_eq!(rig.ask("GET k"), "$3 new", "the older value has come back");
 }
 
 #[test]

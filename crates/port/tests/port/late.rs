@@ -313,7 +313,8 @@ fn nor_does_it_run_a_write_that_may_be_abandoned() {
         }
         rig.wait_ms(31_000);
         assert_eq!(rig.ask("GETRANGE k 0 9"), "$3 new");
-        assert!(rig.read(1).starts_with('-'));
+        // The replies to all that was read on may not fit.
+        assert!(rig.read(1).starts_with('-') || !is_close_within_reach && rig.is_closed(1));
     }
 }
 

@@ -10,6 +10,7 @@ mod dumps;
 mod exactly_once;
 mod expensive;
 mod fields;
+mod forgotten;
 mod functions;
 mod groups;
 mod guesses;

@@ -185,12 +185,10 @@ impl Voucher {
         let presence = self.presence.get();
         let doubt = match self.close.get() {
             Some(_) if until != Time::NEVER && !is_excused => None,
-            Some(_) if self.is_reading(host, now) => {
-                let until = clock.translate(presence.taken_at(), LOADER_PATIENCE);
-                return (until.max(clock.translate(now, GRACE)), None);
+            Some(_) if host.still_reads() => {
+                return (clock.translate(now, GRACE), None);
             }
-            Some(_) if presence.still_reads() => Some((presence.taken_at(), Yield::ToKnown)),
-            Some((after, yields)) => Some((after.max(presence.taken_at()), yields)),
+            Some(_) => self.last_sign(),
             None if is_excused && presence.is_in_doubt() => {
                 Some((presence.seen_at(), Yield::ToKnown))
             }
@@ -210,24 +208,43 @@ impl Voucher {
             };
             return (until, None);
         };
-        let began = ask.sent_after.min(since);
+        let began = ask.sent_after.min(since).max(presence.taken_at());
         match yields {
             // Its stamp may be a little early, and a write that nothing has held up must not suffer for that.
             Yield::ToKnown if !is_excused && now < began + GRACE => {
                 (clock.translate(began, GRACE), None)
             }
-            Yield::ToKnown => (clock.estimate(since), Some(yields)),
-            Yield::ToPossible => (
-                clock.estimate(since).min(clock.translate(since, GRACE)),
-                Some(yields),
-            ),
+            _ => (on_clock(clock, since, yields), Some(yields)),
         }
+    }
+
+    /// For a client that has hung up: when it was last known to be there, and to what its writes yield.
+    fn last_sign(&self) -> Option<(Time, Yield)> {
+        let ((after, yields), presence) = (self.close.get()?, self.presence.get());
+        Some(match presence.still_reads() {
+            true => (presence.taken_at(), Yield::ToKnown),
+            false => (after.max(presence.taken_at()), yields),
+        })
+    }
+
+    /// The same on a master's clock.
+    pub fn since_close(&self, clock: &LinkClock) -> Option<(Time, Yield)> {
+        (self.last_sign()).map(|(since, yields)| (on_clock(clock, since, yields), yields))
+    }
+
+    pub fn taken_at(&self) -> Time {
+        self.presence.get().taken_at()
+    }
+
+    pub fn has_taken_since(&self, host: &impl Host, taken_at: Time) -> bool {
+        self.look(host);
+        self.taken_at() > taken_at
     }
 
     /// Whether it has only ended its input. Over TCP, a close after that sends nothing, so a reply's proof expires.
     pub fn is_reading(&self, host: &impl Host, now: Time) -> bool {
         let presence = self.presence.get();
-        presence.still_reads() && now < presence.taken_at() + LOADER_PATIENCE
+        presence.still_reads() && now < presence.taken_at() + GRACE
             || presence.has_hung_up() && host.still_reads()
     }
 
@@ -340,5 +357,13 @@ impl Voucher {
         let mut presence = self.presence.get();
         change(&mut presence);
         self.presence.set(presence);
+    }
+}
+
+/// The time on a master's clock from which a write yields.
+fn on_clock(clock: &LinkClock, since: Time, yields: Yield) -> Time {
+    match yields {
+        Yield::ToKnown => clock.estimate(since),
+        Yield::ToPossible => clock.estimate(since).min(clock.translate(since, GRACE)),
     }
 }

@@ -74,6 +74,20 @@ fn its_write_to_a_member_or_its_addition_undoes_no_other_kind_of_write() {
 }
 
 #[test]
+fn nor_a_request_across_slots() {
+    close_at_once_and_go_on(&[
+        ["APPEND k old", "MSET a 1 k new", "GET k", NEW],
+        ["APPEND a old", "MSET k 1 a new", "GET a", NEW],
+        [
+            "HSET k f old",
+            "MULTI;INCR a;HSET k f new;EXEC",
+            "HGET k f",
+            NEW,
+        ],
+    ]);
+}
+
+#[test]
 fn it_loses_no_write_that_undoes_nothing() {
     let across = "MULTI;RPUSH k old;RPUSH a 1;EXEC";
     close_at_once_and_go_on(&[
@@ -104,16 +118,18 @@ fn a_wait_that_a_paused_proxy_cannot_see_lets_no_write_replace_a_newer_one() {
 
 #[test]
 fn a_client_that_has_ended_its_input_and_taken_a_reply_can_still_give_up() {
-    let node = Node::new(Fault::Refuses);
-    let mut client = node.rig.connect();
-    SockRef::from(&client.0).set_tcp_cork(true).unwrap();
-    client.ask("SET a 1;SET k old;SET b old", 0);
-    client.0.shutdown(Shutdown::Write).unwrap();
-    assert_eq!(client.read(1), "+OK");
-    sleep(PATIENCE * 3);
-    drop(client);
-    node.write_elsewhere("SET k new");
-    assert_eq!(node.finally("MGET k b"), "*2 $3 new $3 old");
+    for wait in [PATIENCE / 5, PATIENCE * 3] {
+        let node = Node::new(Fault::Refuses);
+        let mut client = node.rig.connect();
+        SockRef::from(&client.0).set_tcp_cork(true).unwrap();
+        client.ask("SET a 1;SET k old;SET b old", 0);
+        client.0.shutdown(Shutdown::Write).unwrap();
+        assert_eq!(client.read(1), "+OK");
+        sleep(wait);
+        drop(client);
+        node.write_elsewhere("SET k new");
+        assert_eq!(node.finally("MGET k b"), "*2 $3 new $3 old");
+    }
 }
 
 #[test]
@@ -260,12 +276,14 @@ fn a_write_in_doubt_replaces_no_later_one_of_its_own_connection() {
 }
 
 #[test]
-#[should_panic(expected = "the flush has run last")]
-fn known_bug_a_client_that_has_closed_at_once_behind_a_flush_cannot_go_on_at_another_proxy() {
+fn the_flush_of_a_client_that_has_closed_at_once_deletes_only_what_is_older() {
     let node = Node::new(Fault::Refuses);
-    node.close_at_once("GET old;FLUSHALL");
+    node.write_elsewhere("SET a 1");
+    sleep(PATIENCE);
+    node.close_at_once("SET b old;FLUSHALL");
+    sleep(PATIENCE);
     node.write_elsewhere("SET k new");
-    assert_eq!(node.finally("GET k"), NEW, "the flush has run last");
+    assert_eq!(node.finally("MGET k a b"), "*3 $3 new $-1 $-1");
 }
 
 #[test]

@@ -169,6 +169,7 @@ fn trade_messages() -> impl Iterator<Item = Message> {
             named: bytes(),
             only_removes: true,
             only_expiries: Some(5),
+            marks: None,
             removal: Some(trade::Removal::Discard),
             claim,
         }),

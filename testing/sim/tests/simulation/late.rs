@@ -254,6 +254,65 @@ fn a_stamped_write_replaces_no_newer_one_whatever_has_happened_since() {
     });
 }
 
+/// The proxy has seen the close at once, so what the new owner does not know drops no write by itself.
+fn yielding_write_is_overtaken(world: &mut World, meanwhile: impl Fn(&mut World, Id)) {
+    let subject = world.subject();
+    let (key, stamps) = (key_beside(world, subject), stamps(world, None));
+    world.run_for(GRACE * 2);
+    ask(world, subject, &format!("SET {key} new"));
+    meanwhile(world, subject.master);
+    let owner = world.await_recovery_master(subject);
+    let wait = SECOND * world.rng.u32(..2);
+    world.run_for(wait);
+    let stamp = Stamp {
+        until: stamps[owner],
+        yields: Some(Yield::ToKnown),
+        ..Stamp::default()
+    };
+    for (key, value) in [(key.clone(), "new"), (format!("{key}absent"), "old")] {
+        let link = ProxyLink::open(world, owner);
+        link.set_old(world, &key, stamp);
+        await_replies(world, link.listener, 2).unwrap();
+        expect_value(world, subject, &key, value);
+    }
+}
+
+pub fn yielding_write_is_overtaken_before_a_crash(world: &mut World) {
+    yielding_write_is_overtaken(world, |world, master| world.kill(master));
+}
+
+#[test]
+fn a_write_that_yields_replaces_no_value_that_its_master_has_inherited_since() {
+    play(6, yielding_write_is_overtaken_before_a_crash);
+    play(6, |world| {
+        yielding_write_is_overtaken(world, |world, master| world.stop(master))
+    });
+}
+
+#[test]
+fn the_trade_of_a_direct_client_that_has_closed_at_once_yields_at_other_masters() {
+    play(6, |world| {
+        let home = settled_subject(world);
+        let mut subjects = (0..world.workload.keys.len()).map(|it| world.subject_of(it));
+        let far = subjects.find(|it| it.master != home.master).unwrap();
+        let [near, key] = [home, far].map(|it| key_beside(world, it));
+        for (newer, value) in [(key.clone(), "new"), (format!("{key}other"), "old")] {
+            world.obstruct(Fate::Delayed(MS * 60), MS * 20, move |it| {
+                (it.from, it.to) == (home.master, far.master)
+            });
+            let slot = Slot::of(near.as_bytes());
+            let trade = format!("ACROSS {slot} CALL MSET {near} old {key} old");
+            let old = world.listen(home.master, &trade);
+            world.hang_up(old);
+            world.run_for(MS * 30);
+            ask(world, far, &format!("SET {newer} new"));
+            world.run_for(SECOND);
+            expect_value(world, far, &key, value);
+            ask(world, home, &format!("DEL {near}"));
+        }
+    });
+}
+
 #[test]
 fn it_runs_if_the_slots_earlier_owner_had_fallen_silent_before_its_stamp() {
     play(6, |world| {
