@@ -320,7 +320,7 @@ fn a_snapshot_outlives_its_only_seed_and_is_restored_beside_a_renamed_library() 
     }
     let seed = usize::from(owner == "node-0");
     let seeds = [source.cluster.client_addrs()[seed]];
-    let mut take = tool("snapshot", &seeds, &["--rate=50kB", "--to"]);
+    let mut take = tool("snapshot", &seeds, &["--rate=2MB", "--to"]);
     let mut taking = take.arg(folder.path()).spawn().unwrap();
     eventually("the jobs are well under way", || {
         let stats: String = (source.ask(&owner, cmd("INFO").arg("commandstats"))).unwrap();
