@@ -178,7 +178,7 @@ impl Standby {
     /// message.
     fn refuses_running_cluster(&mut self, message: &ToCoordinator, turn: &mut Turn) -> bool {
         let (
-            ToCoordinator::Leading { counter }
+            ToCoordinator::Leading { counter, .. }
             | ToCoordinator::Pong {
                 counter,
                 incarnation: Some(_),
@@ -476,6 +476,7 @@ fn ping(
         walked_since: None,
         heirs: Some(Box::default()),
         copied_as_of: 0,
+        heard_ms: None,
         can_tell_time: true,
         fence: fence.cloned().map(Box::new),
         can_record: false,
@@ -553,7 +554,7 @@ mod tests {
             if hears_leader {
                 standby.handle(
                     addr,
-                    ToCoordinator::Leading { counter: 1 },
+                    ToCoordinator::Leading { counter: 1, heard_ms: None },
                     &mut driver.turn(),
                 );
             }
@@ -618,7 +619,7 @@ mod tests {
                 hash_secret: None,
             });
             standby.loaded(state.clone(), false, &mut driver.turn());
-            let leading = ToCoordinator::Leading { counter: 1 };
+            let leading = ToCoordinator::Leading { counter: 1, heard_ms: None };
             standby.handle(addr, leading, &mut driver.turn());
             driver.now = driver.now + waited;
             standby.loaded(state, true, &mut driver.turn());
