@@ -313,6 +313,8 @@ listed_enum! {
         NoScrubbing,
         /// A disk that hangs or dies goes on counting as a copy (rule: replicas-are-rechecked).
         DisksNeverFail,
+        /// A file whose sync has failed is not written again (rule: replicas-are-rechecked).
+        LeaveFailedSync,
         /// Nobody replaces the lost replicas of a dead log (rule: replicas-are-rechecked).
         NoSourceRepair,
         /// The disk limit holds nothing back (rule: heads-go-first).

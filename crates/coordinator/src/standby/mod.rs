@@ -554,7 +554,10 @@ mod tests {
             if hears_leader {
                 standby.handle(
                     addr,
-                    ToCoordinator::Leading { counter: 1, heard_ms: None },
+                    ToCoordinator::Leading {
+                        counter: 1,
+                        heard_ms: None,
+                    },
                     &mut driver.turn(),
                 );
             }
@@ -619,7 +622,10 @@ mod tests {
                 hash_secret: None,
             });
             standby.loaded(state.clone(), false, &mut driver.turn());
-            let leading = ToCoordinator::Leading { counter: 1, heard_ms: None };
+            let leading = ToCoordinator::Leading {
+                counter: 1,
+                heard_ms: None,
+            };
             standby.handle(addr, leading, &mut driver.turn());
             driver.now = driver.now + waited;
             standby.loaded(state, true, &mut driver.turn());
