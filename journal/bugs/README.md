@@ -22,6 +22,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [function-messages-reordered](function-messages-reordered.md): A pipelined function's messages arrived out of order
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
 - [half-close-then-timeout](half-close-then-timeout.md): A client that had ended its input was vouched for without end
+- [failed-sync-in-the-cache](failed-sync-in-the-cache.md): A file whose sync had failed was useless until a restart, and then wrongly believed
 - [halves-without-a-trace](halves-without-a-trace.md): After `accept-loss`, a deletion can outlast the rest of its transaction
 - [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
 - [heir-cannot-read](heir-cannot-read.md): An heir that could not read the dead log kept its slots
@@ -441,7 +442,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K15 | open | `durability = "memory"`, which is the user's choice | [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
 | K16 | partly fixed | Patches on a lost value | [patches-lost-with-their-base](patches-lost-with-their-base.md) |
 | K17 | fixed | One machine under two names | [one-host-many-machines](one-host-many-machines.md) |
-| K18 | open | A fix was undone, since it stopped all writes | [rarely-failing-disk](rarely-failing-disk.md) |
+| K18 | partly fixed | No copy whose sync has failed counts, but a disk that rarely fails stays in use | [rarely-failing-disk](rarely-failing-disk.md), [failed-sync-in-the-cache](failed-sync-in-the-cache.md) |
 | K19 | shown impossible | An end on fewer than three disks | [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
 | K20 | fixed | Torn parts of a snapshot | [torn-parts](torn-parts.md) |
 | K21 | fixed | A stale read after a shared pause | [stale-read-by-stamp](stale-read-by-stamp.md) |
@@ -558,7 +559,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | W23 | partly fixed | Loaders that end their input. Fixed only for scripts | [script-overtaken](script-overtaken.md) |
 | W24 | fixed | A pop passes over a list | [pop-gives-false-nil](pop-gives-false-nil.md) |
 | W25 | fixed | Silent gaps in messages | [silent-gaps-at-the-proxy](silent-gaps-at-the-proxy.md) |
-| W26 | open | A fix was undone, since it stopped all writes | [rarely-failing-disk](rarely-failing-disk.md) |
+| W26 | partly fixed | No copy whose sync has failed counts, but a disk that rarely fails stays in use | [rarely-failing-disk](rarely-failing-disk.md), [failed-sync-in-the-cache](failed-sync-in-the-cache.md) |
 | W27 | open | Leaks of memory and disk | [dead-pages-during-replay](dead-pages-during-replay.md), [short-heads-pile-up](short-heads-pile-up.md) |
 | W28 | partly fixed | Gaps in security | [flood-without-login](flood-without-login.md), [roles-share-a-user](roles-share-a-user.md), [wrong-passwords](wrong-passwords.md) |
 | W29 | partly fixed | Deleted expected failures. Those of W6, W10, W13 and W17 are back | [paused-scan](paused-scan.md), [halves-without-a-trace](halves-without-a-trace.md), [unseen-wait](unseen-wait.md) |

@@ -512,8 +512,8 @@ impl Backup {
         let failed = &mut self.housekeeping.failed_syncs;
         // A head that is still open only grants a lease.
         let holds_nothing = self.catalog.is_unfinished(key) || self.heads.is_open(key);
-        if !holds_nothing && !Mutant::LeaveFailedSync.is_on() {
-            if !failed.contains(key) {
+        if !Mutant::LeaveFailedSync.is_on() {
+            if !holds_nothing && !failed.contains(key) {
                 self.scrubber.read_later(now, key);
             }
             failed.add(key);

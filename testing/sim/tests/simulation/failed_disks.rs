@@ -422,8 +422,8 @@ pub fn backups_restart_after_failed_syncs(world: &mut World) {
     for node in backups {
         let disk = &mut world.processes[node].disk;
         let shown = disk.copy();
-        for (file, _) in shown.files() {
-            let sync = DiskOp::Sync(file.clone());
+        let syncs = shown.files().map(|(file, _)| DiskOp::Sync(file.clone()));
+        for sync in syncs.chain([DiskOp::SyncFolder]) {
             (disk.execute(&sync, world.now, &mut world.rng, |_, _, _| {})).expect("it works");
         }
         disk.lose_unsynced(0, &mut world.rng);
