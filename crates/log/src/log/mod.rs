@@ -117,6 +117,13 @@ impl Log {
         self.set_state(slots, state);
     }
 
+    /// This log has become a source of the slots. Nothing may change in them any more, not even by the expiry of a
+    /// collection that was made here (rule: writes-outrank-sources).
+    pub fn hand_over(&mut self, slots: SlotRange, assignment: AssignmentId) {
+        self.adopt(slots, assignment, SlotState::Replaying);
+        (slots.iter()).for_each(|slot| self.observers.orphans.forget_made_here(slot));
+    }
+
     /// Changes the state of those of the slots that are adopted.
     pub fn set_state(&mut self, slots: SlotRange, state: SlotState) {
         for slot in slots.iter() {
