@@ -363,11 +363,11 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `failover/cut_link_strands_master` | fixed |  | [cut-link-to-coordinator](cut-link-to-coordinator.md) |
 | `failover/heir_cannot_read` | partly fixed | The script behaves. Open for links that are cut during the replay | [heir-cannot-read](heir-cannot-read.md) |
 | `clients/proxy_fast_clock` | fixed |  | [proxy-fast-clock](proxy-fast-clock.md) |
-| `trades/unreadable_under_four` | open | Fixed only where the outcome is final. The full fix lost data, and was undone | [promised-keys-unreadable](promised-keys-unreadable.md) |
+| `trades/unreadable_under_four` | partly fixed | The script behaves. Open for unsaved writes during a takeover | [promised-keys-unreadable](promised-keys-unreadable.md) |
 | `trades/locked_by_cut_link` | partly fixed | The script behaves. Open for links that lose only large packets | [locked-by-cut-link](locked-by-cut-link.md) |
 | `record/stop_while_loading` | fixed |  | [stop-while-loading](stop-while-loading.md) |
 | `operator/snapshot_while_writes_refused` | partly fixed |  | [snapshot-while-writes-refused](snapshot-while-writes-refused.md) |
-| `storage/promised_keys_stay_locked` | open | Fixed only where the outcome is final. The full fix lost data, and was undone | [promised-keys-unreadable](promised-keys-unreadable.md) |
+| `storage/promised_keys_stay_locked` | partly fixed | The script behaves. Open for unsaved writes during a takeover | [promised-keys-unreadable](promised-keys-unreadable.md) |
 | `storage/expired_key_stops_reads` | fixed |  | [expired-key-stops-reads](expired-key-stops-reads.md) |
 | `clients/rust_client_no_build` | fixed |  | [rust-client-no-build](rust-client-no-build.md) |
 | `clients/queued_jobs_time_out` | fixed |  | [queued-jobs-time-out](queued-jobs-time-out.md) |

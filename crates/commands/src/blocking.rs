@@ -25,7 +25,7 @@ use scatterback_log::{Kind, Log, Write};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::late::earlier;
 use scatterback_protocol::machine::ClientId;
-use scatterback_protocol::{AssignmentId, Slot, Time};
+use scatterback_protocol::{AssignmentId, Seq, Slot, Time};
 use scatterback_resp::shape::{Keys, hexadecimal_seconds, stream_option};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
@@ -65,6 +65,8 @@ pub struct Wait {
     since: Time,
     proxied: Option<Proxied>,
     taking: Option<Taking>,
+    /// The ids that it has noted for `$` may be those of entries up to this one.
+    pub ids_as_of: Seq,
     /// The memory that it takes, here and in [`Waiters`].
     pub footprint: usize,
 }
@@ -229,6 +231,10 @@ pub fn run<'a>(
             .remove(&request.session.origin.client);
         let proxied =
             announced.filter(|it| it.request == (request.session.id, request.session.requests));
+        let ids_as_of = match blocked.last_ids.is_empty() {
+            true => Seq(0),
+            false => request.host.log().last_seq(),
+        };
         let wait = request.session.wait.get_or_insert_with(|| {
             Box::new(Wait {
                 slot,
@@ -240,6 +246,7 @@ pub fn run<'a>(
                 since: proxied.map_or(now, |it| earlier(now, it.waited)),
                 proxied,
                 taking: Taking::of(command, args),
+                ids_as_of,
                 footprint: (blocked.keys.iter())
                     .map(|key| KEY_OVERHEAD_BYTES + 3 * key.len())
                     .chain(group.map(<[u8]>::len))

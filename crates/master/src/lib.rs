@@ -32,7 +32,7 @@ use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::{ToCoordinator, ToMaster};
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::takeover::{Fetch, FetchId};
-use scatterback_protocol::{Addr, Clock, FeatureLevel, LogId, NodeId, Slot, Time, Timing};
+use scatterback_protocol::{Addr, Clock, FeatureLevel, LogId, NodeId, Seq, Slot, Time, Timing};
 use scatterback_workers::Lendable;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -522,6 +522,12 @@ impl Master {
             .answer(leaving, &self.log, turn.now, turn.out);
         let open = |slots| self.slots.open(slots);
         answers.min(self.takeovers.replay(&mut self.log, turn, open))
+    }
+
+    /// Drops the writes that too few machines are left to save, and then returns the last number that is saved.
+    /// Whatever waits for a later one must be given up before commands run again.
+    pub fn drop_stranded(&mut self, now: Time) -> Option<Seq> {
+        self.replication.drop_stranded(&mut self.log, now)
     }
 
     /// The second half: clean, and replicate what commands have appended.

@@ -206,6 +206,11 @@ impl ExpiryClock {
         self.swept_for_map = is_saved.then_some(map.version);
     }
 
+    /// Unsaved writes have been dropped, so expired keys may be back.
+    pub fn forget_sweep(&mut self) {
+        (self.swept, self.swept_for_map) = (None, None);
+    }
+
     /// Whether the watermark has reached this time. If not, the coordinator is asked to raise it.
     pub fn reach_watermark(&mut self, wall_ms: u64, map: &ClusterMap) -> bool {
         let is_reached = wall_ms <= map.expiry_watermark_ms;

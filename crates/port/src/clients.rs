@@ -29,7 +29,7 @@ use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::message::Heirs;
 use scatterback_protocol::pubsub::PubSubMessage;
 use scatterback_protocol::trade::TradeMessage;
-use scatterback_protocol::{Addr, Clock, Slot, Time};
+use scatterback_protocol::{Addr, Clock, Seq, Slot, Time};
 use scatterback_pubsub::{Peers, Scope, Subscribed};
 use scatterback_resp::parser::Parser;
 use std::collections::BTreeSet;
@@ -297,14 +297,30 @@ impl Clients {
             }
             connection.is_in_doubt() || connection.session.fence.is_some()
         });
-        // A slot may return with the epoch that it has now, which blocked clients would not notice.
+        self.shared.pubsub.abandon_log();
+        self.forget_unsaved();
+    }
+
+    /// The log has dropped its records after this one (rule: stranded-writes-are-dropped).
+    pub fn drop_unsaved(&mut self, saved: Seq) {
+        self.abort_each(|connection| {
+            connection.session.listing = None;
+            let wait = connection.session.wait.as_ref();
+            connection.is_in_doubt() || wait.is_some_and(|it| it.ids_as_of > saved)
+        });
+        self.shared.drop_unsaved(saved);
+        self.forget_unsaved();
+        self.has_news = true;
+    }
+
+    fn forget_unsaved(&mut self) {
+        // Blocked clients would not notice that their keys have gone back, since a slot may keep its epoch.
         for client in self.connections.ids() {
             self.schedule(client);
         }
         self.sweeper = Sweeper::default();
         // The numbers of collections and pages that were never saved may be given out again.
         self.shared.hints.clear();
-        self.shared.pubsub.abandon_log();
         self.latencies.abandon_unsaved();
     }
 

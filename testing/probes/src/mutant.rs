@@ -204,6 +204,12 @@ listed_enum! {
         NoDetours,
         /// A trade's messages take only the link between its two masters.
         TradesTakeNoDetour,
+        /// Writes that too few machines are left to save stay in the log (rule: stranded-writes-are-dropped).
+        KeepStrandedWrites,
+        /// Votes and verdicts go out although their records were dropped (rule: stranded-writes-are-dropped).
+        TellOfDroppedWrites,
+        /// A merge ends although it has left out what unsaved writes replace (rule: stranded-writes-are-dropped).
+        MergeEndsBeforeSaved,
         /// A collection takes writes although one of its pages is in a missing segment (rule: no-torn-collections).
         SurveySkipsPages,
         /// A lender stops while its last chunk is still on its way.

@@ -94,6 +94,12 @@ impl Loans {
         }
     }
 
+    pub fn end_all(&mut self) {
+        let loans = std::mem::take(&mut self.open).into_values();
+        self.ended
+            .extend(loans.flat_map(|it| it.1.into_values()).map(|it| it.keys));
+    }
+
     /// Also ends those of an earlier log, and those of trades that are `is_over`. Returns whether there were any.
     pub fn expire(
         &mut self,

@@ -180,15 +180,13 @@ impl Merger {
             .or_else(most_dead_tombstones)
             .or_else(most_garbage)
             .unwrap_or_default();
-        if self.are_disks_full {
-            let mut live_bytes = 0;
-            let fitting = victims.iter().take_while(|&&victim| {
-                live_bytes += candidates.buffers()[victim].merged_bytes();
-                live_bytes <= segment_bytes
-            });
-            victims.truncate(fitting.count().max(1));
-        }
+        candidates.keep_fitting(&mut victims, self.are_disks_full);
         victims
+    }
+
+    /// See [`Merge::fold_anew`].
+    pub fn fold_anew(&mut self) {
+        self.job.iter_mut().for_each(Merge::fold_anew);
     }
 
     /// Returns whether there were any victims.

@@ -11,9 +11,11 @@ pub use gap::{Gap, Surveys};
 pub mod image;
 mod rollback;
 mod size;
+mod stranded;
 mod turns;
 
 pub use rollback::Prefix;
+pub use stranded::drop_unsaved;
 
 use crate::cleaner::{Compactor, Merger};
 use crate::disk_log::{DiskLog, Revision, RevisionId};
@@ -420,7 +422,9 @@ impl Log {
             return Err(AppendError::OutOfMemory);
         }
         let claim = (record.bytes, self.budget.ceiling_for(record));
-        if !(self.backpressure).admits(claim, &memory, self.store.buffers(), &self.disk_log) {
+        if self.tail.is_dropping()
+            || !(self.backpressure).admits(claim, &memory, self.store.buffers(), &self.disk_log)
+        {
             return Err(AppendError::CleanerBehind);
         }
 
@@ -633,8 +637,9 @@ impl Log {
     /// Offers all that was replayed as revisions, and returns those that are not done yet. When
     /// they are, this log on disk no longer needs the logs that were replayed.
     pub fn finish_replay(&mut self) -> Vec<RevisionId> {
-        let pinned = self.sweeper.visiting();
-        (self.replay).finish(self.store.buffers_mut(), &mut self.disk_log, pinned)
+        // While writes are being dropped, any garbage may yet return.
+        let is_pinned = |it| self.tail.is_dropping() || Some(it) == self.sweeper.visiting();
+        (self.replay).finish(self.store.buffers_mut(), &mut self.disk_log, is_pinned)
     }
 
     /// Offers a revision that changes nothing. When it is done, a digest from after now is saved.
@@ -805,7 +810,7 @@ impl Log {
             self.backpressure.set_clock_max(None);
             self.budget.repay(self.store.footprint());
             self.observers.captures.forget_idle(wall_ms);
-            if self.store.release_dropped() {
+            if self.tail.is_dropping() || self.store.release_dropped() {
                 return true;
             }
             if self.replay.take_deferred_finish() {

@@ -69,7 +69,9 @@ fn close_open_buffers(log: &mut Log, garbage_max: usize) -> bool {
     }
     if offers_replayed {
         Mark::ReplayOfferedEarly.hit();
-        (log.replay).offer(buffers, &mut log.disk_log, log.sweeper.visiting());
+        (log.replay).offer(buffers, &mut log.disk_log, |it| {
+            Some(it) == log.sweeper.visiting()
+        });
     }
     buffers.close_composites(Some(garbage_max)) || closes_head || offers_replayed
 }

@@ -49,16 +49,15 @@ fn known_bug_a_script_across_slots_cannot_publish_in_the_shard_of_its_second_key
 }
 
 #[test]
-#[should_panic(expected = "the key cannot be read")]
-fn known_bug_a_promised_key_cannot_be_read_while_writes_are_refused() {
-    let mut rig = Rig::new();
-    rig.ask("SET b old");
-    rig.send(1, "ACROSS 15495 CALL MSET a new b new");
-    assert!(rig.save_one_record());
-    rig.host.writes = scatterback_commands::Writes::Refused("too few machines");
-    rig.send(0, "GET b");
-    rig.wait_ms(2000);
-    assert!(rig.read(0) == "$3 old", "the key cannot be read");
+#[should_panic(expected = "the write stays")]
+fn known_bug_a_write_during_a_replay_cannot_be_dropped() {
+    let (mut rig, slots) = (Rig::new(), scatterback_protocol::SlotRange::ALL);
+    (rig.host.log).set_state(slots, scatterback_log::SlotState::Replaying);
+    rig.send(0, "SET k v");
+    assert!(
+        scatterback_log::drop_unsaved(&mut rig.host.log),
+        "the write stays"
+    );
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod clocks;
 mod collections;
 mod commits;
 mod departures;
+mod dropped_writes;
 mod dumps;
 mod exactly_once;
 mod expensive;

@@ -188,18 +188,17 @@ fn a_removal_that_has_used_up_the_last_room_on_the_disks_waits_for_the_cleaner()
     }
 }
 
-/// The trade's records are its promise, its verdict, and the promise's replacement. Writes are refused from the
-/// second or the third on.
+/// The trade's records are its promise, its verdict, and the promise's replacement.
 #[test]
-fn a_promised_key_whose_outcome_is_final_can_be_read_while_writes_are_refused() {
-    for value in ["old", "new"] {
+fn a_promised_key_can_be_read_while_writes_are_refused() {
+    for (saved_records, value) in [(0, "old"), (1, "old"), (2, "new")] {
         let mut rig = Rig::new();
         rig.ask("SET a old;SET b old");
         rig.send(2, "WATCH b");
         rig.send(1, "ACROSS 15495 CALL MSET a new b new");
-        assert!(value == "old" || rig.save_one_record());
+        (0..saved_records).for_each(|_| assert!(rig.save_one_record()));
         rig.host.writes = scatterback_commands::Writes::Refused("too few machines");
-        assert!(rig.save_one_record());
+        crate::dropped_writes::drop_unsaved(&mut rig);
         rig.send(0, "GET a;GET b;DBSIZE");
         rig.wait_ms(100);
         assert_eq!(rig.read(0), format!("$3 {value} $3 {value} :2"));

@@ -11,6 +11,7 @@ mod copysets;
 mod cut_links;
 mod cuts;
 mod drains;
+mod dropped_writes;
 mod ends;
 mod events;
 mod exits;

@@ -162,6 +162,15 @@ fn script(mutant: Mutant) -> Option<Script> {
         FunctionsOverwritten => functions::all_nodes_load_at_once,
         ExpireLent => return Some((jobs::setup, trades::list_expires_under_a_trade)),
         SurveySkipsPages => torn::sound_and_torn_collections_are_written,
+        MergeEndsBeforeSaved => {
+            return Some((
+                trades::four_machines,
+                crate::dropped_writes::merge_meets_deletes_that_are_dropped,
+            ));
+        }
+        KeepStrandedWrites | TellOfDroppedWrites => {
+            return Some((trades::four_machines, trades::one_of_four_machines_fails));
+        }
         JobIgnoresWatermark => {
             return Some((
                 jobs::setup,
