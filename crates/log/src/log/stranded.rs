@@ -27,7 +27,7 @@ pub fn drop_unsaved(log: &mut Log) -> bool {
     log.observers.commits.end_all();
     log.reservations.clear();
     log.sweeper.begin_anew();
-    log.merger.fold_anew();
+    (log.merger).fold_anew(log.store.buffers(), &mut log.disk_log);
     let (value_bytes, mut work) = (log.store.footprint().value_bytes(), 0);
     while let Some(undoing) = log.tail.drop_last(&log.store) {
         work += ENTRY_WORK + undo(log, &undoing);

@@ -47,13 +47,15 @@ pub fn merge_turn(log: &mut Log, wall_ms: u64, write_waits: bool, is_compacting:
         }
     }
     let (store, disk_log) = (&mut log.store, &mut log.disk_log);
-    (log.merger).advance(
+    let has_more = (log.merger).advance(
         (store, &log.tail),
         disk_log,
         &mut log.backpressure,
         backlog,
         has_memory,
-    )
+    );
+    (log.merger).finish(store.buffers_mut(), &log.tail, disk_log);
+    has_more
 }
 
 /// The head and the replayed buffers are out of the cleaner's reach. Closes them if they hold

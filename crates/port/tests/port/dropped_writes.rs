@@ -16,7 +16,7 @@ pub fn drop_unsaved(rig: &mut Rig) -> usize {
 #[test]
 fn a_reader_of_a_stream_does_not_wait_behind_a_dropped_id() {
     let mut rig = Rig::new();
-    rig.send(0, "XREAD BLOCK 0 STREAMS s $");
+    rig.send(0, "XREAD BLOCK 0 STREAMS other $");
     rig.send(1, "XADD s 9-0 field dropped");
     rig.send(2, "XREAD BLOCK 0 STREAMS s $");
     drop_unsaved(&mut rig);
