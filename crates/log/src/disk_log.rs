@@ -244,6 +244,7 @@ mod tests {
         let (id, bytes) = (buffers[victim].id(), buffers[victim].disk_bytes());
         buffers[victim].begin_merge();
         buffers.shrink(victim, 0..0);
+        disk_log.plan_merge([0, bytes]);
         disk_log.offer_merge(buffers, Vec::new(), vec![victim], false);
         assert_eq!(
             (disk_log.bytes(), disk_log.planned_bytes()),

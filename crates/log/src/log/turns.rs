@@ -31,6 +31,17 @@ pub fn compaction_turn(log: &mut Log, wall_ms: u64, write_waits: bool) -> bool {
 
 /// Merging is the last resort if a write waits, and compaction cannot help it.
 pub fn merge_turn(log: &mut Log, wall_ms: u64, write_waits: bool, is_compacting: bool) -> bool {
+    let has_more = start_or_advance_merge(log, wall_ms, write_waits, is_compacting);
+    (log.merger).finish(log.store.buffers_mut(), &log.tail, &mut log.disk_log);
+    has_more
+}
+
+fn start_or_advance_merge(
+    log: &mut Log,
+    wall_ms: u64,
+    write_waits: bool,
+    is_compacting: bool,
+) -> bool {
     let (memory, is_last_resort) = (log.memory(), write_waits && !is_compacting);
     let has_memory = !is_compacting || !Compactor::is_behind(&memory);
     let room_to_grow = log.budget.room_to_grow(&memory);
@@ -47,15 +58,13 @@ pub fn merge_turn(log: &mut Log, wall_ms: u64, write_waits: bool, is_compacting:
         }
     }
     let (store, disk_log) = (&mut log.store, &mut log.disk_log);
-    let has_more = (log.merger).advance(
+    (log.merger).advance(
         (store, &log.tail),
         disk_log,
         &mut log.backpressure,
         backlog,
         has_memory,
-    );
-    (log.merger).finish(store.buffers_mut(), &log.tail, disk_log);
-    has_more
+    )
 }
 
 /// The head and the replayed buffers are out of the cleaner's reach. Closes them if they hold
