@@ -259,7 +259,7 @@ impl Connection {
                     .is_some_and(|it| it + hold::JOB_PATIENCE <= now)
                     && self.output.is_empty()
                     && self.sender.has_given_up(now)
-                    && self.is_in_the_way(context.shared) =>
+                    && self.is_in_the_way(context.shared, context.host.log()) =>
             {
                 self.refuse(&request::late(now), tally, context)
             }
@@ -301,9 +301,9 @@ impl Connection {
         None
     }
 
-    fn is_in_the_way(&self, shared: &Shared) -> bool {
+    fn is_in_the_way(&self, shared: &Shared, log: &scatterback_log::Log) -> bool {
         shared.departed.is_awaited(self.session.origin.client)
-            || (self.session.job.as_ref()).is_some_and(|it| shared.jobs.is_awaited(it))
+            || (self.session.job.as_ref()).is_some_and(|it| shared.jobs.is_awaited(it, log))
             || (self.session.trade.as_ref()).is_some_and(|it| shared.trades.is_awaited(it))
     }
 

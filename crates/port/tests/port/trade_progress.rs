@@ -420,8 +420,7 @@ fn a_proxys_abandoned_script_is_ended_only_by_a_write_to_its_own_keys() {
 }
 
 #[test]
-#[should_panic = "a trade waits for an abandoned script"]
-fn known_bug_a_trade_does_not_end_a_proxys_abandoned_script() {
+fn a_trade_ends_a_proxys_abandoned_script() {
     let rig = &mut rig_with_slow_jobs();
     rig.ask("CLIENT ORDERED ON");
     let endless = "redis.call('INCR', 'a') while true do end";
