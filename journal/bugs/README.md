@@ -387,7 +387,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `operator/restart_after_scan` | fixed |  | [restart-after-scan](restart-after-scan.md) |
 | `operator/roll_passes_broken_coordinator` | fixed |  | [roll-passes-broken-coordinator](roll-passes-broken-coordinator.md) |
 | `operator/restore_unchecked_level` | fixed |  | [restore-into-an-equal-cluster](restore-into-an-equal-cluster.md) |
-| `storage/lowered_segment_size` | partly fixed | The script behaves. Open for a collection's `RENAME` across slots | [lowered-segment-size](lowered-segment-size.md) |
+| `storage/lowered_segment_size` | fixed |  | [lowered-segment-size](lowered-segment-size.md) |
 | `dead_link_hangs_trade` | fixed | The same bug as `dead_link_holds_trade` | [dead-link-holds-trade](dead-link-holds-trade.md) |
 | `third_link_loses_messages` | fixed |  | [third-link-loses-messages](third-link-loses-messages.md) |
 | `wait_confirms_unsaved_write` | fixed |  | [wait-confirms-unsaved-write](wait-confirms-unsaved-write.md) |

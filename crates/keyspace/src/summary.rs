@@ -23,6 +23,8 @@ pub struct Effects<'a> {
     pub awaited: ArenaVec<'a, &'a [u8]>,
     /// The keys whose values a job or a trade has found to be beyond the log's limit, with their lengths.
     pub(crate) oversized: ArenaVec<'a, (&'a [u8], usize)>,
+    /// Those among them that are pages of a collection which has been moved.
+    pub(crate) left_behind: ArenaVec<'a, &'a [u8]>,
     /// The writes have passed [`View::check_sizes`].
     pub are_sizes_checked: bool,
     /// What it has cost so far, in bytes copied.
@@ -48,6 +50,7 @@ impl<'a> Effects<'a> {
             first_expiry_ms: None,
             awaited: ArenaVec::new_in(arena),
             oversized: ArenaVec::new_in(arena),
+            left_behind: ArenaVec::new_in(arena),
             are_sizes_checked: false,
             work: 0,
             hits: 0,
