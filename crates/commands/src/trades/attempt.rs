@@ -98,7 +98,7 @@ pub struct Progress {
     /// A participant has said no, perhaps with an error for the client.
     pub failure: Option<Option<String>>,
     pub runs: u32,
-    /// So many of the last have lacked clients' keys, and no page.
+    /// So many have lacked keys or pages since one has waited for them.
     runs_lacking_keys: u32,
     /// What those have cost. Waits for faults and for other requests do not count.
     pub spent: Duration,
@@ -285,18 +285,10 @@ impl Progress {
     }
 
     pub fn note_lack(&mut self, wanted: &BTreeMap<Slot, WriteList>) {
-        let are_keys =
-            |(&slot, keys): (_, &WriteList)| keys.iter().all(|it| Slot::of(it.key) == slot);
-        let has_lacked_keys = !wanted.is_empty() && wanted.iter().all(are_keys);
-        self.runs_lacking_keys = if has_lacked_keys {
-            self.runs_lacking_keys + 1
-        } else {
-            0
-        };
+        self.runs_lacking_keys = (self.runs_lacking_keys + 1) * u32::from(!wanted.is_empty());
     }
 
-    /// Whether a run that waits for its keys is likely to pay. It costs as much as many others, and a page that it
-    /// lacks still ends it.
+    /// Whether a run that waits for its keys and pages is likely to pay. It costs as much as many others.
     pub fn keeps_lacking_keys(&self) -> bool {
         self.runs_lacking_keys > FEW_RUNS
     }
@@ -384,11 +376,8 @@ impl Attempt {
             .filter(|_| !self.progress.is_waiting());
         if let Some(keys) = run.and_then(|it| it.supply.as_ref()?.take_wanted()) {
             let mut wanted = BTreeMap::<_, WriteList>::new();
-            for key in BTreeSet::from_iter(keys) {
-                wanted
-                    .entry(Slot::of(&key))
-                    .or_default()
-                    .push(Write::tombstone(&key));
+            for (slot, key) in BTreeSet::from_iter(keys) {
+                wanted.entry(slot).or_default().push(Write::tombstone(&key));
             }
             self.borrow(wanted);
         }

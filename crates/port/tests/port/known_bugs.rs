@@ -77,10 +77,3 @@ fn known_bug_a_large_trim_is_refused_at_the_limit_on_growth() {
     rig.host.log.set_grown_bytes_max(grown);
     assert_eq!(rig.ask_patiently("ZREMRANGEBYRANK z 0 1999"), ":2000");
 }
-
-#[test]
-#[should_panic(expected = "it ran again for each")]
-fn known_bug_a_script_runs_again_for_each_large_collection_in_another_slot() {
-    let [few, many] = [20, 80].map(|it| crate::trade_outcomes::look_into_large_lists(it).0);
-    assert!(many < 6 * few, "it ran again for each");
-}

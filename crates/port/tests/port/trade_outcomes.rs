@@ -237,7 +237,7 @@ fn a_trade_that_cannot_save_its_receipt_locks_nothing() {
 }
 
 /// Returns the serving thread's work for a script that declares none of them, and how many jobs it took.
-pub fn look_into_large_lists(count: usize) -> (u64, u64) {
+fn look_into_large_lists(count: usize) -> (u64, u64) {
     let (mut rig, items) = (Rig::new(), format!(" {}", "x".repeat(500)).repeat(10));
     (1..=count).for_each(|it| assert_eq!(rig.ask(&format!("RPUSH list:{it}{items}")), ":10"));
     let before = rig.clients.stats().work;
@@ -253,5 +253,11 @@ pub fn look_into_large_lists(count: usize) -> (u64, u64) {
 
 #[test]
 fn a_script_that_keeps_lacking_pages_does_not_take_a_job_for_each() {
-    assert_eq!(look_into_large_lists(40).1, 0);
+    assert_eq!(look_into_large_lists(40).1, 1);
+}
+
+#[test]
+fn a_script_does_not_run_again_for_each_large_collection_in_another_slot() {
+    let [few, many] = [20, 80].map(|it| look_into_large_lists(it).0);
+    assert!(many < 6 * few, "it ran again for each");
 }
