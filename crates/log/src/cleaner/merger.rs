@@ -140,8 +140,7 @@ impl Merger {
         let may_search = backlog.is_last_resort || self.found_none_at_ms != Some(wall_ms);
         let pending_max = match self.are_disks_full {
             true => 1,
-            // Those that wait for a save are not with the backups yet.
-            false => MERGES_PENDING_MAX + self.jobs.len().min(MERGES_PENDING_MAX),
+            false => MERGES_PENDING_MAX,
         };
         self.jobs.iter().all(Merge::is_emptied)
             && may_search

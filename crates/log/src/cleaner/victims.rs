@@ -107,7 +107,7 @@ impl<'a> Candidates<'a> {
 
     /// Keeps as many victims as the backups have room for, even if the unsaved writes are dropped, but at least one.
     pub fn keep_fitting(&self, victims: &mut Vec<Handle>, are_disks_full: bool) {
-        let survivors = if are_disks_full { 1 } else { SURVIVORS_MAX + 1 };
+        let survivors = if are_disks_full { 1 } else { 2 * SURVIVORS_MAX };
         let (replaced, mut bytes) = (self.tail.replaced_bytes(self.buffers, victims), 0);
         let fitting = victims.iter().zip(replaced).take_while(|&(&it, replaced)| {
             bytes += self.buffers[it].merged_bytes() + replaced;
