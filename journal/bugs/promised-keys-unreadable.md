@@ -61,7 +61,7 @@ The master drops its unsaved writes at the same moment as before ([`stranded-wri
 - An entry that the cleaner has not touched becomes live again where it lies.
 - One that it has taken from memory was copied aside, with the list of the buffers whose replicas hold it. It returns as a *composite*, which is what [patches](../patches.md) already use for a value that is whole only in memory. A composite pins those buffers, and a merge must fold it first.
 - **A merge ends only when the writes that it has met are saved or dropped.** The master waited for those anyway, but after the merge had ended. So only the merges under way can have passed an entry that returns, and they fold again, the oldest first.
-  At first the next merge waited too. The cleaner then fell behind until writes stopped, as `the_syncs_of_heads_do_not_starve_the_cleaners_copies` showed.
+  At first the next merge waited too, which held up a replay in one of the port's tests. When `the_syncs_of_heads_do_not_starve_the_cleaners_copies` failed, we allowed eight pending merges in place of four. That made it worse: [the cause](syncs-starve-copies.md) was an older bug.
 - A merge counts what unsaved writes have replaced when it chooses its victims. On full disks it thus still writes one segment at most.
 
 The writes are undone from the last to the first, about 8,000 entries in a turn, so between two turns the log is as it once was. It takes no write and does no cleaning meanwhile.

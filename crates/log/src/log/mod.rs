@@ -533,6 +533,11 @@ impl Log {
         (self.disk_log).is_urgent(self.store.buffers(), &self.memory())
     }
 
+    /// Whether they do, since the log on disk has reached its bound.
+    pub fn is_too_long_on_disk(&self) -> bool {
+        self.disk_log.is_too_long()
+    }
+
     /// Asks for a buffer to be replaced on disk soon, because its replicas are lost.
     pub fn rewrite(&mut self, buffer: BufferId) {
         let Some(handle) = self.store.buffers().find(buffer) else {
