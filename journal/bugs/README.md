@@ -31,7 +31,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [left-by-the-proxys-fixes](left-by-the-proxys-fixes.md): What the proxy's fixes missed or broke
 - [lesser-differences-at-the-proxy](lesser-differences-at-the-proxy.md): Lesser differences between the proxy and a node
 - [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
-- [loader-read-just-before-its-close](loader-read-just-before-its-close.md): A loader's abandoned additions ran after its newer write
 - [locked-by-cut-link](locked-by-cut-link.md): One cut link between two masters locked keys for as long as it lasted
 - [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md): Four ways to lose a write that need more than two faults, or a setting
 - [lowered-segment-size](lowered-segment-size.md): After `segment-size` was lowered, large keys could not be deleted or given an expiry
@@ -161,6 +160,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [leaver-loses-its-claim](leaver-loses-its-claim.md): A node that was stopped cleanly sometimes did not get its own slots back
 - [leaver-waits-wrongly](leaver-waits-wrongly.md): A stopping node gave up too soon behind another, and waited too long after lending
 - [linked-journal-ignored](linked-journal-ignored.md): A journal that was a symbolic link was written, but never replayed
+- [loader-read-just-before-its-close](loader-read-just-before-its-close.md): A loader's abandoned additions ran after its newer write
 - [local-folders](local-folders.md): `local up` overwrote others' files, and `local down` in a copy of a folder stopped the original cluster
 - [local-up-without-proxy](local-up-without-proxy.md): After a reboot, `local up` and `confirm-disks` left no proxy
 - [log-id-reused](log-id-reused.md): The id of a log that the store had forgotten was used again, and the new log was recovered as empty
@@ -431,11 +431,11 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K3 | partly fixed | A paused proxy, with TLS, `QUIT` or a Unix socket | [unseen-wait](unseen-wait.md) |
 | K4 | fixed | A large write at a paused proxy or node | [large-write-at-a-pause](large-write-at-a-pause.md) |
 | K5 | shown impossible | A write or close that is delayed on its way | [unseen-wait](unseen-wait.md) |
-| K6 | open | The order of two closes | [unseen-wait](unseen-wait.md) |
+| K6 | partly fixed | The order of two closes | [unseen-wait](unseen-wait.md) |
 | K7 | partly fixed | A master's hidden pause | [master-hides-pause](master-hides-pause.md) |
 | K8 | partly fixed | A stuck close, with no buffer memory | [unseen-wait](unseen-wait.md) |
 | K9 | shown impossible | The Rust client gives up, and another client writes | [unseen-wait](unseen-wait.md) |
-| K10 | partly fixed | A direct pipeline is reordered. Open across connections | [resent-pipeline-reversed](resent-pipeline-reversed.md) |
+| K10 | partly fixed | A direct pipeline is reordered. Open inside `MULTI`, and after a close | [resent-pipeline-reversed](resent-pipeline-reversed.md) |
 | K11 | partly fixed | Fast clocks. Steps are fixed only under running nodes, but no node can see a wrong start or a slew | [bad-time-server](bad-time-server.md) |
 | K12 | fixed | A seed of another cluster | [foreign-seed](foreign-seed.md) |
 | K13 | partly fixed | Disks that go back. One case is fixed, and the rest shown impossible | [old-disk-testifies](old-disk-testifies.md), [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
@@ -544,7 +544,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | W7 | partly fixed | The exceptions for unanswered writes | [unseen-wait](unseen-wait.md) |
 | W8 | shown impossible | Delays on the way | [unseen-wait](unseen-wait.md) |
 | W9 | partly fixed | A master's hidden pause | [master-hides-pause](master-hides-pause.md) |
-| W10 | open | The order of two closes | [unseen-wait](unseen-wait.md) |
+| W10 | partly fixed | The order of two closes | [unseen-wait](unseen-wait.md) |
 | W11 | partly fixed | Early expiry, as K11 | [bad-time-server](bad-time-server.md) |
 | W12 | fixed | Clocks in the fault model | [stale-read-by-stamp](stale-read-by-stamp.md) |
 | W13 | partly fixed | Scans that miss keys | [paused-scan](paused-scan.md) |

@@ -46,7 +46,7 @@ A loader that gives up within those 250 ms sends the same packets as a healthy o
 | K9: the Rust client gives up, and the newer write goes through another client | The same. Dropping a future sends nothing before it returns, so the node sees two connected clients. |
 | W6, when the master has forgotten the newer write, for a flush, and for a trade that is sent straight to a node | [Mostly fixed](yield-had-gaps.md). |
 | K7, W9: the master hides a pause | [Fixed in part](master-hides-pause.md). |
-| K6, W10: the order of two closes | Open, with its expected failures restored. |
+| K6, W10: the order of two closes | Fixed for a Unix socket: one that is still read has not closed, and so goes behind the new connections (`a_half_close_on_a_unix_socket_overtakes_no_close_over_tcp`). Open for a small step of the wall clock during a pause, when the same two dates fit either order. We have not tried refusing both writes. |
 | K97, K98 | Not reproduced. The code in which they were seen is gone. |
 
 ## Found by an independent test of that fix

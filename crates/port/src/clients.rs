@@ -6,6 +6,7 @@ use crate::ended;
 use crate::latency::Latencies;
 use crate::line::Lane;
 use crate::output::Output;
+use crate::retries::Overtaken;
 use crate::scheduler::Scheduler;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
@@ -64,6 +65,7 @@ pub struct Clients {
     shared: Shared,
     sweeper: Sweeper,
     latencies: Latencies,
+    overtaken: Overtaken,
     lookahead_parser: Parser,
     /// What all requests have been charged.
     work: u64,
@@ -115,6 +117,7 @@ impl Clients {
             shared: Shared::new(config),
             sweeper: Sweeper::default(),
             latencies: Latencies::default(),
+            overtaken: Overtaken::default(),
             lookahead_parser: Parser::default(),
             work: 0,
             arena: Bump::new(),
@@ -593,6 +596,7 @@ impl Clients {
             shared: &mut self.shared,
             arena: &mut self.arena,
             latencies: &mut self.latencies,
+            overtaken: &mut self.overtaken,
             lookahead_parser: &mut self.lookahead_parser,
         };
         let (mut work, mut held) = (0, None);

@@ -4,7 +4,7 @@ use crate::hold;
 use crate::input::{Input, WINDOW_BYTES};
 use crate::latency::Latencies;
 use crate::output::Output;
-use crate::retries::Retries;
+use crate::retries::{Overtaken, Retries};
 use crate::sender::Sender;
 use bumpalo::Bump;
 use scatterback_commands::arguments::{Args, Keyword};
@@ -55,6 +55,7 @@ pub struct Context<'a> {
     pub shared: &'a mut Shared,
     pub arena: &'a mut Bump,
     pub latencies: &'a mut Latencies,
+    pub overtaken: &'a mut Overtaken,
     /// Parses ahead in any connection, to find keys to prefetch.
     pub lookahead_parser: &'a mut Parser,
 }
@@ -598,7 +599,9 @@ impl Connection {
         (self.retries).take_if(|it| it.are_over(context.clock.now));
         let outcome = match &mut self.retries {
             _ if request.args.is_empty() => Ok(()),
-            Some(retries) if request.session.transaction.is_none() => retries.run(&mut request),
+            retries if request.session.transaction.is_none() => {
+                context.overtaken.run(&mut request, retries.as_deref_mut())
+            }
             _ => request.run(),
         };
         (outcome, request.tally)

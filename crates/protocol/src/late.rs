@@ -233,6 +233,11 @@ impl Presence {
         (self.waiting_since, self.is_deep) = (now, false);
     }
 
+    /// Its wait has begun by then, however much later its input was read.
+    pub fn note_wait_since(&mut self, since: Time) {
+        self.waiting_since = self.waiting_since.min(since);
+    }
+
     /// Replies have gone to the socket. If they are those of a pipeline that `is_deep`, its client
     /// expects to wait for all of them, and its wait begins anew.
     pub fn note_reply(&mut self, now: Time, is_deep: bool) {

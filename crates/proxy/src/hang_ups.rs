@@ -1,6 +1,6 @@
 //! Tells each client's pipeline of its close as that arrives, whether or not the connection is being read.
 
-use crate::machine::Ask;
+use crate::machine::{Ask, Host};
 use crate::pipeline::Pipeline;
 use foldhash::{HashMap, HashSet};
 use scatterback_protocol::Time;
@@ -199,6 +199,10 @@ impl HangUps {
             let date = (socket.zip(arrival))
                 .and_then(|it| self.calendar.borrow_mut().date_close(it.0, it.1.get()).ok());
             let place = match (new.contains(&id), date) {
+                // It has not closed, so none of the others can be its client's next connection.
+                (false, None) if connected.is_some() && pipeline.host.still_reads() => {
+                    Some((Time::NEVER, position))
+                }
                 (false, _) => {
                     latest = latest.max(date.unwrap_or(latest));
                     Some((latest, position))

@@ -268,7 +268,7 @@ fn if_there_is_none_the_loader_loses_no_write() {
     assert_eq!(rig.ask("STRLEN k"), ":21003");
 }
 
-fn stall_deep_pipeline_without_memory(limit_mib: usize, backlog_ms: u64) -> Rig {
+pub fn stall_deep_pipeline_without_memory(limit_mib: usize, backlog_ms: u64) -> Rig {
     let mut rig = Rig::with(Config {
         buffer_bytes_max: limit_mib << 20,
         ..Config::default()

@@ -20,6 +20,7 @@ mod hostile;
 mod jobs;
 mod known_bugs;
 mod late;
+mod late_anyway;
 mod leaving;
 mod losses;
 mod maps;

@@ -141,6 +141,10 @@ impl Voucher {
             let is_with_input = sighting.since_data < sighting.since_packet + GRACE;
             (self.has_ended_in_time).set(is_with_input && silence < LOADER_PATIENCE);
         }
+        // Reading a full socket lets in the rest, so the dates of its packets hide a wait from before that.
+        if now - self.stuck_since.get() >= LOADER_PATIENCE {
+            self.change(|it| it.note_wait_since(self.stuck_since.get()));
+        }
         let before = self.presence.get();
         self.change(|it| it.observe(now, sighting));
         if sighting.socket == Socket::Full {

@@ -233,6 +233,24 @@ fn what_reaches_a_full_socket_during_a_pause_is_no_sign_of_its_client() {
 }
 
 #[test]
+fn a_loader_that_gives_up_just_as_its_last_input_is_read_adds_nothing_to_a_newer_value() {
+    let (node, mut client) = healthy();
+    let value = "old".repeat(15_000);
+    let request = format!("*3\r\n$6\r\nAPPEND\r\n$1\r\nk\r\n$45000\r\n{value}");
+    node.rig.while_paused(|| {
+        client.0.write_all(request.as_bytes()).unwrap();
+        sleep(PATIENCE * 2);
+    });
+    node.is_over.store(false, SeqCst);
+    sleep(PATIENCE);
+    send_and_close(client, "");
+    node.rig.await_request("old", 0);
+    sleep(PATIENCE);
+    node.write_elsewhere("APPEND k new");
+    assert_eq!(node.finally("STRLEN k"), ":8");
+}
+
+#[test]
 fn a_proxy_that_has_no_room_to_look_for_a_stuck_close_lets_the_newer_value_stand() {
     let node = Node::with(Fault::Delays, |it| it.buffer_bytes_max = 4 << 20);
     let mut client = node.waiting("SET k old");
@@ -319,8 +337,7 @@ fn a_client_that_closes_without_reading_has_all_of_its_pipeline_run() {
 }
 
 #[test]
-#[should_panic(expected = "the closes have counted in the wrong order")]
-fn known_bug_a_half_close_on_a_unix_socket_can_overtake_a_close_over_tcp() {
+fn a_half_close_on_a_unix_socket_overtakes_no_close_over_tcp() {
     let (node, _) = healthy();
     let mut newer = accepted_locally(&node);
     node.rig.while_paused(|| {

@@ -82,3 +82,25 @@ async fn an_endless_script_that_was_dropped_is_not_run_again_to_settle_it() {
         .unwrap_err();
     assert_eq!(client.set("k", "1").await, Ok(()));
 }
+
+/// Nothing else runs on this thread between the drop and the newer write, so the older one leaves only then.
+#[tokio::test]
+#[should_panic(expected = "the older write has run last")]
+async fn known_bug_a_dropped_write_replaces_a_newer_one_through_another_client() {
+    let (fixture, client) = start(PATIENCE).await;
+    let owner = fixture.owner("node-0", "k");
+    client.set("k", "first").await.unwrap();
+    tokio::select! {
+        biased;
+        reply = client.set("k", "old") => panic!("{reply:?}"),
+        () = std::future::ready(()) => {}
+    }
+    let ask = |name, args: &[&str]| fixture.ask::<String>(&owner, redis::cmd(name).arg(args));
+    ask("SET", &["k", "new"]).unwrap();
+    client.set("{k}other", "1").await.unwrap();
+    assert_eq!(
+        ask("GET", &["k"]).unwrap(),
+        "new",
+        "the older write has run last"
+    );
+}
