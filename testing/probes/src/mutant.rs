@@ -208,6 +208,12 @@ listed_enum! {
         NoDetours,
         /// A trade's messages take only the link between its two masters.
         TradesTakeNoDetour,
+        /// Writes that too few machines are left to save stay in the log (rule: stranded-writes-are-dropped).
+        KeepStrandedWrites,
+        /// Votes and verdicts go out although their records were dropped (rule: stranded-writes-are-dropped).
+        TellOfDroppedWrites,
+        /// A merge ends although it has left out what unsaved writes replace (rule: stranded-writes-are-dropped).
+        MergeEndsBeforeSaved,
         /// A collection takes writes although one of its pages is in a missing segment (rule: no-torn-collections).
         SurveySkipsPages,
         /// A lender stops while its last chunk is still on its way.
@@ -461,12 +467,16 @@ listed_enum! {
         FunctionsWithoutReceipts,
         /// A write that is to yield replaces another sender's (rule: no-late-writes).
         NeverYield,
+        /// It replaces a newer value that its master has forgotten or inherited (rule: no-late-writes).
+        YieldOnlyToRemembered,
         /// A stamp is believed before the jurors can have shown a hidden pause (rule: no-late-writes).
         StampOutlivesPause,
         /// A proxy vouches for every write for ever (rule: no-late-writes).
         ProxyVouchesForEver,
         /// A blocked request pops although its proxy no longer vouches for it (rule: waiters-are-vouched-for).
         PopForUnvouchedWaiter,
+        /// A write removes an element that a proxy's waiter is coming back for (rule: waiters-come-before-removals).
+        RemovalPassesWaiter,
         /// A proxy takes a full socket for an open one (rule: no-late-writes).
         ProxyTrustsFullSocket,
         /// A proxy lets writes overtake those of a client that has closed at once (rule: no-late-writes).

@@ -164,6 +164,15 @@ fn script(mutant: Mutant) -> Option<Script> {
         FunctionsOverwritten => functions::all_nodes_load_at_once,
         ExpireLent => return Some((jobs::setup, trades::list_expires_under_a_trade)),
         SurveySkipsPages => torn::sound_and_torn_collections_are_written,
+        MergeEndsBeforeSaved => {
+            return Some((
+                trades::four_machines,
+                crate::dropped_writes::merge_meets_deletes_that_are_dropped,
+            ));
+        }
+        KeepStrandedWrites | TellOfDroppedWrites => {
+            return Some((trades::four_machines, trades::one_of_four_machines_fails));
+        }
         JobIgnoresWatermark => {
             return Some((
                 jobs::setup,
@@ -336,6 +345,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         ServeBeforePatched => crate::patches::recent_segments_are_replayed_and_an_old_one_is_not,
         RunLateWrites | NeverYield => late::write_is_overtaken_at_its_master,
         IgnoreEarlierOwner => late::write_is_overtaken_before_a_crash,
+        YieldOnlyToRemembered => late::yielding_write_is_overtaken_before_a_crash,
         ForgetOldWrites => late::write_is_overtaken_long_ago,
         StampOutlivesPause => {
             return Some((
@@ -347,6 +357,7 @@ fn script(mutant: Mutant) -> Option<Script> {
             return Some((late::without_pulses, late::clients_hang_up_and_write_again));
         }
         PopForUnvouchedWaiter => late::waiter_is_left_by_a_silent_proxy,
+        RemovalPassesWaiter => late::waiter_returns_from_a_paused_proxy,
         OvertakeRefused => late::pipeline_meets_a_slow_replay,
         TrustHeadAfterReboot => return Some((setup_in_memory, races::power_is_lost_everywhere)),
         _ => return None,
