@@ -21,6 +21,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
 - [function-messages-reordered](function-messages-reordered.md): A pipelined function's messages arrived out of order
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
+- [expiry-in-a-moving-slot](expiry-in-a-moving-slot.md): A collection expired in a slot that had been handed over
+- [failed-sync-in-the-cache](failed-sync-in-the-cache.md): A file whose sync had failed was useless until a restart, and then wrongly believed
 - [halves-without-a-trace](halves-without-a-trace.md): After `accept-loss`, a deletion can outlast the rest of its transaction
 - [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
 - [heir-cannot-read](heir-cannot-read.md): An heir that could not read the dead log kept its slots
@@ -31,7 +33,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [left-by-the-proxys-fixes](left-by-the-proxys-fixes.md): What the proxy's fixes missed or broke
 - [lesser-differences-at-the-proxy](lesser-differences-at-the-proxy.md): Lesser differences between the proxy and a node
 - [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
-- [loader-read-just-before-its-close](loader-read-just-before-its-close.md): A loader's abandoned additions ran after its newer write
 - [locked-by-cut-link](locked-by-cut-link.md): One cut link between two masters locked keys for as long as it lasted
 - [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md): Four ways to lose a write that need more than two faults, or a setting
 - [lowered-segment-size](lowered-segment-size.md): After `segment-size` was lowered, large keys could not be deleted or given an expiry
@@ -161,6 +162,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [leaver-loses-its-claim](leaver-loses-its-claim.md): A node that was stopped cleanly sometimes did not get its own slots back
 - [leaver-waits-wrongly](leaver-waits-wrongly.md): A stopping node gave up too soon behind another, and waited too long after lending
 - [linked-journal-ignored](linked-journal-ignored.md): A journal that was a symbolic link was written, but never replayed
+- [loader-read-just-before-its-close](loader-read-just-before-its-close.md): A loader's abandoned additions ran after its newer write
 - [local-folders](local-folders.md): `local up` overwrote others' files, and `local down` in a copy of a folder stopped the original cluster
 - [local-up-without-proxy](local-up-without-proxy.md): After a reboot, `local up` and `confirm-disks` left no proxy
 - [log-id-reused](log-id-reused.md): The id of a log that the store had forgotten was used again, and the new log was recovered as empty
@@ -355,7 +357,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `trades/script_names_key_by_time` | fixed |  | [script-names-key-by-time](script-names-key-by-time.md) |
 | `trades/job_starved_by_trades` | fixed |  | [job-starved-by-trades](job-starved-by-trades.md) |
 | `trades/starved_on_saturated_disks` | fixed |  | [trades-begun-again-for-ever](trades-begun-again-for-ever.md) |
-| `trades/abandoned_script_keeps_locks` | partly fixed | The script behaves. Open at the proxy for a rival across slots | [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md) |
+| `trades/abandoned_script_keeps_locks` | fixed |  | [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md) |
 | `storage/full_disks_del_frees_nothing` | fixed |  | [full-disks-keep-intents](full-disks-keep-intents.md) |
 | `storage/large_del_never_ends` | fixed |  | [trades-begun-again-for-ever](trades-begun-again-for-ever.md) |
 | `types/script_key_from_time` | fixed |  | [script-names-key-by-time](script-names-key-by-time.md) |
@@ -365,11 +367,11 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `failover/cut_link_strands_master` | fixed |  | [cut-link-to-coordinator](cut-link-to-coordinator.md) |
 | `failover/heir_cannot_read` | partly fixed | The script behaves. Open for links that are cut during the replay | [heir-cannot-read](heir-cannot-read.md) |
 | `clients/proxy_fast_clock` | fixed |  | [proxy-fast-clock](proxy-fast-clock.md) |
-| `trades/unreadable_under_four` | open | Fixed only where the outcome is final. The full fix lost data, and was undone | [promised-keys-unreadable](promised-keys-unreadable.md) |
+| `trades/unreadable_under_four` | partly fixed | The script behaves. Open for unsaved writes during a takeover | [promised-keys-unreadable](promised-keys-unreadable.md) |
 | `trades/locked_by_cut_link` | partly fixed | The script behaves. Open for links that lose only large packets | [locked-by-cut-link](locked-by-cut-link.md) |
 | `record/stop_while_loading` | fixed |  | [stop-while-loading](stop-while-loading.md) |
 | `operator/snapshot_while_writes_refused` | partly fixed |  | [snapshot-while-writes-refused](snapshot-while-writes-refused.md) |
-| `storage/promised_keys_stay_locked` | open | Fixed only where the outcome is final. The full fix lost data, and was undone | [promised-keys-unreadable](promised-keys-unreadable.md) |
+| `storage/promised_keys_stay_locked` | partly fixed | The script behaves. Open for unsaved writes during a takeover | [promised-keys-unreadable](promised-keys-unreadable.md) |
 | `storage/expired_key_stops_reads` | fixed |  | [expired-key-stops-reads](expired-key-stops-reads.md) |
 | `clients/rust_client_no_build` | fixed |  | [rust-client-no-build](rust-client-no-build.md) |
 | `clients/queued_jobs_time_out` | fixed |  | [queued-jobs-time-out](queued-jobs-time-out.md) |
@@ -389,12 +391,12 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `operator/restart_after_scan` | fixed |  | [restart-after-scan](restart-after-scan.md) |
 | `operator/roll_passes_broken_coordinator` | fixed |  | [roll-passes-broken-coordinator](roll-passes-broken-coordinator.md) |
 | `operator/restore_unchecked_level` | fixed |  | [restore-into-an-equal-cluster](restore-into-an-equal-cluster.md) |
-| `storage/lowered_segment_size` | partly fixed | The script behaves. Open for a collection's `RENAME` across slots | [lowered-segment-size](lowered-segment-size.md) |
+| `storage/lowered_segment_size` | fixed |  | [lowered-segment-size](lowered-segment-size.md) |
 | `dead_link_hangs_trade` | fixed | The same bug as `dead_link_holds_trade` | [dead-link-holds-trade](dead-link-holds-trade.md) |
 | `third_link_loses_messages` | fixed |  | [third-link-loses-messages](third-link-loses-messages.md) |
 | `wait_confirms_unsaved_write` | fixed |  | [wait-confirms-unsaved-write](wait-confirms-unsaved-write.md) |
 | `lost_segment_stops_other_collections` | fixed |  | [lost-segment-stops-other-collections](lost-segment-stops-other-collections.md) |
-| `undeclared_keys_quadratic` | partly fixed | Open for many large collections | [undeclared-keys-quadratic](undeclared-keys-quadratic.md) |
+| `undeclared_keys_quadratic` | fixed |  | [undeclared-keys-quadratic](undeclared-keys-quadratic.md) |
 | `no_majority_expires_keys` | fixed |  | [bad-time-server](bad-time-server.md) |
 | `proxy_gives_up_in_short_outage` | fixed |  | [proxy-gives-up-in-short-outage](proxy-gives-up-in-short-outage.md) |
 | `function_change_repeated` | fixed |  | [function-changes-undone](function-changes-undone.md) |
@@ -431,11 +433,11 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K3 | partly fixed | A paused proxy, with TLS, `QUIT` or a Unix socket | [unseen-wait](unseen-wait.md) |
 | K4 | fixed | A large write at a paused proxy or node | [large-write-at-a-pause](large-write-at-a-pause.md) |
 | K5 | shown impossible | A write or close that is delayed on its way | [unseen-wait](unseen-wait.md) |
-| K6 | open | The order of two closes | [unseen-wait](unseen-wait.md) |
+| K6 | partly fixed | The order of two closes | [unseen-wait](unseen-wait.md) |
 | K7 | partly fixed | A master's hidden pause | [master-hides-pause](master-hides-pause.md) |
 | K8 | partly fixed | A stuck close, with no buffer memory | [unseen-wait](unseen-wait.md) |
 | K9 | shown impossible | The Rust client gives up, and another client writes | [unseen-wait](unseen-wait.md) |
-| K10 | partly fixed | A direct pipeline is reordered. Open across connections | [resent-pipeline-reversed](resent-pipeline-reversed.md) |
+| K10 | partly fixed | A direct pipeline is reordered. Open inside `MULTI`, and after a close | [resent-pipeline-reversed](resent-pipeline-reversed.md) |
 | K11 | partly fixed | Fast clocks. Steps are fixed only under running nodes, but no node can see a wrong start or a slew | [bad-time-server](bad-time-server.md) |
 | K12 | fixed | A seed of another cluster | [foreign-seed](foreign-seed.md) |
 | K13 | partly fixed | Disks that go back. One case is fixed, and the rest shown impossible | [old-disk-testifies](old-disk-testifies.md), [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
@@ -443,7 +445,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K15 | open | `durability = "memory"`, which is the user's choice | [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
 | K16 | partly fixed | Patches on a lost value | [patches-lost-with-their-base](patches-lost-with-their-base.md) |
 | K17 | fixed | One machine under two names | [one-host-many-machines](one-host-many-machines.md) |
-| K18 | open | A fix was undone, since it stopped all writes | [rarely-failing-disk](rarely-failing-disk.md) |
+| K18 | partly fixed | No copy whose sync has failed counts, but a disk that rarely fails stays in use | [rarely-failing-disk](rarely-failing-disk.md), [failed-sync-in-the-cache](failed-sync-in-the-cache.md) |
 | K19 | shown impossible | An end on fewer than three disks | [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
 | K20 | fixed | Torn parts of a snapshot | [torn-parts](torn-parts.md) |
 | K21 | fixed | A stale read after a shared pause | [stale-read-by-stamp](stale-read-by-stamp.md) |
@@ -544,7 +546,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | W7 | partly fixed | The exceptions for unanswered writes | [unseen-wait](unseen-wait.md) |
 | W8 | shown impossible | Delays on the way | [unseen-wait](unseen-wait.md) |
 | W9 | partly fixed | A master's hidden pause | [master-hides-pause](master-hides-pause.md) |
-| W10 | open | The order of two closes | [unseen-wait](unseen-wait.md) |
+| W10 | partly fixed | The order of two closes | [unseen-wait](unseen-wait.md) |
 | W11 | partly fixed | Early expiry, as K11 | [bad-time-server](bad-time-server.md) |
 | W12 | fixed | Clocks in the fault model | [stale-read-by-stamp](stale-read-by-stamp.md) |
 | W13 | partly fixed | Scans that miss keys | [paused-scan](paused-scan.md) |
@@ -560,7 +562,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | W23 | partly fixed | Loaders that end their input. Fixed only for scripts | [script-overtaken](script-overtaken.md) |
 | W24 | fixed | A pop passes over a list | [pop-gives-false-nil](pop-gives-false-nil.md) |
 | W25 | fixed | Silent gaps in messages | [silent-gaps-at-the-proxy](silent-gaps-at-the-proxy.md) |
-| W26 | open | A fix was undone, since it stopped all writes | [rarely-failing-disk](rarely-failing-disk.md) |
+| W26 | partly fixed | No copy whose sync has failed counts, but a disk that rarely fails stays in use | [rarely-failing-disk](rarely-failing-disk.md), [failed-sync-in-the-cache](failed-sync-in-the-cache.md) |
 | W27 | open | Leaks of memory and disk | [dead-pages-during-replay](dead-pages-during-replay.md), [short-heads-pile-up](short-heads-pile-up.md) |
 | W28 | partly fixed | Gaps in security | [flood-without-login](flood-without-login.md), [roles-share-a-user](roles-share-a-user.md), [wrong-passwords](wrong-passwords.md) |
 | W29 | partly fixed | Deleted expected failures. Those of W6, W10, W13 and W17 are back | [paused-scan](paused-scan.md), [halves-without-a-trace](halves-without-a-trace.md), [unseen-wait](unseen-wait.md) |
