@@ -20,12 +20,29 @@ Three more independent tests made 12 finds. Three came from our own fixes, and o
 | The clients | 5 | 880,000 commands matched Valkey through 116 faults. |
 | The operator's tools | 5 | Data stored by 0.3.0 and 0.4.0 opened whole. `fleet` upgraded and rolled back through 22 kills, and 1.1 million requests in mixed releases matched Valkey. |
 
-Nobody has tried delayed or repeated packets on real processes, or etcd 3.5 or 3.6.
-
 Of the 130 scripts for older bugs, 122 behaved on ef12d6f9, none failed, and eight could not set their scenes. Three of those were known, and `bullmq_stalled` could not start its worker.
 `long_pop` and `future_watermark` need the cluster to follow a step of the clocks unasked. `poison_long_key` could not tell on a busy machine. `drain_forgotten` had a write fail there, which we did not trace, and behaved in a second run.
 
 **Each of eight independent tests of the next fixes found a regression.** The worst [lost 3,340 of 4,000 confirmed keys](bugs/promised-keys-unreadable.md), after 2,000 seeds and a model had passed: only the model called the guard that the design needed. We withdrew that fix, [and another](bugs/second-cut-off-master-stays.md).
+
+## The third hunt, at 2ae0add6
+
+Three more independent tests made 17 finds. No node lost a write that it had confirmed, but [our examples did](bugs/examples-trust-their-libraries.md). Three finds came from our own fixes.
+
+| part | finds | what held |
+|---|---|---|
+| The core, by a record | 3 | On 5 to 24 nodes, with late, repeated and lost packets and one-way cuts, 747,000 requests fitted one order, and none of 182,200 acknowledged writes was lost. |
+| Stock libraries and the manual's recipes | 6 | The recipes stayed exact at the proxy through about 300 faults, but for its restarts. 650,000 commands matched Valkey, with one small difference. |
+| The operator's tools | 8 | The runbook's procedures under 278,000 checked steps, most on etcd 3.4 and 3.6. 28 snapshots and 27 restores under faults. |
+
+The three shared out the 112 promises that the first record of 0.4.0 had left unchecked. Most got one short probe.
+
+| verdict | promises |
+|---|---|
+| broken by the finds | P36, P44, P64, P69, P72, P74, P78, P79, P103, P112, P116, P137, N32, N33 and N43, and perhaps P41 |
+| broken in a detail, as the leads below say | P17, P28, P37, P43, P59, N26 and N49 |
+| checked by none of the three | P12 and P80, which need a quiet machine; P84, whose flag is gone; N37, which needs a newer build; N41 |
+| kept | all others |
 
 ## What we learnt
 
@@ -56,9 +73,14 @@ These also used a development build on a busy machine.
 - In one of 16 soaks of `accept-loss`, 9 lost keys had their values in surviving replicas, perhaps of an earlier owner.
 - After an upgrade, containers on one host count apart until they restart, and `status` does not say so. A watched `EXEC` at a proxy with a fast clock can abort needlessly.
 - The Rust client seems to report a function change's `-INDOUBT` as a plain error.
-- The manual says that skipping a release stops the process, but this build runs beside 0.3.0.
 - Three `-FORGOTTEN` replies came early and are untraced. Beside lasting cuts, six requests timed out with "slot is not ready yet".
 - A node once exited without a log line just after a SIGSTOP. The test's own shell may have ended it.
 - A write does not wait for a long script that has set its key without reading it, although the manual says so.
 - By reading, a pipeline that has queued beyond `--timeout` may be refused at its first `-MOVED`, and a node may take a new, identical write for a retry.
 - Seven collections that should have lain outside a missing segment once refused writes.
+- On overloaded cores, the proxy answered pipelines after up to 67 s (P37), and one `XREADGROUP` loop took 10.8 s beside 0.4.0. Once, a new subscriber got an unexpected first frame.
+- A proxy took 114 MiB with `--buffer-memory 32MiB` (P43). Under steady overwrites, disks held 5.8 times the data (P59).
+- After a restart of all nodes, the slowest half of the clocks set the time at once (N26).
+- `HELLO 3` does not abort a watch across slots (P17), and nor does setting a field's deadline to its present value. Two errors for large requests name no limit, and one the wrong limit (P28).
+- The chart's defaults leave a warning about racks on. `make-secrets` makes an invalid name for a user such as `Match_Service`. `--spin on` does not override `no-spin` in a file (N49), and `certs > /dev/full` panics.
+- A `fleet push` that is cut off between a key and its certificate may leave a process that cannot restart.

@@ -11,18 +11,17 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 - [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md): A long script kept its keys after its client had timed out and closed
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
-- [trim-passes-waiter](trim-passes-waiter.md): A trim took the jobs that a proxy's workers were blocked for
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
 - [documents-disagree](documents-disagree.md): The documents disagreed in 18 places
+- [expiry-in-a-moving-slot](expiry-in-a-moving-slot.md): A collection expired in a slot that had been handed over
+- [failed-sync-in-the-cache](failed-sync-in-the-cache.md): A file whose sync had failed was useless until a restart, and then wrongly believed
 - [failing-member-takes-every-turn](failing-member-takes-every-turn.md): A member of the store with a full disk kept sound ones out
 - [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
 - [flood-without-login](flood-without-login.md): A flood of connections without a login kept users out, and got a node declared dead
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
 - [function-messages-reordered](function-messages-reordered.md): A pipelined function's messages arrived out of order
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
-- [expiry-in-a-moving-slot](expiry-in-a-moving-slot.md): A collection expired in a slot that had been handed over
-- [failed-sync-in-the-cache](failed-sync-in-the-cache.md): A file whose sync had failed was useless until a restart, and then wrongly believed
 - [halves-without-a-trace](halves-without-a-trace.md): After `accept-loss`, a deletion can outlast the rest of its transaction
 - [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
 - [heir-cannot-read](heir-cannot-read.md): An heir that could not read the dead log kept its slots
@@ -59,18 +58,20 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [snapshot-while-writes-refused](snapshot-while-writes-refused.md): No snapshot could be taken while too few machines were left for writes
 - [starved-request](starved-request.md): A costly request can get a node that is starved of a core declared dead
 - [state-outgrows-etcd](state-outgrows-etcd.md): The state outgrew etcd's limit on a request, and no coordinator could become active again
+- [status-misjudges-the-store](status-misjudges-the-store.md): `status` took a lost store for a new one, and calls waiting members silent
 - [status-overstates](status-overstates.md): `status` said more than the coordinator knew
 - [stop-behind-stuck-move](stop-behind-stuck-move.md): A large node did not stop while its move was stuck
 - [store-loses-a-commit](store-loses-a-commit.md): A store that lost a commit just before a power cut lost acknowledged writes
 - [store-waits-for-two](store-waits-for-two.md): Three sound members of the store waited for two that had failed
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
 - [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
+- [trim-passes-waiter](trim-passes-waiter.md): A trim took the jobs that a proxy's workers were blocked for
 - [undeclared-keys-quadratic](undeclared-keys-quadratic.md): A script's undeclared keys took quadratic time
 - [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
-- [yield-had-gaps](yield-had-gaps.md): Some unread requests did not yield to newer writes
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
 - [wrong-passwords](wrong-passwords.md): Wrong passwords were neither slowed nor logged
+- [yield-had-gaps](yield-had-gaps.md): Some unread requests did not yield to newer writes
 
 ## Shown not to occur
 
@@ -83,14 +84,15 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [bad-sector-no-start](bad-sector-no-start.md): One unreadable sector in its journal kept a node from ever starting
 - [bad-subcommand-in-transaction](bad-subcommand-in-transaction.md): A transaction with a mistake in a subcommand ran in part
 - [bad-time-server](bad-time-server.md): One bad time server deleted every key that had a lifetime
+- [batch-skips-waiters](batch-skips-waiters.md): The proxy's batches hid pushes from blocked clients
 - [batched-lifetime-short](batched-lifetime-short.md): Through the proxy, a pipelined EXPIRE counted from before the writes ahead of it
 - [blocked-out-of-order](blocked-out-of-order.md): Blocked clients were served out of order when the log was backlogged
 - [budget-outruns-repair](budget-outruns-repair.md): The chart let machines be replaced before their copies were made again
 - [busy-node-misses-a-wait](busy-node-misses-a-wait.md): A busy node ran a closed client's pipeline over a newer value
 - [chart-arguments](chart-arguments.md): The chart's pods did not start on IPv6, or with a number for their memory
+- [chart-rolls-nodes-first](chart-rolls-nodes-first.md): The chart's upgrade from 0.4.0 never ended
 - [close-during-reset-wait](close-during-reset-wait.md): A write overtook a client that closed while the node was waiting for a reset
 - [closed-blocked-client](closed-blocked-client.md): An element was popped for a client that had long gone
-- [batch-skips-waiters](batch-skips-waiters.md): The proxy's batches hid pushes from blocked clients
 - [closed-waiter-pops](closed-waiter-pops.md): A worker that has closed at the proxy takes the next job
 - [config-patterns](config-patterns.md): Pipelined `CONFIG GET` with long patterns had a node declared dead
 - [costly-pattern](costly-pattern.md): Other users' patterns, or a full inbox, made a node skip subscribers silently
@@ -114,6 +116,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [end-cannot-be-proven](end-cannot-be-proven.md): After a clean stop, one absent server made other masters' keys unavailable
 - [end-has-few-copies](end-has-few-copies.md): A proven exit was not taken as a fence
 - [ends-needlessly-unproven](ends-needlessly-unproven.md): In two cases a log's end stayed unproven although the disks showed it
+- [examples-trust-their-libraries](examples-trust-their-libraries.md): The examples made half a trade, made one twice, and let a login go back
 - [expired-key-stops-reads](expired-key-stops-reads.md): While writes were refused, one expired key made an MGET across slots fail
 - [failback-copies-twice](failback-copies-twice.md): Slots that went home in two commits were copied for nothing
 - [failback-lost-write](failback-lost-write.md): Two plain crashes lost writes that were acknowledged after both
@@ -134,6 +137,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [full-disk-no-start](full-disk-no-start.md): A node whose disk had filled up could not restart
 - [full-disks-keep-intents](full-disks-keep-intents.md): On full disks, deleting every key freed nothing
 - [function-changes-undone](function-changes-undone.md): Confirmed changes of functions were undone
+- [functions-in-snapshots](functions-in-snapshots.md): Functions made a snapshot fail, show a state that never was, or not restore
+- [generated-proxy-cannot-connect](generated-proxy-cannot-connect.md): Two settings of the client port cut off all generated proxies
 - [glance-misses-last-field](glance-misses-last-field.md): A glance did not see a hash end with its last field
 - [gone-client](gone-client.md): At the proxy, the writes of a client that had timed out replaced newer values
 - [half-close-then-timeout](half-close-then-timeout.md): A client that had ended its input was vouched for without end
@@ -141,8 +146,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [head-disks-go-back](head-disks-go-back.md): Disks that went back a moment passed for whole
 - [held-request-runs-twice](held-request-runs-twice.md): A large request that was held during a recovery ran twice in one turn
 - [home-slot](home-slot.md): One node out of reach stopped all logins at some proxies
-- [hung-disk](hung-disk.md): Under `--durability memory`, a hung disk silenced its whole node
 - [hung-disk-stops-reads](hung-disk-stops-reads.md): Among five nodes, one hung disk and one crash stopped the reads of most keys
+- [hung-disk](hung-disk.md): Under `--durability memory`, a hung disk silenced its whole node
 - [hung-rack-stops-cluster](hung-rack-stops-cluster.md): Hung disks in one of a few racks stopped the masters of all other racks
 - [index-bit-flip](index-bit-flip.md): A flipped bit in the index made a key look absent
 - [inventories-starve-logs](inventories-starve-logs.md): Repeated inventories of one dead log kept other logs from being recovered
@@ -233,6 +238,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [rename-forgets-ties](rename-forgets-ties.md): A value that was moved to another key forgot its transaction
 - [rename-overwrites](rename-overwrites.md): `RENAME` between slots overwrote acknowledged writes to the new key
 - [repair-deletes-intact-copy](repair-deletes-intact-copy.md): A repair could delete an intact copy that had failed one read
+- [repeated-pulses](repeated-pulses.md): Repeated or swapped datagrams counted as lost
 - [resent-script-reversed](resent-script-reversed.md): A pipeline that is sent again is reversed behind a script's undeclared key
 - [restart-after-scan](restart-after-scan.md): One direct `SCAN` made a restart write all of a node's data twice
 - [restarted-publisher](restarted-publisher.md): A restarted publisher's messages were lost behind a cut link
@@ -259,8 +265,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [rust-client-script](rust-client-script.md): After a script, the Rust client acknowledged a write that it never applied
 - [rust-xread-skips](rust-xread-skips.md): The Rust client's `XREAD BLOCK … $` skipped entries
 - [scan-outrun](scan-outrun.md): A `SCAN` of each master silently missed keys that were there throughout
-- [script-error](script-error.md): A script's own error passed for a refusal by the cluster
 - [script-error-text](script-error-text.md): A script ran twice if its own error read like a refusal of `ONCE`
+- [script-error](script-error.md): A script's own error passed for a refusal by the cluster
 - [script-names-key-by-time](script-names-key-by-time.md): A script that named keys after the time never ended
 - [script-overtaken](script-overtaken.md): A script replaced a write that was sent after it
 - [script-twice](script-twice.md): A script without declared keys could run twice
@@ -280,6 +286,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [split-strands-move](split-strands-move.md): A clean split during a move stranded its slots
 - [stale-read-by-stamp](stale-read-by-stamp.md): A deposed master serves a stale read to a client that was paused with it
 - [standby-stays-slow](standby-stays-slow.md): A standby that had once been deposed several times stayed slow to take over
+- [starved-coordinators](starved-coordinators.md): Starved coordinators kept deposing each other
+- [stop-cuts-pipeline](stop-cuts-pipeline.md): A proxy that stopped cut a pipeline in two
 - [stop-waits-in-vain](stop-waits-in-vain.md): A stopping node with much data did not exit once the coordinators were gone
 - [stop-while-loading](stop-while-loading.md): Stopping nodes while they loaded turned a crash into a wait for an operator
 - [store-damaged-database](store-damaged-database.md): One member with a damaged database kept the whole store down after a restart
@@ -428,6 +436,17 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `no_reads_on_full_disks` | fixed |  | [no-reads-on-full-disks](no-reads-on-full-disks.md) |
 | `restore_leaves_staging` | fixed |  | [restore-into-an-equal-cluster](restore-into-an-equal-cluster.md) |
 | `local_up_without_proxy` | fixed |  | [local-up-without-proxy](local-up-without-proxy.md) |
+| `python_trade_reconnects`, `go_trade_runs_twice`, `login_goes_back` | fixed |  | [examples-trust-their-libraries](examples-trust-their-libraries.md) |
+| `go_watch_confirms_nothing` | open | A bug of go-redis, which the example and the manual now avoid | [examples-trust-their-libraries](examples-trust-their-libraries.md) |
+| `stop_cuts_pipeline` | fixed |  | [stop-cuts-pipeline](stop-cuts-pipeline.md) |
+| `neighbour_locks_out` | fixed |  | [wrong-passwords](wrong-passwords.md) |
+| `repeated_datagrams` | fixed |  | [repeated-pulses](repeated-pulses.md) |
+| `snapshot_needs_its_seed`, `snapshot_functions_late`, `restore_stops_at_moved_function` | fixed |  | [functions-in-snapshots](functions-in-snapshots.md) |
+| `chart_upgrade_never_ends` | fixed |  | [chart-rolls-nodes-first](chart-rolls-nodes-first.md) |
+| `generated_proxy_cannot_connect` | fixed | One's own authority needs a step that the manual lacked | [generated-proxy-cannot-connect](generated-proxy-cannot-connect.md) |
+| `lost_store_looks_new` | fixed |  | [status-misjudges-the-store](status-misjudges-the-store.md) |
+| `running_members_called_silent` | open |  | [status-misjudges-the-store](status-misjudges-the-store.md) |
+| `skipped_release_is_not_stopped` | fixed | In the manual only, since this build runs safely beside 0.3.0. The script still fails | [operating](../../docs/operating.md#upgrades) |
 | K1 | fixed | A wait that the kernel's ticks missed | [unseen-wait](unseen-wait.md) |
 | K2 | partly fixed | A client that closes at once. Its first 20 ms are shown impossible | [unseen-wait](unseen-wait.md) |
 | K3 | partly fixed | A paused proxy, with TLS, `QUIT` or a Unix socket | [unseen-wait](unseen-wait.md) |

@@ -343,6 +343,25 @@ fn a_snapshot_outlives_its_only_seed_and_is_restored_beside_a_renamed_library() 
 }
 
 #[test]
+fn a_snapshots_functions_are_those_of_its_instant() {
+    let (source, folder) = (empty_cluster(4), tempfile::tempdir().unwrap());
+    let mut node = source.connect(&source.owner("node-0", "version")).unwrap();
+    let mut release = |number| {
+        say(&mut node, &format!("SET version {number}"));
+        load_library(&mut node, "it", number);
+    };
+    release(0);
+    let mut take = tool("snapshot", &source.cluster.client_addrs(), &["--to"]);
+    let mut taking = take.arg(folder.path()).spawn().unwrap();
+    ((1..2000).take_while(|_| taking.try_wait().unwrap().is_none())).for_each(release);
+    assert!(taking.wait().unwrap().success());
+    let valkey = &mut Valkey::start(Some(&folder.path().join(PART))).connection;
+    let library: u64 = cmd("FCALL").arg("f").arg(0).query(valkey).unwrap();
+    let key: u64 = cmd("GET").arg("version").query(valkey).unwrap();
+    assert!((library..=library + 1).contains(&key), "{library}, {key}");
+}
+
+#[test]
 fn a_partial_cut_or_damaged_snapshot_is_refused_before_anything_is_changed() {
     let (source, folder) = (
         Fixture::start(Settings::default()),
