@@ -41,7 +41,7 @@ The three shared out the 112 promises that the first record of 0.4.0 had left un
 |---|---|
 | broken by the finds | P36, P44, P64, P69, P72, P74, P78, P79, P103, P112, P116, P137, N32, N33 and N43, and perhaps P41 |
 | broken in a detail, as the leads below say | P17, P28, P37, P43, P59, N26 and N49 |
-| checked by none of the three | P12 and P80, which need a quiet machine; P84, whose flag is gone; N37, which needs a newer build; N41 |
+| checked by none of the three | P12 and P80, which need a quiet machine; P84, whose flag is gone; N37, which needs a newer build |
 | kept | all others |
 
 ## What we learnt
