@@ -58,6 +58,8 @@ pub struct Standing<'a> {
     pub stamp: late::Stamp,
     /// That has come with the request, so its sender is to be told if it is late.
     pub is_forwarded: bool,
+    /// When the last reply was sent that its client has acknowledged since it hung up.
+    pub taken_at: Time,
     /// Its writes wait for the departed clients with lower numbers.
     pub number: u64,
     /// Of the earlier requests on its connection.
@@ -74,6 +76,7 @@ impl Default for Standing<'_> {
         Standing {
             stamp,
             is_forwarded: false,
+            taken_at: Time(0),
             number: 0,
             refusals: None,
         }

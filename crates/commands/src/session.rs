@@ -57,7 +57,7 @@ pub struct Session {
     pub watched: Watched,
     pub subscribed: Subscribed,
     /// Since when a subscription has been waiting for other nodes to know of it.
-    pub subscribing_since: Option<Time>,
+    pub subscribing_since: Option<Box<Time>>,
     /// The last request, if the port has yet to answer it.
     pub inquiry: Option<Box<Inquiry>>,
     /// How far an unfinished `FLUSHALL` has come.
@@ -67,7 +67,7 @@ pub struct Session {
     pub listing: Option<Box<Listing>>,
     pub function_change: Option<Box<Pending>>,
     /// Since when `CLUSTER NEXTMAP` has been waiting.
-    pub awaits_map_since: Option<Time>,
+    pub awaits_map_since: Option<Box<Time>>,
     /// The last that it was told of, if it wants to be told.
     pub last_failover: Option<u64>,
     /// How many requests it has finished.
@@ -79,8 +79,6 @@ pub struct Session {
     pub wait: Option<Box<Wait>>,
     /// The client sends nothing more, and may have gone.
     pub has_hung_up: bool,
-    /// When the last reply was sent that it has acknowledged since.
-    pub reply_taken_at: Time,
     /// Nothing more is run, and the connection ends when its replies are sent.
     pub quitting: bool,
 }

@@ -412,7 +412,6 @@ impl Connection {
         self.sender.has_unsent_replies =
             !self.output.released().is_empty() && !sighting.has_unacknowledged;
         self.session.has_hung_up = self.sender.presence.has_hung_up();
-        self.session.reply_taken_at = self.sender.presence.taken_at();
         if self.session.has_hung_up && self.session.wait.is_some() {
             self.stop_waiting();
         }
@@ -590,6 +589,7 @@ impl Connection {
             standing: Standing {
                 stamp,
                 is_forwarded: false,
+                taken_at: self.sender.presence.taken_at(),
                 number,
                 refusals: self.refusals.as_deref(),
             },
@@ -714,7 +714,9 @@ impl Connection {
     /// When to run the front request again at the latest. None if it has been held for long enough.
     fn hold_until(&mut self, cause: Cause, now: Time) -> Option<Time> {
         if cause == Cause::Announcing {
-            return Some(self.session.subscribing_since.unwrap_or(now) + ANNOUNCING_MAX);
+            return Some(
+                *self.session.subscribing_since.as_deref().unwrap_or(&now) + ANNOUNCING_MAX,
+            );
         }
         // The logins on a proxy's link are those of many clients, and wait together.
         if cause == Cause::Guessing && !self.session.no_hold {

@@ -25,7 +25,7 @@ pub struct Sender {
     pub must_not_read_on: bool,
     /// The client was there then. Its socket may have been full since, and it has had no reply. What a full
     /// socket has dropped is sent again even after a close, so no later packet is a sign of the client.
-    stuck_since: Option<Time>,
+    stuck_since: Option<Box<Time>>,
 }
 
 impl Sender {
@@ -60,8 +60,8 @@ impl Sender {
     /// The socket may have been full from then on, so that the polls since have shown nothing.
     pub fn note_neglect(&mut self, since: Time) {
         if !self.presence.has_hung_up() {
-            let since = self.stuck_since.map_or(since, |it| it.min(since));
-            (self.presence, self.stuck_since) = (Presence::new(since), Some(since));
+            let since = self.stuck_since.take().map_or(since, |it| since.min(*it));
+            (self.presence, self.stuck_since) = (Presence::new(since), Some(since.into()));
             self.presence.note_full();
         }
     }
@@ -90,12 +90,15 @@ impl Sender {
     pub fn observe(&mut self, now: Time, sighting: Sighting) {
         self.has_looked = true;
         self.is_backed_up = sighting.socket == Socket::Full;
-        if let (Some(since), Socket::HungUp | Socket::Reset) = (self.stuck_since, sighting.socket) {
+        if let (Some(&since), Socket::HungUp | Socket::Reset) =
+            (self.stuck_since.as_deref(), sighting.socket)
+        {
             self.note_neglect(since);
         }
         self.presence.observe(now, sighting);
         if self.is_backed_up {
-            self.stuck_since.get_or_insert(self.presence.seen_at());
+            self.stuck_since
+                .get_or_insert_with(|| self.presence.seen_at().into());
         }
     }
 }

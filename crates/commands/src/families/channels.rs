@@ -193,7 +193,7 @@ fn publish_message(call: &mut Call, is_sharded: bool) -> Outcome {
 fn add(request: &mut Request, scope: Scope) -> Outcome {
     let (names, session) = (&request.args[1..], &mut *request.session);
     let (pubsub, now) = (&mut request.shared.pubsub, request.clock.now);
-    let since = session.subscribing_since.take().unwrap_or(now);
+    let since = session.subscribing_since.take().map_or(now, |it| *it);
     if names.iter().any(|name| name.len() > CHANNEL_BYTES_MAX) {
         return Err(NAME_TOO_LONG);
     }
@@ -210,7 +210,7 @@ fn add(request: &mut Request, scope: Scope) -> Outcome {
         is_known &= pubsub.prepare(scope, name).ok_or(TOO_MANY)?;
     }
     if !is_known && now < since + ANNOUNCING_MAX {
-        session.subscribing_since = Some(since);
+        session.subscribing_since = Some(since.into());
         return Err(Stop::Held(Slot::of(names[0]), Cause::Announcing));
     }
     for name in names {

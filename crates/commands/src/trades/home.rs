@@ -121,7 +121,7 @@ fn sent_by(request: &Request) -> Time {
 /// hung up is held up, it yields like a proxy's (rule: no-late-writes). Its number is the date of its close.
 fn stamp_of(request: &Request) -> Stamp {
     let (standing, session) = (&request.standing, &*request.session);
-    let until = Time(standing.number).max(session.reply_taken_at);
+    let until = Time(standing.number).max(standing.taken_at);
     let yields = standing.stamp.until == Time::NEVER
         && session.has_hung_up
         && !standing.is_forwarded

@@ -51,3 +51,14 @@ fn known_bug_a_write_that_has_given_way_follows_a_flush_through_its_own_proxy() 
     forward(&mut rig, 1, stamp, "SET k old");
     assert_newer_stays(&mut rig, "$-1");
 }
+
+/// The reverse: this client still reads.
+#[test]
+#[should_panic(expected = "the write was refused")]
+fn known_bug_a_client_that_ends_its_input_after_a_wait_loses_a_contested_write() {
+    let mut rig = stall_deep_pipeline_without_memory(32, 1000);
+    rig.hang_up(1, 0, true);
+    rig.wait_ms(10);
+    rig.save();
+    assert!(!rig.read(1).starts_with("-LATE"), "the write was refused");
+}

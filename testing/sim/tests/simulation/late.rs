@@ -290,6 +290,30 @@ fn a_write_that_yields_replaces_no_value_that_its_master_has_inherited_since() {
 }
 
 #[test]
+#[should_panic(expected = "should hold old")]
+fn known_bug_an_unread_write_that_waits_through_a_change_of_owner_replaces_nothing() {
+    play(6, |world| {
+        let subject = world.subject();
+        let key = key_beside(world, subject);
+        ask(world, subject, &format!("SET {key} first"));
+        let stamps = stamps(world, None);
+        world.run_for(GRACE * 2);
+        world.stop(subject.master);
+        let owner = world.await_recovery_master(subject);
+        ask(world, subject, &format!("GET {key}"));
+        let (link, until) = (ProxyLink::open(world, owner), stamps[owner]);
+        let stamp = Stamp {
+            until,
+            yields: Some(Yield::ToKnown),
+            ..Stamp::default()
+        };
+        link.set_old(world, &key, stamp);
+        await_replies(world, link.listener, 2).unwrap();
+        expect_value(world, subject, &key, "old");
+    });
+}
+
+#[test]
 fn the_trade_of_a_direct_client_that_has_closed_at_once_yields_at_other_masters() {
     play(6, |world| {
         let home = settled_subject(world);
