@@ -12,10 +12,9 @@ use std::sync::{Arc, Mutex};
 fn a_login_is_named_so_that_a_late_attempt_cannot_replace_the_next() {
     let fixture = Fixture::start_with_fixed_slots(Settings::default());
     let owner = fixture.owner("node-0", "m");
-    let named_writes = || {
-        let stats: String = (fixture.ask(&owner, cmd("INFO").arg("commandstats"))).unwrap();
-        let calls = stats.split("cmdstat_once:calls=").nth(1);
-        calls.and_then(|it| it.split(',').next()?.parse::<u32>().ok())
+    let live_bytes = || {
+        let info: redis::InfoDict = fixture.ask(&owner, &cmd("INFO")).unwrap();
+        info.get::<u64>("used_memory_dataset").unwrap()
     };
     for example in [
         Example::RedisPy,
@@ -23,9 +22,14 @@ fn a_login_is_named_so_that_a_late_attempt_cannot_replace_the_next() {
         Example::Ioredis,
         Example::Lettuce,
     ] {
-        let (service, before) = (Service::start(example, &fixture.cluster), named_writes());
-        assert_eq!(service.ask("login m ada secret 600"), "ok");
-        assert!(named_writes() > before, "{example:?}");
+        let (service, before) = (Service::start(example, &fixture.cluster), live_bytes());
+        for _ in 0..100 {
+            assert_eq!(service.ask("login m ada secret 600"), "ok");
+        }
+        assert!(
+            live_bytes() > before + 3000,
+            "{example:?} has left no receipts"
+        );
     }
 }
 
