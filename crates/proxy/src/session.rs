@@ -241,7 +241,7 @@ impl Session {
                     charge.set(buffer.capacity());
                 }
             }
-            if start > 0 && self.client.ending.is_set() {
+            if start > 0 && !self.client.ending.may_read_on() {
                 return;
             }
             buffer.drain(..start);
@@ -353,7 +353,7 @@ impl Session {
         if entry.timeout.is_some() {
             *arrived = Instant::now();
             // A stop may have left it unanswered, and the next reply would pass for its own.
-            if self.client.ending.is_set() {
+            if self.client.ending.is_set() && matches!(dispatched, Ok(None)) {
                 self.client.ending.set();
             }
         }
