@@ -54,6 +54,32 @@ fn a_piped_backup_of_redis_8_8_is_checked_without_a_cluster_and_loaded() {
 }
 
 #[test]
+#[should_panic = "during an import of slots"]
+fn known_bug_a_file_that_was_saved_during_an_import_is_refused() {
+    // The import has a name, and no range of slots.
+    let mut bytes = b"VALKEY080\xf3\x03job\x00\xff".to_vec();
+    bytes.extend([0; 8]);
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, bytes).unwrap();
+    let (code, said) = run(Command::new(PROGRAM)
+        .args(["restore", "--dry-run"])
+        .arg(file.path()));
+    assert_eq!(code, 0, "{said}");
+}
+
+#[test]
+#[should_panic = "Redis 7.0 knows no such type"]
+fn known_bug_a_snapshot_with_a_consumer_group_is_too_new_for_redis_7_0() {
+    let (source, folder) = (Target::with([]), TempDir::new().unwrap());
+    source.ask::<()>(cmd("XGROUP").arg(&["CREATE", "jobs", "g", "0", "MKSTREAM"]));
+    source.ask::<()>(cmd("XGROUP").arg(&["CREATECONSUMER", "jobs", "g", "w"]));
+    succeed(tool("snapshot", &source.cluster.client_addrs(), &["--to"]).arg(folder.path()));
+    let file = std::fs::read(folder.path().join("slots-00000-16383.rdb")).unwrap();
+    let record = file.windows(6).find(|it| it.ends_with(b"\x04jobs"));
+    assert!(record.unwrap()[0] <= 19, "Redis 7.0 knows no such type");
+}
+
+#[test]
 fn sparse_bitmaps_stay_small() {
     let mut bits = vec![0; 250_000];
     (bits[70_000], bits[249_999]) = (4, 1);
