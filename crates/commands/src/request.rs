@@ -568,7 +568,7 @@ impl<'a> Request<'a> {
             written.keep_for_repeat(stamp, now);
         } else if (!stamp.is_from_before(self.host.inherited_until())
             || Mutant::IgnoreEarlierOwner.is_on())
-            && (stamp.yields.is_none() || !self.replaces_forgotten(slot, writes)?)
+            && (stamp.yields.is_none() || !self.replaces_forgotten(writes))
         {
             return Ok(());
         }
@@ -580,20 +580,9 @@ impl<'a> Request<'a> {
 
     /// For a write that yields. Hidden entries, such as its receipt, do not count.
     #[cold]
-    fn replaces_forgotten(&mut self, slot: Slot, writes: &[Write]) -> Outcome<bool> {
-        let (replaced, mut unsettled) = (self.shared.written.replaced_of(writes), Vec::new());
-        for key in replaced {
-            match forgotten::may_be_newer(key, self.standing.stamp, self.host, self.shared) {
-                Ok(true) => return Ok(true),
-                Ok(false) => {}
-                Err(forgotten::Unsettled) => unsettled.push(key),
-            }
-        }
-        if unsettled.is_empty() {
-            return Ok(false);
-        }
-        self.fetch(slot, &unsettled)?;
-        Err(Stop::Held(slot, Cause::NotReady))
+    fn replaces_forgotten(&mut self, writes: &[Write]) -> bool {
+        (self.shared.written.replaced_of(writes).into_iter())
+            .any(|key| forgotten::is_newer(key, self.standing.stamp, self.host, self.shared))
     }
 
     /// Whether a flush may begin, which writes every key.

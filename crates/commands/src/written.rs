@@ -26,6 +26,8 @@ use std::time::Duration;
 
 /// So many take 4 MB, and a few milliseconds to index.
 const ENTRIES_MAX: usize = 1 << 17;
+/// Writers that share a group are taken for each other once their writes are forgotten.
+const GROUPS: usize = 1 << 15;
 /// This bit of a key's hash says that all of its value was replaced.
 const OVERWRITTEN: u64 = 1;
 /// This one says that any part of it may have been, so that even an addition could undo the write.
@@ -74,6 +76,8 @@ struct Ring {
     known_since: Time,
     /// Who made those, and when they ran.
     forgotten: Writers,
+    /// The last of those times for each group of writers, in nanoseconds.
+    forgotten_of: Vec<u64>,
     index: foldhash::HashMap<u64, Writers>,
     /// The entries that the index covers, counted from the first that there ever was.
     indexed: Range<usize>,
@@ -142,6 +146,10 @@ impl Overwrites {
 
 pub(crate) fn hash(name: impl Hash) -> u64 {
     FixedState::default().hash_one(name) & !MARKS
+}
+
+fn group_of(writer: u64) -> usize {
+    FixedState::default().hash_one(writer) as usize % GROUPS
 }
 
 impl Written {
@@ -327,8 +335,10 @@ impl Written {
         time < self.flushes.last.1.max(self.keys.known_since)
     }
 
-    pub fn has_forgotten_rival(&self, stamp: Stamp) -> bool {
+    /// Whether it has forgotten writes of rivals since the stamp, and none of this writer's own.
+    pub fn has_forgotten_only_others(&self, stamp: Stamp) -> bool {
         self.keys.forgotten.last_rival(stamp) > Some(stamp.until)
+            && self.keys.forgotten_of[group_of(stamp.writer)] <= stamp.until.0
     }
 
     /// Whether anyone is known to have written this key since that time.
@@ -512,6 +522,7 @@ impl Default for Ring {
             dropped: 0,
             known_since: Time(0),
             forgotten: Writers::new(0, Time(0)),
+            forgotten_of: vec![0; GROUPS],
             index: Default::default(),
             indexed: 0..0,
         }
@@ -529,6 +540,7 @@ impl Ring {
                 if !Mutant::ForgetOldWrites.is_on() {
                     self.known_since = Time(oldest.ran_at.0 + 1);
                     self.forgotten.add(oldest.writer, self.known_since);
+                    self.forgotten_of[group_of(oldest.writer)] = self.known_since.0;
                 }
             }
             self.entries.push_back(Entry {

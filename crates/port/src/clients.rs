@@ -185,7 +185,7 @@ impl Clients {
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
         self.deliver_messages();
         let log = host.log();
-        self.shared.marks.end_turn(clock.now, log);
+        self.shared.marks.end_turn(clock.now, log.last_seq());
         self.latencies.end_turn(clock.now, |seq| log.is_saved(seq));
         if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
             self.arena = Bump::new();

@@ -327,7 +327,7 @@ fn outlives_flush(request: &mut Request, key: &[u8], stamp: Stamp) -> bool {
     written.begin_request();
     written.name(key, true);
     let is_late = written.is_late(stamp, request.host.inherited_until())
-        || forgotten::may_be_newer(key, stamp, request.host, request.shared).unwrap_or(true);
+        || forgotten::is_newer(key, stamp, request.host, request.shared);
     request.session.is_flush_partial |= is_late;
     is_late
 }

@@ -171,12 +171,11 @@ fn judge(
         ..Stamp::default()
     };
     for Write { key, .. } in keys.iter().take_while(|_| claim.overdue_ns.is_some()) {
-        let may_be_newer = stamp.yields.is_some()
-            && forgotten::may_be_newer(key, stamp, host, shared).unwrap_or(true);
+        let is_newer = stamp.yields.is_some() && forgotten::is_newer(key, stamp, host, shared);
         let (loan, written) = (shared.trades.loans.get(trade, slot)?, &mut shared.written);
         written.begin_request();
         written.name(key, false);
-        if may_be_newer || written.is_late(stamp, host.inherited_until()) {
+        if is_newer || written.is_late(stamp, host.inherited_until()) {
             loan.late.push(Write::tombstone(key));
             if written.is_addition_late(stamp, host.inherited_until()) {
                 loan.late_to_add.push(Write::tombstone(key));

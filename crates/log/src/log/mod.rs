@@ -150,12 +150,6 @@ impl Log {
         self.store.index().assignment(slot)
     }
 
-    /// The newest assignment that was ever adopted, unless some slot is not yet wholly here.
-    pub fn complete_assignment(&self) -> Option<AssignmentId> {
-        let index = self.store.index();
-        index.newest_assignment.filter(|_| index.all_owned())
-    }
-
     fn drop_slot(&mut self, slot: Slot) {
         self.observers.forget_slot(slot);
         self.replay.forget_patches(slot, &mut self.budget);

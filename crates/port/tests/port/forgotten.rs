@@ -17,8 +17,12 @@ fn forget(newer: &str) -> (Rig, Stamp) {
     };
     rig.ask(newer);
     assert!(forward(&mut rig, 1, stamp, "SET k old").starts_with("-LATE"));
-    (0..140).for_each(|_| drop(rig.ask(&format!("DEL{}", " x".repeat(1000)))));
+    write_much(&mut rig);
     (rig, stamp)
+}
+
+fn write_much(rig: &mut Rig) {
+    (0..140).for_each(|_| drop(rig.ask(&format!("DEL{}", " x".repeat(1000)))));
 }
 
 #[test]
@@ -30,6 +34,14 @@ fn a_write_that_yields_replaces_no_value_that_the_master_has_forgotten() {
     for (seq, uncontested) in (4..).zip(["SET other 1", "SET other 2", "SET absent 1"]) {
         assert_eq!(forward(&mut rig, seq, stamp, uncontested), "+OK");
     }
+}
+
+#[test]
+fn it_does_not_yield_to_a_forgotten_write_of_its_own_client() {
+    let (mut rig, stamp) = forget("SET k new");
+    assert_eq!(forward(&mut rig, 2, stamp, "SET other 1"), "+OK");
+    write_much(&mut rig);
+    assert_eq!(forward(&mut rig, 3, stamp, "SET other 2"), "+OK");
 }
 
 #[test]

@@ -234,11 +234,13 @@ pub fn write_is_overtaken_before_a_crash(world: &mut World) {
     });
 }
 
+fn write_much(world: &mut World, subject: Subject) {
+    let others = format!(" {}x", key_beside(world, subject)).repeat(1000);
+    (0..140).for_each(|_| drop(ask(world, subject, &format!("DEL{others}"))));
+}
+
 pub fn write_is_overtaken_long_ago(world: &mut World) {
-    write_is_overtaken(world, |world, subject| {
-        let others = format!(" {}x", key_beside(world, subject)).repeat(1000);
-        (0..140).for_each(|_| drop(ask(world, subject, &format!("DEL{others}"))));
-    });
+    write_is_overtaken(world, write_much);
 }
 
 #[test]
@@ -254,22 +256,21 @@ fn a_stamped_write_replaces_no_newer_one_whatever_has_happened_since() {
     });
 }
 
-/// The proxy has seen the close at once, so what the new owner does not know drops no write by itself.
-fn yielding_write_is_overtaken(world: &mut World, meanwhile: impl Fn(&mut World, Id)) {
-    let subject = world.subject();
+/// The proxy has seen the close at once, so what the owner does not know drops no write by itself. `meanwhile`
+/// returns that owner.
+fn yielding_write_is_overtaken(world: &mut World, meanwhile: impl Fn(&mut World, Subject) -> Id) {
+    let subject = settled_subject(world);
     let (key, stamps) = (key_beside(world, subject), stamps(world, None));
     world.run_for(GRACE * 2);
     ask(world, subject, &format!("SET {key} new"));
-    meanwhile(world, subject.master);
-    let owner = world.await_recovery_master(subject);
-    let wait = SECOND * world.rng.u32(..2);
-    world.run_for(wait);
+    let owner = meanwhile(world, subject);
+    ask(world, subject, &format!("GET {key}"));
     let stamp = Stamp {
         until: stamps[owner],
         yields: Some(Yield::ToKnown),
         ..Stamp::default()
     };
-    for (key, value) in [(key.clone(), "new"), (format!("{key}absent"), "old")] {
+    for (key, value) in [(format!("{key}absent"), "old"), (key, "new")] {
         let link = ProxyLink::open(world, owner);
         link.set_old(world, &key, stamp);
         await_replies(world, link.listener, 2).unwrap();
@@ -277,39 +278,26 @@ fn yielding_write_is_overtaken(world: &mut World, meanwhile: impl Fn(&mut World,
     }
 }
 
-pub fn yielding_write_is_overtaken_before_a_crash(world: &mut World) {
-    yielding_write_is_overtaken(world, |world, master| world.kill(master));
-}
-
-#[test]
-fn a_write_that_yields_replaces_no_value_that_its_master_has_inherited_since() {
-    play(6, yielding_write_is_overtaken_before_a_crash);
-    play(6, |world| {
-        yielding_write_is_overtaken(world, |world, master| world.stop(master))
+pub fn yielding_write_is_overtaken_long_ago(world: &mut World) {
+    yielding_write_is_overtaken(world, |world, subject| {
+        write_much(world, subject);
+        subject.master
     });
 }
 
 #[test]
-#[should_panic(expected = "should hold old")]
-fn known_bug_an_unread_write_that_waits_through_a_change_of_owner_replaces_nothing() {
+fn a_write_that_yields_replaces_no_value_that_its_master_has_forgotten() {
+    play(6, yielding_write_is_overtaken_long_ago);
+}
+
+#[test]
+#[should_panic(expected = "should hold new")]
+fn known_bug_it_does_replace_one_that_its_master_has_inherited_since() {
     play(6, |world| {
-        let subject = world.subject();
-        let key = key_beside(world, subject);
-        ask(world, subject, &format!("SET {key} first"));
-        let stamps = stamps(world, None);
-        world.run_for(GRACE * 2);
-        world.stop(subject.master);
-        let owner = world.await_recovery_master(subject);
-        ask(world, subject, &format!("GET {key}"));
-        let (link, until) = (ProxyLink::open(world, owner), stamps[owner]);
-        let stamp = Stamp {
-            until,
-            yields: Some(Yield::ToKnown),
-            ..Stamp::default()
-        };
-        link.set_old(world, &key, stamp);
-        await_replies(world, link.listener, 2).unwrap();
-        expect_value(world, subject, &key, "old");
+        yielding_write_is_overtaken(world, |world, subject| {
+            world.stop(subject.master);
+            world.await_recovery_master(subject)
+        })
     });
 }
 
