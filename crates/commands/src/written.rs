@@ -349,12 +349,6 @@ impl Written {
         writers.into_iter().flatten().any(|it| it.last.1 >= since)
     }
 
-    /// Whether a rival is known to have replaced all of this key since the stamp.
-    pub fn is_overwritten(&mut self, key: &[u8], stamp: Stamp) -> bool {
-        self.keys.index_since(stamp.until);
-        self.keys.has_other_writer(hash(key) | OVERWRITTEN, stamp)
-    }
-
     /// The keys of these writes that the running request has named, unless it only adds to them.
     pub fn replaced_of<'a>(&self, writes: &[Write<'a>]) -> Vec<&'a [u8]> {
         if !self.may_undo_any && self.members.named.iter().all(|it| it & OVERWRITTEN == 0) {

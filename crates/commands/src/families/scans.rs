@@ -14,7 +14,7 @@ use crate::{forgotten, glob};
 use bumpalo::Bump;
 use scatterback_keyspace::collection::Type;
 use scatterback_log::{Entry, Kind, PLACE_STEP};
-use scatterback_protocol::late::Stamp;
+use scatterback_protocol::late::{GRACE, Stamp};
 use scatterback_protocol::{Slot, SlotRange, Time};
 
 /// `COUNT` is a hint, and no more than this is taken.
@@ -317,12 +317,12 @@ pub fn flushall(request: &mut Request) -> Outcome {
     Ok(())
 }
 
-/// The flush of a client that has hung up leaves what others have written since (rule: no-late-writes). Where
-/// they have replaced a whole key, it is as if the flush had come first.
+/// The flush of a client that has hung up leaves what others have written since (rule: no-late-writes). Like any
+/// write, it is not checked for its first moments.
 fn outlives_flush(request: &mut Request, key: &[u8], stamp: Stamp) -> bool {
     let written = &mut request.shared.written;
-    if written.is_overwritten(key, stamp) {
-        return true;
+    if request.clock.now - stamp.until < GRACE {
+        return false;
     }
     written.begin_request();
     written.name(key, true);

@@ -2,7 +2,7 @@
 //! (rule: no-late-writes).
 
 use crate::late::{expiring_stamp, forward, rig};
-use crate::rig::Rig;
+use crate::rig::{Rig, encode};
 use scatterback_protocol::late::{Stamp, Yield};
 
 /// Returns the stamp of a client that has closed before the `newer` write.
@@ -33,6 +33,23 @@ fn a_write_that_yields_replaces_no_value_that_the_master_has_forgotten() {
     assert_eq!(rig.ask("GET k"), "$3 new");
     for (seq, uncontested) in (4..).zip(["SET other 1", "SET other 2", "SET absent 1"]) {
         assert_eq!(forward(&mut rig, seq, stamp, uncontested), "+OK");
+    }
+}
+
+#[test]
+fn a_flush_that_leaves_a_key_does_not_say_ok_whether_or_not_its_write_is_remembered() {
+    for is_remembered in [false, true] {
+        let (mut rig, stamp) = forget("SET k new");
+        is_remembered.then(|| rig.ask("SET k new"));
+        rig.wait_ms(20);
+        let mut words = ["INSLOTS", "0", "16383", "YIELD", "", "FLUSHALL"].map(Vec::from);
+        stamp.encode(|bytes| words[4].extend(bytes));
+        // A proxy names itself on the link of its flushes.
+        rig.send(1, "CLIENT FENCE 10000000-0 1 1");
+        rig.send_bytes(1, &encode(&words));
+        rig.save();
+        assert!(rig.read(1).contains("some keys are left"));
+        assert_eq!(rig.ask("GET k;GET other"), "$3 new $-1");
     }
 }
 

@@ -370,6 +370,7 @@ impl<H: Host> Pipeline<H> {
 
     /// For a flush, if its client may have closed.
     pub fn yielding_stamp(&self, clock: &LinkClock) -> Option<Stamp> {
+        self.look();
         let (until, yields) = self
             .voucher
             .since_close(clock)
