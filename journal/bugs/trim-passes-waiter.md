@@ -31,3 +31,6 @@ These were considered, and not built:
 A proxy with waiters across slots has one more connection to their masters, and names each key there four times a second.
 
 **Tests.** `a_claim_holds_up_only_removals_and_none_for_ever` and the one before it in the port, `a_waiter_across_slots_gets_an_element_before_it_is_removed` in the proxy, and `a_paused_proxys_waiter_gets_its_job_before_a_trim` in the simulator, with the mutant `RemovalPassesWaiter`. The rule has no model. [One test was replaced](../changed-fault-tests/kept-for-a-waiter.md).
+
+**That held up a reliable queue**, as an independent test of the fix found (`reliable_queue_ack_waits`). A blocked `BLMOVE` claimed its destination too, so with no fault, each `LREM` there waited 10 s. It now claims only its source (`a_blocked_move_does_not_claim_its_destination`).
+For the same reason, a claim no longer holds a string, a hash or a set, which no waiter would take.

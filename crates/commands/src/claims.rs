@@ -10,7 +10,8 @@
 use crate::arguments::{Args, Keyword};
 use crate::table::Command;
 use crate::written::{Written, hash};
-use scatterback_log::{Kind, Log};
+use scatterback_keyspace::collection::Type;
+use scatterback_log::Log;
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::trade::Removal;
@@ -130,8 +131,9 @@ impl Claims {
             Removal::Routine => ROUTINE_WAIT,
             Removal::Discard => TERM,
         };
-        (log.get(Slot::of(&claimed.key), &claimed.key)).is_some_and(|it| it.kind != Kind::Tombstone)
-            && now < *claimed.in_the_way_since.get_or_insert(now) + patience
+        (log.get(Slot::of(&claimed.key), &claimed.key)).is_some_and(|it| {
+            matches!(Type::name_of(it.kind, it.value), "list" | "zset" | "stream")
+        }) && now < *claimed.in_the_way_since.get_or_insert(now) + patience
             && !Mutant::RemovalPassesWaiter.is_on()
     }
 }

@@ -400,6 +400,7 @@ fn a_claim_holds_up_only_removals_and_none_for_ever() {
         ("BLPOP q 0", 0),
         ("LMOVE {q}2 q LEFT LEFT", 0),
         ("DEL {q}2 {q}absent", 0),
+        ("DEL {q}text", 0),
         ("LPOP q", 1),
         ("LMOVE q {q}2 LEFT LEFT", 1),
         ("LTRIM q 0 0", 10),
@@ -409,8 +410,8 @@ fn a_claim_holds_up_only_removals_and_none_for_ever() {
         ("EVAL redis.call(ARGV[1],KEYS[1]) 1 q DEL", 10),
     ] {
         let mut rig = Rig::new();
-        rig.send(1, "CLIENT CLAIM ON q {q}absent");
-        rig.ask("RPUSH q a b;RPUSH {q}2 a");
+        rig.send(1, "CLIENT CLAIM ON q {q}absent {q}text");
+        rig.ask("RPUSH q a b;RPUSH {q}2 a;SET {q}text 1");
         let mut reply = rig.ask(write);
         for _ in 0..seconds {
             assert_eq!(reply, "", "{write}");
@@ -437,4 +438,19 @@ fn known_bug_a_waiter_whose_proxy_is_silent_for_over_10_s_misses_an_element() {
     rig.send(1, "BLPOP q 0");
     rig.save();
     assert!(rig.read(1).ends_with("job"), "the waiter has missed it");
+}
+
+/// To the node, a proxy that has paused just before its client closed says nothing more.
+#[test]
+#[should_panic(expected = "it was popped for nobody")]
+fn known_bug_a_waiter_that_has_closed_pops_in_the_first_150_ms_of_its_proxys_silence() {
+    let mut rig = Rig::new();
+    let until = in_ms(&mut rig, 150);
+    rig.send(1, &format!("CLIENT WAITER 1 {until} 0;BLPOP q 0"));
+    rig.wait_ms(100);
+    assert_eq!(
+        rig.ask("RPUSH q job;LLEN q"),
+        ":1 :1",
+        "it was popped for nobody"
+    );
 }

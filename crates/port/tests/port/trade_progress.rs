@@ -370,6 +370,19 @@ fn known_bug_a_script_that_names_keys_after_the_time_sees_one_before_their_write
 }
 
 #[test]
+#[should_panic(expected = "the time has gone back")]
+fn known_bug_a_long_script_sees_a_time_before_the_write_of_a_key_that_it_comes_to_late() {
+    let rig = &mut rig_with_slow_jobs();
+    let script =
+        "for i = 1, 20000 do redis.call('GET', '{b}' .. i) end return redis.call('PTTL', 'b')";
+    receive(rig, 0, "EVAL SCRIPT 1 b", script);
+    assert_eq!(reply_within(rig, 0, 10), "");
+    rig.send(1, "SET b 1 PX 60000");
+    let left_ms: i64 = reply_within(rig, 0, 50_000)[1..].parse().unwrap();
+    assert!(left_ms <= 60_000, "the time has gone back");
+}
+
+#[test]
 fn script_kill_ends_a_script_that_is_still_finding_its_keys() {
     let rig = &mut Rig::new();
     let script = "redis.call('SET', 'a', 1) for i = 1, 500 do redis.call('INCR', i) end";

@@ -350,7 +350,9 @@ pub async fn block_across(
         // A stream keeps its entries when they are read, so nothing would end the wait of a trim.
         let takes_elements = entry.writes && entry.keys != Keys::Streams;
         if claims.is_empty() && takes_elements && cluster.home.has_yielding_writes() {
-            claims.extend(keys.iter().map(|it| lines.claims.add(origin.caller, it)));
+            // A move takes nothing from its destination.
+            let sources = if lists.is_empty() { &keys } else { lists };
+            claims.extend(sources.iter().map(|it| lines.claims.add(origin.caller, it)));
         }
         let filled = async {
             if lists.is_empty() {

@@ -112,3 +112,22 @@ fn known_bug_requests_for_other_slots_of_a_silent_master_time_out_in_turn() {
         "it gets an attempt of its own"
     );
 }
+
+#[test]
+#[should_panic(expected = "it had no answer within the timeout")]
+fn known_bug_a_long_request_has_no_answer_within_the_timeout() {
+    let rig = Rig::with(
+        1,
+        |it| it.timeout = Duration::from_millis(500),
+        |it| match it.repeats {
+            _ if !it.command.contains("EVAL") => None,
+            0 => Some(format!("-{}", scatterback_protocol::ALONE)),
+            _ => {
+                std::thread::sleep(Duration::from_secs(2));
+                Some("+late".into())
+            }
+        },
+    );
+    let reply = rig.connect().ask("EVAL long 1 a", 1);
+    assert_ne!(reply, "+late", "it had no answer within the timeout");
+}

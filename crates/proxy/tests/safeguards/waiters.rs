@@ -88,3 +88,20 @@ fn a_waiter_across_slots_gets_an_element_before_it_is_removed() {
         rig.await_request("CLIENT CLAIM OFF", 0);
     }
 }
+
+/// Other workers remove their finished jobs from that.
+#[test]
+fn a_blocked_move_does_not_claim_its_destination() {
+    for wait in [
+        "BLMOVE jobs running LEFT LEFT 0",
+        "BRPOPLPUSH jobs running 0",
+    ] {
+        let rig = Rig::real(|_| {}, |_| None);
+        let mut worker = rig.connect();
+        worker.ask(wait, 0);
+        assert_eq!(
+            rig.await_request("CLIENT CLAIM", 0).command,
+            "CLIENT CLAIM ON jobs"
+        );
+    }
+}
