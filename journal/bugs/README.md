@@ -9,7 +9,6 @@ A name such as `disk/dead_disk_counts` is that of a script from one of those. [T
 
 Many of these have [a test that is expected to fail](../../testing/expected-failures.md).
 
-- [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md): A long script kept its keys after its client had timed out and closed
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
 - [trim-passes-waiter](trim-passes-waiter.md): A trim took the jobs that a proxy's workers were blocked for
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
@@ -35,7 +34,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
 - [locked-by-cut-link](locked-by-cut-link.md): One cut link between two masters locked keys for as long as it lasted
 - [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md): Four ways to lose a write that need more than two faults, or a setting
-- [lowered-segment-size](lowered-segment-size.md): After `segment-size` was lowered, large keys could not be deleted or given an expiry
 - [master-hides-pause](master-hides-pause.md): After a master's hidden pause, an abandoned write replaces a direct one
 - [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
 - [patches-lost-with-their-base](patches-lost-with-their-base.md): `accept-loss` dropped intact patches, and served the older value
@@ -44,6 +42,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [rarely-failing-disk](rarely-failing-disk.md): A disk that failed one sync in a hundred counts as a copy
 - [reader-holds-up-writes](reader-holds-up-writes.md): A read-only user holds up all writes at a proxy
 - [reads-among-slow-processors](reads-among-slow-processors.md): Among overloaded processors, one read in a while took over 200 ms
+- [read-waits-for-long-trade](read-waits-for-long-trade.md): A short read waits for all of a long request across slots
 - [refused-across-slots](refused-across-slots.md): Three kinds of request that work within a slot were refused across slots
 - [resent-pipeline-reversed](resent-pipeline-reversed.md): A write that is sent again runs after the ones behind it
 - [restore-on-full-disks](restore-on-full-disks.md): `restore` on full disks waits two minutes, and leaves half-built keys
@@ -65,7 +64,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [store-waits-for-two](store-waits-for-two.md): Three sound members of the store waited for two that had failed
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
 - [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
-- [undeclared-keys-quadratic](undeclared-keys-quadratic.md): A script's undeclared keys took quadratic time
 - [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
 - [yield-had-gaps](yield-had-gaps.md): Some unread requests did not yield to newer writes
@@ -80,6 +78,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 ## Fixed
 
 - [abandoned-head-kept](abandoned-head-kept.md): A backup whose disk had hung kept the file of an empty head
+- [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md): A long script kept its keys after its client had timed out and closed
 - [bad-sector-no-start](bad-sector-no-start.md): One unreadable sector in its journal kept a node from ever starting
 - [bad-subcommand-in-transaction](bad-subcommand-in-transaction.md): A transaction with a mistake in a subcommand ran in part
 - [bad-time-server](bad-time-server.md): One bad time server deleted every key that had a lifetime
@@ -102,6 +101,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [dead-pages-during-replay](dead-pages-during-replay.md): Dead pages piled up while a slot moved, until clients got `-OOM`
 - [deaf-subscriber](deaf-subscriber.md): Subscribers of the proxy went deaf or missed messages, and were not told
 - [doubled-message](doubled-message.md): A subscriber behind the proxy got a message twice
+- [doubt-on-full-memory](doubt-on-full-memory.md): On full memory, a write across slots that met a failure waited 30 s and got `-INDOUBT`
 - [doubted-clock-deletes](doubted-clock-deletes.md): An MGET across slots deleted living keys by a clock that was in doubt
 - [draft-names](draft-names.md): A file or folder whose name ended in `.new` was taken for a draft, and lost
 - [drain-disowns-needed-disk](drain-disowns-needed-disk.md): `drain` said that a failed disk was not needed while it had the only copy of a segment
@@ -178,6 +178,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [lost-rename](lost-rename.md): After `accept-loss`, two keys shared one tree, and a `DEL` of one destroyed new writes to the other
 - [lost-segment-stops-other-collections](lost-segment-stops-other-collections.md): A missing segment stopped writes to the older large collections of its log
 - [lower-initial-nodes](lower-initial-nodes.md): Lowering `initial-nodes` did nothing once the nodes had asked to join
+- [lowered-segment-size](lowered-segment-size.md): After `segment-size` was lowered, large keys could not be deleted or given an expiry
 - [lua-differences](lua-differences.md): Five scripts gave other results than in Valkey
 - [mass-hang-up](mass-hang-up.md): A node was declared dead when clients with many subscriptions, watches or blocked keys hung up
 - [memory-mode-loses-old-keys](memory-mode-loses-old-keys.md): With `--durability memory`, a power cut lost keys that had long been synced
@@ -306,6 +307,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [trim-deletes-new-items](trim-deletes-new-items.md): After `accept-loss`, a trim deleted new items outside its range
 - [two-renames](two-renames.md): Two `RENAME`s between slots lost the newer value, and both said `OK`
 - [two-silent-machines](two-silent-machines.md): Two machines that fell silent together froze keys for 2.7 s
+- [undeclared-keys-quadratic](undeclared-keys-quadratic.md): A script's undeclared keys took quadratic time
 - [undeclared-write](undeclared-write.md): The Rust client sent a script again as if it were a read
 - [unit-ignores-mount](unit-ignores-mount.md): A generated unit did not name its data folder's mount
 - [unread-close](unread-close.md): A write overtook those of a closed client at the same proxy, which was not reading that connection
@@ -396,6 +398,8 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `third_link_loses_messages` | fixed |  | [third-link-loses-messages](third-link-loses-messages.md) |
 | `wait_confirms_unsaved_write` | fixed |  | [wait-confirms-unsaved-write](wait-confirms-unsaved-write.md) |
 | `lost_segment_stops_other_collections` | fixed |  | [lost-segment-stops-other-collections](lost-segment-stops-other-collections.md) |
+| `indoubt_on_full_memory` | fixed |  | [doubt-on-full-memory](doubt-on-full-memory.md) |
+| `read_waits_for_long_trade` | open |  | [read-waits-for-long-trade](read-waits-for-long-trade.md) |
 | `undeclared_keys_quadratic` | fixed |  | [undeclared-keys-quadratic](undeclared-keys-quadratic.md) |
 | `no_majority_expires_keys` | fixed |  | [bad-time-server](bad-time-server.md) |
 | `proxy_gives_up_in_short_outage` | fixed |  | [proxy-gives-up-in-short-outage](proxy-gives-up-in-short-outage.md) |

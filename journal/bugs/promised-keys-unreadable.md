@@ -75,6 +75,12 @@ A client that began to wait for a stream after the first unsaved write loses its
 | `keys_outlive_a_merge_that_has_met_their_dropped_deletes` | the scene in which the first fix lost keys, on whole nodes |
 | `dropping_the_unsaved_records_leaves_exactly_the_saved_ones` | the log's model, with cleaning, patches and crashes |
 | `a_reader_of_a_stream_does_not_wait_behind_a_dropped_id`, `many_unsaved_writes_are_dropped_over_many_turns` | the other two faults |
+| `a_wide_write_that_cannot_be_saved_does_not_keep_its_keys_from_being_read` | the scene of `long_trade_blocks_reads`, from an independent test, in which an `MSET` of 8,000 keys kept an `MGET` of them waiting |
+
+Both scripts behave, and the audit's `refused-writes` passes with the seed that had failed.
+
+**On real processes.** We killed or paused one of four nodes again and again, brought it back, and mostly crashed another soon after. Ten clients changed strings, hashes and lists meanwhile, half of them across slots, and every read had to show exactly a state that followed from all that was confirmed or read before.
+Some runs had 8 MiB of memory, nearly full disks, or floods of small writes. In 110 outages with 243 drops, of up to 1.1 MB, no value was wrong. Half of those outages were on earlier versions of the fix. Without the fix, one of nine outages left keys unreadable.
 
 **The costs.** If a fourth machine is missing for over about a second, the writes in flight lose their connections. They used to wait 10 s for it. So do the direct reads that wait behind them.
 Every merge waits for one save before its copies begin. No message or file has changed.
@@ -84,4 +90,3 @@ Every merge waits for one save before its copies begin. No message or file has c
 - A write from during its slot's replay cannot be dropped, and then none of that master's can (`known_bug_a_write_during_a_replay_cannot_be_dropped`). The replay has passed over the key's older entries and patches, and look-ups have taken it for settled. The replay would have to begin again, which we have not tried.
 - Nor can they if the cleaner has taken over 64 MiB of what they replaced, or a replay has filled the memory that they freed.
 - By reading, repeated writes can still starve reads across slots on nearly full disks, where a trade must run to show whether it only removes.
-- In `long_trade_blocks_reads`, from an independent test, a refused `MSET` of 8,000 keys kept a wide `MGET` of them from being answered, in 5 of 5 runs. Since trades are refused early, one of two runs behaves. In the other all reads of those keys waited, and `status` showed unsaved writes.

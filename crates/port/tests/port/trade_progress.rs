@@ -432,3 +432,47 @@ fn a_trade_ends_a_proxys_abandoned_script() {
     let reply = reply_within(rig, 1, 500);
     assert!(!reply.is_empty(), "a trade waits for an abandoned script");
 }
+
+#[test]
+#[should_panic = "the read waits for the script"]
+fn known_bug_a_short_read_waits_for_a_long_script_across_slots() {
+    let rig = &mut rig_with_slow_jobs();
+    rig.ask("SET b old");
+    receive(
+        rig,
+        0,
+        &format!("{ACROSS} CALL EVAL SCRIPT 2 a b"),
+        "while true do end",
+    );
+    rig.wait_ms(100);
+    rig.send(1, "GET b");
+    assert_eq!(
+        reply_within(rig, 1, 500),
+        "$3 old",
+        "the read waits for the script"
+    );
+}
+
+#[test]
+#[should_panic = "they have repeated their work"]
+fn known_bug_wide_trades_for_the_same_keys_slow_each_other_down() {
+    let [apart, together] = [1, 0].map(|step| {
+        let rig = &mut Rig::new();
+        for client in 0..32 {
+            let pairs = (0..1000).map(|it| format!(" {}:{it} v", client * step));
+            rig.clients.open(ClientId(client));
+            receive(
+                rig,
+                client,
+                &format!("{ACROSS} CALL MSET{}", String::from_iter(pairs)),
+                "",
+            );
+        }
+        (0..32).for_each(|client| assert!(!reply_within(rig, client, 60_000).is_empty()));
+        rig.clients.stats().trade_counts.repeated
+    });
+    assert!(
+        together <= apart,
+        "they have repeated their work: {together} times"
+    );
+}

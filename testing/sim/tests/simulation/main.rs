@@ -53,6 +53,7 @@ mod slow_links;
 mod stage;
 mod stranded;
 mod torn;
+mod trade_limits;
 mod trades;
 mod trust;
 mod upgrades;

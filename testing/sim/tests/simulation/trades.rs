@@ -77,7 +77,7 @@ pub fn list_expires_under_a_trade(world: &mut World) {
 }
 
 /// The players' keys, and the time for their `ONCE`.
-fn purses_and_time(world: &mut World) -> (Vec<String>, String) {
+pub fn purses_and_time(world: &mut World) -> (Vec<String>, String) {
     let tags = world
         .workload
         .keys
