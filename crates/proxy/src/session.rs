@@ -232,7 +232,7 @@ impl Session {
                 if self.transaction.is_none() {
                     input.pass(request);
                 }
-                if self.client.ending.is_set() {
+                if self.client.ending.drops_input() {
                     return;
                 }
                 // The next request may wait long, and a large one would be held twice meanwhile.
@@ -240,6 +240,9 @@ impl Session {
                     (buffer, start) = (buffer[start..].to_vec(), 0);
                     charge.set(buffer.capacity());
                 }
+            }
+            if start > 0 && !self.client.ending.may_read_on() {
+                return;
             }
             buffer.drain(..start);
             if buffer.is_empty() {
@@ -349,6 +352,10 @@ impl Session {
         let dispatched = Box::pin(self.dispatch_other(entry, name, args, origin)).await;
         if entry.timeout.is_some() {
             *arrived = Instant::now();
+            // A stop may have left it unanswered, and the next reply would pass for its own.
+            if self.client.ending.is_set() && matches!(dispatched, Ok(None)) {
+                self.client.ending.set();
+            }
         }
         dispatched
     }
