@@ -434,8 +434,8 @@ impl Active {
             || turn.now < self.store_idle_at + turn.config.timing.failure_timeout * 2;
         if store_answers && (self.detector.hears_anyone(turn) || !state.map.is_formed()) {
             self.standbys.heard(standby, build, turn);
-            let (counter, heard_ms) = (state.counter, None);
-            (turn.out).send(standby, ToCoordinator::Leading { counter, heard_ms });
+            let counter = state.counter;
+            turn.out.send(standby, ToCoordinator::Leading { counter });
         }
     }
 

@@ -37,7 +37,6 @@ use active::Active;
 use membership::{Pulses, RecentExits};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status, StoreMember, StoreStatus};
-use scatterback_protocol::clocks::Hearsay;
 use scatterback_protocol::detour::{Detours, End};
 use scatterback_protocol::fence::InquiryId;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
@@ -96,7 +95,6 @@ pub struct Coordinator {
     /// The highest value of the store's counter that anyone is known to have seen.
     highest_counter: u64,
     clock: Clock,
-    hearsay: Hearsay,
     ticks: Ticks,
     tick_at: Time,
     /// It has been paused for so long that the store may have restarted, and has yet to act on that.
@@ -175,7 +173,6 @@ impl Coordinator {
             cluster: ClusterId::UNKNOWN,
             highest_counter: 0,
             clock: Clock::default(),
-            hearsay: Hearsay::default(),
             ticks: 0,
             tick_at: Time(0),
             was_paused: false,
@@ -266,7 +263,7 @@ impl Coordinator {
             }
             ToCoordinator::Join { counter, .. }
             | ToCoordinator::Pong { counter, .. }
-            | ToCoordinator::Leading { counter, .. }
+            | ToCoordinator::Leading { counter }
                 if is_ours =>
             {
                 self.highest_counter = self.highest_counter.max(counter);
@@ -300,11 +297,6 @@ impl Coordinator {
         } = &message
         {
             self.pulses.answered(self.clock.now, incarnation.0);
-            let (_, health) = &**incarnation;
-            (self.hearsay).hear(health.knows_of_time().then(|| health.cluster_ms()));
-        }
-        if let ToCoordinator::Leading { heard_ms, .. } = message {
-            self.hearsay.hear(heard_ms);
         }
         if let ToCoordinator::Leading { .. } = message {
             (self.lateness).hear_leader(from, self.clock.now, self.config.timing);
@@ -330,16 +322,10 @@ impl Coordinator {
     }
 
     /// Completes the messages that its parts have sent.
-    fn complete(&self, messages: &mut [(Addr, Message)]) {
+    fn name_inquiries(&self, messages: &mut [(Addr, Message)]) {
         for (to, message) in messages {
             if let Some(heard) = message.heard_inquiry() {
                 *heard = self.inquiries.get(to).copied().unwrap_or_default();
-            }
-            if let Message::Node(ToNode::Ping { heard_ms, .. })
-            | Message::Coordinator(ToCoordinator::Leading { heard_ms, .. }) = message
-                && !Mutant::CoordinatorsForgetTime.is_on()
-            {
-                *heard_ms = self.hearsay.ms(self.clock.now);
             }
         }
     }
@@ -490,13 +476,12 @@ impl Machine for Coordinator {
             | Input::BackupOrder(_)
             | Input::BackupStatus(_) => {}
         }
-        self.complete(&mut out.messages[sent..]);
+        self.name_inquiries(&mut out.messages[sent..]);
         self.detours.repeat(out, sent, self.clock.now);
     }
 
     fn poll(&mut self, clock: Clock, out: &mut Outbox) -> Time {
         self.clock = clock;
-        self.hearsay.poll(clock.now);
         self.start_anew_if_paused(false);
         let is_tick = clock.now >= self.tick_at;
         if is_tick && self.ticks > 0 {
@@ -522,7 +507,7 @@ impl Machine for Coordinator {
             (Role::Standby(standby), mut turn) => standby.poll(is_tick, must_reach, &mut turn),
             (Role::Active(active), mut turn) => active.poll(is_tick, &mut turn),
         };
-        self.complete(&mut out.messages[sent..]);
+        self.name_inquiries(&mut out.messages[sent..]);
         self.detours.repeat(out, sent, self.clock.now);
         deadline.min(self.tick_at)
     }

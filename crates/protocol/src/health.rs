@@ -113,11 +113,6 @@ impl Health {
         self.wall_ms.wrapping_sub(self.clock_ahead_ms as u64)
     }
 
-    /// Whether that is more than its own wall clock.
-    pub fn knows_of_time(&self) -> bool {
-        self.certainty == Some(Certainty::Sure) || self.clock_ahead_ms > 0
-    }
-
     pub fn free_bytes(&self) -> u64 {
         self.capacity_bytes.saturating_sub(self.live_bytes)
     }

@@ -153,9 +153,6 @@ pub enum ToNode {
         /// No segment lacked a copy when all masters had at least this version of the map.
         #[cbor(n(12), default)]
         copied_as_of: u64,
-        /// The sender's [`Hearsay`](crate::clocks::Hearsay).
-        #[n(20)]
-        heard_ms: Option<u64>,
     },
     /// The coordinator cannot reach this peer, and wants this node to probe it.
     #[n(2)]
@@ -593,9 +590,6 @@ pub enum ToCoordinator {
     Leading {
         #[n(0)]
         counter: u64,
-        /// As in [`ToNode::Ping`].
-        #[n(5)]
-        heard_ms: Option<u64>,
     },
     #[n(14)]
     Admin(#[n(0)] AdminRequest),

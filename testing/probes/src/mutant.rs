@@ -84,10 +84,6 @@ listed_enum! {
         ForgetClockStep,
         /// A node without a time forgets the one that it has heard (rule: steps-need-a-word).
         ForgetHeardTime,
-        /// Coordinators do not pass on the time that they have heard (rule: steps-need-a-word).
-        CoordinatorsForgetTime,
-        /// A node learns a time, but not that it rests only on the clocks of a recent start (rule: steps-need-a-word).
-        ForgetTrialOfTime,
         /// The time follows most wall clocks at once when they step back (rule: steps-need-a-word).
         FollowBriefStepBack,
         /// A job renews a key that has expired by the watermark (rule: only-saved-is-shown).

@@ -501,7 +501,6 @@ impl Detector {
             heard_inquiry: Default::default(),
             heirs: Some(Box::new(heirs)),
             copied_as_of: self.copied_as_of,
-            heard_ms: None,
         };
         turn.out
             .send(state.map.members[&node].profile.peer_addr, ping);
@@ -572,7 +571,6 @@ fn ping_the_dead(state: &State, turn: &mut Turn) {
             heard_inquiry: Default::default(),
             heirs: true.then(Box::default),
             copied_as_of: 0,
-            heard_ms: None,
         };
         turn.out.send(dead.profile.peer_addr, ping);
     }

@@ -181,7 +181,7 @@ impl Standby {
     /// message.
     fn refuses_running_cluster(&mut self, message: &ToCoordinator, turn: &mut Turn) -> bool {
         let (
-            ToCoordinator::Leading { counter, .. }
+            ToCoordinator::Leading { counter }
             | ToCoordinator::Pong {
                 counter,
                 incarnation: Some(_),
@@ -482,7 +482,6 @@ fn ping(
         walked_since: None,
         heirs: Some(Box::default()),
         copied_as_of: 0,
-        heard_ms: None,
         can_tell_time: true,
         fence: fence.cloned().map(Box::new),
         can_record: false,
@@ -560,10 +559,7 @@ mod tests {
             if hears_leader {
                 standby.handle(
                     addr,
-                    ToCoordinator::Leading {
-                        counter: 1,
-                        heard_ms: None,
-                    },
+                    ToCoordinator::Leading { counter: 1 },
                     &mut driver.turn(),
                 );
             }
@@ -628,10 +624,7 @@ mod tests {
                 hash_secret: None,
             });
             standby.loaded(state.clone(), false, &mut driver.turn());
-            let leading = ToCoordinator::Leading {
-                counter: 1,
-                heard_ms: None,
-            };
+            let leading = ToCoordinator::Leading { counter: 1 };
             standby.handle(addr, leading, &mut driver.turn());
             driver.now = driver.now + waited;
             standby.loaded(state, true, &mut driver.turn());

@@ -714,7 +714,6 @@ fn only_wrong_clocks_are_left(world: &mut World, error_ms: i64) -> usize {
 
 pub fn fast_clocks_are_alone_after_a_restart(world: &mut World) {
     let key = only_wrong_clocks_are_left(world, 2 * HOUR_MS);
-    crate::clock_steps::restart_coordinators(world);
     world.run_for(SECOND * 20);
     (0..4).for_each(|node| drop(world.try_get_at(node, key)));
     world.check_history();

@@ -834,7 +834,6 @@ impl Move {
             can_tell_time: true,
             heirs: Some(Box::default()),
             copied_as_of: 0,
-            heard_ms: None,
             fence: None,
             inquiry: None,
             heard_inquiry: *news.message.heard_inquiry().expect("it is a map"),

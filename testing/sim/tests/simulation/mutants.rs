@@ -116,8 +116,6 @@ fn script(mutant: Mutant) -> Option<Script> {
         DeadlineUnconfirmed => clocks::master_wakes_to_a_write_with_a_lifetime,
         FollowAnyStep => crate::clock_steps::time_server_errs_while_nodes_restart_in_turn,
         ForgetHeardTime => crate::clock_steps::most_nodes_restart_into_a_step,
-        CoordinatorsForgetTime => crate::clock_steps::nodes_restart_fast_while_the_last_is_paused,
-        ForgetTrialOfTime => crate::clock_steps::most_nodes_restart_again_after_a_fast_start,
         FollowBriefStepBack => crate::clock_steps::clocks_step_back_and_return,
         ForgetClockStep => crate::clock_steps::everything_restarts_after_a_step,
         TrustOwnClock => clocks::master_jumps_either_way,
