@@ -44,6 +44,23 @@ The three shared out the 112 promises that the first record of 0.4.0 had left un
 | checked by none of the three | P12 and P80, which need a quiet machine; P84, whose flag is gone; N37, which needs a newer build |
 | kept | all others |
 
+### Fixes that are only in the history
+
+Commit 87fcd747 has further fixes. Its tree was not merged, since its seed 1872 leaves a log's end unproven, as does seed 1623 of 72be7a1d. That may be an older gap, which its `ends-needlessly-unproven.md` describes. To take them up, apply its difference from 8d5603f1.
+
+- Partial cuts: an heir that is cut off during its replay, a second cut-off master, links that drop large packets, rejoining behind a cut, and K64.
+- Answers: paused scans, a hidden `PUBLISH`, a script's time, K29, and timeouts in turn.
+- After a loss, the older value that is read before the check. Also K30, and about 15 expected failures.
+
+Two fixes were undone within it. ab557011 guarded `ONCE` from fast clocks after a loss, and gave false nils. 96363ae8 made a direct `PUBLISH` wait for longer than the manual's timeouts.
+
+Independent tests of the merged fixes left these open, without tests:
+
+- About one in a thousand unread writes vanished while nodes restarted cleanly on overloaded cores, also in 2ae0add6.
+- At a node, a closed client's `BLPOP` behind a long unread pipeline now pops an element that is there. That comes from our fix for unread pipelines.
+- Pipelined patches at a very small master are not dropped while writes are refused.
+- Two changed fault tests are weaker: that of the unread flush waits 200 ms before the newer write, and `nor_does_it_run_a_write_that_may_be_abandoned` accepts a closed connection.
+
 ## What we learnt
 
 - **The fixes needed their own hunt.** In five of the first six groups of fixes, half an hour of independent testing found a bug that 0.4.0 did not have. Most were refusals or stalls, and one was a wrong answer.

@@ -1,5 +1,7 @@
 # A brief step back leaves the cluster's time behind
 
+**The passing on of the time (87cfd0cd) is undone, so what it fixed is open again.** With it, a node stayed without a time for good in seed 1072 of 8d5603f1, and in seed 2000000000116 of 72be7a1d. We suspect that fix, and have not traced the cause.
+
 **State:** fixed for steps of up to two minutes under running nodes. Longer ones are open. Release 0.4.0 does not have it.
 
 **Found by** an independent test of [the fix that caused it](bad-time-server.md), `brief_step_back`.

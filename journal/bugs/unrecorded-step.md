@@ -1,5 +1,7 @@
 # A bad time server still deletes keys if nodes meet it as they restart
 
+**The passing on of the time (87cfd0cd) is undone, so what it fixed is open again.** With it, a node stayed without a time for good in seed 1072 of 8d5603f1, and in seed 2000000000116 of 72be7a1d. We suspect that fix, and have not traced the cause.
+
 **State:** fixed, as far as any process can see the step. Release 0.4.0 has it too.
 
 **Found by** an independent test of [the fix for a bad time server](bad-time-server.md), `unrecorded_step` (K11).

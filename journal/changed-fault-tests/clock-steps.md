@@ -1,5 +1,7 @@
 # Tests in which all clocks step ahead
 
+**The passing on of the time (87cfd0cd) is undone, so what it fixed is open again.** With it, a node stayed without a time for good in seed 1072 of 8d5603f1, and in seed 2000000000116 of 72be7a1d. We suspect that fix, and have not traced the cause.
+
 These changed when [such a step came to need an operator's word](../bugs/bad-time-server.md). No limit, wait or seed changed.
 
 | test | change | why |
