@@ -146,11 +146,15 @@ impl ProxyLink {
     }
 
     fn set_old(&self, world: &mut World, key: &str, stamp: Stamp) {
+        self.write_old(world, b"SET", key, stamp);
+    }
+
+    fn write_old(&self, world: &mut World, command: &[u8], key: &str, stamp: Stamp) {
         let (key, mut sent_ms, writer) = (key.as_bytes(), self.sent_ms.clone(), u64::MAX);
         Stamp { writer, ..stamp }.encode(|bytes| sent_ms.extend(bytes));
         world.say_words(
             self.listener,
-            &[b"ONCE", key, b"1", b"0", &sent_ms, b"SET", key, b"old"],
+            &[b"ONCE", key, b"1", b"0", &sent_ms, command, key, b"old"],
         );
     }
 }
@@ -298,6 +302,33 @@ fn known_bug_it_does_replace_one_that_its_master_has_inherited_since() {
             world.stop(subject.master);
             world.await_recovery_master(subject)
         })
+    });
+}
+
+#[test]
+fn an_addition_yields_to_a_trade_whose_home_is_another_master() {
+    play(6, |world| {
+        let home = settled_subject(world);
+        let mut subjects = (0..world.workload.keys.len()).map(|it| world.subject_of(it));
+        let far = subjects.find(|it| it.master != home.master).unwrap();
+        let [near, key] = [home, far].map(|it| key_beside(world, it));
+        let stamp = Stamp {
+            until: stamps(world, None)[far.master],
+            yields: Some(Yield::ToKnown),
+            ..Stamp::default()
+        };
+        let slot = Slot::of(near.as_bytes());
+        ask(
+            world,
+            home,
+            &format!("ACROSS {slot} CALL MSET {near} new {key} new"),
+        );
+        ask(world, far, &format!("GET {key}"));
+        let link = ProxyLink::open(world, far.master);
+        link.write_old(world, b"APPEND", &key, stamp);
+        await_replies(world, link.listener, 2).unwrap();
+        expect_value(world, far, &key, "new");
+        expect_value(world, home, &near, "new");
     });
 }
 
