@@ -248,6 +248,11 @@ impl Clients {
         self.shared.walks.last_step
     }
 
+    /// How many of those walks have come to the end of this node's keys.
+    pub fn visits(&self) -> u64 {
+        self.shared.walks.visits
+    }
+
     /// Whether a snapshot is reading this node.
     pub fn is_captured(&self, now: Time) -> bool {
         self.shared.snapshots.are_running(now)

@@ -93,6 +93,12 @@ pub struct Heirs {
     /// of release 0.1.0 does not say, and counts only dead masters' heirs in `informed_until`.
     #[n(2)]
     pub unwalked_until: Option<u64>,
+    /// The most [visits](Health::visits) that this node has reported, also in its earlier lives.
+    #[cbor(n(3), default)]
+    pub own_visits: u64,
+    /// The most that any node had, when none had lately been walked.
+    #[cbor(n(4), default)]
+    pub most_visits: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -160,6 +160,9 @@ pub fn scan(request: &mut Request) -> Outcome {
     let (found, next) = walk(request, cursor, scan.count, Some(&scan))?;
     let next = next.map(|next| give_out(request, next)).transpose()?;
     let keys = select(request, found, &scan)?;
+    if next.is_none() {
+        end_visit(request);
+    }
     request.reply.array(2);
     request.reply.bulk(next.unwrap_or(0).to_string());
     request.reply.bulks(&keys);
@@ -292,6 +295,7 @@ pub fn flushall(request: &mut Request) -> Outcome {
         return Err(Stop::Unfinished);
     }
     request.tally.shown = request.host.log().last_seq();
+    end_visit(request);
     request.reply.ok();
     Ok(())
 }
@@ -443,6 +447,11 @@ pub(super) fn begin_step(request: &mut Request, cursor: u64) -> Outcome<Option<u
     }
     let is_outrun = walks.step(request.session, request.clock.now);
     Ok(walks.take_back(cursor).filter(|_| !is_outrun))
+}
+
+/// The client has been through all of this node's keys, and may go on to another's.
+pub(super) fn end_visit(request: &mut Request) {
+    request.shared.walks.visits += u64::from(request.scope.is_none());
 }
 
 fn give_out(request: &mut Request, cursor: u64) -> Outcome<u64> {

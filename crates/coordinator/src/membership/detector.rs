@@ -253,7 +253,7 @@ impl Detector {
         contact.clock_lead_ms =
             incarnation.map(|(_, it)| turn.wall_ms.wrapping_sub(it.cluster_ms()) as i64);
         if let Some((log, health)) = &incarnation {
-            self.walks.hear(*log, health, turn);
+            self.walks.hear(node, *log, health, turn);
         }
         (contact.health, contact.is_rejoining) =
             (incarnation.map(|(_, health)| health), incarnation.is_none());
@@ -485,7 +485,7 @@ impl Detector {
         contact.is_limited |= limit.is_some();
         let (counter, map_version, can_record) =
             (state.counter, state.map.version, self.can_record);
-        let heirs = self.walks.heirs_of(contact.log, turn);
+        let heirs = self.walks.heirs_of(node, contact.log, turn);
         let ping = ToNode::Ping {
             node,
             counter,
