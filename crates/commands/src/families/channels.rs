@@ -189,8 +189,18 @@ fn publish_message(call: &mut Call, is_sharded: bool) -> Outcome {
         return Err(refused("TRYAGAIN this node does not have that map yet"));
     }
     let publication = Publication::new(channel, payload, is_sharded);
-    let (receivers, work) = (call.pubsub).with(|it| it.subscriptions().count(&publication))?;
-    call.keys.charge(work + 4 * publication.footprint())?;
+    call.keys.charge(4 * publication.footprint())?;
+    let (mut receivers, mut after) = (0, None);
+    // Costly patterns make it a job, which lets the node go on between these steps.
+    loop {
+        let (more, work) =
+            (call.pubsub).with(|it| it.subscriptions().count_some(&publication, &mut after))?;
+        call.keys.charge(work)?;
+        receivers += more;
+        if after.is_none() {
+            break;
+        }
+    }
     call.publications.push(publication);
     call.reply.integer(receivers);
     Ok(())
