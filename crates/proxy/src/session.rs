@@ -611,7 +611,14 @@ impl Session {
                     .unsubscribe(origin.caller, family, &args[1..]);
                 Ok(Vec::new())
             }
-            "publish" | "spublish" => proxy.hub.publish(origin, family, args).await,
+            "publish" | "spublish" => {
+                let (slots, publish) =
+                    ([Slot::of(args[1])], proxy.hub.publish(origin, family, args));
+                self.pipeline
+                    .failures
+                    .in_turn(cluster, (&slots, origin), publish)
+                    .await
+            }
             "pubsub" => proxy.hub.pubsub(origin, args).await,
             "script" => proxy.scripts.script(cluster, origin, args).await,
             "function" => functions::function(cluster, &proxy.scripts, origin, args).await,
@@ -728,7 +735,10 @@ impl Session {
             .map_or(Slot::of(args[1]), |watch| watch.slot);
         let earlier = self.watch.replace(Watch::lost(slot));
         if cluster.home.has_trades() {
-            self.watch = Some(Watch::across(earlier, cluster, origin, &args[1..]).await?);
+            let slots = Vec::from_iter(entry.keys_in(args).map(Slot::of));
+            let watch = Watch::across(earlier, cluster, origin, &args[1..]);
+            let watch = (self.pipeline.failures).in_turn(&**cluster, (&slots, origin), watch);
+            self.watch = Some(watch.await?);
             return Ok(OK.to_vec());
         }
         if entry.keys_in(args).any(|key| Slot::of(key) != slot) {

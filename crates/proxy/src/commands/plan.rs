@@ -222,17 +222,15 @@ impl Plan {
     ) -> Result<Vec<u8>, Error> {
         let (cluster, failures) = (&*proxy.cluster, &pipeline.failures);
         let slots = Vec::from_iter(self.slots.keys().copied());
-        let result = match (
-            failures.admit(cluster, &slots, origin),
-            self.once.clone().zip(self.home),
-        ) {
-            (Err(error), _) => Err(error),
-            (_, Some((once, home))) => {
-                Box::pin(self.run_named(&once, home, (&proxy, &pipeline), origin)).await
+        let request = Box::pin(async {
+            match self.once.clone().zip(self.home) {
+                Some((once, home)) => {
+                    Box::pin(self.run_named(&once, home, (&proxy, &pipeline), origin)).await
+                }
+                None => self.run_unnamed(&proxy, &pipeline, origin).await,
             }
-            (_, None) => self.run_unnamed(&proxy, &pipeline, origin).await,
-        };
-        (result.inspect_err(|error| failures.note_end(cluster, &slots, origin, error)))
+        });
+        (failures.in_turn(cluster, (&slots, origin), request).await)
             .map_err(|error| self.fail(&pipeline, error))
     }
 
