@@ -256,6 +256,9 @@ impl<'a> Request<'a> {
             Err(stop) if effects.awaited.is_empty() => return Err(self.unless_blocked(stop)),
             Err(stop) => return Err(self.fetch(slot, &effects.awaited).err().unwrap_or(stop)),
         };
+        if has_used_time && self.session.reruns.is_outdated_by(effects.newest_key) {
+            return Err(Stop::Unfinished);
+        }
         if self.reply.overflowed() {
             return Err(TOO_MUCH);
         }

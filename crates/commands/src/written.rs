@@ -319,6 +319,24 @@ impl Written {
         time < self.flushes.last.1.max(self.keys.known_since)
     }
 
+    /// When one of these keys may last have been written, unless that was before `since`. The slot's earlier owner
+    /// may have written any.
+    pub fn last_write<'k>(
+        &self,
+        keys: impl Iterator<Item = &'k [u8]>,
+        since: Time,
+        inherited_until: Time,
+    ) -> Option<Time> {
+        let keys = foldhash::HashSet::from_iter(keys.map(hash));
+        let mut recent = (self.keys.entries.iter().rev())
+            .take_while(|it| it.ran_at >= since && !keys.is_empty());
+        let known = recent.find(|it| keys.contains(&(it.key & !MARKS)));
+        let at = known
+            .map_or(self.keys.known_since, |it| it.ran_at)
+            .max(inherited_until);
+        (at >= since && !keys.is_empty()).then_some(at)
+    }
+
     /// Whether anyone may have written any key since that time.
     pub fn has_any_since(&self, time: Time) -> bool {
         self.has_forgotten(time) || self.keys.entries.back().is_some_and(|it| it.ran_at >= time)

@@ -31,6 +31,9 @@ impl<'a> Reader<'_, 'a> {
         if let Some(intent) = entry.as_ref().and_then(Intent::of) {
             entry = Some(self.current_version(log, intent)?);
         }
+        if let Some(entry) = entry.filter(|it| it.kind.is_key()) {
+            self.effects.newest_key = self.effects.newest_key.max(entry.seq);
+        }
         // A page is reached only through its collection's key, which is written with every change.
         if let Some(entry) = entry
             && !log.is_saved(entry.seq)

@@ -17,6 +17,8 @@ pub struct Effects<'a> {
     pub only_removes: bool,
     /// The highest number among the unsaved entries that it has read.
     pub newest_seen: Seq,
+    /// The same among the values of keys, saved or not.
+    pub newest_key: Seq,
     /// When the first of the values that it has read or written expires.
     pub first_expiry_ms: Option<u64>,
     /// The keys that were not settled, and have to be fetched.
@@ -45,6 +47,7 @@ impl<'a> Effects<'a> {
             only_expiries: None,
             only_removes: true,
             newest_seen: Seq(0),
+            newest_key: Seq(0),
             first_expiry_ms: None,
             awaited: ArenaVec::new_in(arena),
             oversized: ArenaVec::new_in(arena),

@@ -81,6 +81,9 @@ pub enum TradeStep {
         /// For each key, what a client that watches it now would be told.
         #[n(3)]
         marks: Vec<u64>,
+        /// How long ago one of the keys may last have been written, if that is within [`Borrow::looks_back_ns`].
+        #[n(20)]
+        written_ago_ns: Option<u64>,
     },
     #[n(2)]
     Prepare(#[n(0)] Prepare),
@@ -132,6 +135,9 @@ pub struct Borrow {
     pub new_ids: u32,
     #[n(5)]
     pub life_ms: u32,
+    /// Its script goes by an earlier time, so the home must know of writes to the keys within so long.
+    #[n(20)]
+    pub looks_back_ns: Option<u64>,
     #[n(6)]
     pub claim: Claim,
 }

@@ -103,6 +103,9 @@ pub struct Progress {
     /// What those have cost. Waits for faults and for other requests do not count.
     pub spent: Duration,
     pub last_run_began: Time,
+    /// When the time was read that its script keeps, and until when a key that it has borrowed since was written.
+    pub time_kept_since: Option<Time>,
+    pub written_until: Time,
     /// While its commands are running as a job.
     pub run: Option<Arc<Run>>,
     /// See [`Prepare::only_expiries`].
@@ -328,11 +331,15 @@ impl Progress {
                 loan,
                 ref entries,
                 ref marks,
+                written_ago_ns,
             } if round == party.round => {
                 if *party.loan.get_or_insert(loan) != loan {
                     self.failure.get_or_insert(None);
                 }
                 party.heard_at = now;
+                if let Some(ago_ns) = written_ago_ns {
+                    self.written_until = self.written_until.max(Time(now.0.saturating_sub(ago_ns)));
+                }
                 self.bytes += entries.len() + marks.len() * COPY_BYTES;
                 party.is_unjudged = false;
                 for (entry, &mark) in WriteList::checked(entries)?.iter().zip(marks) {
@@ -433,6 +440,9 @@ impl Attempt {
                     needs_strings: self.terms.needs.strings,
                     new_ids: self.terms.new_ids,
                     life_ms: self.terms.life_ms(),
+                    // The lender may take a while.
+                    looks_back_ns: (self.progress.time_kept_since)
+                        .map(|it| (now - it + PATIENCE_MAX).as_nanos() as u64),
                     claim,
                 })
             }

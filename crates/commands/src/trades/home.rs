@@ -92,6 +92,7 @@ pub fn run<'a>(request: &mut Request<'a>, args: Args<'a>, id: Option<RequestId>)
             return outcome;
         }
     };
+    attempt.progress.time_kept_since = request.session.reruns.kept_since();
     let mut work = 0;
     attempt.ask_some(&mut work, now, &mut trades.outbox);
     request.tally.work += work;
@@ -276,6 +277,7 @@ impl Attempt {
             let loans =
                 (progress.parties.iter()).filter_map(|(&slot, it)| Some((slot, it.loan?.1 + 1)));
             progress.runs += 1;
+            request.session.reruns.note_write_at(progress.written_until);
             progress.last_run_began = request.clock.now;
             Arc::new(Run {
                 guesses: guesses && progress.bytes < limits.bytes / 2,

@@ -286,7 +286,17 @@ pub fn lend(
             loan.unjudged.0.push(Write::tombstone(entry.key));
         }
     }
+    let written_ago_ns = borrow.looks_back_ns.and_then(|span_ns| {
+        let since = Time(now.0.saturating_sub(span_ns));
+        let at = (shared.written).last_write(
+            visible().map(|it| it.key),
+            since,
+            host.inherited_until(),
+        )?;
+        Some(now.0.saturating_sub(at.0))
+    });
     let step = TradeStep::Lent {
+        written_ago_ns,
         round,
         loan: loan.id,
         marks: Vec::from_iter(entries.iter().map(|it| mark_of(it.key, host, shared))),

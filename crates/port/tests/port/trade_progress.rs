@@ -364,9 +364,39 @@ fn a_script_with_many_undeclared_keys_sees_no_time_before_their_writes() {
 }
 
 #[test]
-#[should_panic(expected = "the time has gone back")]
-fn known_bug_a_script_that_names_keys_after_the_time_sees_one_before_their_writes() {
+fn nor_does_one_that_names_keys_after_the_time_or_has_very_many() {
     expect_time_of_last_key("redis.call('GET', 't' .. redis.call('TIME')[2])");
+    expect_time_of_last_key("redis.call('TIME') for i = 20, 30 do redis.call('GET', i) end");
+}
+
+#[test]
+fn nor_does_one_that_has_long_waited_for_a_replay() {
+    let rig = &mut Rig::new();
+    crate::holding::restore(rig, None);
+    let script = "redis.call('TIME') redis.call('GET', '{b}cold') return redis.call('PTTL', 'b')";
+    receive(rig, 0, "EVAL SCRIPT 1 b", script);
+    for _ in 0..30 {
+        if let Access::Restoring { progress, .. } = &mut rig.host.access {
+            *progress += 1;
+        }
+        turn(rig, 1);
+    }
+    assert_eq!(ask(rig, 1, "SET b 1 PX 60000"), "+OK");
+    rig.host.access = Access::Open;
+    assert_eq!(reply_within(rig, 0, 10), ":60000");
+}
+
+#[test]
+#[should_panic(expected = "the time has gone back")]
+fn known_bug_a_long_script_sees_a_time_before_the_write_of_a_key_that_it_comes_to_late() {
+    let rig = &mut rig_with_slow_jobs();
+    let script =
+        "for i = 1, 20000 do redis.call('GET', '{b}' .. i) end return redis.call('PTTL', 'b')";
+    receive(rig, 0, "EVAL SCRIPT 1 b", script);
+    assert_eq!(reply_within(rig, 0, 10), "");
+    rig.send(1, "SET b 1 PX 60000");
+    let left_ms: i64 = reply_within(rig, 0, 50_000)[1..].parse().unwrap();
+    assert!(left_ms <= 60_000, "the time has gone back");
 }
 
 #[test]

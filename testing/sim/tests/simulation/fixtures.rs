@@ -147,6 +147,7 @@ fn trade_messages() -> impl Iterator<Item = Message> {
     };
     let steps = [
         Borrow(trade::Borrow {
+            looks_back_ns: Some(4),
             round: 1,
             keys: bytes(),
             may_write: true,
@@ -160,6 +161,7 @@ fn trade_messages() -> impl Iterator<Item = Message> {
             loan,
             entries: bytes(),
             marks: vec![2],
+            written_ago_ns: Some(3),
         },
         Prepare(trade::Prepare {
             round: 2,
