@@ -65,6 +65,51 @@ fn no_message_is_lost_with_the_home_of_its_channel() {
     play_with(setup, home_dies_while_messages_flow);
 }
 
+#[test]
+fn no_confirmed_message_is_lost_with_its_publishers_node() {
+    play_with(
+        |seed| Setup::plain(seed, 6),
+        |world| {
+            world.run_for(world.setup.timing.resubscription());
+            let [_, subscriber, other] = cast(world);
+            let listener = subscribe(world, subscriber, "SUBSCRIBE news");
+            world.obstruct(Fate::Held, SECOND / 20, |it| {
+                matches!(it.message, Message::PubSub(PubSubMessage::Answer { .. }))
+            });
+            subscribe(world, other, "PUBLISH news 1");
+            world.kill(other);
+            world.run_for(SECOND);
+            expect_messages(world, listener, [1]);
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "the subscriber was neither given it nor closed")]
+fn known_bug_a_message_is_lost_if_its_node_has_yet_to_hear_of_the_subscribers() {
+    play_with(
+        |seed| Setup::plain(seed, 6),
+        |world| {
+            world.run_for(world.setup.timing.resubscription());
+            let [_, subscriber, other] = cast(world);
+            world.kill(subscriber);
+            world.run_for(SECOND * 5);
+            world.obstruct(Fate::Lost, SECOND * 5, move |it| {
+                it.to == other && matches!(it.message, Message::Node(ToNode::Map { .. }))
+            });
+            world.start(subscriber);
+            world.run_for(SECOND);
+            let listener = subscribe(world, subscriber, "SUBSCRIBE news");
+            let publisher = subscribe(world, other, "PUBLISH news 1");
+            assert_eq!(world.heard(publisher), [Reply::Integer(0)]);
+            world.run_for(SECOND * 10);
+            if world.heard(listener).len() < 2 && !world.was_hung_up_on(listener) {
+                Promise::RightAnswers.fail("the subscriber was neither given it nor closed");
+            }
+        },
+    );
+}
+
 /// Its publisher has given it up by then, and has gone on at another node.
 #[test]
 fn a_message_from_a_node_that_was_declared_dead_does_not_come_after_later_ones() {
