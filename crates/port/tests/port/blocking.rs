@@ -438,3 +438,18 @@ fn known_bug_a_waiter_whose_proxy_is_silent_for_over_10_s_misses_an_element() {
     rig.save();
     assert!(rig.read(1).ends_with("job"), "the waiter has missed it");
 }
+
+/// To the node, a proxy that has paused just before its client closed says nothing more.
+#[test]
+#[should_panic(expected = "it was popped for nobody")]
+fn known_bug_a_waiter_that_has_closed_pops_in_the_first_150_ms_of_its_proxys_silence() {
+    let mut rig = Rig::new();
+    let until = in_ms(&mut rig, 150);
+    rig.send(1, &format!("CLIENT WAITER 1 {until} 0;BLPOP q 0"));
+    rig.wait_ms(100);
+    assert_eq!(
+        rig.ask("RPUSH q job;LLEN q"),
+        ":1 :1",
+        "it was popped for nobody"
+    );
+}

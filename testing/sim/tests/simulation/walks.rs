@@ -796,3 +796,16 @@ fn known_bug_a_scan_that_resumes_long_after_another_was_told_misses_keys() {
         });
     });
 }
+
+#[test]
+#[should_panic(expected = "the master cannot be scanned")]
+fn known_bug_a_master_that_has_lost_slots_refuses_scans_while_all_coordinators_are_down() {
+    play_with(setup, |world| {
+        move_slots_unheard(world);
+        world.coordinators().for_each(|it| world.kill(it));
+        world.run_for(SECOND * 60);
+        let last = world.nodes().end - 1;
+        let has_passed = (0..3).any(|_| scan(world, last).is_some());
+        assert!(has_passed, "the master cannot be scanned");
+    });
+}
