@@ -11,7 +11,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 - [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md): A long script kept its keys after its client had timed out and closed
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
-- [trim-passes-waiter](trim-passes-waiter.md): A trim took the jobs that a proxy's workers were blocked for
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
 - [documents-disagree](documents-disagree.md): The documents disagreed in 18 places
@@ -51,7 +50,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
 - [script-time-goes-back](script-time-goes-back.md): A script can see an earlier time than the request before it
 - [second-cut-off-master-stays](second-cut-off-master-stays.md): A second master that reached too few backups kept its slots
-- [second-pass-scan](second-pass-scan.md): A paused second scan misses keys without an error
 - [seed-does-not-replay](seed-does-not-replay.md): A seed of the simulator did not replay
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
 - [slow-syncs-long-freeze](slow-syncs-long-freeze.md): When every disk is slow, a crash freezes requests for over 2 s
@@ -64,7 +62,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [store-loses-a-commit](store-loses-a-commit.md): A store that lost a commit just before a power cut lost acknowledged writes
 - [store-waits-for-two](store-waits-for-two.md): Three sound members of the store waited for two that had failed
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
-- [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
+- [trim-passes-waiter](trim-passes-waiter.md): A trim took the jobs that a proxy's workers were blocked for
 - [undeclared-keys-quadratic](undeclared-keys-quadratic.md): A script's undeclared keys took quadratic time
 - [unread-pipeline-loses-its-end](unread-pipeline-loses-its-end.md): A client that closes without reading loses the end of its pipeline
 - [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
@@ -83,6 +81,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [bad-sector-no-start](bad-sector-no-start.md): One unreadable sector in its journal kept a node from ever starting
 - [bad-subcommand-in-transaction](bad-subcommand-in-transaction.md): A transaction with a mistake in a subcommand ran in part
 - [bad-time-server](bad-time-server.md): One bad time server deleted every key that had a lifetime
+- [batch-skips-waiters](batch-skips-waiters.md): The proxy's batches hid pushes from blocked clients
 - [batched-lifetime-short](batched-lifetime-short.md): Through the proxy, a pipelined EXPIRE counted from before the writes ahead of it
 - [blocked-out-of-order](blocked-out-of-order.md): Blocked clients were served out of order when the log was backlogged
 - [budget-outruns-repair](budget-outruns-repair.md): The chart let machines be replaced before their copies were made again
@@ -90,9 +89,9 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [chart-arguments](chart-arguments.md): The chart's pods did not start on IPv6, or with a number for their memory
 - [close-during-reset-wait](close-during-reset-wait.md): A write overtook a client that closed while the node was waiting for a reset
 - [closed-blocked-client](closed-blocked-client.md): An element was popped for a client that had long gone
-- [batch-skips-waiters](batch-skips-waiters.md): The proxy's batches hid pushes from blocked clients
 - [closed-waiter-pops](closed-waiter-pops.md): A worker that has closed at the proxy takes the next job
 - [config-patterns](config-patterns.md): Pipelined `CONFIG GET` with long patterns had a node declared dead
+- [confirmed-message-dies](confirmed-message-dies.md): A confirmed message died with its publisher's node
 - [costly-pattern](costly-pattern.md): Other users' patterns, or a full inbox, made a node skip subscribers silently
 - [counter-reached-again](counter-reached-again.md): A master relied on a commit that the store had lost, because the store had reached its counter again
 - [crowd-lists](crowd-lists.md): A crowd of clients that wrote and closed took quadratic time and memory at the proxy
@@ -224,6 +223,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [proxy-hides-pause](proxy-hides-pause.md): After a proxy's hidden pause, an abandoned write replaces an acknowledged one
 - [proxy-memory](proxy-memory.md): The proxy's limit on memory bounded nothing during an outage
 - [proxy-stop-drops-replies](proxy-stop-drops-replies.md): On SIGTERM, the proxy dropped the replies to writes that it had applied
+- [publish-counts-patterns](publish-counts-patterns.md): `PUBLISH` counted patterns that do not match
 - [queued-jobs-time-out](queued-jobs-time-out.md): A healthy cluster refused the tail of a pipeline of long requests
 - [receipts-fill-reserve](receipts-fill-reserve.md): The receipts of removals filled the room that is kept for failures
 - [receipts-outrun-sweeper](receipts-outrun-sweeper.md): Receipts could be made faster than they were deleted
@@ -266,6 +266,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [second-end-outranks](second-end-outranks.md): After `accept-loss` of a recorded end, an unacknowledged write could replace a new owner's acknowledged one
 - [second-end-unchecked](second-end-unchecked.md): After `accept-loss` of a recorded end and a change of coordinator, half of a transaction was served
 - [second-manifest](second-manifest.md): After a change of coordinator, `accept-loss` of a head lost other segments too
+- [second-pass-scan](second-pass-scan.md): A paused second scan misses keys without an error
 - [served-starts-count](served-starts-count.md): A sound member of the store held back for 20 s because of starts that had succeeded
 - [silent-gaps-at-the-proxy](silent-gaps-at-the-proxy.md): The proxy's subscribers missed messages without notice
 - [slot-outgrows-its-move](slot-outgrows-its-move.md): A slot could outgrow every node while it moved
@@ -292,6 +293,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [three-silent-nodes](three-silent-nodes.md): A login at the proxy took seconds if three nodes of its map were silent
 - [timed-script-half-applied](timed-script-half-applied.md): A script that read the time kept its debit and failed its credit
 - [timeout-used-up](timeout-used-up.md): A command that was pipelined behind a long blocking pop got no retries
+- [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
 - [tls-evicted-client-crash](tls-evicted-client-crash.md): A read-only client over TLS could make a node abort
 - [tombstones-never-fit](tombstones-never-fit.md): After one crash, a slot with many deleted keys fitted on no other node
 - [tombstones-take-the-room](tombstones-take-the-room.md): After two failures, old tombstones took the room that was kept for the dead masters
@@ -453,7 +455,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K26 | fixed | A snapshot of no single instant | [torn-parts](torn-parts.md) |
 | K27 | fixed | `status` on losing a rack | [status-overstates](status-overstates.md) |
 | K28 | fixed | `status` on logs and growth | [status-overstates](status-overstates.md) |
-| K29 | open | Counts of receivers | [small-differences](small-differences.md) |
+| K29 | partly fixed | Counts of receivers | [publish-counts-patterns](publish-counts-patterns.md) |
 | K30 | partly fixed | Differences from Valkey. Open for restored consumers | [small-differences](small-differences.md) |
 | K31 | open | `drill` with wrong clocks | [status-overstates](status-overstates.md) |
 | K32 | open | A fatal request is repeated. Two such requests are fixed | [fatal-request-repeated](fatal-request-repeated.md), [wide-transaction-kills](wide-transaction-kills.md), [watched-keys-kill](watched-keys-kill.md) |
@@ -558,7 +560,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | W22 | fixed | A write in doubt runs last | [resent-pipeline-reversed](resent-pipeline-reversed.md) |
 | W23 | partly fixed | Loaders that end their input. Fixed only for scripts | [script-overtaken](script-overtaken.md) |
 | W24 | fixed | A pop passes over a list | [pop-gives-false-nil](pop-gives-false-nil.md) |
-| W25 | fixed | Silent gaps in messages | [silent-gaps-at-the-proxy](silent-gaps-at-the-proxy.md) |
+| W25 | fixed | Silent gaps in messages | [silent-gaps-at-the-proxy](silent-gaps-at-the-proxy.md), [confirmed-message-dies](confirmed-message-dies.md) |
 | W26 | open | A fix was undone, since it stopped all writes | [rarely-failing-disk](rarely-failing-disk.md) |
 | W27 | open | Leaks of memory and disk | [dead-pages-during-replay](dead-pages-during-replay.md), [short-heads-pile-up](short-heads-pile-up.md) |
 | W28 | partly fixed | Gaps in security | [flood-without-login](flood-without-login.md), [roles-share-a-user](roles-share-a-user.md), [wrong-passwords](wrong-passwords.md) |

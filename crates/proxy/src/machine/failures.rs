@@ -52,7 +52,7 @@ impl Failures {
             && why != TIMED_OUT_IN_LINE
         {
             let mut timeouts = self.timeouts.borrow_mut();
-            timeouts.retain(|_, it| now < it.1 + timeout);
+            timeouts.retain(|it| now < it.1 + timeout);
             // A trade's failure names no master. The likely ones are those that it shares with the last failure.
             let mut suspects = masters_of(slots, routes);
             if let Some((earlier, _)) = timeouts.iter().rfind(|it| !it.0.is_disjoint(&suspects)) {
