@@ -400,6 +400,7 @@ fn a_claim_holds_up_only_removals_and_none_for_ever() {
         ("BLPOP q 0", 0),
         ("LMOVE {q}2 q LEFT LEFT", 0),
         ("DEL {q}2 {q}absent", 0),
+        ("DEL {q}text", 0),
         ("LPOP q", 1),
         ("LMOVE q {q}2 LEFT LEFT", 1),
         ("LTRIM q 0 0", 10),
@@ -409,8 +410,8 @@ fn a_claim_holds_up_only_removals_and_none_for_ever() {
         ("EVAL redis.call(ARGV[1],KEYS[1]) 1 q DEL", 10),
     ] {
         let mut rig = Rig::new();
-        rig.send(1, "CLIENT CLAIM ON q {q}absent");
-        rig.ask("RPUSH q a b;RPUSH {q}2 a");
+        rig.send(1, "CLIENT CLAIM ON q {q}absent {q}text");
+        rig.ask("RPUSH q a b;RPUSH {q}2 a;SET {q}text 1");
         let mut reply = rig.ask(write);
         for _ in 0..seconds {
             assert_eq!(reply, "", "{write}");
