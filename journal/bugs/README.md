@@ -49,7 +49,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
 - [script-time-goes-back](script-time-goes-back.md): A script can see an earlier time than the request before it
 - [second-cut-off-master-stays](second-cut-off-master-stays.md): A second master that reached too few backups kept its slots
-- [second-pass-scan](second-pass-scan.md): A paused second scan misses keys without an error
 - [silent-gap-at-cut-link](silent-gap-at-cut-link.md): A cut link leaves a silent gap in a subscriber's messages
 - [seed-does-not-replay](seed-does-not-replay.md): A seed of the simulator did not replay
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
@@ -64,7 +63,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [store-loses-a-commit](store-loses-a-commit.md): A store that lost a commit just before a power cut lost acknowledged writes
 - [store-waits-for-two](store-waits-for-two.md): Three sound members of the store waited for two that had failed
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
-- [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
 - [trim-passes-waiter](trim-passes-waiter.md): A trim took the jobs that a proxy's workers were blocked for
 - [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
@@ -95,6 +93,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [closed-blocked-client](closed-blocked-client.md): An element was popped for a client that had long gone
 - [closed-waiter-pops](closed-waiter-pops.md): A worker that has closed at the proxy takes the next job
 - [config-patterns](config-patterns.md): Pipelined `CONFIG GET` with long patterns had a node declared dead
+- [confirmed-message-dies](confirmed-message-dies.md): A confirmed message died with its publisher's node
 - [costly-pattern](costly-pattern.md): Other users' patterns, or a full inbox, made a node skip subscribers silently
 - [counter-reached-again](counter-reached-again.md): A master relied on a commit that the store had lost, because the store had reached its counter again
 - [crowd-lists](crowd-lists.md): A crowd of clients that wrote and closed took quadratic time and memory at the proxy
@@ -233,6 +232,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [proxy-hides-pause](proxy-hides-pause.md): After a proxy's hidden pause, an abandoned write replaces an acknowledged one
 - [proxy-memory](proxy-memory.md): The proxy's limit on memory bounded nothing during an outage
 - [proxy-stop-drops-replies](proxy-stop-drops-replies.md): On SIGTERM, the proxy dropped the replies to writes that it had applied
+- [publish-counts-patterns](publish-counts-patterns.md): `PUBLISH` counted patterns that do not match
 - [queued-jobs-time-out](queued-jobs-time-out.md): A healthy cluster refused the tail of a pipeline of long requests
 - [receipts-fill-reserve](receipts-fill-reserve.md): The receipts of removals filled the room that is kept for failures
 - [receipts-outrun-sweeper](receipts-outrun-sweeper.md): Receipts could be made faster than they were deleted
@@ -276,6 +276,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [second-end-outranks](second-end-outranks.md): After `accept-loss` of a recorded end, an unacknowledged write could replace a new owner's acknowledged one
 - [second-end-unchecked](second-end-unchecked.md): After `accept-loss` of a recorded end and a change of coordinator, half of a transaction was served
 - [second-manifest](second-manifest.md): After a change of coordinator, `accept-loss` of a head lost other segments too
+- [second-pass-scan](second-pass-scan.md): A paused second scan misses keys without an error
 - [served-starts-count](served-starts-count.md): A sound member of the store held back for 20 s because of starts that had succeeded
 - [silent-gaps-at-the-proxy](silent-gaps-at-the-proxy.md): The proxy's subscribers missed messages without notice
 - [slot-outgrows-its-move](slot-outgrows-its-move.md): A slot could outgrow every node while it moved
@@ -304,6 +305,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [three-silent-nodes](three-silent-nodes.md): A login at the proxy took seconds if three nodes of its map were silent
 - [timed-script-half-applied](timed-script-half-applied.md): A script that read the time kept its debit and failed its credit
 - [timeout-used-up](timeout-used-up.md): A command that was pipelined behind a long blocking pop got no retries
+- [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
 - [tls-evicted-client-crash](tls-evicted-client-crash.md): A read-only client over TLS could make a node abort
 - [tombstones-never-fit](tombstones-never-fit.md): After one crash, a slot with many deleted keys fitted on no other node
 - [tombstones-take-the-room](tombstones-take-the-room.md): After two failures, old tombstones took the room that was kept for the dead masters
@@ -480,7 +482,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K26 | fixed | A snapshot of no single instant | [torn-parts](torn-parts.md) |
 | K27 | fixed | `status` on losing a rack | [status-overstates](status-overstates.md) |
 | K28 | fixed | `status` on logs and growth | [status-overstates](status-overstates.md) |
-| K29 | open | Counts of receivers | [small-differences](small-differences.md) |
+| K29 | partly fixed | Counts of receivers | [publish-counts-patterns](publish-counts-patterns.md) |
 | K30 | partly fixed | Differences from Valkey. Open for restored consumers | [small-differences](small-differences.md) |
 | K31 | open | `drill` with wrong clocks | [status-overstates](status-overstates.md) |
 | K32 | open | A fatal request is repeated. Two such requests are fixed | [fatal-request-repeated](fatal-request-repeated.md), [wide-transaction-kills](wide-transaction-kills.md), [watched-keys-kill](watched-keys-kill.md) |
@@ -585,7 +587,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | W22 | fixed | A write in doubt runs last | [resent-pipeline-reversed](resent-pipeline-reversed.md) |
 | W23 | partly fixed | Loaders that end their input. Fixed only for scripts | [script-overtaken](script-overtaken.md) |
 | W24 | fixed | A pop passes over a list | [pop-gives-false-nil](pop-gives-false-nil.md) |
-| W25 | fixed | Silent gaps in messages | [silent-gaps-at-the-proxy](silent-gaps-at-the-proxy.md) |
+| W25 | fixed | Silent gaps in messages | [silent-gaps-at-the-proxy](silent-gaps-at-the-proxy.md), [confirmed-message-dies](confirmed-message-dies.md) |
 | W26 | partly fixed | No copy whose sync has failed counts, but a disk that rarely fails stays in use | [rarely-failing-disk](rarely-failing-disk.md), [failed-sync-in-the-cache](failed-sync-in-the-cache.md) |
 | W27 | open | Leaks of memory and disk | [dead-pages-during-replay](dead-pages-during-replay.md), [short-heads-pile-up](short-heads-pile-up.md) |
 | W28 | partly fixed | Gaps in security | [flood-without-login](flood-without-login.md), [roles-share-a-user](roles-share-a-user.md), [wrong-passwords](wrong-passwords.md) |

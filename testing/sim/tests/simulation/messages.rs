@@ -89,6 +89,25 @@ fn no_message_is_lost_with_the_home_of_its_channel() {
 }
 
 #[test]
+fn no_confirmed_message_is_lost_with_its_publishers_node() {
+    play_with(
+        |seed| Setup::plain(seed, 6),
+        |world| {
+            world.run_for(world.setup.timing.resubscription());
+            let [_, subscriber, other] = cast(world);
+            let listener = subscribe(world, subscriber, "SUBSCRIBE news");
+            world.obstruct(Fate::Held, SECOND / 20, |it| {
+                matches!(it.message, Message::PubSub(PubSubMessage::Answer { .. }))
+            });
+            subscribe(world, other, "PUBLISH news 1");
+            world.kill(other);
+            world.run_for(SECOND);
+            expect_messages(world, listener, [1]);
+        },
+    );
+}
+
+#[test]
 #[should_panic(expected = "the subscriber was neither given it nor closed")]
 fn known_bug_a_message_is_lost_if_its_node_has_yet_to_hear_of_the_subscribers() {
     play_with(
