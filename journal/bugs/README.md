@@ -50,7 +50,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [roles-share-a-user](roles-share-a-user.md): A node could read the other roles' keys
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
 - [script-time-goes-back](script-time-goes-back.md): A script can see an earlier time than the request before it
-- [second-cut-off-master-stays](second-cut-off-master-stays.md): A second master that reached too few backups kept its slots
 - [second-pass-scan](second-pass-scan.md): A paused second scan misses keys without an error
 - [seed-does-not-replay](seed-does-not-replay.md): A seed of the simulator did not replay
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
@@ -262,6 +261,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [script-overtaken](script-overtaken.md): A script replaced a write that was sent after it
 - [script-twice](script-twice.md): A script without declared keys could run twice
 - [scrubs-hold-up-writes](scrubs-hold-up-writes.md): On a slow disk without a limit, scrubbing held writes up
+- [second-cut-off-master-stays](second-cut-off-master-stays.md): A second master that reached too few backups kept its slots
 - [second-end-outranks](second-end-outranks.md): After `accept-loss` of a recorded end, an unacknowledged write could replace a new owner's acknowledged one
 - [second-end-unchecked](second-end-unchecked.md): After `accept-loss` of a recorded end and a change of coordinator, half of a transaction was served
 - [second-manifest](second-manifest.md): After a change of coordinator, `accept-loss` of a head lost other segments too
@@ -361,7 +361,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `failover/cut_link_fills_disks` | partly fixed | Open with no coordinator at all | [cut-link-to-coordinator](cut-link-to-coordinator.md) |
 | `failover/half_cut_coordinator` | fixed |  | [cut-link-to-coordinator](cut-link-to-coordinator.md) |
 | `failover/cut_link_strands_master` | fixed |  | [cut-link-to-coordinator](cut-link-to-coordinator.md) |
-| `failover/heir_cannot_read` | partly fixed | The script behaves. Open for links that are cut during the replay | [heir-cannot-read](heir-cannot-read.md) |
+| `failover/heir_cannot_read` | partly fixed | The script behaves. Open if all its links begin to drop large packets during the replay | [heir-cannot-read](heir-cannot-read.md) |
 | `clients/proxy_fast_clock` | fixed |  | [proxy-fast-clock](proxy-fast-clock.md) |
 | `trades/unreadable_under_four` | open | Fixed only where the outcome is final. The full fix lost data, and was undone | [promised-keys-unreadable](promised-keys-unreadable.md) |
 | `trades/locked_by_cut_link` | partly fixed | The script behaves. Open for links that lose only large packets | [locked-by-cut-link](locked-by-cut-link.md) |
@@ -402,7 +402,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `full_member_blocks_others` | fixed |  | [failing-member-takes-every-turn](failing-member-takes-every-turn.md) |
 | `keyless_script_in_doubt` | fixed | From an earlier fix | [timed-script-half-applied](timed-script-half-applied.md) |
 | `old_proxy_fcall_late` | fixed | The same cause as `old_proxy_fcall` | [keyless-function-twice](keyless-function-twice.md) |
-| `second_cut_off_master_stays` | open | A fix was undone | [second-cut-off-master-stays](second-cut-off-master-stays.md) |
+| `second_cut_off_master_stays` | fixed |  | [second-cut-off-master-stays](second-cut-off-master-stays.md) |
 | `long_key_names_wrong_limit` | fixed |  | [long-key-names-wrong-limit](long-key-names-wrong-limit.md) |
 | `restore_on_full_disks` | open |  | [restore-on-full-disks](restore-on-full-disks.md) |
 | `batch_skips_waiters` | partly fixed |  | [batch-skips-waiters](batch-skips-waiters.md) |
@@ -487,7 +487,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K61 | open | Living masters' keys after a crash | [known issues](../../docs/known-issues.md) |
 | K62 | open | A hung disk among slow ones | [slow-syncs-long-freeze](slow-syncs-long-freeze.md) |
 | K63 | open | Wrong verdicts on a busy machine | [pulse](../pulse.md) |
-| K64 | open | Two coordinators take turns | [many-deaths](../many-deaths.md) |
+| K64 | fixed | Two coordinators take turns | [cut-link-to-coordinator](cut-link-to-coordinator.md) |
 | K65 | open | A busy proxy when a rack fails | [where-requests-wait](../where-requests-wait.md) |
 | K66 | open | Three silent backups | [known issues](../../docs/known-issues.md) |
 | K67 | open | Departed clients at a proxy | [untaken-write](untaken-write.md) |

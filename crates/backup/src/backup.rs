@@ -246,8 +246,7 @@ impl Backup {
             }
             ToBackup::Read(read) => self.serve_read(now, from, read, out),
             ToBackup::TestLink(ticket) => {
-                // That is more than a jumbo frame.
-                let padding = bytes::Bytes::from_static(&[0; 10_000]);
+                let padding = scatterback_protocol::detour::PADDING.clone();
                 out.send(from, ToMaster::LinkTested { ticket, padding });
             }
             // The serving half checks this, and gives an order.

@@ -45,7 +45,7 @@ use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_protocol::pulse::PulseOrder;
 use scatterback_protocol::store::RESTART_MIN;
 use scatterback_protocol::store::StoreReply;
-use scatterback_protocol::{Addr, Clock, ClusterId, FeatureLevels, Time, Timing};
+use scatterback_protocol::{Addr, Clock, ClusterId, FeatureLevel, FeatureLevels, Time, Timing};
 use standby::Standby;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -139,6 +139,10 @@ impl Turn<'_> {
     fn is_due(&self, period: fn(Timing) -> Duration) -> bool {
         self.ticks.is_multiple_of(self.config.ticks_in(period))
     }
+}
+
+fn has_detours(level: FeatureLevel) -> bool {
+    level >= FeatureLevel::RELEASE_0_5 && !Mutant::NoDetours.is_on()
 }
 
 impl Config {
@@ -380,6 +384,7 @@ impl Coordinator {
             Role::Active(active) if !was_deposed => Some(active.knew_store_at()),
             _ => None,
         };
+        self.detours = Detours::new(self.config.timing, End::Coordinator);
         let backoff = self.deposed.0.saturating_sub(1);
         self.role = Role::Standby(Box::new(Standby::new(backoff, knew_store_at)));
     }
@@ -410,11 +415,6 @@ impl Machine for Coordinator {
         self.clock.now = now;
         let sent = out.messages.len();
         match self.detours.unpack(input, self.cluster, now) {
-            Input::Message {
-                from,
-                message: Message::Node(ToNode::ProbeAnswered { .. }),
-                ..
-            } => self.detours.close(from),
             Input::Message {
                 from,
                 cluster,

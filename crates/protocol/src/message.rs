@@ -211,6 +211,9 @@ pub enum ToNode {
     /// The coordinator passes on [`AdminRequest::AcceptTime`].
     #[n(23)]
     AcceptTime(#[n(0)] u64),
+    /// From the coordinator, from feature level 8 on. The padding comes back in [`ToCoordinator::LinkTested`].
+    #[n(24)]
+    TestLink(#[cbor(n(0), with = "blob")] Bytes),
     #[n(46)]
     Trade(#[n(0)] Vec<TradeMessage>),
     #[n(70)]
@@ -640,6 +643,8 @@ pub enum ToCoordinator {
         #[n(0)]
         secret: ExitSecret,
     },
+    #[n(24)]
+    LinkTested(#[cbor(n(0), with = "blob")] Bytes),
     /// The answer to [`ToBackup::CheckPrefix`], from the backup that has this incarnation.
     #[n(23)]
     PrefixChecked {

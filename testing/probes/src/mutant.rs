@@ -214,6 +214,10 @@ listed_enum! {
         LentSlotsAreAwaited,
         /// A new owner waits for ever for backups that it cannot hear.
         HeirTestsNoLink,
+        /// It reads from a backup only by their own link.
+        ReadsTakeNoDetour,
+        /// The coordinator trusts a link that passes its pings.
+        CoordinatorTestsNoLink,
         /// Slots return to a woken master from an heir whose first head has yet to count.
         ReturnFromNewHeir,
         /// One rack may hold three jurors (rule: any-three-jurors).

@@ -10,6 +10,7 @@ use crate::store::{Change, State, Store};
 use crate::{Ticks, Turn};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, StoreBehind, StoreStatus};
+use scatterback_protocol::detour::{self, Cargo};
 use scatterback_protocol::fence::{Fence, InquiryId};
 use scatterback_protocol::map::{Leader, MapChange, Member};
 use scatterback_protocol::message::{ToCoordinator, ToNode};
@@ -17,11 +18,14 @@ use scatterback_protocol::store::{RESTART_MIN, StoreReply, StoreRequest};
 use scatterback_protocol::{
     Addr, AssignmentId, Build, ClusterId, FeatureLevel, LogId, Time, Timing,
 };
+use std::collections::BTreeSet;
 use std::ops::Range;
 use store_check::{Lacking, StoreCheck};
 
 /// A standby that wants to take over pings so many nodes at each tick.
 const NODES_SAMPLED: usize = 8;
+/// While it misses the active coordinator, it also asks that one through so many nodes each time.
+const DETOURS_TRIED: usize = 2;
 /// Far more ids of logs than the commits can have given out of which fewer than three machines have
 /// heard. The distance is drawn from so many that two takeovers from one state do not meet.
 const LOGS_SKIPPED: Range<u64> = 1000..1 << 24;
@@ -36,6 +40,8 @@ pub struct Standby {
     known: Option<(ClusterId, u64)>,
     /// The cluster's feature level then.
     level: FeatureLevel,
+    /// The nodes that were up then, and those that have asked to join since.
+    nodes: BTreeSet<Addr>,
     /// Its timeout with the active coordinator is doubled this many times, until it has heard it.
     backoff: u32,
     /// Until then the active coordinator's silence is put down to the link between the two.
@@ -90,6 +96,7 @@ impl Standby {
             leader: None,
             known: None,
             level: FeatureLevel::default(),
+            nodes: BTreeSet::new(),
             backoff,
             link_blamed_until: 0,
             failed_loads: 0,
@@ -141,6 +148,9 @@ impl Standby {
         }
         if self.known.is_some() {
             self.store_check.note(from, &message);
+        }
+        if matches!(message, ToCoordinator::Join { .. }) {
+            self.nodes.insert(from);
         }
         match (message, &mut self.step) {
             (ToCoordinator::Admin(AdminRequest::ConfirmDisks(logs)), _)
@@ -269,10 +279,17 @@ impl Standby {
                 };
                 return turn.now;
             }
-            Step::Watching { .. } if is_tick && turn.is_due(Timing::renewal) => {
-                self.leader
-                    .into_iter()
-                    .for_each(|leader| turn.out.send(leader, watching()));
+            Step::Watching { heard } if is_tick && turn.is_due(Timing::renewal) => {
+                let is_missed = turn.ticks - *heard >= turn.config.ticks_in(Timing::retry);
+                let mut routes = vec![None];
+                if is_missed && crate::has_detours(self.level) && !Mutant::Duel.is_on() {
+                    let nodes = self.nodes.iter().copied().map(Some);
+                    routes.extend(turn.rng.choose_multiple(nodes, DETOURS_TRIED));
+                }
+                for (leader, via) in routes.into_iter().filter_map(|it| Some((self.leader?, it))) {
+                    let (to, message) = detour::route(leader, via, Cargo::Coordinator(watching()));
+                    turn.out.send(to, message);
+                }
             }
             Step::AskingNodes { state, since, .. }
                 if state.counter < must_reach || turn.ticks - *since > timeout =>
@@ -411,6 +428,7 @@ impl Standby {
             self.store_check.store_moved_at = turn.ticks;
         }
         self.level = state.map.feature_level;
+        self.nodes = state.map.up().map(|it| it.profile.peer_addr).collect();
         self.hears_leader_since = None;
         let leader = state.map.coordinator.as_ref().map(|leader| leader.addr);
         let is_still_gone = std::mem::replace(&mut self.leader, leader) == leader && leader_is_gone;

@@ -225,6 +225,18 @@ fn coordinators_that_cannot_hear_each_other_do_not_take_turns() {
 }
 
 #[test]
+fn coordinators_whose_links_stay_cut_never_take_turns_with_pulses_or_without() {
+    let setup = |seed| Setup {
+        blocks_datagrams: seed % 2 == 1,
+        ..watched(seed)
+    };
+    play_with(setup, |world| {
+        part_coordinators(world, SECOND * 40);
+        assert_eq!(count_takeovers(world, SECOND * 40), 0);
+    });
+}
+
+#[test]
 fn a_coordinator_that_only_the_nodes_heard_is_replaced_when_it_dies_or_hangs() {
     play_with(watched, |world| {
         part_coordinators(world, SECOND * 60);

@@ -84,6 +84,8 @@ fn rare_messages() -> Vec<Message> {
         ToNode::Functions(FunctionsMessage::Revision(2)).into(),
         ToBackup::CheckPrefix { log, prefix }.into(),
         ToNode::MoveProposed.into(),
+        ToNode::TestLink(b"padding"[..].into()).into(),
+        ToCoordinator::LinkTested(b"padding"[..].into()).into(),
         ToNode::AcceptTime(9).into(),
         ToCoordinator::Admin(AdminRequest::AcceptTime(9)).into(),
         Message::Detour(Detour::To(member.addr, seal())),

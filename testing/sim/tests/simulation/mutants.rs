@@ -74,7 +74,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         RepairForgetsHead => |world: &mut World| juries::spares_head_is_damaged(world, true),
         NoDetours => crate::cut_links::master_crashes_while_three_jurors_lack_the_coordinator,
         ReturnFromNewHeir => woken::heir_dies_before_its_first_head_counts,
-        HeirTestsNoLink => crate::cut_links::heir_lacks_its_links_to_the_heads_backups,
+        HeirTestsNoLink => crate::cut_links::heir_gets_no_answer_to_a_read_by_any_route,
+        ReadsTakeNoDetour => crate::cut_links::heirs_links_are_cut_during_its_replay,
+        CoordinatorTestsNoLink => crate::cut_links::three_jurors_links_lose_large_messages,
         TradesTakeNoDetour => {
             return Some((trades::setup, trades::link_between_two_masters_is_cut));
         }

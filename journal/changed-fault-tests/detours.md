@@ -1,0 +1,7 @@
+# Tests that changed with the detours for reads and large messages
+
+| test | the change | why |
+|---|---|---|
+| `a_detour_is_taken_round_links_that_lose_only_large_messages`, formerly an expected failure | Besides inventories, it loses every message of over 1,400 bytes on those links. | No link tells messages apart by their kind. As it was, a test of 10 kB would have passed a link that loses a short inventory. |
+| `an_heir_that_cannot_read_the_log_hands_its_slots_on` | The heir gets no answer by any route. The old scene is unchanged, as `an_heir_without_its_links_to_the_heads_backups_answers`. | A detour now ends the old scene, so it no longer reached the hand-over or caught `HeirTestsNoLink`. |
+| the expected failure of [the second cut-off master](../bugs/second-cut-off-master-stays.md) | It is replaced by a scene in the simulator, and a unit test whose masters also report that they are isolated. | It had passed with a fix that made things worse. |
