@@ -6,6 +6,7 @@ use crate::ended;
 use crate::latency::Latencies;
 use crate::line::Lane;
 use crate::output::Output;
+use crate::retries::Overtaken;
 use crate::scheduler::Scheduler;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
@@ -64,6 +65,7 @@ pub struct Clients {
     shared: Shared,
     sweeper: Sweeper,
     latencies: Latencies,
+    overtaken: Overtaken,
     lookahead_parser: Parser,
     /// What all requests have been charged.
     work: u64,
@@ -115,6 +117,7 @@ impl Clients {
             shared: Shared::new(config),
             sweeper: Sweeper::default(),
             latencies: Latencies::default(),
+            overtaken: Overtaken::default(),
             lookahead_parser: Parser::default(),
             work: 0,
             arena: Bump::new(),
@@ -182,6 +185,7 @@ impl Clients {
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
         self.deliver_messages();
         let log = host.log();
+        self.shared.marks.end_turn(clock.now, log);
         self.latencies.end_turn(clock.now, |seq| log.is_saved(seq));
         if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
             self.arena = Bump::new();
@@ -592,6 +596,7 @@ impl Clients {
             shared: &mut self.shared,
             arena: &mut self.arena,
             latencies: &mut self.latencies,
+            overtaken: &mut self.overtaken,
             lookahead_parser: &mut self.lookahead_parser,
         };
         let (mut work, mut held) = (0, None);
@@ -805,6 +810,10 @@ impl ClientPort for Clients {
 
     fn note_neglect(&mut self, client: ClientId, since: Time) {
         self.update(client, |it| it.sender.note_neglect(since));
+    }
+
+    fn wants_no_replies(&self, client: ClientId) -> bool {
+        (self.connections.get(client)).is_some_and(Connection::wants_no_replies)
     }
 
     fn end_input(&mut self, client: ClientId) {

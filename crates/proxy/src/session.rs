@@ -27,6 +27,7 @@ use futures_util::FutureExt;
 use futures_util::future::FusedFuture;
 use scatterback_client::{Command, Error};
 use scatterback_commands::{Command as Entry, Role, not_in_transaction};
+use scatterback_protocol::late::GRACE;
 use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
@@ -120,12 +121,12 @@ pub async fn serve(
         }
         Some(hang_up).filter(|it| !it.is_terminated() && !client.killed.is_set())
     };
-    // What waits behind a script would have begun by now without it, so a close must not drop that.
-    let is_scripting = || pipeline.is_scripting();
+    // What waits behind a script would have begun by now without it, so no close may drop that.
+    let must_go_on = || pipeline.is_scripting() || pipeline.wants_no_replies();
     let hang_up = tokio::select! {
         biased;
         hang_up = converse => hang_up,
-        _ = output.write_to(&mut writer, || pipeline.note_progress(), is_scripting) => None,
+        _ = output.write_to(&mut writer, || pipeline.note_progress(), must_go_on) => None,
         () = client.killed.wait() => None,
     };
     pipeline.end_input();
@@ -551,6 +552,8 @@ impl Session {
                 | ("function", "delete" | "flush" | "load" | "restore")
         );
         if name.starts_with("flush") {
+            // After that, a close stops the flush. Before it, a close makes it yield.
+            _ = timeout_at(origin.arrived + GRACE, pipeline.host.has_hung_up.wait()).await;
             self.await_departed(origin).await?;
         }
         if is_unchecked {

@@ -459,12 +459,16 @@ listed_enum! {
         FunctionsWithoutReceipts,
         /// A write that is to yield replaces another sender's (rule: no-late-writes).
         NeverYield,
+        /// It replaces a newer value that its master has forgotten or inherited (rule: no-late-writes).
+        YieldOnlyToRemembered,
         /// A stamp is believed before the jurors can have shown a hidden pause (rule: no-late-writes).
         StampOutlivesPause,
         /// A proxy vouches for every write for ever (rule: no-late-writes).
         ProxyVouchesForEver,
         /// A blocked request pops although its proxy no longer vouches for it (rule: waiters-are-vouched-for).
         PopForUnvouchedWaiter,
+        /// A write removes an element that a proxy's waiter is coming back for (rule: waiters-come-before-removals).
+        RemovalPassesWaiter,
         /// A proxy takes a full socket for an open one (rule: no-late-writes).
         ProxyTrustsFullSocket,
         /// A proxy lets writes overtake those of a client that has closed at once (rule: no-late-writes).

@@ -335,6 +335,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         ServeBeforePatched => crate::patches::recent_segments_are_replayed_and_an_old_one_is_not,
         RunLateWrites | NeverYield => late::write_is_overtaken_at_its_master,
         IgnoreEarlierOwner => late::write_is_overtaken_before_a_crash,
+        YieldOnlyToRemembered => late::yielding_write_is_overtaken_before_a_crash,
         ForgetOldWrites => late::write_is_overtaken_long_ago,
         StampOutlivesPause => {
             return Some((
@@ -346,6 +347,7 @@ fn script(mutant: Mutant) -> Option<Script> {
             return Some((late::without_pulses, late::clients_hang_up_and_write_again));
         }
         PopForUnvouchedWaiter => late::waiter_is_left_by_a_silent_proxy,
+        RemovalPassesWaiter => late::waiter_returns_from_a_paused_proxy,
         OvertakeRefused => late::pipeline_meets_a_slow_replay,
         TrustHeadAfterReboot => return Some((setup_in_memory, races::power_is_lost_everywhere)),
         _ => return None,
