@@ -11,6 +11,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 - [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md): A long script kept its keys after its client had timed out and closed
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
+- [second-cut-off-master-stays](second-cut-off-master-stays.md): A second master that reached too few backups kept its slots
 - [trim-passes-waiter](trim-passes-waiter.md): A trim took the jobs that a proxy's workers were blocked for
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
@@ -21,6 +22,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
 - [function-messages-reordered](function-messages-reordered.md): A pipelined function's messages arrived out of order
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
+- [expiry-in-a-moving-slot](expiry-in-a-moving-slot.md): A collection expired in a slot that had been handed over
+- [failed-sync-in-the-cache](failed-sync-in-the-cache.md): A file whose sync had failed was useless until a restart, and then wrongly believed
 - [halves-without-a-trace](halves-without-a-trace.md): After `accept-loss`, a deletion can outlast the rest of its transaction
 - [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
 - [heir-cannot-read](heir-cannot-read.md): An heir that could not read the dead log kept its slots
@@ -262,7 +265,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [script-overtaken](script-overtaken.md): A script replaced a write that was sent after it
 - [script-twice](script-twice.md): A script without declared keys could run twice
 - [scrubs-hold-up-writes](scrubs-hold-up-writes.md): On a slow disk without a limit, scrubbing held writes up
-- [second-cut-off-master-stays](second-cut-off-master-stays.md): A second master that reached too few backups kept its slots
 - [second-end-outranks](second-end-outranks.md): After `accept-loss` of a recorded end, an unacknowledged write could replace a new owner's acknowledged one
 - [second-end-unchecked](second-end-unchecked.md): After `accept-loss` of a recorded end and a change of coordinator, half of a transaction was served
 - [second-manifest](second-manifest.md): After a change of coordinator, `accept-loss` of a head lost other segments too
@@ -355,7 +357,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `trades/script_names_key_by_time` | fixed |  | [script-names-key-by-time](script-names-key-by-time.md) |
 | `trades/job_starved_by_trades` | fixed |  | [job-starved-by-trades](job-starved-by-trades.md) |
 | `trades/starved_on_saturated_disks` | fixed |  | [trades-begun-again-for-ever](trades-begun-again-for-ever.md) |
-| `trades/abandoned_script_keeps_locks` | partly fixed | The script behaves. Open at the proxy for a rival across slots | [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md) |
+| `trades/abandoned_script_keeps_locks` | fixed |  | [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md) |
 | `storage/full_disks_del_frees_nothing` | fixed |  | [full-disks-keep-intents](full-disks-keep-intents.md) |
 | `storage/large_del_never_ends` | fixed |  | [trades-begun-again-for-ever](trades-begun-again-for-ever.md) |
 | `types/script_key_from_time` | fixed |  | [script-names-key-by-time](script-names-key-by-time.md) |
@@ -365,11 +367,11 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `failover/cut_link_strands_master` | fixed |  | [cut-link-to-coordinator](cut-link-to-coordinator.md) |
 | `failover/heir_cannot_read` | partly fixed | The script behaves. Open if all its links begin to drop large packets during the replay | [heir-cannot-read](heir-cannot-read.md) |
 | `clients/proxy_fast_clock` | fixed |  | [proxy-fast-clock](proxy-fast-clock.md) |
-| `trades/unreadable_under_four` | open | Fixed only where the outcome is final. The full fix lost data, and was undone | [promised-keys-unreadable](promised-keys-unreadable.md) |
+| `trades/unreadable_under_four` | partly fixed | The script behaves. Open for unsaved writes during a takeover | [promised-keys-unreadable](promised-keys-unreadable.md) |
 | `trades/locked_by_cut_link` | partly fixed | The script behaves. Open for links that lose only large packets | [locked-by-cut-link](locked-by-cut-link.md) |
 | `record/stop_while_loading` | fixed |  | [stop-while-loading](stop-while-loading.md) |
 | `operator/snapshot_while_writes_refused` | partly fixed |  | [snapshot-while-writes-refused](snapshot-while-writes-refused.md) |
-| `storage/promised_keys_stay_locked` | open | Fixed only where the outcome is final. The full fix lost data, and was undone | [promised-keys-unreadable](promised-keys-unreadable.md) |
+| `storage/promised_keys_stay_locked` | partly fixed | The script behaves. Open for unsaved writes during a takeover | [promised-keys-unreadable](promised-keys-unreadable.md) |
 | `storage/expired_key_stops_reads` | fixed |  | [expired-key-stops-reads](expired-key-stops-reads.md) |
 | `clients/rust_client_no_build` | fixed |  | [rust-client-no-build](rust-client-no-build.md) |
 | `clients/queued_jobs_time_out` | fixed |  | [queued-jobs-time-out](queued-jobs-time-out.md) |
@@ -389,12 +391,12 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `operator/restart_after_scan` | fixed |  | [restart-after-scan](restart-after-scan.md) |
 | `operator/roll_passes_broken_coordinator` | fixed |  | [roll-passes-broken-coordinator](roll-passes-broken-coordinator.md) |
 | `operator/restore_unchecked_level` | fixed |  | [restore-into-an-equal-cluster](restore-into-an-equal-cluster.md) |
-| `storage/lowered_segment_size` | partly fixed | The script behaves. Open for a collection's `RENAME` across slots | [lowered-segment-size](lowered-segment-size.md) |
+| `storage/lowered_segment_size` | fixed |  | [lowered-segment-size](lowered-segment-size.md) |
 | `dead_link_hangs_trade` | fixed | The same bug as `dead_link_holds_trade` | [dead-link-holds-trade](dead-link-holds-trade.md) |
 | `third_link_loses_messages` | fixed |  | [third-link-loses-messages](third-link-loses-messages.md) |
 | `wait_confirms_unsaved_write` | fixed |  | [wait-confirms-unsaved-write](wait-confirms-unsaved-write.md) |
 | `lost_segment_stops_other_collections` | fixed |  | [lost-segment-stops-other-collections](lost-segment-stops-other-collections.md) |
-| `undeclared_keys_quadratic` | partly fixed | Open for many large collections | [undeclared-keys-quadratic](undeclared-keys-quadratic.md) |
+| `undeclared_keys_quadratic` | fixed |  | [undeclared-keys-quadratic](undeclared-keys-quadratic.md) |
 | `no_majority_expires_keys` | fixed |  | [bad-time-server](bad-time-server.md) |
 | `proxy_gives_up_in_short_outage` | fixed |  | [proxy-gives-up-in-short-outage](proxy-gives-up-in-short-outage.md) |
 | `function_change_repeated` | fixed |  | [function-changes-undone](function-changes-undone.md) |
@@ -404,7 +406,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `full_member_blocks_others` | fixed |  | [failing-member-takes-every-turn](failing-member-takes-every-turn.md) |
 | `keyless_script_in_doubt` | fixed | From an earlier fix | [timed-script-half-applied](timed-script-half-applied.md) |
 | `old_proxy_fcall_late` | fixed | The same cause as `old_proxy_fcall` | [keyless-function-twice](keyless-function-twice.md) |
-| `second_cut_off_master_stays` | fixed |  | [second-cut-off-master-stays](second-cut-off-master-stays.md) |
+| `second_cut_off_master_stays` | partly fixed | Open for links that drop only large packets | [second-cut-off-master-stays](second-cut-off-master-stays.md) |
 | `long_key_names_wrong_limit` | fixed |  | [long-key-names-wrong-limit](long-key-names-wrong-limit.md) |
 | `restore_on_full_disks` | open |  | [restore-on-full-disks](restore-on-full-disks.md) |
 | `batch_skips_waiters` | fixed |  | [batch-skips-waiters](batch-skips-waiters.md), [trim-passes-waiter](trim-passes-waiter.md) |
@@ -443,7 +445,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K15 | open | `durability = "memory"`, which is the user's choice | [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
 | K16 | partly fixed | Patches on a lost value | [patches-lost-with-their-base](patches-lost-with-their-base.md) |
 | K17 | fixed | One machine under two names | [one-host-many-machines](one-host-many-machines.md) |
-| K18 | open | A fix was undone, since it stopped all writes | [rarely-failing-disk](rarely-failing-disk.md) |
+| K18 | partly fixed | No copy whose sync has failed counts, but a disk that rarely fails stays in use | [rarely-failing-disk](rarely-failing-disk.md), [failed-sync-in-the-cache](failed-sync-in-the-cache.md) |
 | K19 | shown impossible | An end on fewer than three disks | [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
 | K20 | fixed | Torn parts of a snapshot | [torn-parts](torn-parts.md) |
 | K21 | fixed | A stale read after a shared pause | [stale-read-by-stamp](stale-read-by-stamp.md) |
@@ -560,7 +562,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | W23 | partly fixed | Loaders that end their input. Fixed only for scripts | [script-overtaken](script-overtaken.md) |
 | W24 | fixed | A pop passes over a list | [pop-gives-false-nil](pop-gives-false-nil.md) |
 | W25 | fixed | Silent gaps in messages | [silent-gaps-at-the-proxy](silent-gaps-at-the-proxy.md) |
-| W26 | open | A fix was undone, since it stopped all writes | [rarely-failing-disk](rarely-failing-disk.md) |
+| W26 | partly fixed | No copy whose sync has failed counts, but a disk that rarely fails stays in use | [rarely-failing-disk](rarely-failing-disk.md), [failed-sync-in-the-cache](failed-sync-in-the-cache.md) |
 | W27 | open | Leaks of memory and disk | [dead-pages-during-replay](dead-pages-during-replay.md), [short-heads-pile-up](short-heads-pile-up.md) |
 | W28 | partly fixed | Gaps in security | [flood-without-login](flood-without-login.md), [roles-share-a-user](roles-share-a-user.md), [wrong-passwords](wrong-passwords.md) |
 | W29 | partly fixed | Deleted expected failures. Those of W6, W10, W13 and W17 are back | [paused-scan](paused-scan.md), [halves-without-a-trace](halves-without-a-trace.md), [unseen-wait](unseen-wait.md) |

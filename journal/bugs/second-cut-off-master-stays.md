@@ -1,6 +1,6 @@
 # A second master that reached too few backups kept its slots
 
-**State:** fixed, at the second attempt. The script is `second_cut_off_master_stays`.
+**State:** partly fixed, at the second attempt. The script is `second_cut_off_master_stays`.
 
 **Who found it.** An independent test of the core, at ef12d6f9.
 
@@ -23,3 +23,5 @@ The limit of four keeps an overloaded cluster, in which most masters call themse
 On five real nodes, all slots took writes again within 2 s when one more master was cut off, and within 4 s when two were, or the nodes were a third full. Each died once.
 
 **The cost.** Such a master's keys, which could be read, now freeze for a recovery. All slots can end up on one node. Without the room, the master keeps its slots and refuses writes.
+
+**What is left.** Probes are small. A master whose links drop only large packets is not isolated, and still needs the majority (`known_bug_a_master_whose_probes_pass_keeps_its_slots_without_a_majority`).

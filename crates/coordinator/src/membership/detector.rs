@@ -418,6 +418,7 @@ impl Detector {
                 heard_inquiry: Default::default(),
                 heirs: true.then(Box::default),
                 copied_as_of: 0,
+                heard_ms: None,
             };
             turn.out.send(dead.profile.peer_addr, ping.clone());
             // Its requests to join may be lost on their link. This shows it another way.
@@ -559,6 +560,7 @@ impl Detector {
             heard_inquiry: Default::default(),
             heirs: Some(Box::new(heirs)),
             copied_as_of: self.copied_as_of,
+            heard_ms: None,
         };
         turn.out
             .send(state.map.members[&node].profile.peer_addr, ping);

@@ -284,3 +284,46 @@ fn replay_all_but_the_head(world: &mut World) -> (Subject, Id) {
     world.run_for(SECOND * 2);
     (subject, heir)
 }
+
+#[test]
+#[should_panic = "a key is away for over 2 s"]
+fn known_bug_one_crash_among_four_stops_reads_while_all_coordinators_are_down() {
+    play_with(
+        |seed| Setup::plain(seed, 4),
+        |world| {
+            let subject = world.subject();
+            world.coordinators().for_each(|it| world.kill(it));
+            world.kill(subject.backups[0]);
+            world.run_for(SECOND * 10);
+            let client = world.begin(&[world.workload.read(subject.key)]);
+            must_end_within_2_s(world, client);
+        },
+    );
+}
+
+#[test]
+#[should_panic = "a key is away for over 2 s"]
+fn known_bug_nothing_is_recovered_after_a_power_cut_without_an_operator() {
+    play_with(crate::ends::by_default, |world| {
+        let subject = world.subject();
+        world.cut_all_power();
+        (world.nodes().chain(world.coordinators())).for_each(|it| world.start(it));
+        world.run_for(SECOND * 30);
+        must_be_written_within_2_s(world, subject.key);
+    });
+}
+
+#[test]
+#[should_panic = "a living master's read waits"]
+fn known_bug_reads_wait_when_all_three_backups_fall_silent() {
+    play_with(setup, |world| {
+        let subject = settled_subject(world);
+        subject
+            .backups
+            .into_iter()
+            .for_each(|it| world.freeze(it, SECOND));
+        let client = world.begin(&[world.workload.read(subject.key)]);
+        let is_read = world.run_until(SECOND / 25, |it| it.is_done(client));
+        assert!(is_read, "a living master's read waits");
+    });
+}

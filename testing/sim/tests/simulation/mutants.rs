@@ -118,6 +118,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         DeadlineUnconfirmed => clocks::master_wakes_to_a_write_with_a_lifetime,
         FollowAnyStep => crate::clock_steps::time_server_errs_while_nodes_restart_in_turn,
         ForgetHeardTime => crate::clock_steps::most_nodes_restart_into_a_step,
+        CoordinatorsForgetTime => crate::clock_steps::nodes_restart_fast_while_the_last_is_paused,
+        ForgetTrialOfTime => crate::clock_steps::most_nodes_restart_again_after_a_fast_start,
         FollowBriefStepBack => crate::clock_steps::clocks_step_back_and_return,
         ForgetClockStep => crate::clock_steps::everything_restarts_after_a_step,
         TrustOwnClock => clocks::master_jumps_either_way,
@@ -164,6 +166,15 @@ fn script(mutant: Mutant) -> Option<Script> {
         FunctionsOverwritten => functions::all_nodes_load_at_once,
         ExpireLent => return Some((jobs::setup, trades::list_expires_under_a_trade)),
         SurveySkipsPages => torn::sound_and_torn_collections_are_written,
+        MergeEndsBeforeSaved => {
+            return Some((
+                trades::four_machines,
+                crate::dropped_writes::merge_meets_deletes_that_are_dropped,
+            ));
+        }
+        KeepStrandedWrites | TellOfDroppedWrites => {
+            return Some((trades::four_machines, trades::one_of_four_machines_fails));
+        }
         JobIgnoresWatermark => {
             return Some((
                 jobs::setup,
@@ -207,6 +218,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         ForgetRenaming => races::power_is_lost_while_only_the_journal_names_the_head,
         ReuseDirtyJournal => races::power_is_lost_while_only_the_journal_is_synced,
         JournalEndsAtDamage => races::power_is_lost_after_the_journals_have_rotted,
+        LeaveFailedSync => crate::failed_disks::backups_restart_after_failed_syncs,
         DisksNeverFail => {
             return Some((
                 crate::failed_disks::patient,
