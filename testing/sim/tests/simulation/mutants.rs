@@ -94,7 +94,13 @@ fn script(mutant: Mutant) -> Option<Script> {
         LeaseFromTwoJurors => juries::master_is_cut_off_with_two_backups,
         WaitForEarliestGrant => juries::spares_renew_a_lease_just_before_the_seal,
         JuryIgnoresRacks => return Some((racks::uneven_racks, racks::larger_rack_is_killed)),
-        CountPastAbandonedHead => races::abandoned_head_stays_open_while_the_one_before_is_closed,
+        CountPastAbandonedHead => {
+            // Without spares, any one backup that was left behind proves the abandoned head.
+            return Some((
+                |seed| crate::stage::without_spares(setup(seed)),
+                races::abandoned_head_stays_open_while_the_one_before_is_closed,
+            ));
+        }
         OpenFromEarlierIncarnation => races::open_is_repeated_to_a_wiped_backup,
         RecordEndUncopied => races::only_backup_with_the_chosen_end_is_wiped,
         FreeAboveMinOpenSegment => {
