@@ -47,7 +47,7 @@ use scatterback_protocol::pulse::PulseOrder;
 use scatterback_protocol::store::RESTART_MIN;
 use scatterback_protocol::store::StoreReply;
 use scatterback_protocol::{Addr, Clock, ClusterId, FeatureLevel, FeatureLevels, Time, Timing};
-use standby::Standby;
+use standby::{Lateness, Standby};
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
@@ -103,6 +103,7 @@ pub struct Coordinator {
     was_paused: bool,
     /// How many times in quick succession another has taken over from this one, and when last.
     deposed: (u32, Ticks),
+    lateness: Lateness,
     recent_exits: RecentExits,
     pulses: Pulses,
     detours: Detours,
@@ -130,6 +131,7 @@ struct Turn<'a> {
     ticks: Ticks,
     config: &'a Config,
     store_members: &'a [StoreMember],
+    lateness: &'a Lateness,
     pulses: &'a Pulses,
     detours: &'a mut Detours,
     rng: &'a mut fastrand::Rng,
@@ -161,7 +163,11 @@ impl Config {
     }
 
     fn ticks_in(&self, duration: fn(Timing) -> Duration) -> Ticks {
-        (duration(self.timing).as_nanos() / self.tick().as_nanos()) as Ticks
+        self.ticks(duration(self.timing))
+    }
+
+    fn ticks(&self, duration: Duration) -> Ticks {
+        (duration.as_nanos() / self.tick().as_nanos()) as Ticks
     }
 }
 
@@ -178,6 +184,7 @@ impl Coordinator {
             tick_at: Time(0),
             was_paused: false,
             deposed: (0, 0),
+            lateness: Lateness::default(),
             recent_exits: RecentExits::default(),
             pulses: Pulses::new(config.timing),
             detours: Detours::new(config.timing, End::Coordinator),
@@ -230,6 +237,7 @@ impl Coordinator {
                 ticks: self.ticks,
                 config: &self.config,
                 store_members: &self.store_members,
+                lateness: &self.lateness,
                 pulses: &self.pulses,
                 detours: &mut self.detours,
                 rng: &mut self.rng,
@@ -301,6 +309,9 @@ impl Coordinator {
         }
         if let ToCoordinator::Leading { heard_ms, .. } = message {
             self.hearsay.hear(heard_ms);
+        }
+        if let ToCoordinator::Leading { .. } = message {
+            (self.lateness).hear_leader(from, self.clock.now, self.config.timing);
         }
         let highest_counter = self.highest_counter;
         match self.split(out) {
@@ -488,6 +499,9 @@ impl Machine for Coordinator {
         self.hearsay.poll(clock.now);
         self.start_anew_if_paused(false);
         let is_tick = clock.now >= self.tick_at;
+        if is_tick && self.ticks > 0 {
+            (self.lateness).note(clock.now - self.tick_at, clock.now, self.config.timing);
+        }
         if is_tick {
             (self.ticks, self.tick_at) = (self.ticks + 1, clock.now + self.config.tick());
         }
