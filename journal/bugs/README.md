@@ -10,6 +10,7 @@ A name such as `disk/dead_disk_counts` is that of a script from one of those. [T
 Many of these have [a test that is expected to fail](../../testing/expected-failures.md).
 
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
+- [second-cut-off-master-stays](second-cut-off-master-stays.md): A second master that reached too few backups kept its slots
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
 - [documents-disagree](documents-disagree.md): The documents disagreed in 18 places
@@ -48,7 +49,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [roles-share-a-user](roles-share-a-user.md): A node could read the other roles' keys
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
 - [script-time-goes-back](script-time-goes-back.md): A script can see an earlier time than the request before it
-- [second-cut-off-master-stays](second-cut-off-master-stays.md): A second master that reached too few backups kept its slots
 - [silent-gap-at-cut-link](silent-gap-at-cut-link.md): A cut link leaves a silent gap in a subscriber's messages
 - [seed-does-not-replay](seed-does-not-replay.md): A seed of the simulator did not replay
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
@@ -378,7 +378,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `failover/cut_link_fills_disks` | partly fixed | Open with no coordinator at all | [cut-link-to-coordinator](cut-link-to-coordinator.md) |
 | `failover/half_cut_coordinator` | fixed |  | [cut-link-to-coordinator](cut-link-to-coordinator.md) |
 | `failover/cut_link_strands_master` | fixed |  | [cut-link-to-coordinator](cut-link-to-coordinator.md) |
-| `failover/heir_cannot_read` | partly fixed | The script behaves. Open for links that are cut during the replay | [heir-cannot-read](heir-cannot-read.md) |
+| `failover/heir_cannot_read` | partly fixed | The script behaves. Open if all its links begin to drop large packets during the replay | [heir-cannot-read](heir-cannot-read.md) |
 | `clients/proxy_fast_clock` | fixed |  | [proxy-fast-clock](proxy-fast-clock.md) |
 | `trades/unreadable_under_four` | partly fixed | The script behaves. Open for unsaved writes during a takeover | [promised-keys-unreadable](promised-keys-unreadable.md) |
 | `trades/locked_by_cut_link` | partly fixed | The script behaves. Open for links that lose only large packets | [locked-by-cut-link](locked-by-cut-link.md) |
@@ -421,7 +421,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `full_member_blocks_others` | fixed |  | [failing-member-takes-every-turn](failing-member-takes-every-turn.md) |
 | `keyless_script_in_doubt` | fixed | From an earlier fix | [timed-script-half-applied](timed-script-half-applied.md) |
 | `old_proxy_fcall_late` | fixed | The same cause as `old_proxy_fcall` | [keyless-function-twice](keyless-function-twice.md) |
-| `second_cut_off_master_stays` | open | A fix was undone | [second-cut-off-master-stays](second-cut-off-master-stays.md) |
+| `second_cut_off_master_stays` | partly fixed | Open for links that drop only large packets | [second-cut-off-master-stays](second-cut-off-master-stays.md) |
 | `long_key_names_wrong_limit` | fixed |  | [long-key-names-wrong-limit](long-key-names-wrong-limit.md) |
 | `restore_on_full_disks` | open |  | [restore-on-full-disks](restore-on-full-disks.md) |
 | `batch_skips_waiters` | fixed |  | [batch-skips-waiters](batch-skips-waiters.md), [trim-passes-waiter](trim-passes-waiter.md) |
@@ -517,7 +517,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K61 | open | Living masters' keys after a crash | [known issues](../../docs/known-issues.md) |
 | K62 | open | A hung disk among slow ones | [slow-syncs-long-freeze](slow-syncs-long-freeze.md) |
 | K63 | open | Wrong verdicts on a busy machine | [pulse](../pulse.md) |
-| K64 | open | Two coordinators take turns | [many-deaths](../many-deaths.md) |
+| K64 | fixed | Two coordinators take turns | [cut-link-to-coordinator](cut-link-to-coordinator.md) |
 | K65 | open | A busy proxy when a rack fails | [where-requests-wait](../where-requests-wait.md) |
 | K66 | open | Three silent backups | [known issues](../../docs/known-issues.md) |
 | K67 | open | Departed clients at a proxy | [untaken-write](untaken-write.md) |

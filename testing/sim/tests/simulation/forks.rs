@@ -448,7 +448,8 @@ fn a_fence_beside_an_active_coordinator_is_lifted() {
         let standby = (world.coordinators().find(|it| *it != active)).expect("there are three");
         world.kill(standby);
         world.obstruct(Fate::Lost, FOREVER, move |it| {
-            it.to == standby && [active, subject.master].contains(&it.from)
+            let is_detour = matches!(it.message, Message::Detour(_));
+            it.to == standby && (is_detour || [active, subject.master].contains(&it.from))
         });
         world.start(standby);
         world.await_sent(is_fence);

@@ -74,7 +74,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         RepairForgetsHead => |world: &mut World| juries::spares_head_is_damaged(world, true),
         NoDetours => crate::cut_links::master_crashes_while_three_jurors_lack_the_coordinator,
         ReturnFromNewHeir => woken::heir_dies_before_its_first_head_counts,
-        HeirTestsNoLink => crate::cut_links::heir_lacks_its_links_to_the_heads_backups,
+        HeirTestsNoLink => crate::cut_links::heir_gets_no_answer_to_a_read_by_any_route,
+        ReadsTakeNoDetour => crate::cut_links::heirs_links_are_cut_during_its_replay,
+        CoordinatorTestsNoLink => crate::cut_links::three_jurors_links_lose_large_messages,
         TradesTakeNoDetour => {
             return Some((trades::setup, trades::link_between_two_masters_is_cut));
         }
@@ -92,7 +94,13 @@ fn script(mutant: Mutant) -> Option<Script> {
         LeaseFromTwoJurors => juries::master_is_cut_off_with_two_backups,
         WaitForEarliestGrant => juries::spares_renew_a_lease_just_before_the_seal,
         JuryIgnoresRacks => return Some((racks::uneven_racks, racks::larger_rack_is_killed)),
-        CountPastAbandonedHead => races::abandoned_head_stays_open_while_the_one_before_is_closed,
+        CountPastAbandonedHead => {
+            // Without spares, any one backup that was left behind proves the abandoned head.
+            return Some((
+                |seed| crate::stage::without_spares(setup(seed)),
+                races::abandoned_head_stays_open_while_the_one_before_is_closed,
+            ));
+        }
         OpenFromEarlierIncarnation => races::open_is_repeated_to_a_wiped_backup,
         RecordEndUncopied => races::only_backup_with_the_chosen_end_is_wiped,
         FreeAboveMinOpenSegment => {
