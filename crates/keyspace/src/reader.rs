@@ -74,7 +74,7 @@ impl<'a> Reader<'_, 'a> {
                 self.effects.awaited.push(key);
                 return Err(not_ready);
             };
-            if settled.is_some_and(|it| ties::awaits_check(&it, log)) {
+            if settled.is_some_and(|it| ties::awaits_check(&it, log, Some(final_above))) {
                 return Err(not_ready);
             }
             Mark::ServedWhileRestoring.hit();

@@ -2,7 +2,7 @@
 
 use crate::{Kind, Ties, Write};
 use scatterback_protocol::{Seq, Slot};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Why a slot that is being replayed may lack some of its entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +40,9 @@ impl Gap {
         Some(u64::from_le_bytes(*id?)).filter(|&it| Seq(it) <= newest_at_risk.unwrap_or_default())
     }
 }
+
+/// For each slot that a check after a loss has searched: the keys that a patch or a tombstone shows to have gone back.
+pub type Outdated = BTreeMap<Slot, BTreeSet<Vec<u8>>>;
 
 /// The searches through collections for a page that may be in a missing segment. Each has the pages that it is yet
 /// to visit.

@@ -41,6 +41,8 @@ pub struct Log {
     pub locks: crate::Locks,
     /// The log only forgets these, together with the keys that are settled.
     pub surveys: Surveys,
+    /// What the check after a loss has found so far.
+    pub outdated: gap::Outdated,
     config: Config,
     is_winding_down: bool,
     /// Whether appends may store only what they change. That needs feature level 7, and is worth the
@@ -72,6 +74,7 @@ impl Log {
         Log {
             locks: Default::default(),
             surveys: Surveys::default(),
+            outdated: gap::Outdated::new(),
             reservations: Reservations::new(config.hash_seed),
             config,
             is_winding_down: false,
@@ -611,7 +614,12 @@ impl Log {
 
     /// Says which slots have gaps, in order, in place of what was said before.
     pub fn set_gaps(&mut self, gaps: Vec<(SlotRange, Gap)>) {
-        self.gaps = gaps;
+        if self.gaps != gaps {
+            self.gaps = gaps;
+            let mut outdated = std::mem::take(&mut self.outdated);
+            outdated.retain(|&slot, _| self.gap(slot) == Some(Gap::Accepted));
+            self.outdated = outdated;
+        }
     }
 
     /// What [`Self::set_gaps`] has said of this slot.
