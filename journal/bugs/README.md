@@ -11,7 +11,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 - [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md): A long script kept its keys after its client had timed out and closed
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
-- [batch-skips-waiters](batch-skips-waiters.md): The proxy's batches hid pushes from blocked clients
+- [trim-passes-waiter](trim-passes-waiter.md): A trim took the jobs that a proxy's workers were blocked for
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
 - [documents-disagree](documents-disagree.md): The documents disagreed in 18 places
@@ -21,7 +21,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
 - [function-messages-reordered](function-messages-reordered.md): A pipelined function's messages arrived out of order
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
-- [half-close-then-timeout](half-close-then-timeout.md): A client that had ended its input was vouched for without end
 - [failed-sync-in-the-cache](failed-sync-in-the-cache.md): A file whose sync had failed was useless until a restart, and then wrongly believed
 - [halves-without-a-trace](halves-without-a-trace.md): After `accept-loss`, a deletion can outlast the rest of its transaction
 - [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
@@ -67,9 +66,9 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
 - [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
 - [undeclared-keys-quadratic](undeclared-keys-quadratic.md): A script's undeclared keys took quadratic time
-- [unread-pipeline-loses-its-end](unread-pipeline-loses-its-end.md): A client that closes without reading loses the end of its pipeline
 - [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
+- [yield-had-gaps](yield-had-gaps.md): Some unread requests did not yield to newer writes
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
 - [wrong-passwords](wrong-passwords.md): Wrong passwords were neither slowed nor logged
 
@@ -91,6 +90,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [chart-arguments](chart-arguments.md): The chart's pods did not start on IPv6, or with a number for their memory
 - [close-during-reset-wait](close-during-reset-wait.md): A write overtook a client that closed while the node was waiting for a reset
 - [closed-blocked-client](closed-blocked-client.md): An element was popped for a client that had long gone
+- [batch-skips-waiters](batch-skips-waiters.md): The proxy's batches hid pushes from blocked clients
 - [closed-waiter-pops](closed-waiter-pops.md): A worker that has closed at the proxy takes the next job
 - [config-patterns](config-patterns.md): Pipelined `CONFIG GET` with long patterns had a node declared dead
 - [costly-pattern](costly-pattern.md): Other users' patterns, or a full inbox, made a node skip subscribers silently
@@ -136,6 +136,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [function-changes-undone](function-changes-undone.md): Confirmed changes of functions were undone
 - [glance-misses-last-field](glance-misses-last-field.md): A glance did not see a hash end with its last field
 - [gone-client](gone-client.md): At the proxy, the writes of a client that had timed out replaced newer values
+- [half-close-then-timeout](half-close-then-timeout.md): A client that had ended its input was vouched for without end
 - [half-closed-client](half-closed-client.md): A client that shut down its sending side got no replies, and most of its requests were dropped
 - [head-disks-go-back](head-disks-go-back.md): Disks that went back a moment passed for whole
 - [held-request-runs-twice](held-request-runs-twice.md): A large request that was held during a recovery ran twice in one turn
@@ -307,6 +308,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [undeclared-write](undeclared-write.md): The Rust client sent a script again as if it were a read
 - [unit-ignores-mount](unit-ignores-mount.md): A generated unit did not name its data folder's mount
 - [unread-close](unread-close.md): A write overtook those of a closed client at the same proxy, which was not reading that connection
+- [unread-pipeline-loses-its-end](unread-pipeline-loses-its-end.md): A client that closes without reading loses the end of its pipeline
 - [unreadable-disk-returns](unreadable-disk-returns.md): A disk that could write but not read was taken to work again, and counted as a copy
 - [urgent-byte](urgent-byte.md): The proxy's byte of urgent data corrupted replies, or lost them
 - [vacated-log-short-of-copies](vacated-log-short-of-copies.md): A log that was ended to find an heir had only two copies, so two more failures lost saved writes
@@ -406,7 +408,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `second_cut_off_master_stays` | open | A fix was undone | [second-cut-off-master-stays](second-cut-off-master-stays.md) |
 | `long_key_names_wrong_limit` | fixed |  | [long-key-names-wrong-limit](long-key-names-wrong-limit.md) |
 | `restore_on_full_disks` | open |  | [restore-on-full-disks](restore-on-full-disks.md) |
-| `batch_skips_waiters` | partly fixed |  | [batch-skips-waiters](batch-skips-waiters.md) |
+| `batch_skips_waiters` | fixed |  | [batch-skips-waiters](batch-skips-waiters.md), [trim-passes-waiter](trim-passes-waiter.md) |
 | `function_messages_reordered` | partly fixed |  | [function-messages-reordered](function-messages-reordered.md) |
 | `huge_timeout_one_list` | fixed |  | [pop-gives-false-nil](pop-gives-false-nil.md) |
 | `roll_without_store` | partly fixed |  | [roll-passes-broken-coordinator](roll-passes-broken-coordinator.md) |
@@ -428,7 +430,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K1 | fixed | A wait that the kernel's ticks missed | [unseen-wait](unseen-wait.md) |
 | K2 | partly fixed | A client that closes at once. Its first 20 ms are shown impossible | [unseen-wait](unseen-wait.md) |
 | K3 | partly fixed | A paused proxy, with TLS, `QUIT` or a Unix socket | [unseen-wait](unseen-wait.md) |
-| K4 | fixed | A large write at a paused proxy | [large-write-at-a-pause](large-write-at-a-pause.md) |
+| K4 | fixed | A large write at a paused proxy or node | [large-write-at-a-pause](large-write-at-a-pause.md) |
 | K5 | shown impossible | A write or close that is delayed on its way | [unseen-wait](unseen-wait.md) |
 | K6 | open | The order of two closes | [unseen-wait](unseen-wait.md) |
 | K7 | partly fixed | A master's hidden pause | [master-hides-pause](master-hides-pause.md) |
@@ -539,7 +541,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | W3 | partly fixed | A paused proxy | [unseen-wait](unseen-wait.md) |
 | W4 | fixed | An overtaken script | [script-overtaken](script-overtaken.md) |
 | W5 | fixed | Torn parts | [torn-parts](torn-parts.md) |
-| W6 | partly fixed | A client that closes at once | [unseen-wait](unseen-wait.md) |
+| W6 | partly fixed | A client that closes at once | [unseen-wait](unseen-wait.md), [yield-had-gaps](yield-had-gaps.md) |
 | W7 | partly fixed | The exceptions for unanswered writes | [unseen-wait](unseen-wait.md) |
 | W8 | shown impossible | Delays on the way | [unseen-wait](unseen-wait.md) |
 | W9 | partly fixed | A master's hidden pause | [master-hides-pause](master-hides-pause.md) |

@@ -182,6 +182,7 @@ impl Clients {
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
         self.deliver_messages();
         let log = host.log();
+        self.shared.marks.end_turn(clock.now, log);
         self.latencies.end_turn(clock.now, |seq| log.is_saved(seq));
         if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
             self.arena = Bump::new();
@@ -805,6 +806,10 @@ impl ClientPort for Clients {
 
     fn note_neglect(&mut self, client: ClientId, since: Time) {
         self.update(client, |it| it.sender.note_neglect(since));
+    }
+
+    fn wants_no_replies(&self, client: ClientId) -> bool {
+        (self.connections.get(client)).is_some_and(Connection::wants_no_replies)
     }
 
     fn end_input(&mut self, client: ClientId) {

@@ -94,10 +94,12 @@ fn a_torn_collection_is_not_served_while_the_replay_is_unfinished() {
         let (subject, owner) = tear_collection(world);
         accept_loss(world, subject);
         world.run_for(SECOND);
-        expect(world, owner, "GET @string", "1");
+        expect(world, owner, "GET @string", "no reply");
+        expect(world, owner, "SET @new 2; GET @new", "2");
         expect(world, owner, "LLEN @torn", "no reply");
         world.heal_network();
         expect_only_sound_collections(world, subject);
+        expect(world, owner, "GET @string", "1");
     });
 }
 
