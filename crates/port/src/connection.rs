@@ -4,7 +4,7 @@ use crate::hold;
 use crate::input::{Input, WINDOW_BYTES};
 use crate::latency::Latencies;
 use crate::output::Output;
-use crate::retries::Retries;
+use crate::retries::{Overtaken, Retries};
 use crate::sender::Sender;
 use bumpalo::Bump;
 use scatterback_commands::arguments::{Args, Keyword};
@@ -55,6 +55,7 @@ pub struct Context<'a> {
     pub shared: &'a mut Shared,
     pub arena: &'a mut Bump,
     pub latencies: &'a mut Latencies,
+    pub overtaken: &'a mut Overtaken,
     /// Parses ahead in any connection, to find keys to prefetch.
     pub lookahead_parser: &'a mut Parser,
 }
@@ -259,7 +260,7 @@ impl Connection {
                     .is_some_and(|it| it + hold::JOB_PATIENCE <= now)
                     && self.output.is_empty()
                     && self.sender.has_given_up(now)
-                    && self.is_in_the_way(context.shared) =>
+                    && self.is_in_the_way(context.shared, context.host.log()) =>
             {
                 self.refuse(&request::late(now), tally, context)
             }
@@ -302,9 +303,9 @@ impl Connection {
         None
     }
 
-    fn is_in_the_way(&self, shared: &Shared) -> bool {
+    fn is_in_the_way(&self, shared: &Shared, log: &scatterback_log::Log) -> bool {
         shared.departed.is_awaited(self.session.origin.client)
-            || (self.session.job.as_ref()).is_some_and(|it| shared.jobs.is_awaited(it))
+            || (self.session.job.as_ref()).is_some_and(|it| shared.jobs.is_awaited(it, log))
             || (self.session.trade.as_ref()).is_some_and(|it| shared.trades.is_awaited(it))
     }
 
@@ -598,7 +599,9 @@ impl Connection {
         (self.retries).take_if(|it| it.are_over(context.clock.now));
         let outcome = match &mut self.retries {
             _ if request.args.is_empty() => Ok(()),
-            Some(retries) if request.session.transaction.is_none() => retries.run(&mut request),
+            retries if request.session.transaction.is_none() => {
+                context.overtaken.run(&mut request, retries.as_deref_mut())
+            }
             _ => request.run(),
         };
         (outcome, request.tally)
