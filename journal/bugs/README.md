@@ -42,6 +42,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [paused-scan](paused-scan.md): A scan of each master that paused missed keys in silence
 - [promised-keys-unreadable](promised-keys-unreadable.md): With under four machines, the keys that trades were writing cannot be read
 - [rarely-failing-disk](rarely-failing-disk.md): A disk that failed one sync in a hundred counts as a copy
+- [restored-consumers](restored-consumers.md): Restored consumers looked as if they had just been active
 - [reader-holds-up-writes](reader-holds-up-writes.md): A read-only user holds up all writes at a proxy
 - [reads-among-slow-processors](reads-among-slow-processors.md): Among overloaded processors, one read in a while took over 200 ms
 - [refused-across-slots](refused-across-slots.md): Three kinds of request that work within a slot were refused across slots
@@ -457,7 +458,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K27 | fixed | `status` on losing a rack | [status-overstates](status-overstates.md) |
 | K28 | fixed | `status` on logs and growth | [status-overstates](status-overstates.md) |
 | K29 | open | Counts of receivers | [small-differences](small-differences.md) |
-| K30 | partly fixed | Differences from Valkey. Open for restored consumers | [small-differences](small-differences.md) |
+| K30 | fixed | Differences from Valkey | [small-differences](small-differences.md), [restored-consumers](restored-consumers.md) |
 | K31 | open | `drill` with wrong clocks | [status-overstates](status-overstates.md) |
 | K32 | open | A fatal request is repeated. Two such requests are fixed | [fatal-request-repeated](fatal-request-repeated.md), [wide-transaction-kills](wide-transaction-kills.md), [watched-keys-kill](watched-keys-kill.md) |
 | K33 | open | A starved node | [starved-request](starved-request.md) |

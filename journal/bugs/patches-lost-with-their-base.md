@@ -14,7 +14,7 @@ If a newer patch is still left, the value is known to be out of date, and is wit
 **Cost.** A patch that does not fit passes its checksum once in 2^32 tries, and only after an accepted loss.
 
 **Reads before the check.** At first, a read could get an older value that the check then withheld for a patch or a partner's tombstone. Nothing in its own entry shows that.
-So the check now begins with a search for such keys, and all inherited keys wait for it, and thus for the replay. To hold them until the check's end would be simpler, but with too few machines for writes it cannot end, and nothing could be read.
+So the check now begins with a search for such keys, and all keys of the damaged log wait for it, and thus for the replay. To hold them until the check's end would be simpler, but with too few machines for writes it cannot end, and nothing could be read.
 The test is `a_value_that_the_check_will_withhold_is_not_served_before`. [An older test changed](../changed-fault-tests/after-a-loss.md).
 
 **What remains.** If the whole value is lost, its other bytes are on no disk, and no recovery can make them up. The patch is 20 bytes at some offset, and does not even name its field.

@@ -248,7 +248,7 @@ impl LossCheck {
         Checked::Partly
     }
 
-    /// All inherited keys wait for this search. It writes nothing, so it ends even while writes are refused. Returns the
+    /// All keys of the damaged log wait for this search. It writes nothing, so it ends even while writes are refused. Returns the
     /// work of its next step, if there is one.
     fn find_outdated(&mut self, log: &mut Log, began: Seq) -> Option<usize> {
         let (((slot, from), mut keys), mut work) = (self.first_search.take()?, LOOKUP_WORK);
@@ -264,7 +264,7 @@ impl LossCheck {
             let patched = &self.salvage.outdated;
             let patched = &patched[patched.partition_point(|it| it.0 < slot)..];
             keys.extend((patched.iter().take_while(|it| it.0 == slot)).map(|it| it.1.clone()));
-            log.outdated.insert(slot, std::mem::take(&mut keys));
+            log.outdated.keys.insert(slot, std::mem::take(&mut keys));
         }
         self.first_search = self.cursor_after(slot, next).map(|it| (it, keys));
         Some(work)

@@ -233,10 +233,7 @@ pub(crate) fn is_tied_tombstone(entry: &Entry) -> bool {
 /// Whether an accepted loss may have torn it, and that is yet to be checked (rule: no-torn-collections).
 /// No source has an entry above `final_above`.
 pub fn awaits_check(entry: &Entry, log: &Log, final_above: Option<Seq>) -> bool {
-    let may_be_outdated = || {
-        (entry.kind.is_key() && Some(entry.seq) <= final_above)
-            && (log.outdated.get(&entry.slot)).is_none_or(|it| it.contains(entry.key))
-    };
+    let may_be_outdated = || Some(entry.seq) <= final_above && log.outdated.may_include(entry);
     let may_be_torn = matches!(entry.kind, Kind::Root | Kind::Intent)
         || entry.ties != Ties::None
         || is_tied_tombstone(entry);

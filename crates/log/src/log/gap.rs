@@ -1,6 +1,6 @@
 //! Parts of a source that are missing.
 
-use crate::{Kind, Ties, Write};
+use crate::{Entry, Kind, Ties, Write};
 use scatterback_protocol::{Seq, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -41,8 +41,22 @@ impl Gap {
     }
 }
 
-/// For each slot that a check after a loss has searched: the keys that a patch or a tombstone shows to have gone back.
-pub type Outdated = BTreeMap<Slot, BTreeSet<Vec<u8>>>;
+/// The keys that a patch or a tombstone shows to have gone back in an accepted loss.
+#[derive(Default)]
+pub struct Outdated {
+    /// No log with a gap has a higher number.
+    pub lost_up_to: Seq,
+    /// For each slot that the check has searched.
+    pub keys: BTreeMap<Slot, BTreeSet<Vec<u8>>>,
+}
+
+impl Outdated {
+    /// Whether this entry is one of them, or may yet prove to be.
+    pub fn may_include(&self, entry: &Entry) -> bool {
+        (entry.kind.is_key() && entry.seq <= self.lost_up_to)
+            && (self.keys.get(&entry.slot)).is_none_or(|it| it.contains(entry.key))
+    }
+}
 
 /// The searches through collections for a page that may be in a missing segment. Each has the pages that it is yet
 /// to visit.

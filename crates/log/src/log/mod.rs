@@ -6,7 +6,7 @@ mod gap;
 
 pub use commits::RunningCommit;
 pub use config::Config;
-pub use gap::{Gap, Surveys};
+pub use gap::{Gap, Outdated, Surveys};
 
 pub mod image;
 mod rollback;
@@ -44,7 +44,7 @@ pub struct Log {
     /// The log only forgets these, together with the keys that are settled.
     pub surveys: Surveys,
     /// What the check after a loss has found so far.
-    pub outdated: gap::Outdated,
+    pub outdated: Outdated,
     config: Config,
     is_winding_down: bool,
     /// Whether appends may store only what they change. That needs feature level 7, and is worth the
@@ -76,7 +76,7 @@ impl Log {
         Log {
             locks: Default::default(),
             surveys: Surveys::default(),
-            outdated: gap::Outdated::new(),
+            outdated: Outdated::default(),
             reservations: Reservations::new(config.hash_seed),
             config,
             is_winding_down: false,
@@ -631,9 +631,9 @@ impl Log {
     pub fn set_gaps(&mut self, gaps: Vec<(SlotRange, Gap)>) {
         if self.gaps != gaps {
             self.gaps = gaps;
-            let mut outdated = std::mem::take(&mut self.outdated);
+            let mut outdated = std::mem::take(&mut self.outdated.keys);
             outdated.retain(|&slot, _| self.gap(slot) == Some(Gap::Accepted));
-            self.outdated = outdated;
+            self.outdated.keys = outdated;
         }
     }
 

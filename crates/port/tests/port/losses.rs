@@ -148,6 +148,7 @@ fn a_value_that_the_check_will_withhold_is_not_served_before() {
         (rig.host.log).settle(Slot::of(key), key, Encoded::parse(&entry).ok());
     }
     rig.host.log.set_gaps(vec![(SlotRange::ALL, Gap::Accepted)]);
+    rig.host.log.outdated.lost_up_to = final_above;
     rig.host.access = Access::Restoring {
         final_above,
         blocked: None,
@@ -157,6 +158,7 @@ fn a_value_that_the_check_will_withhold_is_not_served_before() {
         let reads = ["HGET {t} gems", "GET {t}gold", "GET {t}sound"];
         Vec::from_iter((first..).zip(reads).map(|(client, it)| {
             rig.send(client, it);
+            rig.save();
             rig.read(client)
         }))
     };

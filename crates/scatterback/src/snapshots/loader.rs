@@ -210,7 +210,11 @@ impl Loader {
 
     async fn build(&self, staging: &str, value: &Value<'_>) -> anyhow::Result<()> {
         let parts = match value {
-            Value::Stream(it) if !it.groups.is_empty() => groups::take_apart(staging, it.clone()),
+            Value::Stream(it) if !it.groups.is_empty() => {
+                let slot = scatterback_protocol::Slot::of(staging.as_bytes());
+                let has_level_8 = super::shutter::has_instants(&self.client, slot).await?;
+                groups::take_apart(staging, it.clone(), has_level_8)
+            }
             _ => return self.add_elements(staging, value).await,
         };
         let restore = Command::write("RESTORE", staging).number(STAGING_LIFE_MS);

@@ -8,7 +8,7 @@ use redis::{Cmd, FromRedisValue, cmd};
 use scatterback::local::{Cluster, Settings};
 use scatterback_client::Slot;
 use scatterback_rdb::file::{FileWriter, write_key};
-use scatterback_rdb::{Blob, Stream, StreamEntry, Value, checksum};
+use scatterback_rdb::{Blob, Consumer, Group, Pending, Stream, StreamEntry, Value, checksum};
 use sha2::{Digest, Sha256};
 use std::fs::File;
 use std::io::Write;
@@ -533,4 +533,45 @@ fn a_list_with_an_element_in_transit_is_restored_whole_or_reported() {
         );
         assert_eq!(target.total("keys="), 0);
     }
+}
+
+#[test]
+fn a_consumer_with_many_pending_entries_keeps_its_times() {
+    let ids = (1..=50_100).map(|it| (1, it));
+    let pending = |id| Pending {
+        id,
+        delivered_ms: 5,
+        deliveries: 1,
+    };
+    let consumer = Consumer {
+        name: blob("worker".into()),
+        seen_ms: 7000,
+        active_ms: Some(5000),
+        pending: ids.clone().map(pending).collect(),
+    };
+    let entry = |id| StreamEntry {
+        id,
+        fields: vec![Default::default()],
+    };
+    let stream = Stream {
+        entries: ids.map(entry).collect(),
+        last_id: (1, 50_100),
+        max_deleted_id: (0, 0),
+        entries_added: 50_100,
+        groups: vec![Group {
+            name: blob("g".into()),
+            last_id: (1, 50_100),
+            entries_read: None,
+            consumers: vec![consumer],
+        }],
+    };
+    let target = Target::with([("jobs".into(), Value::Stream(stream))]);
+    succeed(&mut target.restore(&[]));
+    let found: Vec<std::collections::HashMap<String, String>> =
+        target.ask(cmd("XINFO").arg(&["CONSUMERS", "jobs", "g"]));
+    let number = |name: &str| found[0][name].parse::<u64>().unwrap();
+    assert_eq!(
+        (number("pending"), number("inactive") - number("idle")),
+        (50_100, 2000)
+    );
 }

@@ -314,3 +314,17 @@ fn no_key_expires_early_under_random_steps_restarts_and_pauses() {
         });
     }
 }
+
+/// Four fast clocks would look the same.
+#[test]
+#[should_panic(expected = "right clocks give no time")]
+fn known_bug_a_minority_of_right_clocks_gives_no_time() {
+    play_with(setup, |world| {
+        crate::clocks::only_wrong_clocks_are_left(world, 0);
+        world.run_for(SECOND * 150);
+        assert!(
+            clock_status(world).unsettled.is_empty(),
+            "right clocks give no time"
+        );
+    });
+}

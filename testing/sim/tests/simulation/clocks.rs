@@ -697,7 +697,7 @@ fn so_does_a_stamped_write_under_a_long_failure_timeout() {
 }
 
 /// Five of nine machines go one by one, and the clocks of the rest are wrong when those restart.
-fn only_wrong_clocks_are_left(world: &mut World, error_ms: i64) -> usize {
+pub fn only_wrong_clocks_are_left(world: &mut World, error_ms: i64) -> usize {
     let key = expiring_subject(world).key;
     set_expiring(world, key, SECOND * 1000);
     for node in world.nodes().skip(4) {

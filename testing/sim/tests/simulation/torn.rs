@@ -658,3 +658,21 @@ pub fn receipt_from_a_fast_clock_is_lost(world: &mut World) {
         "OK",
     );
 }
+
+#[test]
+#[should_panic(expected = "a new request is refused")]
+fn known_bug_a_new_request_within_once_is_refused_soon_after_a_loss() {
+    play_with(races::setup, |world| {
+        receipt_from_a_fast_clock_is_lost(world);
+        let (owner, now_ms) = (
+            world.subject().master,
+            WALL_ORIGIN_MS + world.now.0 / 1_000_000,
+        );
+        let reply = ask(world, owner, &format!("ONCE new 1 0 {now_ms} SET @key 1"));
+        assert_ne!(
+            show(reply.as_ref()),
+            "-FORGOTTEN",
+            "a new request is refused"
+        );
+    });
+}
