@@ -138,6 +138,8 @@ fn a_value_that_the_check_will_withhold_is_not_served_before() {
     let final_above = rig.host.log.last_seq();
     rig.saved.drain(lost);
     rig.recover();
+    rig.host.log.skip_past(final_above);
+    rig.wait_ms(1);
     for key in [&b"{t}"[..], b"{t}gold", b"{t}sound"] {
         let entry = rig
             .host
@@ -148,7 +150,6 @@ fn a_value_that_the_check_will_withhold_is_not_served_before() {
         (rig.host.log).settle(Slot::of(key), key, Encoded::parse(&entry).ok());
     }
     rig.host.log.set_gaps(vec![(SlotRange::ALL, Gap::Accepted)]);
-    rig.host.log.outdated.lost_up_to = final_above;
     rig.host.access = Access::Restoring {
         final_above,
         blocked: None,
@@ -157,12 +158,16 @@ fn a_value_that_the_check_will_withhold_is_not_served_before() {
     let read = |rig: &mut Rig, first: usize| {
         let reads = ["HGET {t} gems", "GET {t}gold", "GET {t}sound"];
         Vec::from_iter((first..).zip(reads).map(|(client, it)| {
+            rig.clients
+                .open(scatterback_protocol::machine::ClientId(client));
             rig.send(client, it);
             rig.save();
             rig.read(client)
         }))
     };
-    assert_eq!(read(rig, 1)[..2], [""; 2]);
+    assert_eq!(read(rig, 7), ["$1 1", "$1 0", "$1 1"], "a later log's keys");
+    rig.host.log.outdated.lost_up_to = final_above;
+    assert_eq!(read(rig, 10)[..2], [""; 2]);
     let (mut check, mut work) = (LossCheck::new(SlotRange::ALL), usize::MAX);
     let (level, log) = (
         rig.host.map.as_ref().unwrap().feature_level,

@@ -225,12 +225,11 @@ fn one_confirmation_brings_all_back_after_a_power_cut() {
 }
 
 #[test]
-#[should_panic(expected = "the last write has vanished")]
+#[should_panic(expected = "no order explains")]
 fn known_bug_the_last_write_vanishes_if_an_operator_vouches_for_disks_that_went_back() {
     play(9, |world| {
         let subject = world.subject();
         let old_disks = Vec::from_iter(world.nodes().map(|it| (it, world.copy_disk(it))));
-        let before = world.try_get_at(subject.master, subject.key);
         world.set(subject.key);
         world.cut_all_power();
         (old_disks.into_iter()).for_each(|(node, disk)| world.replace_disk(node, disk));
@@ -242,12 +241,8 @@ fn known_bug_the_last_write_vanishes_if_an_operator_vouches_for_disks_that_went_
         let logs = waiting.iter().map(|it| it.log).collect();
         world.operator().ask(&AdminRequest::ConfirmDisks(logs));
         world.run_for(SECOND * 10);
-        let owner = world.subject_of(subject.key).master;
-        assert_ne!(
-            world.try_get_at(owner, subject.key),
-            before,
-            "the last write has vanished"
-        );
+        world.read_keys(|_| true);
+        world.check_history();
     });
 }
 
