@@ -6,6 +6,7 @@ use scatterback_commands::Access;
 use scatterback_format::entry::Encoded;
 use scatterback_keyspace::check::{Checked, LossCheck};
 use scatterback_log::Gap;
+use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::{Slot, SlotRange};
 
@@ -158,8 +159,7 @@ fn a_value_that_the_check_will_withhold_is_not_served_before() {
     let read = |rig: &mut Rig, first: usize| {
         let reads = ["HGET {t} gems", "GET {t}gold", "GET {t}sound"];
         Vec::from_iter((first..).zip(reads).map(|(client, it)| {
-            rig.clients
-                .open(scatterback_protocol::machine::ClientId(client));
+            rig.clients.open(ClientId(client));
             rig.send(client, it);
             rig.save();
             rig.read(client)

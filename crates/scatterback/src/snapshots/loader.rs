@@ -212,7 +212,7 @@ impl Loader {
         let parts = match value {
             Value::Stream(it) if !it.groups.is_empty() => {
                 let slot = scatterback_protocol::Slot::of(staging.as_bytes());
-                let has_level_8 = super::shutter::has_instants(&self.client, slot).await?;
+                let has_level_8 = super::shutter::has_instants(&self.client.inner, slot).await?;
                 groups::take_apart(staging, it.clone(), has_level_8)
             }
             _ => return self.add_elements(staging, value).await,
