@@ -1,6 +1,6 @@
 # Restored consumers looked as if they had just been active
 
-**State:** fixed, from feature level 8 on.
+**State:** fixed.
 
 **Found by** a review of the documented limits (K30).
 
@@ -10,6 +10,6 @@
 
 **The fix.** `restore` adds `UNSEEN`, an option of ours with which a claim leaves the consumer's times alone.
 
-**The cost.** One more request for each large stream with groups, to learn the feature level.
+**The cost.** One more request for each such stream, to learn whether its node knows the option. If the slot then moves to a node of 0.4.0, `restore` fails and must be run again.
 
 **The test** is `a_consumer_with_many_pending_entries_keeps_its_times`.

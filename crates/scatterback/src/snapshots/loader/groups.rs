@@ -28,7 +28,7 @@ pub fn are_large(stream: &Stream) -> bool {
     consumers.map(|it| 1 + it.pending.len()).sum::<usize>() > BATCH_ELEMENTS_MAX
 }
 
-/// Only from feature level 8 on do all nodes know the claim that `keeps_times` of its consumer.
+/// Release 0.4.0 does not know the claim that `keeps_times` of its consumer.
 pub fn take_apart<'v>(key: &str, mut stream: Stream<'v>, keeps_times: bool) -> Parts<'v> {
     let mut groups = std::mem::take(&mut stream.groups);
     let first_id = stream.entries.first().map(|it| it.id);
