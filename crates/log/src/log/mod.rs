@@ -6,7 +6,7 @@ mod gap;
 
 pub use commits::RunningCommit;
 pub use config::Config;
-pub use gap::{Gap, Surveys};
+pub use gap::{Gap, Outdated, Surveys};
 
 pub mod image;
 mod rollback;
@@ -43,6 +43,8 @@ pub struct Log {
     pub locks: crate::Locks,
     /// The log only forgets these, together with the keys that are settled.
     pub surveys: Surveys,
+    /// What the check after a loss has found so far.
+    pub outdated: Outdated,
     config: Config,
     is_winding_down: bool,
     /// Whether appends may store only what they change. That needs feature level 7, and is worth the
@@ -74,6 +76,7 @@ impl Log {
         Log {
             locks: Default::default(),
             surveys: Surveys::default(),
+            outdated: Outdated::default(),
             reservations: Reservations::new(config.hash_seed),
             config,
             is_winding_down: false,
@@ -620,7 +623,12 @@ impl Log {
 
     /// Says which slots have gaps, in order, in place of what was said before.
     pub fn set_gaps(&mut self, gaps: Vec<(SlotRange, Gap)>) {
-        self.gaps = gaps;
+        if self.gaps != gaps {
+            self.gaps = gaps;
+            let mut outdated = std::mem::take(&mut self.outdated.keys);
+            outdated.retain(|&slot, _| self.gap(slot) == Some(Gap::Accepted));
+            self.outdated.keys = outdated;
+        }
     }
 
     /// What [`Self::set_gaps`] has said of this slot.
