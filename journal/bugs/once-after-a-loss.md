@@ -12,8 +12,8 @@
 Two other places for that time were not built. An entry in each slot needs thousands of writes, and a look-up for each request. The time at which each node learns of the loss would refuse sound requests after every later restart.
 
 **A fast client.** At first, a client was not protected if its clock was ahead by more than the time between the master's death and the acceptance. Its retry looks like a new request from a right clock, so both must run or both be refused.
-The map's time now covers the five minutes that `sent-ms` may lead, from the death on. Until then each new request is refused once. The proxy and the Rust client send it again with the time that the error names, and other clients must too.
-A new coordinator counts from its takeover. The test is `a_request_from_a_fast_clock_does_not_run_again_after_a_loss`, with the mutant `LossIgnoresFastClients`.
+In ab557011, the map's time covered the five minutes that `sent-ms` may lead, so that each new request was refused once. **We undid that.** An independent test, `proxy_after_loss`, got a false nil from 10 of 10 watched transactions at the proxy, and `-INDOUBT` for 50 of 50 writes in the next crash.
+The proxy would have to learn that time before its first attempt. The test is `known_bug_a_request_from_a_fast_clock_runs_again_after_a_loss`.
 
 **Cost.** A request that was in doubt at a loss is refused even if it had not run, also in the slots of earlier losses.
 The proxy then answers `-INDOUBT`, which broke the audit's P37. No other answer is true: the cleaner or an heir may have copied the write without its receipt, and its messages or the other half of a trade may have had their effects.

@@ -137,7 +137,7 @@ impl Default for Config {
         Config {
             allow_flush: false,
             buffer_bytes_max: 256 << 20,
-            receipts_kept: 2 * scatterback_protocol::losses::SENT_LEAD_MAX,
+            receipts_kept: Duration::from_secs(600),
             users: Vec::new(),
             time_limit: None,
             jobs: jobs::Config::default(),

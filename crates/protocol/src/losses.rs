@@ -2,24 +2,13 @@
 
 use crate::{Slot, SlotRange};
 use std::sync::Arc;
-use std::time::Duration;
-
-/// How far a new request's `sent-ms` may be ahead of the cluster's time.
-pub const SENT_LEAD_MAX: Duration = Duration::from_secs(300);
-
-/// The latest `sent-ms` of any request that a dead master has run, or the present if that is later.
-pub fn latest_sent_ms(cluster_ms: u64, dead_for: Duration) -> u64 {
-    // Its clock may have been a little fast, and the nodes' reports of the time are a little old.
-    let lead = SENT_LEAD_MAX + Duration::from_millis(2 * crate::clocks::TOLERANCE_MS);
-    cluster_ms.saturating_add(lead.saturating_sub(dead_for).as_millis() as u64)
-}
 
 /// The slots of all losses that were accepted from feature level 7 on, in the order of their acceptance. The list only
 /// grows, so its length says when something happened.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Losses {
     slots: Arc<Vec<SlotRange>>,
-    /// No request that has lost its receipt had a later `sent-ms`. It is noted from feature level 8 on.
+    /// The cluster's time when the last was accepted. It is noted from feature level 8 on.
     pub latest_ms: Option<u64>,
 }
 

@@ -325,8 +325,6 @@ listed_enum! {
         DisksNeverFail,
         /// A file whose sync has failed is not written again (rule: replicas-are-rechecked).
         LeaveFailedSync,
-        /// After a loss, a request whose `sent-ms` was ahead passes for a new one (rule: no-torn-transactions).
-        LossIgnoresFastClients,
         /// Nobody replaces the lost replicas of a dead log (rule: replicas-are-rechecked).
         NoSourceRepair,
         /// The disk limit holds nothing back (rule: heads-go-first).

@@ -37,7 +37,7 @@ pub struct Recovery {
     /// Its master lent all of its slots and stopped, and no heir has needed it. To operators, that is a move.
     pub is_lent: bool,
     log: LogId,
-    pub declared: Time,
+    declared: Time,
     phase: Phase,
     replica_map: ReplicaMap,
     /// Something has been learned since the last poll.

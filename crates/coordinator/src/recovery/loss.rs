@@ -25,12 +25,12 @@ pub struct Loss {
 }
 
 /// Adds the log's slots to the map's losses, in the commit that gives up part of it (rule: no-torn-transactions).
-pub fn publish(log: LogId, sent_ms: u64, store: &mut Store) {
+pub fn publish(log: LogId, cluster_ms: u64, store: &mut Store) {
     let map = &store.draft().map;
     let struck =
         (map.assignments()).filter(|it| it.log == log || it.sources.iter().any(|it| it.log == log));
     if map.feature_level >= FeatureLevel::RELEASE_0_4 {
-        let at_ms = (map.feature_level >= FeatureLevel::RELEASE_0_5).then_some(sent_ms);
+        let at_ms = (map.feature_level >= FeatureLevel::RELEASE_0_5).then_some(cluster_ms);
         let change = MapChange::Losses(
             map.losses.count(),
             struck.map(|it| it.slots).collect(),

@@ -224,7 +224,6 @@ fn script(mutant: Mutant) -> Option<Script> {
         ForgetRenaming => races::power_is_lost_while_only_the_journal_names_the_head,
         ReuseDirtyJournal => races::power_is_lost_while_only_the_journal_is_synced,
         JournalEndsAtDamage => races::power_is_lost_after_the_journals_have_rotted,
-        LossIgnoresFastClients => crate::torn::receipt_from_a_fast_clock_is_lost,
         LeaveFailedSync => crate::failed_disks::backups_restart_after_failed_syncs,
         DisksNeverFail => {
             return Some((
