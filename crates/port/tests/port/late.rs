@@ -337,6 +337,7 @@ fn a_large_write_that_was_given_up_behind_a_full_socket_replaces_no_newer_one() 
         }
         assert_eq!(rig.ask("SET k new"), "+OK");
         rig.wait_ms(200);
+        rig.ask("PING");
         rig.clients.receive(ClientId(1), rest);
         rig.hang_up(1, 0, false);
         rig.clients.end_input(ClientId(1));
