@@ -43,3 +43,5 @@ A keeper that is silent meanwhile looks like a dead machine. Clocks that come pa
 
 **The tests** are in `clock_steps.rs`. The two expected failures now pass, and the mutant is `CoordinatorsForgetTime`. `no_key_expires_early_under_random_steps_restarts_and_pauses` draws steps of any clocks among restarts, pauses and cuts.
 The model assumes that a step is known, so only the simulator checks that it is.
+
+**The fix was attacked.** An independent test, `hearsay_creeps`, saw the passed-on time gain about 6 ms a second, since both ends rounded and the latest report counts. A step of 3 s was thus followed after 160 s. Each process now passes on a millisecond less. The test is `a_time_that_is_passed_to_and_fro_does_not_creep_ahead`.

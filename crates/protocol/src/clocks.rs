@@ -163,8 +163,9 @@ impl Hearsay {
         self.offset
     }
 
+    /// Rounding can gain almost a millisecond each time that it is passed on, so one is taken off.
     pub fn ms(&self, now: Time) -> Option<u64> {
-        Some((now.0 / 1_000_000).saturating_add_signed(self.offset?))
+        Some((now.0 / 1_000_000).saturating_add_signed(self.offset?.saturating_sub(1)))
     }
 }
 
@@ -492,5 +493,20 @@ mod tests {
             (ClockReading::default().vote(now, Timing { failure_timeout })).is_some()
         };
         assert!(counts(2) && !counts(8));
+    }
+
+    #[test]
+    fn a_time_that_is_passed_to_and_fro_does_not_creep_ahead() {
+        let (mut teller, mut ms) = (Hearsay::default(), 1_000_000);
+        for hop in 0..1000 {
+            // Each hears it just before its clock's millisecond ends, and tells it just after.
+            let heard_at = Time(hop * 1_000_000 + 999_999);
+            teller.hear(Some(ms));
+            teller.poll(heard_at);
+            ms = std::mem::take(&mut teller)
+                .ms(Time(heard_at.0 + 1))
+                .unwrap();
+        }
+        assert_eq!(ms, 1_000_000);
     }
 }
