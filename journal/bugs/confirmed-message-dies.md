@@ -1,6 +1,6 @@
 # A confirmed message died with its publisher's node
 
-**State:** fixed
+**State:** open. We undid the fix below, 96363ae8. Its wait outlasted the timeouts that the manual gives direct clients, which would then publish twice. It also came with a changed limit of a fault test, which nobody had checked.
 
 **Found by** a reading of the manual (W25).
 
@@ -16,4 +16,4 @@ Telling the subscribers was not built. Their nodes cannot know what a dead node 
 
 **What remains.** A message is lost if the link to the subscriber's node fails, as the manual says. So it is if the publisher's map does not have that node yet (`known_bug_a_message_is_lost_if_its_node_has_yet_to_hear_of_the_subscribers`). No fix for that was tried.
 
-**Test.** `no_confirmed_message_is_lost_with_its_publishers_node` in the simulator. [One fault test changed](../changed-fault-tests/rare-storms.md).
+**Test.** `known_bug_a_confirmed_message_is_lost_with_its_publishers_node` in the simulator. [One fault test changed](../changed-fault-tests/rare-storms.md).

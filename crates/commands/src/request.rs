@@ -104,8 +104,6 @@ pub struct Tally {
     pub has_used_time: bool,
     /// It is a command that blocks if it finds nothing.
     pub may_block: bool,
-    /// It has published a message that other nodes may want.
-    pub has_published_widely: bool,
     /// It has published, or it repeats a request that may have.
     pub may_have_published: bool,
 }
@@ -308,7 +306,6 @@ impl<'a> Request<'a> {
             self.shared.stats.hits += u64::from(effects.hits);
             self.shared.stats.misses += u64::from(effects.misses);
         }
-        self.tally.has_published_widely |= publications.iter().any(|it| !it.is_sharded());
         self.tally.may_have_published |= is_repeated || !publications.is_empty();
         publications.into_iter().for_each(|it| self.publish(it));
         Ok(result)

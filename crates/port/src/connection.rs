@@ -318,8 +318,7 @@ impl Connection {
             self.output
                 .gate(tally.shown, tally.appended_bytes, context.clock.now);
         }
-        // Otherwise a message that was confirmed could die with this node.
-        if tally.has_published_widely || tally.may_have_published && self.session.is_ordered {
+        if tally.may_have_published && self.session.is_ordered {
             let (pubsub, client) = (&mut context.shared.pubsub, self.session.origin.client);
             if let Some(ticket) = pubsub.await_delivery(client, tally.shown, context.host.log()) {
                 self.output.await_delivery(ticket);

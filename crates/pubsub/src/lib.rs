@@ -15,9 +15,9 @@
 //! costs the surviving nodes' clients no messages. What a node sends after it was declared dead is
 //! dropped, since its clients may have published later messages elsewhere.
 //!
-//! A request that publishes is answered only when the receiving nodes have confirmed its messages, so
-//! none that was confirmed dies with this node. A proxy publishes on one channel through several
-//! nodes. So after `CLIENT ORDERED ON`, each message also comes with its [`Stamp`].
+//! A proxy publishes on one channel through several nodes, and moves a subscription from one node
+//! to another. So after `CLIENT ORDERED ON`, a request that publishes is answered only when the
+//! receiving nodes have confirmed its messages, and each message comes with its [`Stamp`].
 //!
 //! A node never skips a subscriber. One that cannot be given a message, or not in order, has its connection closed.
 //! Only an ordered connection, which carries many clients' channels, is told instead which of them has missed an overtaken message.

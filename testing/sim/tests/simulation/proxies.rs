@@ -19,11 +19,11 @@ fn no_abandoned_write_follows_its_successor_through_any_proxy() {
 }
 
 /// A random storm can fail four machines so that a log's end has no proof, and the keys then show no order.
-/// Further worlds take the place of those, which must be rare: one for twelve others at most.
+/// Further worlds take the place of those, which must be rare.
 #[test]
 fn nor_does_one_in_a_storm_that_harms_two_disks() {
     let (checked, beyond_limits) = (Cell::new(0), Cell::new(0));
-    for offset in (0..).step_by(1000).take_while(|_| checked.get() < 240) {
+    for offset in (0..).step_by(1000).take_while(|_| checked.get() < 24) {
         play_with(
             |seed| Setup::plain(seed + offset, 6),
             |world| {
@@ -34,7 +34,7 @@ fn nor_does_one_in_a_storm_that_harms_two_disks() {
                 }
             },
         );
-        assert!(beyond_limits.get() <= 20);
+        assert!(beyond_limits.get() <= 2);
     }
 }
 
