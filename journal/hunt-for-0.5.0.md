@@ -62,3 +62,7 @@ These also used a development build on a busy machine.
 - A write does not wait for a long script that has set its key without reading it, although the manual says so.
 - By reading, a pipeline that has queued beyond `--timeout` may be refused at its first `-MOVED`, and a node may take a new, identical write for a retry.
 - Seven collections that should have lain outside a missing segment once refused writes.
+
+## Fixes that are only in the history
+
+Commit 66e8a607 has the third hunt, its 17 finds and many fixes. Its tree is not merged, since it had not passed the simulator. Its copy of this file has the rest.
