@@ -27,6 +27,25 @@ Of the 130 scripts for older bugs, 122 behaved on ef12d6f9, none failed, and eig
 
 **Each of eight independent tests of the next fixes found a regression.** The worst [lost 3,340 of 4,000 confirmed keys](bugs/promised-keys-unreadable.md), after 2,000 seeds and a model had passed: only the model called the guard that the design needed. We withdrew that fix, [and another](bugs/second-cut-off-master-stays.md).
 
+## The third hunt, at 2ae0add6
+
+Three more independent tests made 17 finds. No node lost a write that it had confirmed, but [our examples did](bugs/examples-trust-their-libraries.md). Three finds came from our own fixes.
+
+| part | finds | what held |
+|---|---|---|
+| The core, by a record | 3 | On 5 to 24 nodes, with late, repeated and lost packets and one-way cuts, 747,000 requests fitted one order, and none of 182,200 acknowledged writes was lost. |
+| Stock libraries and the manual's recipes | 6 | The recipes stayed exact at the proxy through about 300 faults, but for its restarts. 650,000 commands matched Valkey, with one small difference. |
+| The operator's tools | 8 | The runbook's procedures under 278,000 checked steps, most on etcd 3.4 and 3.6. 28 snapshots and 27 restores under faults. |
+
+The three shared out the 112 promises that the first record of 0.4.0 had left unchecked. Most got one short probe.
+
+| verdict | promises |
+|---|---|
+| broken by the finds | P36, P44, P64, P69, P72, P74, P78, P79, P103, P112, P116, P137, N32, N33 and N43, and perhaps P41 |
+| broken in a detail, as the leads below say | P17, P28, P37, P43, P59, N26 and N49 |
+| checked by none of the three | P12 and P80, which need a quiet machine; P84, whose flag is gone; N37, which needs a newer build |
+| kept | all others |
+
 ## What we learnt
 
 - **The fixes needed their own hunt.** In five of the first six groups of fixes, half an hour of independent testing found a bug that 0.4.0 did not have. Most were refusals or stalls, and one was a wrong answer.
@@ -66,3 +85,14 @@ These also used a development build on a busy machine.
 ## Fixes that are only in the history
 
 Commit 66e8a607 has the third hunt, its 17 finds and many fixes. Its tree is not merged, since it had not passed the simulator. Its copy of this file has the rest.
+
+Each combination of those fixes failed a seed. None of these is a wrong answer, and we have traced only the second.
+
+| commit | seed | what fails |
+|---|---|---|
+| 8d5603f1 | 1072 | A node stays without a time. We suspect 87cfd0cd. |
+| 1a97b8ce | 1872 | A log's end stays unproven. |
+| 72be7a1d | 1623 and 2000000000116 | Both of those. |
+| 66e8a607 | 1754 | A blocked `XREADGROUP` within `ONCE` gets no answer. |
+
+An independent test of 72be7a1d also found that 91ed6057 loses a script's message when its master dies, and that a1c940ee refuses reads behind a write that has timed out.

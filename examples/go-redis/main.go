@@ -3,6 +3,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -35,9 +36,8 @@ var ctx = context.Background()
 type service struct{ cluster *redis.ClusterClient }
 
 func (s service) login(match, player, token string, seconds int) (string, error) {
-	return retry(func() (string, error) {
-		return "ok", s.cluster.Set(ctx, key(match, player, "session"), token, time.Duration(seconds)*time.Second).Err()
-	})
+	_, err := s.write("SET", key(match, player, "session"), token, "EX", seconds)
+	return "ok", err
 }
 
 func (s service) session(match, player string) (string, error) {
@@ -50,11 +50,11 @@ func (s service) session(match, player string) (string, error) {
 	})
 }
 
-func (s service) reward(match, player string, coins int) (int64, error) {
+func (s service) reward(match, player string, coins int) (any, error) {
 	return s.write("INCRBY", key(match, player, "coins"), coins)
 }
 
-func (s service) grant(match, player, item string) (int64, error) {
+func (s service) grant(match, player, item string) (any, error) {
 	return s.write("HINCRBY", key(match, player, "items"), item, 1)
 }
 
@@ -87,7 +87,7 @@ func (s service) trade(match, seller, buyer, item string, price int) (string, er
 
 func (s service) tryTrade(name []any, match, seller, buyer, item string, price int) (replies []any, err error) {
 	stock, purse := key(match, seller, "items"), key(match, buyer, "coins")
-	err = s.cluster.Watch(ctx, func(tx *redis.Tx) error {
+	err = s.watch(func(tx *redis.Tx) error {
 		count, countErr := tx.HGet(ctx, stock, item).Int()
 		coins, coinsErr := tx.Get(ctx, purse).Int()
 		if err := errors.Join(unlessNil(countErr), unlessNil(coinsErr)); err != nil {
@@ -113,10 +113,20 @@ func (s service) tryTrade(name []any, match, seller, buyer, item string, price i
 	return replies, err
 }
 
-func (s service) write(command ...any) (int64, error) {
+// watch stands in for Watch, which reports success when its last attempt has been redirected.
+func (s service) watch(transact func(*redis.Tx) error, keys ...string) error {
+	outcome := errors.New("the transaction was redirected")
+	err := s.cluster.Watch(ctx, func(tx *redis.Tx) error {
+		outcome = transact(tx)
+		return outcome
+	}, keys...)
+	return cmp.Or(err, outcome)
+}
+
+func (s service) write(command ...any) (any, error) {
 	name := once()
-	return retry(func() (int64, error) {
-		wrapped := redis.NewIntCmd(ctx, slices.Concat(name, command)...)
+	return retry(func() (any, error) {
+		wrapped := redis.NewCmd(ctx, slices.Concat(name, command)...)
 		wrapped.SetFirstKeyPos(int8(len(name) + 1))
 		_ = s.cluster.Process(ctx, wrapped)
 		return wrapped.Result()

@@ -20,7 +20,7 @@ cluster.on("error", (error) => console.error(error.message));
 
 const service = {
   async login(match, player, token, seconds) {
-    await retry(() => cluster.set(key(match, player, "session"), token, "EX", seconds));
+    await write("SET", key(match, player, "session"), token, "EX", seconds);
     return "ok";
   },
 

@@ -55,7 +55,8 @@ public class Service {
     }
 
     String login(String match, String player, String token, long seconds) throws InterruptedException {
-        retry(() -> cluster.set(key(match, player, "session"), token, SetArgs.Builder.ex(seconds)));
+        var args = once().args().add("SET").addKey(key(match, player, "session")).add(token).add("EX").add(seconds);
+        retry(() -> cluster.dispatch(ONCE, new StatusOutput<>(UTF8), args));
         return "ok";
     }
 

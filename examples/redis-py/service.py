@@ -1,24 +1,26 @@
 """A match service on redis-py. ../README.md says what it does."""
 
+import functools
 import os
 import sys
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
+from redis import Redis
 from redis.backoff import NoBackoff
 from redis.cluster import ClusterNode, RedisCluster
 from redis.exceptions import RedisClusterException, RedisError
 from redis.retry import Retry
 
-SETTINGS = dict(
+CONNECTION = dict(
     # A frozen master closes nothing, so only a timeout can tell.
     socket_timeout=0.25,
     socket_connect_timeout=0.25,
     # The library's own retries back off for up to a second. `retry` below does not.
     retry=Retry(NoBackoff(), 0),
-    topology_refresh_min_interval=0.05,
 )
+SETTINGS = dict(CONNECTION, topology_refresh_min_interval=0.05)
 
 
 class Service:
@@ -26,7 +28,7 @@ class Service:
         self.cluster = cluster
 
     def login(self, match, player, token, seconds):
-        retry(lambda: self.cluster.set(key(match, player, "session"), token, ex=int(seconds)))
+        self.write("SET", key(match, player, "session"), token, "EX", int(seconds))
         return "ok"
 
     def session(self, match, player):
@@ -53,8 +55,8 @@ class Service:
     def try_trade(self, name, match, seller, buyer, item, price):
         stock, purse = key(match, seller, "items"), key(match, buyer, "coins")
         self.cluster.exists(stock)  # After a failover, this brings the map up to date.
-        owner = self.cluster.get_redis_connection(self.cluster.get_node_from_key(stock))
-        with owner.client() as node:
+        owner = self.cluster.get_node_from_key(stock)
+        with pool_for_transactions(owner.host, owner.port).client() as node:
             try:
                 node.execute_command("WATCH", stock, purse)
                 is_fair = int(node.hget(stock, item) or 0) > 0 and int(node.get(purse) or 0) >= price
@@ -75,6 +77,12 @@ class Service:
     def write(self, *command):
         name = once()
         return retry(lambda: self.cluster.execute_command(*name, *command))
+
+
+@functools.cache
+def pool_for_transactions(host: str, port: int) -> Redis:
+    """When a node leaves the map, the cluster's own pools silently reconnect, and so forget WATCH and MULTI."""
+    return Redis(host, port, decode_responses=True, **CONNECTION)
 
 
 def key(match, player, what):

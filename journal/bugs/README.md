@@ -88,6 +88,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [budget-outruns-repair](budget-outruns-repair.md): The chart let machines be replaced before their copies were made again
 - [busy-node-misses-a-wait](busy-node-misses-a-wait.md): A busy node ran a closed client's pipeline over a newer value
 - [chart-arguments](chart-arguments.md): The chart's pods did not start on IPv6, or with a number for their memory
+- [chart-rolls-nodes-first](chart-rolls-nodes-first.md): The chart's upgrade from 0.4.0 never ended
 - [close-during-reset-wait](close-during-reset-wait.md): A write overtook a client that closed while the node was waiting for a reset
 - [closed-blocked-client](closed-blocked-client.md): An element was popped for a client that had long gone
 - [closed-waiter-pops](closed-waiter-pops.md): A worker that has closed at the proxy takes the next job
@@ -113,6 +114,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [end-cannot-be-proven](end-cannot-be-proven.md): After a clean stop, one absent server made other masters' keys unavailable
 - [end-has-few-copies](end-has-few-copies.md): A proven exit was not taken as a fence
 - [ends-needlessly-unproven](ends-needlessly-unproven.md): In two cases a log's end stayed unproven although the disks showed it
+- [examples-trust-their-libraries](examples-trust-their-libraries.md): The examples made half a trade, made one twice, and let a login go back
 - [expired-key-stops-reads](expired-key-stops-reads.md): While writes were refused, one expired key made an MGET across slots fail
 - [failback-copies-twice](failback-copies-twice.md): Slots that went home in two commits were copied for nothing
 - [failback-lost-write](failback-lost-write.md): Two plain crashes lost writes that were acknowledged after both
@@ -133,14 +135,16 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [full-disk-no-start](full-disk-no-start.md): A node whose disk had filled up could not restart
 - [full-disks-keep-intents](full-disks-keep-intents.md): On full disks, deleting every key freed nothing
 - [function-changes-undone](function-changes-undone.md): Confirmed changes of functions were undone
+- [functions-in-snapshots](functions-in-snapshots.md): Functions made a snapshot fail, show a state that never was, or not restore
+- [generated-proxy-cannot-connect](generated-proxy-cannot-connect.md): Two settings of the client port cut off all generated proxies
 - [glance-misses-last-field](glance-misses-last-field.md): A glance did not see a hash end with its last field
 - [gone-client](gone-client.md): At the proxy, the writes of a client that had timed out replaced newer values
 - [half-closed-client](half-closed-client.md): A client that shut down its sending side got no replies, and most of its requests were dropped
 - [head-disks-go-back](head-disks-go-back.md): Disks that went back a moment passed for whole
 - [held-request-runs-twice](held-request-runs-twice.md): A large request that was held during a recovery ran twice in one turn
 - [home-slot](home-slot.md): One node out of reach stopped all logins at some proxies
-- [hung-disk](hung-disk.md): Under `--durability memory`, a hung disk silenced its whole node
 - [hung-disk-stops-reads](hung-disk-stops-reads.md): Among five nodes, one hung disk and one crash stopped the reads of most keys
+- [hung-disk](hung-disk.md): Under `--durability memory`, a hung disk silenced its whole node
 - [hung-rack-stops-cluster](hung-rack-stops-cluster.md): Hung disks in one of a few racks stopped the masters of all other racks
 - [index-bit-flip](index-bit-flip.md): A flipped bit in the index made a key look absent
 - [inventories-starve-logs](inventories-starve-logs.md): Repeated inventories of one dead log kept other logs from being recovered
@@ -256,8 +260,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [rust-client-script](rust-client-script.md): After a script, the Rust client acknowledged a write that it never applied
 - [rust-xread-skips](rust-xread-skips.md): The Rust client's `XREAD BLOCK … $` skipped entries
 - [scan-outrun](scan-outrun.md): A `SCAN` of each master silently missed keys that were there throughout
-- [script-error](script-error.md): A script's own error passed for a refusal by the cluster
 - [script-error-text](script-error-text.md): A script ran twice if its own error read like a refusal of `ONCE`
+- [script-error](script-error.md): A script's own error passed for a refusal by the cluster
 - [script-names-key-by-time](script-names-key-by-time.md): A script that named keys after the time never ended
 - [script-overtaken](script-overtaken.md): A script replaced a write that was sent after it
 - [script-twice](script-twice.md): A script without declared keys could run twice

@@ -30,3 +30,5 @@ A held login whose client has hung up is refused, or all writes would wait behin
 
 The tests are `a_right_login_that_waits_counts_once_and_need_not_make_room` and `a_caller_whose_login_is_under_way_gives_way_only_to_a_smaller_crowd`.
 A second test's `seats_two_networks` showed that two crowds could each be the smaller, one by network and one by address. Now only one of those counts (`equal_networks_are_equal_however_many_addresses_they_have`).
+
+**The wait is now 100 ms.** An independent test of the clients, `neighbour_locks_out`, showed that 250 ms did lock users out: it is the timeout that the manual gives direct clients. A connection now gets ten guesses a second. The test is `a_guessers_neighbour_logs_in_well_within_the_manuals_timeout`.

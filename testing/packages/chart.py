@@ -147,6 +147,26 @@ def check_rendering():
     assert containers["node"]["readinessProbe"]["httpGet"]["path"] == "/copied", "the budget outruns the repair"
 
 
+KUBECTL = """#!/bin/sh
+case "$*" in
+*eviction*) basename "$(dirname "$3")" >>evicted ;;
+*eneration*|*replicas*) echo 1 ;;
+*updateRevision*) echo new ;;
+*revision-hash*) grep -qs "${4#pod/}" evicted && echo uid new || echo uid old ;;
+*) echo True ;;
+esac
+"""
+
+
+def check_order_of_roll():
+    """A new node is never ready beside the coordinators of 0.4.0, which do not say when all is copied."""
+    Path("kubectl").write_text(KUBECTL)
+    Path("kubectl").chmod(0o755)
+    run("env", f"PATH={Path.cwd()}:{os.environ['PATH']}", DEPLOY / "chart/roll", "kv", "games")
+    evicted = Path("evicted").read_text().split()
+    assert evicted.index("kv-coordinator-0") < evicted.index("kv-node-0"), evicted
+
+
 def check():
     named = {pod.name.removeprefix("kv-"): pod for pod in pods}
     password, rounds = Path("passwords/game").read_text().strip(), itertools.count()
@@ -194,6 +214,7 @@ def main():
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home:
         os.chdir(home)
         check_rendering()
+        check_order_of_roll()
         run("mount", "--mkdir", "-t", "tmpfs", "none", "memory")
         Path("hosts").touch()
         run("mount", "--bind", "hosts", "/etc/hosts")

@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv6Addr};
 use std::time::Duration;
 
-/// How long a login waits, if it comes from where passwords are being guessed.
-pub const LOGIN_DELAY: Duration = Duration::from_millis(250);
+/// How long a login waits, if it comes from where passwords are being guessed. It must stay well
+/// below the timeout of 250 ms that the manual gives direct clients.
+pub const LOGIN_DELAY: Duration = Duration::from_millis(100);
 /// So many wrong passwords slow nobody.
 const MISTAKES_FREE: u32 = 10;
 /// One of them is forgotten in this time.

@@ -31,7 +31,7 @@ fn right_and_wrong_passwords_from_a_guessers_address_wait_alike_until_it_stops()
     let mut rig = after_guesses();
     rig.send(2, "AUTH wrong;HELLO 2 AUTH default wrong;AUTH secret");
     for reply in ["-WRONGPASS", "-WRONGPASS", "+OK"] {
-        rig.wait_ms(249);
+        rig.wait_ms(99);
         assert_eq!(rig.read(2), "");
         rig.wait_ms(1);
         assert!(rig.read(2).starts_with(reply));
@@ -39,6 +39,14 @@ fn right_and_wrong_passwords_from_a_guessers_address_wait_alike_until_it_stops()
     rig.wait_ms(15_000);
     rig.send(2, "RESET;AUTH secret");
     assert!(rig.read(2).ends_with("+OK"));
+}
+
+#[test]
+fn a_guessers_neighbour_logs_in_well_within_the_manuals_timeout() {
+    let mut rig = after_guesses();
+    rig.send(2, "AUTH secret");
+    rig.wait_ms(250 / 2);
+    assert_eq!(rig.read(2), "+OK");
 }
 
 #[test]
@@ -72,7 +80,7 @@ fn the_logins_that_a_proxy_checks_on_one_link_wait_together() {
     rig.ask("CLIENT NO-HOLD ON");
     rig.send(0, &("AUTH wrong;".repeat(100) + "AUTH secret"));
     assert_eq!(rig.read(0).matches("WRONGPASS").count(), 10);
-    rig.wait_ms(250);
+    rig.wait_ms(100);
     assert!(rig.read(0).ends_with("+OK"));
 }
 
@@ -86,6 +94,6 @@ fn a_right_login_that_waits_counts_once_and_need_not_make_room() {
         [true, false]
     );
     (0..40).for_each(|_| rig.send(2, "PING"));
-    rig.wait_ms(250);
+    rig.wait_ms(100);
     assert_eq!(rig.read(2).matches("PONG").count(), 40);
 }

@@ -99,6 +99,9 @@ impl Settings<'_> {
                 password-file = (format!("{ETC}/{PROXY_USER}.password"))
             },
         };
+        if role == Role::Proxy && self.has_plain_clients() {
+            table.remove("ca-file");
+        }
         if let Some(rack) = host.rack.clone().filter(|_| role == Role::Node) {
             table.insert("rack".into(), rack.into());
         }
@@ -107,6 +110,14 @@ impl Settings<'_> {
             table.insert("public-metrics".into(), Value::Boolean(true));
         }
         table
+    }
+
+    fn has_plain_clients(&self) -> bool {
+        self.with(Role::Node).all(|host| {
+            let file = self.of(host, [Role::Node].into_iter());
+            let own = file[Role::Node.command()].get("plain-clients");
+            own.or(file.get("plain-clients")) == Some(&Value::Boolean(true))
+        })
     }
 
     fn with(&self, role: Role) -> impl Iterator<Item = &Host> {

@@ -6,10 +6,16 @@ use scatterback_client::{Client, Command, Error, Reply};
 use scatterback_commands::families::functions::measure;
 use scatterback_protocol::functions::FUNCTIONS_BYTES_MAX;
 use scatterback_rdb::functions;
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// A node that is silent for so long is passed over.
+const DUMP_PATIENCE: Duration = Duration::from_secs(10);
 
 /// All of them, as a file has them.
 pub async fn save(client: &Client) -> anyhow::Result<Vec<u8>> {
-    let payload = match ask_any(client, Command::keyless("FUNCTION").arg("DUMP")).await {
+    let dump = Command::keyless("FUNCTION").arg("DUMP");
+    let payload = match ask_any(client, dump, DUMP_PATIENCE).await {
         // While a node of the last release is running, there are none.
         Err(Error::Server(why)) if why.starts_with("ERR unknown command") => return Ok(Vec::new()),
         reply => reply.context("cannot read the functions")?.into_bytes(),
@@ -40,12 +46,12 @@ pub async fn load(client: &Client, code: &[u8], replaces: bool) -> anyhow::Resul
     match ask_any(
         client,
         words.fold(Command::keyless("FUNCTION").arg("LOAD"), Command::arg),
+        super::PATIENCE,
     )
     .await
     {
-        Err(Error::Server(why)) if why.starts_with("ERR Library") && why.ends_with("exists") => {
-            Ok(Loaded::Existing)
-        }
+        // Its own name may be taken, or that of one of its functions, by another library.
+        Err(Error::Server(why)) if why.ends_with("already exists") => Ok(Loaded::Existing),
         Err(Error::Server(why)) if why.starts_with("ERR") => {
             Ok(Loaded::Failed(anyhow!(describe(code, &why))))
         }
@@ -63,10 +69,11 @@ fn describe(code: &[u8], why: &str) -> String {
 }
 
 /// Tries one node after another. Both commands may be repeated.
-async fn ask_any(client: &Client, command: Command) -> Result<Reply, Error> {
+async fn ask_any(client: &Client, command: Command, patience: Duration) -> Result<Reply, Error> {
     let mut last = Err(Error::NoEffect("the cluster has no nodes".into()));
     for node in client.nodes() {
-        last = client.call_node(node, command.clone()).await;
+        let answer = timeout(patience, client.call_node(node, command.clone())).await;
+        last = answer.unwrap_or_else(|_| Err(Error::Unknown(format!("{node} did not answer"))));
         if last
             .as_ref()
             .err()

@@ -26,7 +26,7 @@ use tokio::time::sleep;
 /// A master keeps enough changes for this pause at several hundred MB a second.
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
 const NO_INSTANT: &str = "no snapshot was made: the masters never all answered within a second, \
-    or a request across slots waits for a slot that is not served";
+    a request across slots waits for a slot that is not served, or the functions keep changing";
 
 /// All that it takes to write the file.
 pub struct Gathered {
@@ -43,6 +43,8 @@ pub struct End {
     pub name: Option<String>,
     /// Parts of all other slots have agreed to it.
     pub is_shared: bool,
+    /// The libraries at the cut, as a file has them.
+    pub functions: Vec<u8>,
 }
 
 /// What the threads share.
@@ -95,8 +97,9 @@ pub fn gather(flags: &Flags, folder: &Path) -> anyhow::Result<Gathered> {
                     .await?
             }
             false => {
-                all.follow_for_two_rounds(&client, &mut changes, &progress)
-                    .await?
+                let end = (all.follow_for_two_rounds(&client, &mut changes, &progress)).await?;
+                let functions = all.functions(&client).await?;
+                End { functions, ..end }
             }
         };
         Ok(())
@@ -156,6 +159,14 @@ impl Gathering<'_> {
         Ok(())
     }
 
+    /// They go into the part that has slot 0.
+    async fn functions(&self, client: &Client) -> anyhow::Result<Vec<u8>> {
+        match self.flags.slots.first.index() {
+            0 => super::functions::save(client).await,
+            _ => Ok(Vec::new()),
+        }
+    }
+
     async fn follow_to_instant(
         &self,
         client: &Client,
@@ -185,6 +196,8 @@ impl Gathering<'_> {
     ) -> anyhow::Result<End> {
         let (mut shutter, mut held) = (Shutter::new(client), None);
         let mut trying_since = std::time::Instant::now();
+        // No log has the functions, so an instant counts only if they are the same before and after it.
+        let mut functions = self.functions(client).await?;
         while !self.is_over.load(Relaxed) {
             let copied = lock(&self.cutter).copied();
             progress.set_position(copied as u64);
@@ -194,6 +207,9 @@ impl Gathering<'_> {
             self.keeps_copies
                 .store(meeting.borrow().holds_an_offer(), Relaxed);
             ensure!(trying_since.elapsed() < 2 * PATIENCE, NO_INSTANT);
+            if matches!(step, Step::Offer | Step::EndAlone) {
+                functions = self.functions(client).await?;
+            }
             let instant = match &step {
                 Step::End => return Ok(held.expect("it holds an offer")),
                 Step::Wait => None,
@@ -201,12 +217,18 @@ impl Gathering<'_> {
                 Step::Offer => shutter.try_for(SlotRange::ALL).await?,
                 Step::EndAlone => shutter.try_for(self.flags.slots).await?,
             };
+            let mut have_changed = false;
+            if instant.is_some() {
+                let before = std::mem::replace(&mut functions, self.functions(client).await?);
+                have_changed = before != functions;
+            }
             self.go_round(client, piles).await?;
-            let end = instant.as_ref().and_then(|it| {
+            let end = instant.as_ref().filter(|_| !have_changed).and_then(|it| {
                 Some(End {
                     cut: lock(&self.cutter).cut_at(it)?,
                     name: Some(shutter::name_of(it)),
                     is_shared: step != Step::EndAlone,
+                    functions: functions.clone(),
                 })
             });
             match (step, instant, end) {
@@ -249,7 +271,7 @@ impl Gathering<'_> {
         Ok(End {
             cut: lock(&self.cutter).finish(),
             name: Some(format!("{:016x}", getrandom::u64()?)),
-            is_shared: false,
+            ..End::default()
         })
     }
 

@@ -462,7 +462,7 @@ impl Counts {
             (self.libraries_written, "libraries of functions were loaded"),
             (
                 self.libraries_existing,
-                "libraries of functions existed with other code, and were kept",
+                "libraries of functions existed with other code or under another name, and were kept",
             ),
             (
                 self.misfits,

@@ -148,10 +148,7 @@ fn write_gathered(
     if let Some(name) = end.name.as_ref().filter(|_| flags.slots != SlotRange::ALL) {
         file.name_cut(name)?;
     }
-    if flags.slots.first.index() == 0 {
-        let (runtime, client) = flags.cluster.connect()?;
-        file.write_all(&runtime.block_on(super::functions::save(&client))?)?;
-    }
+    file.write_all(&end.functions)?;
     let out = Mutex::new(Written {
         file,
         keys: 0,

@@ -182,6 +182,30 @@ fn a_generated_cluster_runs_and_takes_new_users_and_authorities_without_a_restar
     }
 }
 
+#[test]
+fn generated_proxies_follow_plain_clients() {
+    let (home, example) = (
+        TempDir::new().unwrap(),
+        include_str!("../../../../deploy/cluster.toml"),
+    );
+    for (table, is_plain) in [
+        ("[settings]", false),
+        ("[settings]", true),
+        ("[settings.node]", true),
+    ] {
+        let setting = format!("\n{table}\nplain-clients = {is_plain}");
+        generate(
+            home.path(),
+            &example.replace(&format!("\n{table}"), &setting),
+        )
+        .unwrap();
+        let mut hosts = fs::read_dir(home.path().join("generated/hosts")).unwrap();
+        let read = |host: PathBuf| fs::read_to_string(host.join("etc/scatterback/proxy.toml"));
+        let settings = hosts.find_map(|it| read(it.unwrap().path()).ok());
+        assert_eq!(settings.unwrap().contains("ca-file"), !is_plain);
+    }
+}
+
 fn is_answered(call: &mut Call) -> bool {
     let question = ToCoordinator::Admin(AdminRequest::FeatureLevels);
     call.send(ClusterId::UNKNOWN, question.into()).is_ok() && call.receive().is_ok()

@@ -297,6 +297,70 @@ fn functions_move_in_from_valkey_and_out_again() {
     assert_eq!(call(&mut Valkey::start(file.as_deref()).connection), 1);
 }
 
+fn load_library(node: &mut impl ConnectionLike, name: &str, number: u64) {
+    let code =
+        format!("#!lua name={name}\nredis.register_function('f', function() return {number} end)");
+    cmd("FUNCTION")
+        .arg(&["LOAD", "REPLACE", &code])
+        .exec(node)
+        .unwrap()
+}
+
+#[test]
+fn a_snapshot_outlives_its_only_seed_and_is_restored_beside_a_renamed_library() {
+    let mut source = Fixture::start_with_fixed_slots(Settings::default());
+    let (folder, mut client) = (tempfile::tempdir().unwrap(), source.stock_client());
+    let owner = source.owner("node-0", "{slow}");
+    load_library(&mut source.connect(&owner).unwrap(), "old", 1);
+    for key in 0..500 {
+        say(
+            &mut client,
+            &format!("SET {{slow}}{key} {}", "x".repeat(1000)),
+        );
+    }
+    let seed = usize::from(owner == "node-0");
+    let seeds = [source.cluster.client_addrs()[seed]];
+    let mut take = tool("snapshot", &seeds, &["--rate=2MB", "--to"]);
+    let mut taking = take.arg(folder.path()).spawn().unwrap();
+    eventually("the jobs are well under way", || {
+        let stats: String = (source.ask(&owner, cmd("INFO").arg("commandstats"))).unwrap();
+        let calls = stats.split("cmdstat_capture:calls=").nth(1);
+        let calls = calls.and_then(|it| it.split(',').next()?.parse::<u32>().ok());
+        (calls > Some(1000)).then_some(()).ok_or(stats)
+    });
+    source.cluster.kill(&[&format!("node-{seed}")]).unwrap();
+    assert!(taking.wait().unwrap().success());
+    let target = empty_cluster(4);
+    load_library(&mut target.connect("node-0").unwrap(), "new", 2);
+    succeed(restore(&target, &["--replace"]).arg(folder.path()));
+    assert_eq!(
+        keys_of(&target)
+            .iter()
+            .filter(|it| it.starts_with(b"{slow}"))
+            .count(),
+        500
+    );
+}
+
+#[test]
+fn a_snapshots_functions_are_those_of_its_instant() {
+    let (source, folder) = (empty_cluster(4), tempfile::tempdir().unwrap());
+    let mut node = source.connect(&source.owner("node-0", "version")).unwrap();
+    let mut release = |number| {
+        say(&mut node, &format!("SET version {number}"));
+        load_library(&mut node, "it", number);
+    };
+    release(0);
+    let mut take = tool("snapshot", &source.cluster.client_addrs(), &["--to"]);
+    let mut taking = take.arg(folder.path()).spawn().unwrap();
+    ((1..2000).take_while(|_| taking.try_wait().unwrap().is_none())).for_each(release);
+    assert!(taking.wait().unwrap().success());
+    let valkey = &mut Valkey::start(Some(&folder.path().join(PART))).connection;
+    let library: u64 = cmd("FCALL").arg("f").arg(0).query(valkey).unwrap();
+    let key: u64 = cmd("GET").arg("version").query(valkey).unwrap();
+    assert!((library..=library + 1).contains(&key), "{library}, {key}");
+}
+
 #[test]
 fn a_partial_cut_or_damaged_snapshot_is_refused_before_anything_is_changed() {
     let (source, folder) = (

@@ -1,6 +1,7 @@
 //! The services in `examples/`, each on its stock client, through failures.
 
 mod game;
+mod pitfalls;
 mod service;
 
 use crate::fixture::Fixture;

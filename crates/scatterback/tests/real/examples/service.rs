@@ -2,7 +2,9 @@
 
 use scatterback::local::Cluster;
 use std::collections::HashMap;
+use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
+use std::net::SocketAddr;
 use std::process::{Child, ChildStdin, Command, Stdio};
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex};
@@ -17,6 +19,8 @@ const TIMEOUT: Duration = Duration::from_secs(40);
 pub enum Example {
     RedisPy,
     RedisPyWithoutOnce,
+    /// The library drops the cluster's connections within the first transaction, as when a node leaves the map.
+    RedisPyReconnecting,
     GoRedis,
     Ioredis,
     Lettuce,
@@ -35,10 +39,15 @@ struct Requests {
 
 impl Service {
     pub fn start(example: Example, cluster: &Cluster) -> Service {
+        let log = cluster.dir().join("logs/service.log");
+        Service::start_at(example, &cluster.client_addrs(), File::create(log).unwrap())
+    }
+
+    pub fn start_at(example: Example, nodes: &[SocketAddr], log: File) -> Service {
         let mut command = example.command();
-        command.args(cluster.client_addrs().iter().map(ToString::to_string));
+        command.args(nodes.iter().map(ToString::to_string));
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
-        command.stderr(std::fs::File::create(cluster.dir().join("logs/service.log")).unwrap());
+        command.stderr(log);
         let mut process = command
             .spawn()
             .expect("scripts/install builds the examples");
@@ -100,6 +109,18 @@ impl Drop for Service {
 impl Example {
     fn command(self) -> Command {
         const WITHOUT_ONCE: &str = "import service; service.once = list; service.main()";
+        const RECONNECTING: &str = "
+import redis, service
+try_trade, decrby = service.Service.try_trade, redis.Redis.decrby
+def disturbed(self, *arguments):
+    redis.Redis.decrby = lambda *words: (self.cluster.disconnect_connection_pools(), decrby(*words))
+    service.Service.try_trade = try_trade
+    try:
+        return try_trade(self, *arguments)
+    finally:
+        redis.Redis.decrby = decrby
+service.Service.try_trade = disturbed
+service.main()";
         let tool = |name| format!("{ROOT}/target/tools/{name}");
         let classes = format!("{0}:{0}/*", tool("lettuce"));
         let (folder, program, arguments) = match self {
@@ -108,6 +129,11 @@ impl Example {
                 "redis-py",
                 tool("python/bin/python"),
                 vec!["-c", WITHOUT_ONCE],
+            ),
+            Example::RedisPyReconnecting => (
+                "redis-py",
+                tool("python/bin/python"),
+                vec!["-c", RECONNECTING],
             ),
             Example::GoRedis => ("go-redis", tool("go-redis"), vec![]),
             Example::Ioredis => ("ioredis", tool("node"), vec!["service.js"]),

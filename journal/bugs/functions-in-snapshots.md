@@ -1,0 +1,15 @@
+# Functions made a snapshot fail, show a state that never was, or not restore
+
+**State:** fixed.
+
+**Found by** an independent test of the operator's tools.
+
+| script | what happened | cause | fix |
+|---|---|---|---|
+| `snapshot_needs_its_seed` | A snapshot failed at its end if the one node in `--cluster` had gone. | It connected anew to read the functions. | It uses the client that has followed the map. |
+| `snapshot_functions_late` | A snapshot had version 44 of a library, and version 42 of a key that was always written first. | The functions were read after the cut. | From feature level 8 on, an instant counts only if the functions are the same before and after it. |
+| `restore_stops_at_moved_function` | `restore` loaded no key if a library had been renamed since. | Its functions' names were taken, which counted as a misfit. | The cluster's library is kept, and the summary says so. |
+
+**The cost.** A snapshot tries again while the functions change, and fails if they never stand still. A change that is undone between the two readings goes unseen.
+
+**The tests** are `a_snapshot_outlives_its_only_seed_and_is_restored_beside_a_renamed_library` and `a_snapshots_functions_are_those_of_its_instant`.
