@@ -681,6 +681,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 - [cold-keys.md](changed-fault-tests/cold-keys.md)
 - [losses-and-disks.md](changed-fault-tests/losses-and-disks.md)
 - [scans-renames-messages.md](changed-fault-tests/scans-renames-messages.md)
+- [promised-key.md](changed-fault-tests/promised-key.md)
 - [old-releases.md](changed-fault-tests/old-releases.md) and [older-etcd.md](changed-fault-tests/older-etcd.md)
 
 ## The changes for release 0.3.0

@@ -42,7 +42,7 @@ A delivery adds rows, so a queue that has filled the memory could not be emptied
 
 ## Restoring
 
-No command sets a consumer's times, or makes a deleted entry pending. `restore` therefore begins a large stream with a `RESTORE` of its groups alone. Beyond 50,000 pending entries it claims the rest afterwards, with stand-ins for deleted entries. Those consumers then look as if they had just been active.
+No command sets a consumer's times, or makes a deleted entry pending. `restore` therefore begins a large stream with a `RESTORE` of its groups alone. Beyond 50,000 pending entries it claims the rest afterwards, with stand-ins for deleted entries. An option of ours [keeps those consumers' times](bugs/restored-consumers.md).
 
 ## A wrong guess
 

@@ -20,8 +20,6 @@ Three more independent tests made 12 finds. Three came from our own fixes, and o
 | The clients | 5 | 880,000 commands matched Valkey through 116 faults. |
 | The operator's tools | 5 | Data stored by 0.3.0 and 0.4.0 opened whole. `fleet` upgraded and rolled back through 22 kills, and 1.1 million requests in mixed releases matched Valkey. |
 
-Nobody has tried delayed or repeated packets on real processes, or etcd 3.5 or 3.6.
-
 Of the 130 scripts for older bugs, 122 behaved on ef12d6f9, none failed, and eight could not set their scenes. Three of those were known, and `bullmq_stalled` could not start its worker.
 `long_pop` and `future_watermark` need the cluster to follow a step of the clocks unasked. `poison_long_key` could not tell on a busy machine. `drain_forgotten` had a write fail there, which we did not trace, and behaved in a second run.
 
@@ -45,6 +43,23 @@ The three shared out the 112 promises that the first record of 0.4.0 had left un
 | broken in a detail, as the leads below say | P17, P28, P37, P43, P59, N26 and N49 |
 | checked by none of the three | P12 and P80, which need a quiet machine; P84, whose flag is gone; N37, which needs a newer build |
 | kept | all others |
+
+### Fixes that are only in the history
+
+Commit 87fcd747 has further fixes. Its tree was not merged, since its seed 1872 leaves a log's end unproven, as does seed 1623 of 72be7a1d. That may be an older gap, which its `ends-needlessly-unproven.md` describes. To take them up, apply its difference from 8d5603f1.
+
+- Partial cuts: an heir that is cut off during its replay, a second cut-off master, links that drop large packets, rejoining behind a cut, and K64.
+- Answers: paused scans, a hidden `PUBLISH`, a script's time, K29, and timeouts in turn.
+- After a loss, the older value that is read before the check. Also K30, and about 15 expected failures.
+
+Two fixes were undone within it. ab557011 guarded `ONCE` from fast clocks after a loss, and gave false nils. 96363ae8 made a direct `PUBLISH` wait for longer than the manual's timeouts.
+
+Independent tests of the merged fixes left these open, without tests:
+
+- About one in a thousand unread writes vanished while nodes restarted cleanly on overloaded cores, also in 2ae0add6.
+- At a node, a closed client's `BLPOP` behind a long unread pipeline now pops an element that is there. That comes from our fix for unread pipelines.
+- Pipelined patches at a very small master are not dropped while writes are refused.
+- Two changed fault tests are weaker: that of the unread flush waits 200 ms before the newer write, and `nor_does_it_run_a_write_that_may_be_abandoned` accepts a closed connection.
 
 ## What we learnt
 
@@ -75,24 +90,14 @@ These also used a development build on a busy machine.
 - In one of 16 soaks of `accept-loss`, 9 lost keys had their values in surviving replicas, perhaps of an earlier owner.
 - After an upgrade, containers on one host count apart until they restart, and `status` does not say so. A watched `EXEC` at a proxy with a fast clock can abort needlessly.
 - The Rust client seems to report a function change's `-INDOUBT` as a plain error.
-- The manual says that skipping a release stops the process, but this build runs beside 0.3.0.
 - Three `-FORGOTTEN` replies came early and are untraced. Beside lasting cuts, six requests timed out with "slot is not ready yet".
 - A node once exited without a log line just after a SIGSTOP. The test's own shell may have ended it.
 - A write does not wait for a long script that has set its key without reading it, although the manual says so.
 - By reading, a pipeline that has queued beyond `--timeout` may be refused at its first `-MOVED`, and a node may take a new, identical write for a retry.
 - Seven collections that should have lain outside a missing segment once refused writes.
-
-## Fixes that are only in the history
-
-Commit 66e8a607 has the third hunt, its 17 finds and many fixes. Its tree is not merged, since it had not passed the simulator. Its copy of this file has the rest.
-
-Each combination of those fixes failed a seed. None of these is a wrong answer, and we have traced only the second.
-
-| commit | seed | what fails |
-|---|---|---|
-| 8d5603f1 | 1072 | A node stays without a time. We suspect 87cfd0cd. |
-| 1a97b8ce | 1872 | A log's end stays unproven. |
-| 72be7a1d | 1623 and 2000000000116 | Both of those. |
-| 66e8a607 | 1754 | A blocked `XREADGROUP` within `ONCE` gets no answer. |
-
-An independent test of 72be7a1d also found that 91ed6057 loses a script's message when its master dies, and that a1c940ee refuses reads behind a write that has timed out.
+- On overloaded cores, the proxy answered pipelines after up to 67 s (P37), and one `XREADGROUP` loop took 10.8 s beside 0.4.0. Once, a new subscriber got an unexpected first frame.
+- A proxy took 114 MiB with `--buffer-memory 32MiB` (P43). Under steady overwrites, disks held 5.8 times the data (P59).
+- After a restart of all nodes, the slowest half of the clocks set the time at once (N26).
+- `HELLO 3` does not abort a watch across slots (P17), and nor does setting a field's deadline to its present value. Two errors for large requests name no limit, and one the wrong limit (P28).
+- The chart's defaults leave a warning about racks on. `make-secrets` makes an invalid name for a user such as `Match_Service`. `--spin on` does not override `no-spin` in a file (N49), and `certs > /dev/full` panics.
+- A `fleet push` that is cut off between a key and its certificate may leave a process that cannot restart.

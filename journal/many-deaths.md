@@ -49,7 +49,7 @@ A standby took over whenever it missed the active coordinator and some node answ
 The five nodes that pulse to the coordinators now say in each beat whether they and the active one hear each other. While most do, a standby puts the silence down to its own link.
 
 It still takes over after 16 s, since a pulse does not show that the coordinator's main thread works. We first chose 32 s, and an older test, in which such a standby must act within 20 s, failed.
-So a link that stays broken costs a takeover every 16 s. Without pulses, coordinators take turns as before.
+So a link that stays broken costs a takeover every 16 s. Without pulses, coordinators take turns as before. [A detour](bugs/cut-link-to-coordinator.md#three-more-cuts) has since ended both.
 
 ## A thousand nodes on one machine
 

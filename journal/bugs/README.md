@@ -9,19 +9,19 @@ A name such as `disk/dead_disk_counts` is that of a script from one of those. [T
 
 Many of these have [a test that is expected to fail](../../testing/expected-failures.md).
 
-- [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md): A long script kept its keys after its client had timed out and closed
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
-- [batch-skips-waiters](batch-skips-waiters.md): The proxy's batches hid pushes from blocked clients
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
+- [confirmed-message-dies](confirmed-message-dies.md): A confirmed message died with its publisher's node
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
 - [documents-disagree](documents-disagree.md): The documents disagreed in 18 places
+- [expiry-in-a-moving-slot](expiry-in-a-moving-slot.md): A collection expired in a slot that had been handed over
+- [failed-sync-in-the-cache](failed-sync-in-the-cache.md): A file whose sync had failed was useless until a restart, and then wrongly believed
 - [failing-member-takes-every-turn](failing-member-takes-every-turn.md): A member of the store with a full disk kept sound ones out
 - [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
 - [flood-without-login](flood-without-login.md): A flood of connections without a login kept users out, and got a node declared dead
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
 - [function-messages-reordered](function-messages-reordered.md): A pipelined function's messages arrived out of order
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
-- [half-close-then-timeout](half-close-then-timeout.md): A client that had ended its input was vouched for without end
 - [halves-without-a-trace](halves-without-a-trace.md): After `accept-loss`, a deletion can outlast the rest of its transaction
 - [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
 - [heir-cannot-read](heir-cannot-read.md): An heir that could not read the dead log kept its slots
@@ -32,45 +32,45 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [left-by-the-proxys-fixes](left-by-the-proxys-fixes.md): What the proxy's fixes missed or broke
 - [lesser-differences-at-the-proxy](lesser-differences-at-the-proxy.md): Lesser differences between the proxy and a node
 - [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
-- [loader-read-just-before-its-close](loader-read-just-before-its-close.md): A loader's abandoned additions ran after its newer write
 - [locked-by-cut-link](locked-by-cut-link.md): One cut link between two masters locked keys for as long as it lasted
 - [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md): Four ways to lose a write that need more than two faults, or a setting
-- [lowered-segment-size](lowered-segment-size.md): After `segment-size` was lowered, large keys could not be deleted or given an expiry
 - [master-hides-pause](master-hides-pause.md): After a master's hidden pause, an abandoned write replaces a direct one
 - [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
 - [patches-lost-with-their-base](patches-lost-with-their-base.md): `accept-loss` dropped intact patches, and served the older value
 - [paused-scan](paused-scan.md): A scan of each master that paused missed keys in silence
 - [promised-keys-unreadable](promised-keys-unreadable.md): With under four machines, the keys that trades were writing cannot be read
 - [rarely-failing-disk](rarely-failing-disk.md): A disk that failed one sync in a hundred counts as a copy
+- [read-waits-for-long-trade](read-waits-for-long-trade.md): A short read waits for all of a long request across slots
 - [reader-holds-up-writes](reader-holds-up-writes.md): A read-only user holds up all writes at a proxy
 - [reads-among-slow-processors](reads-among-slow-processors.md): Among overloaded processors, one read in a while took over 200 ms
 - [refused-across-slots](refused-across-slots.md): Three kinds of request that work within a slot were refused across slots
 - [resent-pipeline-reversed](resent-pipeline-reversed.md): A write that is sent again runs after the ones behind it
 - [restore-on-full-disks](restore-on-full-disks.md): `restore` on full disks waits two minutes, and leaves half-built keys
+- [restored-consumers](restored-consumers.md): Restored consumers looked as if they had just been active
 - [roles-share-a-user](roles-share-a-user.md): A node could read the other roles' keys
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
 - [script-time-goes-back](script-time-goes-back.md): A script can see an earlier time than the request before it
 - [second-cut-off-master-stays](second-cut-off-master-stays.md): A second master that reached too few backups kept its slots
-- [second-pass-scan](second-pass-scan.md): A paused second scan misses keys without an error
 - [seed-does-not-replay](seed-does-not-replay.md): A seed of the simulator did not replay
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
+- [silent-gap-at-cut-link](silent-gap-at-cut-link.md): A cut link leaves a silent gap in a subscriber's messages
 - [slow-syncs-long-freeze](slow-syncs-long-freeze.md): When every disk is slow, a crash freezes requests for over 2 s
 - [small-differences](small-differences.md): Small silent differences from Valkey
 - [snapshot-while-writes-refused](snapshot-while-writes-refused.md): No snapshot could be taken while too few machines were left for writes
 - [starved-request](starved-request.md): A costly request can get a node that is starved of a core declared dead
 - [state-outgrows-etcd](state-outgrows-etcd.md): The state outgrew etcd's limit on a request, and no coordinator could become active again
+- [status-misjudges-the-store](status-misjudges-the-store.md): `status` took a lost store for a new one, and calls waiting members silent
 - [status-overstates](status-overstates.md): `status` said more than the coordinator knew
 - [stop-behind-stuck-move](stop-behind-stuck-move.md): A large node did not stop while its move was stuck
 - [store-loses-a-commit](store-loses-a-commit.md): A store that lost a commit just before a power cut lost acknowledged writes
 - [store-waits-for-two](store-waits-for-two.md): Three sound members of the store waited for two that had failed
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
-- [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
-- [undeclared-keys-quadratic](undeclared-keys-quadratic.md): A script's undeclared keys took quadratic time
-- [unread-pipeline-loses-its-end](unread-pipeline-loses-its-end.md): A client that closes without reading loses the end of its pipeline
+- [trim-passes-waiter](trim-passes-waiter.md): A trim took the jobs that a proxy's workers were blocked for
 - [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
 - [wrong-passwords](wrong-passwords.md): Wrong passwords were neither slowed nor logged
+- [yield-had-gaps](yield-had-gaps.md): Some unread requests did not yield to newer writes
 
 ## Shown not to occur
 
@@ -80,9 +80,11 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 ## Fixed
 
 - [abandoned-head-kept](abandoned-head-kept.md): A backup whose disk had hung kept the file of an empty head
+- [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md): A long script kept its keys after its client had timed out and closed
 - [bad-sector-no-start](bad-sector-no-start.md): One unreadable sector in its journal kept a node from ever starting
 - [bad-subcommand-in-transaction](bad-subcommand-in-transaction.md): A transaction with a mistake in a subcommand ran in part
 - [bad-time-server](bad-time-server.md): One bad time server deleted every key that had a lifetime
+- [batch-skips-waiters](batch-skips-waiters.md): The proxy's batches hid pushes from blocked clients
 - [batched-lifetime-short](batched-lifetime-short.md): Through the proxy, a pipelined EXPIRE counted from before the writes ahead of it
 - [blocked-out-of-order](blocked-out-of-order.md): Blocked clients were served out of order when the log was backlogged
 - [budget-outruns-repair](budget-outruns-repair.md): The chart let machines be replaced before their copies were made again
@@ -102,6 +104,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [dead-pages-during-replay](dead-pages-during-replay.md): Dead pages piled up while a slot moved, until clients got `-OOM`
 - [deaf-subscriber](deaf-subscriber.md): Subscribers of the proxy went deaf or missed messages, and were not told
 - [doubled-message](doubled-message.md): A subscriber behind the proxy got a message twice
+- [doubt-on-full-memory](doubt-on-full-memory.md): On full memory, a write across slots that met a failure waited 30 s and got `-INDOUBT`
 - [doubted-clock-deletes](doubted-clock-deletes.md): An MGET across slots deleted living keys by a clock that was in doubt
 - [draft-names](draft-names.md): A file or folder whose name ended in `.new` was taken for a draft, and lost
 - [drain-disowns-needed-disk](drain-disowns-needed-disk.md): `drain` said that a failed disk was not needed while it had the only copy of a segment
@@ -139,6 +142,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [generated-proxy-cannot-connect](generated-proxy-cannot-connect.md): Two settings of the client port cut off all generated proxies
 - [glance-misses-last-field](glance-misses-last-field.md): A glance did not see a hash end with its last field
 - [gone-client](gone-client.md): At the proxy, the writes of a client that had timed out replaced newer values
+- [half-close-then-timeout](half-close-then-timeout.md): A client that had ended its input was vouched for without end
 - [half-closed-client](half-closed-client.md): A client that shut down its sending side got no replies, and most of its requests were dropped
 - [head-disks-go-back](head-disks-go-back.md): Disks that went back a moment passed for whole
 - [held-request-runs-twice](held-request-runs-twice.md): A large request that was held during a recovery ran twice in one turn
@@ -164,6 +168,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [leaver-loses-its-claim](leaver-loses-its-claim.md): A node that was stopped cleanly sometimes did not get its own slots back
 - [leaver-waits-wrongly](leaver-waits-wrongly.md): A stopping node gave up too soon behind another, and waited too long after lending
 - [linked-journal-ignored](linked-journal-ignored.md): A journal that was a symbolic link was written, but never replayed
+- [loader-read-just-before-its-close](loader-read-just-before-its-close.md): A loader's abandoned additions ran after its newer write
 - [local-folders](local-folders.md): `local up` overwrote others' files, and `local down` in a copy of a folder stopped the original cluster
 - [local-up-without-proxy](local-up-without-proxy.md): After a reboot, `local up` and `confirm-disks` left no proxy
 - [log-id-reused](log-id-reused.md): The id of a log that the store had forgotten was used again, and the new log was recovered as empty
@@ -179,6 +184,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [lost-rename](lost-rename.md): After `accept-loss`, two keys shared one tree, and a `DEL` of one destroyed new writes to the other
 - [lost-segment-stops-other-collections](lost-segment-stops-other-collections.md): A missing segment stopped writes to the older large collections of its log
 - [lower-initial-nodes](lower-initial-nodes.md): Lowering `initial-nodes` did nothing once the nodes had asked to join
+- [lowered-segment-size](lowered-segment-size.md): After `segment-size` was lowered, large keys could not be deleted or given an expiry
 - [lua-differences](lua-differences.md): Five scripts gave other results than in Valkey
 - [mass-hang-up](mass-hang-up.md): A node was declared dead when clients with many subscriptions, watches or blocked keys hung up
 - [memory-mode-loses-old-keys](memory-mode-loses-old-keys.md): With `--durability memory`, a power cut lost keys that had long been synced
@@ -227,6 +233,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [proxy-hides-pause](proxy-hides-pause.md): After a proxy's hidden pause, an abandoned write replaces an acknowledged one
 - [proxy-memory](proxy-memory.md): The proxy's limit on memory bounded nothing during an outage
 - [proxy-stop-drops-replies](proxy-stop-drops-replies.md): On SIGTERM, the proxy dropped the replies to writes that it had applied
+- [publish-counts-patterns](publish-counts-patterns.md): `PUBLISH` counted patterns that do not match
 - [queued-jobs-time-out](queued-jobs-time-out.md): A healthy cluster refused the tail of a pipeline of long requests
 - [receipts-fill-reserve](receipts-fill-reserve.md): The receipts of removals filled the room that is kept for failures
 - [receipts-outrun-sweeper](receipts-outrun-sweeper.md): Receipts could be made faster than they were deleted
@@ -234,6 +241,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [rename-forgets-ties](rename-forgets-ties.md): A value that was moved to another key forgot its transaction
 - [rename-overwrites](rename-overwrites.md): `RENAME` between slots overwrote acknowledged writes to the new key
 - [repair-deletes-intact-copy](repair-deletes-intact-copy.md): A repair could delete an intact copy that had failed one read
+- [repeated-pulses](repeated-pulses.md): Repeated or swapped datagrams counted as lost
 - [resent-script-reversed](resent-script-reversed.md): A pipeline that is sent again is reversed behind a script's undeclared key
 - [restart-after-scan](restart-after-scan.md): One direct `SCAN` made a restart write all of a node's data twice
 - [restarted-publisher](restarted-publisher.md): A restarted publisher's messages were lost behind a cut link
@@ -269,6 +277,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [second-end-outranks](second-end-outranks.md): After `accept-loss` of a recorded end, an unacknowledged write could replace a new owner's acknowledged one
 - [second-end-unchecked](second-end-unchecked.md): After `accept-loss` of a recorded end and a change of coordinator, half of a transaction was served
 - [second-manifest](second-manifest.md): After a change of coordinator, `accept-loss` of a head lost other segments too
+- [second-pass-scan](second-pass-scan.md): A paused second scan misses keys without an error
 - [served-starts-count](served-starts-count.md): A sound member of the store held back for 20 s because of starts that had succeeded
 - [silent-gaps-at-the-proxy](silent-gaps-at-the-proxy.md): The proxy's subscribers missed messages without notice
 - [slot-outgrows-its-move](slot-outgrows-its-move.md): A slot could outgrow every node while it moved
@@ -281,6 +290,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [split-strands-move](split-strands-move.md): A clean split during a move stranded its slots
 - [stale-read-by-stamp](stale-read-by-stamp.md): A deposed master serves a stale read to a client that was paused with it
 - [standby-stays-slow](standby-stays-slow.md): A standby that had once been deposed several times stayed slow to take over
+- [starved-coordinators](starved-coordinators.md): Starved coordinators kept deposing each other
+- [stop-cuts-pipeline](stop-cuts-pipeline.md): A proxy that stopped cut a pipeline in two
 - [stop-waits-in-vain](stop-waits-in-vain.md): A stopping node with much data did not exit once the coordinators were gone
 - [stop-while-loading](stop-while-loading.md): Stopping nodes while they loaded turned a crash into a wait for an operator
 - [store-damaged-database](store-damaged-database.md): One member with a damaged database kept the whole store down after a restart
@@ -295,6 +306,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [three-silent-nodes](three-silent-nodes.md): A login at the proxy took seconds if three nodes of its map were silent
 - [timed-script-half-applied](timed-script-half-applied.md): A script that read the time kept its debit and failed its credit
 - [timeout-used-up](timeout-used-up.md): A command that was pipelined behind a long blocking pop got no retries
+- [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
 - [tls-evicted-client-crash](tls-evicted-client-crash.md): A read-only client over TLS could make a node abort
 - [tombstones-never-fit](tombstones-never-fit.md): After one crash, a slot with many deleted keys fitted on no other node
 - [tombstones-take-the-room](tombstones-take-the-room.md): After two failures, old tombstones took the room that was kept for the dead masters
@@ -307,9 +319,11 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [trim-deletes-new-items](trim-deletes-new-items.md): After `accept-loss`, a trim deleted new items outside its range
 - [two-renames](two-renames.md): Two `RENAME`s between slots lost the newer value, and both said `OK`
 - [two-silent-machines](two-silent-machines.md): Two machines that fell silent together froze keys for 2.7 s
+- [undeclared-keys-quadratic](undeclared-keys-quadratic.md): A script's undeclared keys took quadratic time
 - [undeclared-write](undeclared-write.md): The Rust client sent a script again as if it were a read
 - [unit-ignores-mount](unit-ignores-mount.md): A generated unit did not name its data folder's mount
 - [unread-close](unread-close.md): A write overtook those of a closed client at the same proxy, which was not reading that connection
+- [unread-pipeline-loses-its-end](unread-pipeline-loses-its-end.md): A client that closes without reading loses the end of its pipeline
 - [unreadable-disk-returns](unreadable-disk-returns.md): A disk that could write but not read was taken to work again, and counted as a copy
 - [urgent-byte](urgent-byte.md): The proxy's byte of urgent data corrupted replies, or lost them
 - [vacated-log-short-of-copies](vacated-log-short-of-copies.md): A log that was ended to find an heir had only two copies, so two more failures lost saved writes
@@ -357,7 +371,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `trades/script_names_key_by_time` | fixed |  | [script-names-key-by-time](script-names-key-by-time.md) |
 | `trades/job_starved_by_trades` | fixed |  | [job-starved-by-trades](job-starved-by-trades.md) |
 | `trades/starved_on_saturated_disks` | fixed |  | [trades-begun-again-for-ever](trades-begun-again-for-ever.md) |
-| `trades/abandoned_script_keeps_locks` | partly fixed | The script behaves. Open at the proxy for a rival across slots | [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md) |
+| `trades/abandoned_script_keeps_locks` | fixed |  | [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md) |
 | `storage/full_disks_del_frees_nothing` | fixed |  | [full-disks-keep-intents](full-disks-keep-intents.md) |
 | `storage/large_del_never_ends` | fixed |  | [trades-begun-again-for-ever](trades-begun-again-for-ever.md) |
 | `types/script_key_from_time` | fixed |  | [script-names-key-by-time](script-names-key-by-time.md) |
@@ -365,13 +379,13 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `failover/cut_link_fills_disks` | partly fixed | Open with no coordinator at all | [cut-link-to-coordinator](cut-link-to-coordinator.md) |
 | `failover/half_cut_coordinator` | fixed |  | [cut-link-to-coordinator](cut-link-to-coordinator.md) |
 | `failover/cut_link_strands_master` | fixed |  | [cut-link-to-coordinator](cut-link-to-coordinator.md) |
-| `failover/heir_cannot_read` | partly fixed | The script behaves. Open for links that are cut during the replay | [heir-cannot-read](heir-cannot-read.md) |
+| `failover/heir_cannot_read` | partly fixed | The script behaves. Open if all its links begin to drop large packets during the replay | [heir-cannot-read](heir-cannot-read.md) |
 | `clients/proxy_fast_clock` | fixed |  | [proxy-fast-clock](proxy-fast-clock.md) |
-| `trades/unreadable_under_four` | open | Fixed only where the outcome is final. The full fix lost data, and was undone | [promised-keys-unreadable](promised-keys-unreadable.md) |
+| `trades/unreadable_under_four` | partly fixed | The script behaves. Open for unsaved writes during a takeover | [promised-keys-unreadable](promised-keys-unreadable.md) |
 | `trades/locked_by_cut_link` | partly fixed | The script behaves. Open for links that lose only large packets | [locked-by-cut-link](locked-by-cut-link.md) |
 | `record/stop_while_loading` | fixed |  | [stop-while-loading](stop-while-loading.md) |
 | `operator/snapshot_while_writes_refused` | partly fixed |  | [snapshot-while-writes-refused](snapshot-while-writes-refused.md) |
-| `storage/promised_keys_stay_locked` | open | Fixed only where the outcome is final. The full fix lost data, and was undone | [promised-keys-unreadable](promised-keys-unreadable.md) |
+| `storage/promised_keys_stay_locked` | partly fixed | The script behaves. Open for unsaved writes during a takeover | [promised-keys-unreadable](promised-keys-unreadable.md) |
 | `storage/expired_key_stops_reads` | fixed |  | [expired-key-stops-reads](expired-key-stops-reads.md) |
 | `clients/rust_client_no_build` | fixed |  | [rust-client-no-build](rust-client-no-build.md) |
 | `clients/queued_jobs_time_out` | fixed |  | [queued-jobs-time-out](queued-jobs-time-out.md) |
@@ -391,12 +405,14 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `operator/restart_after_scan` | fixed |  | [restart-after-scan](restart-after-scan.md) |
 | `operator/roll_passes_broken_coordinator` | fixed |  | [roll-passes-broken-coordinator](roll-passes-broken-coordinator.md) |
 | `operator/restore_unchecked_level` | fixed |  | [restore-into-an-equal-cluster](restore-into-an-equal-cluster.md) |
-| `storage/lowered_segment_size` | partly fixed | The script behaves. Open for a collection's `RENAME` across slots | [lowered-segment-size](lowered-segment-size.md) |
+| `storage/lowered_segment_size` | fixed |  | [lowered-segment-size](lowered-segment-size.md) |
 | `dead_link_hangs_trade` | fixed | The same bug as `dead_link_holds_trade` | [dead-link-holds-trade](dead-link-holds-trade.md) |
 | `third_link_loses_messages` | fixed |  | [third-link-loses-messages](third-link-loses-messages.md) |
 | `wait_confirms_unsaved_write` | fixed |  | [wait-confirms-unsaved-write](wait-confirms-unsaved-write.md) |
 | `lost_segment_stops_other_collections` | fixed |  | [lost-segment-stops-other-collections](lost-segment-stops-other-collections.md) |
-| `undeclared_keys_quadratic` | partly fixed | Open for many large collections | [undeclared-keys-quadratic](undeclared-keys-quadratic.md) |
+| `indoubt_on_full_memory` | fixed |  | [doubt-on-full-memory](doubt-on-full-memory.md) |
+| `read_waits_for_long_trade` | open |  | [read-waits-for-long-trade](read-waits-for-long-trade.md) |
+| `undeclared_keys_quadratic` | fixed |  | [undeclared-keys-quadratic](undeclared-keys-quadratic.md) |
 | `no_majority_expires_keys` | fixed |  | [bad-time-server](bad-time-server.md) |
 | `proxy_gives_up_in_short_outage` | fixed |  | [proxy-gives-up-in-short-outage](proxy-gives-up-in-short-outage.md) |
 | `function_change_repeated` | fixed |  | [function-changes-undone](function-changes-undone.md) |
@@ -406,10 +422,10 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `full_member_blocks_others` | fixed |  | [failing-member-takes-every-turn](failing-member-takes-every-turn.md) |
 | `keyless_script_in_doubt` | fixed | From an earlier fix | [timed-script-half-applied](timed-script-half-applied.md) |
 | `old_proxy_fcall_late` | fixed | The same cause as `old_proxy_fcall` | [keyless-function-twice](keyless-function-twice.md) |
-| `second_cut_off_master_stays` | open | A fix was undone | [second-cut-off-master-stays](second-cut-off-master-stays.md) |
+| `second_cut_off_master_stays` | partly fixed | Open for links that drop only large packets | [second-cut-off-master-stays](second-cut-off-master-stays.md) |
 | `long_key_names_wrong_limit` | fixed |  | [long-key-names-wrong-limit](long-key-names-wrong-limit.md) |
 | `restore_on_full_disks` | open |  | [restore-on-full-disks](restore-on-full-disks.md) |
-| `batch_skips_waiters` | partly fixed |  | [batch-skips-waiters](batch-skips-waiters.md) |
+| `batch_skips_waiters` | fixed |  | [batch-skips-waiters](batch-skips-waiters.md), [trim-passes-waiter](trim-passes-waiter.md) |
 | `function_messages_reordered` | partly fixed |  | [function-messages-reordered](function-messages-reordered.md) |
 | `huge_timeout_one_list` | fixed |  | [pop-gives-false-nil](pop-gives-false-nil.md) |
 | `roll_without_store` | partly fixed |  | [roll-passes-broken-coordinator](roll-passes-broken-coordinator.md) |
@@ -428,16 +444,27 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `no_reads_on_full_disks` | fixed |  | [no-reads-on-full-disks](no-reads-on-full-disks.md) |
 | `restore_leaves_staging` | fixed |  | [restore-into-an-equal-cluster](restore-into-an-equal-cluster.md) |
 | `local_up_without_proxy` | fixed |  | [local-up-without-proxy](local-up-without-proxy.md) |
+| `python_trade_reconnects`, `go_trade_runs_twice`, `login_goes_back` | fixed |  | [examples-trust-their-libraries](examples-trust-their-libraries.md) |
+| `go_watch_confirms_nothing` | open | A bug of go-redis, which the example and the manual now avoid | [examples-trust-their-libraries](examples-trust-their-libraries.md) |
+| `stop_cuts_pipeline` | fixed |  | [stop-cuts-pipeline](stop-cuts-pipeline.md) |
+| `neighbour_locks_out` | fixed |  | [wrong-passwords](wrong-passwords.md) |
+| `repeated_datagrams` | fixed |  | [repeated-pulses](repeated-pulses.md) |
+| `snapshot_needs_its_seed`, `snapshot_functions_late`, `restore_stops_at_moved_function` | fixed |  | [functions-in-snapshots](functions-in-snapshots.md) |
+| `chart_upgrade_never_ends` | fixed |  | [chart-rolls-nodes-first](chart-rolls-nodes-first.md) |
+| `generated_proxy_cannot_connect` | fixed | One's own authority needs a step that the manual lacked | [generated-proxy-cannot-connect](generated-proxy-cannot-connect.md) |
+| `lost_store_looks_new` | fixed |  | [status-misjudges-the-store](status-misjudges-the-store.md) |
+| `running_members_called_silent` | open |  | [status-misjudges-the-store](status-misjudges-the-store.md) |
+| `skipped_release_is_not_stopped` | fixed | In the manual only, since this build runs safely beside 0.3.0. The script still fails | [operating](../../docs/operating.md#upgrades) |
 | K1 | fixed | A wait that the kernel's ticks missed | [unseen-wait](unseen-wait.md) |
 | K2 | partly fixed | A client that closes at once. Its first 20 ms are shown impossible | [unseen-wait](unseen-wait.md) |
 | K3 | partly fixed | A paused proxy, with TLS, `QUIT` or a Unix socket | [unseen-wait](unseen-wait.md) |
-| K4 | fixed | A large write at a paused proxy | [large-write-at-a-pause](large-write-at-a-pause.md) |
+| K4 | fixed | A large write at a paused proxy or node | [large-write-at-a-pause](large-write-at-a-pause.md) |
 | K5 | shown impossible | A write or close that is delayed on its way | [unseen-wait](unseen-wait.md) |
-| K6 | open | The order of two closes | [unseen-wait](unseen-wait.md) |
+| K6 | partly fixed | The order of two closes | [unseen-wait](unseen-wait.md) |
 | K7 | partly fixed | A master's hidden pause | [master-hides-pause](master-hides-pause.md) |
 | K8 | partly fixed | A stuck close, with no buffer memory | [unseen-wait](unseen-wait.md) |
 | K9 | shown impossible | The Rust client gives up, and another client writes | [unseen-wait](unseen-wait.md) |
-| K10 | partly fixed | A direct pipeline is reordered. Open across connections | [resent-pipeline-reversed](resent-pipeline-reversed.md) |
+| K10 | partly fixed | A direct pipeline is reordered. Open inside `MULTI`, and after a close | [resent-pipeline-reversed](resent-pipeline-reversed.md) |
 | K11 | partly fixed | Fast clocks. Steps are fixed only under running nodes, but no node can see a wrong start or a slew | [bad-time-server](bad-time-server.md) |
 | K12 | fixed | A seed of another cluster | [foreign-seed](foreign-seed.md) |
 | K13 | partly fixed | Disks that go back. One case is fixed, and the rest shown impossible | [old-disk-testifies](old-disk-testifies.md), [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
@@ -445,7 +472,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K15 | open | `durability = "memory"`, which is the user's choice | [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
 | K16 | partly fixed | Patches on a lost value | [patches-lost-with-their-base](patches-lost-with-their-base.md) |
 | K17 | fixed | One machine under two names | [one-host-many-machines](one-host-many-machines.md) |
-| K18 | open | A fix was undone, since it stopped all writes | [rarely-failing-disk](rarely-failing-disk.md) |
+| K18 | partly fixed | No copy whose sync has failed counts, but a disk that rarely fails stays in use | [rarely-failing-disk](rarely-failing-disk.md), [failed-sync-in-the-cache](failed-sync-in-the-cache.md) |
 | K19 | shown impossible | An end on fewer than three disks | [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md) |
 | K20 | fixed | Torn parts of a snapshot | [torn-parts](torn-parts.md) |
 | K21 | fixed | A stale read after a shared pause | [stale-read-by-stamp](stale-read-by-stamp.md) |
@@ -456,8 +483,8 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K26 | fixed | A snapshot of no single instant | [torn-parts](torn-parts.md) |
 | K27 | fixed | `status` on losing a rack | [status-overstates](status-overstates.md) |
 | K28 | fixed | `status` on logs and growth | [status-overstates](status-overstates.md) |
-| K29 | open | Counts of receivers | [small-differences](small-differences.md) |
-| K30 | partly fixed | Differences from Valkey. Open for restored consumers | [small-differences](small-differences.md) |
+| K29 | partly fixed | Counts of receivers | [publish-counts-patterns](publish-counts-patterns.md) |
+| K30 | fixed | Differences from Valkey | [small-differences](small-differences.md), [restored-consumers](restored-consumers.md) |
 | K31 | open | `drill` with wrong clocks | [status-overstates](status-overstates.md) |
 | K32 | open | A fatal request is repeated. Two such requests are fixed | [fatal-request-repeated](fatal-request-repeated.md), [wide-transaction-kills](wide-transaction-kills.md), [watched-keys-kill](watched-keys-kill.md) |
 | K33 | open | A starved node | [starved-request](starved-request.md) |
@@ -491,7 +518,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K61 | open | Living masters' keys after a crash | [known issues](../../docs/known-issues.md) |
 | K62 | open | A hung disk among slow ones | [slow-syncs-long-freeze](slow-syncs-long-freeze.md) |
 | K63 | open | Wrong verdicts on a busy machine | [pulse](../pulse.md) |
-| K64 | open | Two coordinators take turns | [many-deaths](../many-deaths.md) |
+| K64 | fixed | Two coordinators take turns | [cut-link-to-coordinator](cut-link-to-coordinator.md) |
 | K65 | open | A busy proxy when a rack fails | [where-requests-wait](../where-requests-wait.md) |
 | K66 | open | Three silent backups | [known issues](../../docs/known-issues.md) |
 | K67 | open | Departed clients at a proxy | [untaken-write](untaken-write.md) |
@@ -542,11 +569,11 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | W3 | partly fixed | A paused proxy | [unseen-wait](unseen-wait.md) |
 | W4 | fixed | An overtaken script | [script-overtaken](script-overtaken.md) |
 | W5 | fixed | Torn parts | [torn-parts](torn-parts.md) |
-| W6 | partly fixed | A client that closes at once | [unseen-wait](unseen-wait.md) |
+| W6 | partly fixed | A client that closes at once | [unseen-wait](unseen-wait.md), [yield-had-gaps](yield-had-gaps.md) |
 | W7 | partly fixed | The exceptions for unanswered writes | [unseen-wait](unseen-wait.md) |
 | W8 | shown impossible | Delays on the way | [unseen-wait](unseen-wait.md) |
 | W9 | partly fixed | A master's hidden pause | [master-hides-pause](master-hides-pause.md) |
-| W10 | open | The order of two closes | [unseen-wait](unseen-wait.md) |
+| W10 | partly fixed | The order of two closes | [unseen-wait](unseen-wait.md) |
 | W11 | partly fixed | Early expiry, as K11 | [bad-time-server](bad-time-server.md) |
 | W12 | fixed | Clocks in the fault model | [stale-read-by-stamp](stale-read-by-stamp.md) |
 | W13 | partly fixed | Scans that miss keys | [paused-scan](paused-scan.md) |
@@ -561,8 +588,8 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | W22 | fixed | A write in doubt runs last | [resent-pipeline-reversed](resent-pipeline-reversed.md) |
 | W23 | partly fixed | Loaders that end their input. Fixed only for scripts | [script-overtaken](script-overtaken.md) |
 | W24 | fixed | A pop passes over a list | [pop-gives-false-nil](pop-gives-false-nil.md) |
-| W25 | fixed | Silent gaps in messages | [silent-gaps-at-the-proxy](silent-gaps-at-the-proxy.md) |
-| W26 | open | A fix was undone, since it stopped all writes | [rarely-failing-disk](rarely-failing-disk.md) |
+| W25 | partly fixed | Silent gaps in messages | [silent-gaps-at-the-proxy](silent-gaps-at-the-proxy.md), [confirmed-message-dies](confirmed-message-dies.md) |
+| W26 | partly fixed | No copy whose sync has failed counts, but a disk that rarely fails stays in use | [rarely-failing-disk](rarely-failing-disk.md), [failed-sync-in-the-cache](failed-sync-in-the-cache.md) |
 | W27 | open | Leaks of memory and disk | [dead-pages-during-replay](dead-pages-during-replay.md), [short-heads-pile-up](short-heads-pile-up.md) |
 | W28 | partly fixed | Gaps in security | [flood-without-login](flood-without-login.md), [roles-share-a-user](roles-share-a-user.md), [wrong-passwords](wrong-passwords.md) |
 | W29 | partly fixed | Deleted expected failures. Those of W6, W10, W13 and W17 are back | [paused-scan](paused-scan.md), [halves-without-a-trace](halves-without-a-trace.md), [unseen-wait](unseen-wait.md) |

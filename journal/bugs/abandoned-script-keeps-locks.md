@@ -1,6 +1,6 @@
 # A long script kept its keys after its client had timed out and closed
 
-**State:** partly fixed, from feature level 8 on
+**State:** fixed, from feature level 8 on
 
 **Found by** an independent test of requests across slots, `abandoned_script_keeps_locks`.
 
@@ -21,4 +21,5 @@ As at a node, a client that waits, ends its input and still reads can now get `-
 
 **A write to another key of its slot ended the script too**, as an independent test of that fix found (`long_script_ended_by_stranger`). The node had the whole slot wait for the link, as for a departed client. A proxy keeps that order itself, so its link now holds only the script's keys. The test is `a_proxys_abandoned_script_is_ended_only_by_a_write_to_its_own_keys`.
 
-**That mend left a gap**, which the next independent test found (`abandoned_script_blocks_trades`). A write across slots no longer ends such a script, and waits until `--job-time` is up. By reading, `Jobs::is_awaited` does not count a lender that was turned away. `known_bug_a_trade_does_not_end_a_proxys_abandoned_script` shows it.
+**That mend left a gap**, which the next independent test found (`abandoned_script_blocks_trades`). A write across slots no longer ended such a script, and waited until `--job-time` was up, because a trade that a job's keys had turned away did not count as a waiter.
+A job's reservations now note that, as a trade's locks do. The test is `a_trade_ends_a_proxys_abandoned_script`, which was the expected failure. A read across slots waits for such a job too, and so ends it as well.

@@ -1,6 +1,6 @@
 # The proxy's batches hid pushes from blocked clients
 
-**State:** fixed within one slot, and open across slots
+**State:** fixed
 
 **Found by** an independent test of the clients, with the script `batch_skips_waiters`. It needs no fault, and 0.4.0 has it too.
 
@@ -17,4 +17,4 @@ The usual queue stays batched: further pushes at the end from which no waiter ta
 
 **Test.** `a_proxys_batch_is_refused_if_a_waiter_would_miss_what_happens_within_it`.
 
-**Across slots**, a waiter is only woken by a push, and pops in a later request. So it misses an element that is trimmed at once, with or without a batch (`batch_forms`, from an independent test of this fix). No fix was tried. The node would have to keep the key for that pop.
+**Across slots**, a waiter missed an element that was trimmed at once, with or without a batch. That has [a fix of its own](trim-passes-waiter.md).

@@ -23,5 +23,9 @@ So nothing is held for 20 minutes after the nodes have taken their time from the
 
 **The tests** are `a_brief_step_back_changes_no_lifetime` in the simulator, with the mutant `FollowBriefStepBack`, `a_brief_step_back_leaves_no_trace`, and the model's `a_brief_step_back_of_any_number_of_clocks_misleads_no_node`. What is open has `known_bug_a_long_step_back_leaves_the_time_behind`.
 
-**Still open, and caused by the fix.** An independent test of the last mend, `fast_boot_staggered`, booted five nodes 35 s fast, and restarted three again before the clocks were mended. Locks of 60 s then went at 25 s, in 2 of 2 runs, where ef12d6f9 keeps them.
-By reading, `mending_until` is only in the memory of nodes that took their time from the clocks, and one that learns it from a peer never gets it. No test in the repository shows this.
+**A bug that the fix caused.** An independent test of the last mend, `fast_boot_staggered`, booted five nodes 35 s fast, and restarted three again before the clocks were mended. Locks of 60 s then went at 25 s, in 2 of 2 runs, where ef12d6f9 keeps them.
+Only the nodes that had taken their time from the clocks knew that it was on trial. Each reading now says for how much longer it is, so a node learns that with the time. The test is `so_they_are_by_nodes_that_have_restarted_again`, with the mutant `ForgetTrialOfTime`.
+
+**Why a long step back stays open.** Until the clocks return, an error that sets them back looks like the mending of fast ones. If the time is held, the second case loses every key of `EXPIREAT`. If it is followed, the first leaves deadlines of two times in the log, and nothing says which a key has.
+To follow the return then deletes the newer keys, and to stay behind keeps the older too long. The nodes choose the latter, since it loses nothing.
+We also considered setting deadlines by the later time and expiring by the earlier for as long as they differ. Nothing would go early, but after each true correction every new lock would outlive its time by the whole step. It was not built.

@@ -26,5 +26,5 @@ Some window always remains, since a client may close between the pop and its rep
 
 **Tests.** `a_proxys_waiter_takes_something_only_while_it_is_vouched_for` in the port, `a_waiter_that_is_refused_as_late_waits_on_in_its_place_and_is_vouched_for` in the proxy, `a_silent_proxys_waiter_takes_no_job` in the simulator, and `a_waiter_that_has_closed_at_a_paused_proxy_takes_no_job` on real processes.
 
-**That passed over living waiters**, as an independent test of the fix found (`living_waiters_passed_over`). After a stall of 0.2 s, even the master's own, one push turned the whole line away, and trims then took seven of ten jobs. A waiter's keys are now kept for 200 ms, as for any late repeat. The first element still goes to whichever returns first, and a proxy that stays away for longer still misses the pushes.
-The test is `later_writes_wait_briefly_for_a_waiter_that_was_not_vouched_for`. A pop whose proxy had stood still beyond its timeout also got `-UNAVAILABLE` for that refusal, and now gets its time anew.
+**That passed over living waiters**, as an independent test of the fix found (`living_waiters_passed_over`). After a stall of 0.2 s, even the master's own, one push turned the whole line away, and trims then took seven of ten jobs. Keeping a waiter's keys for 200 ms did not help a proxy that stayed away for longer, and [claims](trim-passes-waiter.md) have replaced that.
+A pop whose proxy had stood still beyond its timeout also got `-UNAVAILABLE` for that refusal, and now gets its time anew.

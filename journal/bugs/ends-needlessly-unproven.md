@@ -19,3 +19,6 @@ Neither believes more than before: each supplies a fact that [the rule](../../do
 **The cost.** One more field in inventories, which earlier releases skip.
 
 **Not fixed.** In seed 276 of 25a55c15, three jurors of a head had lost their disks, one of them just before it was named as a spare. Nothing tells the coordinator that order, so the keys rightly wait.
+
+Nor is seed 1872 of 73ebe17d, which is close to the second case. The backup that never got the later head had run without a break, but had only been a spare of the earlier one, and had since been declared dead wrongly.
+Its seat then looks like one that was read from a disk after a power cut. An inventory would have to say since which incarnation its process has run. We have not tried that.

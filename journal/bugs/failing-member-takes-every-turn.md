@@ -17,3 +17,6 @@
 **The test.** `a_member_that_keeps_failing_to_join_lets_a_sound_one_pass`. Without the fix it gave up after 60 s.
 
 **What is left.** An independent test of the fix, `cut_member_blocks_others`, restarted a member that had lost its link to the leader. It waits for ever, and so does a sound member whose name comes later. ef12d6f9 has that too. No test in the repository shows it.
+
+We saw that again at 2ae0add6. The sound member does get its turn, and its etcd exits at once, every 12 s. The likely cause is that the cut member's etcd never hears the leader, and gives the newcomer an old list of members.
+Having the lead moved to another member when the lists do not come to agree is untried.

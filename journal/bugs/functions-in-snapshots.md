@@ -10,6 +10,6 @@
 | `snapshot_functions_late` | A snapshot had version 44 of a library, and version 42 of a key that was always written first. | The functions were read after the cut. | From feature level 8 on, an instant counts only if the functions are the same before and after it. |
 | `restore_stops_at_moved_function` | `restore` loaded no key if a library had been renamed since. | Its functions' names were taken, which counted as a misfit. | The cluster's library is kept, and the summary says so. |
 
-**The cost.** A snapshot tries again while the functions change, and fails if they never stand still. A change that is undone between the two readings goes unseen.
+**The cost.** A snapshot tries again while the functions change, and fails if they never stand still. In an independent test with loads back to back, snapshots took from 2.6 s to over 130 s, and 1 s with gaps of 20 ms. A change that is undone between the two readings goes unseen.
 
 **The tests** are `a_snapshot_outlives_its_only_seed_and_is_restored_beside_a_renamed_library` and `a_snapshots_functions_are_those_of_its_instant`.

@@ -26,4 +26,20 @@ And on links of 20 Mbit/s, the answers queued behind the heir's own segments aft
 
 Slots are now handed on only while a directory is missing or nothing has been replayed. Both scripts then behaved, in one and in three runs, but neither has a test in the repository.
 
-**That leaves the rest open:** an heir whose links are cut in the middle of its replay keeps its slots, as in 0.4.0. `known_bug_an_heir_whose_links_are_cut_during_its_replay_keeps_its_slots` shows it.
+An heir whose links were cut in the middle of its replay therefore kept its slots, as in 0.4.0.
+
+## Reading through another node
+
+After two unanswered questions, the heir puts each further one through a random node too. If such an answer overtakes the direct ones, that holder is read through that node. A direct answer ends the detour.
+The node in between keeps no state: it asks in its own name, and sends each answer on to the log in its ticket. So the backup needs no change, and no segment is sent twice.
+A look-up that every holder has left unanswered also begins the questions, since other segments may keep coming for long.
+
+**What we rejected,** by reasoning. The coordinator's detours repeat each message, which would double the load on a link that is merely slow. The coordinator relays moves, but would be the bottleneck of a recovery.
+
+**The tests.** `an_heir_whose_links_are_cut_during_its_replay_reads_through_another_node` was the expected failure, and fails with the mutant `ReadsTakeNoDetour`. `an_heir_finds_another_detour_when_the_first_is_cut_too` cuts the detour.
+On nine real nodes, the keys answered 0.5 to 0.8 s after the links were cut or began to drop large packets, in four runs.
+
+**The cost.** While a look-up is overdue, a replay gets up to 600 kB a second of answers, and a quarter of that after 0.7 s. The node in between carries the segments on its serving thread.
+
+**What is left.** An heir whose links *all* begin to drop large packets during its replay has no detour, and its successor could not fetch from it
+(`known_bug_an_heir_that_gets_no_large_answer_by_any_route_during_its_replay_keeps_its_slots`).

@@ -19,4 +19,4 @@ They also carry every kind of message, so a master would keep a backup that it r
 
 **The test** is `trades_go_on_while_the_link_between_two_masters_is_cut`. It cuts either direction or both, and demands that every client gets on in each 2 s of the cut. The mutant `TradesTakeNoDetour` is the old code.
 
-**What is left.** An independent test of the fix dropped only the large packets on the link. The small probes pass, so no detour is taken. No fix has been tried, and no test shows it.
+**What is left.** An independent test of the fix dropped only the large packets on the link. The small probes pass, so no detour is taken. No fix has been tried. A padded probe alone would not do, since any small answer ends the doubt before a probe is sent. `known_bug_trades_take_no_detour_round_a_link_that_loses_only_large_messages` shows it.

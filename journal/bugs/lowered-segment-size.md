@@ -1,6 +1,6 @@
 # After `segment-size` was lowered, large keys could not be deleted or given an expiry
 
-**State:** partly fixed. It is K84, and has the script `storage/lowered_segment_size`.
+**State:** fixed. It is K84, and has the script `storage/lowered_segment_size`.
 
 **How it showed.** It was seen once, and has no script. A key longer than a segment could not be deleted, and a value over a quarter of a segment could not be given an expiry.
 
@@ -26,4 +26,5 @@ Nothing was found. The proxy was not tried.
 **The second fix was attacked** in the same way, at feature levels 3 and 4. Both tests fail without it. In each run, 700 requests tried to rename one to three values of 17 KB to 1 MB, in plain commands, transactions and scripts, directly and through the proxy.
 Only those beyond the documented limit were refused. Every value was right after a crash and a drain. It was also right after a rollback to `8b5a952` or `be3a1d5`, and after a crash and a drain there. On a full node, such a `RENAME` got `-OOM` at once, and changed nothing. Nothing was found.
 
-**What is left.** An independent test of the third fix found that `RENAME` across slots of a collection with such an element is still refused. No fix has been tried, and no test shows it.
+**The fourth fix.** An independent test of the third found that `RENAME` across slots of a collection with such an element was still refused. It copies the pages, and leaves the old ones to the sweeper, so none counted as replaced.
+They now do. The test is `a_collection_from_larger_segments_is_renamed_across_slots_but_not_copied`.

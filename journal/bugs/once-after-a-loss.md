@@ -11,7 +11,9 @@
 **Fix.** The map has the time of the last loss, which is the median of the nodes' and the coordinator's. In a slot that any loss has struck, it acts as a second dedup watermark: a request that was sent by then and has no receipt gets `-FORGOTTEN`, also when it is settled.
 Two other places for that time were not built. An entry in each slot needs thousands of writes, and a look-up for each request. The time at which each node learns of the loss would refuse sound requests after every later restart.
 
-**What remains.** A client whose clock is ahead by more than the time between the master's death and the acceptance is not protected. Covering the five minutes that `sent-ms` may lead would refuse every new request for that long.
+**A fast client.** At first, a client was not protected if its clock was ahead by more than the time between the master's death and the acceptance. Its retry looks like a new request from a right clock, so both must run or both be refused.
+In ab557011, the map's time covered the five minutes that `sent-ms` may lead, so that each new request was refused once. **We undid that.** An independent test, `proxy_after_loss`, got a false nil from 10 of 10 watched transactions at the proxy, and `-INDOUBT` for 50 of 50 writes in the next crash.
+The proxy would have to learn that time before its first attempt. The test is `known_bug_a_request_from_a_fast_clock_runs_again_after_a_loss`.
 
 **Cost.** A request that was in doubt at a loss is refused even if it had not run, also in the slots of earlier losses.
 The proxy then answers `-INDOUBT`, which broke the audit's P37. No other answer is true: the cleaner or an heir may have copied the write without its receipt, and its messages or the other half of a trade may have had their effects.

@@ -14,6 +14,6 @@ A given `machine` is believed, since tests and `local up` run whole clusters on 
 
 **The cost.** Once `kv2` has joined, `kv2.east` and `kv2.west` both count as that, which costs only choice. A test cluster of containers on one host now needs `machine`.
 
-**What is left.** Virtual machines and sandboxes have kernels of their own, so only the operator knows their host.
+**What is left.** Virtual machines and sandboxes have kernels of their own, so only the operator knows their host. No fix is possible: two guests see the same whether they share a host or not, and a migration changes that without a trace (`known_bug_virtual_machines_on_one_host_are_several_machines`).
 
 **The tests** are `containers_that_share_a_kernel_are_one_machine`, `a_short_name_joins_a_full_one_but_two_full_ones_stay_apart` and `a_node_takes_the_spelling_that_its_machine_has`.

@@ -11,7 +11,11 @@
 **Fix.** The check after a loss first tries each such patch on the newest value that has survived. A patch has the checksum of its result, so if it overwrites all that the lost writes had changed, the key is exactly what it was confirmed to be.
 If a newer patch is still left, the value is known to be out of date, and is withheld and named.
 
-**Cost.** A patch that does not fit passes its checksum once in 2^32 tries, and only after an accepted loss. A plain read can still get the older value before the check has ended.
+**Cost.** A patch that does not fit passes its checksum once in 2^32 tries, and only after an accepted loss.
+
+**Reads before the check.** At first, a read could get an older value that the check then withheld for a patch or a partner's tombstone. Nothing in its own entry shows that.
+So the check now begins with a search for such keys, and all keys of the damaged log wait for it, and thus for the replay. To hold them until the check's end would be simpler, but with too few machines for writes it cannot end, and nothing could be read.
+The test is `a_value_that_the_check_will_withhold_is_not_served_before`. [An older test changed](../changed-fault-tests/after-a-loss.md).
 
 **What remains.** If the whole value is lost, its other bytes are on no disk, and no recovery can make them up. The patch is 20 bytes at some offset, and does not even name its field.
 Only writing whole values would avoid that. [It takes](../patches.md#measurements) 48 to 100 MB/s of each disk where patches take 10, which is all of the disk that the design assumes, and a large collection would still be lost with any one of its pages. We did not go back to that.

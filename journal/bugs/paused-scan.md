@@ -22,13 +22,20 @@ A client sends only `SCAN 0`, `KEYS` or `FLUSHALL`, and nothing in those names i
 - **Another client at its address has had the error.** Let X be told at B, and scan again until B answers, on a new connection each time. Some try must pass, or no scan could end. Now let X stop just before that visit, and let Y, which finished A before the move, make it.
   All nodes see the same requests from the same address, so B answers Y.
 
+## Counting visits
+
+Three cases were left: another client scans all masters during the pause, B restarts during it, or [the scan follows another at once](second-pass-scan.md).
+Each node now counts the walks that have come to the end of its keys. The coordinator tells it the highest count, and its own from before a restart. A whole scan raises all counts alike, so a node that is behind has a visit due, and keeps its loss. Once it has told a client, and all walks have rested for 30 s, it catches up.
+
+A cursor cannot do this, since each master's scan begins at 0 ([why](../direct-scans.md)). The comparison of times had to stay beside the counts: scans of B alone put B ahead, which would hide a paused scan that the times catch.
+
+**Cost.** A later whole scan no longer makes up for an abandoned one, or for a scan of a single node. Each master that was passed over gives one error after its next loss. So does one that was down while the coordinator changed, if the cluster has ever been scanned.
+
 ## What is open
 
-- **Another client scans all masters during the pause, before the move.** B has then been visited last. Counting each address's visits to all masters could show that one round is unfinished, but a single abandoned scan would spoil that count for good.
-- **B restarts during the pause.** Its new process knows of no earlier walk. The store would have to keep the fact, and every restart in a cluster that was ever scanned would then cost an error.
+- **Another client is told first**, and the paused one comes over 30 s later. If B never caught up, it would tell that one too. But after one abandoned scan, a job that runs from a new address each time would get an error from every master for ever.
+- **B has been scanned alone**, and one of the three cases above comes on top.
 
-Neither was built. `CLUSTERSCAN` and the proxy have none of these cases.
+`CLUSTERSCAN` and the proxy have none of these cases.
 
-**Tests.** `a_scan_that_pauses_for_long_is_told_of_a_drain_during_its_pause`, and a `known_bug_a_scan_…` for each of the four cases, in the simulator's `walks.rs`.
-
-An independent test of that fix found [a case that stays open](second-pass-scan.md).
+**Tests.** In the simulator's `walks.rs`, `a_scan_that_pauses_for_long_is_told_of_a_drain_during_its_pause` and those after it. Three of them were expected failures, and three are.

@@ -1,6 +1,6 @@
 # A disk that failed one sync in a hundred counts as a copy
 
-**State:** open. The fix below was undone.
+**State:** no copy whose sync has failed counts. The disk stays in use, since the fix below was undone.
 
 **Found by** the tests of [an earlier fix](flaky-disk-counts.md), which left it open (K18, W26).
 
@@ -24,3 +24,8 @@ The usual run was measured in syncs under load, but a condemned disk could earn 
 
 Runs could be measured in time, but eight such errors ten minutes apart would then still stop all writes for an hour. A sound fix lets the coordinator take out only as many disks as writes can spare. That was not built.
 So the code of 07090025 was removed in e4cc03a0, and `known_bug_a_disk_that_fails_one_sync_in_a_hundred_counts_as_a_copy` is back. `brief_errors_of_a_busy_disk_do_not_keep_it_out` guards the next attempt.
+
+## What such a disk can harm
+
+Each write and each copy is judged by its own sync. `no_write_rests_on_a_sync_that_has_failed` has all disks fail one sync in 20 or 100 under load, and checks at each confirmation that three of them really hold the write.
+The one way that we found in which a failed sync still counted was [a restart](failed-sync-in-the-cache.md), and that is fixed.

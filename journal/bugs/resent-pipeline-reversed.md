@@ -17,4 +17,6 @@ We did not refuse a slot until its refused command returns, as W15 proposes. A c
 
 **The cost.** Where independent callers share a direct connection, one's retry can now fail because another has written its key.
 
-**What is left.** A node knows a retry only on the same connection, within 10 s, and outside `MULTI`. On another connection it is a stranger's write, as are the commands that ioredis sends in any order after a close.
+**Across connections.** A library with a pool may send the retry on another connection. So a node now keeps the overtaken writes of all connections together, by their clients' addresses (`an_overtaken_write_is_known_on_any_connection_from_its_address`). If another program at that address sends the very same command first, it gets the error instead.
+
+**What is left.** A node knows a retry only within 10 s, and outside `MULTI`. The commands that ioredis sends in any order after a close are beyond any node: a client that wants that order sends the same bytes.

@@ -1,6 +1,6 @@
 # A script can see an earlier time than the request before it
 
-**State:** fixed, except for scripts that name keys after the time, or have over 15 undeclared ones. Release 0.4.0 does not have it.
+**State:** fixed for scripts that run again and again, which release 0.4.0 does not have. It is open for long scripts within one slot.
 
 **Who found it.** An independent test of the fixes of requests across slots.
 
@@ -10,8 +10,13 @@
 
 **The fix.** A script whose keys do not depend on the time does more work in each run before it lacks one. So the time is kept only after three runs that have got no further than the one before. That needs no record of which keys a run has used, and holds for trades and replays alike. The script is `script_time_goes_back`.
 
-An independent test, `catch_up_script`, then found a script that hung. It worked through one key for each millisecond up to the present, so each run got further, and none reached the end. So the time is also kept after 16 runs, and such scripts can still see an early one. With a limit of 255 it still hung, which was not traced. Perhaps runs that have become jobs are not counted. Its test is `a_script_that_works_through_keys_up_to_the_present_ends`.
+An independent test, `catch_up_script`, then found a script that hung. It worked through one key for each millisecond up to the present, so each run got further, and none reached the end. So the time is also kept after 16 runs. With a limit of 255 it still hung, which was not traced. Perhaps runs that have become jobs are not counted. Its test is `a_script_that_works_through_keys_up_to_the_present_ends`.
 
-**What is open.** A script that does name keys after the time must still keep one before it has locked them all. Without that, such scripts hung for minutes with their keys locked. By reading, a script in a replay can also pass for one, if others keep shrinking what it reads.
+**The second fix.** A script gives up the time that it keeps when it meets a key that was written later. A lender says how long ago the keys were written, and in a replay the entry's number shows it. A trade keeps its locks meanwhile, so a key with a fixed name can cause that only once.
+A lender of release 0.4.0 does not say.
 
-**The tests** are `a_script_with_many_undeclared_keys_sees_no_time_before_their_writes` and `known_bug_a_script_that_names_keys_after_the_time_sees_one_before_their_writes`. [Three older ones changed](../changed-fault-tests/kept-time.md).
+**Cost.** Such a script then goes through its keys again. If others keep writing the very keys that it names after the time, it ends at `--job-time` with an error. In a replay it may have to wait for the replay's end.
+
+**What is open.** We found by reading, and then in a test, that a job within one slot has the same fault: it takes its time at its start, and reserves each key only when it comes to it. No fix was tried. A new run would have to keep the reservations of the last, or a busy key would starve it.
+
+**The tests** are `a_script_with_many_undeclared_keys_sees_no_time_before_their_writes` and the three after it, of which the last is an expected failure. [Three older ones changed](../changed-fault-tests/kept-time.md).

@@ -1,6 +1,6 @@
 # A second master that reached too few backups kept its slots
 
-**State:** open. A fix was undone. The script is `second_cut_off_master_stays`.
+**State:** partly fixed, at the second attempt. The script is `second_cut_off_master_stays`.
 
 **Who found it.** An independent test of the core, at ef12d6f9.
 
@@ -12,6 +12,16 @@
 The second master was now declared dead, but its slots went to the other cut-off node and back, once a second: 21 deaths against one. By reading, both sound nodes were sources of those slots, and so could not inherit them.
 At 48% full the sound nodes also ran out of memory, and reads failed, which they had not before. That is worse than the bug.
 
-**What is left to try** is to declare such a master dead only if connected nodes can inherit its slots, and have the room.
+**The fix** has two parts.
 
-**The test.** `known_bug_a_node_that_has_lost_its_slots_for_its_links_shields_another` shows the missing verdict. As we learnt, a fix must also pass a scene with heirs.
+- Without a majority, a master dies only if its probes show that it reaches too few nodes, at most four nodes are in trouble, and others take writes, are no sources of its slots, and have twice the room. One dies at a time, and none while slots wait for a replay.
+- All nodes that are cut off at a verdict are heirs of last resort until they take writes. Before, only the dead one was, and only until it did not call itself cut off, which a master that has just joined never does.
+
+The limit of four keeps an overloaded cluster, in which most masters call themselves cut off, from burying them.
+
+**The tests.** `masters_that_reach_too_few_backups_lose_their_slots_although_half_of_the_nodes_do` plays the whole scene, and failed without the fix. `without_a_majority_one_isolated_master_dies_if_the_others_have_room` has the limits.
+On five real nodes, all slots took writes again within 2 s when one more master was cut off, and within 4 s when two were, or the nodes were a third full. Each died once.
+
+**The cost.** Such a master's keys, which could be read, now freeze for a recovery. All slots can end up on one node. Without the room, the master keeps its slots and refuses writes.
+
+**What is left.** Probes are small. A master whose links drop only large packets is not isolated, and still needs the majority (`known_bug_a_master_whose_probes_pass_keeps_its_slots_without_a_majority`).

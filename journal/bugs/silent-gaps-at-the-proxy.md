@@ -15,6 +15,6 @@
 - The stamps that keep a message from being passed on twice now outlive their topic by a minute, for the clients that come back.
 
 **Cost.** Each stop or death of a node closes the subscribers that had a channel there, and a program that never reconnects must learn to. Publishers see an error at a failure.
-A message that dies with its *publisher's* node is still lost with no notice to subscribers, as at a node.
+A message that dies with its *publisher's* node is [never confirmed](confirmed-message-dies.md), but subscribers get no notice of it.
 
 **Tests.** `a_subscriber_is_closed_if_its_node_dies` and `a_sharded_subscriber_is_closed_if_its_slot_moves_but_not_for_an_earlier_subscriptions_end` in the proxy's `safeguards/messages.rs`. [Seven older tests](../changed-fault-tests/closed-subscribers.md) demanded the silence.

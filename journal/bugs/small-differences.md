@@ -25,7 +25,6 @@ A table into which a script itself assigns holes may still have another length t
 
 No fix was built for these.
 
-- `PUBLISH` counts the patterns that it has no time to match (`known_bug_publish_counts_the_patterns_that_it_has_no_time_to_match`). An exact count would have to go on over several turns, also within a script.
 - Closed clients are counted for some turns after a mass hang-up. This was not reproduced.
 - `restore` claims the pending entries beyond 50,000 with `XCLAIM`, which makes their consumers look active. It needs an option that keeps their times. This was not reproduced.
 

@@ -24,3 +24,6 @@ A third run reached only 28% of the load, and reads too waited for seconds, even
 **Attacked.** We found nothing. Without the fix, its test fails at the first seed. On real processes, `disk/memory_mode_loses_old_keys` lost none of 12,500 old keys, with and without `ONLY_CLEANER`. No other script in that folder uses this setting.
 `a_power_cut_among_copies_and_syncs_loses_only_recent_writes` cuts all power under the test's load, in half of its worlds after a crash. The oldest write that it lost was saved 8 ms before the cut, and the manual allows 2.4 s. It fails if checkpoints sync no file, but not with the mutant `FreeBeforeSynced`.
 The rest we only read. A chore waits for one chunk at most, as it already did if the chunk had just begun. A copy takes at least two jobs, and chores that are due go between them. A copy does not start while its file awaits deletion, and this setting makes no spare files.
+
+**A second cause.** The test failed again when [merges came to wait for a save](promised-keys-unreadable.md#the-fix). Its longest waits fell into two groups, of about 0.3 s and about 1 s, and one seed of 12 was in the second even without that change.
+A trace showed a log at its bound whose merges had had their copies for 0.87 s. Only a new head publishes them, and a master spaces out the changes of head that can wait, so as not to hold up writes. Here all writes were waiting for one. It now changes at once while its log is at the bound.

@@ -57,3 +57,23 @@ A master that is cut off also [probes 32 new nodes](few-backups-keeps-slots.md) 
 About one turn in a hundred sent a message, and 80 ran a request. None of that would have waited for longer than `retry`, which is the cost above. We read all that a driver can do to the client port, and found no lost wake-up. `note_neglect` sets no flag, but always follows `receive`, which does.
 
 **Later,** we found three ways in which the overload fed itself, and removed them. The machine is still saturated ([the runs](../many-deaths.md#a-thousand-nodes-on-one-machine)).
+
+## Before 0.5.0
+
+These are single runs of `thousand-promise`, at 30,000 requests a second unless noted, on a virtual machine of 32 cores that did nothing else. No answer was wrong. **Every run failed**, since other keys waited over 1 s in each.
+
+| program | takeovers | all keys back after the kill and the cut, s | share of the time that the host withheld |
+|---|---|---|---|
+| 0.4.0, in the dev profile | not counted | up to 21.2 | 18% |
+| 2ae0add6 | not counted | 2.3 and 1.8 | 1% |
+| 2ae0add6, briefly under a profiler | over 25 | 3.1 and 12.1 | 14% |
+| 2ae0add6 | 23 | 5.3 and 4.5 | 9% |
+| with [patient standbys](starved-coordinators.md) | 2 | 1.9 and 1.5 | 2% |
+| the same | 3 | 2.0 and 4.1 | 4% |
+| the same | 3 | 2.3 and 2.6 | 2% |
+| the same, at 75,000 | 4 | 5.8 and 3.3 | 2% |
+| the same, at 15,000 | 2 | 3.3 and 3.3 | 5% |
+| the same, at 15,000 | 2 | 1.9 and 1.2 | 2% |
+
+The host's share varied too much to tell what the fix gains in time. The servers used about 22 cores at 15,000 requests a second and 23 at 30,000, so on this machine the nodes' own upkeep is what saturates it.
+A profile had no function of ours above 0.5%, and most of the time in the kernel, sending and waking. We suppose that the renewals of leases are the cause, and have not tried to slow them.

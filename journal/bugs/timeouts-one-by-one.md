@@ -1,6 +1,6 @@
 # Pipelined requests timed out one after another
 
-**State:** fixed for the same slots, and open for others
+**State:** fixed
 
 **Found by** an independent test of the proxy's fixes, with the script `reads_time_out_one_by_one`.
 
@@ -14,4 +14,8 @@
 
 **Test.** `requests_that_are_out_of_time_behind_one_that_has_timed_out_fail_with_it`.
 
-**What remains** was found by an independent test of this fix (`timeouts_still_one_by_one`). Scripts and requests across slots with differing keys still time out in turn, and so do `PUBLISH` and `WATCH`. No fix was tried. The rule would have to go by the silent master, which a trade's failure does not name.
+**Other slots.** An independent test of this fix (`timeouts_still_one_by_one`) found that scripts and requests across slots with differing keys still timed out in turn, as did `PUBLISH` and `WATCH`. The rule now goes by masters and not by slots, and covers those two.
+A trade's failure does not name the silent master, so the suspects are narrowed to those that successive failures share. A few trades may therefore still get attempts. A request that is out of time now also fails if only another key of its master was stuck.
+The test is `requests_for_other_slots_of_a_silent_master_time_out_together`.
+
+**A long request** still outlasts the timeout (`known_bug_a_long_request_has_no_answer_within_the_timeout`). The manual of 0.4.0 promises that it may, and `a_script_outlasts_the_proxys_timeout_and_holds_up_only_the_writers_of_its_keys` demands it. A script of 45 s, which the default `job-time` allows, cannot have both its result and an answer within 30 s.

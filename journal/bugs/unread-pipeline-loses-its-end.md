@@ -1,11 +1,13 @@
 # A client that closes without reading loses the end of its pipeline
 
-**State:** open
+**State:** fixed
 
-An independent test of the proxy found it (`tail_lost.py`, in 0.4.0 too). A client sends `PING` and 200 `SET`s in one write, and closes. On a Unix socket 72 ran, in 16 of 16 rounds. Over TCP, 4 of 16 rounds lost some. None had been confirmed.
+An independent test of the proxy found it (`tail_lost.py`, in 0.4.0 too). A client sends `PING` and 200 `SET`s in one write, and closes. On a Unix socket 72 ran, in 16 of 16 rounds. Over TCP, 4 of 16 rounds lost some. None had been confirmed. We then tried a node, where 46 of 200 ran, in 6 of 6 rounds.
 
-**The cause**, by reading: the session ends as soon as a reply cannot be sent, and drops the input that it has not begun.
+**The cause.** Both servers ended the connection as soon as a reply could not be sent, and dropped the input that they had not begun.
 
-**The fix that is left to try** is to go on and discard the replies, as `must_go_on` already has it behind a script. That would also run all that a killed loader has left, and keep others waiting for it, so it needs the tests of [late writes](unseen-wait.md) again.
+**The fix.** If the client has hung up without giving up, they discard its replies and go on. Its writes keep their place before later ones, as they did while no reply had failed. A client that has waited, such as a loader that is killed, still loses what has not begun. So does a proxy's link, whose reset is meant to stop its requests.
 
-**The test** is `known_bug_a_client_that_closes_without_reading_loses_the_end_of_its_pipeline`.
+**The cost.** All that such a client has sent now runs, reads included, and later writes to its keys wait for it. Input that is still on its machine when the first reply gets there is lost as before, since its kernel discards that.
+
+**The tests** are both called `a_client_that_closes_without_reading_has_all_of_its_pipeline_run`, for the proxy and for real nodes.

@@ -1,6 +1,6 @@
 # The write of a client whose wait nobody saw replaces a newer one
 
-**State:** open for K8 at nodes. It is fixed for K1 and W2, and in part for K2, K3, W3, W6 and W7. [The last section](#what-is-left) has what is open or impossible.
+**State:** fixed for K1 and W2, and in part for K2, K3, K8, W3, W6 and W7. [The last section](#what-is-left) has what is open or impossible.
 
 **Who found it.** Each release's audit lost a few values this way. A review of the promises then counted the exceptions that the manual had gained for them.
 
@@ -30,9 +30,12 @@ The judgement of waits is still there, since it decides who holds up others, who
 
 **The tests** are in [`yielding.rs`](../../crates/proxy/tests/safeguards/yielding.rs), with `a_node_without_the_memory_to_read_on_refuses_no_write_of_a_loader`, the mutant `NeverYield` and the model's flaw `TrustTicks`. [Two tests changed](../changed-fault-tests/yielding.md).
 
-## The fix of K8 at nodes is undone
+## K8 at nodes
 
-Since 8662bfd3, a node refused a contested write if it lacked the memory to look for a stuck close. An independent test of that fix (`live_loader_late.py DIRECT=1 LOADERS=8`) found that this refused 21,757 of 40,000 writes of eight healthy loaders that shared one key in 50. Release 0.4.0 refused none. The search reads up to 16 MB for each client, and memory counts as short from 64 MB, so the search made the shortage itself. One refusal then bars the writes behind it. A node now runs such a write again, so K8 is open there: `known_bug_a_node_without_the_memory_to_read_on_runs_a_write_that_may_be_abandoned`. We have not tried waiting for memory, or for the acknowledgement of a reply.
+Since 8662bfd3, a node refused a contested write if it lacked the memory to look for a stuck close. An independent test of that fix (`live_loader_late.py DIRECT=1 LOADERS=8`) found that this refused 21,757 of 40,000 writes of eight healthy loaders that shared one key in 50. Release 0.4.0 refused none. The search reads up to 16 MB for each client, and memory counts as short from 64 MB, so the search made the shortage itself. One refusal then bars the writes behind it. That fix was undone.
+
+The second refuses nothing at once. While memory is short, a loader that has shown itself within 250 ms counts as connected, so healthy ones cause no further search. Any other is searched, one at a time so that each search can end, with up to seven eighths of the memory. Without even that, its write waits, and gets `-TRYAGAIN` after 30 s. The test is `nor_does_it_run_a_write_that_may_be_abandoned`.
+A loader that gives up within those 250 ms sends the same packets as a healthy one until all its input is read, and there is no memory for that.
 
 ## What is left
 
@@ -41,9 +44,9 @@ Since 8662bfd3, a node refused a contested write if it lacked the memory to look
 | K5, W8: the network, a relay or a child process delays the write or its close | Shown impossible: [a stranger sends the same packets](../late-writes.md#what-no-server-can-do). |
 | K2 within a write's first 20 ms | The same. The write has left the proxy before its close arrives, so to the master it is a delayed write of a client that waits. |
 | K9: the Rust client gives up, and the newer write goes through another client | The same. Dropping a future sends nothing before it returns, so the node sees two connected clients. |
-| W6, when the master has forgotten the newer write, for a flush, and for a trade that is sent straight to a node | Open. Refusing them would drop uncontested writes without any fault of the proxy. |
+| W6, when the master has forgotten the newer write, for a flush, and for a trade that is sent straight to a node | [Mostly fixed](yield-had-gaps.md). |
 | K7, W9: the master hides a pause | [Fixed in part](master-hides-pause.md). |
-| K6, W10: the order of two closes | Open, with its expected failures restored. |
+| K6, W10: the order of two closes | Fixed for a Unix socket: one that is still read has not closed, and so goes behind the new connections (`a_half_close_on_a_unix_socket_overtakes_no_close_over_tcp`). Open for a small step of the wall clock during a pause, when the same two dates fit either order. We have not tried refusing both writes. |
 | K97, K98 | Not reproduced. The code in which they were seen is gone. |
 
 ## Found by an independent test of that fix

@@ -36,3 +36,12 @@ A second independent review, again from the diffs, found these stricter than bef
 
 - The audit's `clocks` is not as strict as the original. It ignores the exit code of `accept-time`, so it passes if no step is followed. No master dies within 2 s of a jump, even a minority's, or during a held step. It should check the code, and kill before the word in some rounds.
 - In the simulator, one outvoted clock or hidden pause earns a word for the whole run. Such runs never show that a step back is followed unaided.
+
+## When coordinators came to pass on the time
+
+A running coordinator now [shows a step](../bugs/unrecorded-step.md#two-more-ways), which would hide other flaws.
+
+| test | change |
+|---|---|
+| `fast_clocks_are_alone_after_a_restart` | The coordinators restart too, so that the mutant `CountOnlyClocksThatAreUp` still does harm. The rest of its test keeps the old scene. |
+| `clocks_that_were_fast_at_a_restart_are_followed_as_soon_as_they_are_mended` | It also runs with restarted coordinators. |

@@ -20,3 +20,10 @@ Judged from the diffs. The tests were not run.
 The row is added, and the `SET` case is back as `a_loader_that_ends_its_input_at_once_loses_only_the_write_that_a_set_has_passed`. Its `-LATE` is a cost of the fix: that write used to run.
 
 After the review, `a_node_without_the_memory_to_read_on_refuses_the_write` became an expected failure, since [its fix is undone](../bugs/unseen-wait.md).
+
+## With the second fix of K8 at nodes
+
+| test | the change | why |
+|---|---|---|
+| `a_node_without_the_memory_to_read_on_refuses_no_write_of_a_loader` | The loader that must be served at once has stalled for 200 ms, and not 1 s. One that has stalled for 1 s must be served without an error after it is read on, on a node that is short of memory but has room for one search. | It demanded the very result that the expected failure beside it called the bug, in the same history. |
+| the expected failure for a flush | It also checks that older keys are deleted, and waits 200 ms before the newer write. | It is now `the_flush_of_a_client_that_has_closed_at_once_deletes_only_what_is_older`. |

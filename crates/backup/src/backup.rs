@@ -31,7 +31,7 @@ use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{Append, CopyOrder, CopyOutcome, CopyReport, Open, Purpose};
 use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster};
-use scatterback_protocol::segment::{NoteChange, ReplicaState, SEGMENT_BYTES_MAX};
+use scatterback_protocol::segment::{HeadNote, NoteChange, ReplicaState, SEGMENT_BYTES_MAX};
 use scatterback_protocol::takeover::{Read, ReadPart};
 use scatterback_protocol::{Addr, ClusterId, LogId, NodeId, SegmentId, Time};
 
@@ -246,8 +246,7 @@ impl Backup {
             }
             ToBackup::Read(read) => self.serve_read(now, from, read, out),
             ToBackup::TestLink(ticket) => {
-                // That is more than a jumbo frame.
-                let padding = bytes::Bytes::from_static(&[0; 10_000]);
+                let padding = scatterback_protocol::detour::PADDING.clone();
                 out.send(from, ToMaster::LinkTested { ticket, padding });
             }
             // The serving half checks this, and gives an order.
@@ -278,7 +277,7 @@ impl Backup {
             DiskLane::Head | DiskLane::LargeWrites => {
                 let (heads, mut cx) = self.heads(now);
                 for key in heads.batch_done(&done, &mut cx, out) {
-                    self.mark_damaged(key);
+                    self.sync_failed(now, key);
                 }
             }
             DiskLane::Lookup | DiskLane::Replay => {
@@ -294,11 +293,10 @@ impl Backup {
             }
             DiskLane::Background if self.housekeeping.is_running() => {
                 let (housekeeping, mut cx) = self.housekeeping(now);
-                // A file whose sync failed may look whole in the page cache, but is never believed.
                 for key in housekeeping.done(&done.results, &mut cx) {
                     Mark::WriteFailed.hit();
                     self.heads.reject(key, (&self.seals, now), out);
-                    self.mark_damaged(key);
+                    self.sync_failed(now, key);
                 }
                 self.heads.follow_checkpoints(&self.checkpoints);
                 self.is_turn_of_copies = self.config.durability == Durability::Memory;
@@ -506,6 +504,20 @@ impl Backup {
         }
         self.copies.forget(key);
         self.directories.forget(key);
+    }
+
+    /// The file may look whole in the page cache. It is judged anew once it has been written again and synced.
+    fn sync_failed(&mut self, now: Time, key: Key) {
+        let failed = &mut self.housekeeping.failed_syncs;
+        // A head that is still open only grants a lease.
+        let holds_nothing = self.catalog.is_unfinished(key) || self.heads.is_open(key);
+        if !Mutant::LeaveFailedSync.is_on() {
+            if !holds_nothing && !failed.contains(key) {
+                self.scrubber.read_later(now, key);
+            }
+            failed.add(key);
+        }
+        self.mark_damaged(key);
     }
 
     fn mark_damaged(&mut self, key: Key) {
@@ -737,7 +749,13 @@ impl Backup {
         if !stored.is_some_and(|it| it.header().is_none() || it.is_damaged()) {
             return;
         }
-        let Ok(mut bytes) = read else {
+        let own_note = (stored.and_then(|it| it.confirmed())).map(|confirmed| HeadNote {
+            cluster: self.identity().cluster,
+            log: key.log,
+            confirmed,
+        });
+        let is_on_disk = !self.housekeeping.failed_syncs.contains(key);
+        let Some(mut bytes) = read.ok().filter(|_| is_on_disk) else {
             self.scrubber.read_later(now, key);
             return self.mark_damaged(key);
         };
@@ -746,7 +764,7 @@ impl Backup {
         let setting = Setting {
             cluster: self.identity().cluster,
             boot_id: self.config.boot_id,
-            note: notes.find(|note| Key::head(note.log, note.confirmed.id) == key),
+            note: own_note.or(notes.find(|note| Key::head(note.log, note.confirmed.id) == key)),
         };
         match contents::identify(key, &bytes, whole, setting) {
             Contents::Holds(header, segment, mut state) => {

@@ -5,7 +5,7 @@
 
 use scatterback_format::replica::{Header, Key};
 use scatterback_probes::Mutant;
-use scatterback_protocol::segment::{Replica, ReplicaState, SegmentInfo};
+use scatterback_protocol::segment::{Custody, Replica, ReplicaState, SegmentInfo};
 use scatterback_protocol::{LogId, SegmentId, Time};
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range, RangeInclusive};
@@ -31,6 +31,8 @@ pub struct Stored {
     wanted_at: u64,
     /// No lease that rests on this replica lasts longer.
     lease_until: Time,
+    /// If this process opened it as a head and has since found it damaged: what it had confirmed.
+    confirmed: Option<SegmentInfo>,
 }
 
 /// A file that should hold a segment.
@@ -55,6 +57,10 @@ impl Stored {
 
     pub fn file_bytes(&self) -> usize {
         self.file_bytes
+    }
+
+    pub fn confirmed(&self) -> Option<SegmentInfo> {
+        self.confirmed
     }
 
     pub fn is_verified(&self) -> bool {
@@ -92,6 +98,7 @@ impl Catalog {
             is_verified: true,
             wanted_at: self.stamp,
             lease_until: Time(0),
+            confirmed: None,
         };
         self.files.insert(key, stored);
     }
@@ -105,6 +112,7 @@ impl Catalog {
             is_verified: false,
             wanted_at: 0,
             lease_until: now,
+            confirmed: None,
         };
         self.files.insert(key, stored);
     }
@@ -169,6 +177,11 @@ impl Catalog {
         let Some(stored) = self.files.get_mut(&key).filter(|it| !it.is_damaged()) else {
             return false;
         };
+        if let Some(Replica { segment, state, .. }) = &stored.replica
+            && matches!(state, ReplicaState::Open(it) if it.custody == Custody::Unbroken)
+        {
+            stored.confirmed = Some(*segment);
+        }
         let segment = SegmentInfo {
             id: key.segment,
             ..SegmentInfo::default()

@@ -650,6 +650,7 @@ impl Rig {
             DiskOp::Delete(file) => drop(self.files.remove(file)),
             DiskOp::Sync(_)
             | DiskOp::SyncLastWrite(_)
+            | DiskOp::Rewrite(_)
             | DiskOp::SyncFolder
             | DiskOp::StopOnFailure => {}
         }

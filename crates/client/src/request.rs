@@ -166,7 +166,7 @@ impl<'a> Request<'a> {
             Ok(Reply::Array(mut saved)) => match saved.pop() {
                 Some(Reply::Error(text)) => Err(Error::Server(text)),
                 Some(reply) => Ok(reply),
-                None => result,
+                None => Err(error_of(why.clone())),
             },
             _ => unknown,
         }
@@ -204,6 +204,11 @@ impl<'a> Request<'a> {
             if !self.retries && !matches!(&failure, Error::NoEffect(why) if why == ALONE) {
                 self.attempts.in_doubt |= matches!(failure, Error::Unknown(_));
                 return Err(failure);
+            }
+            if self.command.is_across()
+                && let Some(why) = (self.attempts).needs_settling(&failure, node, Instant::now())
+            {
+                return Err(Error::Server(why.into()));
             }
             let retry = self
                 .attempts

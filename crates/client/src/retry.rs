@@ -27,6 +27,9 @@ const EXCUSED_MAX: usize = 3;
 /// The deaths from one fault are declared within about this time.
 const SAME_FAULT: Duration = Duration::from_millis(250);
 
+/// A write in doubt is repeated for so long in case `-OOM` passes, since settling it takes memory too.
+const BRIEFLY_FULL: Duration = Duration::from_millis(250);
+
 /// A larger request would hold up a shared connection just by being sent and parsed.
 const SHARED_BYTES_MAX: usize = 2 << 20;
 
@@ -203,6 +206,27 @@ impl Retries {
             Error::Unknown(why) if ticket.postdate(&why) => Error::NoEffect(why),
             Error::Server(why) if ticket.backdate(&why) => Error::NoEffect(why),
             failure => failure,
+        }
+    }
+
+    /// The text of a refusal that must be settled like a command's own error, since no repeat would end the doubt.
+    /// That is for requests across slots. Others from before a crash may overdraw the memory.
+    pub fn needs_settling<'e>(
+        &self,
+        failure: &'e Error,
+        node: SocketAddr,
+        now: Instant,
+    ) -> Option<&'e str> {
+        // Settling would use up a name that its caller may want to send again.
+        let may_settle = (self.ticket.as_ref()).is_some_and(|it| !it.is_settling && !it.is_given());
+        let has_lasted = self.failing_at.0 == Some(node) && self.failing_at.1 + BRIEFLY_FULL <= now;
+        match failure {
+            Error::NoEffect(why)
+                if code(why) == "OOM" && self.in_doubt && may_settle && has_lasted =>
+            {
+                Some(why)
+            }
+            _ => None,
         }
     }
 

@@ -9,6 +9,7 @@
 //! time has run out gets `-LATE` in place of an element (rule: waiters-are-vouched-for).
 
 use crate::arguments::{Args, Keyword, parse_integer};
+use crate::claims::{Claims, removal_by};
 use crate::families::streams::deliveries;
 use crate::host::{Access, Host};
 use crate::jobs::{self, Task};
@@ -19,13 +20,14 @@ use crate::score::parse_double;
 use crate::session::Session;
 use crate::table::Command;
 use crate::view::LOOKUP_WORK;
+use crate::written::Overwrites;
 use scatterback_keyspace::collection::{Collection, Type};
 use scatterback_keyspace::stream::{self, StreamId};
 use scatterback_log::{Kind, Log, Write};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::late::earlier;
 use scatterback_protocol::machine::ClientId;
-use scatterback_protocol::{AssignmentId, Slot, Time};
+use scatterback_protocol::{AssignmentId, Seq, Slot, Time};
 use scatterback_resp::shape::{Keys, hexadecimal_seconds, stream_option};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
@@ -34,8 +36,6 @@ use std::time::Duration;
 
 /// How often the slots of blocked clients are checked for having left.
 const SLOT_CHECK_PERIOD: Duration = Duration::from_millis(20);
-/// Later writes to its keys wait so long for a waiter that has got `-LATE`, whose client may well be there.
-const KEPT_FOR_RETURN: Duration = Duration::from_millis(200);
 /// A longer timeout is taken as none.
 const TIMEOUT_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 /// What a key that is waited for takes beyond its three copies. Most of it is its line of clients.
@@ -65,6 +65,8 @@ pub struct Wait {
     since: Time,
     proxied: Option<Proxied>,
     taking: Option<Taking>,
+    /// The ids that it has noted for `$` may be those of entries up to this one.
+    pub ids_as_of: Seq,
     /// The memory that it takes, here and in [`Waiters`].
     pub footprint: usize,
 }
@@ -122,6 +124,7 @@ pub struct Proxied {
 /// The blocked clients, and which of them should be run again.
 #[derive(Default)]
 pub struct Waiters {
+    pub(crate) claims: Claims,
     by_client: BTreeMap<ClientId, Waiter>,
     /// For each key, its clients by their tickets: first come, first served.
     by_key: BTreeMap<Vec<u8>, Line>,
@@ -183,17 +186,21 @@ pub fn run<'a>(
     if let Some(Wait {
         proxied: Some(proxied),
         blocked,
+        until,
         ..
     }) = wait
         && request.session.job.is_none()
         && request.shared.waiters.vouched_until.get(&proxied.name) <= Some(&now)
         && !Mutant::PopForUnvouchedWaiter.is_on()
     {
-        (request.shared.written).keep(
-            &blocked.keys,
-            request.standing.stamp.writer,
-            now..now + KEPT_FOR_RETURN,
-        );
+        // Its client may well be there.
+        for key in blocked
+            .keys
+            .iter()
+            .filter(|_| command.writes && now < *until)
+        {
+            (request.shared.waiters.claims).add(request.session.origin.client, key, now);
+        }
         return Err(Stop::Refused(
             late(request.shared.written.reading(now)).into(),
         ));
@@ -207,6 +214,9 @@ pub fn run<'a>(
         }),
     };
     let outcome = jobs::perform(request, slot, id, Task::Command(command, args, attempt));
+    if matches!(outcome, Ok(()) | Err(Stop::Blocked(_) | Stop::Error(_))) {
+        (request.shared.waiters.claims).end_all(request.session.origin.client);
+    }
     if let Err(Stop::Blocked(blocked)) = &outcome {
         // That is the finding of a job which began before the time was up, and nothing will wake it again.
         if !attempt.may_block {
@@ -229,6 +239,10 @@ pub fn run<'a>(
             .remove(&request.session.origin.client);
         let proxied =
             announced.filter(|it| it.request == (request.session.id, request.session.requests));
+        let ids_as_of = match blocked.last_ids.is_empty() {
+            true => Seq(0),
+            false => request.host.log().last_seq(),
+        };
         let wait = request.session.wait.get_or_insert_with(|| {
             Box::new(Wait {
                 slot,
@@ -240,6 +254,7 @@ pub fn run<'a>(
                 since: proxied.map_or(now, |it| earlier(now, it.waited)),
                 proxied,
                 taking: Taking::of(command, args),
+                ids_as_of,
                 footprint: (blocked.keys.iter())
                     .map(|key| KEY_OVERHEAD_BYTES + 3 * key.len())
                     .chain(group.map(<[u8]>::len))
@@ -442,6 +457,9 @@ impl Waiters {
             .iter()
             .filter(|it| it.kind.is_key() || it.kind == Kind::Tombstone)
         {
+            if write.kind == Kind::Tombstone && !self.claims.is_empty() {
+                self.claims.note_emptied(write.key);
+            }
             let Some(line) = self.by_key.get_mut(write.key) else {
                 continue;
             };
@@ -455,8 +473,17 @@ impl Waiters {
     /// Whether it could make a difference if the waiters were served between these commands, and not after them.
     pub fn must_come_between<'a>(
         &self,
-        mut commands: impl Iterator<Item = (&'static Command, Args<'a>)>,
+        mut commands: impl Iterator<Item = (&'static Command, Args<'a>)> + Clone,
+        now: Time,
     ) -> bool {
+        let removes_claimed = |(command, args): (&'static Command, Args<'a>)| {
+            (removal_by(command, args).is_some()
+                || Overwrites::of(command, args).is_some_and(|it| !it.of_members))
+                && command.keys_in(args).any(|key| self.claims.has(key, now))
+        };
+        if !self.claims.is_empty() && commands.clone().any(removes_claimed) {
+            return true;
+        }
         let awaited = |(command, args): (&'static Command, Args<'a>)| {
             (command.keys_in(args)).filter_map(|key| self.by_key.get_key_value(key))
         };

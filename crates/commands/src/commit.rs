@@ -222,7 +222,7 @@ pub(crate) fn current<'l>(
     final_above: Option<Seq>,
 ) -> Result<Option<Entry<'l>>, Obstacle> {
     let entry = settled(log, slot, key, final_above)?;
-    if entry.is_some_and(|it| awaits_check(&it, log)) {
+    if entry.is_some_and(|it| awaits_check(&it, log, final_above)) {
         return Err(Obstacle::Undecided);
     }
     let Some(intent) = entry.as_ref().and_then(Intent::of) else {

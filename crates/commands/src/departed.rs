@@ -10,6 +10,7 @@
 //! gets the place of its close.
 
 use crate::outcome::Cause;
+use scatterback_protocol::late::GRACE;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::{Slot, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,6 +39,8 @@ pub struct Departed {
     /// Those whose writes wait for a place in the line, in their own order.
     waiters: BTreeSet<(u64, ClientId)>,
     has_moved: bool,
+    /// The client whose close is being looked for although memory is short, and when it last asked.
+    searched: Option<(ClientId, Time)>,
 }
 
 #[derive(Default)]
@@ -95,6 +98,13 @@ impl Departed {
     /// Whether a write has had to wait for this client.
     pub fn is_awaited(&self, client: ClientId) -> bool {
         (self.places.get(&client)).is_some_and(|it| self.are_awaited[&it.number])
+    }
+
+    /// Whether this client's input may be searched for its close while memory is short.
+    /// It keeps its turn for as long as it keeps asking.
+    pub fn may_search(&mut self, client: ClientId, now: Time) -> bool {
+        (self.searched).take_if(|it| it.0 == client || it.1 + GRACE < now);
+        self.searched.get_or_insert((client, now)).0 == client
     }
 
     pub fn set_date(&mut self, client: ClientId, date: Time) {

@@ -16,13 +16,13 @@
 //! | `host` | what commands need from their node |
 //! | `session` | what they remember about a connection |
 //! | `shared` | the configuration, and what commands share among connections |
-//! | `written`, `departed` | keeping the writes of a client that has gone from replacing later ones |
+//! | `written`, `forgotten`, `departed` | keeping the writes of a client that has gone from replacing later ones |
 //! | `request` | running one request on a `View` of the `keyspace` crate |
 //! | `jobs` | requests that take too long for the serving thread |
 //! | `commit` | writes that are too many for one record |
 //! | `trades` | requests on the keys of several slots |
 //! | `lookahead` | dry runs of queued requests, to fetch their keys early in a recovery |
-//! | `blocking` | requests that wait for a key to be written |
+//! | `blocking`, `claims` | requests that wait for a key to be written, and keeping its elements for them |
 //! | `table`, `families` | the commands |
 //! | `receipts`, `sweeper` | data that takes hidden entries, and cleaning those up |
 //! | `walks` | keeping moves from cutting scans and flushes short |
@@ -34,11 +34,13 @@
 pub mod announcing;
 pub mod arguments;
 pub mod blocking;
+mod claims;
 pub mod commit;
 mod decimal;
 mod departed;
 mod failovers;
 pub mod families;
+mod forgotten;
 pub mod guesses;
 mod host;
 pub mod jobs;
@@ -67,7 +69,7 @@ use scatterback_keyspace::{outcome, view};
 use scatterback_pubsub as pubsub;
 use scatterback_resp::{parser, reply};
 
-pub use families::channels::{NO_KEYSPACE_EVENTS, asks_for_keyspace_events};
+pub use families::channels::{HAS_MESSAGES, NO_KEYSPACE_EVENTS, asks_for_keyspace_events};
 pub use families::dump::{has_too_many_fields, to_rdb};
 pub use families::server::REDIS_VERSION;
 pub use families::transactions::{END_OF_BATCH, not_in_transaction};

@@ -45,7 +45,10 @@ pub struct MapWaiters {
 }
 
 pub fn next_map(request: &mut Request, digest: &[u8]) -> Outcome {
-    let (now, since) = (request.clock.now, request.session.awaits_map_since.take());
+    let (now, since) = (
+        request.clock.now,
+        request.session.awaits_map_since.take().map(|it| *it),
+    );
     let map = request.host.map().filter(|map| map.is_formed());
     let (map, encoded) = (map.ok_or(NO_MAP)?, &mut request.shared.encoded_map);
     if encoded.version != Some(map.version) {
@@ -65,7 +68,7 @@ pub fn next_map(request: &mut Request, digest: &[u8]) -> Outcome {
     } else if since.is_some_and(|since| since + HEARTBEAT <= now) {
         request.reply.null();
     } else {
-        request.session.awaits_map_since = since.or(Some(now));
+        request.session.awaits_map_since = Some(since.unwrap_or(now).into());
         return Err(Stop::Held(Slot::default(), Cause::SameMap));
     }
     Ok(())

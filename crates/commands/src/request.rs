@@ -2,8 +2,10 @@
 
 use crate::arguments::{Args, Keyword};
 use crate::blocking::{self, Attempt};
+use crate::claims::removal_by;
 use crate::failovers;
 use crate::families::{auth, channels, transactions};
+use crate::forgotten;
 use crate::host::{Access, Host, Writes};
 use crate::jobs::{self, Jobs, Reach, Task};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused, too_large};
@@ -25,6 +27,7 @@ use scatterback_log::{AppendError, Kind, Rank, Write};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::late;
 use scatterback_protocol::takeover::Fetch;
+use scatterback_protocol::trade::Removal;
 use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, SlotRange, Time};
 use std::time::Duration;
 
@@ -55,6 +58,8 @@ pub struct Standing<'a> {
     pub stamp: late::Stamp,
     /// That has come with the request, so its sender is to be told if it is late.
     pub is_forwarded: bool,
+    /// When the last reply was sent that its client has acknowledged since it hung up.
+    pub taken_at: Time,
     /// Its writes wait for the departed clients with lower numbers.
     pub number: u64,
     /// Of the earlier requests on its connection.
@@ -71,6 +76,7 @@ impl Default for Standing<'_> {
         Standing {
             stamp,
             is_forwarded: false,
+            taken_at: Time(0),
             number: 0,
             refusals: None,
         }
@@ -254,6 +260,9 @@ impl<'a> Request<'a> {
             Err(stop) if effects.awaited.is_empty() => return Err(self.unless_blocked(stop)),
             Err(stop) => return Err(self.fetch(slot, &effects.awaited).err().unwrap_or(stop)),
         };
+        if has_used_time && self.session.reruns.is_outdated_by(effects.newest_key) {
+            return Err(Stop::Unfinished);
+        }
         if self.reply.overflowed() {
             return Err(TOO_MUCH);
         }
@@ -262,7 +271,7 @@ impl<'a> Request<'a> {
             return Err(refused("TRYAGAIN this node has not joined the cluster"));
         }
         if self.shared.written.has_named() || !publications.is_empty() {
-            self.admit_write(slot)?;
+            self.admit_write(slot, &effects.writes)?;
         }
         let needs_no_append = effects.writes.is_empty()
             || effects
@@ -529,7 +538,7 @@ impl<'a> Request<'a> {
     /// Whether the write that has just run on a view may take effect. That is asked even if it has changed
     /// nothing, since it might have after the older ones.
     #[inline]
-    fn admit_write(&mut self, slot: Slot) -> Outcome {
+    fn admit_write(&mut self, slot: Slot, writes: &[Write]) -> Outcome {
         // A blocked request keeps the place that it had when it first ran, and a hang-up ends it.
         if self.session.wait.is_some() {
             return Ok(());
@@ -540,6 +549,13 @@ impl<'a> Request<'a> {
         let sent_by = || late::earlier(self.session.began.unwrap_or(now), stamp.waited);
         if written.is_kept(stamp.writer, sent_by, now) {
             return Err(Stop::Held(slot, Cause::Kept));
+        }
+        // The waiter's own pop would wait for the write of a client that has hung up.
+        if !self.session.has_hung_up
+            && stamp.yields.is_none()
+            && (self.shared.waiters.claims).hold_up(written, self.host.log(), now)
+        {
+            return Err(Stop::Held(slot, Cause::Owed));
         }
         if self.standing.is_forwarded
             && written.may_follow_hidden_pause(stamp, self.host.confirmed_at())
@@ -553,24 +569,32 @@ impl<'a> Request<'a> {
         }
         if written.conflicts(stamp) && !Mutant::RunLateWrites.is_on() {
             written.keep_for_repeat(stamp, now);
-        } else if !stamp.is_from_before(self.host.inherited_until())
-            || Mutant::IgnoreEarlierOwner.is_on()
+        } else if (!stamp.is_from_before(self.host.inherited_until())
+            || Mutant::IgnoreEarlierOwner.is_on())
+            && (stamp.yields.is_none() || !self.replaces_forgotten(writes))
         {
             return Ok(());
         }
         Err(match self.standing.is_forwarded {
-            true => Stop::Refused(late(written.reading(now)).into()),
+            true => Stop::Refused(late(self.shared.written.reading(now)).into()),
             false => Stop::Held(slot, Cause::Late),
         })
     }
 
-    /// The same for a flush that is to begin, which writes every key.
+    /// For a write that yields. Hidden entries, such as its receipt, do not count.
+    #[cold]
+    fn replaces_forgotten(&mut self, writes: &[Write]) -> bool {
+        (self.shared.written.replaced_of(writes).into_iter())
+            .any(|key| forgotten::is_newer(key, self.standing.stamp, self.host, self.shared))
+    }
+
+    /// Whether a flush may begin, which writes every key.
     pub fn admit_flush(&mut self) -> Outcome {
         self.await_turn(None)?;
-        let until = self.standing.stamp.until;
+        let late::Stamp { until, yields, .. } = self.standing.stamp;
         match self.shared.written.has_any_since(until) || until < self.host.inherited_until() {
-            true => Err(Stop::Held(Slot::default(), Cause::Late)),
-            false => Ok(()),
+            true if yields.is_none() => Err(Stop::Held(Slot::default(), Cause::Late)),
+            _ => Ok(()),
         }
     }
 
@@ -672,7 +696,7 @@ impl<'a> Call<'a, '_> {
         if is_write && self.stamp.finishes && !self.is_scripted && !self.spare_newer(command)? {
             return Ok(());
         }
-        let args = self.args;
+        let (args, puts) = (self.args, self.keys.puts());
         match run(self) {
             Err(Stop::Error(text)) => {
                 self.reply.rewind(before);
@@ -687,6 +711,18 @@ impl<'a> Call<'a, '_> {
         }
         if is_write {
             self.written.name_all(command, args, overwrites);
+        }
+        if is_write
+            && overwrites.is_none_or(|it| it.of_members)
+            && self.keys.puts() > puts
+            && let Some(removal) = removal_by(command, args)
+        {
+            // A move only adds to its destination.
+            let is_move = removal == Removal::Routine && command.destination(args).is_some();
+            (command
+                .keys_in(args)
+                .take(if is_move { 1 } else { usize::MAX }))
+            .for_each(|key| self.written.note_removal(key, removal));
         }
         let replied = self.reply.written().len() - before;
         self.keys.charge(replied * FRESH_BYTE_WORK)

@@ -57,15 +57,17 @@ pub struct Session {
     pub watched: Watched,
     pub subscribed: Subscribed,
     /// Since when a subscription has been waiting for other nodes to know of it.
-    pub subscribing_since: Option<Time>,
+    pub subscribing_since: Option<Box<Time>>,
     /// The last request, if the port has yet to answer it.
     pub inquiry: Option<Box<Inquiry>>,
     /// How far an unfinished `FLUSHALL` has come.
     pub flush_cursor: Option<u64>,
+    /// That has left a key which may still hold some of what it was to delete.
+    pub is_flush_partial: bool,
     pub listing: Option<Box<Listing>>,
     pub function_change: Option<Box<Pending>>,
     /// Since when `CLUSTER NEXTMAP` has been waiting.
-    pub awaits_map_since: Option<Time>,
+    pub awaits_map_since: Option<Box<Time>>,
     /// The last that it was told of, if it wants to be told.
     pub last_failover: Option<u64>,
     /// How many requests it has finished.
@@ -108,6 +110,7 @@ impl Session {
     /// Ends its watches and subscriptions. They leave the node's tables over the next turns.
     pub fn unregister(&mut self, shared: &mut Shared) {
         self.watched.clear(&mut shared.watches);
+        shared.waiters.claims.end_all(self.origin.client);
         if !self.subscribed.is_empty() {
             let ended = (self.origin.client, std::mem::take(&mut self.subscribed));
             shared.ended_subscriptions.push(ended);

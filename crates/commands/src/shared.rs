@@ -21,7 +21,7 @@ use crate::written::Written;
 use scatterback_keyspace::read_ahead::Hint;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::map::ClusterMap;
-use scatterback_protocol::{FeatureLevel, Time};
+use scatterback_protocol::{FeatureLevel, Seq, Time};
 use scatterback_workers::Lendable;
 use std::time::Duration;
 
@@ -79,6 +79,7 @@ pub struct Shared {
     pub(crate) guesses: crate::guesses::Guesses,
     pub(crate) ledger: Ledger,
     pub(crate) written: Written,
+    pub marks: crate::forgotten::Marks,
     pub(crate) new_keys: NewKeys,
     /// How many pages of collections were written since the sweeper last looked.
     pub(crate) pages_written: usize,
@@ -112,6 +113,13 @@ impl Shared {
     /// This node's clock has stood still for so long.
     pub fn note_hidden_pauses(&mut self, length: Duration) {
         self.written.note_pause(length);
+    }
+
+    /// The log has dropped its records after this one (rule: stranded-writes-are-dropped).
+    pub fn drop_unsaved(&mut self, saved: Seq) {
+        self.pubsub.drop_unsaved_from(saved.next());
+        self.trades.drop_unsaved(saved);
+        self.new_keys.lose_track();
     }
 
     pub fn follow_map(&mut self, map: Option<&ClusterMap>) {

@@ -10,3 +10,4 @@ pub const BACKLOG_MAX: Duration = Duration::from_secs(30);
 /// After a wait in a trade, or for one.
 pub const WAITED_IN_VAIN: &str = "TRYAGAIN a request across slots is waiting for another master";
 pub const BACKED_UP: &str = "TRYAGAIN writes are backed up";
+pub const OWED: &str = "TRYAGAIN a blocked client has yet to take its element from this key";

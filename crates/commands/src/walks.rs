@@ -5,8 +5,8 @@
 //! which it was given out. But each master's scan begins at cursor 0, so nothing that a client sends
 //! tells when it visited the others. One rule covers that: **a node that has lost slots tells each
 //! client to begin again, unless a coordinator has said that the new owners knew before any walk.**
-//! A node that begins a new log has lost the slots of its last one. A walk that has been elsewhere
-//! since it was here may come after any pause, so no loss is forgotten until a walk has come.
+//! A node that begins a new log has lost the slots of its last one. A walk may come after any pause,
+//! so no loss is forgotten while one is due: if another node has had more visits, or a much later one.
 
 use crate::host::Host;
 use crate::outcome::{Outcome, error};
@@ -30,6 +30,8 @@ const TOLD_ADDRESSES_MAX: usize = 100_000;
 pub struct Walks {
     /// When a walk last took a step here.
     pub last_step: Option<Time>,
+    /// How many walks have come to the end of its keys, or have stopped being due.
+    pub visits: u64,
     /// This node's log and the map's version, when they were last looked at.
     of: Option<(LogId, u64)>,
     /// The slots that it had then, with their slot epochs, which are new for each stay.
@@ -74,6 +76,7 @@ impl Walks {
     /// Notes what maps and pings have changed. `last_connection` is the newest one's id.
     pub fn follow(&mut self, host: &dyn Host, last_connection: u64, now: Time) {
         self.follow_map(host, last_connection);
+        let is_behind = self.is_behind();
         let Some(loss) = &mut self.loss else {
             return;
         };
@@ -85,9 +88,16 @@ impl Walks {
         if unwalked_until.unwrap_or(0) < loss.version {
             loss.counts_until = self.walked_until;
             loss.asked_at.take_if(|_| now < self.walked_until);
-        } else if now >= loss.counts_until && !loss.awaits_walk(self.last_step, host.timing()) {
-            self.loss = None;
+        } else if now >= loss.counts_until
+            && !loss.awaits_walk(is_behind, self.last_step, host.timing())
+        {
+            // Otherwise one abandoned walk would cost errors for ever.
+            (self.loss, self.visits) = (None, self.visits.max(self.heirs.most_visits));
         }
+    }
+
+    fn is_behind(&self) -> bool {
+        self.visits < self.heirs.most_visits
     }
 
     fn follow_map(&mut self, host: &dyn Host, last_connection: u64) {
@@ -144,14 +154,17 @@ impl Walks {
 
     /// Takes note of a ping. If some node has lately been walked, that stands until the given time.
     pub fn hear(&mut self, heirs: Heirs, walked_until: Option<Time>) {
+        self.visits = self.visits.max(heirs.own_visits);
         (self.heirs, self.walked_until) = (heirs, walked_until.unwrap_or(self.walked_until));
     }
 
     /// Notes that a walk wants to begin, which the node reports. Returns whether it should wait for
     /// the ping that answers that, and may spare it the error.
     pub fn must_wait(&mut self, now: Time, timing: Timing) -> bool {
-        let last_step = self.last_step.replace(now);
-        if let Some(loss) = (self.loss.as_mut()).filter(|it| it.awaits_walk(last_step, timing)) {
+        let (is_behind, last_step) = (self.is_behind(), self.last_step.replace(now));
+        if let Some(loss) =
+            (self.loss.as_mut()).filter(|it| it.awaits_walk(is_behind, last_step, timing))
+        {
             loss.counts_until = loss.counts_until.max(now + timing.walk_pause());
         }
         let undecided = self.loss.as_mut().filter(|it| now >= it.counts_until);
@@ -205,11 +218,13 @@ impl Walks {
 }
 
 impl Loss {
-    /// Whether a walk that may have seen an older map was at another node after the last step here.
-    fn awaits_walk(&self, last_step: Option<Time>, timing: Timing) -> bool {
+    /// Whether a walk that may have seen an older map has yet to come. The counts alone would miss it after
+    /// scans of only this node, so it also counts if one was at another node after the last step here.
+    fn awaits_walk(&self, is_behind: bool, last_step: Option<Time>, timing: Timing) -> bool {
         // A step is in its node's reports for one pause, and the last ping about it stands for another.
         let echo = timing.walk_pause() * 2 + timing.heartbeat() * 4;
-        self.counts_until > last_step.map_or(Time(0), |it| it + echo)
+        is_behind && self.told_addresses.is_empty()
+            || self.counts_until > last_step.map_or(Time(0), |it| it + echo)
     }
 }
 

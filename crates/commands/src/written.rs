@@ -14,9 +14,11 @@
 use crate::arguments::{Args, Keyword};
 use crate::table::Command;
 use foldhash::fast::FixedState;
+use scatterback_log::Write;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_protocol::late::{GRACE, Stamp, proxy_of, sender_of};
+use scatterback_protocol::trade::Removal;
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash};
 use std::ops::Range;
@@ -24,16 +26,21 @@ use std::time::Duration;
 
 /// So many take 4 MB, and a few milliseconds to index.
 const ENTRIES_MAX: usize = 1 << 17;
+/// Writers that share a group are taken for each other once their writes are forgotten.
+const GROUPS: usize = 1 << 15;
 /// This bit of a key's hash says that all of its value was replaced.
 const OVERWRITTEN: u64 = 1;
 /// This one says that any part of it may have been, so that even an addition could undo the write.
 const ALTERED: u64 = 2;
 const MARKS: u64 = OVERWRITTEN | ALTERED;
+/// Both together say that a trade may have written any of its members.
+const IN_MEMBERS: u64 = MARKS;
 /// Whatever a sender claims, a reading of the clock still fits a reply.
 const LOST_NS_MAX: u64 = 1 << 60;
 
 /// The keys and the members that a job has named, and whether it may undo any write to those keys.
-pub struct Named([Vec<u64>; 2], bool);
+/// Last come the keys from which it has removed elements, in order.
+pub struct Named([Vec<u64>; 2], bool, Vec<(u64, Removal)>);
 
 #[derive(Default)]
 pub struct Written {
@@ -42,6 +49,8 @@ pub struct Written {
     members: Ring,
     /// The running request does more than add to its keys, and write members by name.
     may_undo_any: bool,
+    /// The keys from which it has removed elements, other than by replacing them.
+    removed: Vec<(u64, Removal)>,
     /// Who has flushed. Any key may have been written before those times.
     flushes: Writers,
     /// For each key, the late writes for whose repeats it is kept, the oldest first.
@@ -67,6 +76,8 @@ struct Ring {
     known_since: Time,
     /// Who made those, and when they ran.
     forgotten: Writers,
+    /// The last of those times for each group of writers, in nanoseconds.
+    forgotten_of: Vec<u64>,
     index: foldhash::HashMap<u64, Writers>,
     /// The entries that the index covers, counted from the first that there ever was.
     indexed: Range<usize>,
@@ -133,8 +144,12 @@ impl Overwrites {
     }
 }
 
-fn hash(name: impl Hash) -> u64 {
+pub(crate) fn hash(name: impl Hash) -> u64 {
     FixedState::default().hash_one(name) & !MARKS
+}
+
+fn group_of(writer: u64) -> usize {
+    FixedState::default().hash_one(writer) as usize % GROUPS
 }
 
 impl Written {
@@ -194,6 +209,7 @@ impl Written {
     pub fn begin_request(&mut self) {
         self.keys.named.clear();
         self.members.named.clear();
+        self.removed.clear();
         (self.sent_by, self.may_undo_any) = (None, false);
     }
 
@@ -201,6 +217,11 @@ impl Written {
     pub fn name(&mut self, key: &[u8], is_overwritten: bool) {
         self.keys.named.push(hash(key) | u64::from(is_overwritten));
         self.may_undo_any = true;
+    }
+
+    /// For a key of a trade, with what [`Named::mark_of`] has said at its home.
+    pub fn name_as(&mut self, key: &[u8], mark: u8) {
+        self.keys.named.push(hash(key) | u64::from(mark) & MARKS);
     }
 
     /// For a write command that has run.
@@ -256,11 +277,25 @@ impl Written {
             named.dedup();
             named
         });
-        Named(named, self.may_undo_any)
+        let mut removed = std::mem::take(&mut self.removed);
+        removed.sort_unstable();
+        removed.dedup();
+        Named(named, self.may_undo_any, removed)
+    }
+
+    pub fn note_removal(&mut self, key: &[u8], removal: Removal) {
+        self.removed.push((hash(key), removal));
+    }
+
+    /// The keys whose elements the running request may remove, and how.
+    pub fn removals(&self) -> impl Iterator<Item = (u64, Removal)> {
+        let replaced = self.keys.named.iter().filter(|&it| it & OVERWRITTEN != 0);
+        (replaced.map(|it| (it & !MARKS, Removal::Discard))).chain(self.removed.iter().copied())
     }
 
     /// The running request names all that its job has.
-    pub fn adopt_named(&mut self, Named([keys, members], may_undo_any): &Named) {
+    pub fn adopt_named(&mut self, Named([keys, members], may_undo_any, removed): &Named) {
+        self.removed.extend_from_slice(removed);
         self.may_undo_any |= may_undo_any;
         self.keys.named.extend_from_slice(keys);
         // More would only pass through the ring.
@@ -284,7 +319,7 @@ impl Written {
         for ring in [&mut self.keys, &mut self.members] {
             ring.add_named(writer, now, self.sent_by.unwrap_or(now));
         }
-        if sender_of(writer) == 0 && self.has_named() {
+        if proxy_of(writer) == 0 && self.has_named() {
             self.last_direct_at = Some(now);
         }
         if !self.kept.is_empty() {
@@ -298,6 +333,47 @@ impl Written {
 
     pub(crate) fn has_forgotten(&self, time: Time) -> bool {
         time < self.flushes.last.1.max(self.keys.known_since)
+    }
+
+    /// When one of these keys may last have been written, unless that was before `since`. The slot's earlier owner
+    /// may have written any.
+    pub fn last_write<'k>(
+        &self,
+        keys: impl Iterator<Item = &'k [u8]>,
+        since: Time,
+        inherited_until: Time,
+    ) -> Option<Time> {
+        let keys = foldhash::HashSet::from_iter(keys.map(hash));
+        let mut recent = (self.keys.entries.iter().rev())
+            .take_while(|it| it.ran_at >= since && !keys.is_empty());
+        let known = recent.find(|it| keys.contains(&(it.key & !MARKS)));
+        let at = known
+            .map_or(self.keys.known_since, |it| it.ran_at)
+            .max(inherited_until);
+        (at >= since && !keys.is_empty()).then_some(at)
+    }
+
+    /// Whether it has forgotten writes of rivals since the stamp, and none of this writer's own.
+    pub fn has_forgotten_only_others(&self, stamp: Stamp) -> bool {
+        self.keys.forgotten.last_rival(stamp) > Some(stamp.until)
+            && self.keys.forgotten_of[group_of(stamp.writer)] <= stamp.until.0
+    }
+
+    /// Whether anyone is known to have written this key since that time.
+    pub fn remembers(&mut self, key: &[u8], since: Time) -> bool {
+        self.keys.index_since(since);
+        let writers =
+            [0, OVERWRITTEN, ALTERED, IN_MEMBERS].map(|it| self.keys.index.get(&(hash(key) | it)));
+        writers.into_iter().flatten().any(|it| it.last.1 >= since)
+    }
+
+    /// The keys of these writes that the running request has named, unless it only adds to them.
+    pub fn replaced_of<'a>(&self, writes: &[Write<'a>]) -> Vec<&'a [u8]> {
+        if !self.may_undo_any && self.members.named.iter().all(|it| it & OVERWRITTEN == 0) {
+            return Vec::new();
+        }
+        let named = foldhash::HashSet::from_iter(self.keys.named.iter().map(|it| it & !MARKS));
+        Vec::from_iter((writes.iter().map(|it| it.key)).filter(|it| named.contains(&hash(it))))
     }
 
     /// Whether anyone may have written any key since that time.
@@ -331,10 +407,15 @@ impl Written {
             !ring.named.is_empty()
                 && (stamp.is_from_before(forgotten) || ring.has_rival(undoes, stamp))
         };
-        let writer = proxy_of(stamp.writer);
+        // Another node's direct client has made none of the flushes here.
+        let writer = Some(proxy_of(stamp.writer)).filter(|&it| it != 0);
+        let writer = writer.unwrap_or(stamp.writer);
         self.flushes.last_rival(Stamp { writer, ..stamp }) > Some(stamp.until)
             || is_late(&mut self.keys, &|_| may_undo_any)
             || is_late(&mut self.members, &|member| member & OVERWRITTEN != 0)
+            || !self.members.named.is_empty()
+                && (self.keys.named.iter())
+                    .any(|it| self.keys.has_other_writer(it | IN_MEMBERS, stamp))
     }
 
     /// The running request is late. If it is a repeat that became so on its way, its keys are kept for the
@@ -348,14 +429,6 @@ impl Written {
         for key in &self.keys.named {
             let (writer, during) = (stamp.writer, now..end);
             (self.kept.entry(key & !MARKS).or_default()).push_back(Keeper { writer, during });
-        }
-    }
-
-    /// The same for a blocked request that is refused without being run.
-    pub fn keep(&mut self, keys: &[Vec<u8>], writer: u64, during: Range<Time>) {
-        for key in keys {
-            let during = during.clone();
-            (self.kept.entry(hash(&key[..])).or_default()).push_back(Keeper { writer, during });
         }
     }
 
@@ -426,11 +499,29 @@ impl Named {
         !self.1 && self.0[1].is_empty()
     }
 
+    /// The worst that it does to this key's elements.
+    pub fn removal_from(&self, key: &[u8]) -> Option<Removal> {
+        let key = hash(key);
+        let is_there = |it: &Removal| self.2.binary_search(&(key, *it)).is_ok();
+        match self.0[0].binary_search(&(key | OVERWRITTEN)) {
+            Ok(_) => Some(Removal::Discard),
+            Err(_) => [Removal::Discard, Removal::Routine]
+                .into_iter()
+                .find(is_there),
+        }
+    }
+
     pub fn has(&self, key: &[u8]) -> bool {
-        let is_there = |it| self.0[0].binary_search(&it).is_ok();
-        [0, OVERWRITTEN, ALTERED]
-            .into_iter()
-            .any(|mark| is_there(hash(key) | mark))
+        self.mark_of(key).is_some()
+    }
+
+    /// What its lender is to remember of a key, if that is named. Any of its members may have been.
+    pub fn mark_of(&self, key: &[u8]) -> Option<u8> {
+        let is_there = |mark: &u64| self.0[0].binary_search(&(hash(key) | mark)).is_ok();
+        match [OVERWRITTEN, ALTERED, 0].into_iter().find(is_there)? {
+            0 if !self.0[1].is_empty() => Some(IN_MEMBERS as u8),
+            mark => Some(mark as u8),
+        }
     }
 }
 
@@ -443,6 +534,7 @@ impl Default for Ring {
             dropped: 0,
             known_since: Time(0),
             forgotten: Writers::new(0, Time(0)),
+            forgotten_of: vec![0; GROUPS],
             index: Default::default(),
             indexed: 0..0,
         }
@@ -460,6 +552,7 @@ impl Ring {
                 if !Mutant::ForgetOldWrites.is_on() {
                     self.known_since = Time(oldest.ran_at.0 + 1);
                     self.forgotten.add(oldest.writer, self.known_since);
+                    self.forgotten_of[group_of(oldest.writer)] = self.known_since.0;
                 }
             }
             self.entries.push_back(Entry {
@@ -477,7 +570,9 @@ impl Ring {
         self.index_since(stamp.until);
         self.named.iter().any(|&it| {
             let has_written = |mark| self.has_other_writer(it & !MARKS | mark, stamp);
-            has_written(OVERWRITTEN) || has_written(ALTERED) || undoes(it) && has_written(0)
+            has_written(OVERWRITTEN)
+                || has_written(ALTERED)
+                || undoes(it) && (has_written(0) || has_written(IN_MEMBERS))
         })
     }
 

@@ -138,6 +138,7 @@ impl Active {
                 }
                 duty::note_drained(node, &self.detector, &mut self.store);
             }
+            ToCoordinator::LinkTested(_) => self.detector.link_tests.answered(from, turn),
             // Only nodes ask for the time.
             ToCoordinator::Clock(_) => {}
             ToCoordinator::Suspect { log } => self.detector.suspect(log, store.committed(), turn),
@@ -321,6 +322,9 @@ impl Active {
         // The nodes may have been admitted by a coordinator that waited for more.
         admission::form_if_complete(&mut self.store, turn.config.initial_nodes);
         self.detector.tick(self.store.committed(), turn);
+        let is_late = self.recoveries.running().any(|it| it.is_late(turn));
+        self.detector
+            .review_detours(is_late, self.store.committed(), turn);
         self.keep_sight_of_store(turn);
         duty::announce_moves(&self.store, turn.out);
         self.start_recoveries(turn);
@@ -434,8 +438,8 @@ impl Active {
             || turn.now < self.store_idle_at + turn.config.timing.failure_timeout * 2;
         if store_answers && (self.detector.hears_anyone(turn) || !state.map.is_formed()) {
             self.standbys.heard(standby, build, turn);
-            let counter = state.counter;
-            turn.out.send(standby, ToCoordinator::Leading { counter });
+            let (counter, heard_ms) = (state.counter, None);
+            (turn.out).send(standby, ToCoordinator::Leading { counter, heard_ms });
         }
     }
 

@@ -37,6 +37,7 @@ use active::Active;
 use membership::{Pulses, RecentExits};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status, StoreMember, StoreStatus};
+use scatterback_protocol::clocks::Hearsay;
 use scatterback_protocol::detour::{Detours, End};
 use scatterback_protocol::fence::InquiryId;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
@@ -45,8 +46,8 @@ use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_protocol::pulse::PulseOrder;
 use scatterback_protocol::store::RESTART_MIN;
 use scatterback_protocol::store::StoreReply;
-use scatterback_protocol::{Addr, Clock, ClusterId, FeatureLevels, Time, Timing};
-use standby::Standby;
+use scatterback_protocol::{Addr, Clock, ClusterId, FeatureLevel, FeatureLevels, Time, Timing};
+use standby::{Lateness, Standby};
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
@@ -95,12 +96,14 @@ pub struct Coordinator {
     /// The highest value of the store's counter that anyone is known to have seen.
     highest_counter: u64,
     clock: Clock,
+    hearsay: Hearsay,
     ticks: Ticks,
     tick_at: Time,
     /// It has been paused for so long that the store may have restarted, and has yet to act on that.
     was_paused: bool,
     /// How many times in quick succession another has taken over from this one, and when last.
     deposed: (u32, Ticks),
+    lateness: Lateness,
     recent_exits: RecentExits,
     pulses: Pulses,
     detours: Detours,
@@ -128,6 +131,7 @@ struct Turn<'a> {
     ticks: Ticks,
     config: &'a Config,
     store_members: &'a [StoreMember],
+    lateness: &'a Lateness,
     pulses: &'a Pulses,
     detours: &'a mut Detours,
     rng: &'a mut fastrand::Rng,
@@ -139,6 +143,10 @@ impl Turn<'_> {
     fn is_due(&self, period: fn(Timing) -> Duration) -> bool {
         self.ticks.is_multiple_of(self.config.ticks_in(period))
     }
+}
+
+fn has_detours(level: FeatureLevel) -> bool {
+    level >= FeatureLevel::RELEASE_0_5 && !Mutant::NoDetours.is_on()
 }
 
 impl Config {
@@ -155,7 +163,11 @@ impl Config {
     }
 
     fn ticks_in(&self, duration: fn(Timing) -> Duration) -> Ticks {
-        (duration(self.timing).as_nanos() / self.tick().as_nanos()) as Ticks
+        self.ticks(duration(self.timing))
+    }
+
+    fn ticks(&self, duration: Duration) -> Ticks {
+        (duration.as_nanos() / self.tick().as_nanos()) as Ticks
     }
 }
 
@@ -167,10 +179,12 @@ impl Coordinator {
             cluster: ClusterId::UNKNOWN,
             highest_counter: 0,
             clock: Clock::default(),
+            hearsay: Hearsay::default(),
             ticks: 0,
             tick_at: Time(0),
             was_paused: false,
             deposed: (0, 0),
+            lateness: Lateness::default(),
             recent_exits: RecentExits::default(),
             pulses: Pulses::new(config.timing),
             detours: Detours::new(config.timing, End::Coordinator),
@@ -223,6 +237,7 @@ impl Coordinator {
                 ticks: self.ticks,
                 config: &self.config,
                 store_members: &self.store_members,
+                lateness: &self.lateness,
                 pulses: &self.pulses,
                 detours: &mut self.detours,
                 rng: &mut self.rng,
@@ -255,7 +270,7 @@ impl Coordinator {
             }
             ToCoordinator::Join { counter, .. }
             | ToCoordinator::Pong { counter, .. }
-            | ToCoordinator::Leading { counter }
+            | ToCoordinator::Leading { counter, .. }
                 if is_ours =>
             {
                 self.highest_counter = self.highest_counter.max(counter);
@@ -289,6 +304,14 @@ impl Coordinator {
         } = &message
         {
             self.pulses.answered(self.clock.now, incarnation.0);
+            let (_, health) = &**incarnation;
+            (self.hearsay).hear(health.knows_of_time().then(|| health.cluster_ms()));
+        }
+        if let ToCoordinator::Leading { heard_ms, .. } = message {
+            self.hearsay.hear(heard_ms);
+        }
+        if let ToCoordinator::Leading { .. } = message {
+            (self.lateness).hear_leader(from, self.clock.now, self.config.timing);
         }
         let highest_counter = self.highest_counter;
         match self.split(out) {
@@ -311,10 +334,16 @@ impl Coordinator {
     }
 
     /// Completes the messages that its parts have sent.
-    fn name_inquiries(&self, messages: &mut [(Addr, Message)]) {
+    fn complete(&self, messages: &mut [(Addr, Message)]) {
         for (to, message) in messages {
             if let Some(heard) = message.heard_inquiry() {
                 *heard = self.inquiries.get(to).copied().unwrap_or_default();
+            }
+            if let Message::Node(ToNode::Ping { heard_ms, .. })
+            | Message::Coordinator(ToCoordinator::Leading { heard_ms, .. }) = message
+                && !Mutant::CoordinatorsForgetTime.is_on()
+            {
+                *heard_ms = self.hearsay.ms(self.clock.now);
             }
         }
     }
@@ -380,6 +409,7 @@ impl Coordinator {
             Role::Active(active) if !was_deposed => Some(active.knew_store_at()),
             _ => None,
         };
+        self.detours = Detours::new(self.config.timing, End::Coordinator);
         let backoff = self.deposed.0.saturating_sub(1);
         self.role = Role::Standby(Box::new(Standby::new(backoff, knew_store_at)));
     }
@@ -410,11 +440,6 @@ impl Machine for Coordinator {
         self.clock.now = now;
         let sent = out.messages.len();
         match self.detours.unpack(input, self.cluster, now) {
-            Input::Message {
-                from,
-                message: Message::Node(ToNode::ProbeAnswered { .. }),
-                ..
-            } => self.detours.close(from),
             Input::Message {
                 from,
                 cluster,
@@ -465,14 +490,18 @@ impl Machine for Coordinator {
             | Input::BackupOrder(_)
             | Input::BackupStatus(_) => {}
         }
-        self.name_inquiries(&mut out.messages[sent..]);
+        self.complete(&mut out.messages[sent..]);
         self.detours.repeat(out, sent, self.clock.now);
     }
 
     fn poll(&mut self, clock: Clock, out: &mut Outbox) -> Time {
         self.clock = clock;
+        self.hearsay.poll(clock.now);
         self.start_anew_if_paused(false);
         let is_tick = clock.now >= self.tick_at;
+        if is_tick && self.ticks > 0 {
+            (self.lateness).note(clock.now - self.tick_at, clock.now, self.config.timing);
+        }
         if is_tick {
             (self.ticks, self.tick_at) = (self.ticks + 1, clock.now + self.config.tick());
         }
@@ -493,7 +522,7 @@ impl Machine for Coordinator {
             (Role::Standby(standby), mut turn) => standby.poll(is_tick, must_reach, &mut turn),
             (Role::Active(active), mut turn) => active.poll(is_tick, &mut turn),
         };
-        self.name_inquiries(&mut out.messages[sent..]);
+        self.complete(&mut out.messages[sent..]);
         self.detours.repeat(out, sent, self.clock.now);
         deadline.min(self.tick_at)
     }

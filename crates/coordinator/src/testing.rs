@@ -19,6 +19,7 @@ pub struct Driver {
     pub now: Time,
     pub ticks: Ticks,
     pub out: Outbox,
+    lateness: crate::Lateness,
     pulses: Pulses,
     detours: Detours,
     rng: fastrand::Rng,
@@ -41,6 +42,7 @@ impl Driver {
             seed: 1,
         };
         Driver {
+            lateness: crate::Lateness::default(),
             pulses: Pulses::new(config.timing),
             detours: Detours::new(config.timing, End::Coordinator),
             config,
@@ -58,6 +60,7 @@ impl Driver {
             ticks: self.ticks,
             config: &self.config,
             store_members: &[],
+            lateness: &self.lateness,
             pulses: &self.pulses,
             detours: &mut self.detours,
             rng: &mut self.rng,

@@ -38,10 +38,12 @@ const WITHHOLDING_WORK: usize = 16 * LOOKUP_WORK;
 pub struct LossCheck {
     slots: SlotRange,
     salvage: Salvage,
+    /// Where the search for [`Log::outdated`] goes on, and what it has found in that slot.
+    first_search: Option<(Cursor, BTreeSet<Vec<u8>>)>,
     /// It is done with the collections.
     is_at_ties: bool,
     /// Where the search for keys goes on, unless it has ended.
-    cursor: Option<(Slot, u32)>,
+    cursor: Option<Cursor>,
     /// The keys that are found and not judged yet. The last is being checked.
     found: Vec<Found>,
     walk: Option<Walk>,
@@ -103,6 +105,8 @@ struct Walk {
     is_torn: bool,
 }
 
+/// A slot, and a place in its index.
+type Cursor = (Slot, u32);
 type Boundary = (u64, Vec<u8>);
 
 /// What its parent says of a page.
@@ -127,6 +131,7 @@ impl LossCheck {
         LossCheck {
             slots,
             salvage: Salvage::new(slots),
+            first_search: Some(((slots.first, 0), BTreeSet::new())),
             is_at_ties: false,
             cursor: Some((slots.first, 0)),
             found: Vec::new(),
@@ -157,6 +162,10 @@ impl LossCheck {
             return unfinished;
         }
         while *work_left > 0 {
+            if let Some(work) = self.find_outdated(log, began) {
+                *work_left = work_left.saturating_sub(work);
+                continue;
+            }
             if log.has_commits(self.slots) {
                 let tidied = may_append.then(|| log.tidy_after_loss(self.slots, in_doubt));
                 let Some(Ok(record)) = tidied else {
@@ -239,8 +248,37 @@ impl LossCheck {
         Checked::Partly
     }
 
+    /// All keys of the damaged log wait for this search. It writes nothing, so it ends even while writes are refused. Returns the
+    /// work of its next step, if there is one.
+    fn find_outdated(&mut self, log: &mut Log, began: Seq) -> Option<usize> {
+        let (((slot, from), mut keys), mut work) = (self.first_search.take()?, LOOKUP_WORK);
+        let next = log.scan_visible(slot, from, ENTRIES_PER_STEP, |entry| {
+            let Some(entry) = entry else { return };
+            work += LOOKUP_WORK + crate::view::check_work(&entry);
+            if ties::is_tied_tombstone(&entry) {
+                let partners = ties::partners_behind(entry, log, began, &mut work);
+                keys.extend(partners.iter().map(|it| it.key.to_vec()));
+            }
+        });
+        if next.is_none() {
+            let patched = &self.salvage.outdated;
+            let patched = &patched[patched.partition_point(|it| it.0 < slot)..];
+            keys.extend((patched.iter().take_while(|it| it.0 == slot)).map(|it| it.1.clone()));
+            log.outdated.keys.insert(slot, std::mem::take(&mut keys));
+        }
+        self.first_search = self.cursor_after(slot, next).map(|it| (it, keys));
+        Some(work)
+    }
+
+    fn cursor_after(&self, slot: Slot, next: Option<u32>) -> Option<Cursor> {
+        match next {
+            Some(position) => Some((slot, position)),
+            None => (slot < self.slots.last).then(|| (Slot::at(slot.index() + 1), 0)),
+        }
+    }
+
     /// Finds some more keys to judge, and returns the work that this took.
-    fn search(&mut self, log: &Log, (slot, from): (Slot, u32), began: Seq) -> usize {
+    fn search(&mut self, log: &Log, (slot, from): Cursor, began: Seq) -> usize {
         let mut work = 0;
         let next = log.scan_visible(slot, from, ENTRIES_PER_STEP, |entry| {
             let Some(entry) = entry else { return };
@@ -263,10 +301,7 @@ impl LossCheck {
                 (self.found).extend(partners.into_iter().map(|it| found(it, true)));
             }
         });
-        self.cursor = match next {
-            Some(position) => Some((slot, position)),
-            None => (slot < self.slots.last).then(|| (Slot::at(slot.index() + 1), 0)),
-        };
+        self.cursor = self.cursor_after(slot, next);
         work
     }
 }

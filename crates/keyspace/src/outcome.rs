@@ -53,6 +53,8 @@ pub enum Cause {
     Late,
     /// One of its keys is kept for the repeat of such a write.
     Kept,
+    /// It would remove elements that a proxy's blocked client is coming for.
+    Owed,
     /// The requests of a client that has hung up are to run first.
     Departed,
     /// Such a client takes long, and has yet to write this slot.

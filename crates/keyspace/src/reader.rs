@@ -31,6 +31,9 @@ impl<'a> Reader<'_, 'a> {
         if let Some(intent) = entry.as_ref().and_then(Intent::of) {
             entry = Some(self.current_version(log, intent)?);
         }
+        if let Some(entry) = entry.filter(|it| it.kind.is_key()) {
+            self.effects.newest_key = self.effects.newest_key.max(entry.seq);
+        }
         // A page is reached only through its collection's key, which is written with every change.
         if let Some(entry) = entry
             && !log.is_saved(entry.seq)
@@ -74,7 +77,7 @@ impl<'a> Reader<'_, 'a> {
                 self.effects.awaited.push(key);
                 return Err(not_ready);
             };
-            if settled.is_some_and(|it| ties::awaits_check(&it, log)) {
+            if settled.is_some_and(|it| ties::awaits_check(&it, log, Some(final_above))) {
                 return Err(not_ready);
             }
             Mark::ServedWhileRestoring.hit();

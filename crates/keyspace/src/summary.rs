@@ -17,12 +17,16 @@ pub struct Effects<'a> {
     pub only_removes: bool,
     /// The highest number among the unsaved entries that it has read.
     pub newest_seen: Seq,
+    /// The same among the values of keys, saved or not.
+    pub newest_key: Seq,
     /// When the first of the values that it has read or written expires.
     pub first_expiry_ms: Option<u64>,
     /// The keys that were not settled, and have to be fetched.
     pub awaited: ArenaVec<'a, &'a [u8]>,
     /// The keys whose values a job or a trade has found to be beyond the log's limit, with their lengths.
     pub(crate) oversized: ArenaVec<'a, (&'a [u8], usize)>,
+    /// Those among them that are pages of a collection which has been moved.
+    pub(crate) left_behind: ArenaVec<'a, &'a [u8]>,
     /// The writes have passed [`View::check_sizes`].
     pub are_sizes_checked: bool,
     /// What it has cost so far, in bytes copied.
@@ -45,9 +49,11 @@ impl<'a> Effects<'a> {
             only_expiries: None,
             only_removes: true,
             newest_seen: Seq(0),
+            newest_key: Seq(0),
             first_expiry_ms: None,
             awaited: ArenaVec::new_in(arena),
             oversized: ArenaVec::new_in(arena),
+            left_behind: ArenaVec::new_in(arena),
             are_sizes_checked: false,
             work: 0,
             hits: 0,

@@ -8,6 +8,9 @@ use scatterback_protocol::Slot;
 use scatterback_workers as workers;
 use std::sync::{Mutex, MutexGuard};
 
+/// A command waits for so many pages one by one. If it lacks more, the run ends and asks for them together.
+pub(crate) const PAGE_WAITS_MAX: u8 = 64;
+
 /// It is shared by the job's thread and the trade's home.
 #[derive(Default)]
 pub struct Supply(Mutex<State>);
@@ -22,7 +25,7 @@ struct State {
 enum Stage {
     #[default]
     Unused,
-    Wanted(Vec<Vec<u8>>),
+    Wanted(Vec<(Slot, Vec<u8>)>),
     Asked,
     Answered,
 }
@@ -33,8 +36,8 @@ impl Supply {
         self.state().stage != Stage::Unused
     }
 
-    /// The keys for which the job waits, unless they have been taken already.
-    pub fn take_wanted(&self) -> Option<Vec<Vec<u8>>> {
+    /// The keys for which the job waits, as they are stored, unless they have been taken already.
+    pub fn take_wanted(&self) -> Option<Vec<(Slot, Vec<u8>)>> {
         let stage = &mut self.state().stage;
         let Stage::Wanted(keys) = stage else {
             return None;
@@ -60,7 +63,8 @@ impl Supply {
     }
 
     pub(crate) fn wait_for(&self, keys: Vec<Vec<u8>>, copies: &mut Borrowed) -> Outcome {
-        self.state().stage = Stage::Wanted(keys);
+        let places = keys.iter().map(|it| copies.place_of(it));
+        self.state().stage = Stage::Wanted(places.collect());
         while self.state().stage != Stage::Answered {
             workers::park();
             workers::halt().map_or(Ok(()), |_| Err(CALLED_IN))?;

@@ -231,11 +231,13 @@ pub(crate) fn is_tied_tombstone(entry: &Entry) -> bool {
 }
 
 /// Whether an accepted loss may have torn it, and that is yet to be checked (rule: no-torn-collections).
-pub fn awaits_check(entry: &Entry, log: &Log) -> bool {
+/// No source has an entry above `final_above`.
+pub fn awaits_check(entry: &Entry, log: &Log, final_above: Option<Seq>) -> bool {
+    let may_be_outdated = || Some(entry.seq) <= final_above && log.outdated.may_include(entry);
     let may_be_torn = matches!(entry.kind, Kind::Root | Kind::Intent)
         || entry.ties != Ties::None
         || is_tied_tombstone(entry);
-    may_be_torn && log.gap(entry.slot) == Some(Gap::Accepted)
+    log.gap(entry.slot) == Some(Gap::Accepted) && (may_be_torn || may_be_outdated())
 }
 
 /// The partners of a tied tombstone that are there, and may be older than it. Adds what this costs to `work`.

@@ -13,7 +13,7 @@ use crate::loan::{Copies, Loan};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN};
 use crate::read_ahead::Hint;
 use crate::reader::Reader;
-use crate::supply::Supply;
+use crate::supply::{PAGE_WAITS_MAX, Supply};
 use crate::ties::{self, Inherited, Togetherness};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
@@ -76,6 +76,8 @@ pub struct View<'a: 'log, 'log> {
     /// The Unix time in milliseconds by which the whole request judges expiry.
     wall_ms: u64,
     has_used_time: Cell<bool>,
+    /// How often it has been given a write.
+    puts: usize,
     slot: Slot,
     seed: u64,
     source: Source<'a, 'log>,
@@ -101,6 +103,8 @@ pub struct View<'a: 'log, 'log> {
     unchecked_work: usize,
     /// What [`Self::prefetching`] has cost.
     prefetch_work: usize,
+    /// For the present command.
+    page_waits_left: u8,
     arena: &'a Bump,
     effects: Effects<'a>,
     /// Where each key is in `effects.writes`, once they are more than [`UNINDEXED_WRITES`].
@@ -190,11 +194,18 @@ impl<'a, 'log> View<'a, 'log> {
         matches!(self.source, Source::Borrowed(_))
     }
 
-    /// If it has a [`Supply`], waits until these keys are borrowed.
+    /// To be called before each command of a script. If it has a [`Supply`], waits until these keys are borrowed.
     pub fn borrow<'k>(&mut self, keys: impl Iterator<Item = &'k [u8]>) -> Outcome {
+        self.page_waits_left = PAGE_WAITS_MAX;
+        self.wait_for(keys).map(drop)
+    }
+
+    /// Returns whether it has waited.
+    fn wait_for<'k>(&mut self, keys: impl Iterator<Item = &'k [u8]>) -> Outcome<bool> {
         if let Source::Borrowed(source) = &self.source
             && let (copies, _, Some(supply)) = &**source
-            && let lacking = keys.filter(|it| !copies.has(it) && self.position(it).is_none())
+            && let lacking =
+                keys.filter(|it| copies.find(it).is_none() && self.position(it).is_none())
             && let wanted = Vec::from_iter(
                 lacking
                     .filter(|it| it.len() <= KEY_BYTES_MAX)
@@ -203,9 +214,11 @@ impl<'a, 'log> View<'a, 'log> {
             && !wanted.is_empty()
             && let (supply, Source::Borrowed(source)) = (supply.clone(), &mut self.source)
         {
-            return supply.wait_for(wanted, Arc::make_mut(&mut source.0));
+            return supply
+                .wait_for(wanted, Arc::make_mut(&mut source.0))
+                .map(|()| true);
         }
-        Ok(())
+        Ok(false)
     }
 
     /// What it has written so far.
@@ -226,6 +239,7 @@ impl<'a, 'log> View<'a, 'log> {
             slot,
             wall_ms,
             has_used_time: Cell::new(false),
+            puts: 0,
             seed,
             source,
             work_max: REQUEST_WORK_MAX,
@@ -239,6 +253,7 @@ impl<'a, 'log> View<'a, 'log> {
             deadline: Deadline::default(),
             unchecked_work: 0,
             prefetch_work: 0,
+            page_waits_left: 0,
             arena,
             effects: Effects::new(arena),
             positions: HashTable::new(),
@@ -456,6 +471,11 @@ impl<'a, 'log> View<'a, 'log> {
         Ok(())
     }
 
+    /// It rises with each write, also of a key that has one already.
+    pub fn puts(&self) -> usize {
+        self.puts
+    }
+
     /// A time of expiry that has passed makes this a delete.
     pub fn put(&mut self, key: &'a [u8], kind: Kind, expires_at_ms: Option<u64>, value: &'a [u8]) {
         if self.is_past(expires_at_ms) {
@@ -475,6 +495,7 @@ impl<'a, 'log> View<'a, 'log> {
             value,
             ties: Ties::None,
         };
+        self.puts += 1;
         self.effects.work += key_work(key);
         self.effects.only_expiries = None;
         self.effects.only_removes &= matches!(kind, Kind::Tombstone | Kind::Receipts);
@@ -725,6 +746,11 @@ impl<'a, 'log> View<'a, 'log> {
     }
 
     fn look_up(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
+        if self.page_waits_left > 0
+            && matches!(&self.source, Source::Borrowed(it) if it.0.is_hidden(key))
+        {
+            self.page_waits_left -= u8::from(self.wait_for([key].into_iter())?);
+        }
         let mut reader = Reader {
             slot: self.slot,
             final_above: self.final_above,

@@ -142,6 +142,19 @@ impl DiskLog {
         self.offer(buffers, added, Vec::new())
     }
 
+    /// A merge has emptied its victims, and counts as pending from now on.
+    pub fn plan_merge(&mut self, [added, removed]: [usize; 2]) {
+        self.merges_pending += 1;
+        self.planned_bytes = self.planned_bytes + added - removed;
+    }
+
+    /// It has more to do after all.
+    pub fn unplan_merge(&mut self, [added, removed]: [usize; 2]) {
+        self.merges_pending -= 1;
+        self.planned_bytes = self.planned_bytes + removed - added;
+    }
+
+    /// Follows [`Self::plan_merge`].
     pub fn offer_merge(
         &mut self,
         buffers: &mut Buffers,
@@ -159,9 +172,6 @@ impl DiskLog {
         );
         let is_victim = |&handle: &Handle| buffers[handle].stage() == Stage::Victim;
         assert!(!victims.is_empty() && victims.iter().all(is_victim));
-        self.merges_pending += 1;
-        self.planned_bytes += buffers.sum(&survivors, Buffer::disk_bytes);
-        self.planned_bytes -= buffers.sum(&victims, Buffer::disk_bytes);
         let id = self.offer(buffers, survivors, victims);
         if has_folded && !Mutant::MergeOvertakesFold.is_on() {
             self.folding.insert(id);
@@ -234,6 +244,7 @@ mod tests {
         let (id, bytes) = (buffers[victim].id(), buffers[victim].disk_bytes());
         buffers[victim].begin_merge();
         buffers.shrink(victim, 0..0);
+        disk_log.plan_merge([0, bytes]);
         disk_log.offer_merge(buffers, Vec::new(), vec![victim], false);
         assert_eq!(
             (disk_log.bytes(), disk_log.planned_bytes()),

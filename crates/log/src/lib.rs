@@ -56,7 +56,7 @@ pub use cut::{Cut, Cutter, Instant, Patch};
 pub use disk_log::{Revision, RevisionId, SideBuffer};
 pub use far_ties::FarTies;
 pub use locks::{Grip, Locks};
-pub use log::{Config, Gap, Log, Prefix, RunningCommit, Surveys, image};
+pub use log::{Config, Gap, Log, Outdated, Prefix, RunningCommit, Surveys, drop_unsaved, image};
 pub use memory::{AppendError, Usage};
 pub use observers::{
     CaptureStep, DueCursor, DueHashes, OrphanCandidate, OrphanCandidates, ReceiptCursor,

@@ -43,6 +43,8 @@ struct Holder {
     /// Keys with the same hash only wait for each other.
     hashes: [HashTable<u64>; TABLES],
     awaited: Option<u64>,
+    /// A trade has had to wait for it.
+    is_wanted: bool,
 }
 
 impl Reservations {
@@ -61,6 +63,7 @@ impl Reservations {
             slot,
             hashes,
             awaited: None,
+            is_wanted: false,
         });
     }
 
@@ -135,9 +138,17 @@ impl Reservations {
             None => has_one(it),
             Some(hash) => it.rank.began <= sent_by && (has_one(it) || hashes.contains(&hash)),
         };
-        let may_pass = !self.holders.iter().any(is_ahead);
+        let mut may_pass = true;
+        for holder in self.holders.iter_mut().filter(|it| is_ahead(it)) {
+            (holder.is_wanted, may_pass) = (true, false);
+        }
         self.holders.retain(|it| !(may_pass && has_one(it)));
         may_pass
+    }
+
+    /// Whether some trade has had to wait for this job's present run.
+    pub fn is_wanted(&self, rank: Rank) -> bool {
+        (self.holders.iter()).any(|it| it.rank == rank && it.is_wanted)
     }
 
     /// Says which key of a trade the job waits for, if any.

@@ -40,6 +40,8 @@ struct Master {
     /// Each with the number that must be saved first.
     revisions: Vec<(Revision, Seq)>,
     awaited: Vec<RevisionId>,
+    /// How many bytes of each buffer were dropped unsaved.
+    dropped: BTreeMap<BufferId, usize>,
 }
 
 struct World {
@@ -50,6 +52,8 @@ struct World {
     delete_percent: u32,
     /// Most writes change a little of the old value, and may become patches.
     edits: bool,
+    /// The unsaved records are dropped now and then (rule: stranded-writes-are-dropped).
+    drops: bool,
     wall_ms: u64,
     assignments: [AssignmentId; 4],
     master: Master,
@@ -101,6 +105,26 @@ fn no_patched_value_is_lost_either() {
 }
 
 #[test]
+fn dropping_the_unsaved_records_leaves_exactly_the_saved_ones() {
+    let run = |seed| {
+        World {
+            drops: true,
+            edits: seed % 2 == 1,
+            ..World::new(seed)
+        }
+        .run()
+    };
+    for seed in 0..std::env::var("SEEDS").map_or(100, |seeds| seeds.parse().unwrap()) {
+        run(seed).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    }
+    assert!(Mark::UnsavedWriteUndone.take_hits() > 1000);
+    Mutant::activate(Some(Mutant::MergeEndsBeforeSaved));
+    assert!(
+        (0..100).any(|seed| !std::panic::catch_unwind(|| run(seed)).is_ok_and(|it| it.is_ok()))
+    );
+}
+
+#[test]
 fn a_tombstone_dropped_too_soon_is_noticed() {
     for mutant in [
         Mutant::TombstoneDroppedEarly,
@@ -139,6 +163,7 @@ impl Master {
             in_flight: VecDeque::new(),
             revisions: Vec::new(),
             awaited: Vec::new(),
+            dropped: BTreeMap::new(),
         }
     }
 
@@ -173,6 +198,7 @@ impl World {
             saved: Keys::new(),
             unsaved: BTreeMap::new(),
             edits: false,
+            drops: false,
         }
     }
 
@@ -208,6 +234,7 @@ impl World {
                 963 => self.rewrite(),
                 964 if self.rng.u32(..8) == 0 => self.reassign_slot(),
                 965 if self.rng.u32(..3) == 0 => self.crash(),
+                966..972 if self.drops => self.drop_unsaved()?,
                 _ => {}
             }
             let used = self.master.log.usage().used_bytes as usize;
@@ -244,7 +271,12 @@ impl World {
         assert_eq!(usage.keys, self.current.len() as u64);
         assert_eq!(
             usage.disk_bytes as usize,
-            self.master.disk.values().map(Vec::len).sum()
+            self.master
+                .disk
+                .values()
+                .map(Vec::len)
+                .chain(self.master.dropped.values().copied())
+                .sum()
         );
         assert!(
             usage.disk_bytes <= usage.live_bytes * 13 / 10 + 2 * self.config.segment_bytes as u64
@@ -416,13 +448,34 @@ impl World {
             master.disk.insert(side.buffer, bytes.to_vec());
         }
         for buffer in revision.removed {
-            master
-                .disk
-                .remove(&buffer)
-                .expect("only buffers on disk are removed");
+            let (saved, dropped) = (master.disk.remove(&buffer), master.dropped.remove(&buffer));
+            assert!(
+                saved.is_some() || dropped.is_some(),
+                "only buffers on disk are removed"
+            );
         }
         master.log.revision_done(revision.id);
         master.awaited.retain(|&id| id != revision.id);
+    }
+
+    fn drop_unsaved(&mut self) -> Outcome {
+        let master = &mut self.master;
+        master
+            .in_flight
+            .extend(std::iter::from_fn(|| master.log.take_appended(usize::MAX)));
+        while master.log.unsaved_bytes() > 0 {
+            if !scatterback_log::drop_unsaved(&mut master.log) {
+                return Ok(());
+            }
+        }
+        for it in master.in_flight.drain(..) {
+            *master.dropped.entry(it.buffer).or_default() += it.range.len();
+        }
+        self.current = self.saved.clone();
+        match master.state {
+            SlotState::Replaying => Ok(()),
+            _ => compare(&self.saved, &contents(&master.log)),
+        }
     }
 
     fn rewrite(&mut self) {

@@ -31,8 +31,9 @@ use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::{ToCoordinator, ToMaster};
 use scatterback_protocol::segment::Size;
+use scatterback_protocol::takeover::Ticket;
 use scatterback_protocol::takeover::{Fetch, FetchId};
-use scatterback_protocol::{Addr, Clock, FeatureLevel, LogId, NodeId, Slot, Time, Timing};
+use scatterback_protocol::{Addr, Clock, FeatureLevel, LogId, NodeId, Seq, Slot, Time, Timing};
 use scatterback_workers::Lendable;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -458,7 +459,7 @@ impl Master {
             ToMaster::Found { ticket, entry } => {
                 self.takeovers.take_found(from, ticket, entry, turn.now)
             }
-            ToMaster::LinkTested { ticket, .. } => self.takeovers.link_tested(from, ticket),
+            ToMaster::LinkTested { ticket, .. } => self.takeovers.link_tested(from, None, ticket),
             ToMaster::Unreadable(read) => self.takeovers.note_unreadable(from, &read, turn.now),
             ToMaster::MigrationChunk(chunk) => {
                 // Only the first chunk has that, and its master had stopped writing before it.
@@ -488,6 +489,11 @@ impl Master {
 
     pub fn probe_answered(&mut self, incarnation: LogId) {
         self.replication.probe_answered(incarnation);
+    }
+
+    /// A backup has answered the test of a link through the node `via`.
+    pub fn detour_tested(&mut self, (backup, via): (Addr, Addr), ticket: Ticket) {
+        self.takeovers.link_tested(backup, Some(via), ticket);
     }
 
     /// A connection to this peer has closed, and whatever was on its way is lost.
@@ -522,6 +528,12 @@ impl Master {
             .answer(leaving, &self.log, turn.now, turn.out);
         let open = |slots| self.slots.open(slots);
         answers.min(self.takeovers.replay(&mut self.log, turn, open))
+    }
+
+    /// Drops the writes that too few machines are left to save, and then returns the last number that is saved.
+    /// Whatever waits for a later one must be given up before commands run again.
+    pub fn drop_stranded(&mut self, now: Time) -> Option<Seq> {
+        self.replication.drop_stranded(&mut self.log, now)
     }
 
     /// The second half: clean, and replicate what commands have appended.

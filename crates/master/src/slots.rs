@@ -93,8 +93,7 @@ impl Slots {
                 let goes_home = source.is_complete || assignment.is_return();
                 let mut outgoing = old.migrating_out.get(&assignment.id).copied();
                 if outgoing.is_none() {
-                    // Nothing may change in them any more, not even by expiry.
-                    log.adopt(slots, source.epoch, SlotState::Replaying);
+                    log.hand_over(slots, source.epoch);
                     if assignment.sources.len() > 1 && !goes_home {
                         // A replay may have been cut short, and only finishing it lets its buffers
                         // be cleaned.

@@ -9,7 +9,7 @@
 
 use scatterback_probes::Mutant;
 use scatterback_protocol::clocks::{
-    Ballot, Certainty, ClockReading, LASTING_STEP, Patience, TOLERANCE_MS, Vote, WORD_MS,
+    Ballot, Certainty, ClockReading, Hearsay, LASTING_STEP, Patience, TOLERANCE_MS, Vote, WORD_MS,
     machine_count, speakers,
 };
 use scatterback_protocol::machine::Outbox;
@@ -22,9 +22,9 @@ use std::time::Duration;
 
 const PANEL_SEATS: usize = 8;
 const CENSUSES_PER_ROUND: usize = 3;
-/// For this long after all nodes have restarted, a step back is taken for the mending of clocks that were fast at boot.
-/// To hold that would shorten the lifetimes of all older keys.
-const MENDING_AFTER_RESTART: Duration = Duration::from_secs(1200);
+/// For this long after all nodes have restarted, their time is *on trial*: a step back is taken for the mending of clocks
+/// that were fast at boot. To hold that would shorten the lifetimes of all older keys.
+const TRIAL: Duration = Duration::from_secs(1200);
 
 #[derive(Default)]
 pub struct ClockPanel {
@@ -40,6 +40,8 @@ pub struct ClockPanel {
     machines: usize,
     /// These are timed in the next poll, whose clock is read after they have arrived.
     arrived: Vec<ClockReading>,
+    /// Something has come since the votes were last counted.
+    has_news: bool,
     /// None if a new round is due.
     round_began: Option<Time>,
     wants_all: bool,
@@ -54,16 +56,18 @@ pub struct ClockPanel {
     accepted: Option<RangeInclusive<i64>>,
     recorded_step: Option<i64>,
     accepted_until: Time,
-    /// The last time that others were heard to keep, for as long as this node has none.
-    hearsay: Option<i64>,
+    /// Empty once this node keeps a time.
+    hearsay: Hearsay,
+    /// A coordinator has told it what it has heard, if anything.
+    was_pinged: bool,
     /// Since when each round has found most wall clocks behind this node's time.
     behind_since: Option<Time>,
     /// The time that this node has lately left on an operator's word. Clocks that return to it take that word back.
     left_by_word: Option<i64>,
-    /// Keys were being recovered while this node had no time.
+    /// This node has no time yet, and it or another such node has seen keys being recovered.
     has_older_keys: bool,
-    /// See [`MENDING_AFTER_RESTART`].
-    mending_until: Time,
+    /// See [`TRIAL`].
+    on_trial_until: Time,
 }
 
 struct Doubt {
@@ -101,8 +105,23 @@ impl ClockPanel {
         self.last_doubt_ended
     }
 
-    pub fn hearsay(&self) -> Option<i64> {
-        self.hearsay
+    pub fn hearsay(&self) -> &Hearsay {
+        &self.hearsay
+    }
+
+    /// Begins each turn.
+    pub fn time_hearsay(&mut self, now: Time, keeps_time: bool) {
+        self.has_older_keys &= !keeps_time;
+        match keeps_time || Mutant::ForgetHeardTime.is_on() {
+            true => self.hearsay = Hearsay::default(),
+            false => self.hearsay.poll(now),
+        }
+    }
+
+    /// See [`ClockReading::on_trial_for`].
+    pub fn on_trial_for(&self, now: Time) -> Option<Duration> {
+        let rest = (now < self.on_trial_until).then(|| self.on_trial_until - now);
+        rest.or(self.has_older_keys.then_some(TRIAL))
     }
 
     pub fn begin_incarnation(&mut self, now: Time) {
@@ -131,7 +150,13 @@ impl ClockPanel {
     }
 
     pub fn heard(&mut self, reading: ClockReading) {
+        self.hearsay.hear(reading.cluster_ms.or(reading.heard_ms));
         self.arrived.push(reading);
+    }
+
+    pub fn pinged(&mut self, heard_ms: Option<u64>) {
+        self.hearsay.hear(heard_ms);
+        self.has_news |= !std::mem::replace(&mut self.was_pinged, true) && self.has_older_keys;
     }
 
     /// When a cluster forms, a question may reach a node before the map does, and is then dropped.
@@ -208,16 +233,22 @@ impl ClockPanel {
     }
 
     fn count_arrivals(&mut self, now: Time) -> bool {
-        let mut has_news = false;
         for reading in self.arrived.drain(..) {
             if self.round_began.is_some_and(|it| reading.asked_at >= it.0)
                 && let Some(seat) = self.seats.get_mut(&reading.log)
                 && let Some(vote) = reading.vote(now, self.timing)
             {
-                (seat.vote, has_news) = (Some(vote), true);
+                (seat.vote, self.has_news) = (Some(vote), true);
+                match (reading.on_trial_for).filter(|_| !Mutant::ForgetTrialOfTime.is_on()) {
+                    Some(rest) if vote.kept.is_some() => {
+                        let until = Time(reading.asked_at) + rest.min(TRIAL);
+                        self.on_trial_until = self.on_trial_until.max(until);
+                    }
+                    trial => self.has_older_keys |= trial.is_some(),
+                }
             }
         }
-        has_news
+        std::mem::take(&mut self.has_news) && self.round_began.is_some()
     }
 
     /// Machines that have been silent for a round that `is_over` count as if they were down.
@@ -229,16 +260,18 @@ impl ClockPanel {
             is_census: self.seats.len() == self.others,
             machines: self.machines,
             accepted: self.accepted.clone(),
-            recorded_step: (self
-                .hearsay
-                .map(|it| it.saturating_add(TOLERANCE_MS as i64 + 1)))
-            .or(self.recorded_step),
+            recorded_step: match self.hearsay.offset() {
+                Some(time) => Some(time.saturating_add(TOLERANCE_MS as i64 + 1)),
+                // A coordinator that has yet to speak may have heard a time.
+                None if self.has_older_keys && !self.was_pinged && !is_over => Some(i64::MIN),
+                None => self.recorded_step,
+            },
             has_step_lasted: Mutant::FollowBriefStepBack.is_on()
                 || (self.behind_since.zip(self.round_began))
                     .is_some_and(|(since, now)| now >= since + LASTING_STEP),
         };
         ballot.has_step_lasted |= self.left_by_word.is_some_and(|it| !ballot.outvotes(it));
-        ballot.has_step_lasted |= self.round_began.is_some_and(|it| it < self.mending_until);
+        ballot.has_step_lasted |= self.round_began.is_some_and(|it| it < self.on_trial_until);
         if is_over && ballot.is_census {
             ballot.asked = ballot.votes.len();
         }
@@ -251,8 +284,6 @@ impl ClockPanel {
 
     fn judge(&mut self, now: Time, own: Vote, is_over: bool) -> Option<i64> {
         let ballot = self.ballot(own, is_over);
-        self.hearsay = (ballot.kept_time().or(self.hearsay))
-            .filter(|_| own.kept.is_none() && !Mutant::ForgetHeardTime.is_on());
         let verdict = ballot.verdict(own).or_else(|| {
             let patience = &mut self.doubt.as_mut()?.patience;
             ballot.last_resort(patience.is_over(&ballot, now, self.timing))
@@ -273,7 +304,7 @@ impl ClockPanel {
             self.left_by_word = Some(kept);
         }
         if verdict.is_some() && self.has_older_keys && ballot.kept_time().is_none() {
-            self.mending_until = now + MENDING_AFTER_RESTART;
+            self.on_trial_until = now + TRIAL;
         }
         if self.doubt.take_if(|_| verdict.is_some()).is_some() {
             self.last_doubt_ended = now;
@@ -412,6 +443,7 @@ mod tests {
                 let (now, now_ms) = (self.now, self.now.0 / 1_000_000);
                 for node in 0..NODES {
                     while self.due[node] <= now {
+                        self.panels[node].time_hearsay(now, self.votes[node].kept.is_some());
                         let place = (&member(node as u16), &self.map);
                         let (verdict, due) =
                             self.panels[node].poll(now, (self.votes[node], None), place, out);

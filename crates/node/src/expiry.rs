@@ -59,6 +59,7 @@ impl ExpiryClock {
         out: &mut Outbox,
     ) -> (Clock, Time) {
         let has_jumped = self.time.advance(clock);
+        (self.panel).time_hearsay(clock.now, self.time.cluster_ms().is_some());
         // A question cannot come from the future, so this node's clocks have stood still.
         let is_behind = (self.askers_ms.take().zip(self.time.cluster_ms()))
             .is_some_and(|(theirs, own)| theirs > own.saturating_add(TOLERANCE_MS));
@@ -132,6 +133,10 @@ impl ExpiryClock {
         self.panel.accept(now, wall_ms);
     }
 
+    pub fn pinged(&mut self, heard_ms: Option<u64>) {
+        self.panel.pinged(heard_ms);
+    }
+
     pub fn heard(&mut self, reading: ClockReading) {
         self.panel.heard(reading);
     }
@@ -154,6 +159,7 @@ impl ExpiryClock {
         let heard = self
             .panel
             .hearsay()
+            .offset()
             .filter(|_| self.time.cluster_ms().is_none());
         (heard.map(|it| self.time.wall_offset().saturating_sub(it)))
             .filter(|&it| it > TOLERANCE_MS as i64)
@@ -179,6 +185,8 @@ impl ExpiryClock {
                 wall_ms: self.time.wall_ms(),
                 cluster_ms: self.time.cluster_ms(),
                 swept_for_map: self.swept_for_map,
+                heard_ms: self.panel.hearsay().ms(now),
+                on_trial_for: self.panel.on_trial_for(now),
             };
             out.send(asker, ToCoordinator::Clock(reading));
         }
@@ -204,6 +212,11 @@ impl ExpiryClock {
         }
         let is_saved = self.swept.is_some_and(|(_, seq)| log.is_saved(seq));
         self.swept_for_map = is_saved.then_some(map.version);
+    }
+
+    /// Unsaved writes have been dropped, so expired keys may be back.
+    pub fn forget_sweep(&mut self) {
+        (self.swept, self.swept_for_map) = (None, None);
     }
 
     /// Whether the watermark has reached this time. If not, the coordinator is asked to raise it.

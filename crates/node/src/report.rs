@@ -57,6 +57,7 @@ pub struct Sources<'a> {
     pub loss: Loss,
     pub cut_links: usize,
     pub is_walked: bool,
+    pub visits: u64,
     pub is_captured: bool,
     pub is_out_of_memory: bool,
 }
@@ -98,6 +99,7 @@ impl Sources<'_> {
             has_short_segments: self.loss > Loss(0) && is_short,
             is_copied: own.takes_writes && !is_short,
             is_walked: self.is_walked,
+            visits: Some(self.visits),
             is_captured: self.is_captured,
             is_out_of_memory: self.is_out_of_memory,
             ..own

@@ -6,6 +6,7 @@ use crate::ended;
 use crate::latency::Latencies;
 use crate::line::Lane;
 use crate::output::Output;
+use crate::retries::Overtaken;
 use crate::scheduler::Scheduler;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
@@ -29,7 +30,7 @@ use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::message::Heirs;
 use scatterback_protocol::pubsub::PubSubMessage;
 use scatterback_protocol::trade::TradeMessage;
-use scatterback_protocol::{Addr, Clock, Slot, Time};
+use scatterback_protocol::{Addr, Clock, Seq, Slot, Time};
 use scatterback_pubsub::{Peers, Scope, Subscribed};
 use scatterback_resp::parser::Parser;
 use std::collections::BTreeSet;
@@ -64,6 +65,7 @@ pub struct Clients {
     shared: Shared,
     sweeper: Sweeper,
     latencies: Latencies,
+    overtaken: Overtaken,
     lookahead_parser: Parser,
     /// What all requests have been charged.
     work: u64,
@@ -115,6 +117,7 @@ impl Clients {
             shared: Shared::new(config),
             sweeper: Sweeper::default(),
             latencies: Latencies::default(),
+            overtaken: Overtaken::default(),
             lookahead_parser: Parser::default(),
             work: 0,
             arena: Bump::new(),
@@ -182,6 +185,7 @@ impl Clients {
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
         self.deliver_messages();
         let log = host.log();
+        self.shared.marks.end_turn(clock.now, log.last_seq());
         self.latencies.end_turn(clock.now, |seq| log.is_saved(seq));
         if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
             self.arena = Bump::new();
@@ -248,6 +252,11 @@ impl Clients {
         self.shared.walks.last_step
     }
 
+    /// How many of those walks have come to the end of this node's keys.
+    pub fn visits(&self) -> u64 {
+        self.shared.walks.visits
+    }
+
     /// Whether a snapshot is reading this node.
     pub fn is_captured(&self, now: Time) -> bool {
         self.shared.snapshots.are_running(now)
@@ -297,14 +306,30 @@ impl Clients {
             }
             connection.is_in_doubt() || connection.session.fence.is_some()
         });
-        // A slot may return with the epoch that it has now, which blocked clients would not notice.
+        self.shared.pubsub.abandon_log();
+        self.forget_unsaved();
+    }
+
+    /// The log has dropped its records after this one (rule: stranded-writes-are-dropped).
+    pub fn drop_unsaved(&mut self, saved: Seq) {
+        self.abort_each(|connection| {
+            connection.session.listing = None;
+            let wait = connection.session.wait.as_ref();
+            connection.is_in_doubt() || wait.is_some_and(|it| it.ids_as_of > saved)
+        });
+        self.shared.drop_unsaved(saved);
+        self.forget_unsaved();
+        self.has_news = true;
+    }
+
+    fn forget_unsaved(&mut self) {
+        // Blocked clients would not notice that their keys have gone back, since a slot may keep its epoch.
         for client in self.connections.ids() {
             self.schedule(client);
         }
         self.sweeper = Sweeper::default();
         // The numbers of collections and pages that were never saved may be given out again.
         self.shared.hints.clear();
-        self.shared.pubsub.abandon_log();
         self.latencies.abandon_unsaved();
     }
 
@@ -592,6 +617,7 @@ impl Clients {
             shared: &mut self.shared,
             arena: &mut self.arena,
             latencies: &mut self.latencies,
+            overtaken: &mut self.overtaken,
             lookahead_parser: &mut self.lookahead_parser,
         };
         let (mut work, mut held) = (0, None);
@@ -805,6 +831,10 @@ impl ClientPort for Clients {
 
     fn note_neglect(&mut self, client: ClientId, since: Time) {
         self.update(client, |it| it.sender.note_neglect(since));
+    }
+
+    fn wants_no_replies(&self, client: ClientId) -> bool {
+        (self.connections.get(client)).is_some_and(Connection::wants_no_replies)
     }
 
     fn end_input(&mut self, client: ClientId) {

@@ -4,7 +4,7 @@ use crate::hold;
 use crate::input::{Input, WINDOW_BYTES};
 use crate::latency::Latencies;
 use crate::output::Output;
-use crate::retries::Retries;
+use crate::retries::{Overtaken, Retries};
 use crate::sender::Sender;
 use bumpalo::Bump;
 use scatterback_commands::arguments::{Args, Keyword};
@@ -21,7 +21,7 @@ use scatterback_commands::lookahead::{self, DRY_RUN_WORK};
 use scatterback_commands::request::{self, Request, Standing, Tally};
 use scatterback_commands::session::{Session, refusals::Refusals};
 use scatterback_commands::shared::Shared;
-use scatterback_commands::waits::{BACKED_UP, WAITED_IN_VAIN};
+use scatterback_commands::waits::{BACKED_UP, OWED, WAITED_IN_VAIN};
 use scatterback_commands::{Access, Command, Conditions, Host, Role};
 use scatterback_keyspace::outcome::{Cause, Outcome, Stop, refused};
 use scatterback_keyspace::read_ahead::read_ahead;
@@ -55,6 +55,7 @@ pub struct Context<'a> {
     pub shared: &'a mut Shared,
     pub arena: &'a mut Bump,
     pub latencies: &'a mut Latencies,
+    pub overtaken: &'a mut Overtaken,
     /// Parses ahead in any connection, to find keys to prefetch.
     pub lookahead_parser: &'a mut Parser,
 }
@@ -259,7 +260,7 @@ impl Connection {
                     .is_some_and(|it| it + hold::JOB_PATIENCE <= now)
                     && self.output.is_empty()
                     && self.sender.has_given_up(now)
-                    && self.is_in_the_way(context.shared) =>
+                    && self.is_in_the_way(context.shared, context.host.log()) =>
             {
                 self.refuse(&request::late(now), tally, context)
             }
@@ -292,6 +293,7 @@ impl Connection {
                         None => NOT_JOINED,
                     },
                     Cause::Locked | Cause::Trading => WAITED_IN_VAIN,
+                    Cause::Owed => OWED,
                     _ => BACKED_UP,
                 };
                 let text = Pending::doubt(&self.session).unwrap_or(text);
@@ -301,9 +303,9 @@ impl Connection {
         None
     }
 
-    fn is_in_the_way(&self, shared: &Shared) -> bool {
+    fn is_in_the_way(&self, shared: &Shared, log: &scatterback_log::Log) -> bool {
         shared.departed.is_awaited(self.session.origin.client)
-            || (self.session.job.as_ref()).is_some_and(|it| shared.jobs.is_awaited(it))
+            || (self.session.job.as_ref()).is_some_and(|it| shared.jobs.is_awaited(it, log))
             || (self.session.trade.as_ref()).is_some_and(|it| shared.trades.is_awaited(it))
     }
 
@@ -407,6 +409,8 @@ impl Connection {
     pub fn observe(&mut self, (polled_at, now): (Time, Time), sighting: Sighting) {
         self.sender.presence.note_poll(polled_at);
         self.sender.observe(now, sighting);
+        self.sender.has_unsent_replies =
+            !self.output.released().is_empty() && !sighting.has_unacknowledged;
         self.session.has_hung_up = self.sender.presence.has_hung_up();
         if self.session.has_hung_up && self.session.wait.is_some() {
             self.stop_waiting();
@@ -473,8 +477,14 @@ impl Connection {
         has_more.then_some(SCOUTING_WORK)
     }
 
+    /// Whether it has hung up without giving up its requests. A proxy resets a link in order to stop those.
+    pub fn wants_no_replies(&self) -> bool {
+        self.sender.presence.vouch(Time(0)) == Time::NEVER && !self.session.no_hold
+    }
+
     pub fn wants_look(&self, now: Time) -> bool {
         self.sender.wants_look(self.refusals.is_some(), now)
+            || self.session.has_hung_up && self.session.trade.is_some()
     }
 
     /// Whether the front request waits for the driver to look at the socket.
@@ -497,7 +507,7 @@ impl Connection {
     pub fn advance(&mut self, sent: usize, now: Time) {
         self.output.advance(sent);
         if sent > 0 {
-            (self.sender.presence).note_reply(now, !self.input.has_room());
+            self.sender.note_reply(now, !self.input.has_room());
         }
         if self.output.is_empty() && self.input.is_empty() {
             self.sender.note_idle();
@@ -517,7 +527,7 @@ impl Connection {
     pub fn wants_input(&self) -> bool {
         let has_room = self.input.has_room()
             || self.session.wait.is_some()
-            || self.sender.is_undecided
+            || self.sender.is_undecided && !self.sender.must_not_read_on
             || self.sender.is_scouted;
         has_room && !self.session.quitting && !self.sender.has_input_ended
     }
@@ -579,6 +589,7 @@ impl Connection {
             standing: Standing {
                 stamp,
                 is_forwarded: false,
+                taken_at: self.sender.presence.taken_at(),
                 number,
                 refusals: self.refusals.as_deref(),
             },
@@ -588,17 +599,18 @@ impl Connection {
         (self.retries).take_if(|it| it.are_over(context.clock.now));
         let outcome = match &mut self.retries {
             _ if request.args.is_empty() => Ok(()),
-            Some(retries) if request.session.transaction.is_none() => retries.run(&mut request),
+            retries if request.session.transaction.is_none() => {
+                context.overtaken.run(&mut request, retries.as_deref_mut())
+            }
             _ => request.run(),
         };
         (outcome, request.tally)
     }
 
     #[inline]
-    fn stamp(&mut self, context: &Context) -> Stamp {
+    fn stamp(&mut self, context: &mut Context) -> Stamp {
         let mut until = self.sender.vouch(context.clock.now);
-        let cannot_read_on = || self.input.has_read_on() || is_memory_short(context.shared);
-        if until <= context.clock.now && !self.session.has_hung_up && cannot_read_on() {
+        if until <= context.clock.now && !self.session.has_hung_up && !self.seeks_close(context) {
             until = Time::NEVER;
         }
         Stamp {
@@ -607,6 +619,25 @@ impl Connection {
             writer: self.session.id,
             ..Stamp::default()
         }
+    }
+
+    /// Whether a late write must wait until enough input is read to show a close. When memory is short, only
+    /// clients that have been silent for long are searched, one at a time, or none might get to its end.
+    #[cold]
+    fn seeks_close(&mut self, context: &mut Context) -> bool {
+        let (now, shared) = (context.clock.now, &mut *context.shared);
+        let (client, is_short) = (self.session.origin.client, is_memory_short(shared));
+        // Replies that cannot leave have filled the client's socket, so its close would have been a reset.
+        let seems_there = self.sender.is_streaming(now) || self.sender.has_unsent_replies;
+        if self.input.has_read_on() || is_short && seems_there {
+            return false;
+        }
+        // A buffer grows by doubling.
+        let fits = shared.census.buffer_bytes + self.input.footprint()
+            < shared.config.buffer_bytes_max / 8 * 7;
+        self.sender.must_not_read_on =
+            is_short && !(fits && shared.departed.may_search(client, now));
+        true
     }
 
     /// Starts fetching what the held request, and those behind it, will wait for next. Returns the
@@ -683,7 +714,9 @@ impl Connection {
     /// When to run the front request again at the latest. None if it has been held for long enough.
     fn hold_until(&mut self, cause: Cause, now: Time) -> Option<Time> {
         if cause == Cause::Announcing {
-            return Some(self.session.subscribing_since.unwrap_or(now) + ANNOUNCING_MAX);
+            return Some(
+                *self.session.subscribing_since.as_deref().unwrap_or(&now) + ANNOUNCING_MAX,
+            );
         }
         // The logins on a proxy's link are those of many clients, and wait together.
         if cause == Cause::Guessing && !self.session.no_hold {

@@ -23,10 +23,13 @@ const POLL: Duration = Duration::from_millis(1);
 /// then. After `CLIENT NO-HOLD ON` a client would rather retry than wait long for a slot, and one that has hung up cannot.
 pub fn retry_at(cause: Cause, since: Time, session: &Session, now: Time) -> Option<Time> {
     let deadline = match cause {
-        Cause::Kept if session.no_hold => now,
-        Cause::Backlog | Cause::Cleaner | Cause::Late | Cause::Kept | Cause::Departed => {
-            since + BACKLOG_MAX
-        }
+        Cause::Kept | Cause::Owed if session.no_hold => now,
+        Cause::Backlog
+        | Cause::Cleaner
+        | Cause::Late
+        | Cause::Kept
+        | Cause::Owed
+        | Cause::Departed => since + BACKLOG_MAX,
         Cause::Guessing => since + LOGIN_DELAY,
         // Within a lease it is confirmed, or the slot is not served any more.
         Cause::Unconfirmed => Time::NEVER,
@@ -40,7 +43,12 @@ pub fn retry_at(cause: Cause, since: Time, session: &Session, now: Time) -> Opti
         _ => since + HOLD_MAX,
     };
     (now < deadline).then(|| match cause {
-        Cause::Cleaner | Cause::Late | Cause::Kept | Cause::OldMap | Cause::Locked => now + POLL,
+        Cause::Cleaner
+        | Cause::Late
+        | Cause::Kept
+        | Cause::Owed
+        | Cause::OldMap
+        | Cause::Locked => now + POLL,
         Cause::OwnJob | Cause::Reserved if session.has_hung_up => now + JOB_PATIENCE,
         _ => deadline,
     })

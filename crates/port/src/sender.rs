@@ -2,7 +2,7 @@
 //! (rule: no-late-writes).
 
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{GRACE, Presence, Sighting, Socket, Verdict};
+use scatterback_protocol::late::{GRACE, LOADER_PATIENCE, Presence, Sighting, Socket, Verdict};
 
 #[derive(Default)]
 pub struct Sender {
@@ -19,6 +19,13 @@ pub struct Sender {
     pub has_looked: bool,
     /// By the last read or look, more has arrived than has been read.
     pub is_backed_up: bool,
+    /// Replies were due at the last look, none was on its way, and none has gone since.
+    pub has_unsent_replies: bool,
+    /// There is no memory to look for its close.
+    pub must_not_read_on: bool,
+    /// The client was there then. Its socket may have been full since, and it has had no reply. What a full
+    /// socket has dropped is sent again even after a close, so no later packet is a sign of the client.
+    stuck_since: Option<Box<Time>>,
 }
 
 impl Sender {
@@ -53,9 +60,20 @@ impl Sender {
     /// The socket may have been full from then on, so that the polls since have shown nothing.
     pub fn note_neglect(&mut self, since: Time) {
         if !self.presence.has_hung_up() {
-            self.presence = Presence::new(since);
+            let since = self.stuck_since.take().map_or(since, |it| since.min(*it));
+            (self.presence, self.stuck_since) = (Presence::new(since), Some(since.into()));
             self.presence.note_full();
         }
+    }
+
+    pub fn note_reply(&mut self, now: Time, is_deep: bool) {
+        (self.stuck_since, self.has_unsent_replies) = (None, false);
+        self.presence.note_reply(now, is_deep);
+    }
+
+    /// Whether it has shown itself, as by acknowledging a reply, too lately for a loader to have timed out since.
+    pub fn is_streaming(&self, now: Time) -> bool {
+        now < self.presence.seen_at() + LOADER_PATIENCE
     }
 
     pub fn has_given_up(&self, now: Time) -> bool {
@@ -72,6 +90,15 @@ impl Sender {
     pub fn observe(&mut self, now: Time, sighting: Sighting) {
         self.has_looked = true;
         self.is_backed_up = sighting.socket == Socket::Full;
+        if let (Some(&since), Socket::HungUp | Socket::Reset) =
+            (self.stuck_since.as_deref(), sighting.socket)
+        {
+            self.note_neglect(since);
+        }
         self.presence.observe(now, sighting);
+        if self.is_backed_up {
+            self.stuck_since
+                .get_or_insert_with(|| self.presence.seen_at().into());
+        }
     }
 }

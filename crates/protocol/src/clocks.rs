@@ -20,6 +20,9 @@ pub const WORD_MS: u64 = 10_000;
 /// by which absolute deadlines come early.
 pub const LASTING_STEP: Duration = Duration::from_secs(120);
 
+/// [`Hearsay`] goes back once no report has borne it out for this long.
+const HEARSAY_LASTS: Duration = Duration::from_secs(5);
+
 /// A node's answer to [`ToNode::AskTime`](crate::message::ToNode::AskTime).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct ClockReading {
@@ -41,6 +44,26 @@ pub struct ClockReading {
     /// tombstone for each of its keys that expires up to then.
     #[n(5)]
     pub swept_for_map: Option<u64>,
+    /// Its [`Hearsay`], while it keeps no time.
+    #[n(6)]
+    pub heard_ms: Option<u64>,
+    /// For so much longer its time rests only on clocks that may have been fast at boot. A node without a time says
+    /// for how long one that is now taken from the clocks will.
+    #[n(7)]
+    pub on_trial_for: Option<Duration>,
+}
+
+/// The cluster's time, as a process that keeps none has heard it and carries it on. Every such process passes it on, so
+/// that nodes which restart see a step for as long as any node or coordinator has been running (rule: steps-need-a-word).
+///
+/// A delay or a hidden pause only makes a report too early, so the latest one counts.
+#[derive(Default)]
+pub struct Hearsay {
+    /// This is timed in the next poll, whose clock is read after it has arrived.
+    arrived_ms: Option<u64>,
+    offset: Option<i64>,
+    /// Since when all reports have been earlier than that, and the latest of those.
+    earlier: Option<(Time, i64)>,
 }
 
 /// How sure a node is of the cluster's time. Unless it is sure it expires no key, and sets no deadline.
@@ -116,6 +139,33 @@ impl ClockStatus {
     /// Whether the nodes may be waiting for an operator to accept the time of their wall clocks.
     pub fn may_need_word(&self) -> bool {
         self.lacks_majority || !self.unsettled.is_empty()
+    }
+}
+
+impl Hearsay {
+    pub fn hear(&mut self, cluster_ms: Option<u64>) {
+        self.arrived_ms = self.arrived_ms.max(cluster_ms);
+    }
+
+    pub fn poll(&mut self, now: Time) {
+        let Some(heard) = (self.arrived_ms.take()).map(|it| Vote::new(now, it, None).wall) else {
+            return;
+        };
+        let (since, latest) = self.earlier.take().unwrap_or((now, heard));
+        let latest = latest.max(heard);
+        match Some(latest) >= self.offset || now >= since + HEARSAY_LASTS {
+            true => self.offset = Some(latest),
+            false => self.earlier = Some((since, latest)),
+        }
+    }
+
+    pub fn offset(&self) -> Option<i64> {
+        self.offset
+    }
+
+    /// Rounding can gain almost a millisecond each time that it is passed on, so one is taken off.
+    pub fn ms(&self, now: Time) -> Option<u64> {
+        Some((now.0 / 1_000_000).saturating_add_signed(self.offset?.saturating_sub(1)))
     }
 }
 
@@ -420,6 +470,20 @@ mod tests {
         }
     }
 
+    #[test]
+    fn hearsay_follows_a_time_that_has_gone_back_but_no_report_that_was_held_up() {
+        let mut hearsay = Hearsay::default();
+        // The fourth has waited out a pause.
+        let reports = [(1, 101), (2, 100), (3, 103), (60, 104), (61, 161)];
+        let step_back = [(62, 62), (65, 65), (68, 68)];
+        let offsets = reports.iter().chain(&step_back).map(|&(now, heard)| {
+            hearsay.hear(Some(heard * 1000));
+            hearsay.poll(Time(0) + Duration::from_secs(now));
+            hearsay.offset().unwrap() / 1000
+        });
+        assert!(offsets.eq([100, 100, 100, 100, 100, 100, 100, 0]));
+    }
+
     /// Half of the delay would pass for an error of the clock.
     #[test]
     fn a_long_failure_timeout_lets_no_slow_reading_count() {
@@ -429,5 +493,20 @@ mod tests {
             (ClockReading::default().vote(now, Timing { failure_timeout })).is_some()
         };
         assert!(counts(2) && !counts(8));
+    }
+
+    #[test]
+    fn a_time_that_is_passed_to_and_fro_does_not_creep_ahead() {
+        let (mut teller, mut ms) = (Hearsay::default(), 1_000_000);
+        for hop in 0..1000 {
+            // Each hears it just before its clock's millisecond ends, and tells it just after.
+            let heard_at = Time(hop * 1_000_000 + 999_999);
+            teller.hear(Some(ms));
+            teller.poll(heard_at);
+            ms = std::mem::take(&mut teller)
+                .ms(Time(heard_at.0 + 1))
+                .unwrap();
+        }
+        assert_eq!(ms, 1_000_000);
     }
 }

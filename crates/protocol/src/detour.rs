@@ -1,15 +1,22 @@
-//! A second route between the active coordinator and a node, through another node.
+//! A second route between two processes, through a node.
 //!
 //! The coordinator opens one for a node that has long left its pings unanswered. Whoever gets a message
 //! by a detour answers by it too. Each message also takes the direct link, so a detour can only repeat
 //! messages, which any network may do. See `journal/bugs/cut-link-to-coordinator.md`.
+//!
+//! The reads of a dead log are too large to be repeated. The node in between asks the backup in its own name, and
+//! sends each answer on to the owner of its ticket. See `journal/bugs/heir-cannot-read.md`.
 
 use crate::machine::{Input, Outbox};
 use crate::map::ClusterMap;
 use crate::message::{Message, ToBackup, ToCoordinator, ToMaster, ToNode};
-use crate::{Addr, ClusterId, Time, Timing};
+use crate::{Addr, ClusterId, LogId, Time, Timing};
+use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use std::collections::BTreeMap;
+
+/// The test of a link carries more than a jumbo frame, since a link may drop only large packets.
+pub static PADDING: Bytes = Bytes::from_static(&[0; 10_000]);
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Detour {
@@ -41,7 +48,8 @@ pub struct Detours {
     routes: BTreeMap<Addr, (Addr, Time)>,
 }
 
-/// Only the coordinator begins a detour, or the two ends would keep it open for ever.
+/// A coordinator follows a detour that it has not opened only to answer a standby, or a node that asks to join.
+/// Otherwise the two ends would keep it open for ever.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum End {
     Coordinator,
@@ -82,8 +90,8 @@ impl Detours {
                 from: via,
                 cluster,
                 message: Message::Detour(Detour::From(from, cargo)),
-            } if cluster == ours => {
-                if self.end == End::Node || self.leads_to(from) {
+            } if cluster == ours && (self.end == End::Coordinator || !cargo.answers_a_read()) => {
+                if self.end == End::Node || self.leads_to(from) || cargo.is_from_outsider() {
                     self.open(from, via, now);
                 }
                 Input::Message {
@@ -111,20 +119,68 @@ impl Detours {
     }
 }
 
-/// Does the work of the node in between, which calls no address that its map lacks.
-pub fn pass_on(from: Addr, to: Addr, cargo: Box<Cargo>, map: &ClusterMap, out: &mut Outbox) {
-    let is_known = map.coordinator.as_ref().is_some_and(|it| it.addr == to)
+/// The first hop of a message for `to`, and what is sent there.
+pub fn route(to: Addr, via: Option<Addr>, cargo: Cargo) -> (Addr, Message) {
+    match via {
+        Some(via) => (via, Message::Detour(Detour::To(to, cargo.into()))),
+        None => (to, cargo.into_message()),
+    }
+}
+
+/// Does the work of the node in between, which calls only the processes in its map, and its own `coordinators`.
+pub fn pass_on(
+    from: Addr,
+    to: Addr,
+    cargo: Box<Cargo>,
+    (map, coordinators): (&ClusterMap, &[Addr]),
+    out: &mut Outbox,
+) {
+    let is_known = coordinators.contains(&to)
+        || map.coordinator.as_ref().is_some_and(|it| it.addr == to)
         || map.members.values().any(|it| it.profile.peer_addr == to);
-    if is_known {
-        out.send(to, Message::Detour(Detour::From(from, cargo)));
+    match *cargo {
+        _ if !is_known => {}
+        Cargo::Backup(read @ (ToBackup::Read(_) | ToBackup::TestLink(_))) => out.send(to, read),
+        _ => out.send(to, Message::Detour(Detour::From(from, cargo))),
+    }
+}
+
+/// Sends a backup's answer on to the master of the log `reader`.
+pub fn pass_back(from: Addr, reader: LogId, answer: ToMaster, map: &ClusterMap, out: &mut Outbox) {
+    if let Some(master) = map.master_of(reader) {
+        let detour = Detour::From(from, Cargo::Master(answer).into());
+        out.send(master.profile.peer_addr, Message::Detour(detour));
+    }
+}
+
+/// If this answers a read of a source, the log whose master has asked.
+pub fn reader_of(answer: &ToMaster) -> Option<LogId> {
+    match answer {
+        ToMaster::Directory(it) => Some(it.ticket.owner),
+        ToMaster::Chunk(it) => Some(it.ticket.owner),
+        ToMaster::Unreadable(it) => Some(it.ticket.owner),
+        ToMaster::Found { ticket, .. } | ToMaster::LinkTested { ticket, .. } => Some(ticket.owner),
+        _ => None,
     }
 }
 
 impl Cargo {
+    fn answers_a_read(&self) -> bool {
+        matches!(self, Cargo::Master(it) if reader_of(it).is_some())
+    }
+
+    fn is_from_outsider(&self) -> bool {
+        matches!(
+            self,
+            Cargo::Coordinator(ToCoordinator::Join { .. } | ToCoordinator::Watching(_))
+        )
+    }
+
     fn of(message: &Message) -> Option<Cargo> {
         match message {
-            // A probe asks about the direct link.
-            Message::Node(ToNode::Probe | ToNode::ProbeAnswered { .. }) => None,
+            // These ask about the direct link.
+            Message::Node(ToNode::Probe | ToNode::ProbeAnswered { .. } | ToNode::TestLink(_))
+            | Message::Coordinator(ToCoordinator::LinkTested(_)) => None,
             Message::Node(it) => Some(Cargo::Node(it.clone())),
             Message::Master(it) => Some(Cargo::Master(it.clone())),
             Message::Backup(it) => Some(Cargo::Backup(it.clone())),

@@ -106,6 +106,9 @@ pub enum DiskOp {
     /// write's last sector must be within the file, and may be zeroed. So if the file is written
     /// only in this way and in order, the device need be given only the sectors that are touched.
     SyncLastWrite(FileName),
+    /// Writes the file's bytes again as they are, so that the next sync covers those that a failed one has dropped.
+    /// No other lane may be writing the file.
+    Rewrite(FileName),
     /// Makes creations, renamings and deletions survive a loss of power.
     SyncFolder,
     /// Succeeds too if there is no such file.

@@ -87,6 +87,9 @@ pub struct Health {
     /// A client has lately scanned or flushed it, and may be visiting each master in turn.
     #[cbor(n(21), default)]
     pub is_walked: bool,
+    /// How often such clients have come to the end of its keys. Release 0.4.0 does not say.
+    #[n(60)]
+    pub visits: Option<u64>,
     /// It has lately refused a write for lack of memory.
     #[cbor(n(22), default)]
     pub is_out_of_memory: bool,
@@ -111,6 +114,11 @@ impl Health {
     /// The time by which it expires keys, a moment ago.
     pub fn cluster_ms(&self) -> u64 {
         self.wall_ms.wrapping_sub(self.clock_ahead_ms as u64)
+    }
+
+    /// Whether that is more than its own wall clock.
+    pub fn knows_of_time(&self) -> bool {
+        self.certainty == Some(Certainty::Sure) || self.clock_ahead_ms > 0
     }
 
     pub fn free_bytes(&self) -> u64 {

@@ -12,12 +12,17 @@
 //! A client that hangs up without a visible wait may have given up too, or may want no reply. Its writes
 //! *yield*: they are refused only where they would undo what another sender has written since the close.
 
-use crate::Time;
+use crate::{LogId, Time};
 use minicbor::{Decode, Encode};
 use std::time::Duration;
 
 /// No client is taken to give up sooner than this.
 pub const GRACE: Duration = Duration::from_millis(20);
+/// A loader's close is delayed by its input, and a busy cluster keeps it waiting. Unless it has had no reply
+/// for this long before its close, its oldest write runs, and the reply shows whether it is there.
+pub const LOADER_PATIENCE: Duration = Duration::from_millis(250);
+/// So long a time without a look is a pause. TCP sends nothing again in a shorter one.
+pub const PAUSE_MIN: Duration = Duration::from_millis(150);
 /// A socket with so much unread input may have had no room for the client's close.
 pub const FULL_BYTES: usize = 32 << 10;
 /// A close is behind at most the buffers of two sockets, so reading this much further finds it.
@@ -76,6 +81,14 @@ pub fn after_breaches(writer: u64, breaches: u32) -> u64 {
 /// What the numbers of one proxy's writers share even through those.
 pub fn proxy_of(writer: u64) -> u64 {
     u64::from(sender_of(writer)) << 32 & !BREACHES
+}
+
+/// The number by which other masters know a direct client of this log's. They count that node as its sender.
+pub fn abroad(writer: u64, home: LogId) -> u64 {
+    match sender_of(writer) {
+        0 => writer | (1 + home.0 % (BREACHES >> 32)) << 32,
+        _ => writer,
+    }
 }
 
 impl Stamp {
@@ -218,6 +231,11 @@ impl Presence {
     /// Input has been read, and nothing earlier is unanswered.
     pub fn note_request(&mut self, now: Time) {
         (self.waiting_since, self.is_deep) = (now, false);
+    }
+
+    /// Its wait has begun by then, however much later its input was read.
+    pub fn note_wait_since(&mut self, since: Time) {
+        self.waiting_since = self.waiting_since.min(since);
     }
 
     /// Replies have gone to the socket. If they are those of a pipeline that `is_deep`, its client

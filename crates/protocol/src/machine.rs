@@ -116,6 +116,9 @@ pub trait ClientPort {
     /// The bytes that were just received may have filled the socket since then, and kept a close out.
     fn note_neglect(&mut self, client: ClientId, since: Time);
 
+    /// For a client whose connection is broken: whether the rest of its input is to run all the same.
+    fn wants_no_replies(&self, client: ClientId) -> bool;
+
     /// The client sends nothing more. It may have gone, or may still read its replies.
     fn end_input(&mut self, client: ClientId);
 

@@ -93,6 +93,12 @@ pub struct Heirs {
     /// of release 0.1.0 does not say, and counts only dead masters' heirs in `informed_until`.
     #[n(2)]
     pub unwalked_until: Option<u64>,
+    /// The most [visits](Health::visits) that this node has reported, also in its earlier lives.
+    #[cbor(n(3), default)]
+    pub own_visits: u64,
+    /// The most that any node had, when none had lately been walked.
+    #[cbor(n(4), default)]
+    pub most_visits: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -153,6 +159,9 @@ pub enum ToNode {
         /// No segment lacked a copy when all masters had at least this version of the map.
         #[cbor(n(12), default)]
         copied_as_of: u64,
+        /// The sender's [`Hearsay`](crate::clocks::Hearsay).
+        #[n(20)]
+        heard_ms: Option<u64>,
     },
     /// The coordinator cannot reach this peer, and wants this node to probe it.
     #[n(2)]
@@ -211,6 +220,9 @@ pub enum ToNode {
     /// The coordinator passes on [`AdminRequest::AcceptTime`].
     #[n(23)]
     AcceptTime(#[n(0)] u64),
+    /// From the coordinator, from feature level 8 on. The padding comes back in [`ToCoordinator::LinkTested`].
+    #[n(24)]
+    TestLink(#[cbor(n(0), with = "blob")] Bytes),
     #[n(46)]
     Trade(#[n(0)] Vec<TradeMessage>),
     #[n(70)]
@@ -590,6 +602,9 @@ pub enum ToCoordinator {
     Leading {
         #[n(0)]
         counter: u64,
+        /// As in [`ToNode::Ping`].
+        #[n(5)]
+        heard_ms: Option<u64>,
     },
     #[n(14)]
     Admin(#[n(0)] AdminRequest),
@@ -640,6 +655,8 @@ pub enum ToCoordinator {
         #[n(0)]
         secret: ExitSecret,
     },
+    #[n(24)]
+    LinkTested(#[cbor(n(0), with = "blob")] Bytes),
     /// The answer to [`ToBackup::CheckPrefix`], from the backup that has this incarnation.
     #[n(23)]
     PrefixChecked {

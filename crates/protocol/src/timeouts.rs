@@ -60,6 +60,8 @@ impl Timing {
         renewal = 1;
         /// How long a master waits for a head backup's answer before it moves to a new head.
         stall = 2;
+        /// How long unsaved writes wait for a fourth machine, once a head that takes none counts.
+        stranded = 14;
         /// How long a renewal lets a master answer. It outlasts a renewal, a stall and a change of
         /// head.
         lease = 5;

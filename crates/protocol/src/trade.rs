@@ -81,6 +81,9 @@ pub enum TradeStep {
         /// For each key, what a client that watches it now would be told.
         #[n(3)]
         marks: Vec<u64>,
+        /// How long ago one of the keys may last have been written, if that is within [`Borrow::looks_back_ns`].
+        #[n(20)]
+        written_ago_ns: Option<u64>,
     },
     #[n(2)]
     Prepare(#[n(0)] Prepare),
@@ -132,6 +135,9 @@ pub struct Borrow {
     pub new_ids: u32,
     #[n(5)]
     pub life_ms: u32,
+    /// Its script goes by an earlier time, so the home must know of writes to the keys within so long.
+    #[n(20)]
+    pub looks_back_ns: Option<u64>,
     #[n(6)]
     pub claim: Claim,
 }
@@ -158,6 +164,24 @@ pub struct Prepare {
     /// that, it needs no writes. From feature level 8 on, the home may have left them out.
     #[n(7)]
     pub only_expiries: Option<u64>,
+    /// For each key in `named`, how much of its value the commands may have replaced. Older builds send none.
+    #[n(8)]
+    pub marks: Option<Vec<u8>>,
+    /// The worst that its commands do to the elements of one of the `named` keys.
+    #[n(20)]
+    pub removal: Option<Removal>,
+}
+
+/// How a write takes elements out of a key for which clients may be blocked (rule: waiters-come-before-removals).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Removal {
+    /// Another consumer gets them, or they are a stream's, whose readers have usually had them.
+    #[n(0)]
+    Routine,
+    /// Nobody gets them.
+    #[n(1)]
+    Discard,
 }
 
 /// What a participant needs of a request's [stamp](crate::late::Stamp) (rule: no-late-writes).

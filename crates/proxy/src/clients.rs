@@ -9,6 +9,7 @@
 //! They also wait while the links have more than the limit unsent, since some commands end with their
 //! client and leave only their bytes there.
 
+use crate::ending::Ending;
 use scatterback_client::Error;
 use scatterback_commands::Command as Entry;
 use scatterback_runtime::lobby::Lobby;
@@ -52,8 +53,7 @@ pub struct Client {
     /// How many commands it has sent.
     pub commands: Cell<u64>,
     pub last_command: Cell<Option<(&'static Entry, Instant)>>,
-    /// It is to take no more requests, and to close once it has answered those that it has.
-    pub ending: Latch,
+    pub ending: Ending,
     /// It is to close at once.
     pub killed: Latch,
     /// It has hung up, and the proxy does not go on with its requests, since that would harm others.
@@ -109,7 +109,7 @@ impl Clients {
             user: RefCell::default(),
             commands: Cell::new(0),
             last_command: Cell::new(None),
-            ending: Latch::default(),
+            ending: Ending::default(),
             killed: Latch::default(),
             is_dismissed: Latch::default(),
             is_logging_in: Cell::new(false),

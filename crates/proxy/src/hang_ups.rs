@@ -1,10 +1,10 @@
 //! Tells each client's pipeline of its close as that arrives, whether or not the connection is being read.
 
-use crate::machine::Ask;
+use crate::machine::{Ask, Host};
 use crate::pipeline::Pipeline;
 use foldhash::{HashMap, HashSet};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{GRACE, Verdict};
+use scatterback_protocol::late::{GRACE, PAUSE_MIN, Verdict};
 use scatterback_runtime::{Arrival, Calendar, clock, has_gone, has_hung_up};
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -20,8 +20,6 @@ use tokio::time::{Instant, sleep};
 const BETWEEN_DISMISSALS: Duration = Duration::from_millis(250);
 /// One that holds up others may stand still for so many looks.
 const STALLS_MAX: u32 = 4;
-/// So long a time without a look is a pause. TCP sends nothing again in a shorter one.
-const PAUSE_MIN: Duration = Duration::from_millis(150);
 /// In place of a client's id.
 const LISTENER: u64 = 0;
 
@@ -201,6 +199,10 @@ impl HangUps {
             let date = (socket.zip(arrival))
                 .and_then(|it| self.calendar.borrow_mut().date_close(it.0, it.1.get()).ok());
             let place = match (new.contains(&id), date) {
+                // It has not closed, so none of the others can be its client's next connection.
+                (false, None) if connected.is_some() && pipeline.host.still_reads() => {
+                    Some((Time::NEVER, position))
+                }
                 (false, _) => {
                     latest = latest.max(date.unwrap_or(latest));
                     Some((latest, position))

@@ -25,6 +25,7 @@ mod clients;
 mod cluster;
 mod commands;
 mod dated;
+mod ending;
 mod fence;
 mod foresight;
 mod hang_ups;
@@ -178,6 +179,7 @@ impl Proxy {
             () = self.cluster.hang_ups.follow() => Ok(()),
             () = node_clocks::follow(&self.cluster) => Ok(()),
             () = waiters::keep_vouching(&self.cluster) => Ok(()),
+            () = self.lines.claims.keep_telling(&self.cluster) => Ok(()),
             failure = follow => failure,
         }
     }
@@ -235,7 +237,7 @@ impl Proxy {
         self.clients
             .all()
             .iter()
-            .for_each(|client| client.ending.set());
+            .for_each(|client| client.ending.set_after_input());
         let all_gone = async {
             while self.clients.count() > 0 {
                 sleep(DRAIN_POLL).await;

@@ -170,6 +170,13 @@ impl<'c> Attempts<'c> {
             }
             match outcome {
                 Ok(reply) => return Ok(reply),
+                Err(ref error)
+                    if self.is_across
+                        && let Some(why) =
+                            (self.retries).needs_settling(error, node.addr, Instant::now()) =>
+                {
+                    return Ok(format!("-{why}\r\n").into_bytes());
+                }
                 Err(error) => {
                     self.note_loss(&error, node);
                     self.pause_after(request.kind.weigh(error), node).await?

@@ -27,6 +27,7 @@ use futures_util::FutureExt;
 use futures_util::future::FusedFuture;
 use scatterback_client::{Command, Error};
 use scatterback_commands::{Command as Entry, Role, not_in_transaction};
+use scatterback_protocol::late::GRACE;
 use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
@@ -120,12 +121,12 @@ pub async fn serve(
         }
         Some(hang_up).filter(|it| !it.is_terminated() && !client.killed.is_set())
     };
-    // What waits behind a script would have begun by now without it, so a close must not drop that.
-    let is_scripting = || pipeline.is_scripting();
+    // What waits behind a script would have begun by now without it, so no close may drop that.
+    let must_go_on = || pipeline.is_scripting() || pipeline.wants_no_replies();
     let hang_up = tokio::select! {
         biased;
         hang_up = converse => hang_up,
-        _ = output.write_to(&mut writer, || pipeline.note_progress(), is_scripting) => None,
+        _ = output.write_to(&mut writer, || pipeline.note_progress(), must_go_on) => None,
         () = client.killed.wait() => None,
     };
     pipeline.end_input();
@@ -231,7 +232,7 @@ impl Session {
                 if self.transaction.is_none() {
                     input.pass(request);
                 }
-                if self.client.ending.is_set() {
+                if self.client.ending.drops_input() {
                     return;
                 }
                 // The next request may wait long, and a large one would be held twice meanwhile.
@@ -239,6 +240,9 @@ impl Session {
                     (buffer, start) = (buffer[start..].to_vec(), 0);
                     charge.set(buffer.capacity());
                 }
+            }
+            if start > 0 && !self.client.ending.may_read_on() {
+                return;
             }
             buffer.drain(..start);
             if buffer.is_empty() {
@@ -348,6 +352,10 @@ impl Session {
         let dispatched = Box::pin(self.dispatch_other(entry, name, args, origin)).await;
         if entry.timeout.is_some() {
             *arrived = Instant::now();
+            // A stop may have left it unanswered, and the next reply would pass for its own.
+            if self.client.ending.is_set() && matches!(dispatched, Ok(None)) {
+                self.client.ending.set();
+            }
         }
         dispatched
     }
@@ -551,6 +559,8 @@ impl Session {
                 | ("function", "delete" | "flush" | "load" | "restore")
         );
         if name.starts_with("flush") {
+            // After that, a close stops the flush. Before it, a close makes it yield.
+            _ = timeout_at(origin.arrived + GRACE, pipeline.host.has_hung_up.wait()).await;
             self.await_departed(origin).await?;
         }
         if is_unchecked {
@@ -611,7 +621,14 @@ impl Session {
                     .unsubscribe(origin.caller, family, &args[1..]);
                 Ok(Vec::new())
             }
-            "publish" | "spublish" => proxy.hub.publish(origin, family, args).await,
+            "publish" | "spublish" => {
+                let (slots, publish) =
+                    ([Slot::of(args[1])], proxy.hub.publish(origin, family, args));
+                self.pipeline
+                    .failures
+                    .in_turn(cluster, (&slots, origin), publish)
+                    .await
+            }
             "pubsub" => proxy.hub.pubsub(origin, args).await,
             "script" => proxy.scripts.script(cluster, origin, args).await,
             "function" => functions::function(cluster, &proxy.scripts, origin, args).await,
@@ -728,7 +745,10 @@ impl Session {
             .map_or(Slot::of(args[1]), |watch| watch.slot);
         let earlier = self.watch.replace(Watch::lost(slot));
         if cluster.home.has_trades() {
-            self.watch = Some(Watch::across(earlier, cluster, origin, &args[1..]).await?);
+            let slots = Vec::from_iter(entry.keys_in(args).map(Slot::of));
+            let watch = Watch::across(earlier, cluster, origin, &args[1..]);
+            let watch = (self.pipeline.failures).in_turn(&**cluster, (&slots, origin), watch);
+            self.watch = Some(watch.await?);
             return Ok(OK.to_vec());
         }
         if entry.keys_in(args).any(|key| Slot::of(key) != slot) {

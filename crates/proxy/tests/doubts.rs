@@ -58,6 +58,21 @@ fn after_a_lost_answer_only_a_receipt_settles_a_write() {
     }
 }
 
+#[test]
+fn a_write_across_slots_that_is_in_doubt_on_full_memory_is_settled() {
+    for (receipt, expected) in [("*0", "-OOM full"), ("*1\r\n+OK", "+OK")] {
+        let rig = Rig::with_trades(LONG_TIMEOUT / 6, move |request, earlier| {
+            match earlier.iter().any(|it| it.contains("MSET")) {
+                _ if request.starts_with("SETTLE") => receipt,
+                false => HANG_UP,
+                true => "-OOM full",
+            }
+            .into()
+        });
+        assert_eq!(rig.connect().ask("MSET a 1 b 2", 1), expected);
+    }
+}
+
 /// A slot's dedup watermark lay in the future, and has then gone with an accepted loss.
 #[test]
 fn a_later_time_is_given_up_when_it_is_refused() {

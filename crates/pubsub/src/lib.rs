@@ -258,9 +258,14 @@ impl PubSub {
     /// since.
     pub fn abandon_log(&mut self) {
         self.forwarder = Forwarder::default();
-        self.unsaved_replies.clear();
         self.undelivered_replies.clear();
-        let abandoned = std::mem::take(&mut self.unsaved).into_values();
+        self.drop_unsaved_from(Seq(0));
+    }
+
+    /// Drops the messages and replies that wait for this record or a later one.
+    pub fn drop_unsaved_from(&mut self, first: Seq) {
+        self.unsaved_replies.split_off(&(first, 0));
+        let abandoned = self.unsaved.split_off(&(first, 0)).into_values();
         self.queued_bytes -= abandoned.map(|it| it.footprint()).sum::<usize>();
     }
 

@@ -15,8 +15,6 @@ use std::ops::Bound;
 const OVERHEAD_BYTES: usize = 256;
 /// For the matching that is done in one go: a few milliseconds.
 pub const MATCHING_WORK_MAX: usize = 8 << 20;
-/// For the count in the reply to one `PUBLISH`.
-const COUNTING_WORK_MAX: usize = 2 * MATCHING_WORK_MAX;
 
 /// The three kinds of subscription, whose names are apart from each other's.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -137,21 +135,32 @@ impl Subscriptions {
         })
     }
 
-    /// How many subscriptions a message is for, and what it cost to find that out. The patterns for
-    /// which there is no time are counted as if they matched, so 0 always means nobody.
-    pub fn count(&self, publication: &Publication) -> (usize, usize) {
+    /// Counts the subscriptions that a message is for, and returns the work too. While there are patterns left
+    /// for another call, it leaves the last that it has matched in `after`.
+    pub fn count_some(
+        &self,
+        publication: &Publication,
+        after: &mut Option<Bytes>,
+    ) -> (usize, usize) {
         let (channel, scope) = (publication.channel(), Scope::of(publication));
-        let mut count = self.subscribers(scope, channel).len();
-        let mut budget = Budget::new(COUNTING_WORK_MAX);
-        if scope == Scope::Channel {
-            for (pattern, subscribers) in &self.by_name[Scope::Pattern as usize] {
-                let is_spent = budget.spent() > COUNTING_WORK_MAX;
-                if is_spent || budget.matches(pattern, channel) != Some(false) {
-                    count += subscribers.clients.len();
-                }
+        let (mut count, start) = match after.take() {
+            None => (self.subscribers(scope, channel).len(), Bound::Unbounded),
+            Some(pattern) => (0, Bound::Excluded(pattern)),
+        };
+        let patterns = self.by_name[Scope::Pattern as usize].range((start, Bound::Unbounded));
+        let mut work = STEP_WORK + channel.len();
+        for (pattern, subscribers) in patterns.take_while(|_| scope == Scope::Channel) {
+            let mut budget = Budget::new(MATCHING_WORK_MAX);
+            if budget.matches(pattern, channel) == Some(true) {
+                count += subscribers.clients.len();
+            }
+            work += budget.spent();
+            if work > MATCHING_WORK_MAX {
+                *after = Some(pattern.clone());
+                break;
             }
         }
-        (count, STEP_WORK + channel.len() + budget.spent())
+        (count, work)
     }
 
     /// Adds a delivery for each subscription that a message is for, as far as `work_left` allows.
@@ -346,22 +355,5 @@ impl Delivery {
         if let Some((stamp, cluster)) = stamp {
             reply.bulk(stamp.to_bytes(cluster));
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "patterns were counted that do not match")]
-    fn known_bug_publish_counts_the_patterns_that_it_has_no_time_to_match() {
-        let (mut all, mut own) = (Subscriptions::default(), Subscribed::default());
-        for number in 0..100 {
-            let pattern = format!("*{}{number}*", "a?".repeat(100));
-            all.add(&mut own, ClientId(0), Scope::Pattern, pattern.as_bytes());
-        }
-        let (count, _) = all.count(&Publication::new(&[b'a'; 10_000], b"", false));
-        assert_eq!(count, 0, "patterns were counted that do not match");
     }
 }

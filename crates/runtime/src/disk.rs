@@ -29,6 +29,7 @@ use std::time::{Duration, Instant};
 const OPEN_FILES_MAX: usize = 64;
 /// The largest that a kernel may have.
 const PAGE_BYTES: u64 = 64 << 10;
+const REWRITE_BYTES: usize = 1 << 20;
 /// A process that was just killed holds its lock until the kernel has freed its memory.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -292,6 +293,12 @@ impl DataDir {
                 bytes,
             } => self.write(file, *offset, bytes)?,
             DiskOp::Sync(name) | DiskOp::SyncLastWrite(name) => self.open(name)?.sync_data()?,
+            DiskOp::Rewrite(name) => {
+                let file = self.open(name)?;
+                for offset in (0..file.metadata()?.len()).step_by(REWRITE_BYTES) {
+                    file.write_all_at(&read(&file, offset, REWRITE_BYTES)?, offset)?;
+                }
+            }
             DiskOp::SyncFolder => self.handle.sync_all()?,
             DiskOp::Delete(name) => self.delete(name)?,
             DiskOp::StopOnFailure => {}

@@ -84,6 +84,10 @@ listed_enum! {
         ForgetClockStep,
         /// A node without a time forgets the one that it has heard (rule: steps-need-a-word).
         ForgetHeardTime,
+        /// Coordinators do not pass on the time that they have heard (rule: steps-need-a-word).
+        CoordinatorsForgetTime,
+        /// A node learns a time, but not that it rests only on the clocks of a recent start (rule: steps-need-a-word).
+        ForgetTrialOfTime,
         /// The time follows most wall clocks at once when they step back (rule: steps-need-a-word).
         FollowBriefStepBack,
         /// A job renews a key that has expired by the watermark (rule: only-saved-is-shown).
@@ -204,6 +208,12 @@ listed_enum! {
         NoDetours,
         /// A trade's messages take only the link between its two masters.
         TradesTakeNoDetour,
+        /// Writes that too few machines are left to save stay in the log (rule: stranded-writes-are-dropped).
+        KeepStrandedWrites,
+        /// Votes and verdicts go out although their records were dropped (rule: stranded-writes-are-dropped).
+        TellOfDroppedWrites,
+        /// A merge ends although it has left out what unsaved writes replace (rule: stranded-writes-are-dropped).
+        MergeEndsBeforeSaved,
         /// A collection takes writes although one of its pages is in a missing segment (rule: no-torn-collections).
         SurveySkipsPages,
         /// A lender stops while its last chunk is still on its way.
@@ -214,6 +224,10 @@ listed_enum! {
         LentSlotsAreAwaited,
         /// A new owner waits for ever for backups that it cannot hear.
         HeirTestsNoLink,
+        /// It reads from a backup only by their own link.
+        ReadsTakeNoDetour,
+        /// The coordinator trusts a link that passes its pings.
+        CoordinatorTestsNoLink,
         /// Slots return to a woken master from an heir whose first head has yet to count.
         ReturnFromNewHeir,
         /// One rack may hold three jurors (rule: any-three-jurors).
@@ -309,6 +323,8 @@ listed_enum! {
         NoScrubbing,
         /// A disk that hangs or dies goes on counting as a copy (rule: replicas-are-rechecked).
         DisksNeverFail,
+        /// A file whose sync has failed is not written again (rule: replicas-are-rechecked).
+        LeaveFailedSync,
         /// Nobody replaces the lost replicas of a dead log (rule: replicas-are-rechecked).
         NoSourceRepair,
         /// The disk limit holds nothing back (rule: heads-go-first).
@@ -455,12 +471,16 @@ listed_enum! {
         FunctionsWithoutReceipts,
         /// A write that is to yield replaces another sender's (rule: no-late-writes).
         NeverYield,
+        /// It replaces a newer value that its master has forgotten or inherited (rule: no-late-writes).
+        YieldOnlyToRemembered,
         /// A stamp is believed before the jurors can have shown a hidden pause (rule: no-late-writes).
         StampOutlivesPause,
         /// A proxy vouches for every write for ever (rule: no-late-writes).
         ProxyVouchesForEver,
         /// A blocked request pops although its proxy no longer vouches for it (rule: waiters-are-vouched-for).
         PopForUnvouchedWaiter,
+        /// A write removes an element that a proxy's waiter is coming back for (rule: waiters-come-before-removals).
+        RemovalPassesWaiter,
         /// A proxy takes a full socket for an open one (rule: no-late-writes).
         ProxyTrustsFullSocket,
         /// A proxy lets writes overtake those of a client that has closed at once (rule: no-late-writes).

@@ -343,7 +343,8 @@ fn slots_line(status: &Status, summary: &Summary) -> String {
     let line = match status.slots_served {
         SLOT_COUNT => format!("all {SLOT_COUNT} served, in {} ranges", status.ranges),
         _ if status.assignments == 0 => {
-            "NOT SERVED: the cluster forms once --initial-nodes have joined".into()
+            "NOT SERVED: the cluster forms once --initial-nodes have joined. If it has formed before, \
+             restart no node, and see \"The store has gone back\" in docs/runbook.md".into()
         }
         _ => format!(
             "{} of {SLOT_COUNT} NOT SERVED: {unavailable} unavailable, {recovering} recovering",
@@ -554,6 +555,13 @@ mod tests {
     use super::*;
     use crate::status::summary::tests::{health, made_up};
     use scatterback_protocol::{LogId, SegmentId, Slot, SlotRange};
+
+    #[test]
+    fn an_empty_store_may_be_a_lost_one() {
+        let mut status = made_up(4);
+        (status.assignments, status.slots_served) = (0, 0);
+        assert!(render(&status, false).contains("restart no node"));
+    }
 
     #[test]
     fn a_failed_disk_is_named_and_its_node_can_be_drained_once_all_is_copied() {

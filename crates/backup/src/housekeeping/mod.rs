@@ -1,11 +1,12 @@
 //! Housekeeping: disk work that nobody waits for.
 //!
 //! All *chores* that are due go to the disk's background lane as one job: checkpointing heads,
-//! saving the node's identity, making spare files, deleting files, measuring the free space, and
-//! writing key directories.
+//! saving the node's identity, making spare files, deleting files, measuring the free space,
+//! mending failed syncs, and writing key directories.
 
 mod checkpoints;
 mod deletions;
+mod failed_syncs;
 mod identity;
 mod space;
 
@@ -22,6 +23,7 @@ use crate::scheduler::Scheduler;
 use crate::seals::Seals;
 use crate::spares::Spares;
 use deletions::Deletions;
+use failed_syncs::FailedSyncs;
 use scatterback_format::replica::Key;
 use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult, DiskValue, Durability};
 use scatterback_protocol::machine::Outbox;
@@ -37,6 +39,7 @@ pub struct Housekeeping {
     durability: Durability,
     timing: Timing,
     deletions: Deletions,
+    pub failed_syncs: FailedSyncs,
     space: Space,
     /// The chores of the job that the disk has.
     running: Option<Vec<(Chore, Range<usize>)>>,
@@ -76,6 +79,7 @@ enum Chore {
     SaveIdentity,
     MakeSpares,
     Delete(Key),
+    MendSync(Key),
     MeasureSpace,
     /// This cannot fail: a directory that is not on the disk is rebuilt when it is needed.
     WriteDirectories,
@@ -95,6 +99,7 @@ impl Housekeeping {
             durability: config.durability,
             timing: config.timing,
             deletions: Deletions::default(),
+            failed_syncs: FailedSyncs::default(),
             space: Space::new(config.segment_bytes),
             running: None,
         }
@@ -135,8 +140,9 @@ impl Housekeeping {
             job.add(Chore::MeasureSpace, [DiskOp::FreeSpace]);
         }
         let directories_at = add_directories(&mut job, cx);
+        let mending_at = self.add_mending(&mut job, cx);
         if job.ops.is_empty() {
-            return checkpoint_at.min(deletions_at).min(directories_at);
+            return (checkpoint_at.min(deletions_at)).min(directories_at.min(mending_at));
         }
         self.running = Some(job.chores);
         let (class, lane) = (DiskClass::Background, DiskLane::Background);
@@ -167,6 +173,7 @@ impl Housekeeping {
                     cx.scheduler.pace().deleted(cx.now);
                     self.deletions.done(key, (!succeeded).then_some(retry_at));
                 }
+                Chore::MendSync(key) => self.failed_syncs.done(key, succeeded, retry_at),
                 Chore::MeasureSpace => {
                     if let Ok(DiskValue::FreeSpace(bytes)) = results[ops.start] {
                         // Dead logs are freed as the live ones grow by their copies, but only
@@ -197,6 +204,20 @@ impl Housekeeping {
         } else if self.durability == Durability::Disk && cx.spares.should_make_more(cx.now, pause) {
             job.add(Chore::MakeSpares, cx.spares.make());
         }
+    }
+
+    /// Returns when the next step is due.
+    fn add_mending(&mut self, job: &mut Job, cx: &Context) -> Time {
+        (self.failed_syncs).retain(|key| cx.catalog.get(key).is_some_and(|it| it.is_damaged()));
+        let mut next = Time::NEVER;
+        for (key, op, due) in self.failed_syncs.steps() {
+            if cx.now < due {
+                next = next.min(due);
+            } else if !cx.heads.is_in_batch(key) {
+                job.add(Chore::MendSync(key), [op]);
+            }
+        }
+        next
     }
 
     /// Returns when the deletions' rest ends, if some are waiting for that.

@@ -33,6 +33,8 @@ const NAMES_PER_REQUEST_MAX: usize = 10_000;
 /// The error for a subscription that [`asks_for_keyspace_events`].
 pub const NO_KEYSPACE_EVENTS: &str =
     "ERR keyspace notifications are not supported, so this subscription would get no events";
+/// The refusal of a transaction that has published before its `PUBSUB WITHHOLD NONE`.
+pub const HAS_MESSAGES: &str = "ERR the transaction would publish, and has had no effect";
 const NAME_TOO_LONG: Stop = refused("ERR a channel or pattern may have 4096 bytes");
 const TOO_MANY: Stop = refused("ERR there are too many subscriptions");
 
@@ -75,6 +77,12 @@ pub fn pubsub(call: &mut Call) -> Outcome {
     if call.args[1].eq_ignore_ascii_case(b"withhold") && !call.is_scripted {
         match call.args[2..] {
             [] => return withhold(call),
+            [word] if word.eq_ignore_ascii_case(b"none") => {
+                return match call.publications.is_empty() {
+                    true => withhold(call),
+                    false => Err(refused(HAS_MESSAGES)),
+                };
+            }
             // A proxy of release 0.1.0 asks whether every node can withhold.
             [word] if word.eq_ignore_ascii_case(b"anywhere") => return session::accept(call),
             _ => {}
@@ -181,8 +189,18 @@ fn publish_message(call: &mut Call, is_sharded: bool) -> Outcome {
         return Err(refused("TRYAGAIN this node does not have that map yet"));
     }
     let publication = Publication::new(channel, payload, is_sharded);
-    let (receivers, work) = (call.pubsub).with(|it| it.subscriptions().count(&publication))?;
-    call.keys.charge(work + 4 * publication.footprint())?;
+    call.keys.charge(4 * publication.footprint())?;
+    let (mut receivers, mut after) = (0, None);
+    // Costly patterns make it a job, which lets the node go on between these steps.
+    loop {
+        let (more, work) =
+            (call.pubsub).with(|it| it.subscriptions().count_some(&publication, &mut after))?;
+        call.keys.charge(work)?;
+        receivers += more;
+        if after.is_none() {
+            break;
+        }
+    }
     call.publications.push(publication);
     call.reply.integer(receivers);
     Ok(())
@@ -193,7 +211,7 @@ fn publish_message(call: &mut Call, is_sharded: bool) -> Outcome {
 fn add(request: &mut Request, scope: Scope) -> Outcome {
     let (names, session) = (&request.args[1..], &mut *request.session);
     let (pubsub, now) = (&mut request.shared.pubsub, request.clock.now);
-    let since = session.subscribing_since.take().unwrap_or(now);
+    let since = session.subscribing_since.take().map_or(now, |it| *it);
     if names.iter().any(|name| name.len() > CHANNEL_BYTES_MAX) {
         return Err(NAME_TOO_LONG);
     }
@@ -210,7 +228,7 @@ fn add(request: &mut Request, scope: Scope) -> Outcome {
         is_known &= pubsub.prepare(scope, name).ok_or(TOO_MANY)?;
     }
     if !is_known && now < since + ANNOUNCING_MAX {
-        session.subscribing_since = Some(since);
+        session.subscribing_since = Some(since.into());
         return Err(Stop::Held(Slot::of(names[0]), Cause::Announcing));
     }
     for name in names {

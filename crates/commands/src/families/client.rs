@@ -20,7 +20,7 @@ use std::collections::BTreeSet;
 /// For `CLIENT CLUSTER`.
 const ADDRESSES_MAX: usize = 16_384;
 
-/// One `CLIENT VOUCH` names at most so many waiters.
+/// One `CLIENT VOUCH` names at most so many waiters, and one `CLIENT CLAIM` so many keys.
 pub const VOUCHED_MAX: usize = 256;
 
 /// One `CLIENT LIST` shows, and one `CLIENT KILL` closes, at most so many connections.
@@ -188,6 +188,20 @@ pub fn client(request: &mut Request) -> Outcome {
             request.tally.work += names.len() * LOOKUP_WORK;
             for name in names {
                 request.shared.waiters.vouch(integer(name)?, until);
+            }
+            reply.ok();
+        }
+        ("claim", [switch, keys @ ..]) if keys.len() <= VOUCHED_MAX => {
+            if session.role <= Some(Role::ReadOnly) {
+                return Err(refused("NOPERM only a user who may write can claim a key"));
+            }
+            let (claims, is_on) = (&mut request.shared.waiters.claims, is_on(switch)?);
+            for key in keys {
+                request.tally.work += LOOKUP_WORK + key.len();
+                match is_on {
+                    true => claims.add(session.origin.client, key, request.clock.now),
+                    false => claims.end(session.origin.client, key),
+                }
             }
             reply.ok();
         }

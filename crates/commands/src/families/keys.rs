@@ -88,7 +88,7 @@ fn move_value(call: &mut Call, overwrite: bool) -> Outcome<bool> {
     if let Some(collection) = Collection::of_value(&mut call.keys, from, value)? {
         // Pages cannot change their slot.
         if call.keys.is_across() && Slot::of(from) != Slot::of(to) {
-            collection.copy_to(&mut call.keys, to)?;
+            call.keys.moving(|keys| collection.copy_to(keys, to))?;
             call.keys.delete(from);
             return Ok(true);
         }

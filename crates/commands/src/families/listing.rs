@@ -81,6 +81,7 @@ impl Listing {
             });
             let Some(names) = self.kept.pop_front() else {
                 request.tally.shown = request.host.log().last_seq();
+                scans::end_visit(request);
                 reply.bytes.shrink_to_fit();
                 request.reply.adopt(std::mem::take(&mut reply.bytes));
                 return Ok(());

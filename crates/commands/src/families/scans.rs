@@ -7,14 +7,15 @@
 
 use super::cluster::my_slots;
 use crate::arguments::{Args, Keyword, excerpt, integer};
-use crate::glob;
 use crate::outcome::{Cause, NO_MAP, Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from, refused};
 use crate::request::Request;
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, check_work};
+use crate::{forgotten, glob};
 use bumpalo::Bump;
 use scatterback_keyspace::collection::Type;
 use scatterback_log::{Entry, Kind, PLACE_STEP};
-use scatterback_protocol::{Slot, SlotRange};
+use scatterback_protocol::late::{GRACE, Stamp};
+use scatterback_protocol::{Slot, SlotRange, Time};
 
 /// `COUNT` is a hint, and no more than this is taken.
 const COUNT_MAX: usize = 10_000;
@@ -84,6 +85,15 @@ pub fn inslots(request: &mut Request) -> Outcome {
         if request.host.myself().map(|it| it.log.0 as i64) != Some(integer(log)?) {
             return Err(refused("TRYAGAIN this node has another log"));
         }
+        command = rest;
+    }
+    if let [word, stamp, rest @ ..] = command
+        && Keyword::new(word).as_str() == "yield"
+        && !rest.is_empty()
+    {
+        let stamp = Stamp::split(stamp).and_then(|it| it.1);
+        let stamp = stamp.filter(|it| it.yields.is_some()).ok_or(SYNTAX)?;
+        request.standing.stamp = request.shared.written.adopt(stamp, request.clock.now);
         command = rest;
     }
     let name = Keyword::new(command[0]);
@@ -160,6 +170,9 @@ pub fn scan(request: &mut Request) -> Outcome {
     let (found, next) = walk(request, cursor, scan.count, Some(&scan))?;
     let next = next.map(|next| give_out(request, next)).transpose()?;
     let keys = select(request, found, &scan)?;
+    if next.is_none() {
+        end_visit(request);
+    }
     request.reply.array(2);
     request.reply.bulk(next.unwrap_or(0).to_string());
     request.reply.bulks(&keys);
@@ -264,6 +277,7 @@ pub fn flushall(request: &mut Request) -> Outcome {
     }
     if request.session.flush_cursor.is_none() {
         request.admit_flush()?;
+        request.session.is_flush_partial = false;
     }
     let proxy = request.session.fence.as_ref().and_then(|it| it.writer());
     (request.shared.written).note_flush(proxy.unwrap_or(request.session.id), request.clock.now);
@@ -280,7 +294,14 @@ pub fn flushall(request: &mut Request) -> Outcome {
     let (found, next) = walk(request, cursor, FLUSH_ENTRIES_PER_STEP, None)?;
     let next = next.map(|next| give_out(request, next)).transpose()?;
     let this = request.session.flush_cursor.unwrap_or(0);
+    let stamp = request.standing.stamp;
+    if stamp.yields.is_some() {
+        request.standing.stamp.until = Time::NEVER;
+    }
     for Found { slot, key, .. } in found {
+        if stamp.yields.is_some() && outlives_flush(request, key, stamp) {
+            continue;
+        }
         request.on_slot(Some(slot), |call| {
             call.keys.delete(key);
             Ok(())
@@ -292,8 +313,27 @@ pub fn flushall(request: &mut Request) -> Outcome {
         return Err(Stop::Unfinished);
     }
     request.tally.shown = request.host.log().last_seq();
+    end_visit(request);
+    if request.session.is_flush_partial {
+        return Err(FLUSH_GIVEN_UP);
+    }
     request.reply.ok();
     Ok(())
+}
+
+/// The flush of a client that has hung up leaves what others have written since (rule: no-late-writes). Like any
+/// write, it is not checked for its first moments.
+fn outlives_flush(request: &mut Request, key: &[u8], stamp: Stamp) -> bool {
+    let written = &mut request.shared.written;
+    if request.clock.now - stamp.until < GRACE {
+        return false;
+    }
+    written.begin_request();
+    written.name(key, true);
+    let is_late = written.is_late(stamp, request.host.inherited_until())
+        || forgotten::is_newer(key, stamp, request.host, request.shared);
+    request.session.is_flush_partial |= is_late;
+    is_late
 }
 
 impl<'a> Scan<'a> {
@@ -443,6 +483,11 @@ pub(super) fn begin_step(request: &mut Request, cursor: u64) -> Outcome<Option<u
     }
     let is_outrun = walks.step(request.session, request.clock.now);
     Ok(walks.take_back(cursor).filter(|_| !is_outrun))
+}
+
+/// The client has been through all of this node's keys, and may go on to another's.
+pub(super) fn end_visit(request: &mut Request) {
+    request.shared.walks.visits += u64::from(request.scope.is_none());
 }
 
 fn give_out(request: &mut Request, cursor: u64) -> Outcome<u64> {

@@ -230,8 +230,10 @@ impl Transaction {
         if let [writes @ .., _] = &self.queued[..]
             && self.is_batch()
             && request.session.job.is_none()
-            && (request.shared.waiters)
-                .must_come_between(writes.iter().map(|it| (it.command, self.args(it, arena))))
+            && (request.shared.waiters).must_come_between(
+                writes.iter().map(|it| (it.command, self.args(it, arena))),
+                request.clock.now,
+            )
         {
             return Err(HIDES_FROM_WAITERS);
         }

@@ -450,6 +450,12 @@ impl Job {
                 request.shared.jobs.counts.repeated += 1;
                 request.shared.jobs.end_run(self, request.host.log());
             }
+            // The pop that it waits for needs its keys.
+            (Err(Stop::Held(_, Cause::Owed)), _) => {
+                request.shared.jobs.counts.repeated += 1;
+                request.shared.jobs.end_run(self, request.host.log());
+                request.session.job = None;
+            }
             (Err(stop @ (Stop::Unfinished | Stop::Held(_, Cause::NotReady))), Err(_)) => {
                 // Nothing would announce the keys that have come back while it ran.
                 if self.slot.and_then(|slot| replay_of(slot, request.host)) != run.replay {

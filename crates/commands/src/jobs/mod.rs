@@ -169,11 +169,12 @@ impl Jobs {
     }
 
     /// Whether another request may be waiting for this job, or for its place.
-    pub fn is_awaited(&self, Ticket(rank): &Ticket) -> bool {
+    pub fn is_awaited(&self, Ticket(rank): &Ticket, log: &Log) -> bool {
         let is_parked = |it: &Job| it.worker().is_some_and(|it| it.status() == Status::Parked);
         self.started.get(rank).is_some_and(|job| {
             let mut younger = self.started.range(job.rank..).skip(1);
             !job.waiters.is_empty()
+                || log.reservations.is_wanted(job.rank)
                 || !self.queued.is_empty()
                 || younger.any(|(_, it)| it.slot == job.slot && is_parked(it))
         })

@@ -1,14 +1,14 @@
 //! A request that is held has had no effect, and runs again from its start. Two kinds might then never get through:
 //!
 //! - A script that names keys after the time would lack other keys in each run. So it comes to keep one time, as a
-//!   job does.
+//!   job does. It gives that up if it then meets a key that was written later, or it would see the time go back.
 //! - A request for several keys that trades keep taking might never find them all free. So it becomes a job, which
 //!   gets them one by one.
 
 use super::task::Task;
 use crate::outcome::{Cause, Stop, refused};
 use crate::request::Request;
-use scatterback_protocol::{ALONE, Clock};
+use scatterback_protocol::{ALONE, Clock, Seq, Time};
 
 /// A script whose keys do not depend on the time gets further with each run, and so sees the time of its last.
 const SETBACKS_WITH_NEW_TIME: u8 = 3;
@@ -25,8 +25,8 @@ pub struct Reruns {
     setbacks: u8,
     /// Those that have met a trade, although one had just let go of keys in the slot.
     locked_out: u8,
-    /// The time of all further runs, and when it was read.
-    kept: Option<Box<Clock>>,
+    /// The time of all further runs, with when it was read and the log's last entry by then.
+    kept: Option<Box<(Clock, Seq)>>,
 }
 
 impl Reruns {
@@ -38,6 +38,22 @@ impl Reruns {
     /// One that works through keys up to the present gets further with each run, but so does its end.
     fn may_chase_the_time(&self) -> bool {
         self.setbacks >= SETBACKS_WITH_NEW_TIME || self.lacking >= RUNS_WITH_NEW_TIME
+    }
+
+    /// When the time that it keeps was read.
+    pub(crate) fn kept_since(&self) -> Option<Time> {
+        self.kept.as_ref().map(|it| it.0.now)
+    }
+
+    /// A key that a trade has borrowed may have been written as late as this.
+    pub(crate) fn note_write_at(&mut self, at: Time) {
+        self.kept.take_if(|it| it.0.now < at);
+    }
+
+    /// A run has read this entry of the node's own log. Returns whether its time was too early for that.
+    #[inline]
+    pub(crate) fn is_outdated_by(&mut self, entry: Seq) -> bool {
+        self.kept.take_if(|it| it.1 < entry).is_some()
     }
 
     pub(crate) fn note_locked_out(&mut self) {
@@ -57,12 +73,12 @@ pub(super) fn wall_ms(request: &mut Request) -> u64 {
     // A doubt may have changed the time (rule: clocks-are-outvoted). And keys up to the watermark may have been shown
     // as expired, without a tombstone (rule: only-saved-is-shown).
     kept.take_if(|it| {
-        host.knows_time_since().is_none_or(|since| since > it.now)
+        host.knows_time_since().is_none_or(|since| since > it.0.now)
             || host
                 .map()
-                .is_some_and(|map| map.expiry_watermark_ms > it.wall_ms)
+                .is_some_and(|map| map.expiry_watermark_ms > it.0.wall_ms)
     });
-    kept.as_deref().unwrap_or(&request.clock).wall_ms
+    kept.as_ref().map_or(request.clock, |it| it.0).wall_ms
 }
 
 /// Counts a run that has ended so, and returns what is to become of the request.
@@ -92,7 +108,7 @@ pub(super) fn note(request: &mut Request, task: Task, stop: Stop) -> Stop {
         && session.reruns.kept.is_none()
         && session.freshness.confirm_beforehand(request.host)
     {
-        session.reruns.kept = Some(Box::new(request.clock));
+        session.reruns.kept = Some(Box::new((request.clock, request.host.log().last_seq())));
     }
     match session.is_shared && session.reruns.has_come_far() {
         true => refused(ALONE),

@@ -7,7 +7,7 @@ use crate::jobs::KILLED;
 use crate::written::Written;
 use scatterback_keyspace::borrowed::Borrowed;
 use scatterback_log::{Write, WriteList};
-use scatterback_protocol::late::{LATE, Stamp};
+use scatterback_protocol::late::{LATE, Stamp, Yield};
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::trade::{
@@ -76,6 +76,8 @@ pub struct Terms {
     pub named_at_once: usize,
     /// When the first attempt failed.
     pub failing_since: Option<Time>,
+    /// The time in the stamp with which a direct client's attempt last had to yield.
+    pub yielded_since: Option<Time>,
     /// For how long it waits for a participant.
     pub patience: Duration,
 }
@@ -98,11 +100,14 @@ pub struct Progress {
     /// A participant has said no, perhaps with an error for the client.
     pub failure: Option<Option<String>>,
     pub runs: u32,
-    /// So many of the last have lacked clients' keys, and no page.
+    /// So many have lacked keys or pages since one has waited for them.
     runs_lacking_keys: u32,
     /// What those have cost. Waits for faults and for other requests do not count.
     pub spent: Duration,
     pub last_run_began: Time,
+    /// When the time was read that its script keeps, and until when a key that it has borrowed since was written.
+    pub time_kept_since: Option<Time>,
+    pub written_until: Time,
     /// While its commands are running as a job.
     pub run: Option<Arc<Run>>,
     /// See [`Prepare::only_expiries`].
@@ -221,7 +226,9 @@ impl Attempts {
                 it.note_alive(now);
                 it.progress.is_queued = ahead >= AWAITED_MAX;
                 // It would turn out to be late only after most of its work.
-                let is_late = it.terms.needs.may_write && written.has_forgotten(it.stamp.until);
+                let is_late = it.terms.needs.may_write
+                    && it.stamp.yields != Some(Yield::ToKnown)
+                    && written.has_forgotten(it.stamp.until);
                 if is_late && !it.progress.is_queued {
                     it.progress.failure = Some(Some(LATE.into()));
                     woken.push(it.client);
@@ -285,18 +292,10 @@ impl Progress {
     }
 
     pub fn note_lack(&mut self, wanted: &BTreeMap<Slot, WriteList>) {
-        let are_keys =
-            |(&slot, keys): (_, &WriteList)| keys.iter().all(|it| Slot::of(it.key) == slot);
-        let has_lacked_keys = !wanted.is_empty() && wanted.iter().all(are_keys);
-        self.runs_lacking_keys = if has_lacked_keys {
-            self.runs_lacking_keys + 1
-        } else {
-            0
-        };
+        self.runs_lacking_keys = (self.runs_lacking_keys + 1) * u32::from(!wanted.is_empty());
     }
 
-    /// Whether a run that waits for its keys is likely to pay. It costs as much as many others, and a page that it
-    /// lacks still ends it.
+    /// Whether a run that waits for its keys and pages is likely to pay. It costs as much as many others.
     pub fn keeps_lacking_keys(&self) -> bool {
         self.runs_lacking_keys > FEW_RUNS
     }
@@ -328,11 +327,15 @@ impl Progress {
                 loan,
                 ref entries,
                 ref marks,
+                written_ago_ns,
             } if round == party.round => {
                 if *party.loan.get_or_insert(loan) != loan {
                     self.failure.get_or_insert(None);
                 }
                 party.heard_at = now;
+                if let Some(ago_ns) = written_ago_ns {
+                    self.written_until = self.written_until.max(Time(now.0.saturating_sub(ago_ns)));
+                }
                 self.bytes += entries.len() + marks.len() * COPY_BYTES;
                 party.is_unjudged = false;
                 for (entry, &mark) in WriteList::checked(entries)?.iter().zip(marks) {
@@ -384,11 +387,8 @@ impl Attempt {
             .filter(|_| !self.progress.is_waiting());
         if let Some(keys) = run.and_then(|it| it.supply.as_ref()?.take_wanted()) {
             let mut wanted = BTreeMap::<_, WriteList>::new();
-            for key in BTreeSet::from_iter(keys) {
-                wanted
-                    .entry(Slot::of(&key))
-                    .or_default()
-                    .push(Write::tombstone(&key));
+            for (slot, key) in BTreeSet::from_iter(keys) {
+                wanted.entry(slot).or_default().push(Write::tombstone(&key));
             }
             self.borrow(wanted);
         }
@@ -433,18 +433,21 @@ impl Attempt {
                     needs_strings: self.terms.needs.strings,
                     new_ids: self.terms.new_ids,
                     life_ms: self.terms.life_ms(),
+                    // The lender may take a while.
+                    looks_back_ns: (self.progress.time_kept_since)
+                        .map(|it| (now - it + PATIENCE_MAX).as_nanos() as u64),
                     claim,
                 })
             }
             Some((ran, own_writes)) => {
-                let mut named = WriteList::default();
+                let (mut named, mut marks) = (WriteList::default(), Vec::new());
                 let is_at_end = party.unsent.len() <= 1;
                 let (mut keys, most) = (party.keys.iter(), self.terms.named_at_once);
                 while is_at_end
                     && count.max(named.bytes() / KEY_WORK) < most
                     && let Some(key) = keys.next()
                 {
-                    ran.named.has(key.key).then(|| named.push(key));
+                    marks.extend(ran.named.mark_of(key.key).inspect(|_| named.push(key)));
                     count += 1;
                 }
                 drop(keys);
@@ -459,7 +462,12 @@ impl Attempt {
                     loan: party.loan.expect("every party has lent"),
                     writes: writes.into_bytes().into(),
                     is_last,
+                    removal: named
+                        .iter()
+                        .filter_map(|it| ran.named.removal_from(it.key))
+                        .max(),
                     named: named.into_bytes().into(),
+                    marks: Some(marks),
                     only_removes: ran.summary.only_removes,
                     only_expiries: self
                         .progress

@@ -14,10 +14,10 @@ use crate::jobs::{self, Task};
 use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::receipts::{self, RequestId};
 use crate::request::{self, Request};
-use crate::waits::{BACKLOG_MAX, WAITED_IN_VAIN};
+use crate::waits::{BACKLOG_MAX, OWED, WAITED_IN_VAIN};
 use scatterback_keyspace::borrowed::{Borrowed, tie_share};
 use scatterback_log::{Kind, Write, WriteList};
-use scatterback_protocol::late::{self, LATE};
+use scatterback_protocol::late::{self, GRACE, LATE, Stamp, Yield};
 use scatterback_protocol::message::encode;
 use scatterback_protocol::trade::{NEEDS_LEVEL, TradeId};
 use scatterback_protocol::{ALONE, FeatureLevel, Slot, Time};
@@ -74,6 +74,11 @@ pub fn run<'a>(request: &mut Request<'a>, args: Args<'a>, id: Option<RequestId>)
         }
     };
     let outcome = (request.admit(attempt.id.home)).and_then(|_| attempt.advance(request, args, id));
+    let outcome = match outcome {
+        // The pop that it would wait for needs its locks.
+        Err(Stop::Held(_, Cause::Owed)) => Err(refused(OWED)),
+        outcome => outcome,
+    };
     let (trades, now) = (&mut request.shared.trades, request.clock.now);
     attempt.gives_way = match outcome {
         Err(Stop::Held(_, Cause::Trading | Cause::OwnJob) | Stop::Unfinished) => false,
@@ -87,6 +92,7 @@ pub fn run<'a>(request: &mut Request<'a>, args: Args<'a>, id: Option<RequestId>)
             return outcome;
         }
     };
+    attempt.progress.time_kept_since = request.session.reruns.kept_since();
     let mut work = 0;
     attempt.ask_some(&mut work, now, &mut trades.outbox);
     request.tally.work += work;
@@ -112,6 +118,26 @@ fn sent_by(request: &Request) -> Time {
     )
 }
 
+/// The line of departed clients keeps the order only at this node. So once the trade of a direct client that has
+/// hung up is held up, it yields like a proxy's (rule: no-late-writes). Its number is the date of its close.
+fn stamp_of(request: &Request) -> Stamp {
+    let (standing, session) = (&request.standing, &*request.session);
+    let until = Time(standing.number).max(standing.taken_at);
+    let yields = standing.stamp.until == Time::NEVER
+        && session.has_hung_up
+        && !standing.is_forwarded
+        && request.clock.now - until >= GRACE
+        && request.shared.feature_level >= Some(FeatureLevel::RELEASE_0_5);
+    match yields {
+        true => Stamp {
+            until,
+            yields: Some(Yield::ToKnown),
+            ..standing.stamp
+        },
+        false => standing.stamp,
+    }
+}
+
 fn too_late(request: &Request) -> Stop {
     Stop::Refused(request::late(request.shared.written.reading(request.clock.now)).into())
 }
@@ -125,6 +151,7 @@ impl Attempt {
             naming: 0,
             named_at_once: if may_split { NAMED_AT_ONCE } else { usize::MAX },
             failing_since: None,
+            yielded_since: None,
             patience: PATIENCE,
         };
         let age_ms = (request.clock.now - sent_by(request)).as_millis() as u64;
@@ -168,7 +195,7 @@ impl Attempt {
         args: Args<'a>,
         id: Option<RequestId>,
     ) -> Outcome {
-        (self.stamp, self.number) = (request.standing.stamp, request.standing.number);
+        (self.stamp, self.number) = (stamp_of(request), request.standing.number);
         loop {
             let progress = &mut self.progress;
             let is_waiting = progress.is_waiting();
@@ -183,6 +210,12 @@ impl Attempt {
                 }
                 // This node is its sender, and looks whether the client is still there.
                 Some(Some(refusal)) if refusal == LATE => {
+                    let since = self.stamp.yields.map(|_| self.stamp.until);
+                    if since.is_some()
+                        && std::mem::replace(&mut self.terms.yielded_since, since) == since
+                    {
+                        return Err(too_late(request));
+                    }
                     self.begin_again(request)?;
                     return Err(Stop::Held(self.id.home, Cause::Late));
                 }
@@ -271,6 +304,7 @@ impl Attempt {
             let loans =
                 (progress.parties.iter()).filter_map(|(&slot, it)| Some((slot, it.loan?.1 + 1)));
             progress.runs += 1;
+            request.session.reruns.note_write_at(progress.written_until);
             progress.last_run_began = request.clock.now;
             Arc::new(Run {
                 guesses: guesses && progress.bytes < limits.bytes / 2,

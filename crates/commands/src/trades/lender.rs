@@ -2,9 +2,12 @@
 
 use super::{BATCH_BYTES, FREED_A_TURN, Heard, own_log};
 use crate::commit::{Obstacle, awaits_disk_room, current, fetch, stage, takes_writes};
+use crate::forgotten;
 use crate::host::{Host, Writes};
 use crate::outcome::{OUT_OF_MEMORY, Outcome, Stop, refused, too_large};
 use crate::shared::Shared;
+use crate::waits::OWED;
+use crate::written::hash;
 use scatterback_keyspace::borrowed::tie_share;
 use scatterback_keyspace::survey;
 use scatterback_log::{
@@ -94,6 +97,12 @@ impl Loans {
         }
     }
 
+    pub fn end_all(&mut self) {
+        let loans = std::mem::take(&mut self.open).into_values();
+        self.ended
+            .extend(loans.flat_map(|it| it.1.into_values()).map(|it| it.keys));
+    }
+
     /// Also ends those of an earlier log, and those of trades that are `is_over`. Returns whether there were any.
     pub fn expire(
         &mut self,
@@ -150,30 +159,39 @@ pub fn mark_of(key: &[u8], host: &mut dyn Host, shared: &Shared) -> u64 {
 fn judge(
     (trade, slot): (TradeId, Slot),
     claim: Claim,
-    host: &dyn Host,
+    host: &mut dyn Host,
     shared: &mut Shared,
 ) -> Option<Stamp> {
-    let (loan, written) = (shared.trades.loans.get(trade, slot)?, &mut shared.written);
-    let (keys, lent_at) = std::mem::take(&mut loan.unjudged);
+    let (keys, lent_at) = std::mem::take(&mut shared.trades.loans.get(trade, slot)?.unjudged);
     let stamp = Stamp {
         until: Time(lent_at.0.saturating_sub(claim.overdue_ns.unwrap_or(0))),
-        writer: claim.writer,
+        writer: writer_of(trade, claim, host),
         waited: Duration::from_nanos(claim.age_ns) * claim.is_repeat.into(),
         yields: claim.yields,
         ..Stamp::default()
     };
     for Write { key, .. } in keys.iter().take_while(|_| claim.overdue_ns.is_some()) {
+        let is_newer = stamp.yields.is_some() && forgotten::is_newer(key, stamp, host, shared);
+        let (loan, written) = (shared.trades.loans.get(trade, slot)?, &mut shared.written);
         written.begin_request();
         written.name(key, false);
-        if written.is_late(stamp, host.inherited_until()) {
+        if is_newer || written.is_late(stamp, host.inherited_until()) {
             loan.late.push(Write::tombstone(key));
             if written.is_addition_late(stamp, host.inherited_until()) {
                 loan.late_to_add.push(Write::tombstone(key));
             }
         }
     }
-    written.begin_request();
+    shared.written.begin_request();
     Some(stamp)
+}
+
+/// Each node numbers its own direct clients.
+fn writer_of(trade: TradeId, claim: Claim, host: &dyn Host) -> u64 {
+    match host.myself().is_some_and(|it| it.log == trade.log) {
+        true => claim.writer,
+        false => late::abroad(claim.writer, trade.log),
+    }
 }
 
 /// Whether one of the keys that are `is_named` is [judged](judge) to be late.
@@ -182,7 +200,7 @@ pub fn is_late(
     claim: Claim,
     is_named: impl Fn(&[u8]) -> bool,
     now: Time,
-    host: &dyn Host,
+    host: &mut dyn Host,
     shared: &mut Shared,
 ) -> bool {
     let Some(stamp) = judge((trade, slot), claim, host, shared) else {
@@ -242,14 +260,15 @@ pub fn lend(
     };
     // A page is reached only through its collection's key.
     let visible = || entries.iter().filter(|it| Slot::of(it.key) == slot);
-    let (own, log) = (own_log(host), host.log());
+    let (own, writer) = (own_log(host), writer_of(trade, claim, host));
+    let log = host.log();
     let rivals = visible().flat_map(|it| log.locks.in_the_way(it.key, may_write));
     let rivals = Vec::from_iter(rivals.filter(|&it| it != trade));
     // A home that has yet to hear of a loss here would write ties that are already broken.
     if log.losses().has_struck(slot, trade.losses)
         || shared.announcements.hold_up(slot)
         || rivals.iter().any(|&it| it < trade)
-        || may_write && must_give_way(heard, claim, visible(), now, shared)
+        || may_write && must_give_way(heard, Claim { writer, ..claim }, visible(), now, shared)
         || !(log.reservations).admit_trade(sent_by(heard, claim), slot, visible().map(|it| it.key))
     {
         return Ok(false);
@@ -284,7 +303,17 @@ pub fn lend(
             loan.unjudged.0.push(Write::tombstone(entry.key));
         }
     }
+    let written_ago_ns = borrow.looks_back_ns.and_then(|span_ns| {
+        let since = Time(now.0.saturating_sub(span_ns));
+        let at = (shared.written).last_write(
+            visible().map(|it| it.key),
+            since,
+            host.inherited_until(),
+        )?;
+        Some(now.0.saturating_sub(at.0))
+    });
     let step = TradeStep::Lent {
+        written_ago_ns,
         round,
         loan: loan.id,
         marks: Vec::from_iter(entries.iter().map(|it| mark_of(it.key, host, shared))),
@@ -349,11 +378,23 @@ pub fn prepare(
     let Some(named) = WriteList::checked(&part.named).filter(|_| !is_repeated) else {
         return Ok(true);
     };
-    let mut named = Vec::from_iter(named.iter().map(|it| it.key));
+    let marks = part
+        .marks
+        .iter()
+        .flatten()
+        .copied()
+        .chain(std::iter::repeat(0));
+    let mut named = Vec::from_iter(named.iter().map(|it| it.key).zip(marks));
     named.sort_unstable();
-    let is_named = |key: &[u8]| named.binary_search(&key).is_ok();
+    let is_named = |key: &[u8]| named.binary_search_by_key(&key, |it| it.0).is_ok();
     if is_late((trade, slot), part.claim, is_named, now, host, shared) {
         return Err(refused(LATE));
+    }
+    // It cannot wait here, since the pop needs its locks (rule: waiters-come-before-removals).
+    if let Some(removal) = part.removal.filter(|_| part.claim.yields.is_none())
+        && (named.iter()).any(|&it| (shared.waiters.claims).bar(hash(it), removal, host.log(), now))
+    {
+        return Err(refused(OWED));
     }
     let (trades, mut has_writes) = (&mut shared.trades, !part.writes.is_empty());
     let ends_at = trades.loans.open[&trade].0;
@@ -376,8 +417,8 @@ pub fn prepare(
     let written = &mut shared.written;
     written.begin_request();
     written.note_sent_by(sent_by(heard, part.claim));
-    named.iter().for_each(|it| written.name(it, false));
-    written.end_request(part.claim.writer, now);
+    named.iter().for_each(|it| written.name_as(it.0, it.1));
+    written.end_request(writer_of(trade, part.claim, host), now);
     let vote = answer(TradeStep::Yes(part.round));
     if !part.is_last {
         trades.outbox.push(vote);

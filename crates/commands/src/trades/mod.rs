@@ -46,6 +46,7 @@ use crate::shared::Shared;
 use crate::waits::{BACKED_UP, BACKLOG_MAX};
 use inbox::{Heard, Inbox};
 use scatterback_log::Log;
+use scatterback_probes::Mutant;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::ToNode;
@@ -175,6 +176,16 @@ impl Trades {
             peers.out.send(to, ToNode::Trade(batch));
         }
         self.has_more() || self.has_freed
+    }
+
+    /// The records after this one are gone, so no copy, vote or verdict of theirs may count
+    /// (rule: stranded-writes-are-dropped).
+    pub fn drop_unsaved(&mut self, saved: Seq) {
+        self.gated
+            .retain(|it| it.shown <= saved || Mutant::TellOfDroppedWrites.is_on());
+        self.loans.end_all();
+        self.doubts.ask_anew();
+        self.has_freed = true;
     }
 
     /// Whether another request may be waiting for this trade, at any master.

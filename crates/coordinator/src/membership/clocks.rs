@@ -1,4 +1,4 @@
-//! What an operator is shown of the wall clocks. The coordinator has no part in the cluster's time,
+//! What an operator is shown of the wall clocks. The coordinator has no vote on the cluster's time,
 //! and only gathers what the nodes report (rule: clocks-are-outvoted).
 
 use super::Detector;
@@ -54,7 +54,7 @@ pub fn record_step(detector: &Detector, store: &mut Store) {
         .into_iter()
         .filter_map(|it| detector.health(it.id));
     let (ahead, others): (Vec<_>, Vec<_>) = reports
-        .filter(|it| it.certainty == Some(Certainty::Sure) || it.clock_ahead_ms > 0)
+        .filter(|it| it.knows_of_time())
         .partition(|it| it.clock_ahead_ms > 0);
     let machines = machine_count(map);
     // Half of the machines can set the time after a restart.

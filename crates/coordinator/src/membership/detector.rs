@@ -6,6 +6,7 @@
 //! recovery. The decision itself is in [`verdict`]. It comes much sooner for a node whose
 //! [pulse](super::pulses) has stopped.
 
+use super::links::LinkTests;
 use super::verdict::{self, Conditions, Evidence, Verdict};
 use super::walks::Walks;
 use crate::balance::Reserve;
@@ -14,6 +15,7 @@ use crate::{Ticks, Turn};
 use bytes::Bytes;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::Figures;
+use scatterback_protocol::detour::{self, Cargo};
 use scatterback_protocol::health::Health;
 use scatterback_protocol::map::Assignment;
 use scatterback_protocol::map::Member;
@@ -45,6 +47,7 @@ pub struct Detector {
     /// And when all data last had its copies.
     copied_as_of: u64,
     pub walks: Walks,
+    pub link_tests: LinkTests,
 }
 
 #[derive(Default)]
@@ -89,6 +92,7 @@ impl Detector {
             can_record: true,
             copied_as_of: 0,
             walks: Walks::default(),
+            link_tests: LinkTests::default(),
         }
     }
 
@@ -253,7 +257,7 @@ impl Detector {
         contact.clock_lead_ms =
             incarnation.map(|(_, it)| turn.wall_ms.wrapping_sub(it.cluster_ms()) as i64);
         if let Some((log, health)) = &incarnation {
-            self.walks.hear(*log, health, turn);
+            self.walks.hear(node, *log, health, turn);
         }
         (contact.health, contact.is_rejoining) =
             (incarnation.map(|(_, health)| health), incarnation.is_none());
@@ -323,8 +327,7 @@ impl Detector {
         to_ping
             .into_iter()
             .for_each(|node| self.ping(node, state, turn));
-        ping_the_dead(state, turn);
-        self.review_detours(state, turn);
+        self.ping_the_dead(state, turn);
         if to_check.is_empty() {
             return;
         }
@@ -348,29 +351,85 @@ impl Detector {
     }
 
     /// A node that is silent, but that no other node misses, may lack only its link to this coordinator.
-    fn review_detours(&mut self, state: &State, turn: &mut Turn) {
-        if state.map.feature_level < FeatureLevel::RELEASE_0_5 || Mutant::NoDetours.is_on() {
+    pub fn review_detours(&mut self, is_recovery_late: bool, state: &State, turn: &mut Turn) {
+        if !crate::has_detours(state.map.feature_level) {
             return;
         }
+        let are_in_doubt = is_recovery_late && !Mutant::CoordinatorTestsNoLink.is_on();
+        self.link_tests.tick(are_in_doubt, &state.map, turn);
         let addr = |node: &NodeId| state.map.members[node].profile.peer_addr;
-        if turn.is_due(Timing::heartbeat) {
-            // An answer ends the detour.
-            (turn.detours.peers()).for_each(|peer| turn.out.send(peer, ToNode::Probe));
-        }
         let patience = turn.config.ticks_in(Timing::detour);
         let needs_one =
             |asked| turn.ticks > asked && Ticks::is_multiple_of(turn.ticks - asked, patience);
-        let silent = (self.contacts.iter()).filter(|(_, it)| it.asked.is_some_and(needs_one));
+        let fails_test = |node| {
+            let tests = &self.link_tests;
+            !tests.is_idle() && tests.awaited_since(addr(node)).is_some_and(needs_one)
+                // A detour that passes pings may drop large messages too, and is kept only while nothing is late.
+                && (is_recovery_late || !turn.detours.leads_to(addr(node)))
+        };
+        let silent = (self.contacts.iter())
+            .filter(|&(node, it)| it.asked.is_some_and(needs_one) || fails_test(node));
         let silent = Vec::from_iter(silent.map(|(&node, _)| node));
         if silent.is_empty() {
             return;
         }
-        let well = self.contacts.keys().filter(|&&it| self.is_responsive(it));
-        let well = Vec::from_iter(well.map(addr).filter(|&it| !turn.detours.leads_to(it)));
+        let well = self.well_linked(state, turn);
         for node in silent {
             if let Some(&via) = turn.rng.choice(&well) {
                 turn.detours.open(addr(&node), via, turn.now);
                 self.ping(node, state, turn);
+            }
+        }
+    }
+
+    /// The nodes through which a detour may lead.
+    fn well_linked(&self, state: &State, turn: &Turn) -> Vec<Addr> {
+        let well = self.contacts.keys().filter(|&&it| self.is_responsive(it));
+        let well = well.map(|node| state.map.members[node].profile.peer_addr);
+        let is_awaited = |it| (self.link_tests.awaited_since(it)).is_some_and(|it| it < turn.ticks);
+        well.filter(|&it| !turn.detours.leads_to(it) && !is_awaited(it))
+            .collect()
+    }
+
+    /// Pings nodes that were declared dead. One may still follow a deposed coordinator, and would
+    /// otherwise never learn of the new map.
+    fn ping_the_dead(&self, state: &State, turn: &mut Turn) {
+        let heartbeat = turn.config.ticks_in(Timing::heartbeat);
+        let is_due = |node: NodeId| (turn.ticks + u64::from(node.0)).is_multiple_of(heartbeat);
+        let (counter, map_version) = (state.counter, state.map.version);
+        let mut well = None;
+        for dead in state
+            .map
+            .members
+            .values()
+            .filter(|member| !member.up && is_due(member.id))
+        {
+            let ping = ToNode::Ping {
+                node: dead.id,
+                counter,
+                map_version,
+                growth_limit: None,
+                can_record: false,
+                grown_bytes_max: None,
+                walked_since: None,
+                can_tell_time: true,
+                fence: None,
+                inquiry: None,
+                heard_inquiry: Default::default(),
+                heirs: true.then(Box::default),
+                copied_as_of: 0,
+                heard_ms: None,
+            };
+            turn.out.send(dead.profile.peer_addr, ping.clone());
+            // Its requests to join may be lost on their link. This shows it another way.
+            if crate::has_detours(state.map.feature_level) {
+                let well = well.get_or_insert_with(|| self.well_linked(state, turn));
+                let round = (turn.ticks / heartbeat) as usize + dead.id.0 as usize;
+                if let Some(via) = round.checked_rem(well.len()).map(|it| well[it]) {
+                    let (via, ping) =
+                        detour::route(dead.profile.peer_addr, Some(via), Cargo::Node(ping));
+                    turn.out.send(via, ping);
+                }
             }
         }
     }
@@ -485,7 +544,7 @@ impl Detector {
         contact.is_limited |= limit.is_some();
         let (counter, map_version, can_record) =
             (state.counter, state.map.version, self.can_record);
-        let heirs = self.walks.heirs_of(contact.log, turn);
+        let heirs = self.walks.heirs_of(node, contact.log, turn);
         let ping = ToNode::Ping {
             node,
             counter,
@@ -501,6 +560,7 @@ impl Detector {
             heard_inquiry: Default::default(),
             heirs: Some(Box::new(heirs)),
             copied_as_of: self.copied_as_of,
+            heard_ms: None,
         };
         turn.out
             .send(state.map.members[&node].profile.peer_addr, ping);
@@ -543,37 +603,6 @@ fn helpers(suspect: &Member, well: &[NodeId], state: &State, turn: &mut Turn) ->
     Some(turn.rng.choose_multiple(elsewhere, SECOND_OPINIONS))
         .filter(|found| !found.is_empty())
         .unwrap_or_else(|| (turn.rng).choose_multiple(well.iter().copied(), SECOND_OPINIONS))
-}
-
-/// Pings nodes that were declared dead. One may still follow a deposed coordinator, and would
-/// otherwise never learn of the new map.
-fn ping_the_dead(state: &State, turn: &mut Turn) {
-    let heartbeat = turn.config.ticks_in(Timing::heartbeat);
-    let is_due = |node: NodeId| (turn.ticks + u64::from(node.0)).is_multiple_of(heartbeat);
-    let (counter, map_version) = (state.counter, state.map.version);
-    for dead in state
-        .map
-        .members
-        .values()
-        .filter(|member| !member.up && is_due(member.id))
-    {
-        let ping = ToNode::Ping {
-            node: dead.id,
-            counter,
-            map_version,
-            growth_limit: None,
-            can_record: false,
-            grown_bytes_max: None,
-            walked_since: None,
-            can_tell_time: true,
-            fence: None,
-            inquiry: None,
-            heard_inquiry: Default::default(),
-            heirs: true.then(Box::default),
-            copied_as_of: 0,
-        };
-        turn.out.send(dead.profile.peer_addr, ping);
-    }
 }
 
 #[cfg(test)]

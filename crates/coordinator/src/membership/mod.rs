@@ -6,6 +6,7 @@
 //! | [`admission`] | the decision whether a node may join |
 //! | [`witnesses`] | who must know of a new node before it joins |
 //! | [`detector`], [`verdict`] | pings and probes, and the decision that a silent node is dead |
+//! | [`links`] | whether large messages pass between the coordinator and each node |
 //! | [`pulses`] | which nodes' pulses have stopped, and how patient to be with them |
 //! | [`walks`] | whether a loss of slots may have hidden keys from a scan of each master |
 //! | [`trust`] | shunning nodes that lose packets, or keep falling silent |
@@ -27,6 +28,7 @@ pub mod duty;
 mod exits;
 pub mod expiry_watermark;
 pub mod feature_level;
+mod links;
 pub mod min_open_segment;
 mod pulses;
 pub mod spelling;

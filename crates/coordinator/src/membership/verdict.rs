@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// When more machines than this fall silent together, and more than an eighth of all nodes,
 /// overload or the network is the likelier cause. One rack's machines are not counted, since those
 /// do fail together. Nor are those of any number of whole racks, as long as most nodes are left.
-const WAVE_MACHINES: usize = 4;
+pub const WAVE_MACHINES: usize = 4;
 /// When this many nodes have lately been slow to answer, the suspect may be just the slowest of
 /// them. It then gets [`SLOW_ALLOWANCE`] times as long as they took.
 const SLOW_NODES: usize = 3;

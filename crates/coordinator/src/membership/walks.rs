@@ -3,12 +3,13 @@
 //!
 //! A loss has hidden none once the new owners have reported a map that shows it, if no node had lately
 //! been walked by then. A node's report says both, so no walk of a new owner can go unnoticed.
+//! A walk that has paused shows only in the counts of visits, so each master is told the highest.
 
 use crate::store::State;
 use crate::{Ticks, Turn};
 use scatterback_protocol::health::Health;
 use scatterback_protocol::message::Heirs;
-use scatterback_protocol::{AssignmentId, LogId, Timing};
+use scatterback_protocol::{AssignmentId, LogId, NodeId, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -20,6 +21,11 @@ pub struct Walks {
     newest: Option<AssignmentId>,
     has_unowned_slots: bool,
     masters: BTreeMap<LogId, Master>,
+    /// They outlast a node's restart.
+    visits: BTreeMap<NodeId, u64>,
+    most_visits: u64,
+    /// What that was when no node had lately been walked.
+    most_visits_at_rest: u64,
 }
 
 #[derive(Default)]
@@ -43,18 +49,25 @@ impl Walks {
     }
 
     /// What a ping tells the master of this log.
-    pub fn heirs_of(&self, log: LogId, turn: &Turn) -> Heirs {
+    pub fn heirs_of(&self, node: NodeId, log: LogId, turn: &Turn) -> Heirs {
         let master = self.masters.get(&log);
         Heirs {
             informed_until: master.map_or(0, |it| it.informed_until),
             were_walked_early: self.are_under_way(turn),
             unwalked_until: Some(master.map_or(0, |it| it.unwalked_until)),
+            own_visits: self.visits.get(&node).copied().unwrap_or(0),
+            most_visits: self.most_visits_at_rest,
         }
     }
 
     pub fn follow_map(&mut self, state: &State) {
         let (map, is_first) = (&state.map, self.version == 0);
         self.masters.retain(|&log, _| state.live_log(log).is_some());
+        self.visits.retain(|node, _| map.members.contains_key(node));
+        for &node in map.members.keys() {
+            // No walk owes a visit to a node that is new.
+            self.visits.entry(node).or_insert(self.most_visits);
+        }
         for member in map.up() {
             // Any of them may have got slots under the last coordinator.
             let gains = &mut self.masters.entry(member.log).or_default().unreported_gains;
@@ -72,7 +85,7 @@ impl Walks {
         self.has_unowned_slots = map.assignments().any(|it| map.owner(it).is_none());
     }
 
-    pub fn hear(&mut self, log: LogId, health: &Health, turn: &Turn) {
+    pub fn hear(&mut self, node: NodeId, log: LogId, health: &Health, turn: &Turn) {
         if health.is_walked {
             // This walk may have met an earlier map than the report names.
             if !self.are_under_way(turn) {
@@ -80,6 +93,11 @@ impl Walks {
             }
             self.walked_until = turn.ticks + 2 * turn.config.ticks_in(Timing::heartbeat);
         }
+        let visits = health.visits.unwrap_or(self.most_visits);
+        self.visits
+            .entry(node)
+            .and_modify(|it| *it = visits.max(*it));
+        self.most_visits = self.most_visits.max(visits);
         if let Some(master) = self.masters.get_mut(&log) {
             (master.unreported_gains).retain(|&(version, _)| version > health.map_version);
         }
@@ -91,6 +109,9 @@ impl Walks {
         let mut losers = BTreeSet::from_iter(gains.map(|&(_, from)| living(from)));
         losers.extend(self.has_unowned_slots.then_some(None));
         let is_walked = self.are_under_way(turn);
+        if !is_walked {
+            self.most_visits_at_rest = self.most_visits;
+        }
         for (&log, master) in &mut self.masters {
             // A dead log may be the last one of a master that has just joined.
             let is_new = master.unwalked_until == 0;

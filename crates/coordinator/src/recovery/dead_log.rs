@@ -145,6 +145,12 @@ impl Recovery {
         !seeks_end && self.replica_map.has_nearly_all_answers(view)
     }
 
+    /// Whether some of its keys should have been answered by now, and cannot be.
+    pub fn is_late(&self, turn: &Turn) -> bool {
+        turn.now >= self.declared + turn.config.timing.probe()
+            && self.recovery_masters.progress() < Some(Progress::Answering)
+    }
+
     pub fn is_walking(&self) -> bool {
         self.phase.locator().is_some_and(Locator::is_walking)
     }

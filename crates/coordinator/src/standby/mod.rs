@@ -3,13 +3,17 @@
 //! That write makes every later write of the old one fail, so taking over wrongly costs only time.
 
 mod fencing;
+mod lateness;
 mod store_check;
+
+pub use lateness::Lateness;
 
 use crate::membership::Membership;
 use crate::store::{Change, State, Store};
 use crate::{Ticks, Turn};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, StoreBehind, StoreStatus};
+use scatterback_protocol::detour::{self, Cargo};
 use scatterback_protocol::fence::{Fence, InquiryId};
 use scatterback_protocol::map::{Leader, MapChange, Member};
 use scatterback_protocol::message::{ToCoordinator, ToNode};
@@ -17,11 +21,14 @@ use scatterback_protocol::store::{RESTART_MIN, StoreReply, StoreRequest};
 use scatterback_protocol::{
     Addr, AssignmentId, Build, ClusterId, FeatureLevel, LogId, Time, Timing,
 };
+use std::collections::BTreeSet;
 use std::ops::Range;
 use store_check::{Lacking, StoreCheck};
 
 /// A standby that wants to take over pings so many nodes at each tick.
 const NODES_SAMPLED: usize = 8;
+/// While it misses the active coordinator, it also asks that one through so many nodes each time.
+const DETOURS_TRIED: usize = 2;
 /// Far more ids of logs than the commits can have given out of which fewer than three machines have
 /// heard. The distance is drawn from so many that two takeovers from one state do not meet.
 const LOGS_SKIPPED: Range<u64> = 1000..1 << 24;
@@ -36,6 +43,8 @@ pub struct Standby {
     known: Option<(ClusterId, u64)>,
     /// The cluster's feature level then.
     level: FeatureLevel,
+    /// The nodes that were up then, and those that have asked to join since.
+    nodes: BTreeSet<Addr>,
     /// Its timeout with the active coordinator is doubled this many times, until it has heard it.
     backoff: u32,
     /// Until then the active coordinator's silence is put down to the link between the two.
@@ -90,6 +99,7 @@ impl Standby {
             leader: None,
             known: None,
             level: FeatureLevel::default(),
+            nodes: BTreeSet::new(),
             backoff,
             link_blamed_until: 0,
             failed_loads: 0,
@@ -142,6 +152,9 @@ impl Standby {
         if self.known.is_some() {
             self.store_check.note(from, &message);
         }
+        if matches!(message, ToCoordinator::Join { .. }) {
+            self.nodes.insert(from);
+        }
         match (message, &mut self.step) {
             (ToCoordinator::Admin(AdminRequest::ConfirmDisks(logs)), _)
                 if logs.is_empty() && !self.lacking.is_empty() =>
@@ -178,7 +191,7 @@ impl Standby {
     /// message.
     fn refuses_running_cluster(&mut self, message: &ToCoordinator, turn: &mut Turn) -> bool {
         let (
-            ToCoordinator::Leading { counter }
+            ToCoordinator::Leading { counter, .. }
             | ToCoordinator::Pong {
                 counter,
                 incarnation: Some(_),
@@ -252,7 +265,10 @@ impl Standby {
             _ if turn.ticks < self.link_blamed_until => timeout * UNREACHED_TIMEOUTS_MAX,
             // The silence of a connection then says little, and a healthy coordinator is the better one.
             (false, true) => turn.config.ticks_in(Timing::doubt) << self.backoff,
-            (false, false) => timeout << self.backoff,
+            (false, false) => {
+                let allowance = turn.lateness.allowance(turn.now, turn.config.timing);
+                (timeout << self.backoff).max(timeout + turn.config.ticks(allowance))
+            }
         };
         match &mut self.step {
             Step::Load { at, leader_is_gone } if turn.ticks >= *at => {
@@ -269,10 +285,17 @@ impl Standby {
                 };
                 return turn.now;
             }
-            Step::Watching { .. } if is_tick && turn.is_due(Timing::renewal) => {
-                self.leader
-                    .into_iter()
-                    .for_each(|leader| turn.out.send(leader, watching()));
+            Step::Watching { heard } if is_tick && turn.is_due(Timing::renewal) => {
+                let is_missed = turn.ticks - *heard >= turn.config.ticks_in(Timing::retry);
+                let mut routes = vec![None];
+                if is_missed && crate::has_detours(self.level) && !Mutant::Duel.is_on() {
+                    let nodes = self.nodes.iter().copied().map(Some);
+                    routes.extend(turn.rng.choose_multiple(nodes, DETOURS_TRIED));
+                }
+                for (leader, via) in routes.into_iter().filter_map(|it| Some((self.leader?, it))) {
+                    let (to, message) = detour::route(leader, via, Cargo::Coordinator(watching()));
+                    turn.out.send(to, message);
+                }
             }
             Step::AskingNodes { state, since, .. }
                 if state.counter < must_reach || turn.ticks - *since > timeout =>
@@ -411,6 +434,7 @@ impl Standby {
             self.store_check.store_moved_at = turn.ticks;
         }
         self.level = state.map.feature_level;
+        self.nodes = state.map.up().map(|it| it.profile.peer_addr).collect();
         self.hears_leader_since = None;
         let leader = state.map.coordinator.as_ref().map(|leader| leader.addr);
         let is_still_gone = std::mem::replace(&mut self.leader, leader) == leader && leader_is_gone;
@@ -476,6 +500,7 @@ fn ping(
         walked_since: None,
         heirs: Some(Box::default()),
         copied_as_of: 0,
+        heard_ms: None,
         can_tell_time: true,
         fence: fence.cloned().map(Box::new),
         can_record: false,
@@ -553,7 +578,10 @@ mod tests {
             if hears_leader {
                 standby.handle(
                     addr,
-                    ToCoordinator::Leading { counter: 1 },
+                    ToCoordinator::Leading {
+                        counter: 1,
+                        heard_ms: None,
+                    },
                     &mut driver.turn(),
                 );
             }
@@ -618,7 +646,10 @@ mod tests {
                 hash_secret: None,
             });
             standby.loaded(state.clone(), false, &mut driver.turn());
-            let leading = ToCoordinator::Leading { counter: 1 };
+            let leading = ToCoordinator::Leading {
+                counter: 1,
+                heard_ms: None,
+            };
             standby.handle(addr, leading, &mut driver.turn());
             driver.now = driver.now + waited;
             standby.loaded(state, true, &mut driver.turn());

@@ -140,12 +140,25 @@ impl View<'_, '_> {
         outcome
     }
 
+    /// For a `copy` whose original is then deleted, which writes none of its pages.
+    pub fn moving(&mut self, copy: impl FnOnce(&mut Self) -> Outcome) -> Outcome {
+        let earlier = self.effects.oversized.len();
+        copy(self)?;
+        let pages = self.effects.oversized[earlier..].iter().map(|it| it.0);
+        self.effects.left_behind.extend(pages);
+        Ok(())
+    }
+
     /// For a job or a trade, whose records the log cannot judge one by one. A value from a log with larger segments
     /// may be written again or moved, but not grow or be multiplied.
     pub fn check_sizes(&self) -> Outcome {
         let (most, writes) = (self.value_bytes_max(), &self.effects.writes);
-        let read = BTreeMap::from_iter(self.effects.oversized.iter().copied());
-        let replaced = writes.iter().filter_map(|it| read.get(it.key).copied());
+        let mut read = BTreeMap::from_iter(self.effects.oversized.iter().copied());
+        let gone = writes
+            .iter()
+            .map(|it| &it.key)
+            .chain(&self.effects.left_behind);
+        let replaced = gone.filter_map(|key| read.remove(key));
         let written = writes
             .iter()
             .map(|it| it.value.len())

@@ -8,7 +8,7 @@ use crate::store::{BufferId, Buffers, Handle, SlotGroup, Stage, Store};
 use crate::tail::Tail;
 use crate::turn::Turn;
 use scatterback_probes::Mutant;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 /// Merging starts when the garbage on disk is this share of the live entries. See
 /// `journal/cleaning.md`.
@@ -21,7 +21,8 @@ const SPARE_PARTS: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Merger {
-    job: Option<Merge>,
+    /// In order, which is also that of their work and their revisions. As a rule, all but the last are emptied.
+    jobs: VecDeque<Merge>,
     /// Buffers that have lost all their replicas, and are to be merged for that reason alone.
     rewrites: BTreeSet<BufferId>,
     /// A tighter bound on the disk's garbage, while that keeps too many tombstones alive.
@@ -141,7 +142,9 @@ impl Merger {
             true => 1,
             false => MERGES_PENDING_MAX,
         };
-        self.job.is_none() && may_search && disk_log.merges_pending() < pending_max
+        self.jobs.iter().all(Merge::is_emptied)
+            && may_search
+            && disk_log.merges_pending() < pending_max
     }
 
     /// In order of urgency, the victims are buffers whose replicas are lost, small ones if there
@@ -180,26 +183,36 @@ impl Merger {
             .or_else(most_dead_tombstones)
             .or_else(most_garbage)
             .unwrap_or_default();
-        if self.are_disks_full {
-            let mut live_bytes = 0;
-            let fitting = victims.iter().take_while(|&&victim| {
-                live_bytes += candidates.buffers()[victim].merged_bytes();
-                live_bytes <= segment_bytes
-            });
-            victims.truncate(fitting.count().max(1));
-        }
+        candidates.keep_fitting(&mut victims, self.are_disks_full);
         victims
+    }
+
+    /// See [`Merge::fold_anew`].
+    pub fn fold_anew(&mut self, buffers: &Buffers, disk_log: &mut DiskLog) {
+        for job in &mut self.jobs {
+            if job.is_emptied() {
+                disk_log.unplan_merge(job.disk_bytes(buffers));
+            }
+            job.fold_anew();
+        }
     }
 
     /// Returns whether there were any victims.
     pub fn start(&mut self, buffers: &mut Buffers, victims: Vec<Handle>, wall_ms: u64) -> bool {
-        assert!(self.job.is_none());
         if victims.is_empty() {
             self.found_none_at_ms = Some(wall_ms);
-        } else {
-            self.job = Some(Merge::start(buffers, victims));
+            return false;
         }
-        self.job.is_some()
+        self.jobs.push_back(Merge::start(buffers, victims));
+        true
+    }
+
+    /// Offers the revisions of the jobs that wait for nothing more.
+    #[inline]
+    pub fn finish(&mut self, buffers: &mut Buffers, tail: &Tail, disk_log: &mut DiskLog) {
+        while let Some(job) = self.jobs.pop_front_if(|it| it.may_finish(tail)) {
+            job.finish(buffers, disk_log);
+        }
     }
 
     /// Works on the job for one turn, and returns whether it can go on at once. If even the longest turns
@@ -213,7 +226,7 @@ impl Merger {
         backlog: Backlog,
         has_memory: bool,
     ) -> bool {
-        let Some(job) = &mut self.job else {
+        let Some(job) = self.jobs.iter_mut().find(|it| !it.is_emptied()) else {
             return false;
         };
         let grace = store.buffers().segment_bytes();
@@ -227,12 +240,12 @@ impl Merger {
             .expect("the garbage has a lag");
         let mut turn = Turn::new(behind, behind_max);
         let progress = job.advance((store, tail), has_memory, &mut turn);
-        if let Some(job) = self.job.take_if(|_| progress == Progress::Done) {
-            job.finish(store.buffers_mut(), disk_log);
+        if job.is_emptied() {
+            disk_log.plan_merge(job.disk_bytes(store.buffers()));
         }
         if behind > behind_max {
             let buffers = store.buffers();
-            let earned = self.job.as_ref().map(|job| job.earned_clock(buffers));
+            let earned = (!job.is_emptied()).then(|| job.earned_clock(buffers));
             backpressure.set_clock_max(earned.or(Some(buffers.clock())));
         }
         progress != Progress::Waiting

@@ -105,6 +105,17 @@ impl<'a> Candidates<'a> {
         (smallest.len() > SURVIVORS_MAX).then_some(smallest)
     }
 
+    /// Keeps as many victims as the backups have room for, even if the unsaved writes are dropped, but at least one.
+    pub fn keep_fitting(&self, victims: &mut Vec<Handle>, are_disks_full: bool) {
+        let survivors = if are_disks_full { 1 } else { 2 * SURVIVORS_MAX };
+        let (replaced, mut bytes) = (self.tail.replaced_bytes(self.buffers, victims), 0);
+        let fitting = victims.iter().zip(replaced).take_while(|&(&it, replaced)| {
+            bytes += self.buffers[it].merged_bytes() + replaced;
+            bytes <= survivors * self.buffers.segment_bytes()
+        });
+        victims.truncate(fitting.count().max(1));
+    }
+
     /// The candidates with the highest scores: as many as one merge takes, but at least one.
     fn best(&self, score: impl Fn(&Buffer) -> Option<f64>) -> Vec<Handle> {
         let mut scored: Vec<_> = self

@@ -1,8 +1,8 @@
 //! Parts of a source that are missing.
 
-use crate::{Kind, Ties, Write};
+use crate::{Entry, Kind, Ties, Write};
 use scatterback_protocol::{Seq, Slot};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Why a slot that is being replayed may lack some of its entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +38,23 @@ impl Gap {
             .first_chunk()
             .filter(|_| write.kind == Kind::Root);
         Some(u64::from_le_bytes(*id?)).filter(|&it| Seq(it) <= newest_at_risk.unwrap_or_default())
+    }
+}
+
+/// The keys that a patch or a tombstone shows to have gone back in an accepted loss.
+#[derive(Default)]
+pub struct Outdated {
+    /// No log with a gap has a higher number.
+    pub lost_up_to: Seq,
+    /// For each slot that the check has searched.
+    pub keys: BTreeMap<Slot, BTreeSet<Vec<u8>>>,
+}
+
+impl Outdated {
+    /// Whether this entry is one of them, or may yet prove to be.
+    pub fn may_include(&self, entry: &Entry) -> bool {
+        (entry.kind.is_key() && entry.seq <= self.lost_up_to)
+            && (self.keys.get(&entry.slot)).is_none_or(|it| it.contains(entry.key))
     }
 }
 

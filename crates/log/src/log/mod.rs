@@ -6,14 +6,16 @@ mod gap;
 
 pub use commits::RunningCommit;
 pub use config::Config;
-pub use gap::{Gap, Surveys};
+pub use gap::{Gap, Outdated, Surveys};
 
 pub mod image;
 mod rollback;
 mod size;
+mod stranded;
 mod turns;
 
 pub use rollback::Prefix;
+pub use stranded::drop_unsaved;
 
 use crate::cleaner::{Compactor, Merger};
 use crate::disk_log::{DiskLog, Revision, RevisionId};
@@ -41,6 +43,8 @@ pub struct Log {
     pub locks: crate::Locks,
     /// The log only forgets these, together with the keys that are settled.
     pub surveys: Surveys,
+    /// What the check after a loss has found so far.
+    pub outdated: Outdated,
     config: Config,
     is_winding_down: bool,
     /// Whether appends may store only what they change. That needs feature level 7, and is worth the
@@ -72,6 +76,7 @@ impl Log {
         Log {
             locks: Default::default(),
             surveys: Surveys::default(),
+            outdated: Outdated::default(),
             reservations: Reservations::new(config.hash_seed),
             config,
             is_winding_down: false,
@@ -115,6 +120,13 @@ impl Log {
             self.store.assign(slot, assignment, state);
         }
         self.set_state(slots, state);
+    }
+
+    /// This log has become a source of the slots. Nothing may change in them any more, not even by the expiry of a
+    /// collection that was made here (rule: writes-outrank-sources).
+    pub fn hand_over(&mut self, slots: SlotRange, assignment: AssignmentId) {
+        self.adopt(slots, assignment, SlotState::Replaying);
+        (slots.iter()).for_each(|slot| self.observers.orphans.forget_made_here(slot));
     }
 
     /// Changes the state of those of the slots that are adopted.
@@ -420,7 +432,9 @@ impl Log {
             return Err(AppendError::OutOfMemory);
         }
         let claim = (record.bytes, self.budget.ceiling_for(record));
-        if !(self.backpressure).admits(claim, &memory, self.store.buffers(), &self.disk_log) {
+        if self.tail.is_dropping()
+            || !(self.backpressure).admits(claim, &memory, self.store.buffers(), &self.disk_log)
+        {
             return Err(AppendError::CleanerBehind);
         }
 
@@ -523,6 +537,11 @@ impl Log {
         (self.disk_log).is_urgent(self.store.buffers(), &self.memory())
     }
 
+    /// Whether they do, since the log on disk has reached its bound.
+    pub fn is_too_long_on_disk(&self) -> bool {
+        self.disk_log.is_too_long()
+    }
+
     /// Asks for a buffer to be replaced on disk soon, because its replicas are lost.
     pub fn rewrite(&mut self, buffer: BufferId) {
         let Some(handle) = self.store.buffers().find(buffer) else {
@@ -604,7 +623,12 @@ impl Log {
 
     /// Says which slots have gaps, in order, in place of what was said before.
     pub fn set_gaps(&mut self, gaps: Vec<(SlotRange, Gap)>) {
-        self.gaps = gaps;
+        if self.gaps != gaps {
+            self.gaps = gaps;
+            let mut outdated = std::mem::take(&mut self.outdated.keys);
+            outdated.retain(|&slot, _| self.gap(slot) == Some(Gap::Accepted));
+            self.outdated.keys = outdated;
+        }
     }
 
     /// What [`Self::set_gaps`] has said of this slot.
@@ -633,8 +657,9 @@ impl Log {
     /// Offers all that was replayed as revisions, and returns those that are not done yet. When
     /// they are, this log on disk no longer needs the logs that were replayed.
     pub fn finish_replay(&mut self) -> Vec<RevisionId> {
-        let pinned = self.sweeper.visiting();
-        (self.replay).finish(self.store.buffers_mut(), &mut self.disk_log, pinned)
+        // While writes are being dropped, any garbage may yet return.
+        let is_pinned = |it| self.tail.is_dropping() || Some(it) == self.sweeper.visiting();
+        (self.replay).finish(self.store.buffers_mut(), &mut self.disk_log, is_pinned)
     }
 
     /// Offers a revision that changes nothing. When it is done, a digest from after now is saved.
@@ -805,7 +830,7 @@ impl Log {
             self.backpressure.set_clock_max(None);
             self.budget.repay(self.store.footprint());
             self.observers.captures.forget_idle(wall_ms);
-            if self.store.release_dropped() {
+            if self.tail.is_dropping() || self.store.release_dropped() {
                 return true;
             }
             if self.replay.take_deferred_finish() {

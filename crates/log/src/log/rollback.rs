@@ -7,8 +7,7 @@
 use super::Log;
 use crate::disk_log::RevisionId;
 use crate::store::damage::Verify;
-use crate::store::{Location, Observer, SlotState};
-use scatterback_format::entry::{Encoded, Write};
+use crate::store::{Location, SlotState};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange};
 use std::collections::BTreeSet;
@@ -102,19 +101,7 @@ impl Undo<'_> {
             return None;
         }
         Mark::UnsavedWriteUndone.hit();
-        // To the observers, this is a delete.
-        let delete = Write::tombstone(newest.key());
-        let mut bytes = vec![0; delete.encoded_bytes()];
-        delete.encode(
-            hash.slot,
-            newest.assignment(),
-            newest.seq(),
-            true,
-            &mut bytes,
-        );
-        let tombstone = Encoded::parse(&bytes).expect("it has just been encoded");
-        self.log.observers.observe(hash, Some(newest), tombstone);
-        self.log.store.remove(hash, found);
+        (self.log.store).take_back(hash, found, &mut self.log.observers);
         Some(hash.slot)
     }
 

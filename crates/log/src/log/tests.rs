@@ -222,3 +222,33 @@ fn a_long_string_is_not_taken_for_damaged_when_its_number_comes_again() {
     log.replay(&bytes, usize::MAX).unwrap();
     assert_eq!(first_byte(&log), 9);
 }
+
+#[test]
+fn a_collection_that_was_made_during_a_takeover_does_not_expire_once_it_is_handed_over() {
+    for is_handed_over in [false, true] {
+        let mut log = Log::new(Config {
+            memory_bytes: 1 << 20,
+            segment_bytes: 4 << 10,
+            hash_seed: [1, 2],
+        });
+        log.adopt(SlotRange::ALL, AssignmentId(1), SlotState::Replaying);
+        let (kind, value) = (Kind::Root, &log.new_collection_id(slot()).0.to_le_bytes());
+        let seq = log
+            .append(
+                slot(),
+                &[Write {
+                    kind,
+                    value,
+                    ..VICTIM
+                }],
+            )
+            .unwrap();
+        log.take_appended(usize::MAX);
+        log.mark_saved(seq);
+        if is_handed_over {
+            log.hand_over(SlotRange::ALL, AssignmentId(1));
+        }
+        (0..100).for_each(|turn| _ = log.maintain((2 << 20) + turn * 1000, true));
+        assert_eq!(log.last_seq() == seq, is_handed_over);
+    }
+}

@@ -31,6 +31,17 @@ pub fn compaction_turn(log: &mut Log, wall_ms: u64, write_waits: bool) -> bool {
 
 /// Merging is the last resort if a write waits, and compaction cannot help it.
 pub fn merge_turn(log: &mut Log, wall_ms: u64, write_waits: bool, is_compacting: bool) -> bool {
+    let has_more = start_or_advance_merge(log, wall_ms, write_waits, is_compacting);
+    (log.merger).finish(log.store.buffers_mut(), &log.tail, &mut log.disk_log);
+    has_more
+}
+
+fn start_or_advance_merge(
+    log: &mut Log,
+    wall_ms: u64,
+    write_waits: bool,
+    is_compacting: bool,
+) -> bool {
     let (memory, is_last_resort) = (log.memory(), write_waits && !is_compacting);
     let has_memory = !is_compacting || !Compactor::is_behind(&memory);
     let room_to_grow = log.budget.room_to_grow(&memory);
@@ -69,7 +80,9 @@ fn close_open_buffers(log: &mut Log, garbage_max: usize) -> bool {
     }
     if offers_replayed {
         Mark::ReplayOfferedEarly.hit();
-        (log.replay).offer(buffers, &mut log.disk_log, log.sweeper.visiting());
+        (log.replay).offer(buffers, &mut log.disk_log, |it| {
+            Some(it) == log.sweeper.visiting()
+        });
     }
     buffers.close_composites(Some(garbage_max)) || closes_head || offers_replayed
 }

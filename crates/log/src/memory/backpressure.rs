@@ -21,21 +21,31 @@ impl Backpressure {
     #[inline]
     pub fn admits(
         &mut self,
-        (bytes, ceiling): (usize, usize),
+        claim: (usize, usize),
         memory: &Memory,
         buffers: &Buffers,
         disk_log: &DiskLog,
     ) -> bool {
-        let has_memory = memory.used_bytes() + bytes <= ceiling;
-        self.write_waits |= !has_memory;
-        let admits = has_memory
-            && buffers.spare_handles() > CLEANER_HANDLES
+        let admits = self.has_room(claim, memory, buffers)
             && !disk_log.is_too_long()
             && self.clock_max.is_none_or(|most| buffers.clock() <= most);
         if !admits {
             Mark::WriteHeldForCleaner.hit();
         }
         admits
+    }
+
+    /// The same as far as memory goes.
+    #[inline]
+    pub fn has_room(
+        &mut self,
+        (bytes, ceiling): (usize, usize),
+        memory: &Memory,
+        buffers: &Buffers,
+    ) -> bool {
+        let has_memory = memory.used_bytes() + bytes <= ceiling;
+        self.write_waits |= !has_memory;
+        has_memory && buffers.spare_handles() > CLEANER_HANDLES
     }
 
     /// Whether a write has found no memory since the last call.

@@ -147,6 +147,11 @@ impl Captures {
         self.open.retain(|capture| capture.slot != slot);
     }
 
+    /// Their readers start again.
+    pub fn forget_all(&mut self) {
+        (self.open, self.trail) = (Vec::new(), None);
+    }
+
     pub fn forget_idle(&mut self, wall_ms: u64) {
         let is_idle = |used_at_ms: u64| used_at_ms.abs_diff(wall_ms) >= IDLE_MS_MAX;
         self.open.retain(|capture| !is_idle(capture.used_at_ms));

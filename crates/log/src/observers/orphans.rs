@@ -88,6 +88,10 @@ impl OrphanCandidates {
         self.made_here_from.entry(slot).or_insert(first);
     }
 
+    pub(crate) fn forget_made_here(&mut self, slot: Slot) {
+        self.made_here_from.remove(&slot);
+    }
+
     /// The collection is alive, or all its pages are deleted. Returns the next candidate.
     pub fn dismiss(&mut self, candidate: OrphanCandidate) -> Option<OrphanCandidate> {
         for reason in [Reason::RootReplaced, Reason::AnchorIsNew] {

@@ -280,10 +280,10 @@ impl Replay {
         &mut self,
         buffers: &mut Buffers,
         disk_log: &mut DiskLog,
-        pinned: Option<Handle>,
+        is_pinned: impl Fn(Handle) -> bool,
     ) -> Vec<RevisionId> {
         if std::mem::take(&mut self.is_unfinished) {
-            self.offer(buffers, disk_log, pinned);
+            self.offer(buffers, disk_log, is_pinned);
         }
         self.revisions.retain(|&id| disk_log.is_pending(id));
         self.revisions.clone()
@@ -303,12 +303,17 @@ impl Replay {
     }
 
     /// Offers the side buffers as revisions. One without live entries is discarded instead,
-    /// unless it is `pinned`.
-    pub fn offer(&mut self, buffers: &mut Buffers, disk_log: &mut DiskLog, pinned: Option<Handle>) {
+    /// unless it `is_pinned`.
+    pub fn offer(
+        &mut self,
+        buffers: &mut Buffers,
+        disk_log: &mut DiskLog,
+        is_pinned: impl Fn(Handle) -> bool,
+    ) {
         let mut sides = std::mem::take(&mut self.buffers);
         sides.retain(|&handle| {
             let is_kept = buffers[handle].live_entries() + buffers[handle].pins().bytes > 0
-                || pinned == Some(handle);
+                || is_pinned(handle);
             if !is_kept {
                 self.discarded.push(handle);
             }
@@ -321,6 +326,11 @@ impl Replay {
             let id = disk_log.offer_replayed(buffers, added.to_vec());
             self.revisions.push(id);
         }
+    }
+
+    /// Whether this buffer will never be on disk.
+    pub fn has_discarded(&self, buffer: Handle) -> bool {
+        self.discarded.contains(&buffer)
     }
 
     /// Frees one turn's share of the discarded buffers, and returns whether there were any.
@@ -567,7 +577,7 @@ mod tests {
         replay_all(&mut replay, &mut it, &encode(string(b"key", b"old"), 1)).unwrap();
         it.tail.skip_past(replay.take_arrivals().highest_seq);
         it.set(b"key", b"new");
-        let pending = replay.finish(it.store.buffers_mut(), &mut it.disk_log, None);
+        let pending = replay.finish(it.store.buffers_mut(), &mut it.disk_log, |_| false);
         let revision = it.disk_log.take_revision().unwrap();
         assert_eq!((pending, revision.added), (vec![revision.id], vec![]));
         assert!(replay.free_discarded(it.store.buffers_mut(), &mut it.disk_log, None));

@@ -362,6 +362,20 @@ impl Buffer {
         self.prefetch_after(offset..offset + bytes);
         fill(self.region.fresh(offset..offset + bytes));
         self.held.end += bytes;
+        self.count_live(offset, bytes);
+        self.disk_bytes += usize::from(!self.holds_composites) * bytes;
+        (self.written_at, self.compacted_at) = (clock, clock);
+        offset
+    }
+
+    /// Counts garbage as live again. Its key stays among the dead ones, which can only keep a tombstone for longer.
+    pub(super) fn mark_live(&mut self, offset: usize) {
+        assert!(!self.is_being_cleaned());
+        self.count_live(offset, self.stride(offset, self.entry(offset)));
+    }
+
+    #[inline]
+    fn count_live(&mut self, offset: usize, bytes: usize) {
         let entry = self.entry(offset);
         let (seq, kind, expiry) = (entry.seq(), entry.kind(), entry.expires_at_ms());
         self.highest_seq = self.highest_seq.max(seq);
@@ -369,9 +383,6 @@ impl Buffer {
         self.live_tombstones += usize::from(kind == Kind::Tombstone);
         self.live_bytes += bytes;
         self.live_entries += 1;
-        self.disk_bytes += usize::from(!self.holds_composites) * bytes;
-        (self.written_at, self.compacted_at) = (clock, clock);
-        offset
     }
 
     /// Counts the entry at `offset` as garbage. If it is a value, `dead_key` is noted. Returns how

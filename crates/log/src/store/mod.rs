@@ -323,6 +323,59 @@ impl Store {
         self.index.replace(hash, old, replaced, location, new);
     }
 
+    // Undoing. The entry that is `found` was never on disk, so no tombstone has to hide it.
+
+    /// Leaves a key without any entry. To the observer, that is a delete.
+    pub fn take_back(&mut self, hash: KeyHash, found: Found, observer: &mut impl Observer) {
+        let newest = self.entry(found.location);
+        let delete = Write::tombstone(newest.key());
+        let (assignment, mut bytes) = (newest.assignment(), vec![0; delete.encoded_bytes()]);
+        delete.encode(hash.slot, assignment, newest.seq(), true, &mut bytes);
+        let tombstone = Encoded::parse(&bytes).expect("it has just been encoded");
+        observer.observe(hash, Some(newest), tombstone);
+        self.remove(hash, found);
+    }
+
+    /// Makes garbage that the cleaner has not touched the newest entry of its key again.
+    pub fn revive(
+        &mut self,
+        hash: KeyHash,
+        found: Found,
+        earlier: Location,
+        observer: &mut impl Observer,
+    ) {
+        self.buffers.mark_live(earlier);
+        self.go_back(hash, found, earlier, observer);
+    }
+
+    /// The same for an entry that has left the memory, and that these buffers' replicas still hold.
+    pub fn revive_copy(
+        &mut self,
+        hash: KeyHash,
+        found: Found,
+        (entry, chain): (Encoded, &Chain),
+        observer: &mut impl Observer,
+    ) {
+        let fill = |out: &mut [u8]| entry.copy_to(entry.assignment(), out);
+        let composite = self.buffers.push_composite(chain, entry.len(), fill);
+        self.go_back(hash, found, composite, observer);
+    }
+
+    fn go_back(&mut self, hash: KeyHash, found: Found, to: Location, observer: &mut impl Observer) {
+        for handle in self.buffers.chain(to).iter().flat_map(Chain::handles) {
+            self.buffers.note_pinning_key(handle, hash);
+        }
+        let (newest, earlier) = (self.entry(found.location), self.entry(to));
+        assert!(
+            newest.key() == earlier.key(),
+            "an entry is of the key that it returns to"
+        );
+        observer.observe(hash, Some(newest), earlier);
+        let (gone, back) = (Tally::of(newest), Tally::of(earlier));
+        self.buffers.mark_dead(found.location, None);
+        self.index.replace(hash, found, gone, to, back);
+    }
+
     // Cleaning.
 
     /// Checks the entry even if it turns out to be garbage, since a damaged key makes a live entry

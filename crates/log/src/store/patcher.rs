@@ -1,7 +1,7 @@
 //! Appends the difference to a key's last entry, in place of a write that changes little.
 
 use super::damage::Verify;
-use super::{Buffers, Chain, Handle, KeyHash, Location, Stage};
+use super::{Buffers, Handle, KeyHash, Location, Stage};
 use scatterback_format::entry::{Kind, Write};
 use scatterback_format::patch;
 use scatterback_probes::Mark;
@@ -51,7 +51,7 @@ impl Patcher {
         write: &Write,
     ) -> Option<Location> {
         let (base, (holder, _)) = (buffers.entry(old), buffers.unpack(old));
-        let mut chain = buffers.chain(old).unwrap_or(Chain::new(holder));
+        let mut chain = buffers.holders(old);
         let bytes = write.encoded_bytes();
         let room = chain.room(bytes).checked_sub(bytes - write.value.len())?;
         // A merge folds only saved composites, and must not wait for one after another.

@@ -253,6 +253,19 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "a key is hidden")]
+    fn known_bug_two_flipped_bits_in_a_cell_hide_its_key() {
+        let (mut table, hash) = (Table::new(36), 0x9e37_79b9);
+        _ = table.insert(hash, Location(1), 0);
+        let (position, _) = table.find(hash, |_| true).unwrap();
+        table.cells[position] ^= 0b11 << 50;
+        assert!(
+            table.find(hash, |it| it.0 == 1).is_some(),
+            "a key is hidden"
+        );
+    }
+
+    #[test]
     fn a_flipped_bit_in_a_cell_stops_the_process_and_hides_no_key() {
         let hashes = || (1..=6u32).map(|it| it.wrapping_mul(0x9e37_79b9));
         for (hash, bit) in hashes().flat_map(|it| (0..64).map(move |bit| (it, bit))) {

@@ -84,6 +84,11 @@ impl Sweeper {
         }
     }
 
+    /// Garbage may be live again, although the sweep has passed it.
+    pub fn begin_anew(&mut self) {
+        (self.sweep, self.should_check_tombstones) = (None, true);
+    }
+
     /// Some of what fills the log may have expired.
     pub fn note_nearly_full(&mut self) {
         self.credit.earn_for_sign();

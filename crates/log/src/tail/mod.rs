@@ -6,6 +6,7 @@ mod undo;
 mod unsaved;
 
 pub use undo::Superseded;
+pub(crate) use undo::{Predecessor, Undoing};
 pub use unsaved::Appended;
 
 use crate::store::damage::Verify;
@@ -30,6 +31,8 @@ pub(crate) struct Tail {
     expiries_seen: ExpiriesSeen,
     /// While saves are held: how far the backups have come meanwhile.
     held: Option<Seq>,
+    /// Some of the unsaved records have been undone, and the others are to follow.
+    is_dropping: bool,
 }
 
 /// A state of a slot: the entries up to this number, among its current ones and those that are given.
@@ -103,7 +106,8 @@ impl Tail {
                 (store.find(hash, write.key), location)
             };
             let replaced = old.map(|old| old.location);
-            self.undo.note(store, slot, (seq, location), replaced);
+            self.undo
+                .note(store, slot, (seq, location), replaced, number == 1);
             store.link(hash, old, location, observer);
         }
         let bytes = store.buffers()[head].held().end - start;
@@ -128,7 +132,7 @@ impl Tail {
     }
 
     pub fn take_appended(&mut self, buffers: &Buffers, bytes_max: usize) -> Option<Appended> {
-        self.unsaved.take(buffers, bytes_max)
+        (!self.is_dropping).then(|| self.unsaved.take(buffers, bytes_max))?
     }
 
     pub fn hold_saves(&mut self) {
@@ -142,6 +146,10 @@ impl Tail {
     }
 
     pub fn mark_saved(&mut self, last_seq: Seq) {
+        assert!(
+            !self.is_dropping || self.unsaved.is_saved(last_seq),
+            "a dropped record is never sent"
+        );
         if let Some(held) = &mut self.held {
             *held = last_seq.max(*held);
             return;
@@ -192,6 +200,41 @@ impl Tail {
     /// Must have returned true before the cleaner takes these buffers. Each call does a turn's work.
     pub fn release_to_cleaner(&mut self, store: &Store, victims: &[Handle]) -> bool {
         victims.is_empty() || self.undo.copy_from(store, victims)
+    }
+
+    /// See [`UndoLog::replaced_bytes`].
+    pub fn replaced_bytes(&self, buffers: &Buffers, victims: &[Handle]) -> Vec<usize> {
+        self.undo.replaced_bytes(buffers, victims)
+    }
+
+    /// Whether some records that count as unsaved may be with all three backups.
+    pub fn holds_saves(&self) -> bool {
+        self.held.is_some_and(|it| !self.unsaved.is_saved(it))
+    }
+
+    /// See [`UndoLog::undoings`].
+    pub fn undoings(&self, store: &Store) -> impl Iterator<Item = Result<Undoing, Superseded>> {
+        self.undo.undoings(store)
+    }
+
+    pub fn is_dropping(&self) -> bool {
+        self.is_dropping
+    }
+
+    /// A head's replicas have no gaps, so nothing can follow the dropped records in their buffer.
+    pub fn begin_dropping(&mut self, buffers: &mut Buffers) {
+        self.close_head(buffers);
+        self.is_dropping = true;
+    }
+
+    /// Forgets the last unsaved entry, which the caller must undo. All count as unsaved until none is left.
+    pub fn drop_last(&mut self, store: &Store) -> Option<Undoing> {
+        let Some(last) = self.undo.undoings(store).next() else {
+            (self.unsaved, self.expiries_seen, self.is_dropping) = Default::default();
+            return None;
+        };
+        self.undo.forget_last();
+        Some(last.expect("all were found, and nothing has been cleaned since"))
     }
 
     /// Forgets the unsaved records, which will never be sent. Returns their entries in order, each

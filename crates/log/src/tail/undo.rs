@@ -3,13 +3,16 @@
 //! Nobody has been told of an unsaved write, so a reader may be put before it, and need not wait.
 //! Each such write therefore notes what it replaced. That entry is garbage, so it is copied aside
 //! if the cleaner comes to its buffer. Snapshots use those copies, and a read waits.
+//!
+//! The same notes serve to drop the unsaved writes (rule: stranded-writes-are-dropped).
 
-use crate::store::damage::Verify;
-use crate::store::{BufferId, Handle, Location, SlotState, Store};
+use crate::store::damage::{self, Verify};
+use crate::store::{BufferId, Buffers, Chain, Handle, Location, SlotState, Store};
 use scatterback_format::entry::Encoded;
 use scatterback_probes::Mutant;
 use scatterback_protocol::{Seq, Slot};
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 /// This memory is not part of the log's.
 const COPIED_BYTES_MAX: usize = 64 << 20;
@@ -29,28 +32,61 @@ pub(super) struct UndoLog {
 /// Saved entries that the cleaner may have destroyed, by the numbers of those that have replaced them.
 #[derive(Default)]
 struct Copies {
-    entries: BTreeMap<Seq, Box<[u8]>>,
+    entries: BTreeMap<Seq, Arc<SavedCopy>>,
     bytes: usize,
 }
 
+pub struct SavedCopy {
+    entry: Box<[u8]>,
+    /// The buffers whose replicas hold it.
+    pub chain: Chain,
+}
+
+impl SavedCopy {
+    pub fn entry(&self) -> Encoded<'_> {
+        (Encoded::parse(&self.entry).unwrap_or_else(|_| damage::stop())).verified()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.entry.len()
+    }
+}
+
 impl Copies {
-    fn add(&mut self, by: Seq, entry: Encoded) {
+    fn add(&mut self, by: Seq, buffers: &Buffers, location: Location) {
+        let entry = buffers.entry(location).bytes();
         if self.bytes + entry.len() <= COPIED_BYTES_MAX && !self.entries.contains_key(&by) {
             self.bytes += entry.len();
-            self.entries.insert(by, entry.bytes().into());
+            let (entry, chain) = (entry.into(), buffers.holders(location));
+            self.entries
+                .insert(by, Arc::new(SavedCopy { entry, chain }));
         }
     }
 
-    fn get(&self, by: Seq) -> Result<Encoded<'_>, Superseded> {
-        let bytes = self.entries.get(&by).ok_or(Superseded)?;
-        Ok(Encoded::parse(bytes).map_err(|_| Superseded)?.verified())
+    fn get(&self, by: Seq) -> Result<&Arc<SavedCopy>, Superseded> {
+        self.entries.get(&by).ok_or(Superseded)
     }
+}
+
+/// How to take back one unsaved entry.
+pub struct Undoing {
+    pub location: Location,
+    pub begins_record: bool,
+    pub predecessor: Predecessor,
+}
+
+/// What its key had before.
+pub enum Predecessor {
+    Nothing,
+    InPlace(Location),
+    Copied(Arc<SavedCopy>),
 }
 
 /// An unsaved entry, and what its key had before.
 struct Replacement {
     seq: Seq,
     location: Location,
+    begins_record: bool,
     before: Before,
 }
 
@@ -67,9 +103,9 @@ enum Before {
 }
 
 impl Before {
-    fn find(self, store: &Store) -> Result<Option<Location>, Superseded> {
+    fn find(self, buffers: &Buffers) -> Result<Option<Location>, Superseded> {
         let is_unmoved = |buffer, compactions| {
-            let buffer = store.buffers().get(buffer);
+            let buffer = buffers.get(buffer);
             buffer.is_some_and(|it| it.compactions() == compactions && !it.is_being_cleaned())
         };
         match self {
@@ -93,6 +129,7 @@ impl UndoLog {
         slot: Slot,
         (seq, location): (Seq, Location),
         old: Option<Location>,
+        begins_record: bool,
     ) {
         let is_replaying = store.index().state(slot) == Some(SlotState::Replaying);
         let before = match old {
@@ -101,7 +138,7 @@ impl UndoLog {
             Some(location) => {
                 let buffer = &store.buffers()[store.buffers().unpack(location).0];
                 if buffer.is_being_cleaned() {
-                    self.copies.add(seq, store.entry(location));
+                    self.copies.add(seq, store.buffers(), location);
                 }
                 Before::Entry {
                     location,
@@ -113,6 +150,7 @@ impl UndoLog {
         self.notes.push_back(Replacement {
             seq,
             location,
+            begins_record,
             before,
         });
     }
@@ -121,7 +159,7 @@ impl UndoLog {
         self.notes
             .drain(..self.notes.partition_point(|it| it.seq <= saved));
         for (_, copy) in self.copies.entries.extract_if(..=saved, |_, _| true) {
-            self.copies.bytes -= copy.len();
+            self.copies.bytes -= copy.bytes();
         }
     }
 
@@ -131,9 +169,9 @@ impl UndoLog {
         for note in &self.notes {
             if let Before::Entry { location, .. } = note.before
                 && victims.contains(&store.buffers().unpack(location).0)
-                && note.before.find(store).is_ok()
+                && note.before.find(store.buffers()).is_ok()
             {
-                self.copies.add(note.seq, store.entry(location));
+                self.copies.add(note.seq, store.buffers(), location);
                 if self.copies.bytes > most {
                     return false;
                 }
@@ -157,7 +195,10 @@ impl UndoLog {
             let Some(before) = self.before(entry.seq(), location) else {
                 return Ok(Some(entry.verified()));
             };
-            match before.find(store).map_err(|Superseded| entry.seq())? {
+            match before
+                .find(store.buffers())
+                .map_err(|Superseded| entry.seq())?
+            {
                 Some(earlier) => location = earlier,
                 None => return Ok(None),
             }
@@ -178,7 +219,8 @@ impl UndoLog {
         let newest = self.notes.iter().map(|it| it.location).filter(is_newest);
         let with_saved = |it| {
             let saved = self.last_saved(store, it, (&mut 0, usize::MAX));
-            Ok((it, saved.or_else(|by| self.copies.get(by).map(Some))?))
+            let copy = |by| self.copies.get(by).map(|it| Some(it.entry()));
+            Ok((it, saved.or_else(copy)?))
         };
         newest.map(with_saved).collect()
     }
@@ -190,7 +232,49 @@ impl UndoLog {
     ) -> impl Iterator<Item = (Location, Result<Option<Location>, Superseded>)> {
         self.notes
             .iter()
-            .map(|it| (it.location, it.before.find(store)))
+            .map(|it| (it.location, it.before.find(store.buffers())))
+    }
+
+    /// For each unsaved entry, from the last to the first.
+    pub fn undoings(&self, store: &Store) -> impl Iterator<Item = Result<Undoing, Superseded>> {
+        self.notes.iter().rev().map(|note| {
+            let predecessor = match note.before.find(store.buffers()) {
+                Ok(found) => found.map_or(Predecessor::Nothing, Predecessor::InPlace),
+                Err(Superseded) => Predecessor::Copied(self.copies.get(note.seq)?.clone()),
+            };
+            Ok(Undoing {
+                location: note.location,
+                begins_record: note.begins_record,
+                predecessor,
+            })
+        })
+    }
+
+    pub fn forget_last(&mut self) {
+        let copy = (self.notes.pop_back()).and_then(|it| self.copies.entries.remove(&it.seq));
+        self.copies.bytes -= copy.map_or(0, |it| it.bytes());
+    }
+
+    /// How much more a merge of each of these buffers would write, were it not for the unsaved writes.
+    pub fn replaced_bytes(&self, buffers: &Buffers, victims: &[Handle]) -> Vec<usize> {
+        let mut sums = vec![0; victims.len()];
+        let in_place = self
+            .notes
+            .iter()
+            .filter_map(|it| it.before.find(buffers).ok()?);
+        let in_place = in_place.map(|it| (buffers.holders(it), buffers.entry(it).len()));
+        let copied = self
+            .copies
+            .entries
+            .values()
+            .map(|it| (it.chain, it.bytes()));
+        for (chain, bytes) in in_place.chain(copied).take_while(|_| victims.len() > 1) {
+            let places = chain
+                .handles()
+                .filter_map(|it| victims.iter().position(|&at| at == it));
+            places.for_each(|at| sums[at] += bytes);
+        }
+        sums
     }
 
     /// Returns `None` if the entry is saved. Its number alone cannot tell, because a replayed entry

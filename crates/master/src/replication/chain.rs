@@ -456,6 +456,17 @@ impl Chain {
         self.confirmations.count(provers, self.lease.grant().from);
     }
 
+    /// Whether no unsaved record can be saved, nor found by any recovery (rule: stranded-writes-are-dropped).
+    pub fn strands_writes(&self) -> bool {
+        self.stage == Stage::Counts
+            && self.head().is_some_and(|it| !it.takes_writes())
+            && self.is_counter_heard(self.counter)
+    }
+
+    pub fn forget_unsent(&mut self) {
+        self.unsent.clear();
+    }
+
     /// Takes the log's new records, and joins neighbours so that a backlog goes out in few
     /// messages.
     pub fn collect_appends(&mut self, log: &mut Log) {

@@ -315,10 +315,12 @@ impl Changes {
             return found == COPIES || has_rested && found > head.backups().count();
         }
         let is_eligible = |backup| parts.placement.is_still_eligible(backup);
+        let has_revision = parts.segments.has_ready_revision(parts.log) && chain.may_publish;
         if !has_rested {
-            return head.is_disk_low() && !head.backups().all(is_eligible);
+            return head.is_disk_low() && !head.backups().all(is_eligible)
+                || has_revision && parts.log.is_too_long_on_disk();
         }
-        parts.segments.has_ready_revision(parts.log) && chain.may_publish
+        has_revision
             || !head.jury.all().all(is_eligible)
             || self.seeks_room_for_removals
             || self.could_be_in_more_racks(chain, head, parts.placement, turn)

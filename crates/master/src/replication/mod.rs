@@ -12,6 +12,7 @@
 //! | `lease` | until when the master may answer |
 //! | `confirmation` | showing that it still could when a read arrived, whatever its clock says |
 //! | `isolation` | finding out whether three backups can be reached at all |
+//! | `stranded` | dropping the writes that too few machines are left to save |
 //! | `placement` | choosing backups |
 //! | `racks`, `homes`, `spreading` | keeping a segment's copies in different racks, and on one of a few triples |
 //! | `segments` | the rest of the log on disk, and how it is revised |
@@ -38,6 +39,7 @@ mod placement;
 mod racks;
 mod segments;
 mod spreading;
+mod stranded;
 
 pub use confirmation::Answers;
 pub use segments::Segments;
@@ -57,9 +59,10 @@ use scatterback_protocol::map::site::Domain;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::{CopyOutcome, Purpose, ToMaster};
 use scatterback_protocol::segment::DurableMark;
-use scatterback_protocol::{Addr, LogId, NodeId, Retry, Time, Timing};
+use scatterback_protocol::{Addr, LogId, NodeId, Retry, Seq, Time, Timing};
 use spreading::Spreading;
 use std::time::Duration;
+use stranded::Stranded;
 
 pub struct Replication {
     log: LogId,
@@ -74,6 +77,7 @@ pub struct Replication {
     next_chores: Retry,
     /// Only while the master is cut off.
     isolation: Option<Isolation>,
+    stranded: Stranded,
 }
 
 impl Replication {
@@ -89,6 +93,7 @@ impl Replication {
             keepers: Keepers::new(me),
             next_chores: Retry::default(),
             isolation: None,
+            stranded: Stranded::default(),
         }
     }
 
@@ -140,6 +145,11 @@ impl Replication {
 
     pub fn takes_writes(&self) -> bool {
         self.chain.head().is_some_and(Head::takes_writes)
+    }
+
+    /// See [`Stranded::poll`].
+    pub fn drop_stranded(&mut self, log: &mut Log, now: Time) -> Option<Seq> {
+        self.stranded.poll(&mut self.chain, log, self.timing, now)
     }
 
     pub fn is_in_touch(&self, now: Time) -> bool {

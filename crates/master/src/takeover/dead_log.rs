@@ -15,9 +15,10 @@ use scatterback_format::directory::{KeyHash, Runs};
 use scatterback_log::{Log, ReplayError};
 use scatterback_probes::Mutant;
 use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::detour::{self, Cargo};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
-use scatterback_protocol::message::ToBackup;
+use scatterback_protocol::message::{Message, ToBackup};
 use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::takeover::{Chunk, DirectoryRuns, Manifest, Read, ReadPart, Ticket};
 use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Seq, Slot, SlotRange};
@@ -75,6 +76,8 @@ pub struct DeadLog {
     loss: String,
     pace: Pace,
     reach: Reach,
+    /// A segment whose holders have all left a look-up unanswered, until one of them is heard.
+    overdue: Cell<Option<usize>>,
 }
 
 struct Segment {
@@ -186,6 +189,7 @@ impl DeadLog {
             ),
             pace: Pace::new(now, timing),
             reach: Reach::default(),
+            overdue: Cell::new(None),
         }
     }
 
@@ -338,7 +342,7 @@ impl DeadLog {
         let Some((position, backup)) = self.locate(answer.segment, from) else {
             return;
         };
-        self.reach.hear(backup);
+        self.hear(backup);
         if self.directories.is_done(position) {
             return;
         }
@@ -367,7 +371,7 @@ impl DeadLog {
         let Some((position, backup)) = self.locate(chunk.segment, from) else {
             return;
         };
-        self.reach.hear(backup);
+        self.hear(backup);
         if !has_room && self.next_in_order() != Some(position) {
             self.chunks.refused(position, backup, now);
         } else if !self.chunks.is_done(position) {
@@ -490,8 +494,13 @@ impl DeadLog {
         self.locator.is_merging()
     }
 
-    /// Whom to ask about a block of this segment, after so many attempts that brought nothing.
-    pub fn holder_of(&self, place: Place, attempts: usize) -> Option<(Addr, SegmentInfo)> {
+    /// Whom to send what for a block of this segment, after so many attempts that brought nothing.
+    pub fn read_block(
+        &self,
+        place: Place,
+        attempts: usize,
+        what: (Ticket, ReadPart),
+    ) -> Option<(Addr, Message)> {
         let segment = &self.segments[place.segment];
         let mut holders = self.backups.up(&segment.holders);
         holders.sort_by_key(|&holder| {
@@ -500,7 +509,17 @@ impl DeadLog {
             (is_slow, Some(holder) != segment.responsive)
         });
         let turn = attempts.checked_rem(holders.len())?;
-        Some((self.backups.addrs[holders[turn]], segment.info))
+        // Where one holder has needed a detour, the others are likely to be out of reach.
+        let by_detour = holders.iter().position(|&it| self.reach.via(it).is_some());
+        let turn = match by_detour {
+            Some(turn) if attempts.is_multiple_of(2) => turn,
+            Some(_) => attempts / 2 % holders.len(),
+            None => turn,
+        };
+        if attempts > holders.len() {
+            self.overdue.update(|it| it.or(Some(place.segment)));
+        }
+        Some(self.read(place.segment, holders[turn], what))
     }
 
     /// How many bytes of entries have been replayed, those that newer ones replace included.
@@ -606,16 +625,54 @@ impl DeadLog {
         if turn.map.feature_level < FeatureLevel::RELEASE_0_5 || Mutant::HeirTestsNoLink.is_on() {
             return;
         }
+        let overdue = self.overdue.get().map(|it| &self.segments[it]);
+        let overdue = overdue.filter(|it| !matches!(it.stage, Stage::Replayed));
+        let wanted = overdue.map_or(Vec::new(), |it| self.backups.up(&it.holders));
+        if wanted.is_empty() {
+            self.overdue.set(None);
+        }
         let schedules = [&self.directories, &self.chunks];
-        for &holder in self.reach.poll(schedules, turn.now, timing) {
-            (turn.out).send(self.backups.addrs[holder], ToBackup::TestLink(self.ticket));
+        let silent = self
+            .reach
+            .poll(schedules, &wanted, turn.now, timing)
+            .to_vec();
+        let new_via = self
+            .reach
+            .needs_detour()
+            .then(|| self.draw_via(&silent, turn))
+            .flatten();
+        for holder in silent {
+            for via in BTreeSet::from([None, self.reach.via(holder), new_via]) {
+                let test = Cargo::Backup(ToBackup::TestLink(self.ticket));
+                let (to, message) = detour::route(self.backups.addrs[holder], via, test);
+                turn.out.send(to, message);
+            }
         }
     }
 
-    pub fn link_tested(&mut self, from: Addr) {
+    /// Any other node, through which these backups might be heard.
+    fn draw_via(&self, silent: &[usize], turn: &Turn) -> Option<Addr> {
+        let others = turn.map.up().filter(|it| it.log != self.ticket.owner);
+        let others = others.map(|it| it.profile.peer_addr);
+        let others = others.filter(|&it| silent.iter().all(|&one| self.backups.addrs[one] != it));
+        fastrand::Rng::with_seed(turn.now.0 ^ self.ticket.owner.0).choice(Vec::from_iter(others))
+    }
+
+    pub fn link_tested(&mut self, from: Addr, via: Option<Addr>) {
         if let Some(&backup) = self.backups.indexes.get(&from) {
-            self.reach.hear(backup);
+            if self.reach.choose_route(backup, via) {
+                tracing::warn!(source = %self.log, backup = %from, ?via, "reading by another route");
+                self.directories.ask_again(backup);
+                self.chunks.ask_again(backup);
+            }
+            self.hear(backup);
         }
+    }
+
+    fn hear(&mut self, backup: usize) {
+        self.reach.hear(backup);
+        let is_unheard = |&it: &usize| !self.segments[it].holders.contains(&backup);
+        self.overdue.update(|it| it.filter(is_unheard));
     }
 
     /// Not in the middle of a replay: the next owner would need all that this one has, over the same bad links.
@@ -634,14 +691,26 @@ impl DeadLog {
 
     fn send(&self, asks: Vec<Ask>, part: fn(Vec<SlotRange>) -> ReadPart, out: &mut Outbox) {
         for Ask { segment, backup } in asks {
-            let read = Read {
-                ticket: self.ticket,
-                source: self.log,
-                segment: self.segments[segment].info,
-                part: part(self.slots.iter().map(|&(slots, _)| slots).collect()),
-            };
-            out.send(self.backups.addrs[backup], ToBackup::Read(read));
+            let part = part(self.slots.iter().map(|&(slots, _)| slots).collect());
+            let (to, message) = self.read(segment, backup, (self.ticket, part));
+            out.send(to, message);
         }
+    }
+
+    fn read(
+        &self,
+        position: usize,
+        backup: usize,
+        (ticket, part): (Ticket, ReadPart),
+    ) -> (Addr, Message) {
+        let read = Read {
+            ticket,
+            source: self.log,
+            segment: self.segments[position].info,
+            part,
+        };
+        let cargo = Cargo::Backup(ToBackup::Read(read));
+        detour::route(self.backups.addrs[backup], self.reach.via(backup), cargo)
     }
 
     fn set_stage(&mut self, position: usize, stage: Stage) {

@@ -175,6 +175,20 @@ impl Schedule {
         }
     }
 
+    /// There is a new route to this backup. What it has not answered is asked anew, and of it alone.
+    pub fn ask_again(&mut self, backup: usize) {
+        let requests = self
+            .backups
+            .get(backup)
+            .into_iter()
+            .flat_map(|it| &it.requests);
+        for segment in Vec::from_iter(requests.map(|it| it.item)) {
+            self.cancel(segment);
+            self.items[segment].is_done = false;
+            self.backups[backup].queue.insert(segment);
+        }
+    }
+
     /// The segment is not wanted any more.
     pub fn cancel(&mut self, segment: usize) {
         self.items[segment].is_done = true;

@@ -372,11 +372,85 @@ fn a_proxys_batch_is_refused_if_a_waiter_would_miss_what_happens_within_it() {
 }
 
 #[test]
-fn later_writes_wait_briefly_for_a_waiter_that_was_not_vouched_for() {
+fn removals_wait_for_a_waiter_that_was_not_vouched_for_until_it_returns_or_closes() {
+    for returns in [true, false] {
+        let mut rig = Rig::new();
+        rig.send(1, "CLIENT WAITER 1 0 0;BLPOP q 0");
+        assert_eq!(rig.ask("RPUSH q job;DEL q"), ":1");
+        rig.wait_ms(9000);
+        rig.save();
+        assert_eq!(rig.read(0), "");
+        match returns {
+            true => rig.send(1, "BLPOP q 0"),
+            false => rig.clients.close(ClientId(1)),
+        }
+        rig.wait_ms(1);
+        rig.save();
+        assert_eq!(rig.read(0), if returns { ":0" } else { ":1" });
+    }
+}
+
+#[test]
+fn a_claim_holds_up_only_removals_and_none_for_ever() {
+    for (write, seconds) in [
+        ("RPUSH q c", 0),
+        ("LTRIM q 0 99", 0),
+        ("LREM q 0 c", 0),
+        ("EXPIRE q 100", 0),
+        ("BLPOP q 0", 0),
+        ("LMOVE {q}2 q LEFT LEFT", 0),
+        ("DEL {q}2 {q}absent", 0),
+        ("DEL {q}text", 0),
+        ("LPOP q", 1),
+        ("LMOVE q {q}2 LEFT LEFT", 1),
+        ("LTRIM q 0 0", 10),
+        ("SET q 1", 10),
+        ("RENAME {q}2 q", 10),
+        ("EXPIRE q 0", 10),
+        ("EVAL redis.call(ARGV[1],KEYS[1]) 1 q DEL", 10),
+    ] {
+        let mut rig = Rig::new();
+        rig.send(1, "CLIENT CLAIM ON q {q}absent {q}text");
+        rig.ask("RPUSH q a b;RPUSH {q}2 a;SET {q}text 1");
+        let mut reply = rig.ask(write);
+        for _ in 0..seconds {
+            assert_eq!(reply, "", "{write}");
+            rig.send(1, "CLIENT CLAIM ON q");
+            rig.wait_ms(1000);
+            rig.save();
+            reply = rig.read(0);
+        }
+        assert!(
+            !reply.is_empty() && !reply.starts_with('-'),
+            "{write}: {reply}"
+        );
+    }
+}
+
+/// Its proxy may as well be dead, and the key must not wait for ever.
+#[test]
+#[should_panic(expected = "the waiter has missed it")]
+fn known_bug_a_waiter_whose_proxy_is_silent_for_over_10_s_misses_an_element() {
     let mut rig = Rig::new();
     rig.send(1, "CLIENT WAITER 1 0 0;BLPOP q 0");
-    assert_eq!(rig.ask("RPUSH q job;DEL q"), ":1");
-    rig.wait_ms(250);
+    rig.ask("RPUSH q job;DEL q");
+    rig.wait_ms(11_000);
+    rig.send(1, "BLPOP q 0");
     rig.save();
-    assert_eq!(rig.read(0), ":1");
+    assert!(rig.read(1).ends_with("job"), "the waiter has missed it");
+}
+
+/// To the node, a proxy that has paused just before its client closed says nothing more.
+#[test]
+#[should_panic(expected = "it was popped for nobody")]
+fn known_bug_a_waiter_that_has_closed_pops_in_the_first_150_ms_of_its_proxys_silence() {
+    let mut rig = Rig::new();
+    let until = in_ms(&mut rig, 150);
+    rig.send(1, &format!("CLIENT WAITER 1 {until} 0;BLPOP q 0"));
+    rig.wait_ms(100);
+    assert_eq!(
+        rig.ask("RPUSH q job;LLEN q"),
+        ":1 :1",
+        "it was popped for nobody"
+    );
 }

@@ -259,6 +259,46 @@ fn a_held_request_does_not_run_again_when_other_keys_come() {
     assert_eq!(rig.read(0), "$-1");
 }
 
+/// Client 0 has had `older` refused, and has then written `a`.
+fn overtake(older: &str) -> Rig {
+    let mut rig = Rig::new();
+    rig.host.writes = Writes::Refused("few");
+    assert!(rig.ask(older).ends_with("-TRYAGAIN few"));
+    rig.host.writes = Writes::Open;
+    assert_eq!(rig.ask("SET a new"), "+OK");
+    rig
+}
+
+#[test]
+fn an_overtaken_write_is_known_on_any_connection_from_its_address() {
+    let mut rig = overtake("SET a old");
+    rig.clients
+        .set_address(ClientId(2), ([10, 0, 0, 2], 1).into());
+    for (client, reply) in [(2, "+OK"), (1, "-UNAVAILABLE"), (1, "+OK")] {
+        rig.send(client, "SET a old");
+        rig.save();
+        assert!(rig.read(client).starts_with(reply), "{client}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the older write has run last")]
+fn known_bug_an_overtaken_transaction_runs_when_it_returns() {
+    let mut rig = overtake("MULTI;SET a old;EXEC");
+    rig.ask("MULTI;SET a old;EXEC");
+    assert_eq!(rig.ask("GET a"), "$3 new", "the older write has run last");
+}
+
+#[test]
+#[should_panic(expected = "the older write has run last")]
+fn known_bug_a_pipeline_that_is_sent_again_in_another_order_runs_in_that() {
+    let mut rig = Rig::new();
+    rig.send(1, "SET a old;SET a new");
+    rig.clients.close(ClientId(1));
+    rig.ask("SET a new;SET a old");
+    assert_eq!(rig.ask("GET a"), "$3 new", "the older write has run last");
+}
+
 /// The second write of each pipeline was still on the network when the first was refused.
 #[test]
 fn a_refused_write_that_has_been_overtaken_is_not_run_when_it_returns() {

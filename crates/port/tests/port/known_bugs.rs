@@ -1,9 +1,7 @@
 //! Expected failures. Each sets the scene of a known issue, and ends by asserting the right behaviour.
 
 use crate::holding::restore;
-use crate::late::{expiring_stamp, forward, rig};
 use crate::rig::Rig;
-use scatterback_protocol::late::{Stamp, Yield};
 
 #[test]
 #[should_panic(expected = "the healthy key has waited for over a second")]
@@ -22,24 +20,6 @@ fn known_bug_a_healthy_key_waits_behind_one_that_is_being_recovered() {
     );
 }
 
-/// The proxy has seen the close come at once, so it does not have the write dropped for what is merely possible.
-#[test]
-#[should_panic(expected = "the older value has come back")]
-fn known_bug_a_client_that_has_closed_at_once_replaces_a_write_that_the_master_has_forgotten() {
-    let mut rig = rig();
-    let (writer, yields) = (1 << 32, Some(Yield::ToKnown));
-    let stamp = Stamp {
-        writer,
-        yields,
-        ..expiring_stamp(&mut rig)
-    };
-    assert_eq!(rig.ask("SET k new"), "+OK");
-    assert!(forward(&mut rig, 1, stamp, "SET k old").starts_with("-LATE"));
-    (0..140).for_each(|_| drop(rig.ask(&format!("DEL{}", " x".repeat(1000)))));
-    forward(&mut rig, 2, stamp, "SET k old");
-    assert_eq!(rig.ask("GET k"), "$3 new", "the older value has come back");
-}
-
 #[test]
 #[should_panic(expected = "SPUBLISH needs a channel in the slot of the first key")]
 fn known_bug_a_script_across_slots_cannot_publish_in_the_shard_of_its_second_key() {
@@ -49,16 +29,15 @@ fn known_bug_a_script_across_slots_cannot_publish_in_the_shard_of_its_second_key
 }
 
 #[test]
-#[should_panic(expected = "the key cannot be read")]
-fn known_bug_a_promised_key_cannot_be_read_while_writes_are_refused() {
-    let mut rig = Rig::new();
-    rig.ask("SET b old");
-    rig.send(1, "ACROSS 15495 CALL MSET a new b new");
-    assert!(rig.save_one_record());
-    rig.host.writes = scatterback_commands::Writes::Refused("too few machines");
-    rig.send(0, "GET b");
-    rig.wait_ms(2000);
-    assert!(rig.read(0) == "$3 old", "the key cannot be read");
+#[should_panic(expected = "the write stays")]
+fn known_bug_a_write_during_a_replay_cannot_be_dropped() {
+    let (mut rig, slots) = (Rig::new(), scatterback_protocol::SlotRange::ALL);
+    (rig.host.log).set_state(slots, scatterback_log::SlotState::Replaying);
+    rig.send(0, "SET k v");
+    assert!(
+        scatterback_log::drop_unsaved(&mut rig.host.log),
+        "the write stays"
+    );
 }
 
 #[test]
@@ -77,11 +56,4 @@ fn known_bug_a_large_trim_is_refused_at_the_limit_on_growth() {
     let grown = rig.host.log.grown_bytes();
     rig.host.log.set_grown_bytes_max(grown);
     assert_eq!(rig.ask_patiently("ZREMRANGEBYRANK z 0 1999"), ":2000");
-}
-
-#[test]
-#[should_panic(expected = "it ran again for each")]
-fn known_bug_a_script_runs_again_for_each_large_collection_in_another_slot() {
-    let [few, many] = [20, 80].map(|it| crate::trade_outcomes::look_into_large_lists(it).0);
-    assert!(many < 6 * few, "it ran again for each");
 }

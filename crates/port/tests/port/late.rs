@@ -268,31 +268,83 @@ fn if_there_is_none_the_loader_loses_no_write() {
     assert_eq!(rig.ask("STRLEN k"), ":21003");
 }
 
-fn stall_deep_pipeline_without_memory() -> Rig {
+pub fn stall_deep_pipeline_without_memory(limit_mib: usize, backlog_ms: u64) -> Rig {
     let mut rig = Rig::with(Config {
-        buffer_bytes_max: 32 << 20,
+        buffer_bytes_max: limit_mib << 20,
         ..Config::default()
     });
     rig.wait_ms(1000);
     rig.ask("SETRANGE large 1000000 v");
-    rig.send(3, &["GET large"; 9].join(";"));
-    stall_deep_pipeline_at(rig, 1000)
+    for client in [3, 2].into_iter().take(limit_mib / 32) {
+        rig.send(client, &["GET large"; 9].join(";"));
+    }
+    assert!(rig.clients.stats().buffer_bytes > limit_mib << 18);
+    stall_deep_pipeline_at(rig, backlog_ms)
+}
+
+/// Client 1 sends for as long as it is read, and its write has not run.
+fn keep_sending(rig: &mut Rig) {
+    while rig.save() == 0 && rig.clients.wants_input(ClientId(1)) {
+        rig.send_bytes(1, &b"PING\r\n".repeat(10_000));
+    }
 }
 
 #[test]
 fn a_node_without_the_memory_to_read_on_refuses_no_write_of_a_loader() {
-    let mut rig = stall_deep_pipeline_without_memory();
+    let mut rig = stall_deep_pipeline_without_memory(32, 200);
     rig.save();
-    let replies = rig.read(1);
-    assert!(replies.starts_with(":6") && !replies.contains('-'));
+    let mut silent = stall_deep_pipeline_without_memory(120, 1000);
+    keep_sending(&mut silent);
+    for replies in [rig.read(1), silent.read(1)] {
+        assert!(replies.starts_with(":6") && !replies.contains('-'));
+    }
 }
 
 #[test]
-#[should_panic(expected = "the write has run")]
-fn known_bug_a_node_without_the_memory_to_read_on_runs_a_write_that_may_be_abandoned() {
-    let mut rig = stall_deep_pipeline_without_memory();
-    rig.save();
-    assert!(!rig.read(1).starts_with(":6"), "the write has run");
+fn nor_does_it_run_a_write_that_may_be_abandoned() {
+    for is_close_within_reach in [true, false] {
+        let mut rig = stall_deep_pipeline_without_memory(32, 1000);
+        if is_close_within_reach {
+            assert!(rig.clients.wants_input(ClientId(1)));
+            rig.hang_up(1, 0, false);
+            rig.clients.end_input(ClientId(1));
+        } else {
+            keep_sending(&mut rig);
+        }
+        rig.wait_ms(31_000);
+        assert_eq!(rig.ask("GETRANGE k 0 9"), "$3 new");
+        // The replies to all that was read on may not fit.
+        assert!(rig.read(1).starts_with('-') || !is_close_within_reach && rig.is_closed(1));
+    }
+}
+
+/// The client's machine sends the end of the value, and its close, long after the node has made room.
+#[test]
+fn a_large_write_that_was_given_up_behind_a_full_socket_replaces_no_newer_one() {
+    for is_seen_full in [true, false] {
+        let mut rig = rig();
+        let request = encode(&[b"SET".to_vec(), b"k".to_vec(), vec![b'v'; 200_000]]);
+        let (paused_at, (first, rest)) = (rig.clock.now, request.split_at(65_536));
+        rig.clock.now = paused_at + Duration::from_millis(100);
+        rig.clients.receive(ClientId(1), first);
+        let full = Sighting {
+            socket: Socket::Full,
+            ..Sighting::default()
+        };
+        match is_seen_full {
+            true => rig.clients.observe(ClientId(1), rig.clock.now, full),
+            false => rig.clients.note_neglect(ClientId(1), paused_at),
+        }
+        assert_eq!(rig.ask("SET k new"), "+OK");
+        rig.wait_ms(200);
+        rig.ask("PING");
+        rig.clients.receive(ClientId(1), rest);
+        rig.hang_up(1, 0, false);
+        rig.clients.end_input(ClientId(1));
+        rig.wait_ms(10);
+        rig.save();
+        assert_eq!(rig.ask("STRLEN k"), ":3");
+    }
 }
 
 #[test]

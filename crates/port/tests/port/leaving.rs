@@ -99,3 +99,17 @@ fn a_late_write_that_is_held_after_a_reset_does_not_keep_the_driver_busy() {
     rig.clients.advance(ClientId(1), 0);
     assert_eq!(rig.clients.next_ready(), None);
 }
+
+#[test]
+#[should_panic(expected = "closed subscribers are counted")]
+fn known_bug_subscribers_are_counted_for_some_turns_after_many_have_closed() {
+    let mut rig = Rig::new();
+    CLIENTS.for_each(|client| register(&mut rig, client, "SSUBSCRIBE", None));
+    assert_eq!(rig.ask("SPUBLISH {t}1:9999 hello"), ":1");
+    CLIENTS.for_each(|client| rig.clients.close(ClientId(client)));
+    assert_eq!(
+        rig.ask("SPUBLISH {t}1:9999 hello"),
+        ":0",
+        "closed subscribers are counted"
+    );
+}

@@ -2,6 +2,11 @@
 
 use crate::rig::{Rig, START_MS};
 use crate::torn::{check, large_hash, lose, lose_all_but_a_tombstone, lose_copies, write};
+use scatterback_commands::Access;
+use scatterback_format::entry::Encoded;
+use scatterback_keyspace::check::{Checked, LossCheck};
+use scatterback_log::Gap;
+use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::{Slot, SlotRange};
 
@@ -112,6 +117,79 @@ fn otherwise_it_has_the_older_value_withheld() {
     assert_eq!(
         rig.ask("RENAME {t} {t};HMGET {t} gold gems"),
         "+OK *2 $3 100 $3 100"
+    );
+}
+
+/// Writes are refused, so the check can withhold nothing.
+#[test]
+fn a_value_that_the_check_will_withhold_is_not_served_before() {
+    let rig = &mut Rig::new();
+    rig.ask(&format!(
+        "HSET {{t}} gold 1 story {} gems 1",
+        "s".repeat(900)
+    ));
+    rig.ask("SET {t}sound 1;SET {t}gold 0;SET {t}voucher 1");
+    let lost = write(
+        rig,
+        "HSET {t} gold 2;MULTI;DEL {t}voucher;INCR {t}gold;EXEC",
+    );
+    rig.ask("HSET {t} gems 7");
+    let tombstone = rig.host.log.export_key(Slot::of(b"t"), b"{t}voucher");
+    rig.saved.extend(tombstone.unwrap().to_vec());
+    let final_above = rig.host.log.last_seq();
+    rig.saved.drain(lost);
+    rig.recover();
+    rig.host.log.skip_past(final_above);
+    rig.wait_ms(1);
+    for key in [&b"{t}"[..], b"{t}gold", b"{t}sound"] {
+        let entry = rig
+            .host
+            .log
+            .export_key(Slot::of(key), key)
+            .unwrap()
+            .to_vec();
+        (rig.host.log).settle(Slot::of(key), key, Encoded::parse(&entry).ok());
+    }
+    rig.host.log.set_gaps(vec![(SlotRange::ALL, Gap::Accepted)]);
+    rig.host.access = Access::Restoring {
+        final_above,
+        blocked: None,
+        progress: 0,
+    };
+    let read = |rig: &mut Rig, first: usize| {
+        let reads = ["HGET {t} gems", "GET {t}gold", "GET {t}sound"];
+        Vec::from_iter((first..).zip(reads).map(|(client, it)| {
+            rig.clients.open(ClientId(client));
+            rig.send(client, it);
+            rig.save();
+            rig.read(client)
+        }))
+    };
+    assert_eq!(read(rig, 7), ["$1 1", "$1 0", "$1 1"], "a later log's keys");
+    rig.host.log.outdated.lost_up_to = final_above;
+    assert_eq!(read(rig, 10)[..2], [""; 2]);
+    let (mut check, mut work) = (LossCheck::new(SlotRange::ALL), usize::MAX);
+    let (level, log) = (
+        rig.host.map.as_ref().unwrap().feature_level,
+        &mut rig.host.log,
+    );
+    let checked = check.advance(log, final_above, level, false, &mut work, |_, _| {});
+    assert_eq!(checked, Checked::Waiting);
+    assert_eq!(read(rig, 4), ["", "", "$1 1"]);
+}
+
+#[test]
+#[should_panic(expected = "a copy of half of a transaction is served")]
+fn known_bug_a_clients_copy_of_half_of_a_transaction_is_served() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.ask("MSET {t}x 1 {t}y 1;GET {t}y"), "+OK $1 1");
+    rig.ask("SET {t}copy 1");
+    lose_copies(&mut rig, |key| key == b"{t}x");
+    assert!(rig.ask("GET {t}y").starts_with("-TORN"));
+    assert_ne!(
+        rig.ask("GET {t}copy"),
+        "$1 1",
+        "a copy of half of a transaction is served"
     );
 }
 

@@ -28,6 +28,7 @@ fn ping(rig: &mut Rig, informed_until: u64, unwalked_until: u64, is_walked: bool
         informed_until,
         were_walked_early: is_walked,
         unwalked_until: Some(unwalked_until),
+        ..Heirs::default()
     };
     let until = rig.clock.now + std::time::Duration::from_secs(30);
     rig.clients.hear_of_walks(heirs, is_walked.then_some(until));

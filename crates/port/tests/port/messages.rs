@@ -81,6 +81,19 @@ fn costly_patterns_mute_no_other_pattern() {
 }
 
 #[test]
+fn publish_counts_only_the_patterns_that_match_however_long_that_takes() {
+    let mut rig = Rig::new();
+    for number in 0..100 {
+        rig.send(1, &format!("PSUBSCRIBE *{}{number}*", "a?".repeat(100)));
+    }
+    rig.send(2, "PSUBSCRIBE * a*");
+    assert_eq!(
+        rig.ask(&format!("PUBLISH {} hello", "a".repeat(4000))),
+        ":2"
+    );
+}
+
+#[test]
 fn the_subscriber_of_a_pattern_that_alone_takes_too_long_is_closed() {
     let mut rig = Rig::new();
     rig.send(1, "PSUBSCRIBE a*");

@@ -302,6 +302,21 @@ fn one_request_writes_two_values_from_larger_segments() {
 }
 
 #[test]
+fn a_collection_from_larger_segments_is_renamed_across_slots_but_not_copied() {
+    let (mut rig, value) = (Rig::new(), "v".repeat(100_000));
+    rig.send_bytes(0, &encode(&["RPUSH", "a", &value, "x", &value]));
+    assert_eq!(rig.ask("PING"), ":3 +PONG");
+    let shown = rig.ask_patiently("LRANGE a 0 -1");
+    rig.recover_with_segments_of(64 << 10);
+    let refusal = rig.ask_patiently("ACROSS 0 CALL COPY a b");
+    assert!(refusal.contains("too large"), "{refusal}");
+    assert_eq!(rig.ask_patiently("ACROSS 0 CALL RENAME a b"), "+OK");
+    rig.recover_with_segments_of(64 << 10);
+    assert_eq!(rig.ask("EXISTS a"), ":0");
+    assert!(rig.ask_patiently("LRANGE b 0 -1") == shown);
+}
+
+#[test]
 fn trades_and_receipts_take_values_from_larger_segments() {
     let (mut rig, value) = (Rig::new(), "v".repeat(100_000));
     for key in ["a", "b", "c"] {

@@ -188,18 +188,17 @@ fn a_removal_that_has_used_up_the_last_room_on_the_disks_waits_for_the_cleaner()
     }
 }
 
-/// The trade's records are its promise, its verdict, and the promise's replacement. Writes are refused from the
-/// second or the third on.
+/// The trade's records are its promise, its verdict, and the promise's replacement.
 #[test]
-fn a_promised_key_whose_outcome_is_final_can_be_read_while_writes_are_refused() {
-    for value in ["old", "new"] {
+fn a_promised_key_can_be_read_while_writes_are_refused() {
+    for (saved_records, value) in [(0, "old"), (1, "old"), (2, "new")] {
         let mut rig = Rig::new();
         rig.ask("SET a old;SET b old");
         rig.send(2, "WATCH b");
         rig.send(1, "ACROSS 15495 CALL MSET a new b new");
-        assert!(value == "old" || rig.save_one_record());
+        (0..saved_records).for_each(|_| assert!(rig.save_one_record()));
         rig.host.writes = scatterback_commands::Writes::Refused("too few machines");
-        assert!(rig.save_one_record());
+        crate::dropped_writes::drop_unsaved(&mut rig);
         rig.send(0, "GET a;GET b;DBSIZE");
         rig.wait_ms(100);
         assert_eq!(rig.read(0), format!("$3 {value} $3 {value} :2"));
@@ -238,7 +237,7 @@ fn a_trade_that_cannot_save_its_receipt_locks_nothing() {
 }
 
 /// Returns the serving thread's work for a script that declares none of them, and how many jobs it took.
-pub fn look_into_large_lists(count: usize) -> (u64, u64) {
+fn look_into_large_lists(count: usize) -> (u64, u64) {
     let (mut rig, items) = (Rig::new(), format!(" {}", "x".repeat(500)).repeat(10));
     (1..=count).for_each(|it| assert_eq!(rig.ask(&format!("RPUSH list:{it}{items}")), ":10"));
     let before = rig.clients.stats().work;
@@ -254,5 +253,11 @@ pub fn look_into_large_lists(count: usize) -> (u64, u64) {
 
 #[test]
 fn a_script_that_keeps_lacking_pages_does_not_take_a_job_for_each() {
-    assert_eq!(look_into_large_lists(40).1, 0);
+    assert_eq!(look_into_large_lists(40).1, 1);
+}
+
+#[test]
+fn a_script_does_not_run_again_for_each_large_collection_in_another_slot() {
+    let [few, many] = [20, 80].map(|it| look_into_large_lists(it).0);
+    assert!(many < 6 * few, "it ran again for each");
 }

@@ -364,9 +364,39 @@ fn a_script_with_many_undeclared_keys_sees_no_time_before_their_writes() {
 }
 
 #[test]
-#[should_panic(expected = "the time has gone back")]
-fn known_bug_a_script_that_names_keys_after_the_time_sees_one_before_their_writes() {
+fn nor_does_one_that_names_keys_after_the_time_or_has_very_many() {
     expect_time_of_last_key("redis.call('GET', 't' .. redis.call('TIME')[2])");
+    expect_time_of_last_key("redis.call('TIME') for i = 20, 30 do redis.call('GET', i) end");
+}
+
+#[test]
+fn nor_does_one_that_has_long_waited_for_a_replay() {
+    let rig = &mut Rig::new();
+    crate::holding::restore(rig, None);
+    let script = "redis.call('TIME') redis.call('GET', '{b}cold') return redis.call('PTTL', 'b')";
+    receive(rig, 0, "EVAL SCRIPT 1 b", script);
+    for _ in 0..30 {
+        if let Access::Restoring { progress, .. } = &mut rig.host.access {
+            *progress += 1;
+        }
+        turn(rig, 1);
+    }
+    assert_eq!(ask(rig, 1, "SET b 1 PX 60000"), "+OK");
+    rig.host.access = Access::Open;
+    assert_eq!(reply_within(rig, 0, 10), ":60000");
+}
+
+#[test]
+#[should_panic(expected = "the time has gone back")]
+fn known_bug_a_long_script_sees_a_time_before_the_write_of_a_key_that_it_comes_to_late() {
+    let rig = &mut rig_with_slow_jobs();
+    let script =
+        "for i = 1, 20000 do redis.call('GET', '{b}' .. i) end return redis.call('PTTL', 'b')";
+    receive(rig, 0, "EVAL SCRIPT 1 b", script);
+    assert_eq!(reply_within(rig, 0, 10), "");
+    rig.send(1, "SET b 1 PX 60000");
+    let left_ms: i64 = reply_within(rig, 0, 50_000)[1..].parse().unwrap();
+    assert!(left_ms <= 60_000, "the time has gone back");
 }
 
 #[test]
@@ -420,8 +450,7 @@ fn a_proxys_abandoned_script_is_ended_only_by_a_write_to_its_own_keys() {
 }
 
 #[test]
-#[should_panic = "a trade waits for an abandoned script"]
-fn known_bug_a_trade_does_not_end_a_proxys_abandoned_script() {
+fn a_trade_ends_a_proxys_abandoned_script() {
     let rig = &mut rig_with_slow_jobs();
     rig.ask("CLIENT ORDERED ON");
     let endless = "redis.call('INCR', 'a') while true do end";
@@ -432,4 +461,48 @@ fn known_bug_a_trade_does_not_end_a_proxys_abandoned_script() {
     rig.send(1, &format!("{ACROSS} CALL MSET a 1 b 1"));
     let reply = reply_within(rig, 1, 500);
     assert!(!reply.is_empty(), "a trade waits for an abandoned script");
+}
+
+#[test]
+#[should_panic = "the read waits for the script"]
+fn known_bug_a_short_read_waits_for_a_long_script_across_slots() {
+    let rig = &mut rig_with_slow_jobs();
+    rig.ask("SET b old");
+    receive(
+        rig,
+        0,
+        &format!("{ACROSS} CALL EVAL SCRIPT 2 a b"),
+        "while true do end",
+    );
+    rig.wait_ms(100);
+    rig.send(1, "GET b");
+    assert_eq!(
+        reply_within(rig, 1, 500),
+        "$3 old",
+        "the read waits for the script"
+    );
+}
+
+#[test]
+#[should_panic = "they have repeated their work"]
+fn known_bug_wide_trades_for_the_same_keys_slow_each_other_down() {
+    let [apart, together] = [1, 0].map(|step| {
+        let rig = &mut Rig::new();
+        for client in 0..32 {
+            let pairs = (0..1000).map(|it| format!(" {}:{it} v", client * step));
+            rig.clients.open(ClientId(client));
+            receive(
+                rig,
+                client,
+                &format!("{ACROSS} CALL MSET{}", String::from_iter(pairs)),
+                "",
+            );
+        }
+        (0..32).for_each(|client| assert!(!reply_within(rig, client, 60_000).is_empty()));
+        rig.clients.stats().trade_counts.repeated
+    });
+    assert!(
+        together <= apart,
+        "they have repeated their work: {together} times"
+    );
 }

@@ -42,19 +42,30 @@ impl Message {
 
     pub fn lane(&self) -> Lane {
         match self {
-            Message::Master(
-                ToMaster::Found { entry: bytes, .. }
-                | ToMaster::Directory(DirectoryRuns { runs: bytes, .. }),
-            ) if bytes.len() > URGENT_BYTES_MAX => Lane::Bulk,
-            Message::Master(ToMaster::Chunk(_) | ToMaster::MigrationChunk(_))
-            | Message::PubSub(PubSubMessage::Deliver { .. })
+            Message::PubSub(PubSubMessage::Deliver { .. })
             | Message::Backup(ToBackup::Fetched { .. } | ToBackup::KeepDirectory(_)) => Lane::Bulk,
+            Message::Master(it) => it.lane(),
             Message::Node(it) => it.lane(),
-            Message::Detour(Detour::To(_, cargo) | Detour::From(_, cargo))
-                if let Cargo::Node(it) = &**cargo =>
+            Message::Detour(Detour::To(_, cargo) | Detour::From(_, cargo)) => match &**cargo {
+                Cargo::Master(it) => it.lane(),
+                Cargo::Node(it) => it.lane(),
+                Cargo::Backup(_) | Cargo::Coordinator(_) => Lane::Urgent,
+            },
+            _ => Lane::Urgent,
+        }
+    }
+}
+
+impl ToMaster {
+    fn lane(&self) -> Lane {
+        match self {
+            ToMaster::Found { entry: bytes, .. }
+            | ToMaster::Directory(DirectoryRuns { runs: bytes, .. })
+                if bytes.len() > URGENT_BYTES_MAX =>
             {
-                it.lane()
+                Lane::Bulk
             }
+            ToMaster::Chunk(_) | ToMaster::MigrationChunk(_) => Lane::Bulk,
             _ => Lane::Urgent,
         }
     }

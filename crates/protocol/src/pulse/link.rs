@@ -9,6 +9,8 @@ use std::time::Duration;
 
 /// Each pulse that arrives has one part in so many in the estimate of the loss.
 const LOSS_WINDOW: u32 = 64;
+/// A pulse whose number is further back than this comes from a partner that has restarted.
+const LATE_PULSES_MAX: u32 = 1024;
 /// For each so much loss, one more pulse may be missing.
 const LOSS_PER_MISS: Loss = Loss::percent(2);
 
@@ -18,6 +20,8 @@ pub struct Link {
     /// This side has chosen the other.
     pub is_chosen: bool,
     last: Option<Beat>,
+    /// The first pulse of the last gap, which may only be late.
+    missing: Option<u32>,
     since_last: Duration,
     /// Since the last echo. None before the first, and once that is long ago.
     silence: Option<Duration>,
@@ -36,17 +40,30 @@ impl Link {
         }
     }
 
-    pub fn hear(&mut self, beat: Beat) {
-        // A gap counts once however long it is, so an outage does not pass for loss.
-        if let Some(last) = self.last.filter(|last| last.number != beat.number) {
-            let follows = beat.number == last.number.wrapping_add(1);
-            let sample = Loss::percent(if follows { 0 } else { 100 });
-            self.inward_loss.0 = (self.inward_loss.0 * (LOSS_WINDOW - 1) + sample.0) / LOSS_WINDOW;
+    pub fn hear(&mut self, mut beat: Beat) {
+        if let Some(last) = self.last {
+            beat.number = self.count_loss(last.number, beat.number);
         }
         (self.last, self.since_last) = (Some(beat), Duration::ZERO);
         if beat.is_echo {
             (self.silence, self.reported) = (Some(Duration::ZERO), Duration::ZERO);
         }
+    }
+
+    /// Returns the newer of the two numbers.
+    fn count_loss(&mut self, newest: u32, number: u32) -> u32 {
+        let (loss, all) = (&mut self.inward_loss.0, Loss::percent(100).0);
+        if newest.wrapping_sub(number) < LATE_PULSES_MAX {
+            if self.missing.take_if(|it| *it == number).is_some() {
+                *loss = loss.saturating_sub(all / LOSS_WINDOW);
+            }
+            return newest;
+        }
+        // A gap counts once however long it is, so an outage does not pass for loss.
+        let missing = Some(newest.wrapping_add(1)).filter(|&next| next != number);
+        *loss = (*loss * (LOSS_WINDOW - 1) + missing.map_or(0, |_| all)) / LOSS_WINDOW;
+        self.missing = missing.or(self.missing);
+        number
     }
 
     /// The silence begins anew.
@@ -113,5 +130,31 @@ impl Link {
 
     fn is_needed(&self) -> bool {
         self.is_chosen || self.last.is_some_and(|it| it.is_chosen)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn loss_after(numbers: impl Iterator<Item = u32>) -> Loss {
+        let mut link = Link::new(None);
+        for number in numbers {
+            link.hear(Beat {
+                number,
+                ..Beat::default()
+            });
+        }
+        link.inward_loss
+    }
+
+    #[test]
+    fn pulses_that_are_repeated_or_swapped_are_not_lost() {
+        assert_eq!(loss_after((5..500).flat_map(|it| [it, it - 3])), Loss(0));
+        assert_eq!(
+            loss_after((1..500).flat_map(|it| [it * 2 + 1, it * 2])),
+            Loss(0)
+        );
+        assert!(loss_after((0..500).filter(|it| it % 10 != 0)) > Loss::percent(9));
     }
 }

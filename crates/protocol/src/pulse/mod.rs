@@ -44,6 +44,7 @@ pub enum PulseMessage {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cfg_attr(test, derive(Default))]
 pub struct Beat {
     /// None from a coordinator.
     #[n(0)]

@@ -6,7 +6,7 @@
 
 use super::plan::attempts_across;
 use super::waiters;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, PrivateLink};
 use crate::replies::{unexpected, unless_error};
 use crate::request::{Body, Kind, Origin, Request};
 use scatterback_client::routing::{BEFORE_ALL_IDS, Losses, open_stream_ends};
@@ -90,7 +90,7 @@ impl Blocking {
     ) -> Result<Option<Vec<u8>>, Error> {
         let kind = self.kind;
         let mut attempts = kind.attempts(cluster, self.slot, origin);
-        let mut failure = None;
+        let (mut failure, mut last_link) = (None, None::<PrivateLink>);
         let writer = origin.client.filter(|_| kind.writes());
         let pipeline = writer.and_then(|ask| cluster.hang_ups.pipeline_of(ask));
         loop {
@@ -113,7 +113,12 @@ impl Blocking {
                 pipeline.host.output.client().ending.set();
                 break;
             }
-            let (private, began) = (cluster.take_private(node, origin.caller), Instant::now());
+            // After `-LATE`, the link has a claim on the keys until it asks again or closes
+            // (rule: waiters-come-before-removals).
+            let private = (last_link.take())
+                .filter(|it| it.node == node && it.link.is_idle())
+                .unwrap_or_else(|| cluster.take_private(node, origin.caller));
+            let began = Instant::now();
             let wait = end.saturating_duration_since(began).max(SLICE_MIN);
             private.link.allow_silence(wait);
             let command = self.waiting_for(wait);
@@ -139,10 +144,13 @@ impl Blocking {
             if private.link.was_connected() {
                 attempts.retries.deadline += wait.min(began.elapsed());
             }
-            cluster.give_back(private);
             match outcome {
-                Ok(reply) => return attempts.confirm(&request, reply).await.map(Some),
+                Ok(reply) => {
+                    cluster.give_back(private);
+                    return attempts.confirm(&request, reply).await.map(Some);
+                }
                 Err(error) => {
+                    last_link = Some(private);
                     attempts.note_loss(&error, node);
                     // The node has turned it away since the proxy stood still, which may have used up its time.
                     if !is_repeat
@@ -157,6 +165,7 @@ impl Blocking {
                 }
             }
         }
+        drop(last_link);
         match kind {
             Kind::Write => Ok(attempts.settle().await?.filter(|it| !frames::is_nil(it))),
             _ => Ok(None),

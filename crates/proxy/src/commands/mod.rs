@@ -4,6 +4,7 @@
 //! data type works through the proxy as it is.
 
 pub mod blocking;
+pub mod claims;
 pub mod connection;
 pub mod functions;
 pub mod glance;

@@ -1,19 +1,20 @@
 //! Blocking commands whose keys are in several slots. Job queues that were written for a lone server use them.
 
 use super::blocking::Blocking;
+use super::claims::Claims;
 use super::plan::attempts_across;
 use crate::clients::{Client, Latch};
 use crate::cluster::{Caller, Cluster};
 use crate::machine::GIVEN_UP;
 use crate::replies::{self, unexpected, unless_error};
-use crate::request::{Attempts, Kind, Origin, Request};
+use crate::request::{Attempts, Body, Kind, Origin, Request};
 use foldhash::HashMap;
 use futures_util::future::{maybe_done, select_all, try_join_all};
 use scatterback_client::{Command, Error};
 use scatterback_commands::Command as Entry;
 use scatterback_protocol::late::GRACE;
 use scatterback_resp::frames;
-use scatterback_resp::shape::Split;
+use scatterback_resp::shape::{Keys, Split};
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
 use std::cell::RefCell;
@@ -60,9 +61,21 @@ async fn pop_first(
             filled = first_filled(keys, cluster, origin) => filled?,
         };
         let Some(key) = filled else { return Ok(None) };
-        let pop = Command::write(if is_left { "LPOP" } else { "RPOP" }, key);
-        let pop = Request::new(Slot::of(key), Kind::Write, &pop);
-        let reply = send(&pop, pop.attempts(cluster, origin), has_left.as_mut()).await?;
+        let plain = Command::write(if is_left { "LPOP" } else { "RPOP" }, key);
+        // No claim holds up a blocking command, and in a transaction it does not block.
+        let blocking = [Command::from_words(&[name, key, b"0"])];
+        let pop = Request {
+            slot: Slot::of(key),
+            kind: Kind::Write,
+            body: match cluster.home.has_yielding_writes() {
+                true => Body::Transaction(&blocking),
+                false => Body::Command(&plain),
+            },
+        };
+        let mut reply = send(&pop, pop.attempts(cluster, origin), has_left.as_mut()).await?;
+        while let Some(last) = frames::items(&reply).and_then(Iterator::last) {
+            reply = unless_error(last.to_vec())?;
+        }
         if let Some(element) = frames::string(&reply) {
             return Ok(Some(replies::build(false, |it| it.bulks(&[key, element]))));
         } else if reply.is_empty() || keys.len() == 1 {
@@ -118,6 +131,7 @@ pub struct Lines {
     /// element would wake them all.
     by_list: Shared<Vec<u8>, Mutex<()>>,
     pools: Shared<(Caller, Vec<Vec<u8>>), Pool>,
+    pub claims: Claims,
 }
 
 /// Each value lasts for as long as somebody uses it.
@@ -308,6 +322,7 @@ pub async fn block_across(
         names.sort_unstable();
         lines.pools.of((origin.caller, names))
     });
+    let mut claims = Vec::new();
     loop {
         let is_trade = !is_pop || cluster.home.has_trades();
         if is_pop {
@@ -331,6 +346,13 @@ pub async fn block_across(
             if reply.is_empty() || !frames::is_nil(&reply) {
                 return Ok(Some(reply).filter(|it| !it.is_empty()));
             }
+        }
+        // A stream keeps its entries when they are read, so nothing would end the wait of a trim.
+        let takes_elements = entry.writes && entry.keys != Keys::Streams;
+        if claims.is_empty() && takes_elements && cluster.home.has_yielding_writes() {
+            // A move takes nothing from its destination.
+            let sources = if lists.is_empty() { &keys } else { lists };
+            claims.extend(sources.iter().map(|it| lines.claims.add(origin.caller, it)));
         }
         let filled = async {
             if lists.is_empty() {

@@ -6,6 +6,7 @@
 use crate::clients::{Charge, Client};
 use crate::cluster::{Cluster, Lane};
 use crate::fence;
+use crate::machine::Link;
 use crate::map::{Node, after};
 use crate::replies::{self, OK, mistake, unexpected, unless_error};
 use crate::request::{Attempts, Kind, Origin, Request};
@@ -18,6 +19,7 @@ use scatterback_resp::words::Args;
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 const RANGES_AT_ONCE: usize = 32;
@@ -284,9 +286,10 @@ async fn in_first_range(
         let scope = Command::keyless("INSLOTS")
             .arg(slots.first.to_string())
             .arg(last.to_string());
-        let command = words(node).iter().fold(scope, Command::arg);
+        let command = |scope| words(node).iter().fold(scope, Command::arg);
         let reply = match effect {
             Effect::None => {
+                let command = command(scope);
                 let request = Request::new(slots.first, Kind::Question, &command);
                 attempts.retries.is_alone = words(node)[0].eq_ignore_ascii_case(b"keys");
                 let link = cluster.link(node, origin.caller, attempts.lane(Kind::Question));
@@ -296,7 +299,15 @@ async fn in_first_range(
             }
             Effect::Some => {
                 let to = (node, origin.caller);
-                fence::send_repeatable(cluster, &mut attempts, to, &command).await
+                match attempts
+                    .in_time(yielding(cluster, origin, node, scope))
+                    .await
+                {
+                    Ok(scope) => {
+                        fence::send_repeatable(cluster, &mut attempts, to, &command(scope)).await
+                    }
+                    Err(error) => Err(Kind::Question.weigh(error)),
+                }
             }
         };
         match reply {
@@ -304,6 +315,35 @@ async fn in_first_range(
             Err(error) => attempts.pause_after(error, node).await?,
         }
     }
+}
+
+/// Adds a stamp to the scope of a flush, if its client has hung up (rule: no-late-writes).
+async fn yielding(
+    cluster: &Cluster,
+    origin: Origin,
+    node: Node,
+    scope: Command,
+) -> Result<Command, Error> {
+    let pipeline = origin
+        .client
+        .and_then(|it| cluster.hang_ups.pipeline_of(it));
+    let Some(pipeline) =
+        pipeline.filter(|it| it.has_hung_up() && cluster.home.has_yielding_writes())
+    else {
+        return Ok(scope);
+    };
+    let link = cluster.link(node, origin.caller, Lane::Other);
+    if !link.clock().takes_stamps() {
+        let (sender, receiver) = oneshot::channel();
+        pipeline.ask_clock(&link, |it| _ = sender.send(it));
+        receiver.await.map_err(|_| unexpected())??;
+    }
+    let Some(stamp) = pipeline.yielding_stamp(link.clock()) else {
+        return Ok(scope);
+    };
+    let mut word = Vec::new();
+    stamp.encode(|bytes| word.extend(bytes));
+    Ok(scope.arg("YIELD").arg(word))
 }
 
 fn incarnation(node: Node) -> u64 {

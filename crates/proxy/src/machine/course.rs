@@ -32,6 +32,8 @@ pub struct Course {
     pub is_late: bool,
     /// Its last attempt yielded to the writes of other senders.
     pub(super) has_yielded: bool,
+    /// When the last reply was sent that its departed client had acknowledged by that attempt.
+    pub(super) taken_at: Time,
     /// When its first attempt was cleared. All its commands had arrived by then.
     pub(super) first_sent: Time,
     /// It has waited for the write of a client that has hung up.
@@ -60,6 +62,7 @@ impl Course {
             is_unlisted: false,
             is_late: false,
             has_yielded: false,
+            taken_at: Time::NEVER,
             first_sent: Time::NEVER,
             has_queued: false,
             is_waiting: false,
@@ -91,7 +94,7 @@ impl Course {
 
     /// The next attempt is made only if the client is shown to be there.
     pub(super) fn demand_proof(&mut self) {
-        (self.is_late, self.has_yielded) = (true, true);
+        (self.is_late, self.has_yielded, self.taken_at) = (true, true, Time::NEVER);
     }
 
     /// Sends the next attempt where the last was meant to go, since that was never made.

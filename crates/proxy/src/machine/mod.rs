@@ -41,7 +41,7 @@ pub use order::{Keys, Order};
 pub use pipeline::Pipeline;
 pub use request::{Ask, Body, Kind, Origin, Place, Request, unless_refused};
 pub use tokio::time::Instant;
-pub use voucher::{GAVE_WAY, GIVEN_UP, LOADER_PATIENCE};
+pub use voucher::{GAVE_WAY, GIVEN_UP};
 
 use crate::stats::Counters;
 use scatterback_client::Error;

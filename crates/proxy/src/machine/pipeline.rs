@@ -362,6 +362,27 @@ impl<H: Host> Pipeline<H> {
         self.voucher.has_hung_up()
     }
 
+    /// For a client that takes no more replies: whether it has hung up without giving up its requests.
+    pub fn wants_no_replies(&self) -> bool {
+        self.look();
+        self.voucher.is_patient(&self.host)
+    }
+
+    /// For a flush, if its client may have closed.
+    pub fn yielding_stamp(&self, clock: &LinkClock) -> Option<Stamp> {
+        self.look();
+        let (until, yields) = self
+            .voucher
+            .since_close(clock)
+            .filter(|_| !self.host.still_reads())?;
+        Some(Stamp {
+            until,
+            writer: (self.release).writer(&self.order, self.id, false),
+            yields: Some(yields),
+            ..Stamp::default()
+        })
+    }
+
     fn slots_of(&self, course: &Course) -> Vec<Slot> {
         let lines = self.lines.borrow();
         let claims = (course.origin.client.iter()).flat_map(|&ask| claims_of(&lines, ask));
@@ -449,7 +470,10 @@ impl<H: Host> Pipeline<H> {
         }
         // Where no master checks the stamp, any that has expired is taken for late.
         let is_checked = course.retries.ticket.is_some() && clock.takes_stamps();
-        let has_yielded = course.is_late && course.has_yielded;
+        // A reply that the client has taken since then shows that it wanted the write for longer.
+        let has_yielded = course.is_late
+            && course.has_yielded
+            && !self.voucher.has_taken_since(&self.host, course.taken_at);
         let is_excused = course.is_late && !has_yielded;
         if course.is_late || !is_checked && until <= time {
             match self.voucher.judge(&self.host, ask, has_yielded) {
@@ -481,7 +505,7 @@ impl<H: Host> Pipeline<H> {
             let waited = time - course.first_sent;
             let (until, yields) =
                 (self.voucher).stamp(&self.host, clock, ask, (until, time), is_excused);
-            course.has_yielded = yields.is_some();
+            (course.has_yielded, course.taken_at) = (yields.is_some(), self.voucher.taken_at());
             ticket.stamp = clock.takes_stamps().then(|| Stamp {
                 until,
                 sent: clock.translate(time, Default::default()),

@@ -10,16 +10,13 @@ use scatterback_client::Error;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_protocol::late::{
-    GRACE, LATE, Presence, Sighting, Socket, Verdict, Yield, earlier, look,
+    GRACE, LATE, LOADER_PATIENCE, Presence, Sighting, Socket, Verdict, Yield, earlier, look,
 };
 use std::cell::Cell;
 use std::time::Duration;
 
 /// The writes of a deep pipeline share a look for this long. An older look only makes stamps earlier.
 const LOOK_LASTS: Duration = Duration::from_millis(1);
-/// A loader's close is delayed by its input, and a busy cluster keeps it waiting. Unless it has had no reply
-/// for this long before its close, its oldest write runs, and the reply shows whether it is there.
-pub const LOADER_PATIENCE: Duration = Duration::from_millis(250);
 /// Without room to look for its close, a loader counts as connected for this long after it has taken a reply.
 const STREAM_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -144,6 +141,10 @@ impl Voucher {
             let is_with_input = sighting.since_data < sighting.since_packet + GRACE;
             (self.has_ended_in_time).set(is_with_input && silence < LOADER_PATIENCE);
         }
+        // Reading a full socket lets in the rest, so the dates of its packets hide a wait from before that.
+        if now - self.stuck_since.get() >= LOADER_PATIENCE {
+            self.change(|it| it.note_wait_since(self.stuck_since.get()));
+        }
         let before = self.presence.get();
         self.change(|it| it.observe(now, sighting));
         if sighting.socket == Socket::Full {
@@ -188,12 +189,10 @@ impl Voucher {
         let presence = self.presence.get();
         let doubt = match self.close.get() {
             Some(_) if until != Time::NEVER && !is_excused => None,
-            Some(_) if self.is_reading(host, now) => {
-                let until = clock.translate(presence.taken_at(), LOADER_PATIENCE);
-                return (until.max(clock.translate(now, GRACE)), None);
+            Some(_) if host.still_reads() => {
+                return (clock.translate(now, GRACE), None);
             }
-            Some(_) if presence.still_reads() => Some((presence.taken_at(), Yield::ToKnown)),
-            Some((after, yields)) => Some((after.max(presence.taken_at()), yields)),
+            Some(_) => self.last_sign(),
             None if is_excused && presence.is_in_doubt() => {
                 Some((presence.seen_at(), Yield::ToKnown))
             }
@@ -213,24 +212,43 @@ impl Voucher {
             };
             return (until, None);
         };
-        let began = ask.sent_after.min(since);
+        let began = ask.sent_after.min(since).max(presence.taken_at());
         match yields {
             // Its stamp may be a little early, and a write that nothing has held up must not suffer for that.
             Yield::ToKnown if !is_excused && now < began + GRACE => {
                 (clock.translate(began, GRACE), None)
             }
-            Yield::ToKnown => (clock.estimate(since), Some(yields)),
-            Yield::ToPossible => (
-                clock.estimate(since).min(clock.translate(since, GRACE)),
-                Some(yields),
-            ),
+            _ => (on_clock(clock, since, yields), Some(yields)),
         }
+    }
+
+    /// For a client that has hung up: when it was last known to be there, and to what its writes yield.
+    fn last_sign(&self) -> Option<(Time, Yield)> {
+        let ((after, yields), presence) = (self.close.get()?, self.presence.get());
+        Some(match presence.still_reads() {
+            true => (presence.taken_at(), Yield::ToKnown),
+            false => (after.max(presence.taken_at()), yields),
+        })
+    }
+
+    /// The same on a master's clock.
+    pub fn since_close(&self, clock: &LinkClock) -> Option<(Time, Yield)> {
+        (self.last_sign()).map(|(since, yields)| (on_clock(clock, since, yields), yields))
+    }
+
+    pub fn taken_at(&self) -> Time {
+        self.presence.get().taken_at()
+    }
+
+    pub fn has_taken_since(&self, host: &impl Host, taken_at: Time) -> bool {
+        self.look(host);
+        self.taken_at() > taken_at
     }
 
     /// Whether it has only ended its input. Over TCP, a close after that sends nothing, so a reply's proof expires.
     pub fn is_reading(&self, host: &impl Host, now: Time) -> bool {
         let presence = self.presence.get();
-        presence.still_reads() && now < presence.taken_at() + LOADER_PATIENCE
+        presence.still_reads() && now < presence.taken_at() + GRACE
             || presence.has_hung_up() && host.still_reads()
     }
 
@@ -275,7 +293,7 @@ impl Voucher {
         self.is_loader.get() || self.is_patient(host)
     }
 
-    fn is_patient(&self, host: &impl Host) -> bool {
+    pub fn is_patient(&self, host: &impl Host) -> bool {
         self.presence.get().vouch(Time(0)) == Time::NEVER || !host.may_have_given_up()
     }
 
@@ -343,5 +361,13 @@ impl Voucher {
         let mut presence = self.presence.get();
         change(&mut presence);
         self.presence.set(presence);
+    }
+}
+
+/// The time on a master's clock from which a write yields.
+fn on_clock(clock: &LinkClock, since: Time, yields: Yield) -> Time {
+    match yields {
+        Yield::ToKnown => clock.estimate(since),
+        Yield::ToPossible => clock.estimate(since).min(clock.translate(since, GRACE)),
     }
 }

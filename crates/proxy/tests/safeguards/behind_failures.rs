@@ -95,20 +95,54 @@ fn a_doubt_ends_on_a_connection_that_is_never_idle() {
 }
 
 #[test]
-#[should_panic(expected = "it gets an attempt of its own")]
-fn known_bug_requests_for_other_slots_of_a_silent_master_time_out_in_turn() {
-    let rig = Rig::with(
-        1,
-        |it| it.timeout = Duration::from_millis(500),
-        |it| {
-            it.command
-                .contains("EVAL")
-                .then(|| "-TRYAGAIN later".into())
-        },
-    );
-    let replies = rig.connect().ask("EVAL first 1 a;EVAL second 1 b", 2);
-    assert!(
-        replies.contains("has timed out"),
-        "it gets an attempt of its own"
-    );
+fn requests_for_other_slots_of_a_silent_master_time_out_together() {
+    // Of three nodes, the first has b, f and j, the second c, and the third a and d.
+    for (pipeline, without_attempt) in [
+        ("EVAL stuck 1 b;EVAL stuck 1 f;EVAL stuck 1 j", 2),
+        ("PUBLISH b stuck;PUBLISH f stuck;SPUBLISH j stuck", 2),
+        ("EVAL stuck 1 b;EVAL stuck 1 c;EVAL stuck 1 a", 0),
+    ] {
+        let rig = Rig::with(3, with_short_timeout, refuse_if_stuck);
+        assert_eq!(
+            count_unattempted(&rig, pipeline),
+            without_attempt,
+            "{pipeline}"
+        );
+    }
+    for pipeline in [
+        "MSET a stuck b 1;MSET a stuck c 1;MSET a stuck d 1",
+        "WATCH stuck1;WATCH stuck2;WATCH stuck3",
+    ] {
+        let rig = Rig::real(with_short_timeout, refuse_if_stuck);
+        assert_eq!(count_unattempted(&rig, pipeline), 2, "{pipeline}");
+    }
+}
+
+fn with_short_timeout(config: &mut scatterback_proxy::Config) {
+    config.timeout = Duration::from_millis(500);
+}
+
+fn refuse_if_stuck(request: &crate::rig::Request) -> Option<String> {
+    (request.command.contains("stuck")).then(|| "-TRYAGAIN later".into())
+}
+
+fn count_unattempted(rig: &Rig, pipeline: &str) -> usize {
+    let mut client = rig.connect();
+    client.ask("GET a", 1);
+    client.ask(pipeline, 3).matches("has timed out").count()
+}
+
+#[test]
+#[should_panic(expected = "it had no answer within the timeout")]
+fn known_bug_a_long_request_has_no_answer_within_the_timeout() {
+    let rig = Rig::with(1, with_short_timeout, |it| match it.repeats {
+        _ if !it.command.contains("EVAL") => None,
+        0 => Some(format!("-{}", scatterback_protocol::ALONE)),
+        _ => {
+            std::thread::sleep(Duration::from_secs(2));
+            Some("+late".into())
+        }
+    });
+    let reply = rig.connect().ask("EVAL long 1 a", 1);
+    assert_ne!(reply, "+late", "it had no answer within the timeout");
 }

@@ -470,14 +470,49 @@ fn a_pipelined_function_publishes_within_its_own_step() {
 }
 
 #[test]
+fn a_pipelined_script_that_hides_its_messages_publishes_within_its_own_step() {
+    let hidden = "EVAL \"return redis.call('PUB' .. 'LISH', 'news', redis.call('INCR', 'b'))\" 1 b";
+    for pipeline in [
+        format!("SET a slow;{hidden}"),
+        format!("WATCH b;SET a slow;MULTI;{hidden};EXEC"),
+    ] {
+        let is_done = AtomicBool::new(false);
+        let rig = Rig::real(
+            |_| {},
+            move |it| {
+                if it.command.contains("slow") {
+                    std::thread::sleep(Duration::from_millis(300));
+                    is_done.store(true, SeqCst);
+                }
+                let may_publish = it.command.contains("news") && !it.command.contains("WITHHOLD");
+                (may_publish && !is_done.load(SeqCst)).then(|| "-ERR it has overtaken".into())
+            },
+        );
+        let mut client = rig.connect();
+        client.ask("GET b", 1);
+        let replies = client.ask(&pipeline, pipeline.split(';').count());
+        assert!(replies.ends_with(" :0"), "{replies}");
+        assert_eq!(client.ask("GET b", 1), "$1 1");
+        assert!(
+            rig.seen("PUBLISH news").is_empty(),
+            "its messages go out in a later step"
+        );
+    }
+}
+
+#[test]
 #[should_panic(expected = "its messages go out in a later step")]
-fn known_bug_a_pipelined_script_that_hides_its_messages_publishes_outside_its_step() {
-    let rig = Rig::new(2, |it| it.command.contains("stuck").then(|| stay_silent()));
+fn known_bug_a_transaction_publishes_in_two_shards_outside_its_step() {
+    let rig = Rig::real(|_| {}, |_| None);
     let mut client = rig.connect();
-    client.ask("GET stuck;EVAL concealed 1 b", 0);
-    let sent = rig.await_request("concealed", 0).command;
+    client.ask("GET b", 1);
     assert!(
-        !sent.contains("WITHHOLD"),
+        client
+            .ask("MULTI;SPUBLISH a 1;SPUBLISH b 1;EXEC", 4)
+            .ends_with("*2 :0 :0")
+    );
+    assert!(
+        rig.seen("WITHHOLD").is_empty(),
         "its messages go out in a later step"
     );
 }

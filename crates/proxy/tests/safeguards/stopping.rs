@@ -4,8 +4,8 @@ use crate::giving_up::await_clients;
 use crate::rig::{Rig, stay_silent};
 use std::io::{ErrorKind, Read, Write};
 use std::net::Shutdown;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Barrier};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -31,6 +31,30 @@ fn a_proxy_that_stops_delivers_its_replies_although_the_client_goes_on_sending()
         let _ = client.0.write_all(b"PING\r\n");
     }
     assert!(client.read(1).len() > 500_000);
+}
+
+#[test]
+fn a_proxy_that_stops_finishes_a_pipeline_that_it_has_read() {
+    let (has_begun, is_stopping) = (Arc::new(Barrier::new(2)), Arc::new(Barrier::new(2)));
+    let barriers = (has_begun.clone(), is_stopping.clone());
+    let mut rig = Rig::new(1, move |it| {
+        if it.command.starts_with("GET first") {
+            barriers.0.wait();
+            barriers.1.wait();
+        }
+        it.command.starts_with("GET").then(|| "+there".into())
+    });
+    let (mut client, mut idle) = (rig.connect(), rig.connect());
+    idle.ask("PING", 1);
+    // Like a script, `WAIT` holds back what follows it.
+    (client.0.write_all(b"GET first\r\nWAIT 0 0\r\nGET last\r\n")).unwrap();
+    has_begun.wait();
+    rig.stop();
+    assert!(idle.is_closed_by_the_proxy());
+    is_stopping.wait();
+    let mut replies = String::new();
+    client.0.read_to_string(&mut replies).unwrap();
+    assert_eq!(replies.matches("+there").count(), 2, "{replies}");
 }
 
 #[test]

@@ -67,17 +67,41 @@ fn a_worker_that_stays_gets_no_doubt_of_one_that_has_left() {
 }
 
 #[test]
-#[should_panic(expected = "the waiter has missed it")]
-fn known_bug_a_waiter_across_slots_misses_an_element_that_is_removed_at_once() {
-    let rig = Rig::real(|_| {}, |_| None);
-    let mut worker = rig.connect();
-    worker.ask("BRPOP urgent jobs 0", 0);
-    rig.await_request("BLMOVE jobs", 0);
-    let popped = rig
-        .nodes
-        .port
-        .as_ref()
-        .unwrap()
-        .ask("LPUSH jobs job;RPOP jobs");
-    assert_eq!(popped, "$-1", "the waiter has missed it");
+fn a_waiter_across_slots_gets_an_element_before_it_is_removed() {
+    for (wait, race) in [
+        ("BRPOP urgent jobs 0", "LPUSH jobs job;RPOP jobs"),
+        ("BRPOP jobs other 0", "LPUSH jobs job;RPOP jobs"),
+        ("BLMOVE jobs other LEFT LEFT 0", "LPUSH jobs job;DEL jobs"),
+        ("BZPOPMIN urgent jobs 0", "ZADD jobs 1 job;ZREM jobs job"),
+    ] {
+        let rig = Rig::real(|_| {}, |_| None);
+        let mut worker = rig.connect();
+        worker.ask(wait, 0);
+        // The node has run the first by the time of its renewal.
+        rig.await_request("CLIENT CLAIM ON", 1);
+        let replies = rig.connect().ask(race, 2);
+        assert!(
+            matches!(&*replies, ":1 $-1" | ":1 :0"),
+            "the waiter has missed it: {replies}"
+        );
+        assert!(worker.read(1).contains("$3 job"), "{wait}");
+        rig.await_request("CLIENT CLAIM OFF", 0);
+    }
+}
+
+/// Other workers remove their finished jobs from that.
+#[test]
+fn a_blocked_move_does_not_claim_its_destination() {
+    for wait in [
+        "BLMOVE jobs running LEFT LEFT 0",
+        "BRPOPLPUSH jobs running 0",
+    ] {
+        let rig = Rig::real(|_| {}, |_| None);
+        let mut worker = rig.connect();
+        worker.ask(wait, 0);
+        assert_eq!(
+            rig.await_request("CLIENT CLAIM", 0).command,
+            "CLIENT CLAIM ON jobs"
+        );
+    }
 }

@@ -74,6 +74,20 @@ fn its_write_to_a_member_or_its_addition_undoes_no_other_kind_of_write() {
 }
 
 #[test]
+fn nor_a_request_across_slots() {
+    close_at_once_and_go_on(&[
+        ["APPEND k old", "MSET a 1 k new", "GET k", NEW],
+        ["APPEND a old", "MSET k 1 a new", "GET a", NEW],
+        [
+            "HSET k f old",
+            "MULTI;INCR a;HSET k f new;EXEC",
+            "HGET k f",
+            NEW,
+        ],
+    ]);
+}
+
+#[test]
 fn it_loses_no_write_that_undoes_nothing() {
     let across = "MULTI;RPUSH k old;RPUSH a 1;EXEC";
     close_at_once_and_go_on(&[
@@ -104,16 +118,18 @@ fn a_wait_that_a_paused_proxy_cannot_see_lets_no_write_replace_a_newer_one() {
 
 #[test]
 fn a_client_that_has_ended_its_input_and_taken_a_reply_can_still_give_up() {
-    let node = Node::new(Fault::Refuses);
-    let mut client = node.rig.connect();
-    SockRef::from(&client.0).set_tcp_cork(true).unwrap();
-    client.ask("SET a 1;SET k old;SET b old", 0);
-    client.0.shutdown(Shutdown::Write).unwrap();
-    assert_eq!(client.read(1), "+OK");
-    sleep(PATIENCE * 3);
-    drop(client);
-    node.write_elsewhere("SET k new");
-    assert_eq!(node.finally("MGET k b"), "*2 $3 new $3 old");
+    for wait in [PATIENCE / 5, PATIENCE * 3] {
+        let node = Node::new(Fault::Refuses);
+        let mut client = node.rig.connect();
+        SockRef::from(&client.0).set_tcp_cork(true).unwrap();
+        client.ask("SET a 1;SET k old;SET b old", 0);
+        client.0.shutdown(Shutdown::Write).unwrap();
+        assert_eq!(client.read(1), "+OK");
+        sleep(wait);
+        drop(client);
+        node.write_elsewhere("SET k new");
+        assert_eq!(node.finally("MGET k b"), "*2 $3 new $3 old");
+    }
 }
 
 #[test]
@@ -217,6 +233,24 @@ fn what_reaches_a_full_socket_during_a_pause_is_no_sign_of_its_client() {
 }
 
 #[test]
+fn a_loader_that_gives_up_just_as_its_last_input_is_read_adds_nothing_to_a_newer_value() {
+    let (node, mut client) = healthy();
+    let value = "old".repeat(15_000);
+    let request = format!("*3\r\n$6\r\nAPPEND\r\n$1\r\nk\r\n$45000\r\n{value}");
+    node.rig.while_paused(|| {
+        client.0.write_all(request.as_bytes()).unwrap();
+        sleep(PATIENCE * 2);
+    });
+    node.is_over.store(false, SeqCst);
+    sleep(PATIENCE);
+    send_and_close(client, "");
+    node.rig.await_request("old", 0);
+    sleep(PATIENCE);
+    node.write_elsewhere("APPEND k new");
+    assert_eq!(node.finally("STRLEN k"), ":8");
+}
+
+#[test]
 fn a_proxy_that_has_no_room_to_look_for_a_stuck_close_lets_the_newer_value_stand() {
     let node = Node::with(Fault::Delays, |it| it.buffer_bytes_max = 4 << 20);
     let mut client = node.waiting("SET k old");
@@ -260,12 +294,14 @@ fn a_write_in_doubt_replaces_no_later_one_of_its_own_connection() {
 }
 
 #[test]
-#[should_panic(expected = "the flush has run last")]
-fn known_bug_a_client_that_has_closed_at_once_behind_a_flush_cannot_go_on_at_another_proxy() {
+fn the_flush_of_a_client_that_has_closed_at_once_deletes_only_what_is_older() {
     let node = Node::new(Fault::Refuses);
-    node.close_at_once("GET old;FLUSHALL");
+    node.write_elsewhere("SET a 1");
+    sleep(PATIENCE);
+    node.close_at_once("SET b old;FLUSHALL");
+    sleep(PATIENCE);
     node.write_elsewhere("SET k new");
-    assert_eq!(node.finally("GET k"), NEW, "the flush has run last");
+    assert_eq!(node.finally("MGET k a b"), "*3 $3 new $-1 $-1");
 }
 
 #[test]
@@ -285,8 +321,7 @@ fn known_bug_an_unread_write_on_a_paused_proxys_unix_socket_is_dropped_for_an_ol
 }
 
 #[test]
-#[should_panic(expected = "the end of the pipeline was dropped")]
-fn known_bug_a_client_that_closes_without_reading_loses_the_end_of_its_pipeline() {
+fn a_client_that_closes_without_reading_has_all_of_its_pipeline_run() {
     let (node, _) = healthy();
     let mut client = accepted_locally(&node);
     let requests = format!("PING\r\n{}SET k new\r\n", "SET a 1\r\n".repeat(2000));
@@ -302,8 +337,7 @@ fn known_bug_a_client_that_closes_without_reading_loses_the_end_of_its_pipeline(
 }
 
 #[test]
-#[should_panic(expected = "the closes have counted in the wrong order")]
-fn known_bug_a_half_close_on_a_unix_socket_can_overtake_a_close_over_tcp() {
+fn a_half_close_on_a_unix_socket_overtakes_no_close_over_tcp() {
     let (node, _) = healthy();
     let mut newer = accepted_locally(&node);
     node.rig.while_paused(|| {

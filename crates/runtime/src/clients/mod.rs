@@ -13,7 +13,7 @@ use crate::tls::Acceptor;
 use mio::event::Event;
 use mio::net::TcpStream;
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{self, FULL_BYTES, GRACE};
+use scatterback_protocol::late::{self, FULL_BYTES, GRACE, PAUSE_MIN};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use slab::Slab;
 use std::collections::VecDeque;
@@ -80,6 +80,7 @@ pub struct Clients {
 struct Socket {
     stream: Stream,
     readiness: Readiness,
+    /// No reply can reach the client.
     broken: bool,
     /// How much it has sent, for as long as it is a stranger.
     bytes_as_stranger: Option<usize>,
@@ -360,7 +361,8 @@ impl Clients {
             return 0;
         };
         socket.in_to_read = false;
-        if !socket.broken && !port.wants_input(ClientId(key)) {
+        let is_over = socket.broken && !port.wants_no_replies(ClientId(key));
+        if !is_over && !port.wants_input(ClientId(key)) {
             return 0;
         }
         let mut unwanted = Arrival::default();
@@ -370,27 +372,29 @@ impl Clients {
         self.review_stranger(key, *result.as_ref().unwrap_or(&0), port);
         let socket = &mut self.sockets[key];
         match result {
-            Ok(length @ 1..) if !socket.broken => {
+            Ok(length @ 1..) if !is_over => {
                 socket
                     .readiness
                     .after_read(length == buffer.len() || socket.stream.stopped_early());
                 port.receive(ClientId(key), &buffer[..length]);
-                // The port knows of the wait for this turn, but not of one behind other sockets.
-                if length >= FULL_BYTES && since + GRACE < self.noticed_before {
+                // The port cannot tell a pause from idle time, and knows of no wait behind other sockets.
+                if length >= FULL_BYTES
+                    && (since + GRACE < self.noticed_before || since + PAUSE_MIN < clock::now())
+                {
                     port.note_neglect(ClientId(key), since);
                 }
                 self.plan_read(key);
                 return length + tls_work;
             }
-            Ok(0) if !socket.broken => {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                socket.readiness.readable = false
+            }
+            _ if result.is_ok() && !is_over || port.wants_no_replies(ClientId(key)) => {
                 socket.readiness.readable = false;
                 // The close may have come since the events were taken, and long after the request.
                 self.look(key, port);
                 self.date_hang_up(key, port);
                 port.end_input(ClientId(key));
-            }
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                socket.readiness.readable = false
             }
             _ => self.close(key, port),
         }
@@ -407,7 +411,9 @@ impl Clients {
         socket.in_to_write = false;
         let output = port.output(ClientId(key));
         let output = &output[..output.len().min(WRITE_BYTES_MAX)];
-        if output.is_empty() || socket.readiness.full {
+        if socket.broken && port.wants_no_replies(ClientId(key)) {
+            return port.output(ClientId(key)).len();
+        } else if output.is_empty() || socket.readiness.full {
             return 0;
         }
         let sent = socket
@@ -426,8 +432,10 @@ impl Clients {
         let Some(socket) = self.sockets.get(key) else {
             return;
         };
-        let can_send = !socket.readiness.full && !port.output(ClientId(key)).is_empty();
-        if socket.broken || (!can_send && port.is_finished(ClientId(key))) {
+        let has_room = socket.broken || !socket.readiness.full;
+        let can_send = has_room && !port.output(ClientId(key)).is_empty();
+        let is_over = socket.broken && !port.wants_no_replies(ClientId(key));
+        if is_over || (!can_send && port.is_finished(ClientId(key))) {
             return self.close(key, port);
         }
         self.review_stranger(key, 0, port);

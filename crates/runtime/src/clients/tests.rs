@@ -63,6 +63,9 @@ impl ClientPort for Record {
     fn note_neglect(&mut self, client: ClientId, since: Time) {
         self.neglects.entry(self.numbers[&client]).or_insert(since);
     }
+    fn wants_no_replies(&self, _: ClientId) -> bool {
+        false
+    }
     fn wants_look(&self, _: ClientId) -> bool {
         false
     }
@@ -308,6 +311,20 @@ fn a_full_socket_behind_more_than_a_turn_reads_or_accepts_is_as_old_as_the_pause
         let since = rig.port.neglects.get(&number);
         assert!(since.is_some_and(|&it| it < filled_at), "{is_accepted}");
     }
+}
+
+#[test]
+fn so_is_one_that_is_read_straight_after_a_pause() {
+    let mut rig = Rig::new();
+    let mut caller = rig.accepted();
+    let filled_at = clock::now();
+    caller.write_all(&[0; FULL_BYTES]).unwrap();
+    send(&mut caller, false);
+    std::thread::sleep(PAUSE_MIN);
+    let number = number_of(&caller);
+    rig.turn_until(|rig| rig.port.inputs.contains_key(&number));
+    let since = rig.port.neglects.get(&number);
+    assert!(since.is_some_and(|&it| it < filled_at));
 }
 
 #[test]

@@ -230,3 +230,26 @@ fn has_extension(path: &Path, extension: &str) -> bool {
     path.extension()
         .is_some_and(|it| it.eq_ignore_ascii_case(extension))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "parts of two cuts are restored")]
+    fn known_bug_parts_that_are_restored_apart_are_not_compared() {
+        let home = tempfile::tempdir().unwrap();
+        let parts = ["first", "second"].map(|cut| {
+            let (path, manifest) = (home.path().join(cut).join("part.rdb"), None);
+            (Source { path, manifest }, Some(cut.to_owned()))
+        });
+        let passes = |parts: &[(Source, Option<String>)]| {
+            check_cuts(parts.iter().map(|(source, cut)| (source, cut.clone()))).is_ok()
+        };
+        assert!(!passes(&parts));
+        assert!(
+            !parts.chunks(1).all(passes),
+            "parts of two cuts are restored"
+        );
+    }
+}

@@ -114,6 +114,18 @@ async fn the_only_seed_that_answers_is_believed_only_if_it_knows_the_others() {
     connect(our_nodes[1], 60).await.unwrap();
 }
 
+/// A client that is meant for the other cluster, and has one stale seed, sees just the same.
+#[tokio::test]
+#[should_panic(expected = "it has joined another cluster")]
+async fn known_bug_a_cluster_that_has_most_of_a_clients_seeds_is_joined() {
+    let (mut ours, theirs) = (start(), start());
+    let mut seeds = theirs.cluster.client_addrs()[..2].to_vec();
+    seeds.push(ours.cluster.client_addrs()[0]);
+    ours.cluster.kill(&["node-0"]).unwrap();
+    let client = Client::connect(&seeds, Options::default()).await;
+    assert!(client.is_err(), "it has joined another cluster");
+}
+
 #[test]
 fn status_fails_while_too_few_machines_take_writes() {
     let mut fixture = start();

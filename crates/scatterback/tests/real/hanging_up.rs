@@ -344,3 +344,18 @@ fn clients_that_hang_up_during_one_pause_write_in_the_order_of_their_closes() {
 fn so_they_do_if_the_first_was_not_yet_accepted() {
     assert_eq!(value_after_two_hang_ups(false), "new");
 }
+
+#[test]
+fn a_client_that_closes_without_reading_has_all_of_its_pipeline_run() {
+    let (fixture, owner, mut socket) = start();
+    SockRef::from(&socket).set_tcp_cork(true).unwrap();
+    let requests = "PING\r\n".repeat(3000) + "INCR {x}n\r\n";
+    while_paused(&fixture.cluster, &owner, || {
+        socket.write_all(requests.as_bytes()).unwrap();
+        drop(socket);
+    });
+    eventually("the last request has run", || {
+        let count = fixture.ask::<Option<u64>>(&owner, cmd("GET").arg("{x}n"));
+        count.unwrap().ok_or("it has not")
+    });
+}

@@ -8,7 +8,7 @@ use redis::{Cmd, FromRedisValue, cmd};
 use scatterback::local::{Cluster, Settings};
 use scatterback_client::Slot;
 use scatterback_rdb::file::{FileWriter, write_key};
-use scatterback_rdb::{Blob, Stream, StreamEntry, Value, checksum};
+use scatterback_rdb::{Blob, Consumer, Group, Pending, Stream, StreamEntry, Value, checksum};
 use sha2::{Digest, Sha256};
 use std::fs::File;
 use std::io::Write;
@@ -51,6 +51,32 @@ fn a_piped_backup_of_redis_8_8_is_checked_without_a_cluster_and_loaded() {
     let payload: Vec<u8> = target.ask(cmd("DUMP").arg("coins"));
     target.ask::<()>(cmd("RESTORE-ASKING").arg("copy").arg(0).arg(payload));
     assert_eq!(target.ask::<u32>(cmd("GET").arg("copy")), 100);
+}
+
+#[test]
+#[should_panic = "during an import of slots"]
+fn known_bug_a_file_that_was_saved_during_an_import_is_refused() {
+    // The import has a name, and no range of slots.
+    let mut bytes = b"VALKEY080\xf3\x03job\x00\xff".to_vec();
+    bytes.extend([0; 8]);
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, bytes).unwrap();
+    let (code, said) = run(Command::new(PROGRAM)
+        .args(["restore", "--dry-run"])
+        .arg(file.path()));
+    assert_eq!(code, 0, "{said}");
+}
+
+#[test]
+#[should_panic = "Redis 7.0 knows no such type"]
+fn known_bug_a_snapshot_with_a_consumer_group_is_too_new_for_redis_7_0() {
+    let (source, folder) = (Target::with([]), TempDir::new().unwrap());
+    source.ask::<()>(cmd("XGROUP").arg(&["CREATE", "jobs", "g", "0", "MKSTREAM"]));
+    source.ask::<()>(cmd("XGROUP").arg(&["CREATECONSUMER", "jobs", "g", "w"]));
+    succeed(tool("snapshot", &source.cluster.client_addrs(), &["--to"]).arg(folder.path()));
+    let file = std::fs::read(folder.path().join("slots-00000-16383.rdb")).unwrap();
+    let record = file.windows(6).find(|it| it.ends_with(b"\x04jobs"));
+    assert!(record.unwrap()[0] <= 19, "Redis 7.0 knows no such type");
 }
 
 #[test]
@@ -533,4 +559,45 @@ fn a_list_with_an_element_in_transit_is_restored_whole_or_reported() {
         );
         assert_eq!(target.total("keys="), 0);
     }
+}
+
+#[test]
+fn a_consumer_with_many_pending_entries_keeps_its_times() {
+    let ids = (1..=50_100).map(|it| (1, it));
+    let pending = |id| Pending {
+        id,
+        delivered_ms: 5,
+        deliveries: 1,
+    };
+    let consumer = Consumer {
+        name: blob("worker".into()),
+        seen_ms: 7000,
+        active_ms: Some(5000),
+        pending: ids.clone().map(pending).collect(),
+    };
+    let entry = |id| StreamEntry {
+        id,
+        fields: vec![Default::default()],
+    };
+    let stream = Stream {
+        entries: ids.map(entry).collect(),
+        last_id: (1, 50_100),
+        max_deleted_id: (0, 0),
+        entries_added: 50_100,
+        groups: vec![Group {
+            name: blob("g".into()),
+            last_id: (1, 50_100),
+            entries_read: None,
+            consumers: vec![consumer],
+        }],
+    };
+    let target = Target::with([("jobs".into(), Value::Stream(stream))]);
+    succeed(&mut target.restore(&[]));
+    let found: Vec<std::collections::HashMap<String, String>> =
+        target.ask(cmd("XINFO").arg(&["CONSUMERS", "jobs", "g"]));
+    let number = |name: &str| found[0][name].parse::<u64>().unwrap();
+    assert_eq!(
+        (number("pending"), number("inactive") - number("idle")),
+        (50_100, 2000)
+    );
 }

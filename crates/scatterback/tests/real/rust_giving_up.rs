@@ -1,6 +1,7 @@
 //! The Rust client's requests that block, or that their callers drop.
 
 use crate::fixture::Fixture;
+use futures_util::future::join_all;
 use scatterback::local::Settings;
 use scatterback_client::{Client, Command, Options, Reply, Slot};
 use std::time::Duration;
@@ -81,4 +82,33 @@ async fn an_endless_script_that_was_dropped_is_not_run_again_to_settle_it() {
         .await
         .unwrap_err();
     assert_eq!(client.set("k", "1").await, Ok(()));
+}
+
+/// The older writes are more than the sockets hold, and the end of one leaves only once this thread is free again.
+#[tokio::test]
+#[should_panic(expected = "the older write has run last")]
+async fn known_bug_a_dropped_write_replaces_a_newer_one_through_another_client() {
+    let fixture = Fixture::start_keeping_timeout(Settings {
+        rebalance: false,
+        failure_timeout: Duration::from_secs(10),
+        ..Settings::default()
+    });
+    let client = Client::connect(&fixture.cluster.client_addrs(), Options::default()).await;
+    let (client, owner) = (client.unwrap(), fixture.owner("node-0", "k"));
+    client.set("k", "first").await.unwrap();
+    let value = vec![0; 500_000];
+    let older = (0..40).map(|_| client.set("k", &value));
+    fixture.cluster.pause(&owner).unwrap();
+    assert!(
+        timeout(Duration::from_secs(1), join_all(older))
+            .await
+            .is_err()
+    );
+    fixture.cluster.resume(&owner).unwrap();
+    (fixture.ask::<()>(&owner, redis::cmd("SET").arg("k").arg("new"))).unwrap();
+    for _ in 0..100 {
+        sleep(Duration::from_millis(100)).await;
+        let length = fixture.ask::<usize>(&owner, redis::cmd("STRLEN").arg("k"));
+        assert_eq!(length.unwrap(), 3, "the older write has run last");
+    }
 }

@@ -10,6 +10,7 @@ use rustix::process::Signal;
 use scatterback::local::{Role, Settings, StoreKind};
 use scatterback_metastore::{ChildStore, Etcd};
 use scatterback_protocol::Timing;
+use scatterback_protocol::admin::StoreMemberState;
 use scatterback_protocol::message::MESSAGE_BYTES_MAX;
 use scatterback_protocol::store::Store;
 use scatterback_protocol::store::{StoreReply, StoreRequest};
@@ -517,6 +518,23 @@ fn a_store_that_has_gone_back_is_restored_from_a_log_that_was_set_aside() {
     members.spawn(&ALL);
     members.accept_loss(&[1, 2]);
     members.expect_everywhere(&written);
+}
+
+#[test]
+#[should_panic(expected = "a member that runs is called silent")]
+fn known_bug_a_member_that_restarts_without_a_quorum_is_called_silent() {
+    let mut members = Members::start();
+    members.kill(&ALL);
+    members.spawn(&[0, 1]);
+    members.await_becoming_etcd(&[0, 1]);
+    members.await_waiting(&[0, 1]);
+    let client = Etcd::new(members.addrs(&[0, 1]), Timing::default(), None);
+    for member in client.surveyor().survey() {
+        assert!(
+            member.state != StoreMemberState::Silent,
+            "a member that runs is called silent"
+        );
+    }
 }
 
 #[test]

@@ -8,9 +8,9 @@ use super::proxy::Proxy;
 use crate::dice::Dice;
 use crate::world::agenda::Event;
 use crate::world::context::Context;
-use scatterback_protocol::late::GRACE;
+use scatterback_protocol::late::{GRACE, LOADER_PATIENCE};
 use scatterback_protocol::{Slot, Time};
-use scatterback_proxy::machine::{LOADER_PATIENCE, Pipeline};
+use scatterback_proxy::machine::Pipeline;
 use std::rc::Rc;
 use std::time::Duration;
 

@@ -141,6 +141,10 @@ impl Disk {
                     }
                 }
             }
+            DiskOp::Rewrite(name) => {
+                let file = self.file(name)?;
+                file.dirty.push(0..file.cached.len());
+            }
             DiskOp::SyncFolder => {
                 self.removed.clear();
                 for file in self.files.values_mut().filter(|file| !file.name_is_durable) {
@@ -270,7 +274,7 @@ impl Disk {
             (DiskTrouble::Dead, op) if !matches!(op, StopOnFailure) => Some(ErrorKind::Other),
             (
                 DiskTrouble::FailingWrites(odds),
-                Create(_) | Rename { .. } | Link { .. } | Write { .. } | Delete(_),
+                Create(_) | Rename { .. } | Link { .. } | Write { .. } | Rewrite(_) | Delete(_),
             )
             | (DiskTrouble::FailingReads(odds), List | Read { .. })
             | (DiskTrouble::FailingSyncs(odds), Sync(_) | SyncLastWrite(_) | SyncFolder) => {

@@ -156,6 +156,12 @@ fn a_brief_step_back_changes_no_lifetime() {
     }
 }
 
+/// They forget the time that they have heard.
+pub fn restart_coordinators(world: &mut World) {
+    world.coordinators().for_each(|id| world.kill(id));
+    world.coordinators().for_each(|id| world.start(id));
+}
+
 /// Returns a key that had a minute to live. So many nodes go on running, with their right clocks.
 fn restart_fast(
     world: &mut World,
@@ -177,12 +183,32 @@ fn restart_fast(
 
 #[test]
 fn clocks_that_were_fast_at_a_restart_are_followed_as_soon_as_they_are_mended() {
-    play(5, |world| {
-        let key = restart_fast(world, 0, 35_000, |_| {});
-        mend(world);
-        world.run_for(SECOND * 30);
-        assert!(exists(world, key), "it has expired early");
-    });
+    for meanwhile in [|_: &mut World| {}, restart_coordinators] {
+        play(5, |world| {
+            let key = restart_fast(world, 0, 35_000, meanwhile);
+            mend(world);
+            world.run_for(SECOND * 30);
+            assert!(exists(world, key), "it has expired early");
+        });
+    }
+}
+
+/// In the end, no node has taken its time from the clocks itself.
+pub fn most_nodes_restart_again_after_a_fast_start(world: &mut World) {
+    let key = restart_fast(world, 0, 25_000, restart_coordinators);
+    for node in world.nodes() {
+        world.kill(node);
+        world.start(node);
+        world.run_for(SECOND * 18 / world.nodes().len() as u32);
+    }
+    mend(world);
+    world.run_for(SECOND * 25);
+    assert!(exists(world, key), "it has expired early");
+}
+
+#[test]
+fn so_they_are_by_nodes_that_have_restarted_again() {
+    play(5, most_nodes_restart_again_after_a_fast_start);
 }
 
 fn mend_and_expect(world: &mut World, key: usize) {
@@ -194,8 +220,7 @@ fn mend_and_expect(world: &mut World, key: usize) {
 }
 
 #[test]
-#[should_panic(expected = "expired early")]
-fn known_bug_a_recorded_step_is_followed_once_the_clocks_come_part_of_the_way_back() {
+fn a_step_is_not_followed_once_the_clocks_come_part_of_the_way_back() {
     play(5, |world| {
         let key = restart_fast(world, 1, HOUR_MS, |_| {});
         world.kill(0);
@@ -206,11 +231,100 @@ fn known_bug_a_recorded_step_is_followed_once_the_clocks_come_part_of_the_way_ba
     });
 }
 
+pub fn nodes_restart_fast_while_the_last_is_paused(world: &mut World) {
+    let key = restart_fast(world, 1, HOUR_MS, |world| world.freeze(0, SECOND * 6));
+    mend_and_expect(world, key);
+}
+
+#[test]
+fn nodes_that_restart_fast_while_the_others_are_paused_do_not_follow_their_clocks() {
+    play(5, nodes_restart_fast_while_the_last_is_paused);
+}
+
+#[test]
+fn one_standby_that_has_kept_running_shows_the_step() {
+    play(5, |world| {
+        world.run_for(SECOND * 2);
+        let key = restart_fast(world, 0, HOUR_MS, |it| it.kill(it.active_coordinator()));
+        mend_and_expect(world, key);
+    });
+}
+
+/// To each process, this is the same as a stop of an hour.
 #[test]
 #[should_panic(expected = "expired early")]
-fn known_bug_nodes_that_restart_fast_while_the_others_are_paused_follow_their_clocks() {
+fn known_bug_fast_clocks_are_followed_if_every_process_restarts() {
     play(5, |world| {
-        let key = restart_fast(world, 1, HOUR_MS, |world| world.freeze(0, SECOND * 6));
+        let key = restart_fast(world, 0, HOUR_MS, restart_coordinators);
         mend_and_expect(world, key);
+    });
+}
+
+#[test]
+#[should_panic(expected = "expired early")]
+fn known_bug_clocks_that_creep_ahead_together_are_followed() {
+    play(5, |world| {
+        let key = expiring_subject(world).key;
+        set_expiring(world, key, SECOND * 60);
+        for second in 0..30 {
+            world.nodes().for_each(|it| stray(world, it, second * 1500));
+            world.run_for(SECOND);
+        }
+        mend_and_expect(world, key);
+    });
+}
+
+/// Any clocks step ahead and back again, by any amounts, while any nodes restart, pause or are cut off. Coordinators
+/// restart too, but not at the same moment as nodes.
+#[test]
+fn no_key_expires_early_under_random_steps_restarts_and_pauses() {
+    for nodes in [5, 6, 11] {
+        play(nodes, |world| {
+            let key = expiring_subject(world).key;
+            set_expiring(world, key, SECOND * 600);
+            for _ in 0..10 {
+                world.run_for(SECOND * 4);
+                let (odds, error_ms) = (world.rng.u8(1..=4), world.rng.i64(0..4) * HOUR_MS / 3);
+                let restarts_nodes = world.rng.u8(..4) > 0;
+                for id in world.everyone() {
+                    let (is_node, span) = (id < nodes, SECOND * world.rng.u32(1..4));
+                    if world.rng.u8(..4) < odds && is_node == restarts_nodes {
+                        world.kill(id);
+                        world.start_after(id, span / 8);
+                    } else if is_node && restarts_nodes {
+                        match world.rng.u8(..3) {
+                            0 => world.freeze(id, span),
+                            1 => world.isolate(&[id], span),
+                            _ => {}
+                        }
+                    }
+                    if world.rng.u8(..5) > 0 {
+                        stray(world, id, error_ms);
+                    }
+                }
+                world.run_for(SECOND * 4);
+                world.nodes().for_each(|it| drop(world.try_get_at(it, key)));
+                world.check_history();
+            }
+            world.coordinators().for_each(|it| stray(world, it, 0));
+            mend(world);
+            world.run_for(SECOND * 10);
+            assert_eq!(clock_status(world), Default::default());
+            assert!(exists(world, key), "it has expired early");
+        });
+    }
+}
+
+/// Four fast clocks would look the same.
+#[test]
+#[should_panic(expected = "right clocks give no time")]
+fn known_bug_a_minority_of_right_clocks_gives_no_time() {
+    play_with(setup, |world| {
+        crate::clocks::only_wrong_clocks_are_left(world, 0);
+        world.run_for(SECOND * 150);
+        assert!(
+            clock_status(world).unsettled.is_empty(),
+            "right clocks give no time"
+        );
     });
 }

@@ -697,7 +697,7 @@ fn so_does_a_stamped_write_under_a_long_failure_timeout() {
 }
 
 /// Five of nine machines go one by one, and the clocks of the rest are wrong when those restart.
-fn only_wrong_clocks_are_left(world: &mut World, error_ms: i64) -> usize {
+pub fn only_wrong_clocks_are_left(world: &mut World, error_ms: i64) -> usize {
     let key = expiring_subject(world).key;
     set_expiring(world, key, SECOND * 1000);
     for node in world.nodes().skip(4) {
@@ -714,6 +714,7 @@ fn only_wrong_clocks_are_left(world: &mut World, error_ms: i64) -> usize {
 
 pub fn fast_clocks_are_alone_after_a_restart(world: &mut World) {
     let key = only_wrong_clocks_are_left(world, 2 * HOUR_MS);
+    crate::clock_steps::restart_coordinators(world);
     world.run_for(SECOND * 20);
     (0..4).for_each(|node| drop(world.try_get_at(node, key)));
     world.check_history();

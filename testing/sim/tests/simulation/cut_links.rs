@@ -2,7 +2,8 @@
 
 use crate::hidden_pauses::settled_subject;
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
-use scatterback_protocol::message::{Message, ToCoordinator, ToMaster};
+use scatterback_protocol::detour::{Cargo, Detour, reader_of};
+use scatterback_protocol::message::{Message, ToCoordinator, ToMaster, encode};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Promise, Setup, World};
@@ -119,6 +120,20 @@ fn the_status_names_a_cut_link_and_its_detour_ends_once_it_is_mended() {
 
 #[test]
 fn an_heir_that_cannot_read_the_log_hands_its_slots_on() {
+    play_with(setup, heir_gets_no_answer_to_a_read_by_any_route);
+}
+
+pub fn heir_gets_no_answer_to_a_read_by_any_route(world: &mut World) {
+    let subject = settled_subject(world);
+    world.kill(subject.master);
+    let heir = world.await_recovery_master(subject);
+    lose_answers_to_reads(world, heir);
+    let client = world.begin(&[world.workload.read(subject.key)]);
+    must_end_within_2_s(world, client);
+}
+
+#[test]
+fn an_heir_without_its_links_to_the_heads_backups_answers() {
     play_with(setup, heir_lacks_its_links_to_the_heads_backups);
 }
 
@@ -134,39 +149,138 @@ pub fn heir_lacks_its_links_to_the_heads_backups(world: &mut World) {
 }
 
 #[test]
-#[should_panic = "a key is away for over 2 s"]
-fn known_bug_an_heir_whose_links_are_cut_during_its_replay_keeps_its_slots() {
+fn an_heir_whose_links_are_cut_during_its_replay_reads_through_another_node() {
+    play_with(setup, heirs_links_are_cut_during_its_replay);
+}
+
+pub fn heirs_links_are_cut_during_its_replay(world: &mut World) {
+    let (subject, heir) = replay_all_but_the_head(world);
+    let holders = subject.backups;
+    if !holders.contains(&heir) {
+        cut(world, heir, &holders);
+    }
+    let client = world.begin(&[world.workload.read(subject.key)]);
+    must_end_within_2_s(world, client);
+}
+
+#[test]
+fn an_heir_finds_another_detour_when_the_first_is_cut_too() {
     play_with(setup, |world| {
         let subject = settled_subject(world);
-        let holders = subject.backups;
-        world.obstruct(Fate::Lost, FOREVER, move |it| {
-            holders.contains(&it.from) && matches!(it.message, Message::Master(ToMaster::Chunk(_)))
-        });
         world.kill(subject.master);
         let heir = world.await_recovery_master(subject);
-        world.run_for(SECOND * 2);
-        if !holders.contains(&heir) {
-            cut(world, heir, &holders);
+        if subject.backups.contains(&heir) {
+            return;
         }
+        cut(world, heir, &subject.backups);
+        let answer = world.await_sent(|it| {
+            it.to == heir
+                && matches!(&it.message, Message::Detour(Detour::From(_, cargo))
+                if matches!(**cargo, Cargo::Master(ToMaster::Directory(_) | ToMaster::Chunk(_))))
+        });
+        cut(world, heir, &[answer.from]);
         let client = world.begin(&[world.workload.read(subject.key)]);
         must_end_within_2_s(world, client);
     });
 }
 
 #[test]
-#[should_panic = "a key is away for over 2 s"]
-fn known_bug_no_detour_is_taken_round_links_that_lose_only_large_messages() {
-    play_with(setup, |world| {
-        let subject = settled_subject(world);
-        let (coordinator, jurors) = (world.active_coordinator(), subject.backups);
-        world.obstruct(Fate::Lost, FOREVER, move |it| {
-            let is_large = matches!(
-                it.message,
-                Message::Coordinator(ToCoordinator::Inventory(_))
-            );
-            is_large && jurors.contains(&it.from) && it.to == coordinator
-        });
-        world.kill(subject.master);
-        must_be_written_within_2_s(world, subject.key);
+fn a_detour_is_taken_round_links_that_lose_only_large_messages() {
+    play_with(setup, three_jurors_links_lose_large_messages);
+}
+
+pub fn three_jurors_links_lose_large_messages(world: &mut World) {
+    let subject = settled_subject(world);
+    let (coordinator, jurors) = (world.active_coordinator(), subject.backups);
+    world.obstruct(Fate::Lost, FOREVER, move |it| {
+        let is_large = matches!(
+            it.message,
+            Message::Coordinator(ToCoordinator::Inventory(_))
+        ) || encode(&it.message).len() > 1400;
+        is_large && jurors.contains(&it.from) && it.to == coordinator
     });
+    world.kill(subject.master);
+    must_be_written_within_2_s(world, subject.key);
+}
+
+#[test]
+fn a_node_without_its_link_to_the_coordinator_joins_again() {
+    play_with(setup, |world| rejoin_behind_a_cut_link(world, false));
+}
+
+fn rejoin_behind_a_cut_link(world: &mut World, is_wiped: bool) {
+    let subject = settled_subject(world);
+    let coordinator = world.active_coordinator();
+    cut(world, coordinator, &[subject.master]);
+    world.kill(subject.master);
+    world.run_for(SECOND * 5);
+    if is_wiped {
+        world.wipe(subject.master);
+    }
+    world.start(subject.master);
+    let all_are_up = |world: &World| world.observer.map.up().count() == world.nodes().len();
+    assert!(world.run_until(SECOND * 3, all_are_up), "it stays outside");
+    world.run_for(SECOND * 10);
+    assert!(all_are_up(world) && world.observer.deaths.len() == 1);
+    assert_eq!(world.active_coordinator(), coordinator);
+    must_be_written_within_2_s(world, subject.key);
+}
+
+/// A node loses two links and its slots. A crash then leaves one or two more masters with two backups.
+#[test]
+fn masters_that_reach_too_few_backups_lose_their_slots_although_half_of_the_nodes_do() {
+    play_with(
+        |seed| Setup::plain(seed, 5),
+        |world| {
+            world.run_for(SECOND * 3);
+            cut(world, 0, &[1, 2]);
+            world.run_for(SECOND * 25);
+            world.kill(2 + world.setup.seed as usize % 2);
+            world.run_for(SECOND * 4);
+            for key in world.keys(|it| it.kind == scatterback_sim::clients::KeyKind::Cold) {
+                must_be_written_within_2_s(world, key);
+            }
+            world.run_for(SECOND * 20);
+            assert!(world.observer.deaths.len() <= 4, "slots go back and forth");
+        },
+    );
+}
+
+#[test]
+#[should_panic = "a key is away for over 2 s"]
+fn known_bug_an_heir_that_gets_no_large_answer_by_any_route_during_its_replay_keeps_its_slots() {
+    play_with(setup, |world| {
+        let (subject, heir) = replay_all_but_the_head(world);
+        lose_answers_to_reads(world, heir);
+        let client = world.begin(&[world.workload.read(subject.key)]);
+        must_end_within_2_s(world, client);
+    });
+}
+
+#[test]
+#[should_panic = "it stays outside"]
+fn known_bug_a_node_with_an_empty_disk_cannot_join_without_its_link_to_the_coordinator() {
+    play_with(setup, |world| rejoin_behind_a_cut_link(world, true));
+}
+
+fn lose_answers_to_reads(world: &mut World, heir: Id) {
+    world.obstruct(Fate::Lost, FOREVER, move |it| {
+        it.to == heir
+            && match &it.message {
+                Message::Master(it) => reader_of(it).is_some(),
+                message => matches!(message, Message::Detour(_)),
+            }
+    });
+}
+
+fn replay_all_but_the_head(world: &mut World) -> (Subject, Id) {
+    let subject = settled_subject(world);
+    let holders = subject.backups;
+    world.obstruct(Fate::Lost, FOREVER, move |it| {
+        holders.contains(&it.from) && matches!(it.message, Message::Master(ToMaster::Chunk(_)))
+    });
+    world.kill(subject.master);
+    let heir = world.await_recovery_master(subject);
+    world.run_for(SECOND * 2);
+    (subject, heir)
 }

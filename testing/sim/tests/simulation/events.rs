@@ -1,5 +1,6 @@
 //! From a verdict to the new owners' manifests: how many commits and maps that takes, and how long.
 
+use crate::late::without_pulses;
 use crate::stage::{SECOND, Stage, play_with};
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::{Message, ToMaster, ToNode, decode};
@@ -225,6 +226,18 @@ fn coordinators_that_cannot_hear_each_other_do_not_take_turns() {
 }
 
 #[test]
+fn coordinators_whose_links_stay_cut_never_take_turns_with_pulses_or_without() {
+    let setup = |seed| Setup {
+        blocks_datagrams: seed % 2 == 1,
+        ..watched(seed)
+    };
+    play_with(setup, |world| {
+        part_coordinators(world, SECOND * 40);
+        assert_eq!(count_takeovers(world, SECOND * 40), 0);
+    });
+}
+
+#[test]
 fn a_coordinator_that_only_the_nodes_heard_is_replaced_when_it_dies_or_hangs() {
     play_with(watched, |world| {
         part_coordinators(world, SECOND * 60);
@@ -238,6 +251,42 @@ fn a_coordinator_that_only_the_nodes_heard_is_replaced_when_it_dies_or_hangs() {
             SECOND
         };
         assert!(world.run_until(limit, |it| it.active_coordinator() != active));
+    });
+}
+
+/// As on a crowded machine, whose nodes send no pulses, whichever coordinator is active keeps waiting
+/// for a core. Returns how often another took over.
+fn starve_the_active_coordinator(world: &mut World) -> usize {
+    let mut leaders = vec![world.active_coordinator()];
+    for ms in [120, 160, 140, 540, 130, 330, 200, 850].repeat(4) {
+        world.freeze(world.active_coordinator(), MS * ms);
+        world.run_for(MS * (ms + 30));
+        leaders.push(world.active_coordinator());
+    }
+    leaders.dedup();
+    leaders.len() - 1
+}
+
+#[test]
+fn starved_coordinators_do_not_depose_each_other() {
+    play_with(without_pulses, |world| {
+        assert_eq!(starve_the_active_coordinator(world), 0);
+        assert_eq!(world.observer.deaths.len(), 0);
+    });
+}
+
+#[test]
+fn a_master_that_falls_silent_along_with_a_starved_coordinator_is_recovered_within_2_s() {
+    play_with(without_pulses, |world| {
+        let subject = world.subject();
+        starve_the_active_coordinator(world);
+        let (active, began) = (world.active_coordinator(), world.now);
+        world.isolate(&[active], SECOND * 4);
+        world.freeze(subject.master, SECOND * 4);
+        // A client that asked earlier would wait for its own timeout.
+        world.run_for(MS * 1700);
+        world.set(subject.key);
+        assert!(world.now - began < SECOND * 2, "{:?}", world.now - began);
     });
 }
 

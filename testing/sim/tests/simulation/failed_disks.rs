@@ -2,7 +2,9 @@
 
 use crate::on_demand::{closed_replicas, write_in_own_segment};
 use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
+use scatterback_format::replica::Key;
 use scatterback_protocol::admin::{Figures, Status};
+use scatterback_protocol::disk::DiskOp;
 use scatterback_protocol::message::{Message, ToBackup};
 use scatterback_sim::clients::KeyKind;
 use scatterback_sim::world::Id;
@@ -389,4 +391,66 @@ fn a_node_with_a_new_disk_passes_its_probe_only_once_the_copies_are_back() {
         world.run_for(SECOND * 3);
         assert!(passes(world));
     });
+}
+
+/// The head's checkpoint fails on each of its backups, and its master dies.
+fn all_syncs_fail_and_a_master_dies(world: &mut World, trouble: DiskTrouble) -> [Id; 3] {
+    let subject = world.subject();
+    world.set(subject.key);
+    let subject = world.subject_of(subject.key);
+    (world.nodes()).for_each(|node| world.trouble_disk(node, trouble, SECOND * 10));
+    world.kill(subject.master);
+    world.run_for(SECOND * 10);
+    subject.backups
+}
+
+#[test]
+fn a_master_that_dies_while_all_syncs_fail_is_recovered_when_they_work() {
+    for trouble in [DiskTrouble::FailingSyncs(1), Dead] {
+        play_with(of_size(6), |world| {
+            all_syncs_fail_and_a_master_dies(world, trouble);
+            world.run_for(SECOND * 20);
+            world.read_keys(|_| true);
+        });
+    }
+}
+
+/// A new process would find each file whole in the page cache, and count it after a sync.
+pub fn backups_restart_after_failed_syncs(world: &mut World) {
+    let backups = all_syncs_fail_and_a_master_dies(world, DiskTrouble::FailingSyncs(1));
+    world.everyone().for_each(|id| world.kill(id));
+    for node in backups {
+        let disk = &mut world.processes[node].disk;
+        let shown = disk.copy();
+        let syncs = shown.files().map(|(file, _)| DiskOp::Sync(file.clone()));
+        for sync in syncs.chain([DiskOp::SyncFolder]) {
+            (disk.execute(&sync, world.now, &mut world.rng, |_, _, _| {})).expect("it works");
+        }
+        disk.lose_unsynced(0, &mut world.rng);
+        let mut replicas = shown
+            .files()
+            .filter(|it| Key::from_file_name(it.0).is_some());
+        if !replicas.all(|file| disk.files().any(|it| it == file)) {
+            Promise::ThreeCopies.fail("a replica is only in the page cache");
+        }
+    }
+}
+
+#[test]
+fn a_restart_does_not_make_a_file_count_that_a_failed_sync_has_left_off_the_disk() {
+    play_with(of_size(6), backups_restart_after_failed_syncs);
+}
+
+/// The world checks at each confirmation that the write is on three disks, and not just in their caches.
+#[test]
+fn no_write_rests_on_a_sync_that_has_failed() {
+    for odds in [20, 100] {
+        play_with(of_size(6), |world| {
+            world.add_traffic();
+            let trouble = DiskTrouble::FailingSyncs(odds);
+            (world.nodes()).for_each(|node| world.trouble_disk(node, trouble, SECOND * 20));
+            world.run_for(SECOND * 25);
+            lose_two_servers(world);
+        });
+    }
 }

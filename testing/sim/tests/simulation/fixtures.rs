@@ -84,6 +84,8 @@ fn rare_messages() -> Vec<Message> {
         ToNode::Functions(FunctionsMessage::Revision(2)).into(),
         ToBackup::CheckPrefix { log, prefix }.into(),
         ToNode::MoveProposed.into(),
+        ToNode::TestLink(b"padding"[..].into()).into(),
+        ToCoordinator::LinkTested(b"padding"[..].into()).into(),
         ToNode::AcceptTime(9).into(),
         ToCoordinator::Admin(AdminRequest::AcceptTime(9)).into(),
         Message::Detour(Detour::To(member.addr, seal())),
@@ -147,6 +149,7 @@ fn trade_messages() -> impl Iterator<Item = Message> {
     };
     let steps = [
         Borrow(trade::Borrow {
+            looks_back_ns: Some(4),
             round: 1,
             keys: bytes(),
             may_write: true,
@@ -160,6 +163,7 @@ fn trade_messages() -> impl Iterator<Item = Message> {
             loan,
             entries: bytes(),
             marks: vec![2],
+            written_ago_ns: Some(3),
         },
         Prepare(trade::Prepare {
             round: 2,
@@ -169,6 +173,8 @@ fn trade_messages() -> impl Iterator<Item = Message> {
             named: bytes(),
             only_removes: true,
             only_expiries: Some(5),
+            marks: None,
+            removal: Some(trade::Removal::Discard),
             claim,
         }),
         Yes(2),

@@ -448,7 +448,8 @@ fn a_fence_beside_an_active_coordinator_is_lifted() {
         let standby = (world.coordinators().find(|it| *it != active)).expect("there are three");
         world.kill(standby);
         world.obstruct(Fate::Lost, FOREVER, move |it| {
-            it.to == standby && [active, subject.master].contains(&it.from)
+            let is_detour = matches!(it.message, Message::Detour(_));
+            it.to == standby && (is_detour || [active, subject.master].contains(&it.from))
         });
         world.start(standby);
         world.await_sent(is_fence);
@@ -834,6 +835,7 @@ impl Move {
             can_tell_time: true,
             heirs: Some(Box::default()),
             copied_as_of: 0,
+            heard_ms: None,
             fence: None,
             inquiry: None,
             heard_inquiry: *news.message.heard_inquiry().expect("it is a map"),

@@ -105,6 +105,27 @@ fn a_silent_proxys_waiter_takes_no_job() {
     play(5, waiter_is_left_by_a_silent_proxy);
 }
 
+/// The same, but the proxy was only paused, and its client is still there (rule: waiters-come-before-removals).
+pub fn waiter_returns_from_a_paused_proxy(world: &mut World) {
+    let subject @ Subject { master, .. } = settled_subject(world);
+    let key = key_beside(world, subject);
+    let link = world.listen(master, "CLIENT WAITER 1 0 0");
+    world.say(link, &format!("BLPOP {key} 0"));
+    world.run_for(MS * 300);
+    ask(world, subject, &format!("RPUSH {key} job"));
+    world.listen(master, &format!("LTRIM {key} 1 0"));
+    world.run_for(MS * 3000);
+    world.say(link, &format!("BLPOP {key} 0.01"));
+    if !matches!(await_replies(world, link, 3), Some(Reply::Array(popped)) if popped.len() == 2) {
+        Promise::RightAnswers.fail(format!("the waiter has missed the job in {key}"));
+    }
+}
+
+#[test]
+fn a_paused_proxys_waiter_gets_its_job_before_a_trim() {
+    play(5, waiter_returns_from_a_paused_proxy);
+}
+
 /// A connection that has had one reply, and stamps its writes.
 struct ProxyLink {
     listener: usize,
@@ -125,11 +146,15 @@ impl ProxyLink {
     }
 
     fn set_old(&self, world: &mut World, key: &str, stamp: Stamp) {
+        self.write_old(world, b"SET", key, stamp);
+    }
+
+    fn write_old(&self, world: &mut World, command: &[u8], key: &str, stamp: Stamp) {
         let (key, mut sent_ms, writer) = (key.as_bytes(), self.sent_ms.clone(), u64::MAX);
         Stamp { writer, ..stamp }.encode(|bytes| sent_ms.extend(bytes));
         world.say_words(
             self.listener,
-            &[b"ONCE", key, b"1", b"0", &sent_ms, b"SET", key, b"old"],
+            &[b"ONCE", key, b"1", b"0", &sent_ms, command, key, b"old"],
         );
     }
 }
@@ -213,11 +238,13 @@ pub fn write_is_overtaken_before_a_crash(world: &mut World) {
     });
 }
 
+fn write_much(world: &mut World, subject: Subject) {
+    let others = format!(" {}x", key_beside(world, subject)).repeat(1000);
+    (0..140).for_each(|_| drop(ask(world, subject, &format!("DEL{others}"))));
+}
+
 pub fn write_is_overtaken_long_ago(world: &mut World) {
-    write_is_overtaken(world, |world, subject| {
-        let others = format!(" {}x", key_beside(world, subject)).repeat(1000);
-        (0..140).for_each(|_| drop(ask(world, subject, &format!("DEL{others}"))));
-    });
+    write_is_overtaken(world, write_much);
 }
 
 #[test]
@@ -230,6 +257,102 @@ fn a_stamped_write_replaces_no_newer_one_whatever_has_happened_since() {
             world.stop(subject.master);
             world.await_recovery_master(subject);
         })
+    });
+}
+
+/// The proxy has seen the close at once, so what the owner does not know drops no write by itself. `meanwhile`
+/// returns that owner.
+fn yielding_write_is_overtaken(world: &mut World, meanwhile: impl Fn(&mut World, Subject) -> Id) {
+    let subject = settled_subject(world);
+    let (key, stamps) = (key_beside(world, subject), stamps(world, None));
+    world.run_for(GRACE * 2);
+    ask(world, subject, &format!("SET {key} new"));
+    let owner = meanwhile(world, subject);
+    ask(world, subject, &format!("GET {key}"));
+    let stamp = Stamp {
+        until: stamps[owner],
+        yields: Some(Yield::ToKnown),
+        ..Stamp::default()
+    };
+    for (key, value) in [(format!("{key}absent"), "old"), (key, "new")] {
+        let link = ProxyLink::open(world, owner);
+        link.set_old(world, &key, stamp);
+        await_replies(world, link.listener, 2).unwrap();
+        expect_value(world, subject, &key, value);
+    }
+}
+
+pub fn yielding_write_is_overtaken_long_ago(world: &mut World) {
+    yielding_write_is_overtaken(world, |world, subject| {
+        write_much(world, subject);
+        subject.master
+    });
+}
+
+#[test]
+fn a_write_that_yields_replaces_no_value_that_its_master_has_forgotten() {
+    play(6, yielding_write_is_overtaken_long_ago);
+}
+
+#[test]
+#[should_panic(expected = "should hold new")]
+fn known_bug_it_does_replace_one_that_its_master_has_inherited_since() {
+    play(6, |world| {
+        yielding_write_is_overtaken(world, |world, subject| {
+            world.stop(subject.master);
+            world.await_recovery_master(subject)
+        })
+    });
+}
+
+#[test]
+fn an_addition_yields_to_a_trade_whose_home_is_another_master() {
+    play(6, |world| {
+        let home = settled_subject(world);
+        let mut subjects = (0..world.workload.keys.len()).map(|it| world.subject_of(it));
+        let far = subjects.find(|it| it.master != home.master).unwrap();
+        let [near, key] = [home, far].map(|it| key_beside(world, it));
+        let stamp = Stamp {
+            until: stamps(world, None)[far.master],
+            yields: Some(Yield::ToKnown),
+            ..Stamp::default()
+        };
+        let slot = Slot::of(near.as_bytes());
+        ask(
+            world,
+            home,
+            &format!("ACROSS {slot} CALL MSET {near} new {key} new"),
+        );
+        ask(world, far, &format!("GET {key}"));
+        let link = ProxyLink::open(world, far.master);
+        link.write_old(world, b"APPEND", &key, stamp);
+        await_replies(world, link.listener, 2).unwrap();
+        expect_value(world, far, &key, "new");
+        expect_value(world, home, &near, "new");
+    });
+}
+
+#[test]
+fn the_trade_of_a_direct_client_that_has_closed_at_once_yields_at_other_masters() {
+    play(6, |world| {
+        let home = settled_subject(world);
+        let mut subjects = (0..world.workload.keys.len()).map(|it| world.subject_of(it));
+        let far = subjects.find(|it| it.master != home.master).unwrap();
+        let [near, key] = [home, far].map(|it| key_beside(world, it));
+        for (newer, value) in [(key.clone(), "new"), (format!("{key}other"), "old")] {
+            world.obstruct(Fate::Delayed(MS * 60), MS * 20, move |it| {
+                (it.from, it.to) == (home.master, far.master)
+            });
+            let slot = Slot::of(near.as_bytes());
+            let trade = format!("ACROSS {slot} CALL MSET {near} old {key} old");
+            let old = world.listen(home.master, &trade);
+            world.hang_up(old);
+            world.run_for(MS * 30);
+            ask(world, far, &format!("SET {newer} new"));
+            world.run_for(SECOND);
+            expect_value(world, far, &key, value);
+            ask(world, home, &format!("DEL {near}"));
+        }
     });
 }
 

@@ -225,6 +225,55 @@ fn one_confirmation_brings_all_back_after_a_power_cut() {
 }
 
 #[test]
+#[should_panic(expected = "no order explains")]
+fn known_bug_the_last_write_vanishes_if_an_operator_vouches_for_disks_that_went_back() {
+    play(9, |world| {
+        let subject = world.subject();
+        let old_disks = Vec::from_iter(world.nodes().map(|it| (it, world.copy_disk(it))));
+        world.set(subject.key);
+        world.cut_all_power();
+        (old_disks.into_iter()).for_each(|(node, disk)| world.replace_disk(node, disk));
+        world.end_faults();
+        world.run_for(SECOND * 5);
+        world.operator().confirm_store();
+        world.run_for(SECOND * 10);
+        let waiting = world.operator().status().expect("one is active").incomplete;
+        let logs = waiting.iter().map(|it| it.log).collect();
+        world.operator().ask(&AdminRequest::ConfirmDisks(logs));
+        world.run_for(SECOND * 10);
+        world.read_keys(|_| true);
+        world.check_history();
+    });
+}
+
+/// Of four machines, two fail. The other two recover the log, and then lose their disks.
+#[test]
+#[should_panic(expected = "two more failures have lost a log")]
+fn known_bug_a_shrunken_cluster_loses_a_log_with_two_more_disks() {
+    play(4, |world| {
+        let Subject {
+            master,
+            backups,
+            log,
+            ..
+        } = world.subject();
+        [master, backups[0]]
+            .into_iter()
+            .for_each(|it| world.wipe(it));
+        world.run_for(SECOND * 20);
+        let is_lost = |world: &mut World| {
+            let status = world.operator().status().expect("one is active");
+            status.incomplete.iter().any(|it| it.log == log)
+        };
+        assert!(!is_lost(world));
+        backups[1..].iter().for_each(|&it| world.wipe(it));
+        world.end_faults();
+        world.run_for(SECOND * 20);
+        assert!(!is_lost(world), "two more failures have lost a log");
+    });
+}
+
+#[test]
 fn two_crashes_need_no_confirmation() {
     play_with(confirming, |world| {
         let subject = world.subject();

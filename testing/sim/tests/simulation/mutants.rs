@@ -74,7 +74,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         RepairForgetsHead => |world: &mut World| juries::spares_head_is_damaged(world, true),
         NoDetours => crate::cut_links::master_crashes_while_three_jurors_lack_the_coordinator,
         ReturnFromNewHeir => woken::heir_dies_before_its_first_head_counts,
-        HeirTestsNoLink => crate::cut_links::heir_lacks_its_links_to_the_heads_backups,
+        HeirTestsNoLink => crate::cut_links::heir_gets_no_answer_to_a_read_by_any_route,
+        ReadsTakeNoDetour => crate::cut_links::heirs_links_are_cut_during_its_replay,
+        CoordinatorTestsNoLink => crate::cut_links::three_jurors_links_lose_large_messages,
         TradesTakeNoDetour => {
             return Some((trades::setup, trades::link_between_two_masters_is_cut));
         }
@@ -92,7 +94,13 @@ fn script(mutant: Mutant) -> Option<Script> {
         LeaseFromTwoJurors => juries::master_is_cut_off_with_two_backups,
         WaitForEarliestGrant => juries::spares_renew_a_lease_just_before_the_seal,
         JuryIgnoresRacks => return Some((racks::uneven_racks, racks::larger_rack_is_killed)),
-        CountPastAbandonedHead => races::abandoned_head_stays_open_while_the_one_before_is_closed,
+        CountPastAbandonedHead => {
+            // Without spares, any one backup that was left behind proves the abandoned head.
+            return Some((
+                |seed| crate::stage::without_spares(setup(seed)),
+                races::abandoned_head_stays_open_while_the_one_before_is_closed,
+            ));
+        }
         OpenFromEarlierIncarnation => races::open_is_repeated_to_a_wiped_backup,
         RecordEndUncopied => races::only_backup_with_the_chosen_end_is_wiped,
         FreeAboveMinOpenSegment => {
@@ -116,6 +124,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         DeadlineUnconfirmed => clocks::master_wakes_to_a_write_with_a_lifetime,
         FollowAnyStep => crate::clock_steps::time_server_errs_while_nodes_restart_in_turn,
         ForgetHeardTime => crate::clock_steps::most_nodes_restart_into_a_step,
+        CoordinatorsForgetTime => crate::clock_steps::nodes_restart_fast_while_the_last_is_paused,
+        ForgetTrialOfTime => crate::clock_steps::most_nodes_restart_again_after_a_fast_start,
         FollowBriefStepBack => crate::clock_steps::clocks_step_back_and_return,
         ForgetClockStep => crate::clock_steps::everything_restarts_after_a_step,
         TrustOwnClock => clocks::master_jumps_either_way,
@@ -162,6 +172,15 @@ fn script(mutant: Mutant) -> Option<Script> {
         FunctionsOverwritten => functions::all_nodes_load_at_once,
         ExpireLent => return Some((jobs::setup, trades::list_expires_under_a_trade)),
         SurveySkipsPages => torn::sound_and_torn_collections_are_written,
+        MergeEndsBeforeSaved => {
+            return Some((
+                trades::four_machines,
+                crate::dropped_writes::merge_meets_deletes_that_are_dropped,
+            ));
+        }
+        KeepStrandedWrites | TellOfDroppedWrites => {
+            return Some((trades::four_machines, trades::one_of_four_machines_fails));
+        }
         JobIgnoresWatermark => {
             return Some((
                 jobs::setup,
@@ -205,6 +224,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         ForgetRenaming => races::power_is_lost_while_only_the_journal_names_the_head,
         ReuseDirtyJournal => races::power_is_lost_while_only_the_journal_is_synced,
         JournalEndsAtDamage => races::power_is_lost_after_the_journals_have_rotted,
+        LeaveFailedSync => crate::failed_disks::backups_restart_after_failed_syncs,
         DisksNeverFail => {
             return Some((
                 crate::failed_disks::patient,
@@ -333,6 +353,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         ServeBeforePatched => crate::patches::recent_segments_are_replayed_and_an_old_one_is_not,
         RunLateWrites | NeverYield => late::write_is_overtaken_at_its_master,
         IgnoreEarlierOwner => late::write_is_overtaken_before_a_crash,
+        YieldOnlyToRemembered => late::yielding_write_is_overtaken_long_ago,
         ForgetOldWrites => late::write_is_overtaken_long_ago,
         StampOutlivesPause => {
             return Some((
@@ -344,6 +365,7 @@ fn script(mutant: Mutant) -> Option<Script> {
             return Some((late::without_pulses, late::clients_hang_up_and_write_again));
         }
         PopForUnvouchedWaiter => late::waiter_is_left_by_a_silent_proxy,
+        RemovalPassesWaiter => late::waiter_returns_from_a_paused_proxy,
         OvertakeRefused => late::pipeline_meets_a_slow_replay,
         TrustHeadAfterReboot => return Some((setup_in_memory, races::power_is_lost_everywhere)),
         _ => return None,

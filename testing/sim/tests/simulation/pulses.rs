@@ -186,6 +186,35 @@ fn a_coordinator_that_is_cut_off_with_a_few_nodes_is_replaced_and_does_not_belie
     }
 }
 
+#[test]
+#[should_panic = "healthy nodes are condemned"]
+fn known_bug_a_cut_off_standby_condemns_healthy_nodes_on_a_slow_store() {
+    cut_off_standby_must_condemn_nobody(|world, _| world.setup.store_latency = SECOND * 3 / 10);
+}
+
+/// To that standby, it looks as if all other machines had failed.
+#[test]
+#[should_panic = "healthy nodes are condemned"]
+fn known_bug_the_last_coordinator_condemns_the_nodes_from_which_it_is_cut_off() {
+    cut_off_standby_must_condemn_nobody(|world, standby| {
+        (world.coordinators().filter(|&it| it != standby)).for_each(|it| world.kill(it));
+    });
+}
+
+fn cut_off_standby_must_condemn_nobody(fault: impl Fn(&mut World, usize)) {
+    play_with(setup, |world| {
+        let active = world.active_coordinator();
+        let standby = world.coordinators().find(|&it| it != active).unwrap();
+        world.isolate(&[0, 1, standby], FOREVER);
+        fault(world, standby);
+        world.run_for(SECOND * 30);
+        assert!(
+            world.observer.deaths.len() <= 2,
+            "healthy nodes are condemned"
+        );
+    });
+}
+
 /// It still reaches the store, and those few answer it. Nobody writes, so nothing else moves the store.
 #[test]
 fn a_coordinator_that_stays_cut_off_with_a_few_nodes_condemns_no_others() {

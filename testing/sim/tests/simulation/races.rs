@@ -231,6 +231,15 @@ pub fn zombie_is_renewed_by_its_new_head_alone(world: &mut World) {
     world.try_get_at(master, subject.key);
 }
 
+#[test]
+fn an_abandoned_head_without_spares_is_not_counted_past() {
+    let setup = |seed| crate::stage::without_spares(setup(seed));
+    crate::stage::play_with(
+        setup,
+        abandoned_head_stays_open_while_the_one_before_is_closed,
+    );
+}
+
 pub fn abandoned_head_stays_open_while_the_one_before_is_closed(world: &mut World) {
     let subject @ Subject {
         key,

@@ -9,8 +9,8 @@ use scatterback_protocol::admin::AdminRequest;
 use scatterback_protocol::message::Message::{Backup, Coordinator, Master};
 use scatterback_protocol::message::{Purpose, ToBackup, ToCoordinator, ToMaster, decode};
 use scatterback_protocol::takeover::{Manifest, ReadPart};
-use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
+use scatterback_sim::world::{Id, WALL_ORIGIN_MS};
 use scatterback_sim::{Promise, Setup, World};
 
 #[test]
@@ -94,10 +94,12 @@ fn a_torn_collection_is_not_served_while_the_replay_is_unfinished() {
         let (subject, owner) = tear_collection(world);
         accept_loss(world, subject);
         world.run_for(SECOND);
-        expect(world, owner, "GET @string", "1");
+        expect(world, owner, "GET @string", "no reply");
+        expect(world, owner, "SET @new 2; GET @new", "2");
         expect(world, owner, "LLEN @torn", "no reply");
         world.heal_network();
         expect_only_sound_collections(world, subject);
+        expect(world, owner, "GET @string", "1");
     });
 }
 
@@ -628,4 +630,26 @@ fn expect_only_sound_collections(world: &mut World, subject: Subject) {
     expect(world, owner, "EXISTS @torn", "0");
     expect(world, owner, "RPUSH @torn new; LRANGE @torn 0 -1", "[new]");
     expect(world, owner, &format!("ZRANK @whole {:040}", 39), "39");
+}
+
+#[test]
+#[should_panic(expected = "the request has run again")]
+fn known_bug_a_request_from_a_fast_clock_runs_again_after_a_loss() {
+    play_with(races::setup, receipt_from_a_fast_clock_is_lost);
+}
+
+fn receipt_from_a_fast_clock_is_lost(world: &mut World) {
+    let subject = world.subject();
+    let sent_ms = WALL_ORIGIN_MS + world.now.0 / 1_000_000 + 290_000;
+    let request = format!("ONCE me 1 0 {sent_ms} SET @key only-once");
+    write_in_own_segment(world, subject, &request);
+    let lost = segment_with(world, subject.log, "only-once");
+    destroy_segment(world, subject.log, lost);
+    world.kill(subject.master);
+    let owner = world.await_recovery_master(subject);
+    await_missing(world, lost);
+    accept_loss(world, subject);
+    world.run_for(SECOND * 3);
+    let reply = show(ask(world, owner, &request).as_ref());
+    assert_ne!(reply, "OK", "the request has run again");
 }

@@ -5,7 +5,6 @@ use scatterback_protocol::Slot;
 use scatterback_protocol::message::{Message, ToNode};
 use scatterback_sim::clients::Reply;
 use scatterback_sim::world::network::Fate;
-use scatterback_sim::world::process::Step;
 use scatterback_sim::{Promise, Setup, World};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -78,7 +77,7 @@ pub fn list_expires_under_a_trade(world: &mut World) {
 }
 
 /// The players' keys, and the time for their `ONCE`.
-fn purses_and_time(world: &mut World) -> (Vec<String>, String) {
+pub fn purses_and_time(world: &mut World) -> (Vec<String>, String) {
     let tags = world
         .workload
         .keys
@@ -155,7 +154,7 @@ pub fn link_between_two_masters_is_cut(world: &mut World) {
     assert_eq!(cut_links(world), 0);
 }
 
-fn four_machines(seed: u64) -> Setup {
+pub fn four_machines(seed: u64) -> Setup {
     Setup {
         segment_bytes: 16 << 10,
         memory_bytes: 4 << 20,
@@ -164,53 +163,38 @@ fn four_machines(seed: u64) -> Setup {
 }
 
 #[test]
-#[should_panic = "got None"]
-fn known_bug_not_all_keys_of_trades_can_be_read_while_writes_are_refused() {
+fn all_keys_of_trades_can_be_read_while_writes_are_refused() {
     play_with(four_machines, one_of_four_machines_fails);
 }
 
 /// Afterwards the payers repeat their requests, and find that each has run once.
-fn one_of_four_machines_fails(world: &mut World) {
+pub fn one_of_four_machines_fails(world: &mut World) {
     let (purses, sent_ms) = purses_and_time(world);
     let mut run = payers(&purses, &sent_ms);
-    for _ in 0..3 {
+    for round in 0..3 {
         let ticks = world.rng.u32(100..200);
         run(world, ticks);
         let victim = world.rng.usize(..4);
         world.kill(victim);
         run(world, 20);
         world.run_for(SECOND * 2);
-        read_purses(world, &purses);
+        let shown = read_purses(world, &purses);
+        // No recovery may find the writes that were dropped.
+        if round == 1 {
+            world.kill((victim + 1) % 4);
+            world.start((victim + 1) % 4);
+        }
         world.start(victim);
         world.operator().demand_recovery(false);
+        if read_purses(world, &purses) != shown {
+            Promise::RightAnswers.fail("a write that reads had passed has come back");
+        }
     }
     run(world, 400);
 }
 
-#[test]
-fn the_status_names_a_master_whose_writes_cannot_be_saved() {
-    let stranded = |world: &mut World| {
-        let nodes = world.operator().status().unwrap().nodes;
-        nodes
-            .iter()
-            .filter(|it| it.health.is_some_and(|it| it.has_stranded_writes))
-            .count()
-    };
-    play_with(four_machines, |world| {
-        let subject = world.subject();
-        world.pause(subject.backups[0], Step::Receive, FOREVER);
-        let write = world.new_value(subject.key);
-        world.begin_at(subject.master, write);
-        world.run_for(SECOND * 3);
-        assert!(stranded(world) > 0);
-        world.resume(subject.backups[0]);
-        world.run_for(SECOND * 5);
-        assert_eq!(stranded(world), 0);
-    });
-}
-
 /// Also reads them in the ways that wait for more than one key.
-fn read_purses(world: &mut World, purses: &[String]) {
+fn read_purses(world: &mut World, purses: &[String]) -> Vec<i64> {
     let mut read = |key: &str, command: String| {
         let owner = world.observer.owner(Slot::of(key.as_bytes()));
         let client = world.listen(owner.expect("the slot is served"), &command);
@@ -229,6 +213,7 @@ fn read_purses(world: &mut World, purses: &[String]) {
     if coins.iter().sum::<i64>() != 0 || totals.iter().any(|&it| it != 0) {
         Promise::RightAnswers.fail(format!("half of a trade shows: {coins:?} {totals:?}"));
     }
+    coins
 }
 
 pub fn players_pay_each_other_amid_faults(world: &mut World) {

@@ -726,8 +726,7 @@ fn known_bug_a_scan_from_the_same_address_as_one_that_was_told_misses_a_drained_
 }
 
 #[test]
-#[should_panic(expected = "a scan of each master has missed keys")]
-fn known_bug_a_scan_that_pauses_for_long_after_another_has_overtaken_it_misses_keys() {
+fn a_scan_that_pauses_for_long_after_another_has_overtaken_it_misses_no_keys() {
     play_with(setup, |world| {
         try_each_master(world, |world, node, _| {
             if node + 2 == world.nodes().end {
@@ -740,8 +739,7 @@ fn known_bug_a_scan_that_pauses_for_long_after_another_has_overtaken_it_misses_k
 }
 
 #[test]
-#[should_panic(expected = "a scan of each master has missed keys")]
-fn known_bug_a_scan_that_pauses_for_long_misses_the_keys_of_a_master_that_has_restarted() {
+fn a_scan_that_pauses_for_long_misses_no_keys_of_a_master_that_has_restarted() {
     let setup = |seed| Setup {
         rebalance: false,
         ..setup(seed)
@@ -759,8 +757,7 @@ fn known_bug_a_scan_that_pauses_for_long_misses_the_keys_of_a_master_that_has_re
 }
 
 #[test]
-#[should_panic(expected = "a scan of each master has missed keys")]
-fn known_bug_a_second_scan_that_pauses_for_long_misses_a_drained_masters_keys() {
+fn a_second_scan_that_pauses_for_long_misses_no_keys_of_a_drained_master() {
     play_with(setup, |world| {
         world.run_for(SECOND * 20);
         scan_each_master(world, |_, _, _| {});
@@ -770,5 +767,45 @@ fn known_bug_a_second_scan_that_pauses_for_long_misses_a_drained_masters_keys() 
                 drain(world, node + 1);
             }
         });
+    });
+}
+
+#[test]
+fn a_restart_between_whole_scans_costs_no_error() {
+    play_with(setup, |world| {
+        for victim in [0, world.active_coordinator(), 1] {
+            world.run_for(SECOND * 70);
+            world.kill(victim);
+            world.start_after(victim, SECOND * 5);
+            world.run_for(SECOND * 70);
+            scan_each_master(world, |_, _, _| {});
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "a scan of each master has missed keys")]
+fn known_bug_a_scan_that_resumes_long_after_another_was_told_misses_keys() {
+    play_with(setup, |world| {
+        try_each_master(world, |world, node, _| {
+            if node + 2 == world.nodes().end {
+                drain(world, node + 1);
+                assert!(scan(world, node + 1).is_none());
+                world.run_for(SECOND * 100);
+            }
+        });
+    });
+}
+
+#[test]
+#[should_panic(expected = "the master cannot be scanned")]
+fn known_bug_a_master_that_has_lost_slots_refuses_scans_while_all_coordinators_are_down() {
+    play_with(setup, |world| {
+        move_slots_unheard(world);
+        world.coordinators().for_each(|it| world.kill(it));
+        world.run_for(SECOND * 60);
+        let last = world.nodes().end - 1;
+        let has_passed = (0..3).any(|_| scan(world, last).is_some());
+        assert!(has_passed, "the master cannot be scanned");
     });
 }

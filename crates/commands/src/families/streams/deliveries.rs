@@ -24,6 +24,8 @@ struct Claim {
     deliveries: Option<u64>,
     last_id: StreamId,
     is_forced: bool,
+    /// For `restore`: the consumer keeps its times.
+    is_unseen: bool,
     wants_only_ids: bool,
 }
 
@@ -122,6 +124,9 @@ pub fn xclaim(call: &mut Call) -> Outcome {
     for (id, (old, deliveries)) in taken {
         visit.take(old, id, delivered_ms, deliveries);
         visit.note_activity();
+    }
+    if claim.is_unseen {
+        visit.consumer = (stream.consumer(keys, &group, args[3])?).unwrap_or(visit.consumer);
     }
     visit.end(keys, &mut stream)?;
     reply_with_claimed(call, &claimed, claim.wants_only_ids);
@@ -287,6 +292,7 @@ impl Claim {
             };
             let mut value = || options.split_off_first().ok_or_else(unknown);
             match Keyword::new(option).as_str() {
+                "unseen" => claim.is_unseen = true,
                 "force" => claim.is_forced = true,
                 "justid" => claim.wants_only_ids = true,
                 "idle" => {

@@ -1,0 +1,145 @@
+//! The keys whose elements are owed to a proxy's blocked clients (rule: waiters-come-before-removals).
+//!
+//! A waiter is served straight after the write that fills its key. Two kinds cannot be: one whose proxy has not
+//! vouched for it, and one that waits for several slots. Those pop by a later request. Until then their proxy's
+//! connection has a *claim* on the key, and whatever would remove elements from it waits. Additions and other
+//! blocking commands never do.
+//!
+//! A dead proxy is as silent as a paused one, so no claim holds for ever.
+
+use crate::arguments::{Args, Keyword};
+use crate::table::Command;
+use crate::written::{Written, hash};
+use scatterback_keyspace::collection::Type;
+use scatterback_log::Log;
+use scatterback_probes::Mutant;
+use scatterback_protocol::machine::ClientId;
+use scatterback_protocol::trade::Removal;
+use scatterback_protocol::{Slot, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// A claim lasts so long unless it is renewed. That is well within a proxy's default timeout.
+const TERM: Duration = Duration::from_secs(10);
+/// After so long, a [`Removal::Routine`] waits no more.
+const ROUTINE_WAIT: Duration = Duration::from_secs(1);
+/// For all claims. So many can be dropped within one turn.
+const BYTES_MAX: usize = 32 << 20;
+/// What a claim takes beyond its key.
+const OVERHEAD_BYTES: usize = 512;
+
+#[derive(Default)]
+pub struct Claims {
+    /// By the hash under which [`Written`] knows the key.
+    by_key: BTreeMap<u64, Claimed>,
+    /// When each ends.
+    by_client: BTreeMap<(ClientId, u64), Time>,
+    bytes: usize,
+}
+
+#[derive(Default)]
+struct Claimed {
+    key: Vec<u8>,
+    ends: BTreeSet<(Time, ClientId)>,
+    /// When a removal first had to wait, since the key was last empty or had a new claim.
+    in_the_way_since: Option<Time>,
+}
+
+/// How a write command can take elements out of a list, a sorted set or a stream. Those that replace any value,
+/// such as `DEL`, are known as overwrites.
+pub fn removal_by(command: &Command, args: Args) -> Option<Removal> {
+    let trims = |word: &&[u8]| matches!(Keyword::new(word).as_str(), "maxlen" | "minid");
+    match command.name().as_str() {
+        "lpop" | "rpop" | "lmpop" | "lmove" | "rpoplpush" | "zpopmin" | "zpopmax" | "zmpop"
+        | "xtrim" | "xdel" => Some(Removal::Routine),
+        "xadd" if args[2..].iter().take(3).any(trims) => Some(Removal::Routine),
+        "ltrim" | "lrem" | "lset" | "zrem" | "zremrangebyrank" | "zremrangebyscore"
+        | "zremrangebylex" | "rename" | "renamenx" | "restore" => Some(Removal::Discard),
+        "expire" | "pexpire" if !matches!(args[2], [b'1'..=b'9', ..]) => Some(Removal::Discard),
+        _ => None,
+    }
+}
+
+impl Claims {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.by_key.is_empty()
+    }
+
+    pub fn has(&self, key: &[u8], now: Time) -> bool {
+        (self.by_key.get(&hash(key))).is_some_and(|it| it.stands(now))
+    }
+
+    /// Makes a claim, or renews it. Beyond the limit on memory it does nothing.
+    pub fn add(&mut self, client: ClientId, key: &[u8], now: Time) {
+        let (hash, end) = (hash(key), now + TERM);
+        if self.bytes > BYTES_MAX && !self.by_client.contains_key(&(client, hash)) {
+            return;
+        }
+        let claimed = self.by_key.entry(hash).or_insert_with(|| Claimed {
+            key: key.to_vec(),
+            ..Claimed::default()
+        });
+        match self.by_client.insert((client, hash), end) {
+            Some(earlier) => drop(claimed.ends.remove(&(earlier, client))),
+            None => {
+                claimed.in_the_way_since = None;
+                self.bytes += OVERHEAD_BYTES + claimed.key.len();
+            }
+        }
+        claimed.ends.insert((end, client));
+    }
+
+    pub fn end(&mut self, client: ClientId, key: &[u8]) {
+        self.end_between(client, hash(key), hash(key));
+    }
+
+    pub fn end_all(&mut self, client: ClientId) {
+        self.end_between(client, 0, u64::MAX);
+    }
+
+    fn end_between(&mut self, client: ClientId, first: u64, last: u64) {
+        let range = (client, first)..=(client, last);
+        for ((_, hash), end) in self.by_client.extract_if(range, |_, _| true) {
+            let claimed = self.by_key.get_mut(&hash).expect("both have each claim");
+            self.bytes -= OVERHEAD_BYTES + claimed.key.len();
+            claimed.ends.remove(&(end, client));
+            if claimed.ends.is_empty() {
+                self.by_key.remove(&hash);
+            }
+        }
+    }
+
+    pub fn note_emptied(&mut self, key: &[u8]) {
+        if let Some(claimed) = self.by_key.get_mut(&hash(key)) {
+            claimed.in_the_way_since = None;
+        }
+    }
+
+    /// Whether the running request has to wait.
+    #[inline]
+    pub fn hold_up(&mut self, written: &Written, log: &Log, now: Time) -> bool {
+        !self.is_empty() && (written.removals()).any(|(key, how)| self.bar(key, how, log, now))
+    }
+
+    /// Whether such a removal from the key with this hash has to wait.
+    pub fn bar(&mut self, hash: u64, removal: Removal, log: &Log, now: Time) -> bool {
+        let Some(claimed) = self.by_key.get_mut(&hash).filter(|it| it.stands(now)) else {
+            return false;
+        };
+        let patience = match removal {
+            Removal::Routine => ROUTINE_WAIT,
+            Removal::Discard => TERM,
+        };
+        (log.get(Slot::of(&claimed.key), &claimed.key)).is_some_and(|it| {
+            matches!(Type::name_of(it.kind, it.value), "list" | "zset" | "stream")
+        }) && now < *claimed.in_the_way_since.get_or_insert(now) + patience
+            && !Mutant::RemovalPassesWaiter.is_on()
+    }
+}
+
+impl Claimed {
+    fn stands(&self, now: Time) -> bool {
+        self.ends.last().is_some_and(|it| now < it.0)
+    }
+}

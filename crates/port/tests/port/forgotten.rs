@@ -1,0 +1,78 @@
+//! The writes of clients that have closed at once, at a master that cannot remember what has come since
+//! (rule: no-late-writes).
+
+use crate::late::{expiring_stamp, forward, rig};
+use crate::rig::{Rig, encode};
+use scatterback_protocol::late::{Stamp, Yield};
+
+/// Returns the stamp of a client that has closed before the `newer` write.
+fn forget(newer: &str) -> (Rig, Stamp) {
+    let mut rig = rig();
+    rig.ask("SET other first");
+    rig.wait_ms(5);
+    let stamp = Stamp {
+        writer: 1 << 60,
+        yields: Some(Yield::ToKnown),
+        ..expiring_stamp(&mut rig)
+    };
+    rig.ask(newer);
+    assert!(forward(&mut rig, 1, stamp, "SET k old").starts_with("-LATE"));
+    write_much(&mut rig);
+    (rig, stamp)
+}
+
+fn write_much(rig: &mut Rig) {
+    (0..140).for_each(|_| drop(rig.ask(&format!("DEL{}", " x".repeat(1000)))));
+}
+
+#[test]
+fn a_write_that_yields_replaces_no_value_that_the_master_has_forgotten() {
+    let (mut rig, stamp) = forget("SET k new");
+    assert!(forward(&mut rig, 2, stamp, "SET k old").starts_with("-LATE"));
+    assert!(forward(&mut rig, 3, stamp, "DEL k").starts_with("-LATE"));
+    assert_eq!(rig.ask("GET k"), "$3 new");
+    for (seq, uncontested) in (4..).zip(["SET other 1", "SET other 2", "SET absent 1"]) {
+        assert_eq!(forward(&mut rig, seq, stamp, uncontested), "+OK");
+    }
+}
+
+#[test]
+fn a_flush_that_leaves_a_key_does_not_say_ok_whether_or_not_its_write_is_remembered() {
+    for is_remembered in [false, true] {
+        let (mut rig, stamp) = forget("SET k new");
+        is_remembered.then(|| rig.ask("SET k new"));
+        rig.wait_ms(20);
+        let mut words = ["INSLOTS", "0", "16383", "YIELD", "", "FLUSHALL"].map(Vec::from);
+        stamp.encode(|bytes| words[4].extend(bytes));
+        // A proxy names itself on the link of its flushes.
+        rig.send(1, "CLIENT FENCE 10000000-0 1 1");
+        rig.send_bytes(1, &encode(&words));
+        rig.save();
+        assert!(rig.read(1).contains("some keys are left"));
+        assert_eq!(rig.ask("GET k;GET other"), "$3 new $-1");
+    }
+}
+
+#[test]
+fn it_does_not_yield_to_a_forgotten_write_of_its_own_client() {
+    let (mut rig, stamp) = forget("SET k new");
+    assert_eq!(forward(&mut rig, 2, stamp, "SET other 1"), "+OK");
+    write_much(&mut rig);
+    assert_eq!(forward(&mut rig, 3, stamp, "SET other 2"), "+OK");
+}
+
+#[test]
+#[should_panic(expected = "the older write has run last")]
+fn known_bug_an_addition_follows_a_write_that_the_master_has_forgotten() {
+    let (mut rig, stamp) = forget("SET k new");
+    forward(&mut rig, 2, stamp, "APPEND k old");
+    assert_eq!(rig.ask("GET k"), "$3 new", "the older write has run last");
+}
+
+#[test]
+#[should_panic(expected = "the older write has run last")]
+fn known_bug_a_write_follows_a_deletion_that_has_left_no_trace() {
+    let (mut rig, stamp) = forget("DEL k");
+    forward(&mut rig, 2, stamp, "SET k old");
+    assert_eq!(rig.ask("GET k"), "$-1", "the older write has run last");
+}

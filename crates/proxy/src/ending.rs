@@ -1,0 +1,47 @@
+//! The order to a client's session to take no more requests, and to close once it has answered those that it has.
+
+use crate::clients::Latch;
+use std::cell::Cell;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// For so long, a session of a proxy that stops reads on while it need not wait for input.
+const READING_ON: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Ending {
+    latch: Latch,
+    drops_input: Cell<bool>,
+    reads_until: Cell<Option<Instant>>,
+}
+
+impl Ending {
+    /// Not even the requests that have been read are to begin.
+    pub fn set(&self) {
+        self.drops_input.set(true);
+        self.latch.set();
+    }
+
+    /// The requests that have come still run. A stock library would send all of a pipeline again if
+    /// only a part were answered.
+    pub fn set_after_input(&self) {
+        self.reads_until.set(Some(Instant::now() + READING_ON));
+        self.latch.set();
+    }
+
+    pub fn is_set(&self) -> bool {
+        self.latch.is_set()
+    }
+
+    pub fn may_read_on(&self) -> bool {
+        self.reads_until.get().is_none_or(|it| Instant::now() < it)
+    }
+
+    pub fn drops_input(&self) -> bool {
+        self.drops_input.get()
+    }
+
+    pub async fn wait(&self) {
+        self.latch.wait().await
+    }
+}
