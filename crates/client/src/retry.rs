@@ -143,6 +143,15 @@ impl<N: PartialEq> Losses<N> {
         }
     }
 
+    /// The first loss came no later than its node left the map, however late a busy process has noted it. This
+    /// is only for a kind of node that never returns, since a departure could otherwise be an old one.
+    pub fn backdate(&mut self, departures: &Departures<N>) {
+        let first = self.nodes.first();
+        if let Some(it) = first.and_then(|node| departures.0.iter().find(|it| it.node == *node)) {
+            self.first_at = self.first_at.min(Some(it.at));
+        }
+    }
+
     /// Whether one more death could end the request.
     pub fn is_last_chance(&self) -> bool {
         self.nodes.len() + 1 >= DEATHS_MAX
@@ -343,6 +352,22 @@ mod tests {
             for node in 0..3 {
                 losses.note(node);
                 departures.note(node, None);
+            }
+            assert_eq!(losses.permit(&3, &departures).is_ok(), is_permitted);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_loss_that_is_noted_late_keeps_the_excuse_of_its_own_fault_only() {
+        for (earlier_by, is_permitted) in [(Duration::ZERO, true), (2 * SAME_FAULT, false)] {
+            let (mut losses, mut departures) = (Losses::default(), Departures::default());
+            departures.note(9, None);
+            tokio::time::advance(earlier_by).await;
+            for node in 0..3 {
+                departures.note(node, None);
+                tokio::time::advance(2 * SAME_FAULT).await;
+                losses.note(node);
+                losses.backdate(&departures);
             }
             assert_eq!(losses.permit(&3, &departures).is_ok(), is_permitted);
         }

@@ -54,6 +54,7 @@ pub async fn ask(
         let node = preferred.take().filter(|&node| !map.has_lost(node));
         let node = node.or_else(|| fastrand::choice(others.copied().collect::<Vec<_>>()));
         if let Some(node) = node.filter(|_| asked.len() < cost.nodes_at_once(began.elapsed())) {
+            losses.backdate(&cluster.departures.borrow());
             (losses.permit(&node, &cluster.departures.borrow()))
                 .map_err(|error| Kind::Question.weigh(error))?;
             let answer = cluster.link(node, caller, lane).ask(commands);

@@ -439,8 +439,16 @@ impl Node {
         let (mut bytes, mut parser) = (Vec::new(), Parser::default());
         let (mut queued, mut replies) = (None::<String>, String::new());
         let (mut unrun, client) = (Vec::new(), self.port.connect());
+        // A proxy reads the ledgers of all slots, on a link that has nothing else. One by one, that takes long.
+        let mut ledger_reads = Vec::new();
         loop {
             while parser.parse(&mut bytes).unwrap() != Parsed::Request {
+                if !ledger_reads.is_empty() {
+                    let all = self
+                        .port
+                        .run_all(client, &std::mem::take(&mut ledger_reads));
+                    replies.extend(all.into_iter().map(|it| it + "\r\n"));
+                }
                 let unsent = Vec::from_iter(replies.drain(..).map(|it| it as u8));
                 stream.write_all(&unsent).ok()?;
                 read_more(&mut stream, &mut bytes)?;
@@ -466,9 +474,11 @@ impl Node {
             replies += &match (&*command, &mut queued) {
                 _ if command.starts_with("CLUSTER NEXTMAP") => self.next_map(&words[2]),
                 ("PING", None) => "+PONG".into(),
-                _ if command.starts_with("HKEYS") || command == "UNWATCH" => {
-                    self.port.run(client, &unrun)
+                _ if command.starts_with("HKEYS") => {
+                    ledger_reads.append(&mut unrun);
+                    continue;
                 }
+                ("UNWATCH", _) => self.port.run(client, &unrun),
                 ("CLIENT CLUSTER", _) if self.has_trades => self.port.run(client, &unrun),
                 _ if command.starts_with("CLIENT") && command != "CLIENT ROLE" => "+OK".into(),
                 ("AUTH proxy secret", _) => "+OK".into(),

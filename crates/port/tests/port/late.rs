@@ -311,10 +311,15 @@ fn nor_does_it_run_a_write_that_may_be_abandoned() {
         } else {
             keep_sending(&mut rig);
         }
+        // The first reply is looked at when it comes, since those to all that was read on may not fit.
+        let end = rig.clock.now + Duration::from_secs(31);
+        while rig.clients.output(ClientId(1)).is_empty() && rig.clock.now < end {
+            rig.turn();
+            rig.clock.now = rig.clock.now + Duration::from_millis(1);
+        }
+        assert!(rig.clients.output(ClientId(1)).starts_with(b"-"));
         rig.wait_ms(31_000);
         assert_eq!(rig.ask("GETRANGE k 0 9"), "$3 new");
-        // The replies to all that was read on may not fit.
-        assert!(rig.read(1).starts_with('-') || !is_close_within_reach && rig.is_closed(1));
     }
 }
 

@@ -88,8 +88,9 @@ impl Course {
             self.become_waiter(routes);
             return (self.retries.after(failure, None, 0, routes.now())).map(|_| None);
         };
-        let permitted = self.losses.permit(&node, &routes.departures().borrow());
-        permitted.map(|()| Some(node))
+        let departures = routes.departures().borrow();
+        self.losses.backdate(&departures);
+        self.losses.permit(&node, &departures).map(|()| Some(node))
     }
 
     /// The next attempt is made only if the client is shown to be there.

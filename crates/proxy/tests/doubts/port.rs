@@ -13,7 +13,7 @@ use std::sync::mpsc::{Sender, channel};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 pub struct Port {
-    requests: Sender<(usize, Vec<u8>, Sender<Option<String>>)>,
+    requests: Sender<(usize, Vec<u8>, Sender<Vec<String>>)>,
     clients: AtomicUsize,
     writes: AtomicUsize,
 }
@@ -34,15 +34,15 @@ impl Port {
                 }
                 rig.send_bytes(client, &bytes);
                 rig.save();
-                let reply = frames::replies(rig.clients.output(ClientId(client))).last();
-                let reply = reply.map(|it| it[..it.len() - 2].iter().map(|&it| char::from(it)));
-                let reply = reply.map(String::from_iter);
+                let replies = frames::replies(rig.clients.output(ClientId(client)));
+                let replies = replies.map(|it| it[..it.len() - 2].iter().map(|&it| char::from(it)));
+                let replies = Vec::from_iter(replies.map(String::from_iter));
                 rig.discard_output(client);
-                if reply.is_none() {
+                if replies.is_empty() {
                     rig.clients.close(ClientId(client));
                     rig.clients.open(ClientId(client));
                 }
-                let _ = answer.send(reply);
+                let _ = answer.send(replies);
             }
         });
         Port {
@@ -66,17 +66,22 @@ impl Port {
     /// that blocks is sent until it does not.
     pub fn run(&self, client: usize, bytes: &[u8]) -> String {
         loop {
-            let (answer, reply) = channel();
-            self.requests
-                .send((client, bytes.to_vec(), answer))
-                .unwrap();
-            if let Some(reply) = reply.recv().unwrap() {
+            if let Some(reply) = self.run_all(client, bytes).pop() {
                 let is_write = bytes.windows(4).any(|it| it == b"ONCE");
                 self.writes.fetch_add(is_write.into(), SeqCst);
                 return reply;
             }
             std::thread::sleep(Duration::from_millis(5));
         }
+    }
+
+    /// Returns all replies that come at once, in the same form.
+    pub fn run_all(&self, client: usize, bytes: &[u8]) -> Vec<String> {
+        let (answer, replies) = channel();
+        self.requests
+            .send((client, bytes.to_vec(), answer))
+            .unwrap();
+        replies.recv().unwrap()
     }
 
     /// For commands that are separated by semicolons. The reply has a space for each line's end.

@@ -1,7 +1,7 @@
 //! Clients that hang up. These nodes take no stamps, so the proxy sends nothing more for a client that has
 //! given up, and the requests that they see show how it has judged each client.
 
-use crate::rig::{Connection, Request, Rig};
+use crate::rig::{Connection, Request, Rig, set_scene};
 use scatterback_proxy::Config;
 use socket2::SockRef;
 use std::net::{Shutdown, TcpStream};
@@ -184,9 +184,10 @@ fn a_client_can_end_its_input_while_a_command_runs_alone() {
     // The proxy finds the close when that command ends, or before.
     for pause in [Duration::ZERO, PATIENCE / 10] {
         // On a busy machine, a client may take so long that it has given up.
-        let replies = (0..20).find_map(|_| {
+        let replies = set_scene(|| {
             let (rig, barrier) = holding("WATCH k");
-            let (mut client, began) = (rig.connect(), Instant::now());
+            rig.await_ready();
+            let (began, mut client) = (Instant::now(), rig.connect());
             client.ask("WATCH k", 0);
             rig.await_request("WATCH", 0);
             sleep(PATIENCE / 25);
@@ -196,7 +197,7 @@ fn a_client_can_end_its_input_while_a_command_runs_alone() {
             barrier.wait();
             is_in_time.then(|| std::io::read_to_string(&mut client.0).unwrap())
         });
-        assert_eq!(replies.as_deref(), Some("+OK\r\n+OK\r\n"));
+        assert_eq!(replies, "+OK\r\n+OK\r\n");
     }
 }
 
@@ -339,7 +340,7 @@ fn attempts_after_a_late_reply() -> usize {
     rig.await_request("GET k", 0);
     sleep(PATIENCE / 4);
     barrier.wait();
-    client.0.peek(&mut [0]).unwrap();
+    client.peek().unwrap();
     rig.await_request("old", 0);
     drop(client);
     // The proxy has judged the close by the time that it answers.

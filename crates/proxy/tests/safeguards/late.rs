@@ -2,15 +2,18 @@
 //! writes, so these tests look at what the keys hold.
 
 use crate::giving_up::{await_clients, half_close};
-use crate::rig::{Connection, Rig};
+use crate::rig::{Connection, Rig, await_that, set_scene};
+use scatterback_protocol::late::{GRACE, LOADER_PATIENCE};
 use scatterback_proxy::Config;
+use scatterback_runtime::unacknowledged_bytes;
 use socket2::SockRef;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread::sleep;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 /// Far longer than the wait after which a close counts as giving up.
 pub const PATIENCE: Duration = Duration::from_millis(200);
@@ -51,6 +54,19 @@ impl Node {
             None
         });
         Node { rig, is_over }
+    }
+
+    /// Its proxy has a reading of the node's clock that came quickly. A slower one would date a close so
+    /// early that a write from [`PATIENCE`] before it could pass for a newer one.
+    pub fn with_known_clock(fault: Fault) -> Node {
+        let node = Node::new(fault);
+        set_scene(|| {
+            let taken_at = node.rig.await_clock_reading();
+            // The proxy has taken the reading by the time that it answers.
+            node.rig.await_ready();
+            (taken_at.elapsed() < PATIENCE / 2).then_some(())
+        });
+        node
     }
 
     /// A client that has sent these commands, and has read what is answered at once.
@@ -322,7 +338,6 @@ fn nor_does_a_pipeline_whose_close_got_stuck_while_the_proxy_was_paused() {
         client.ask("PING", 1);
         newer.ask("PING", 1);
         node.rig.while_paused(|| {
-            // On a busy machine, the pause may begin late. A reply would turn the close into a reset.
             sleep(PATIENCE * 2);
             client.ask(first, 0);
             fill(&mut client);
@@ -595,11 +610,24 @@ fn on_a_contested_key_it_is_refused_only_until_it_has_taken_a_reply() {
 
 /// Its close lies behind far more than the proxy's socket holds, and its first reply takes long.
 fn load_against(rival: &str) -> (Node, String) {
-    let node = Node::new(Fault::Delays);
-    let loader = node.rig.connect();
-    (SockRef::from(&loader.0).set_send_buffer_size(4 << 20)).unwrap();
     let rest = format!(";SET {{k}}b {}", "v".repeat(200)).repeat(3000);
-    let mut loader = half_close(loader, &format!("APPEND k old{rest}"));
+    let commands = format!("APPEND k old{rest}");
+    let (node, mut loader) = set_scene(|| {
+        let node = Node::new(Fault::Delays);
+        node.rig.await_ready();
+        let (began, loader) = (Instant::now(), node.rig.connect());
+        (SockRef::from(&loader.0).set_send_buffer_size(4 << 20)).unwrap();
+        let loader = half_close(loader, &commands);
+        await_that("the close has not arrived", || {
+            unacknowledged_bytes(loader.0.as_raw_fd()) == 0
+        });
+        node.rig.stats();
+        // A close that comes later than this is a timeout. The kernel's dates are coarse.
+        let is_in_time = began.elapsed() < LOADER_PATIENCE - GRACE;
+        node.is_over.store(!is_in_time, SeqCst);
+        is_in_time.then_some((node, loader))
+    });
+    node.rig.await_request("old", 0);
     sleep(PATIENCE * 3);
     node.write_elsewhere(rival);
     node.is_over.store(true, SeqCst);
@@ -755,7 +783,7 @@ fn a_large_value_that_was_given_up_at_a_paused_proxy_replaces_no_newer_one() {
 #[test]
 fn a_client_that_closes_at_once_after_a_lull_loses_no_large_value() {
     for has_sent_one in [false, true] {
-        let node = Node::new(Fault::Refuses);
+        let node = Node::with_known_clock(Fault::Refuses);
         let mut client = node.rig.connect();
         if has_sent_one {
             set_large(&mut client, "first");

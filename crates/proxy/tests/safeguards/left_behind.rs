@@ -1,7 +1,7 @@
 //! The input that a client has left by hanging up, and that the proxy has not yet taken.
 
 use crate::giving_up::{await_clients, half_close, with_tls};
-use crate::rig::{Connection, Request, Rig, with_users};
+use crate::rig::{Connection, Request, Rig, set_scene, with_users};
 use scatterback_proxy::Config;
 use socket2::SockRef;
 use std::cell::RefCell;
@@ -10,10 +10,13 @@ use std::net::Shutdown;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// A write that does not wait usually reaches the node within this time.
 const MOMENT: Duration = Duration::from_millis(100);
+
+/// A client that closes so soon after its request has not waited, even by the kernel's coarse dates.
+const AT_ONCE: Duration = Duration::from_millis(10);
 
 /// The node refuses the requests with `slow` in them until the flag is set.
 fn outage() -> (Arc<AtomicBool>, impl Fn(&Request) -> Option<String>) {
@@ -207,31 +210,27 @@ fn finish_loader(rig: &Rig, is_over: &AtomicBool) {
 
 #[test]
 fn a_client_does_not_give_up_by_waiting_for_a_loaders_input() {
-    // On a busy machine, the loader may stand still for as long as in an outage.
-    let is_served = |_| {
+    let commands = format!("PING;SET k new;{}", ["PING"; 600].join(";"));
+    let (rig, is_over, _loader, clients) = set_scene(|| {
         let is_over = Arc::new(AtomicBool::new(false));
         let (rig, loader) = with_slow_loader(is_over.clone());
         // They are more than a crowd, and wait for longer than one may.
-        let mut clients = Vec::from_iter((0..8).map(|_| {
-            let mut client = rig.connect();
-            client.ask(&format!("PING;SET k new;{}", ["PING"; 600].join(";")), 1);
-            client
+        let clients = Option::<Vec<_>>::from_iter((0..8).map(|_| {
+            let (began, mut client) = (Instant::now(), rig.connect());
+            client.ask(&commands, 1);
+            let client = half_close(client, "PING");
+            (began.elapsed() < AT_ONCE).then_some(client)
         }));
-        for client in &clients {
-            half_close(Connection(client.0.try_clone().unwrap()), "PING");
-        }
-        if await_clients(&rig, 1, 1) {
-            return false;
-        }
-        finish_loader(&rig, &is_over);
-        if !clients.iter_mut().all(|it| it.read(1).starts_with("+OK")) {
-            return false;
-        }
-        assert_order(&rig, "old", "new");
-        drop(loader);
-        true
-    };
-    assert!((0..5).any(is_served));
+        is_over.store(clients.is_none(), SeqCst);
+        Some((rig, is_over, loader, clients?))
+    });
+    assert!(!await_clients(&rig, 1, 1), "they have not waited");
+    finish_loader(&rig, &is_over);
+    for mut client in clients {
+        let reply = client.read(1);
+        assert!(reply.starts_with("+OK"), "{reply:.200}");
+    }
+    assert_order(&rig, "old", "new");
 }
 
 #[test]
@@ -342,14 +341,9 @@ fn loaders_that_write_the_same_keys_in_opposite_orders_all_get_their_replies() {
         half_close(rig.connect(), &writes.join(";"))
     }));
     for loader in &mut loaders {
-        assert_eq!(
-            loader
-                .read(1000)
-                .split(' ')
-                .filter(|it| matches!(*it, "+OK" | ":1"))
-                .count(),
-            1000
-        );
+        let replies = loader.read(1000);
+        let served = replies.split(' ').filter(|it| matches!(*it, "+OK" | ":1"));
+        assert_eq!(served.count(), 1000, "{replies:.500}");
     }
 }
 
@@ -643,10 +637,15 @@ fn a_departed_clients_slow_script_is_not_stopped_while_others_wait_out_an_outage
     let (is_over, script) = outage();
     let is_ready = is_over.clone();
     let rig = Rig::new(2, move |it| {
-        while it.command.starts_with("EVAL long") && !is_ready.load(SeqCst) {
-            sleep(Duration::from_millis(1));
+        if !it.command.starts_with("EVAL long") {
+            return script(it);
         }
-        script(it)
+        // Its reply comes bit by bit, since a link that is silent for 5 s is in an outage of its own.
+        while !is_ready.load(SeqCst) {
+            it.write(b"+");
+            sleep(MOMENT);
+        }
+        Some("+OK".into())
     });
     let mut departed = half_close(rig.connect(), "EVAL long 0;SET k old");
     let healthy = rig.await_request("long", 0).node;
@@ -731,11 +730,11 @@ fn no_write_overtakes_one_that_a_departed_client_has_left_behind_a_login() {
 }
 
 /// The reader has left more input than can be looked through. Returns the time from its close to the reply.
-fn write_behind_unseen_reader() -> std::time::Duration {
+fn write_behind_unseen_reader() -> Duration {
     let (rig, _) = with_roles_and_memory(512 << 10);
     let reader = "AUTH user read-only;CLIENT REPLY OFF;WATCH slow;AUTH user wrong";
     let writes = Vec::from_iter((0..3000).map(|it| format!("SET {it} v"))).join(";");
-    let began = std::time::Instant::now();
+    let began = Instant::now();
     let _departed = half_close(rig.connect(), &format!("{reader};{writes}"));
     rig.await_request("slow", 0);
     let replies = rig.connect().ask("AUTH user read-write;SET k new", 2);

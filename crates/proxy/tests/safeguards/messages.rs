@@ -140,7 +140,7 @@ fn lose_at_first_node(request: &Request) -> Option<String> {
 fn is_answered_within(client: &Connection, time: Duration) -> bool {
     let patience = client.0.read_timeout().unwrap();
     client.0.set_read_timeout(Some(time)).unwrap();
-    let is_answered = client.0.peek(&mut [0]).is_ok();
+    let is_answered = client.peek().is_ok();
     client.0.set_read_timeout(patience).unwrap();
     is_answered
 }
@@ -347,7 +347,7 @@ fn nothing_that_waits_for_a_killed_clients_write_goes_ahead_of_it() {
         client.ask(&format!("{next} 1;SET a stuck;{next} 2.5"), 1);
         rig.await_request("stuck", 0);
         assert_eq!(admin.ask("CLIENT KILL ID 1", 1), ":1");
-        admin.ask(&format!("{next} 3"), 1);
+        admin.ask(&format!("{next} 30"), 1);
         assert!(rig.seen(&format!("{next} 2.")).is_empty(), "{next}");
     }
 }

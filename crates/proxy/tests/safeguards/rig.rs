@@ -6,11 +6,10 @@ use scatterback_proxy::{Access, Config, Listener, Proxy, Stats};
 use scatterback_resp::frames::Scanner;
 use scatterback_resp::parser::{Parsed, Parser};
 use scatterback_resp::slot::{SLOT_COUNT, Slot};
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{self as unix, UnixListener, UnixStream};
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::sync::{mpsc, oneshot};
@@ -21,9 +20,13 @@ const PATIENCE: Duration = Duration::from_secs(20);
 pub struct Rig {
     proxy: SocketAddr,
     pub nodes: Arc<Nodes>,
-    stats: mpsc::UnboundedSender<oneshot::Sender<Stats>>,
-    /// The proxy's thread takes it before it gives its stats.
-    brake: Arc<Mutex<()>>,
+    stats: mpsc::UnboundedSender<Question>,
+}
+
+/// The proxy's thread gives its stats, and then stands still until the other end of the brake is dropped.
+struct Question {
+    answer: oneshot::Sender<Stats>,
+    brake: std::sync::mpsc::Receiver<()>,
 }
 
 /// Returns the answer, or None for that of a healthy node that has nothing to say.
@@ -42,7 +45,7 @@ pub struct Nodes {
     seen: Mutex<Vec<Request>>,
     /// The sender and the number of each `ONCE`, with its command.
     pub tickets: Mutex<Vec<(String, String)>>,
-    clock_readings: AtomicUsize,
+    clock_read_at: Mutex<Option<Instant>>,
 }
 
 /// A command without its `ONCE`. A transaction's commands are joined by commas.
@@ -96,7 +99,7 @@ impl Rig {
             behind: Mutex::default(),
             seen: Mutex::default(),
             tickets: Mutex::default(),
-            clock_readings: AtomicUsize::new(0),
+            clock_read_at: Mutex::default(),
         });
         for (node, listener) in listeners.into_iter().enumerate() {
             let nodes = nodes.clone();
@@ -128,16 +131,16 @@ impl Rig {
         };
         adjust(&mut config);
         let (addr, (stats, questions)) = (proxy.local_addr().unwrap(), mpsc::unbounded_channel());
-        let brake = Arc::<Mutex<()>>::default();
-        let shared = brake.clone();
         let local = UnixListener::bind_addr(&unix_addr(addr)).unwrap();
-        std::thread::spawn(move || run_proxy((proxy, local), config, questions, shared));
-        Rig {
+        std::thread::spawn(move || run_proxy((proxy, local), config, questions));
+        let rig = Rig {
             proxy: addr,
             nodes,
             stats,
-            brake,
-        }
+        };
+        // A proxy can date nothing from before its own start.
+        rig.stats();
+        rig
     }
 
     pub fn connect(&self) -> Connection {
@@ -156,17 +159,26 @@ impl Rig {
     }
 
     pub fn stats(&self) -> Stats {
-        let (question, answer) = oneshot::channel();
-        self.stats.send(question).unwrap();
-        answer.blocking_recv().unwrap()
+        self.stats_and_brake(std::sync::mpsc::channel().1)
+    }
+
+    fn stats_and_brake(&self, brake: std::sync::mpsc::Receiver<()>) -> Stats {
+        let (answer, stats) = oneshot::channel();
+        self.stats.send(Question { answer, brake }).unwrap();
+        stats.blocking_recv().unwrap()
     }
 
     /// The proxy gets no turn on a core meanwhile.
     pub fn while_paused(&self, act: impl FnOnce()) {
-        let _brake = self.brake.lock().unwrap();
-        self.stats.send(oneshot::channel().0).unwrap();
+        let (_held, brake) = std::sync::mpsc::channel();
+        self.stats_and_brake(brake);
         std::thread::sleep(Duration::from_millis(100));
         act()
+    }
+
+    /// Waits until the proxy takes clients.
+    pub fn await_ready(&self) {
+        self.connect().ask("PING", 1);
     }
 
     /// A name whose slot is at this node, while all live.
@@ -198,10 +210,12 @@ impl Rig {
         self.seen(text).swap_remove(earlier)
     }
 
-    pub fn await_clock_readings(&self, count: usize) {
-        await_that("no clock was read", || {
-            self.nodes.clock_readings.load(SeqCst) >= count
-        });
+    /// Waits until a node has sent another reading of its clock. Returns a time from before it was taken.
+    pub fn await_clock_reading(&self) -> Instant {
+        let last = || self.nodes.clock_read_at.lock().unwrap();
+        last().take();
+        await_that("no clock was read", || last().is_some());
+        last().unwrap()
     }
 
     /// Waits until the real port has answered so many.
@@ -211,11 +225,26 @@ impl Rig {
     }
 }
 
-fn await_that(failure: &str, is_so: impl Fn() -> bool) {
+pub fn await_that(failure: &str, is_so: impl Fn() -> bool) {
     let began = Instant::now();
     while !is_so() {
         assert!(began.elapsed() < PATIENCE, "{failure}");
         std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+/// For a scene in which the test itself must be quick. `set` returns None if its clock shows that the machine
+/// has held it up for too long. It must not look at what the proxy has made of the scene.
+pub fn set_scene<T>(mut set: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(scene) = set() {
+            return scene;
+        }
+        assert!(
+            began.elapsed() < PATIENCE * 6,
+            "the machine is too slow for this scene"
+        );
     }
 }
 
@@ -265,7 +294,12 @@ impl Connection {
     }
 
     pub fn is_closed_by_the_proxy(&mut self) -> bool {
-        matches!(self.0.read(&mut [0]), Ok(0))
+        matches!(uninterrupted(|| self.0.read(&mut [0])), Ok(0))
+    }
+
+    /// Waits for a reply, and leaves it unread.
+    pub fn peek(&self) -> std::io::Result<usize> {
+        uninterrupted(|| self.0.peek(&mut [0]))
     }
 }
 
@@ -292,6 +326,7 @@ impl Nodes {
             }
             unrun.extend(bytes.drain(..parser.finish()));
             let run = || self.port.as_ref().map(|port| port.run(client, &unrun));
+            let clock_read_at = command.starts_with("CLIENT CLOCK").then(Instant::now);
             let answer = match (&*command, &mut queued) {
                 ("MULTI", _) => {
                     queued = Some(String::new());
@@ -303,9 +338,7 @@ impl Nodes {
                     "+QUEUED".into()
                 }
                 ("CLIENT CLOCK" | "CLIENT CLOCK 2", None) => {
-                    let answer = run().unwrap_or("-ERR unknown subcommand".into());
-                    self.clock_readings.fetch_add(1, SeqCst);
-                    answer
+                    run().unwrap_or("-ERR unknown subcommand".into())
                 }
                 (_, None) => match command.strip_prefix("CLUSTER NEXTMAP ") {
                     Some("-1") if *self.behind.lock().unwrap() == Some(node) => {
@@ -324,6 +357,9 @@ impl Nodes {
                     (answer + "\r\n").chars().map(|it| it as u8),
                 ))
                 .ok()?;
+            if clock_read_at.is_some() {
+                *self.clock_read_at.lock().unwrap() = clock_read_at;
+            }
         }
     }
 
@@ -393,8 +429,7 @@ fn bind() -> TcpListener {
 fn run_proxy(
     (listener, local): (TcpListener, UnixListener),
     config: Config,
-    mut questions: mpsc::UnboundedReceiver<oneshot::Sender<Stats>>,
-    brake: Arc<Mutex<()>>,
+    mut questions: mpsc::UnboundedReceiver<Question>,
 ) {
     listener.set_nonblocking(true).unwrap();
     local.set_nonblocking(true).unwrap();
@@ -408,8 +443,8 @@ fn run_proxy(
         let proxy = Proxy::new(config).unwrap();
         let until_the_test_ends = async {
             while let Some(question) = questions.recv().await {
-                drop(brake.lock());
-                let _ = question.send(proxy.stats());
+                let _ = question.answer.send(proxy.stats());
+                let _ = question.brake.recv();
             }
         };
         let run = proxy.clone().run(listeners, until_the_test_ends);
@@ -417,9 +452,21 @@ fn run_proxy(
     });
 }
 
+/// A read with a timeout fails if its process is stopped and continued.
+pub fn uninterrupted<T>(mut read: impl FnMut() -> std::io::Result<T>) -> std::io::Result<T> {
+    loop {
+        match read() {
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            result => return result,
+        }
+    }
+}
+
 fn read_more(mut socket: &TcpStream, bytes: &mut Vec<u8>) -> Option<()> {
     let mut chunk = [0; 4096];
-    let length = socket.read(&mut chunk).ok().filter(|&length| length > 0)?;
+    let length = uninterrupted(|| socket.read(&mut chunk))
+        .ok()
+        .filter(|&length| length > 0)?;
     bytes.extend_from_slice(&chunk[..length]);
     Some(())
 }

@@ -30,7 +30,7 @@ fn value_after(older: &str, newer: &str, goes_ahead: bool) -> String {
     let mut client = rig.connect();
     client.ask(newer, 0);
     match goes_ahead {
-        true => drop(client.0.peek(&mut [0]).unwrap()),
+        true => drop(client.peek().unwrap()),
         false => std::thread::sleep(Duration::from_millis(100)),
     }
     is_over.store(true, SeqCst);

@@ -1,7 +1,7 @@
 //! How connections end. These nodes take no stamps, so a client that has given up is stopped outright.
 
 use crate::giving_up::await_clients;
-use crate::rig::{Rig, stay_silent};
+use crate::rig::{Rig, stay_silent, uninterrupted};
 use std::io::{ErrorKind, Read, Write};
 use std::net::Shutdown;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -23,7 +23,7 @@ fn a_proxy_that_stops_delivers_its_replies_although_the_client_goes_on_sending()
     let (mut client, mut idle) = (rig.connect(), rig.connect());
     idle.ask("PING", 1);
     client.ask("GETDEL a", 0);
-    client.0.peek(&mut [0]).unwrap();
+    client.peek().unwrap();
     rig.stop();
     assert!(idle.is_closed_by_the_proxy());
     for _ in 0..5 {
@@ -63,7 +63,7 @@ fn a_proxy_that_stops_answers_a_client_that_writes_all_before_it_reads() {
     let (mut client, mut idle) = (rig.connect(), rig.connect());
     idle.ask("PING", 1);
     client.ask("GETDEL a", 0);
-    client.0.peek(&mut [0]).unwrap();
+    client.peek().unwrap();
     rig.stop();
     assert!(idle.is_closed_by_the_proxy());
     client.0.write_all(&b"PING\r\n".repeat(8 << 20)).unwrap();
@@ -130,9 +130,7 @@ fn a_flush_is_stopped_once_its_client_has_given_up() {
         .socket
         .set_read_timeout(Some(Duration::from_secs(4)))
         .unwrap();
-    let end = (&*flush.socket)
-        .read(&mut [0])
-        .map_err(|error| error.kind());
+    let end = uninterrupted(|| (&*flush.socket).read(&mut [0])).map_err(|error| error.kind());
     assert_eq!(end, Err(ErrorKind::ConnectionReset));
 }
 

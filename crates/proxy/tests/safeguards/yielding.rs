@@ -2,7 +2,7 @@
 //! newer one (rule: no-late-writes).
 
 use crate::late::{Fault, NEW, Node, PATIENCE, fill, once};
-use crate::rig::Connection;
+use crate::rig::{Connection, await_that};
 use socket2::SockRef;
 use std::io::{Read, Write};
 use std::net::Shutdown;
@@ -175,7 +175,7 @@ fn an_uncontested_write_whose_client_closes_at_a_paused_proxy_runs() {
         let node = Node::new(Fault::Refuses);
         let first = if is_proxy_new { "PING" } else { "SET a 1" };
         node.rig.connect().ask(first, 1);
-        node.rig.await_clock_readings(1);
+        node.rig.await_clock_reading();
         sleep(PATIENCE);
         node.write_elsewhere("SET k first;SET n 0");
         sleep(PATIENCE * 5);
@@ -190,6 +190,11 @@ fn an_uncontested_write_whose_client_closes_at_a_paused_proxy_runs() {
     }
 }
 
+/// A proxy that has yet to read it is still in its pause.
+fn await_large_input(node: &Node) {
+    await_that("it is not read", || node.rig.stats().buffer_bytes >= 45_000);
+}
+
 /// A full socket drops packets, and the client's machine sends them again long after the close.
 #[test]
 fn a_large_value_whose_end_comes_after_the_pause_replaces_no_newer_one() {
@@ -201,6 +206,7 @@ fn a_large_value_whose_end_comes_after_the_pause_replaces_no_newer_one() {
         sleep(PATIENCE);
         node.write_elsewhere("SET k new");
     });
+    await_large_input(&node);
     sleep(PATIENCE);
     send_and_close(client, "");
     assert_eq!(node.finally("STRLEN k"), ":3");
@@ -242,6 +248,7 @@ fn a_loader_that_gives_up_just_as_its_last_input_is_read_adds_nothing_to_a_newer
         sleep(PATIENCE * 2);
     });
     node.is_over.store(false, SeqCst);
+    await_large_input(&node);
     sleep(PATIENCE);
     send_and_close(client, "");
     node.rig.await_request("old", 0);
@@ -295,13 +302,19 @@ fn a_write_in_doubt_replaces_no_later_one_of_its_own_connection() {
 
 #[test]
 fn the_flush_of_a_client_that_has_closed_at_once_deletes_only_what_is_older() {
-    let node = Node::new(Fault::Refuses);
-    node.write_elsewhere("SET a 1");
-    sleep(PATIENCE);
-    node.close_at_once("SET b old;FLUSHALL");
-    sleep(PATIENCE);
-    node.write_elsewhere("SET k new");
-    assert_eq!(node.finally("MGET k a b"), "*3 $3 new $-1 $-1");
+    for held in ["SET b old", "GET old"] {
+        let node = Node::with_known_clock(Fault::Refuses);
+        let other = node.rig.other_proxy();
+        let mut newer = other.connect();
+        assert_eq!(newer.ask("SET a 1", 1), "+OK");
+        sleep(PATIENCE);
+        node.close_at_once(&format!("{held};FLUSHALL"));
+        assert_eq!(newer.ask("SET k new", 1), "+OK");
+        // Like any write, a flush yields only once it has been held up.
+        sleep(PATIENCE);
+        let values = node.finally("MGET k a b");
+        assert_eq!(values, "*3 $3 new $-1 $-1", "{held}");
+    }
 }
 
 #[test]
