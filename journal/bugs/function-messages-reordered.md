@@ -1,6 +1,6 @@
 # A pipelined function's messages arrived out of order
 
-**State:** fixed for functions, and from feature level 8 on for all scripts. It is open for `SPUBLISH` in two slots.
+**State:** fixed for functions. It is open for an `EVAL` that hides the name `PUBLISH`, and for `SPUBLISH` in two slots.
 
 **Found by** an independent test of the clients, with the script `function_messages_reordered`. It needs no fault, and 0.4.0 has it too.
 
@@ -10,11 +10,11 @@
 
 **Fix.** An `FCALL`, also in a transaction, waits for its connection's earlier commands, and publishes by itself.
 
-An `EVAL` that builds the name from parts had the same fault. Making every script wait would let one stuck command hold up all scripts behind it. So it still runs ahead, but with `PUBSUB WITHHOLD NONE`, by which the node refuses it if it publishes. The proxy then sends it again in its turn.
-A watched one always waits, since an attempt uses up its watch.
+**Tried and undone.** An `EVAL` that builds the name from parts has the same fault. Making every script wait would let one stuck command hold up all scripts behind it. In 91ed6057 it still ran ahead, but the node refused it if it published, and the proxy sent it again in its turn.
+That took its messages out of its receipt, so [they died with its master](receipt-without-message.md). We chose the wrong order over the silent loss.
 
 **What remains.** A transaction with `SPUBLISH` in two slots still has its messages withheld. No fix was tried. Each owner would have to get its messages with the trade's writes, and send them when it hears the verdict. Two trades' verdicts can reach it in either order, so the channel would need a lock too.
 
-**Cost.** A function behind other commands waits one more round trip. A script that hides its messages runs twice, the first time without effect.
+**Cost.** A function behind other commands waits one more round trip.
 
-**Tests.** `a_pipelined_function_publishes_within_its_own_step` and the two after it, of which the last is an expected failure.
+**Tests.** `a_pipelined_function_publishes_within_its_own_step` and the three after it, of which the last two are expected failures.

@@ -1,6 +1,6 @@
 # Pipelined requests timed out one after another
 
-**State:** fixed
+**State:** partly fixed. It is open for deep pipelines of requests across slots, and for long requests.
 
 **Found by** an independent test of the proxy's fixes, with the script `reads_time_out_one_by_one`.
 
@@ -15,7 +15,9 @@
 **Test.** `requests_that_are_out_of_time_behind_one_that_has_timed_out_fail_with_it`.
 
 **Other slots.** An independent test of this fix (`timeouts_still_one_by_one`) found that scripts and requests across slots with differing keys still timed out in turn, as did `PUBLISH` and `WATCH`. The rule now goes by masters and not by slots, and covers those two.
-A trade's failure does not name the silent master, so the suspects are narrowed to those that successive failures share. A few trades may therefore still get attempts. A request that is out of time now also fails if only another key of its master was stuck.
+A trade's failure does not name the silent master, so the suspects are narrowed to those that successive failures share. A few trades may therefore still get attempts. A request that is out of time now also fails if only another key of its master was stuck, but [only behind one of its own kind](reads-behind-refused-write.md).
 The test is `requests_for_other_slots_of_a_silent_master_time_out_together`.
+
+**Requests across slots that share no slot** all begin at once, and then wait for one of their client's 32 turns, past the rule. With `--timeout 1s` and a silent master, 100 pipelined `MSET`s were answered in four waves, the last after 5 s. No fix was tried. The test is `known_bug_many_requests_across_slots_for_a_silent_master_time_out_in_turn`.
 
 **A long request** still outlasts the timeout (`known_bug_a_long_request_has_no_answer_within_the_timeout`). The manual of 0.4.0 promises that it may, and `a_script_outlasts_the_proxys_timeout_and_holds_up_only_the_writers_of_its_keys` demands it. A script of 45 s, which the default `job-time` allows, cannot have both its result and an answer within 30 s.

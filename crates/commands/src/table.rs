@@ -344,7 +344,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         server(-2, channels::psubscribe, "PSUBSCRIBE pattern [pattern ...]").flagged(PUBSUB),
         write(3, Keys::None, channels::publish, "PUBLISH channel message").flagged(PUBSUB),
         read(-2, Keys::None, channels::pubsub,
-            "PUBSUB CHANNELS [pattern] | NUMSUB [channel ...] | NUMPAT | SHARDCHANNELS [pattern] | SHARDNUMSUB [channel ...] | WITHHOLD [ANYWHERE | NONE]")
+            "PUBSUB CHANNELS [pattern] | NUMSUB [channel ...] | NUMPAT | SHARDCHANNELS [pattern] | SHARDNUMSUB [channel ...] | WITHHOLD [ANYWHERE]")
             .with(channels::SUBCOMMANDS),
         server(-1, channels::punsubscribe, "PUNSUBSCRIBE [pattern ...]").flagged(PUBSUB),
         write(3, First, channels::spublish, "SPUBLISH channel message").flagged(PUBSUB),

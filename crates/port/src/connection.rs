@@ -137,6 +137,15 @@ impl Connection {
                 self.sender.presence.note_room(context.clock.now);
                 return Step::Idle;
             }
+            // Nobody would get the element.
+            Ok(Parsed::Request)
+                if self.sender.is_reset
+                    && self.session.transaction.is_none()
+                    && is_blocking_pop(self.input.args(context.arena)) =>
+            {
+                self.stop_waiting();
+                return Step::Worked(REQUEST_WORK);
+            }
             Ok(Parsed::Request) => self.run(context),
             Ok(Parsed::Oversized) => {
                 transactions::spoil(&mut self.session);
@@ -734,17 +743,28 @@ impl Connection {
 /// The slot that a request may write, if it is a write. That is None if it may be any.
 fn written_by(args: Args, script_may_write: impl Fn(&[u8], bool) -> bool) -> Option<Option<Slot>> {
     let is_flush = |word: &&[u8]| matches!(Keyword::new(word).as_str(), "flushall" | "flushdb");
-    let args = match Keyword::new(args.first()?).as_str() {
-        "once" if args.len() > PREFIX_ARGS => &args[PREFIX_ARGS..],
-        "inslots" => return args.iter().any(is_flush).then_some(None),
-        _ => args,
-    };
+    if args.first()?.eq_ignore_ascii_case(b"inslots") {
+        return args.iter().any(is_flush).then_some(None);
+    }
+    let args = without_once(args);
     let command = Command::find(args).ok().filter(|it| it.writes)?;
     let slot = command.slot(args).ok()?;
     match command.name().as_str() {
         name @ ("eval" | "evalsha") => script_may_write(args[1], name == "evalsha").then_some(slot),
         _ => Some(slot),
     }
+}
+
+fn without_once(args: Args) -> Args {
+    match args.len() > PREFIX_ARGS && args[0].eq_ignore_ascii_case(b"once") {
+        true => &args[PREFIX_ARGS..],
+        false => args,
+    }
+}
+
+fn is_blocking_pop(args: Args) -> bool {
+    let args = without_once(args);
+    !args.is_empty() && Command::find(args).is_ok_and(|it| it.writes && it.may_block(args))
 }
 
 /// Whether the connection may have another user after this request.

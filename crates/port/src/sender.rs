@@ -11,6 +11,8 @@ pub struct Sender {
     is_idle: bool,
     /// All that the client will ever send has been read.
     pub has_input_ended: bool,
+    /// No reply can reach the client.
+    pub is_reset: bool,
     /// It has hung up, and the rest of its input is wanted to see which slots that writes.
     pub is_scouted: bool,
     /// The front request is held until a look, or more input, has shown whether the client is there.
@@ -89,6 +91,7 @@ impl Sender {
 
     pub fn observe(&mut self, now: Time, sighting: Sighting) {
         self.has_looked = true;
+        self.is_reset |= sighting.socket == Socket::Reset;
         self.is_backed_up = sighting.socket == Socket::Full;
         if let (Some(&since), Socket::HungUp | Socket::Reset) =
             (self.stuck_since.as_deref(), sighting.socket)

@@ -1,6 +1,6 @@
 //! A client's replies, put back in the order of its requests and written to its socket.
 
-use crate::clients::{Charge, Client};
+use crate::clients::{Charge, Client, Latch};
 use crate::commands::plan::MESSAGES_DROPPED;
 use crate::commands::pubsub::MESSAGE_LOST;
 use crate::link::SPARE_BYTES;
@@ -31,6 +31,8 @@ pub struct Output {
     client: Rc<Client>,
     state: RefCell<State>,
     has_unsent: Notify,
+    /// The socket takes no more replies.
+    pub has_failed: Latch,
     /// A request has been answered, or replies have been sent.
     progress: Notify,
     is_progress_awaited: Cell<bool>,
@@ -97,6 +99,7 @@ impl Output {
                 charge: Charge::new(client, 0),
             }),
             has_unsent: Notify::new(),
+            has_failed: Latch::default(),
             progress: Notify::new(),
             is_progress_awaited: Cell::new(false),
             last_doubt: Cell::new(None),
@@ -367,8 +370,9 @@ impl Output {
             };
             match written.await {
                 Ok(()) if !sending.is_empty() => after_each(),
+                Ok(()) => {}
                 Err(error) if !must_go_on() => return Err(error),
-                _ => {}
+                Err(_) => self.has_failed.set(),
             }
             sending.clear();
             sending.shrink_to(SPARE_BYTES / 4);

@@ -120,6 +120,23 @@ impl Seat {
         (self.socket.get()).is_some_and(|it| unread_bytes(it) >= 2 * FULL_BYTES)
     }
 
+    /// For a blocking pop, whose element would be lost once no reply can reach the client. Its input then ends.
+    pub async fn unless_gone<T>(&self, pop: impl Future<Output = T>) -> Option<T> {
+        // Over TCP, only a reply tells a close from the end of the input.
+        if self.has_hung_up.is_set() {
+            self.output.until(Output::is_all_sent).await;
+        }
+        if !self.socket_with_replies().is_none_or(has_gone) {
+            tokio::select! {
+                biased;
+                () = self.output.has_failed.wait() => {}
+                popped = pop => return Some(popped),
+            }
+        }
+        self.output.client().ending.set();
+        None
+    }
+
     pub fn is_tcp(&self) -> bool {
         self.arrival.is_some()
     }

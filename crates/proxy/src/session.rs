@@ -456,6 +456,12 @@ impl Session {
             ("watch" | "spublish" | "ssubscribe" | "sunsubscribe", _) => {
                 return self.run_alone(entry, name, args, origin).await;
             }
+            _ if entry.writes && blocks(entry, args) => {
+                self.await_turn().await?;
+                let pipeline = self.pipeline.clone();
+                let pop = self.run_on_keys(entry, name, args, origin);
+                return pipeline.host.unless_gone(pop).await.unwrap_or(Ok(None));
+            }
             _ => return self.run_on_keys(entry, name, args, origin).await,
         };
         Ok(Some(reply))
@@ -622,12 +628,9 @@ impl Session {
                 Ok(Vec::new())
             }
             "publish" | "spublish" => {
-                let (slots, publish) =
-                    ([Slot::of(args[1])], proxy.hub.publish(origin, family, args));
-                self.pipeline
-                    .failures
-                    .in_turn(cluster, (&slots, origin), publish)
-                    .await
+                let demand = (Kind::Question, &[Slot::of(args[1])][..], origin);
+                let (failures, hub) = (&self.pipeline.failures, &proxy.hub);
+                (failures.in_turn(cluster, demand, hub.publish(origin, family, args))).await
             }
             "pubsub" => proxy.hub.pubsub(origin, args).await,
             "script" => proxy.scripts.script(cluster, origin, args).await,
@@ -745,10 +748,11 @@ impl Session {
             .map_or(Slot::of(args[1]), |watch| watch.slot);
         let earlier = self.watch.replace(Watch::lost(slot));
         if cluster.home.has_trades() {
-            let slots = Vec::from_iter(entry.keys_in(args).map(Slot::of));
+            let mut slots = Vec::from_iter(entry.keys_in(args).map(Slot::of));
+            slots.sort_unstable();
             let watch = Watch::across(earlier, cluster, origin, &args[1..]);
-            let watch = (self.pipeline.failures).in_turn(&**cluster, (&slots, origin), watch);
-            self.watch = Some(watch.await?);
+            let (failures, demand) = (&self.pipeline.failures, (Kind::Read, &slots[..], origin));
+            self.watch = Some(failures.in_turn(&**cluster, demand, watch).await?);
             return Ok(OK.to_vec());
         }
         if entry.keys_in(args).any(|key| Slot::of(key) != slot) {

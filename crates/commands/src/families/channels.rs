@@ -33,8 +33,6 @@ const NAMES_PER_REQUEST_MAX: usize = 10_000;
 /// The error for a subscription that [`asks_for_keyspace_events`].
 pub const NO_KEYSPACE_EVENTS: &str =
     "ERR keyspace notifications are not supported, so this subscription would get no events";
-/// The refusal of a transaction that has published before its `PUBSUB WITHHOLD NONE`.
-pub const HAS_MESSAGES: &str = "ERR the transaction would publish, and has had no effect";
 const NAME_TOO_LONG: Stop = refused("ERR a channel or pattern may have 4096 bytes");
 const TOO_MANY: Stop = refused("ERR there are too many subscriptions");
 
@@ -77,12 +75,6 @@ pub fn pubsub(call: &mut Call) -> Outcome {
     if call.args[1].eq_ignore_ascii_case(b"withhold") && !call.is_scripted {
         match call.args[2..] {
             [] => return withhold(call),
-            [word] if word.eq_ignore_ascii_case(b"none") => {
-                return match call.publications.is_empty() {
-                    true => withhold(call),
-                    false => Err(refused(HAS_MESSAGES)),
-                };
-            }
             // A proxy of release 0.1.0 asks whether every node can withhold.
             [word] if word.eq_ignore_ascii_case(b"anywhere") => return session::accept(call),
             _ => {}

@@ -2,6 +2,7 @@
 
 use crate::rig::{Rig, START_MS, addr, encode};
 use scatterback_commands::{Access, Writes};
+use scatterback_protocol::late::{Sighting, Socket};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 
 #[test]
@@ -131,6 +132,25 @@ fn a_client_that_has_hung_up_is_answered_up_to_the_first_request_that_would_bloc
     assert_eq!(rig.ask("RPUSH q b; LLEN q; GET n"), ":1 :1 $4 1000");
     assert!(rig.read(1).ends_with(":999 :1000") && rig.is_closed(1));
     assert!(rig.read(2) == ":1 *2 $1 q $1 a" && rig.is_closed(2));
+}
+
+#[test]
+fn a_client_that_no_reply_can_reach_is_served_up_to_its_first_blocking_pop() {
+    let once = format!("ONCE client 1 0 {START_MS} BLPOP q 0");
+    for pop in ["BLPOP q 0", "BLMPOP 0 1 q LEFT", &once] {
+        let mut rig = Rig::new();
+        rig.ask("RPUSH q a");
+        let requests = format!("INCR n\r\n{pop}\r\nINCR n\r\n");
+        rig.clients.receive(ClientId(1), requests.as_bytes());
+        let reset = Sighting {
+            socket: Socket::Reset,
+            ..Sighting::default()
+        };
+        rig.sockets.insert(1, reset);
+        rig.clients.observe(ClientId(1), rig.clock.now, reset);
+        rig.clients.end_input(ClientId(1));
+        assert_eq!(rig.ask("INCRBY n 0; LPOP q"), ":1 $1 a", "{pop}");
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Expected failures. Each sets the scene of a known issue, and ends by asserting the right behaviour.
 
 use crate::holding::restore;
-use crate::rig::Rig;
+use crate::rig::{Rig, START_MS};
 
 #[test]
 #[should_panic(expected = "the healthy key has waited for over a second")]
@@ -56,4 +56,25 @@ fn known_bug_a_large_trim_is_refused_at_the_limit_on_growth() {
     let grown = rig.host.log.grown_bytes();
     rig.host.log.set_grown_bytes_max(grown);
     assert_eq!(rig.ask_patiently("ZREMRANGEBYRANK z 0 1999"), ":2000");
+}
+
+/// The proxy sends it like this. The subscriber stands for one at a node that survives.
+#[test]
+#[should_panic(expected = "the subscriber was neither given the message nor closed")]
+fn known_bug_a_script_that_is_answered_from_its_receipt_has_lost_its_message() {
+    let script = "redis.call('PUBLISH', 'news', 'hello') return redis.call('INCR', 'n')";
+    let request = format!("ONCE proxy 1 0 {START_MS} EVAL \"{script}\" 1 n");
+    let mut rig = Rig::new();
+    rig.send(1, "SUBSCRIBE news");
+    rig.send(2, &request);
+    // The backups have the record, and their answers do not reach the master.
+    let log = &mut rig.host.log;
+    let appended = log.take_appended(usize::MAX).unwrap();
+    (rig.saved).extend_from_slice(log.bytes(appended.buffer, appended.range).unwrap());
+    rig.recover();
+    assert_eq!(rig.ask(&request), ":1");
+    assert!(
+        rig.read(1).ends_with("hello") || rig.is_closed(1),
+        "the subscriber was neither given the message nor closed"
+    );
 }

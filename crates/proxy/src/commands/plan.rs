@@ -12,7 +12,7 @@ use crate::replies::{self, mistake, unexpected};
 use crate::request::{Attempts, Body, Kind, Origin, Request};
 use crate::{Proxy, any_node};
 use scatterback_client::{Command, Error};
-use scatterback_commands::{Command as Entry, HAS_MESSAGES, SETTLED_UNRUN};
+use scatterback_commands::{Command as Entry, SETTLED_UNRUN};
 use scatterback_protocol::trade::{OTHER_SLOT, UNREPEATABLE, home_asked_for};
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
@@ -169,8 +169,8 @@ impl Plan {
         self.home.map(drop).ok_or_else(keyless)
     }
 
-    /// It begins before the earlier commands have ended. If a script publishes after all, it is refused, and
-    /// runs again after those. Below feature level 8, or behind a write in doubt, only its messages wait.
+    /// It begins before the earlier commands have ended. If a script publishes after all, its messages wait for
+    /// those.
     pub fn run_behind(&mut self, place: Place) {
         self.behind = self.has_script.then_some(place);
     }
@@ -222,6 +222,7 @@ impl Plan {
     ) -> Result<Vec<u8>, Error> {
         let (cluster, failures) = (&*proxy.cluster, &pipeline.failures);
         let slots = Vec::from_iter(self.slots.keys().copied());
+        let kind = Kind::of(self.has_effect || self.once.is_some());
         let request = Box::pin(async {
             match self.once.clone().zip(self.home) {
                 Some((once, home)) => {
@@ -230,7 +231,9 @@ impl Plan {
                 None => self.run_unnamed(&proxy, &pipeline, origin).await,
             }
         });
-        (failures.in_turn(cluster, (&slots, origin), request).await)
+        (failures
+            .in_turn(cluster, (kind, &slots, origin), request)
+            .await)
             .map_err(|error| self.fail(&pipeline, error))
     }
 
@@ -248,35 +251,18 @@ impl Plan {
         &mut self,
         proxy: &Proxy,
         pipeline: &Rc<Pipeline>,
-        mut origin: Origin,
+        origin: Origin,
     ) -> Result<Vec<u8>, Error> {
         let (cluster, output) = (&*proxy.cluster, &pipeline.host.output);
+        let withholds = self.withholds();
+        (self.commands).extend(withholds.then(|| Command::keyless("PUBSUB").arg("WITHHOLD")));
         let first_channel = self.channels.first().map(|it| Slot::of(&it.2));
         let slot = match self.home.or(first_channel) {
             Some(slot) => slot,
             None => any_node::slot(cluster, origin).await?,
         };
-        let withhold = || Command::keyless("PUBSUB").arg("WITHHOLD");
-        let reply = async {
-            if let Some(place) = self.behind.filter(|_| cluster.home.has_yielding_writes()) {
-                // An attempt would use up the watch.
-                if self.watch.is_none() {
-                    self.commands.push(withhold().arg("NONE"));
-                    let reply = self.send(proxy, pipeline, slot, origin).await?;
-                    if reply.as_deref().and_then(frames::error).as_deref() != Some(HAS_MESSAGES) {
-                        return Ok(reply);
-                    }
-                    self.commands.pop();
-                    origin.caller.may_publish = true;
-                }
-                output.await_earlier(place).await;
-                self.behind.take_if(|_| !output.has_unseen_doubt());
-            }
-            self.commands.extend(self.withholds().then(withhold));
-            self.send(proxy, pipeline, slot, origin).await
-        };
+        let reply = self.send(proxy, pipeline, slot, origin);
         let reply = output.client().unless_dismissed(reply).await?;
-        let withholds = self.withholds();
         let reply = replies::unless_error(reply.unwrap_or_else(|| nil(origin)))?;
         if !withholds && (self.channels.is_empty() || self.is_single) || frames::is_nil(&reply) {
             return Ok(reply);

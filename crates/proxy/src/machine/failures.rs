@@ -7,11 +7,11 @@
 //! A write that is in doubt may still be on its way. The client's later ones then count as another writer's,
 //! which makes it late (rule: no-late-writes).
 //!
-//! The requests that have used up their time behind one that timed out get no attempt at its masters, or each
-//! would wait as long.
+//! The requests that have used up their time behind one that timed out get no attempt in its slots, or each
+//! would wait as long. Nor do those of its kind at its masters. A master that refuses writes may still serve reads.
 
-use super::{Course, Instant, Node, Origin, Routes};
-use foldhash::HashSet;
+use super::{Course, Instant, Kind, Node, Origin, Routes};
+use foldhash::{HashMap, HashSet};
 use scatterback_client::Error;
 use scatterback_client::routing::is_lasting;
 use scatterback_resp::slot::Slot;
@@ -24,12 +24,17 @@ pub struct Failures {
     /// The slots in which the client's own `ONCE` has failed since it hung up. None stands for all.
     unseen: RefCell<HashSet<Option<Slot>>>,
     doubts: Cell<u32>,
-    /// Sets of masters of which one has lately let a request time out, and when.
-    timeouts: RefCell<Vec<(Masters, Instant)>>,
+    /// The slots of the requests that have lately timed out, and when, by the first of those slots.
+    timeouts: RefCell<HashMap<Slot, (Vec<Slot>, Instant)>>,
+    /// Sets of masters of which one has lately let a request of that kind time out, and when.
+    suspects: RefCell<Vec<(Kind, Masters, Instant)>>,
 }
 
 /// None stands for that of a slot without an owner.
 type Masters = HashSet<Option<Node>>;
+
+/// A request's kind, its slots in order, and its origin. A message counts as a [`Kind::Question`].
+type Demand<'s> = (Kind, &'s [Slot], Origin);
 
 impl Failures {
     pub fn note(&self, error: &Error) {
@@ -43,33 +48,40 @@ impl Failures {
         self.unseen.borrow_mut().extend(slots);
     }
 
-    /// A request for these slots has ended with this error.
-    pub fn note_end(&self, routes: &impl Routes, slots: &[Slot], origin: Origin, error: &Error) {
+    /// A request has ended with this error.
+    pub fn note_end(&self, routes: &impl Routes, (kind, slots, origin): Demand, error: &Error) {
         let (now, timeout) = (routes.now(), routes.timeout());
-        if let ([_, ..], Error::NoEffect(why) | Error::Unknown(why)) = (slots, error)
+        if let ([first, ..], Error::NoEffect(why) | Error::Unknown(why)) = (slots, error)
             && now >= origin.arrived + timeout
             && !is_lasting(why, false)
             && why != TIMED_OUT_IN_LINE
         {
-            let mut timeouts = self.timeouts.borrow_mut();
-            timeouts.retain(|it| now < it.1 + timeout);
+            let (mut timeouts, mut all) = (self.timeouts.borrow_mut(), self.suspects.borrow_mut());
+            timeouts.retain(|_, it| now < it.1 + timeout);
+            timeouts.insert(*first, (slots.to_vec(), now));
+            all.retain(|it| now < it.2 + timeout);
             // A trade's failure names no master. The likely ones are those that it shares with the last failure.
             let mut suspects = masters_of(slots, routes);
-            if let Some((earlier, _)) = timeouts.iter().rfind(|it| !it.0.is_disjoint(&suspects)) {
-                suspects.retain(|it| earlier.contains(it));
+            if let Some(last) =
+                (all.iter()).rfind(|it| it.0 == kind && !it.1.is_disjoint(&suspects))
+            {
+                suspects.retain(|it| last.1.contains(it));
             }
-            timeouts.retain(|it| !it.0.is_superset(&suspects));
-            timeouts.push((suspects, now));
+            all.retain(|it| it.0 != kind || !it.1.is_superset(&suspects));
+            all.push((kind, suspects, now));
         }
     }
 
-    /// Fails if a request that is to begin was out of time already when one for no other masters timed out.
+    /// Fails if a request that is to begin was out of time already when one for no other slots timed out, or
+    /// one of its kind for no other masters.
     #[inline]
-    pub fn admit(&self, routes: &impl Routes, slots: &[Slot], origin: Origin) -> Result<(), Error> {
-        let timeouts = self.timeouts.borrow();
-        let is_in_vain = timeouts.iter().any(|(suspects, at)| {
-            origin.arrived + routes.timeout() <= *at
-                && suspects.is_subset(&masters_of(slots, routes))
+    pub fn admit(&self, routes: &impl Routes, (kind, slots, origin): Demand) -> Result<(), Error> {
+        let (timeouts, suspects) = (self.timeouts.borrow(), self.suspects.borrow());
+        let was_out_of_time = |at: Instant| origin.arrived + routes.timeout() <= at;
+        let is_in_vain = (slots.iter().filter_map(|it| timeouts.get(it))).any(|(theirs, at)| {
+            was_out_of_time(*at) && theirs.iter().all(|it| slots.binary_search(it).is_ok())
+        }) || suspects.iter().any(|(theirs, masters, at)| {
+            *theirs == kind && was_out_of_time(*at) && masters.is_subset(&masters_of(slots, routes))
         });
         match is_in_vain {
             true => Err(Error::NoEffect(TIMED_OUT_IN_LINE.into())),
@@ -81,11 +93,11 @@ impl Failures {
     pub async fn in_turn<T>(
         &self,
         routes: &impl Routes,
-        (slots, origin): (&[Slot], Origin),
+        demand: Demand<'_>,
         request: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        self.admit(routes, slots, origin)?;
-        (request.await).inspect_err(|error| self.note_end(routes, slots, origin, error))
+        self.admit(routes, demand)?;
+        (request.await).inspect_err(|error| self.note_end(routes, demand, error))
     }
 
     /// Whether a write to these slots is behind such a one.

@@ -671,8 +671,9 @@ impl<H: Host> Pipeline<H> {
     fn begin(self: &Rc<Self>, slot: Slot, line: &mut Line<H>, mut work: Work) {
         let routes = self.host.routes();
         let owner = (routes.owner(slot)).filter(|_| self.standing.get() != Standing::Dismissed);
+        let kind = Kind::of(matches!(work, Work::Write(..) | Work::Rewrite(..)));
         if let Some(it) = work.single()
-            && let Err(error) = self.failures.admit(routes, &[slot], it.origin)
+            && let Err(error) = self.failures.admit(routes, (kind, &[slot], it.origin))
         {
             return self.host.answer(it.ask.place, Err(error));
         }
@@ -849,7 +850,8 @@ impl<H: Host> Pipeline<H> {
             }
             Next::Failed(error) => {
                 self.failures.note(&error);
-                (self.failures).note_end(routes, &[batch.course.slot], batch.course.origin, &error);
+                let (kind, slots) = (Kind::of(batch.kind.writes()), [batch.course.slot]);
+                (self.failures).note_end(routes, (kind, &slots, batch.course.origin), &error);
                 batch.course.end(routes)
             }
             Next::Answered => batch.course.end(routes),

@@ -118,6 +118,44 @@ fn requests_for_other_slots_of_a_silent_master_time_out_together() {
     }
 }
 
+/// They have all begun before the first times out, and wait for one of their client's 32 turns.
+#[test]
+#[should_panic(expected = "it gets an attempt of its own")]
+fn known_bug_many_requests_across_slots_for_a_silent_master_time_out_in_turn() {
+    let rig = Rig::real(with_short_timeout, refuse_if_stuck);
+    let mut client = rig.connect();
+    client.ask("GET a", 1);
+    let requests = Vec::from_iter((0..33).map(|it| format!("MSET a{it} stuck b{it} 1")));
+    rig.while_paused(|| drop(client.ask(&requests.join(";"), 0)));
+    let replies = client.read(33);
+    assert!(
+        replies.contains("has timed out"),
+        "it gets an attempt of its own"
+    );
+}
+
+/// As with under four machines.
+#[test]
+fn a_master_that_refuses_writes_is_still_asked_for_reads_and_messages() {
+    for pipeline in [
+        "EVAL stuck 1 a;GET b",
+        "EVAL stuck 1 a;MGET b c",
+        "EVAL stuck 1 a;EVAL_RO return 1 b",
+        "SET a stuck;WATCH b",
+        "SET a stuck;PUBLISH c 1",
+        "PUBLISH c stuck;GET b",
+    ] {
+        let rig = Rig::real(with_short_timeout, refuse_if_stuck);
+        let mut client = rig.connect();
+        client.ask("GET a", 1);
+        let replies = client.ask(pipeline, 2);
+        assert!(
+            replies.starts_with('-') && !replies.contains("has timed out"),
+            "{pipeline}: {replies}"
+        );
+    }
+}
+
 fn with_short_timeout(config: &mut scatterback_proxy::Config) {
     config.timeout = Duration::from_millis(500);
 }

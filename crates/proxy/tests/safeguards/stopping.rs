@@ -33,8 +33,8 @@ fn a_proxy_that_stops_delivers_its_replies_although_the_client_goes_on_sending()
     assert!(client.read(1).len() > 500_000);
 }
 
-#[test]
-fn a_proxy_that_stops_finishes_a_pipeline_that_it_has_read() {
+/// The proxy is stopped during the first of two `GET`s, which have these requests between them.
+fn stop_during_pipeline(between: &str) {
     let (has_begun, is_stopping) = (Arc::new(Barrier::new(2)), Arc::new(Barrier::new(2)));
     let barriers = (has_begun.clone(), is_stopping.clone());
     let mut rig = Rig::new(1, move |it| {
@@ -47,14 +47,26 @@ fn a_proxy_that_stops_finishes_a_pipeline_that_it_has_read() {
     let (mut client, mut idle) = (rig.connect(), rig.connect());
     idle.ask("PING", 1);
     // Like a script, `WAIT` holds back what follows it.
-    (client.0.write_all(b"GET first\r\nWAIT 0 0\r\nGET last\r\n")).unwrap();
+    client.ask(&format!("GET first;WAIT 0 0;{between}GET last"), 0);
     has_begun.wait();
     rig.stop();
     assert!(idle.is_closed_by_the_proxy());
     is_stopping.wait();
     let mut replies = String::new();
     client.0.read_to_string(&mut replies).unwrap();
-    assert_eq!(replies.matches("+there").count(), 2, "{replies}");
+    let count = replies.matches("+there").count();
+    assert_eq!(count, 2, "a part is unanswered: {replies}");
+}
+
+#[test]
+fn a_proxy_that_stops_finishes_a_pipeline_that_it_has_read() {
+    stop_during_pipeline("");
+}
+
+#[test]
+#[should_panic(expected = "a part is unanswered")]
+fn known_bug_a_proxy_that_stops_cuts_a_pipeline_at_a_command_that_could_block() {
+    stop_during_pipeline("XREAD STREAMS s 0;");
 }
 
 #[test]

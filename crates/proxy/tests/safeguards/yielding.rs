@@ -337,6 +337,24 @@ fn a_client_that_closes_without_reading_has_all_of_its_pipeline_run() {
 }
 
 #[test]
+fn but_no_blocking_pop_of_it_takes_an_element() {
+    for pop in ["BLPOP q 0", "BLPOP other q 0", "BLMPOP 0 2 other q LEFT"] {
+        let (node, mut worker) = healthy();
+        // That leaves an open link for the next one.
+        worker.ask("RPUSH q a b;BLPOP q 0", 2);
+        drop(worker);
+        let mut client = accepted_locally(&node);
+        let requests = format!("{}SET k new\r\n{pop}\r\n", "PING\r\n".repeat(5000));
+        node.rig.while_paused(|| {
+            client.write_all(requests.as_bytes()).unwrap();
+            client.shutdown(Shutdown::Both).unwrap();
+        });
+        assert_eq!(node.finally("GET k"), NEW);
+        assert_eq!(node.finally("LLEN q"), ":1", "{pop}");
+    }
+}
+
+#[test]
 fn a_half_close_on_a_unix_socket_overtakes_no_close_over_tcp() {
     let (node, _) = healthy();
     let mut newer = accepted_locally(&node);

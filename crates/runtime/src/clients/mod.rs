@@ -122,7 +122,7 @@ impl Clients {
         };
         let (was_full, was_ending) = (socket.readiness.full, socket.readiness.ending);
         socket.readiness.notice(event);
-        if socket.readiness.ending && !was_ending {
+        if socket.readiness.ending && !was_ending || event.is_error() && !socket.broken {
             self.hung_up.push(key);
         }
         socket.broken |= event.is_error();
@@ -424,6 +424,10 @@ impl Clients {
                 0
             });
         socket.readiness.full = sent < output.len();
+        // The rest of its input is to run, and the port must know that no reply gets through.
+        if socket.broken && port.wants_no_replies(ClientId(key)) {
+            self.look(key, port);
+        }
         sent
     }
 

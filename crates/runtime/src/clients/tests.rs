@@ -20,6 +20,8 @@ struct Record {
     neglects: BTreeMap<u16, Time>,
     told_until: Time,
     looks: usize,
+    /// None unless the test expects some.
+    resets: Option<usize>,
     has_users: bool,
     /// Any input counts as a login.
     strangers: BTreeSet<ClientId>,
@@ -49,6 +51,9 @@ impl ClientPort for Record {
         self.dates.insert(self.numbers[&client], at);
     }
     fn observe(&mut self, client: ClientId, _: Time, sighting: Sighting) {
+        if let (Some(resets), late::Socket::Reset) = (&mut self.resets, sighting.socket) {
+            return *resets += 1;
+        }
         assert_eq!(sighting.socket, late::Socket::HungUp);
         self.looks += 1;
         self.end_input(client);
@@ -415,4 +420,18 @@ fn connections_without_a_login_make_room_for_a_user_and_push_out_none() {
     rig.turn_until(|rig| rig.clients.listener.accepted() == rig.clients.listener.arrived());
     let is_user = |(key, _): &(usize, _)| !rig.port.awaits_login(ClientId(*key));
     assert_eq!(rig.clients.sockets.iter().filter(is_user).count(), 4);
+}
+
+#[test]
+fn a_reset_is_told_although_the_client_had_hung_up_before() {
+    let mut rig = Rig::new();
+    let mut caller = rig.accepted();
+    let number = number_of(&caller);
+    send(&mut caller, false);
+    caller.shutdown(Shutdown::Write).unwrap();
+    rig.turn_until(|rig| rig.port.closes.contains_key(&number));
+    rig.port.resets = Some(0);
+    (socket2::SockRef::from(&caller).set_linger(Some(Duration::ZERO))).unwrap();
+    drop(caller);
+    rig.turn_until(|rig| rig.port.resets > Some(0));
 }
