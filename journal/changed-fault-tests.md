@@ -700,3 +700,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## Restored for release 0.5.0
 
 - [restored.md](changed-fault-tests/restored.md)
+
+## On a noisy machine
+
+- [noisy-machine-real.md](changed-fault-tests/noisy-machine-real.md)

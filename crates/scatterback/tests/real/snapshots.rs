@@ -266,24 +266,16 @@ fn a_file_from_valkey_is_restored_without_overwriting_and_only_if_all_of_it_can_
 
 #[test]
 fn functions_move_in_from_valkey_and_out_again() {
-    let load = |client: &mut redis::Connection, number: u8| {
-        let code =
-            format!("#!lua name=it\nredis.register_function('f', function() return {number} end)");
-        cmd("FUNCTION")
-            .arg(&["LOAD", "REPLACE", &code])
-            .exec(client)
-            .unwrap()
-    };
     let call =
         |client: &mut redis::Connection| cmd("FCALL").arg("f").arg(0).query::<u8>(client).unwrap();
     let (mut valkey, target) = (Valkey::start(None), empty_cluster(4));
-    load(&mut valkey.connection, 1);
+    load_library(&mut valkey.connection, "it", 1);
     say(&mut valkey.connection, "SAVE");
     let (file, node) = (
         valkey.dir.path().join("dump.rdb"),
         &mut target.connect("node-2").unwrap(),
     );
-    load(node, 2);
+    load_library(node, "it", 2);
     for (flags, number) in [(&[][..], 2), (&["--replace"], 1)] {
         succeed(restore(&target, flags).arg(&file));
         assert_eq!(call(node), number);

@@ -3,18 +3,24 @@
 use crate::fixture::Fixture;
 use crate::harness::{PROGRAM, eventually};
 use redis::{Cmd, InfoDict};
+use rustix::process::Pid;
 use scatterback::local::{Cluster, Role, Settings};
+use std::collections::HashMap;
 
 const KEYS: usize = 2000;
 const VALUE_BYTES: usize = 8000;
 const DATA_BYTES: u64 = (KEYS * VALUE_BYTES) as u64;
 
-fn disk_bytes(fixture: &Fixture, line: &str) -> u64 {
+/// By process, since a node's next one counts from 0.
+fn disk_bytes(fixture: &Fixture, line: &str) -> HashMap<Pid, u64> {
     let of_node = |node: &String| {
         let info: InfoDict = fixture.ask(node, &redis::cmd("INFO")).unwrap();
-        info.get::<u64>(line).unwrap()
+        (
+            fixture.cluster.pid_of(node).unwrap(),
+            info.get(line).unwrap(),
+        )
     };
-    fixture.names(Role::Node).iter().map(of_node).sum()
+    fixture.names(Role::Node).iter().map(of_node).collect()
 }
 
 fn await_owner(fixture: &Fixture, key: &str, is_wanted: impl Fn(&str) -> bool) -> String {
@@ -79,7 +85,13 @@ fn check_return(go_away: fn(&mut Cluster), come_back: fn(&mut Cluster)) {
         let is_retired = recoveries.iter().all(|it| it.copied.is_some());
         is_retired.then_some(()).ok_or("not yet")
     });
-    let [read, written] = [0, 1].map(|it| disk_bytes(&fixture, lines[it]) - before[it]);
+    let [read, written] = [0, 1].map(|it| {
+        let growth = |(pid, bytes): (Pid, u64)| bytes - before[it].get(&pid).unwrap_or(&0);
+        disk_bytes(&fixture, lines[it])
+            .into_iter()
+            .map(growth)
+            .sum::<u64>()
+    });
     println!("{read} bytes read and {written} written, for {DATA_BYTES}");
     // New copies would be three times the data. The heirs may have read some, on a slow machine.
     assert!(written < DATA_BYTES && read < 2 * DATA_BYTES);

@@ -125,7 +125,9 @@ fn a_long_request_holds_up_no_other_of_a_rust_client() {
 #[test]
 fn a_long_script_whose_client_at_a_proxy_has_given_up_ends_once_a_write_waits_for_it() {
     let (proxy, fixture) = start();
-    let (key, mut script) = (fixture.key_on("node-1").0, proxy.connect());
+    // The script's `INCR` would fail on one of the fixture's own keys.
+    let key = format!("{{{}}}count", fixture.key_on("node-1").0);
+    let mut script = proxy.connect();
     script.send(&format!("EVAL \"{ENDLESS}\" 1 {key}"));
     let is_reserved = || {
         let mut probe = redis::pipe();

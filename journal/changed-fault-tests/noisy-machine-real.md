@@ -1,0 +1,8 @@
+# Tests of real processes that failed on a noisy machine
+
+The stress was several copies of a test at once, on eight cores that also ran the whole suite. A "slow disk" added up to 60 ms to each sync. No limit was changed.
+
+| test | cause | change | failures before | after |
+|---|---|---|---|---|
+| `a_long_script_whose_client_at_a_proxy_has_given_up_ends_once_a_write_waits_for_it` | The script begins with `INCR`, on a key whose value is no integer. So it ran for ever only if the test's probe, a `SET` to 0, came first. Otherwise it failed at once, and the test waited 60 s for it to reserve its key. | The script has a new key in the same slot. | 1 of 6 | 0 of 12 |
+| `so_does_the_next_process_of_a_node_that_was_stopped` | It subtracted two sums of the nodes' counters, but the restarted node counts from 0. The difference was too small by all that its last process had counted, and sometimes negative. | Each process is compared with itself, which is stricter. | 2 of 16, and 6 of 6 with a slow disk | 0 of 12 |
