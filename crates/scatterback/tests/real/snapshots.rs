@@ -292,10 +292,13 @@ fn functions_move_in_from_valkey_and_out_again() {
 fn load_library(node: &mut impl ConnectionLike, name: &str, number: u64) {
     let code =
         format!("#!lua name={name}\nredis.register_function('f', function() return {number} end)");
-    cmd("FUNCTION")
-        .arg(&["LOAD", "REPLACE", &code])
-        .exec(node)
-        .unwrap()
+    eventually("the load is not in doubt", || {
+        match cmd("FUNCTION").arg(&["LOAD", "REPLACE", &code]).exec(node) {
+            Err(error) if error.code() == Some("INDOUBT") => Err(error),
+            outcome => Ok(outcome),
+        }
+    })
+    .unwrap()
 }
 
 #[test]

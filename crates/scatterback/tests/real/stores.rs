@@ -733,7 +733,14 @@ fn commit_without_the_last_two() -> (Members, Vec<Bytes>) {
     members.expect_everywhere(&written);
     members.kill(&[3, 4]);
     copy(&members.data_dir(2), &members.dir.path().join("copy"));
-    write_more(&mut *members.store(&ALL), &mut written);
+    // A hasty client sends copies of a slow write. One that trailed the last commit might reach only two logs.
+    let patient = Timing {
+        failure_timeout: Duration::from_secs(14),
+    };
+    write_more(
+        &mut Etcd::new(members.addrs(&ALL), patient, None),
+        &mut written,
+    );
     (members, written)
 }
 
