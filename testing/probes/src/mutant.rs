@@ -200,6 +200,8 @@ listed_enum! {
         EmptySpareVotes,
         /// A later head that is open and empty is taken for the last (rule: proof-of-end).
         EmptyHeadIsPassedOver,
+        /// A backup that has lost its power shows that it never got a later head (rule: proof-of-end).
+        RebootedBackupTestifies,
         /// A damaged head's file is freed above the min open segment (rule: proof-of-end).
         DamagedHeadIsFreed,
         /// The copy that replaces a damaged head passes for one of a side segment (rule: proof-of-end).

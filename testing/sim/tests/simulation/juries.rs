@@ -3,7 +3,7 @@
 use crate::coordinators_away::OUTAGES;
 use crate::ends::{lose_reports_of_progress, start_all_but};
 use crate::hidden_pauses::{longest_read, settled_subject};
-use crate::races::{have_wrongly_declared_dead, setup, watch_leases};
+use crate::races::{have_wrongly_declared_dead, setup, setup_in_memory, watch_leases};
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with, try_play};
 use scatterback_coordinator::ConfirmDisks;
 use scatterback_probes::Mutant;
@@ -484,6 +484,60 @@ fn nor_do_disks_that_have_lost_unsynced_records_with_the_power() {
         ..with_notes(seed)
     };
     play_to_a_loss(setup, |world| next_head_is_lost(world, 1, |_, _| ()));
+}
+
+#[test]
+fn backups_that_have_lost_their_power_do_not_show_that_a_later_head_is_empty() {
+    play_with(setup_in_memory, next_head_only_looks_empty);
+}
+
+/// The power takes the next head's records from one backup, and its whole file from the two others.
+pub fn next_head_only_looks_empty(world: &mut World) {
+    let subject = settled_subject(world);
+    let jury = world.jury_of(subject.log);
+    let mut disks = Vec::from_iter(jury[2..4].iter().map(|&it| world.copy_disk(it)));
+    lose_reports_of_progress(world);
+    cut(world, subject.master, &jury[..2]);
+    world.run_for(SECOND);
+    disks.push(world.copy_disk(jury[4]));
+    let next = write_and_die(world, subject, &[]);
+    assert!(jury[2..].iter().all(|it| next[..3].contains(it)));
+    for (&node, disk) in jury[2..].iter().zip(disks) {
+        world.cut_power(node);
+        world.replace_disk(node, disk);
+    }
+    world.end_faults();
+    read_in_a_while(world, subject);
+    world.operator().demand_recovery(true);
+}
+
+/// The next head reaches one spare. The other has no file of the log, but has run all along.
+#[test]
+fn a_spare_that_has_run_without_a_break_shows_that_a_later_head_is_empty() {
+    play_with(setup_in_memory, |world| {
+        let subject @ Subject { master, .. } = settled_subject(world);
+        let jury = world.jury_of(subject.log);
+        let holder = jury[3];
+        cut(world, master, &jury[..2]);
+        world.obstruct(Fate::Lost, FOREVER, move |it| {
+            it.from == master && it.to != holder && matches!(it.message, Backup(ToBackup::Open(_)))
+        });
+        world.await_sent(|it| {
+            it.from == holder
+                && it.to == master
+                && matches!(it.message, Master(ToMaster::Ack { held: Some(_), .. }))
+        });
+        world.isolate(&[master], FOREVER);
+        world.run_for(MS);
+        world.kill(master);
+        for &node in &jury[1..4] {
+            let disk = world.copy_disk(node);
+            world.cut_power(node);
+            world.replace_disk(node, disk);
+        }
+        world.end_faults();
+        world.read_keys(|_| true);
+    });
 }
 
 fn play_to_a_loss(setup: impl Fn(u64) -> Setup, script: impl Fn(&mut World)) {

@@ -70,6 +70,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         EmptySpareVotes => juries::all_backups_of_the_next_head_are_wiped,
         EmptyHeadIsPassedOver => juries::head_after_an_empty_one_is_wiped,
+        RebootedBackupTestifies => {
+            return Some((setup_in_memory, juries::next_head_only_looks_empty));
+        }
         DamagedHeadIsFreed => |world: &mut World| juries::spares_head_is_damaged(world, false),
         RepairForgetsHead => |world: &mut World| juries::spares_head_is_damaged(world, true),
         NoDetours => crate::cut_links::master_crashes_while_three_jurors_lack_the_coordinator,
