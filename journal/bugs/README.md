@@ -116,7 +116,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [empty-head-hides-writes](empty-head-hides-writes.md): The proof of a log's end passed over an empty head, and acknowledged writes vanished
 - [end-cannot-be-proven](end-cannot-be-proven.md): After a clean stop, one absent server made other masters' keys unavailable
 - [end-has-few-copies](end-has-few-copies.md): A proven exit was not taken as a fence
-- [ends-needlessly-unproven](ends-needlessly-unproven.md): In two cases a log's end stayed unproven although the disks showed it
+- [ends-needlessly-unproven](ends-needlessly-unproven.md): In three cases a log's end stayed unproven although the disks showed it
 - [examples-trust-their-libraries](examples-trust-their-libraries.md): The examples made half a trade, made one twice, and let a login go back
 - [expired-key-stops-reads](expired-key-stops-reads.md): While writes were refused, one expired key made an MGET across slots fail
 - [failback-copies-twice](failback-copies-twice.md): Slots that went home in two commits were copied for nothing

@@ -1,4 +1,4 @@
-# In two cases a log's end stayed unproven although the disks showed it
+# In three cases a log's end stayed unproven although the disks showed it
 
 **State:** fixed.
 
@@ -20,5 +20,17 @@ Neither believes more than before: each supplies a fact that [the rule](../../do
 
 **Not fixed.** In seed 276 of 25a55c15, three jurors of a head had lost their disks, one of them just before it was named as a spare. Nothing tells the coordinator that order, so the keys rightly wait.
 
-Nor is seed 1872 of 73ebe17d, which is close to the second case. The backup that never got the later head had run without a break, but had only been a spare of the earlier one, and had since been declared dead wrongly.
-Its seat then looks like one that was read from a disk after a power cut. An inventory would have to say since which incarnation its process has run. We have not tried that.
+Nor is seed 1623 of 72be7a1d. Two jurors lost their disks, and then every machine lost its power just as the next head was being opened. That left three torn files.
+They look exactly like three damaged copies of a head that has saved writes, so these keys rightly wait too.
+
+## A third case
+
+**Who found it.** Seed 1872 of 87fcd747, with `durability = "memory"`.
+
+**The cause.** The backup that never got the later head had run without a break, but had only been a spare of the earlier one. So it had no file by which to show that.
+
+**The fix.** An inventory says since which incarnation its process has run. The numbers of the master's log and of the heads' spares date that, as they already dated disks.
+
+**The tests.** `a_spare_that_has_run_without_a_break_shows_that_a_later_head_is_empty` fails without the field. The model's flaw `NewProcessTestifies` and the mutant `RebootedBackupTestifies` believe a process that has restarted, and both lose a write.
+
+**The cost.** One more field in inventories, which earlier releases skip.

@@ -511,33 +511,50 @@ pub fn next_head_only_looks_empty(world: &mut World) {
     world.operator().demand_recovery(true);
 }
 
-/// The next head reaches one spare. The other has no file of the log, but has run all along.
 #[test]
 fn a_spare_that_has_run_without_a_break_shows_that_a_later_head_is_empty() {
     play_with(setup_in_memory, |world| {
-        let subject @ Subject { master, .. } = settled_subject(world);
-        let jury = world.jury_of(subject.log);
-        let holder = jury[3];
-        cut(world, master, &jury[..2]);
-        world.obstruct(Fate::Lost, FOREVER, move |it| {
-            it.from == master && it.to != holder && matches!(it.message, Backup(ToBackup::Open(_)))
-        });
-        world.await_sent(|it| {
-            it.from == holder
-                && it.to == master
-                && matches!(it.message, Master(ToMaster::Ack { held: Some(_), .. }))
-        });
-        world.isolate(&[master], FOREVER);
-        world.run_for(MS);
-        world.kill(master);
-        for &node in &jury[1..4] {
-            let disk = world.copy_disk(node);
-            world.cut_power(node);
-            world.replace_disk(node, disk);
-        }
+        next_head_reaches_one_spare(world);
         world.end_faults();
         world.read_keys(|_| true);
     });
+}
+
+#[test]
+#[should_panic(expected = "its end cannot be proven")]
+fn known_bug_a_spare_that_has_restarted_with_its_power_on_does_not_show_it() {
+    play_with(setup_in_memory, |world| {
+        let other_spare = next_head_reaches_one_spare(world);
+        world.kill(other_spare);
+        world.end_faults();
+        world.read_keys(|_| true);
+    });
+}
+
+/// The master dies as it changes its head, and three jurors lose power. Returns the other spare, which has no
+/// file of the log.
+fn next_head_reaches_one_spare(world: &mut World) -> Id {
+    let subject @ Subject { master, .. } = settled_subject(world);
+    let jury = world.jury_of(subject.log);
+    let holder = jury[3];
+    cut(world, master, &jury[..2]);
+    world.obstruct(Fate::Lost, FOREVER, move |it| {
+        it.from == master && it.to != holder && matches!(it.message, Backup(ToBackup::Open(_)))
+    });
+    world.await_sent(|it| {
+        it.from == holder
+            && it.to == master
+            && matches!(it.message, Master(ToMaster::Ack { held: Some(_), .. }))
+    });
+    world.isolate(&[master], FOREVER);
+    world.run_for(MS);
+    world.kill(master);
+    for &node in &jury[1..4] {
+        let disk = world.copy_disk(node);
+        world.cut_power(node);
+        world.replace_disk(node, disk);
+    }
+    jury[4]
 }
 
 fn play_to_a_loss(setup: impl Fn(u64) -> Setup, script: impl Fn(&mut World)) {
