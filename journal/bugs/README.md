@@ -164,6 +164,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [last-journal-record](last-journal-record.md): One flipped bit in the last record of a journal cost that record
 - [late-digest](late-digest.md): A late digest of another head was stored with the copies of a log's end
 - [late-flush](late-flush.md): A FLUSHALL that the proxy had answered ran again later, and deleted newer writes
+- [late-report-of-time](late-report-of-time.md): One late message left a restarted cluster without a time
 - [leader-without-store](leader-without-store.md): An active coordinator that had lost the store held up the standbys for 2 s
 - [leaver-loses-its-claim](leaver-loses-its-claim.md): A node that was stopped cleanly sometimes did not get its own slots back
 - [leaver-waits-wrongly](leaver-waits-wrongly.md): A stopping node gave up too soon behind another, and waited too long after lending

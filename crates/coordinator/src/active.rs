@@ -203,7 +203,7 @@ impl Active {
                 let (balancer, store, inputs) = self.balancing();
                 balancer.claimed((log, earlier), store.draft(), inputs, turn);
             }
-            ToCoordinator::Watching(build) => self.answer_standby(from, build, turn),
+            ToCoordinator::Watching(build, _) => self.answer_standby(from, build, turn),
             ToCoordinator::Admin(request) => {
                 let reply = self.administer(request, turn);
                 turn.out.send(from, reply);
@@ -438,8 +438,12 @@ impl Active {
             || turn.now < self.store_idle_at + turn.config.timing.failure_timeout * 2;
         if store_answers && (self.detector.hears_anyone(turn) || !state.map.is_formed()) {
             self.standbys.heard(standby, build, turn);
-            let (counter, heard_ms) = (state.counter, None);
-            (turn.out).send(standby, ToCoordinator::Leading { counter, heard_ms });
+            let leading = ToCoordinator::Leading {
+                counter: state.counter,
+                heard_ms: None,
+                postmark: None,
+            };
+            turn.out.send(standby, leading);
         }
     }
 
@@ -595,7 +599,7 @@ mod tests {
             driver.out.messages.clear();
             active.handle(
                 testing::addr(9),
-                ToCoordinator::Watching(None),
+                ToCoordinator::Watching(None, None),
                 &mut driver.turn(),
             );
             let is_leading = |(_, it): &(_, _)| {

@@ -37,7 +37,7 @@ use active::Active;
 use membership::{Pulses, RecentExits};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status, StoreMember, StoreStatus};
-use scatterback_protocol::clocks::Hearsay;
+use scatterback_protocol::clocks::{Hearsay, Postmarks};
 use scatterback_protocol::detour::{Detours, End};
 use scatterback_protocol::fence::InquiryId;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
@@ -97,6 +97,7 @@ pub struct Coordinator {
     highest_counter: u64,
     clock: Clock,
     hearsay: Hearsay,
+    postmarks: Postmarks,
     ticks: Ticks,
     tick_at: Time,
     /// It has been paused for so long that the store may have restarted, and has yet to act on that.
@@ -180,6 +181,7 @@ impl Coordinator {
             highest_counter: 0,
             clock: Clock::default(),
             hearsay: Hearsay::default(),
+            postmarks: Postmarks::default(),
             ticks: 0,
             tick_at: Time(0),
             was_paused: false,
@@ -304,12 +306,8 @@ impl Coordinator {
         } = &message
         {
             self.pulses.answered(self.clock.now, incarnation.0);
-            let (_, health) = &**incarnation;
-            (self.hearsay).hear(health.knows_of_time().then(|| health.cluster_ms()));
         }
-        if let ToCoordinator::Leading { heard_ms, .. } = message {
-            self.hearsay.hear(heard_ms);
-        }
+        self.hear_of_time(from, &message);
         if let ToCoordinator::Leading { .. } = message {
             (self.lateness).hear_leader(from, self.clock.now, self.config.timing);
         }
@@ -319,6 +317,27 @@ impl Coordinator {
             (Role::Active(active), _) if active.store().is_behind(highest_counter) => {}
             (Role::Active(active), mut turn) => active.handle(from, message, &mut turn),
         }
+    }
+
+    fn hear_of_time(&mut self, from: Addr, message: &ToCoordinator) {
+        let (cluster_ms, postmark) = match message {
+            ToCoordinator::Pong {
+                incarnation,
+                postmark,
+                ..
+            } => {
+                let knower = incarnation.as_ref().filter(|it| it.1.knows_of_time());
+                (knower.map(|it| it.1.cluster_ms()), postmark)
+            }
+            ToCoordinator::Leading {
+                heard_ms, postmark, ..
+            } => (*heard_ms, postmark),
+            ToCoordinator::Watching(_, postmark) => (None, postmark),
+            _ => return,
+        };
+        let since_ms = (self.postmarks).read(from, postmark.as_deref(), self.clock.now);
+        let now_ms = (Mutant::TakeLateReportOfTime.is_on()).then_some(self.clock.now.0 / 1_000_000);
+        self.hearsay.hear(cluster_ms, now_ms.or(since_ms));
     }
 
     /// An active coordinator that has lost sight of the store may be acting on commits that are lost,
@@ -344,6 +363,13 @@ impl Coordinator {
                 && !Mutant::CoordinatorsForgetTime.is_on()
             {
                 *heard_ms = self.hearsay.ms(self.clock.now);
+            }
+            if let Message::Node(ToNode::Ping { postmark, .. })
+            | Message::Coordinator(
+                ToCoordinator::Leading { postmark, .. } | ToCoordinator::Watching(_, postmark),
+            ) = message
+            {
+                *postmark = self.postmarks.stamp(*to, self.clock.now);
             }
         }
     }

@@ -150,12 +150,13 @@ impl ClockPanel {
     }
 
     pub fn heard(&mut self, reading: ClockReading) {
-        self.hearsay.hear(reading.cluster_ms.or(reading.heard_ms));
+        let asked_ms = reading.asked_at / 1_000_000;
+        (self.hearsay).hear(reading.cluster_ms.or(reading.heard_ms), Some(asked_ms));
         self.arrived.push(reading);
     }
 
-    pub fn pinged(&mut self, heard_ms: Option<u64>) {
-        self.hearsay.hear(heard_ms);
+    pub fn pinged(&mut self, heard_ms: Option<u64>, since_ms: Option<u64>) {
+        self.hearsay.hear(heard_ms, since_ms);
         self.has_news |= !std::mem::replace(&mut self.was_pinged, true) && self.has_older_keys;
     }
 
@@ -204,7 +205,7 @@ impl ClockPanel {
         let is_new = self.round_began.is_none_or(|it| now >= it + heartbeat);
         if is_new {
             if let Some(began) = self.round_began {
-                let ballot = self.ballot(own, true);
+                let ballot = self.ballot(now, own, true);
                 self.is_split = ballot.is_split() && !Mutant::IgnoreSplitTime.is_on();
                 let is_behind = own.kept.is_some_and(|it| ballot.is_behind(it));
                 self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
@@ -252,15 +253,20 @@ impl ClockPanel {
     }
 
     /// Machines that have been silent for a round that `is_over` count as if they were down.
-    fn ballot(&self, own: Vote, is_over: bool) -> Ballot {
+    fn ballot(&self, now: Time, own: Vote, is_over: bool) -> Ballot {
         let votes = self.seats.values().filter_map(|it| it.vote).chain([own]);
+        let now = if Mutant::TakeLateReportOfTime.is_on() {
+            Time(0)
+        } else {
+            now
+        };
         let mut ballot = Ballot {
             votes: votes.collect(),
             asked: self.seats.len() + 1,
             is_census: self.seats.len() == self.others,
             machines: self.machines,
             accepted: self.accepted.clone(),
-            recorded_step: match self.hearsay.offset() {
+            recorded_step: match self.hearsay.bar(now, self.timing) {
                 Some(time) => Some(time.saturating_add(TOLERANCE_MS as i64 + 1)),
                 // A coordinator that has yet to speak may have heard a time.
                 None if self.has_older_keys && !self.was_pinged && !is_over => Some(i64::MIN),
@@ -283,7 +289,7 @@ impl ClockPanel {
     }
 
     fn judge(&mut self, now: Time, own: Vote, is_over: bool) -> Option<i64> {
-        let ballot = self.ballot(own, is_over);
+        let ballot = self.ballot(now, own, is_over);
         let verdict = ballot.verdict(own).or_else(|| {
             let patience = &mut self.doubt.as_mut()?.patience;
             ballot.last_resort(patience.is_over(&ballot, now, self.timing))

@@ -8,7 +8,9 @@ use crate::clock_panel::ClockPanel;
 use crate::cluster_time::ClusterTime;
 use scatterback_master::Master;
 use scatterback_probes::Mutant;
-use scatterback_protocol::clocks::{Certainty, ClockReading, TOLERANCE_MS, Vote};
+use scatterback_protocol::clocks::{
+    Certainty, ClockReading, Postmark, Postmarks, TOLERANCE_MS, Vote,
+};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::ToCoordinator;
@@ -18,6 +20,7 @@ use std::collections::BTreeMap;
 pub struct ExpiryClock {
     time: ClusterTime,
     panel: ClockPanel,
+    postmarks: Postmarks,
     /// Since when the time has run on from a watermark that lies in the future.
     ahead_since: Option<Time>,
     /// Each asker's last question, which is answered when the clocks have next been read.
@@ -40,6 +43,7 @@ impl ExpiryClock {
         ExpiryClock {
             time: ClusterTime::default(),
             panel: ClockPanel::new(timing),
+            postmarks: Postmarks::default(),
             ahead_since: None,
             asked: BTreeMap::new(),
             askers_ms: None,
@@ -133,8 +137,19 @@ impl ExpiryClock {
         self.panel.accept(now, wall_ms);
     }
 
-    pub fn pinged(&mut self, heard_ms: Option<u64>) {
-        self.panel.pinged(heard_ms);
+    pub fn pinged(
+        &mut self,
+        now: Time,
+        from: Addr,
+        heard_ms: Option<u64>,
+        postmark: Option<&Postmark>,
+    ) {
+        let since_ms = self.postmarks.read(from, postmark, now);
+        self.panel.pinged(heard_ms, since_ms);
+    }
+
+    pub fn postmarks(&self) -> &Postmarks {
+        &self.postmarks
     }
 
     pub fn heard(&mut self, reading: ClockReading) {

@@ -5,7 +5,7 @@
 //! monotonic clock, so that readings of different moments can be compared.
 
 use crate::map::{ClusterMap, Duty, Member};
-use crate::{COPIES, LogId, Time, Timing};
+use crate::{Addr, COPIES, LogId, Time, Timing};
 use minicbor::{Decode, Encode};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +22,8 @@ pub const LASTING_STEP: Duration = Duration::from_secs(120);
 
 /// [`Hearsay`] goes back once no report has borne it out for this long.
 const HEARSAY_LASTS: Duration = Duration::from_secs(5);
+/// It takes no report that may be older than this.
+const REPORT_AGE_MAX_MS: u64 = TOLERANCE_MS / 2;
 
 /// A node's answer to [`ToNode::AskTime`](crate::message::ToNode::AskTime).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -56,15 +58,34 @@ pub struct ClockReading {
 /// The cluster's time, as a process that keeps none has heard it and carries it on. Every such process passes it on, so
 /// that nodes which restart see a step for as long as any node or coordinator has been running (rule: steps-need-a-word).
 ///
-/// A delay or a hidden pause only makes a report too early, so the latest one counts.
+/// A delay or a hidden pause only makes a report too early, so the latest one counts. One that may have been held up
+/// is only a *rumour*, and is not passed on: if no other followed, it would bar right clocks for good.
 #[derive(Default)]
 pub struct Hearsay {
-    /// This is timed in the next poll, whose clock is read after it has arrived.
-    arrived_ms: Option<u64>,
+    /// These are timed in the next poll, whose clock is read after they have arrived. Each comes with this process's
+    /// monotonic clock from before it was made.
+    arrived_ms: Vec<(u64, Option<u64>)>,
     offset: Option<i64>,
     /// Since when all reports have been earlier than that, and the latest of those.
     earlier: Option<(Time, i64)>,
+    /// When the last one came, and its offset.
+    rumour: Option<(Time, i64)>,
 }
+
+/// Shows the receiver of a message how old that may be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Postmark {
+    /// The sender's monotonic clock.
+    #[n(0)]
+    sender_ms: u64,
+    /// The least that the receiver's showed then, by the last postmark from there.
+    #[n(1)]
+    receiver_ms: Option<u64>,
+}
+
+/// By how many milliseconds each peer's monotonic clock is at least ahead of this process's.
+#[derive(Default)]
+pub struct Postmarks(BTreeMap<Addr, i64>);
 
 /// How sure a node is of the cluster's time. Unless it is sure it expires no key, and sets no deadline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
@@ -142,13 +163,42 @@ impl ClockStatus {
     }
 }
 
+impl Postmarks {
+    pub fn stamp(&self, to: Addr, now: Time) -> Option<Box<Postmark>> {
+        let sender_ms = now.0 / 1_000_000;
+        let receiver_ms = (self.0.get(&to)).map(|&it| sender_ms.saturating_add_signed(it));
+        Some(Box::new(Postmark {
+            sender_ms,
+            receiver_ms,
+        }))
+    }
+
+    /// Returns the least that this process's monotonic clock showed when the message was sent.
+    pub fn read(&mut self, from: Addr, postmark: Option<&Postmark>, now: Time) -> Option<u64> {
+        let lead = Vote::new(now, postmark?.sender_ms, None).wall;
+        self.0.insert(from, lead);
+        postmark?.receiver_ms
+    }
+}
+
 impl Hearsay {
-    pub fn hear(&mut self, cluster_ms: Option<u64>) {
-        self.arrived_ms = self.arrived_ms.max(cluster_ms);
+    /// The report was made after this process's monotonic clock showed `since_ms`.
+    pub fn hear(&mut self, cluster_ms: Option<u64>, since_ms: Option<u64>) {
+        self.arrived_ms.extend(cluster_ms.map(|it| (it, since_ms)));
     }
 
     pub fn poll(&mut self, now: Time) {
-        let Some(heard) = (self.arrived_ms.take()).map(|it| Vote::new(now, it, None).wall) else {
+        let mut heard = None;
+        for (cluster_ms, since_ms) in self.arrived_ms.drain(..) {
+            let offset = Vote::new(now, cluster_ms, None).wall;
+            // Clocks drift, so the sender may have put this one a little in the future.
+            let is_prompt = |it: u64| it.abs_diff(now.0 / 1_000_000) <= REPORT_AGE_MAX_MS;
+            match since_ms.is_some_and(is_prompt) {
+                true => heard = heard.max(Some(offset)),
+                false => self.rumour = self.rumour.max(Some((now, offset))),
+            }
+        }
+        let Some(heard) = heard else {
             return;
         };
         let (since, latest) = self.earlier.take().unwrap_or((now, heard));
@@ -161,6 +211,12 @@ impl Hearsay {
 
     pub fn offset(&self) -> Option<i64> {
         self.offset
+    }
+
+    /// The offset that clocks must not be ahead of. A rumour stands in until a prompt report has had time to come.
+    pub fn bar(&self, now: Time, timing: Timing) -> Option<i64> {
+        let rumour = (self.rumour).filter(|(came, _)| now < *came + timing.rumour());
+        self.offset.or(rumour.map(|(_, offset)| offset))
     }
 
     /// Rounding can gain almost a millisecond each time that it is passed on, so one is taken off.
@@ -477,11 +533,35 @@ mod tests {
         let reports = [(1, 101), (2, 100), (3, 103), (60, 104), (61, 161)];
         let step_back = [(62, 62), (65, 65), (68, 68)];
         let offsets = reports.iter().chain(&step_back).map(|&(now, heard)| {
-            hearsay.hear(Some(heard * 1000));
+            hearsay.hear(Some(heard * 1000), Some(now * 1000));
             hearsay.poll(Time(0) + Duration::from_secs(now));
             hearsay.offset().unwrap() / 1000
         });
         assert!(offsets.eq([100, 100, 100, 100, 100, 100, 100, 0]));
+    }
+
+    #[test]
+    fn a_report_that_may_be_late_bars_clocks_for_a_while_and_is_not_passed_on() {
+        let (timing, at) = (Timing::default(), |it| Time(0) + Duration::from_secs(it));
+        let (peer, teller) = (Addr::from(([10, 0, 0, 1], 1)), &mut Postmarks::default());
+        let (hearer, hearsay) = (&mut Postmarks::default(), &mut Hearsay::default());
+        let mut hear = |postmark: Option<Box<Postmark>>, now| {
+            let since_ms = hearer.read(peer, postmark.as_deref(), now);
+            hearsay.hear(Some(now.0 / 1_000_000 + 7), since_ms);
+            hearsay.poll(now);
+            let bars = [now, now + timing.rumour()].map(|it| hearsay.bar(it, timing));
+            (bars, hearsay.ms(now).is_some())
+        };
+        // The teller's clock is 500 s ahead.
+        let rumour = ([Some(7), None], false);
+        assert_eq!(hear(teller.stamp(peer, at(510)), at(10)), rumour);
+        let question = Postmarks::default().stamp(peer, at(20));
+        teller.read(peer, question.as_deref(), at(520));
+        assert_eq!(hear(teller.stamp(peer, at(530)), at(32)), rumour);
+        assert_eq!(
+            hear(teller.stamp(peer, at(590)), at(90)),
+            ([Some(7); 2], true)
+        );
     }
 
     /// Half of the delay would pass for an error of the clock.
@@ -501,7 +581,7 @@ mod tests {
         for hop in 0..1000 {
             // Each hears it just before its clock's millisecond ends, and tells it just after.
             let heard_at = Time(hop * 1_000_000 + 999_999);
-            teller.hear(Some(ms));
+            teller.hear(Some(ms), Some(hop));
             teller.poll(heard_at);
             ms = std::mem::take(&mut teller)
                 .ms(Time(heard_at.0 + 1))

@@ -172,7 +172,7 @@ impl Cargo {
     fn is_from_outsider(&self) -> bool {
         matches!(
             self,
-            Cargo::Coordinator(ToCoordinator::Join { .. } | ToCoordinator::Watching(_))
+            Cargo::Coordinator(ToCoordinator::Join { .. } | ToCoordinator::Watching(..))
         )
     }
 

@@ -13,7 +13,7 @@ pub use cbor::{Malformed, decode, encode, encode_into};
 pub use lanes::{Datagram, Lane};
 
 use crate::admin::{AdminReply, AdminRequest};
-use crate::clocks::ClockReading;
+use crate::clocks::{ClockReading, Postmark};
 use crate::detour::Detour;
 use crate::disk::DiskClass;
 use crate::exit::{ExitSecret, Watch};
@@ -162,6 +162,8 @@ pub enum ToNode {
         /// The sender's [`Hearsay`](crate::clocks::Hearsay).
         #[n(20)]
         heard_ms: Option<u64>,
+        #[n(21)]
+        postmark: Option<Box<Postmark>>,
     },
     /// The coordinator cannot reach this peer, and wants this node to probe it.
     #[n(2)]
@@ -543,6 +545,8 @@ pub enum ToCoordinator {
         /// That of the ping which this answers.
         #[n(7)]
         inquiry: Option<InquiryId>,
+        #[n(8)]
+        postmark: Option<Box<Postmark>>,
     },
     #[n(35)]
     Clock(#[n(0)] ClockReading),
@@ -597,7 +601,7 @@ pub enum ToCoordinator {
     },
     /// From a standby to the active coordinator, which answers [`ToCoordinator::Leading`].
     #[n(12)]
-    Watching(#[n(0)] Option<Build>),
+    Watching(#[n(0)] Option<Build>, #[n(1)] Option<Box<Postmark>>),
     #[n(13)]
     Leading {
         #[n(0)]
@@ -605,6 +609,8 @@ pub enum ToCoordinator {
         /// As in [`ToNode::Ping`].
         #[n(5)]
         heard_ms: Option<u64>,
+        #[n(6)]
+        postmark: Option<Box<Postmark>>,
     },
     #[n(14)]
     Admin(#[n(0)] AdminRequest),

@@ -82,6 +82,8 @@ impl Timing {
         probe = 3;
         /// Between the coordinator's pings to each node.
         heartbeat = 16;
+        /// How long a report of the time that may have been held up bars later clocks. A few pings come meanwhile.
+        rumour = 64;
         /// Each time that a node has left its pings unanswered for this long, another detour is tried.
         detour = 8;
         /// How long a master may leave a trade's questions unanswered before it is probed, and then before each

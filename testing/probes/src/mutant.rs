@@ -86,6 +86,8 @@ listed_enum! {
         ForgetHeardTime,
         /// Coordinators do not pass on the time that they have heard (rule: steps-need-a-word).
         CoordinatorsForgetTime,
+        /// A report of the time that may have been held up is believed for good (rule: steps-need-a-word).
+        TakeLateReportOfTime,
         /// A node learns a time, but not that it rests only on the clocks of a recent start (rule: steps-need-a-word).
         ForgetTrialOfTime,
         /// The time follows most wall clocks at once when they step back (rule: steps-need-a-word).

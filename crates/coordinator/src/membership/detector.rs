@@ -419,6 +419,7 @@ impl Detector {
                 heirs: true.then(Box::default),
                 copied_as_of: 0,
                 heard_ms: None,
+                postmark: None,
             };
             turn.out.send(dead.profile.peer_addr, ping.clone());
             // Its requests to join may be lost on their link. This shows it another way.
@@ -561,6 +562,7 @@ impl Detector {
             heirs: Some(Box::new(heirs)),
             copied_as_of: self.copied_as_of,
             heard_ms: None,
+            postmark: None,
         };
         turn.out
             .send(state.map.members[&node].profile.peer_addr, ping);

@@ -468,7 +468,7 @@ impl Standby {
 }
 
 fn watching() -> ToCoordinator {
-    ToCoordinator::Watching(Some(Build::own()))
+    ToCoordinator::Watching(Some(Build::own()), None)
 }
 
 fn ping_a_sample(state: &State, leader: Option<Addr>, inquiry: Option<InquiryId>, turn: &mut Turn) {
@@ -501,6 +501,7 @@ fn ping(
         heirs: Some(Box::default()),
         copied_as_of: 0,
         heard_ms: None,
+        postmark: None,
         can_tell_time: true,
         fence: fence.cloned().map(Box::new),
         can_record: false,
@@ -581,6 +582,7 @@ mod tests {
                     ToCoordinator::Leading {
                         counter: 1,
                         heard_ms: None,
+                        postmark: None,
                     },
                     &mut driver.turn(),
                 );
@@ -649,6 +651,7 @@ mod tests {
             let leading = ToCoordinator::Leading {
                 counter: 1,
                 heard_ms: None,
+                postmark: None,
             };
             standby.handle(addr, leading, &mut driver.turn());
             driver.now = driver.now + waited;

@@ -451,6 +451,7 @@ impl<'a> Cluster<'a> {
                     ToCoordinator::Pong {
                         last_inquiry: Default::default(),
                         inquiry: None,
+                        postmark: None,
                         doubt: None,
                         fence: 0,
                         node,

@@ -6,6 +6,8 @@ use crate::clocks::{
 };
 use crate::races::setup;
 use crate::stage::{SECOND, Stage, play, play_with};
+use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
+use scatterback_sim::world::network::Packet;
 use scatterback_sim::{Promise, World};
 
 /// Returns a key that has ten minutes to live. So many nodes keep their right clocks.
@@ -248,6 +250,56 @@ fn one_standby_that_has_kept_running_shows_the_step() {
         let key = restart_fast(world, 0, HOUR_MS, |it| it.kill(it.active_coordinator()));
         mend_and_expect(world, key);
     });
+}
+
+/// All clocks are right. Every process is down for five seconds, and then gets such a message from before.
+fn restart_and_deliver_late(world: &mut World, is_wanted: fn(&Message) -> bool) {
+    world.run_for(SECOND * 2);
+    let late = world.await_sent(|it| is_wanted(&it.message));
+    world.everyone().for_each(|id| world.kill(id));
+    world.run_for(SECOND * 5);
+    let others = Vec::from_iter(world.everyone().filter(|&it| it != late.from));
+    others.iter().for_each(|&id| world.start(id));
+    for _ in 0..1000 {
+        for &to in &others {
+            world.transmit(Box::new(Packet { to, ..late.clone() }));
+        }
+        world.run_for(SECOND / 1000);
+    }
+    world.run_for(SECOND * 3);
+    world.start(late.from);
+    world.run_for(SECOND * 10);
+    if clock_status(world).may_need_word() {
+        Promise::Recovery.fail("a late report of the time bars right clocks");
+    }
+}
+
+pub fn late_ping_meets_a_restart(world: &mut World) {
+    restart_and_deliver_late(world, |it| matches!(it, Message::Node(ToNode::Ping { .. })));
+}
+
+#[test]
+fn a_late_ping_leaves_no_node_without_a_time() {
+    play(5, late_ping_meets_a_restart);
+}
+
+#[test]
+fn nor_does_a_late_answer_to_a_ping() {
+    let is_pong = |it: &Message| matches!(it, Message::Coordinator(ToCoordinator::Pong { .. }));
+    play(5, |world| restart_and_deliver_late(world, is_pong));
+}
+
+#[test]
+fn nor_does_a_late_answer_to_a_standby() {
+    let is_leading =
+        |it: &Message| matches!(it, Message::Coordinator(ToCoordinator::Leading { .. }));
+    play(5, |world| restart_and_deliver_late(world, is_leading));
+}
+
+#[test]
+fn nor_does_a_late_reading_of_a_clock() {
+    let is_reading = |it: &Message| matches!(it, Message::Coordinator(ToCoordinator::Clock(_)));
+    play(5, |world| restart_and_deliver_late(world, is_reading));
 }
 
 /// To each process, this is the same as a stop of an hour.

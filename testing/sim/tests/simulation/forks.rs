@@ -836,6 +836,7 @@ impl Move {
             heirs: Some(Box::default()),
             copied_as_of: 0,
             heard_ms: None,
+            postmark: None,
             fence: None,
             inquiry: None,
             heard_inquiry: *news.message.heard_inquiry().expect("it is a map"),
