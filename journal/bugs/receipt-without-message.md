@@ -6,6 +6,8 @@
 
 **How it showed.** Clients of the proxy pipelined a script that counts and publishes, and its master was killed six times. A subscriber that stayed connected missed the messages of 8 scripts that had got their results, and of 7 at 2ae0add6. When the script hid the name, it missed 14 since that fix, and none before.
 
+A later independent test (`confirmed_message_lost_at_proxy`) lost 3 to 6 messages of transactions and scripts in 4 of 7 crashes and in 1 of 3 pauses, and none in a clean stop.
+
 **Cause.** The master dies after the script's writes are saved, and before it has sent the message. The retry is answered from the receipt, which has no messages. Only those that the proxy has withheld are in there, and that fix had ended the withholding.
 
 **Fix.** We undid 91ed6057. The test is `a_pipelined_script_that_hides_its_message_keeps_it_in_its_receipt`.

@@ -134,6 +134,19 @@ fn known_bug_many_requests_across_slots_for_a_silent_master_time_out_in_turn() {
     );
 }
 
+#[test]
+#[should_panic(expected = "its end has had a timeout of its own")]
+fn known_bug_each_window_of_a_deep_pipeline_gets_a_new_timeout() {
+    let rig = Rig::real(with_short_timeout, refuse_if_stuck);
+    let requests = Vec::from_iter((0..100).map(|it| format!("SET k{it} stuck")));
+    let (mut client, began) = (rig.connect(), std::time::Instant::now());
+    client.ask(&requests.join(";"), 100);
+    assert!(
+        began.elapsed() < 2 * Duration::from_millis(500),
+        "its end has had a timeout of its own"
+    );
+}
+
 /// As with under four machines.
 #[test]
 fn a_master_that_refuses_writes_is_still_asked_for_reads_and_messages() {
