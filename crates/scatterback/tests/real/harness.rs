@@ -70,8 +70,8 @@ impl Ports {
                 .then_some((first, claim))
         };
         // Some machines give outgoing connections their ports from 16,384 up. Benchmarks begin at
-        // 12,000.
-        let blocks = (10_000..12_000).step_by(21);
+        // 12,000, and so do these clusters' ports for peers, so the last block must end before that.
+        let blocks = (10_000..12_000 - 19).step_by(21);
         // A client's task may outlive its test for a moment, so a block is not used again at once.
         static CLAIMS: AtomicUsize = AtomicUsize::new(0);
         let (first, _claim) = (blocks.clone().cycle())
