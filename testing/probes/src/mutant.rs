@@ -86,6 +86,8 @@ listed_enum! {
         ForgetHeardTime,
         /// Coordinators do not pass on the time that they have heard (rule: steps-need-a-word).
         CoordinatorsForgetTime,
+        /// A report of the time that may have been held up is believed for good (rule: steps-need-a-word).
+        TakeLateReportOfTime,
         /// A node learns a time, but not that it rests only on the clocks of a recent start (rule: steps-need-a-word).
         ForgetTrialOfTime,
         /// The time follows most wall clocks at once when they step back (rule: steps-need-a-word).
@@ -200,6 +202,8 @@ listed_enum! {
         EmptySpareVotes,
         /// A later head that is open and empty is taken for the last (rule: proof-of-end).
         EmptyHeadIsPassedOver,
+        /// A backup that has lost its power shows that it never got a later head (rule: proof-of-end).
+        RebootedBackupTestifies,
         /// A damaged head's file is freed above the min open segment (rule: proof-of-end).
         DamagedHeadIsFreed,
         /// The copy that replaces a damaged head passes for one of a side segment (rule: proof-of-end).

@@ -70,6 +70,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         EmptySpareVotes => juries::all_backups_of_the_next_head_are_wiped,
         EmptyHeadIsPassedOver => juries::head_after_an_empty_one_is_wiped,
+        RebootedBackupTestifies => {
+            return Some((setup_in_memory, juries::next_head_only_looks_empty));
+        }
         DamagedHeadIsFreed => |world: &mut World| juries::spares_head_is_damaged(world, false),
         RepairForgetsHead => |world: &mut World| juries::spares_head_is_damaged(world, true),
         NoDetours => crate::cut_links::master_crashes_while_three_jurors_lack_the_coordinator,
@@ -125,6 +128,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         FollowAnyStep => crate::clock_steps::time_server_errs_while_nodes_restart_in_turn,
         ForgetHeardTime => crate::clock_steps::most_nodes_restart_into_a_step,
         CoordinatorsForgetTime => crate::clock_steps::nodes_restart_fast_while_the_last_is_paused,
+        TakeLateReportOfTime => crate::clock_steps::late_ping_meets_a_restart,
         ForgetTrialOfTime => crate::clock_steps::most_nodes_restart_again_after_a_fast_start,
         FollowBriefStepBack => crate::clock_steps::clocks_step_back_and_return,
         ForgetClockStep => crate::clock_steps::everything_restarts_after_a_step,
