@@ -703,4 +703,5 @@ Each file lists the changes and their verdicts. Their second and third readers a
 
 ## On a noisy machine
 
+- [noisy-machine-proxy.md](changed-fault-tests/noisy-machine-proxy.md)
 - [noisy-machine-real.md](changed-fault-tests/noisy-machine-real.md)

@@ -59,7 +59,7 @@ Independent tests of the merged fixes left these open, without tests:
 - About one in a thousand unread writes vanished while nodes restarted cleanly on overloaded cores, also in 2ae0add6.
 - At a node, a closed client's `BLPOP` behind a long unread pipeline now pops an element that is there. That comes from our fix for unread pipelines.
 - Pipelined patches at a very small master are not dropped while writes are refused.
-- Two changed fault tests are weaker: that of the unread flush waits 200 ms before the newer write, and `nor_does_it_run_a_write_that_may_be_abandoned` accepts a closed connection.
+- Two changed fault tests are weaker: that of the unread flush waits 200 ms before the newer write, and `nor_does_it_run_a_write_that_may_be_abandoned` accepts a closed connection. [Both have since been tightened](changed-fault-tests/noisy-machine-proxy.md).
 
 ## What we learnt
 

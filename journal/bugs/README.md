@@ -181,6 +181,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [long-shard-channels](long-shard-channels.md): Long sharded channels stalled a node at each change of the map
 - [long-unsubscribe](long-unsubscribe.md): `UNSUBSCRIBE` without names could garble its own replies
 - [long-wait-loses-turn](long-wait-loses-turn.md): A client that had blocked for a minute at the proxy lost its turn
+- [loss-noted-late](loss-noted-late.md): A busy proxy gave up an innocent request one death too soon
 - [loss-of-answered-log](loss-of-answered-log.md): `accept-loss` could give up a log whose backups had just answered
 - [loss-takes-intact-data](loss-takes-intact-data.md): `accept-loss` of a lost head destroyed data that was intact
 - [loss-understates-keys](loss-understates-keys.md): `accept-loss` said "up to about 201" keys, and lost 5,257

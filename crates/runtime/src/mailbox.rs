@@ -69,7 +69,6 @@ impl<T> Mailbox<T> {
 mod tests {
     use super::*;
     use mio::{Events, Poll, Token};
-    use std::time::Duration;
 
     #[test]
     fn an_owner_never_sleeps_through_its_mail() {
@@ -93,8 +92,7 @@ mod tests {
             while count < LETTERS {
                 there.set_asleep(true);
                 if !there.is_rung() {
-                    let timeout = Some(Duration::from_secs(60));
-                    poll.poll(&mut events, timeout).unwrap();
+                    crate::sys::await_events(&mut poll, &mut events);
                     assert!(!events.is_empty(), "nobody woke it");
                 }
                 there.set_asleep(false);

@@ -337,8 +337,7 @@ mod tests {
                 break;
             }
             if sent < offered {
-                poll.poll(&mut events, Some(Duration::from_secs(60)))
-                    .unwrap();
+                crate::sys::await_events(&mut poll, &mut events);
                 assert!(
                     !events.is_empty(),
                     "no event says that the socket may go on"
@@ -407,8 +406,7 @@ mod tests {
             .unwrap();
         let tcp = TcpStream::connect(nobody.local_addr().unwrap().as_socket().unwrap()).unwrap();
         let mut socket = eager_send_thread(&poll).register(tcp, Token(7)).unwrap();
-        poll.poll(&mut events, Some(Duration::from_secs(60)))
-            .unwrap();
+        crate::sys::await_events(&mut poll, &mut events);
         assert_eq!(
             socket.write(b"hello").unwrap_err().kind(),
             ErrorKind::ConnectionRefused

@@ -376,6 +376,14 @@ fn has_event(socket: std::os::fd::RawFd, events: libc::c_short) -> bool {
     unsafe { libc::poll(&raw mut asked, 1, 0) > 0 }
 }
 
+/// It waits for a minute at most. A poll fails if its process is stopped and continued, and is then repeated.
+#[cfg(test)]
+pub fn await_events(poll: &mut mio::Poll, events: &mut mio::Events) {
+    while let Err(error) = poll.poll(events, Some(std::time::Duration::from_secs(60))) {
+        assert_eq!(error.kind(), std::io::ErrorKind::Interrupted);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
