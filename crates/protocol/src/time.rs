@@ -21,6 +21,12 @@ impl Time {
     pub fn back_by(self, duration: Duration) -> Time {
         Time((self.0).saturating_sub((duration - drift(duration)).as_nanos() as u64))
     }
+
+    /// The earliest.
+    pub fn back_by_up_to(self, duration: Duration) -> Time {
+        let longest = duration.saturating_add(drift(duration));
+        Time((self.0).saturating_sub(longest.as_nanos().try_into().unwrap_or(u64::MAX)))
+    }
 }
 
 impl Add<Duration> for Time {

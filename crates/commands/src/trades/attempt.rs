@@ -334,7 +334,8 @@ impl Progress {
                 }
                 party.heard_at = now;
                 if let Some(ago_ns) = written_ago_ns {
-                    self.written_until = self.written_until.max(Time(now.0.saturating_sub(ago_ns)));
+                    let written_at = now.back_by(Duration::from_nanos(ago_ns));
+                    self.written_until = self.written_until.max(written_at);
                 }
                 self.bytes += entries.len() + marks.len() * COPY_BYTES;
                 party.is_unjudged = false;

@@ -164,7 +164,7 @@ fn judge(
 ) -> Option<Stamp> {
     let (keys, lent_at) = std::mem::take(&mut shared.trades.loans.get(trade, slot)?.unjudged);
     let stamp = Stamp {
-        until: Time(lent_at.0.saturating_sub(claim.overdue_ns.unwrap_or(0))),
+        until: lent_at.back_by_up_to(Duration::from_nanos(claim.overdue_ns.unwrap_or(0))),
         writer: writer_of(trade, claim, host),
         waited: Duration::from_nanos(claim.age_ns) * claim.is_repeat.into(),
         yields: claim.yields,
@@ -304,7 +304,7 @@ pub fn lend(
         }
     }
     let written_ago_ns = borrow.looks_back_ns.and_then(|span_ns| {
-        let since = Time(now.0.saturating_sub(span_ns));
+        let since = now.back_by_up_to(Duration::from_nanos(span_ns));
         let at = (shared.written).last_write(
             visible().map(|it| it.key),
             since,
@@ -325,7 +325,7 @@ pub fn lend(
 
 /// The trade's client had sent it by then.
 fn sent_by(heard: &Heard, claim: Claim) -> Time {
-    late::earlier(heard.at, Duration::from_nanos(claim.age_ns))
+    heard.at.back_by(Duration::from_nanos(claim.age_ns))
 }
 
 /// Whether a write of these keys would wait for a client that has hung up, or for another's repeat

@@ -4,7 +4,7 @@
 use crate::hidden_pauses::settled_subject;
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
 use scatterback_protocol::late::{GRACE, Stamp, Yield};
-use scatterback_protocol::message::{Message, ToBackup};
+use scatterback_protocol::message::{Message, ToBackup, ToNode};
 use scatterback_protocol::{Slot, Time};
 use scatterback_sim::clients::Reply;
 use scatterback_sim::world::Id;
@@ -431,4 +431,46 @@ pub fn pipeline_meets_a_slow_replay(world: &mut World) {
 #[test]
 fn no_command_overtakes_one_that_is_refused_during_a_slow_replay() {
     play(6, pipeline_meets_a_slow_replay);
+}
+
+/// The home counts the trade's age on its own clock, and the far master takes that from its time.
+#[test]
+fn a_write_does_not_follow_a_newer_trade_that_has_waited_at_a_home_with_a_fast_clock() {
+    let setup = |seed| Setup {
+        drifting_clocks: true,
+        ..Setup::plain(seed, 6)
+    };
+    play_with(setup, |world| {
+        settled_subject(world);
+        let before = stamps(world, None);
+        world.run_for(SECOND);
+        let after = stamps(world, None);
+        let mut subjects =
+            Vec::from_iter((0..world.workload.keys.len()).map(|it| world.subject_of(it)));
+        subjects.sort_by_key(|it| after[it.master] - before[it.master]);
+        let (far, home) = (subjects[0], subjects[subjects.len() - 1]);
+        let [near, key] = [home, far].map(|it| key_beside(world, it));
+        let stamp = Stamp {
+            until: stamps(world, None)[far.master],
+            ..Stamp::default()
+        };
+        world.obstruct(Fate::Lost, SECOND / 2, |it| {
+            matches!(
+                it.message,
+                Message::Node(ToNode::Trade(_)) | Message::Detour(_)
+            )
+        });
+        let slot = Slot::of(near.as_bytes());
+        ask(
+            world,
+            home,
+            &format!("ACROSS {slot} CALL MSET {near} new {key} new"),
+        );
+        ask(world, far, &format!("GET {key}"));
+        let link = ProxyLink::open(world, far.master);
+        link.set_old(world, &key, stamp);
+        await_replies(world, link.listener, 2).unwrap();
+        expect_value(world, far, &key, "new");
+        expect_value(world, home, &near, "new");
+    });
 }
