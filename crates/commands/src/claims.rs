@@ -54,9 +54,28 @@ pub fn removal_by(command: &Command, args: Args) -> Option<Removal> {
         | "xtrim" | "xdel" => Some(Removal::Routine),
         "xadd" if args[2..].iter().take(3).any(trims) => Some(Removal::Routine),
         "ltrim" | "lrem" | "lset" | "zrem" | "zremrangebyrank" | "zremrangebyscore"
-        | "zremrangebylex" | "rename" | "renamenx" | "restore" => Some(Removal::Discard),
+        | "zremrangebylex" | "rename" | "renamenx" | "restore" | "set" => Some(Removal::Discard),
         "expire" | "pexpire" if !matches!(args[2], [b'1'..=b'9', ..]) => Some(Removal::Discard),
-        _ => None,
+        _ => replaced_by(command, args).map(|_| Removal::Discard),
+    }
+}
+
+/// The key that a command such as `ZUNIONSTORE` fills anew from its others.
+fn replaced_by<'a>(command: &Command, args: Args<'a>) -> Option<&'a [u8]> {
+    let name = command.name();
+    let is_move = name.as_str().ends_with("move") || name.as_str().ends_with("poplpush");
+    let has_source = command.keys_in(args).nth(1).is_some();
+    (command.destination(args))
+        .filter(|_| has_source && !is_move && !name.as_str().starts_with("rename"))
+}
+
+/// Whether a removal by this command reaches this key of its own. A move only adds to its destination, and other
+/// commands only read their sources.
+pub fn is_removed_from(command: &Command, args: Args, removal: Removal, key: &[u8]) -> bool {
+    match (replaced_by(command, args), command.destination(args)) {
+        (Some(replaced), _) => key == replaced,
+        (None, Some(_)) if removal == Removal::Routine => key == args[1],
+        _ => true,
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::arguments::{Args, Keyword};
 use crate::blocking::{self, Attempt};
-use crate::claims::removal_by;
+use crate::claims::{is_removed_from, removal_by};
 use crate::failovers;
 use crate::families::{auth, channels, transactions};
 use crate::forgotten;
@@ -27,7 +27,6 @@ use scatterback_log::{AppendError, Kind, Rank, Write};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::late;
 use scatterback_protocol::takeover::Fetch;
-use scatterback_protocol::trade::Removal;
 use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, SlotRange, Time};
 use std::time::Duration;
 
@@ -717,12 +716,9 @@ impl<'a> Call<'a, '_> {
             && self.keys.puts() > puts
             && let Some(removal) = removal_by(command, args)
         {
-            // A move only adds to its destination.
-            let is_move = removal == Removal::Routine && command.destination(args).is_some();
-            (command
-                .keys_in(args)
-                .take(if is_move { 1 } else { usize::MAX }))
-            .for_each(|key| self.written.note_removal(key, removal));
+            (command.keys_in(args))
+                .filter(|key| is_removed_from(command, args, removal, key))
+                .for_each(|key| self.written.note_removal(key, removal));
         }
         let replied = self.reply.written().len() - before;
         self.keys.charge(replied * FRESH_BYTE_WORK)

@@ -21,8 +21,11 @@ pub const GRACE: Duration = Duration::from_millis(20);
 /// A loader's close is delayed by its input, and a busy cluster keeps it waiting. Unless it has had no reply
 /// for this long before its close, its oldest write runs, and the reply shows whether it is there.
 pub const LOADER_PATIENCE: Duration = Duration::from_millis(250);
-/// So long a time without a look is a pause. TCP sends nothing again in a shorter one.
+/// So long a time without a look is a pause. TCP sends nothing again in a shorter one, but for one probe.
 pub const PAUSE_MIN: Duration = Duration::from_millis(150);
+/// The kernel may put off acknowledging data for up to this long. Meanwhile the client's kernel probes for a loss,
+/// by sending its close again.
+const ACK_DELAY_MAX: Duration = Duration::from_millis(200);
 /// A socket with so much unread input may have had no room for the client's close.
 pub const FULL_BYTES: usize = 32 << 10;
 /// A close is behind at most the buffers of two sockets, so reading this much further finds it.
@@ -309,7 +312,10 @@ impl Presence {
         };
         if self.is_open() {
             // It dates packets by ticks of some milliseconds.
-            let before_close = ago(sighting.since_packet + GRACE / 2);
+            let before_close = match sighting.since_data > sighting.since_packet + ACK_DELAY_MAX {
+                true => ago(sighting.since_packet + GRACE / 2),
+                false => data_at,
+            };
             self.seen_at = self.seen_at.min(closed_at).max(data_at).max(before_close);
         }
         let mut since = self.waiting_since.min(data_at);
@@ -469,8 +475,15 @@ mod tests {
         assert_eq!(hung_up_after(14).vouch(at(1000)), Time::NEVER);
         // The kernel counts 16 ms for a wait of 20 if its last tick is late.
         assert_eq!(hung_up_after(16).after_late(at(1000)), Verdict::GivenUp);
-        assert_eq!(hung_up_after(20).vouch(at(1000)), at(110));
+        assert_eq!(hung_up_after(300).vouch(at(1000)), at(390));
         assert_eq!(hung_up_after(20).after_late(at(1000)), Verdict::GivenUp);
+    }
+
+    #[test]
+    fn a_packet_that_may_be_a_repeat_of_the_close_does_not_date_it() {
+        for last_packet_ms in [12, 20, 37, 200] {
+            assert_eq!(hung_up_after(last_packet_ms).seen_at(), at(100));
+        }
     }
 
     #[test]

@@ -392,7 +392,8 @@ pub fn prepare(
     }
     // It cannot wait here, since the pop needs its locks (rule: waiters-come-before-removals).
     if let Some(removal) = part.removal.filter(|_| part.claim.yields.is_none())
-        && (named.iter()).any(|&it| (shared.waiters.claims).bar(hash(it), removal, host.log(), now))
+        && (named.iter())
+            .any(|it| (shared.waiters.claims).bar(hash(it.0), removal, host.log(), now))
     {
         return Err(refused(OWED));
     }

@@ -401,12 +401,19 @@ fn a_claim_holds_up_only_removals_and_none_for_ever() {
         ("LMOVE {q}2 q LEFT LEFT", 0),
         ("DEL {q}2 {q}absent", 0),
         ("DEL {q}text", 0),
+        ("COPY q {q}2 REPLACE", 0),
+        ("SORT q ALPHA STORE {q}2", 0),
+        ("SET q 1 NX", 0),
         ("LPOP q", 1),
         ("LMOVE q {q}2 LEFT LEFT", 1),
         ("LTRIM q 0 0", 10),
         ("SET q 1", 10),
         ("RENAME {q}2 q", 10),
         ("EXPIRE q 0", 10),
+        ("SET q 1 XX", 10),
+        ("COPY {q}2 q REPLACE", 10),
+        ("SORT {q}2 ALPHA STORE q", 10),
+        ("ZUNIONSTORE q 1 {q}absent", 10),
         ("EVAL redis.call(ARGV[1],KEYS[1]) 1 q DEL", 10),
     ] {
         let mut rig = Rig::new();
@@ -425,6 +432,35 @@ fn a_claim_holds_up_only_removals_and_none_for_ever() {
             "{write}: {reply}"
         );
     }
+}
+
+#[test]
+fn a_claim_holds_up_a_removal_across_slots_whichever_is_its_home() {
+    for home in ["q", "other"] {
+        let mut rig = Rig::new();
+        rig.send(1, "CLIENT CLAIM ON q");
+        rig.ask("RPUSH q job");
+        let slot = scatterback_protocol::Slot::of(home.as_bytes());
+        rig.send(2, &format!("ACROSS {slot} CALL DEL other q"));
+        for _ in 0..20 {
+            rig.wait_ms(1);
+            rig.save();
+        }
+        assert!(!rig.read(2).starts_with(':'), "{home}");
+        assert!(rig.ask("BLPOP q 0").ends_with("job"), "{home}");
+    }
+}
+
+/// Libraries give up sooner, and send the write again.
+#[test]
+#[should_panic(expected = "the producer still waits")]
+fn known_bug_a_silent_proxys_waiter_holds_up_a_trim_for_over_2_s() {
+    let mut rig = Rig::new();
+    rig.send(1, "CLIENT WAITER 1 0 0;BLPOP q 0");
+    assert_eq!(rig.ask("RPUSH q a b;LTRIM q 1 1"), ":2");
+    rig.wait_ms(2100);
+    rig.save();
+    assert_eq!(rig.read(0), "+OK", "the producer still waits");
 }
 
 /// Its proxy may as well be dead, and the key must not wait for ever.

@@ -6,6 +6,7 @@ use scatterback_client::{Client, Command, Error, Reply};
 use scatterback_commands::families::functions::measure;
 use scatterback_protocol::functions::FUNCTIONS_BYTES_MAX;
 use scatterback_rdb::functions;
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -38,18 +39,20 @@ pub fn check(code: &[u8], bytes: &mut usize) -> Result<(), String> {
     Ok(())
 }
 
-pub async fn load(client: &Client, code: &[u8], replaces: bool) -> anyhow::Result<Loaded> {
-    let words = replaces
-        .then_some(&b"REPLACE"[..])
-        .into_iter()
-        .chain([code]);
-    match ask_any(
-        client,
-        words.fold(Command::keyless("FUNCTION").arg("LOAD"), Command::arg),
-        super::PATIENCE,
-    )
-    .await
-    {
+/// Returns false if the cluster refuses, and then nothing has changed. One library at a time would not do, since a
+/// function that has moved between two of them could be lost.
+pub async fn replace_all(client: &Client, codes: &BTreeSet<Vec<u8>>) -> anyhow::Result<bool> {
+    let payload = functions::dump(codes.iter().map(Vec::as_slice));
+    let restore = Command::keyless("FUNCTION").arg("RESTORE").arg(payload);
+    match ask_any(client, restore.arg("REPLACE"), super::PATIENCE).await {
+        Err(Error::Server(why)) if why.starts_with("ERR") => Ok(false),
+        reply => reply.map(|_| true).context("cannot load the functions"),
+    }
+}
+
+pub async fn add(client: &Client, code: &[u8]) -> anyhow::Result<Loaded> {
+    let load = Command::keyless("FUNCTION").arg("LOAD").arg(code);
+    match ask_any(client, load, super::PATIENCE).await {
         // Its own name may be taken, or that of one of its functions, by another library.
         Err(Error::Server(why)) if why.ends_with("already exists") => Ok(Loaded::Existing),
         Err(Error::Server(why)) if why.starts_with("ERR") => {
@@ -68,7 +71,7 @@ fn describe(code: &[u8], why: &str) -> String {
     )
 }
 
-/// Tries one node after another. Both commands may be repeated.
+/// Tries one node after another. All these commands may be repeated.
 async fn ask_any(client: &Client, command: Command, patience: Duration) -> Result<Reply, Error> {
     let mut last = Err(Error::NoEffect("the cluster has no nodes".into()));
     for node in client.nodes() {

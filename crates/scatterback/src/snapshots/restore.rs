@@ -170,8 +170,15 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         now_ms,
     );
     let load_all = async {
-        for code in std::mem::take(&mut counts.libraries) {
-            match functions::load(&client, &code, flags.replace).await? {
+        let mut libraries = std::mem::take(&mut counts.libraries);
+        if flags.replace
+            && !libraries.is_empty()
+            && functions::replace_all(&client, &libraries).await?
+        {
+            counts.libraries_written = std::mem::take(&mut libraries).len() as u64;
+        }
+        for code in libraries {
+            match functions::add(&client, &code).await? {
                 Loaded::Written => counts.libraries_written += 1,
                 Loaded::Failed(why) if !flags.skip_unsupported => bail!("cannot hold {why}"),
                 Loaded::Failed(why) => counts.note_misfit(&why.to_string(), &progress),

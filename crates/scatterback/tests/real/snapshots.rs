@@ -343,6 +343,31 @@ fn a_snapshot_outlives_its_only_seed_and_is_restored_beside_a_renamed_library() 
 }
 
 #[test]
+fn a_function_that_has_moved_to_another_library_is_restored_with_its_own() {
+    let (cluster, folder) = (empty_cluster(4), tempfile::tempdir().unwrap());
+    let node = &mut cluster.connect("node-0").unwrap();
+    let release = |node: &mut _, number: u64, libraries: [(&str, &[&str]); 2]| {
+        for (name, functions) in libraries {
+            let register =
+                |it| format!("\nredis.register_function('{it}', function() return {number} end)");
+            let code = format!(
+                "#!lua name={name}{}",
+                String::from_iter(functions.iter().map(register))
+            );
+            let load = cmd("FUNCTION").arg(&["LOAD", "REPLACE", &code]).exec(node);
+            load.unwrap();
+        }
+    };
+    release(node, 1, [("a", &["f", "h"]), ("b", &["g"])]);
+    succeed(tool("snapshot", &cluster.cluster.client_addrs(), &["--to"]).arg(folder.path()));
+    release(node, 2, [("a", &["h"]), ("b", &["f", "g"])]);
+    succeed(restore(&cluster, &["--replace"]).arg(folder.path()));
+    for function in ["f", "g", "h"] {
+        assert_eq!(cmd("FCALL").arg(function).arg(0).query(node), Ok(1));
+    }
+}
+
+#[test]
 fn a_snapshots_functions_are_those_of_its_instant() {
     let (source, folder) = (empty_cluster(4), tempfile::tempdir().unwrap());
     let mut node = source.connect(&source.owner("node-0", "version")).unwrap();
