@@ -55,6 +55,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [seed-does-not-replay](seed-does-not-replay.md): A seed of the simulator did not replay
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
 - [silent-gap-at-cut-link](silent-gap-at-cut-link.md): A cut link leaves a silent gap in a subscriber's messages
+- [slot-fills-a-node](slot-fills-a-node.md): The recovery of a slot that fills a whole node does not end
 - [slow-syncs-long-freeze](slow-syncs-long-freeze.md): When every disk is slow, a crash freezes requests for over 2 s
 - [small-differences](small-differences.md): Small silent differences from Valkey
 - [snapshot-while-writes-refused](snapshot-while-writes-refused.md): No snapshot could be taken while too few machines were left for writes
@@ -69,6 +70,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
 - [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
 - [trim-passes-waiter](trim-passes-waiter.md): A trim took the jobs that a proxy's workers were blocked for
+- [unread-addition-dropped](unread-addition-dropped.md): An unread addition is dropped although it would undo nothing
 - [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
@@ -95,6 +97,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [chart-arguments](chart-arguments.md): The chart's pods did not start on IPv6, or with a number for their memory
 - [chart-rolls-nodes-first](chart-rolls-nodes-first.md): The chart's upgrade from 0.4.0 never ended
 - [close-during-reset-wait](close-during-reset-wait.md): A write overtook a client that closed while the node was waiting for a reset
+- [close-sent-twice](close-sent-twice.md): A close that TCP sent twice let an abandoned write replace a newer one
 - [closed-blocked-client](closed-blocked-client.md): An element was popped for a client that had long gone
 - [closed-waiter-pops](closed-waiter-pops.md): A worker that has closed at the proxy takes the next job
 - [config-patterns](config-patterns.md): Pipelined `CONFIG GET` with long patterns had a node declared dead
@@ -317,6 +320,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [torn-collections](torn-collections.md): After `accept-loss`, large collections contradicted themselves for good
 - [torn-parts](torn-parts.md): The parts of a snapshot held halves of transactions, and no snapshot was of one instant
 - [torn-transactions](torn-transactions.md): After `accept-loss`, transactions were left half applied
+- [trade-age-drifts](trade-age-drifts.md): An abandoned write followed a newer request across slots that had waited long
 - [trades-begun-again-for-ever](trades-begun-again-for-ever.md): Trades that only had to wait were thrown away and begun again, for ever
 - [trades-beside-a-missing-segment](trades-beside-a-missing-segment.md): A missing segment made a master refuse every request across slots
 - [transaction-count](transaction-count.md): At the proxy, `PUBLISH` in a transaction left out the proxy's own subscribers

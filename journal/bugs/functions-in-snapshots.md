@@ -13,3 +13,6 @@
 **The cost.** A snapshot tries again while the functions change, and fails if they never stand still. In an independent test with loads back to back, snapshots took from 2.6 s to over 130 s, and 1 s with gaps of 20 ms. A change that is undone between the two readings goes unseen.
 
 **The tests** are `a_snapshot_outlives_its_only_seed_and_is_restored_beside_a_renamed_library` and `a_snapshots_functions_are_those_of_its_instant`.
+
+**The third fix lost a function**, as another independent test found (`moved_function_vanishes`). If `f` had moved from library `a` to `b`, then `restore --replace` kept the cluster's `a`, replaced `b`, and so had no `f`.
+It now replaces all libraries by one `FUNCTION RESTORE`. If the cluster refuses that, it only adds. `a_function_that_has_moved_to_another_library_is_restored_with_its_own` shows it.

@@ -19,8 +19,8 @@ use scatterback_protocol::{Slot, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// A claim lasts so long unless it is renewed. That is well within a proxy's default timeout.
-const TERM: Duration = Duration::from_secs(10);
+/// A claim lasts so long unless it is renewed. After a longer wait, libraries give up and send their writes again.
+const TERM: Duration = Duration::from_secs(2);
 /// After so long, a [`Removal::Routine`] waits no more.
 const ROUTINE_WAIT: Duration = Duration::from_secs(1);
 /// For all claims. So many can be dropped within one turn.

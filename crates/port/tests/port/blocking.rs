@@ -397,7 +397,7 @@ fn removals_wait_for_a_waiter_that_was_not_vouched_for_until_it_returns_or_close
         let mut rig = Rig::new();
         rig.send(1, "CLIENT WAITER 1 0 0;BLPOP q 0");
         assert_eq!(rig.ask("RPUSH q job;DEL q"), ":1");
-        rig.wait_ms(9000);
+        rig.wait_ms(1990);
         rig.save();
         assert_eq!(rig.read(0), "");
         match returns {
@@ -426,15 +426,15 @@ fn a_claim_holds_up_only_removals_and_none_for_ever() {
         ("SET q 1 NX", 0),
         ("LPOP q", 1),
         ("LMOVE q {q}2 LEFT LEFT", 1),
-        ("LTRIM q 0 0", 10),
-        ("SET q 1", 10),
-        ("RENAME {q}2 q", 10),
-        ("EXPIRE q 0", 10),
-        ("SET q 1 XX", 10),
-        ("COPY {q}2 q REPLACE", 10),
-        ("SORT {q}2 ALPHA STORE q", 10),
-        ("ZUNIONSTORE q 1 {q}absent", 10),
-        ("EVAL redis.call(ARGV[1],KEYS[1]) 1 q DEL", 10),
+        ("LTRIM q 0 0", 2),
+        ("SET q 1", 2),
+        ("RENAME {q}2 q", 2),
+        ("EXPIRE q 0", 2),
+        ("SET q 1 XX", 2),
+        ("COPY {q}2 q REPLACE", 2),
+        ("SORT {q}2 ALPHA STORE q", 2),
+        ("ZUNIONSTORE q 1 {q}absent", 2),
+        ("EVAL redis.call(ARGV[1],KEYS[1]) 1 q DEL", 2),
     ] {
         let mut rig = Rig::new();
         rig.send(1, "CLIENT CLAIM ON q {q}absent {q}text");
@@ -471,10 +471,9 @@ fn a_claim_holds_up_a_removal_across_slots_whichever_is_its_home() {
     }
 }
 
-/// Libraries give up sooner, and send the write again.
+/// Libraries would give up, and send the write again.
 #[test]
-#[should_panic(expected = "the producer still waits")]
-fn known_bug_a_silent_proxys_waiter_holds_up_a_trim_for_over_2_s() {
+fn a_silent_proxys_waiter_holds_up_a_trim_for_only_2_s() {
     let mut rig = Rig::new();
     rig.send(1, "CLIENT WAITER 1 0 0;BLPOP q 0");
     assert_eq!(rig.ask("RPUSH q a b;LTRIM q 1 1"), ":2");
@@ -486,11 +485,11 @@ fn known_bug_a_silent_proxys_waiter_holds_up_a_trim_for_over_2_s() {
 /// Its proxy may as well be dead, and the key must not wait for ever.
 #[test]
 #[should_panic(expected = "the waiter has missed it")]
-fn known_bug_a_waiter_whose_proxy_is_silent_for_over_10_s_misses_an_element() {
+fn known_bug_a_waiter_whose_proxy_is_silent_for_over_2_s_misses_an_element() {
     let mut rig = Rig::new();
     rig.send(1, "CLIENT WAITER 1 0 0;BLPOP q 0");
     rig.ask("RPUSH q job;DEL q");
-    rig.wait_ms(11_000);
+    rig.wait_ms(3000);
     rig.send(1, "BLPOP q 0");
     rig.save();
     assert!(rig.read(1).ends_with("job"), "the waiter has missed it");

@@ -341,7 +341,7 @@ fn a_snapshot_outlives_its_only_seed_and_is_restored_beside_a_renamed_library() 
 fn a_function_that_has_moved_to_another_library_is_restored_with_its_own() {
     let (cluster, folder) = (empty_cluster(4), tempfile::tempdir().unwrap());
     let node = &mut cluster.connect("node-0").unwrap();
-    let release = |node: &mut _, number: u64, libraries: [(&str, &[&str]); 2]| {
+    let release = |node: &mut dyn ConnectionLike, number: u64, libraries: [(&str, &[&str]); 2]| {
         for (name, functions) in libraries {
             let register =
                 |it| format!("\nredis.register_function('{it}', function() return {number} end)");

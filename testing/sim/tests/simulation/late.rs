@@ -114,7 +114,7 @@ pub fn waiter_returns_from_a_paused_proxy(world: &mut World) {
     world.run_for(MS * 300);
     ask(world, subject, &format!("RPUSH {key} job"));
     world.listen(master, &format!("LTRIM {key} 1 0"));
-    world.run_for(MS * 3000);
+    world.run_for(MS * 1600);
     world.say(link, &format!("BLPOP {key} 0.01"));
     if !matches!(await_replies(world, link, 3), Some(Reply::Array(popped)) if popped.len() == 2) {
         Promise::RightAnswers.fail(format!("the waiter has missed the job in {key}"));

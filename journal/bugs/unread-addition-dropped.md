@@ -1,0 +1,14 @@
+# An unread addition is dropped although it would undo nothing
+
+**State:** open.
+
+**Found by** an independent test of the clients (`unread_addition_dropped`, `unread_count_dropped`).
+
+**How it shows.** A client sends a write and closes without reading, while its proxy is paused. Another client then writes the same key. The manual says that both stand if the older only adds, but the older is dropped.
+
+**Causes.** A master remembers only that a key was altered, not how. So it cannot tell a trim or a pop that the addition would undo from one that it would not, and 12 of 16 such pairs were dropped.
+And [a repeated close](close-sent-twice.md) comes 8 to 12 ms after the data, just as does the close of a client that has waited and given up. An `INCR` was then dropped for another, in 20 of 20 rounds.
+
+**Why it is not fixed.** No acknowledged write is lost, and in doubt the confirmed one must win. The first needs a rule for each pair of commands, for which we had no time. In the second, the kernel's dates are the same for both clients.
+
+**Test.** `known_bug_an_unread_push_is_dropped_for_a_trim_that_has_removed_nothing` shows the first.
