@@ -80,7 +80,8 @@ fn known_bug_a_write_follows_a_deletion_that_has_left_no_trace() {
 #[test]
 #[should_panic(expected = "the push is dropped")]
 fn known_bug_an_unread_push_is_dropped_for_a_trim_that_has_removed_nothing() {
-    let (mut rig, stamp) = forget("RPUSH q a");
+    let (mut rig, stamp) = forget("SET k new");
+    assert_eq!(rig.ask("RPUSH q a"), ":1");
     assert_eq!(forward(&mut rig, 2, stamp, "RPUSH q b"), ":2");
     assert_eq!(rig.ask("LTRIM q 0 99"), "+OK");
     let reply = forward(&mut rig, 3, stamp, "RPUSH q c");
