@@ -704,3 +704,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## On a noisy machine
 
 - [noisy-machine-real.md](changed-fault-tests/noisy-machine-real.md)
+
+## A simulated client that was too hasty
+
+- [hasty-client.md](changed-fault-tests/hasty-client.md)

@@ -17,6 +17,11 @@ use scatterback_protocol::{Time, checksum::checksum};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+/// For how many failure timeouts a client that only runs errands waits for an answer.
+pub(crate) const ERRAND_TIMEOUTS: u32 = 2;
+/// After so many setbacks in a row, a client's rests grow no further.
+const SETBACKS_MAX: u32 = 24;
+
 /// How a client that makes up its own requests behaves.
 #[derive(Clone, Copy, Debug)]
 pub struct Habits {
@@ -266,7 +271,18 @@ impl Client {
         if self.is_half_closed {
             around.send(socket, SocketEvent::InputEnds);
         }
-        self.sleep(&mut around.cx, self.habits.timeout + blocked);
+        let patience = self.patience(&around.cx);
+        self.sleep(&mut around.cx, patience + blocked);
+    }
+
+    /// A job ends with its connection, and may have been slowed down beyond this client's timeout. So a client that must
+    /// finish, and has long tried in vain, waits as long as those that read the keys afterwards.
+    fn patience(&self, cx: &Context) -> Duration {
+        let must_finish = self.role == Role::ErrandsOnly && self.setbacks >= SETBACKS_MAX;
+        match cx.setup.long_requests && must_finish {
+            true => (self.habits.timeout).max(cx.timeout() * ERRAND_TIMEOUTS),
+            false => self.habits.timeout,
+        }
     }
 
     /// All of these calls are for one node.
@@ -487,7 +503,7 @@ impl Client {
     }
 
     fn rest(&mut self, cx: &mut Context) {
-        let backoff = cx.timeout() / 64 * self.setbacks.saturating_sub(1).min(24);
+        let backoff = cx.timeout() / 64 * self.setbacks.saturating_sub(1).min(SETBACKS_MAX);
         let delay = cx.rng.up_to(self.habits.pause_max + backoff);
         self.sleep(cx, delay);
     }

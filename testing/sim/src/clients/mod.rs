@@ -14,7 +14,7 @@ pub use resp::Reply;
 pub use values::Values;
 pub use workload::{Command, Key, KeyKind, Request, Tally, Workload};
 
-pub(crate) use client::{Client, Role};
+pub(crate) use client::{Client, ERRAND_TIMEOUTS, Role};
 pub(crate) use listener::Listener;
 pub(crate) use workload::TOTALS_CHANNEL;
 

@@ -3,7 +3,7 @@
 
 use crate::stage::{SECOND, Stage, play_with};
 use scatterback_protocol::Slot;
-use scatterback_sim::clients::Reply;
+use scatterback_sim::clients::{CollectionCommand, Command, Habits, KeyKind, Reply, Request};
 use scatterback_sim::{Promise, Setup, World};
 
 /// It takes about three seconds.
@@ -23,6 +23,36 @@ fn a_write_is_not_lost_under_a_job() {
 #[test]
 fn a_job_does_not_bring_back_a_key_that_was_seen_to_expire() {
     play_with(setup, key_expires_under_a_job);
+}
+
+/// Each attempt ends the job, since the client resets its connection.
+#[test]
+fn a_client_that_gives_up_sooner_than_its_job_ends_is_answered_in_the_end() {
+    play_with(setup, |world| {
+        // It takes a job to pop from a queue as long as this.
+        let key = world.keys(|it| it.kind == KeyKind::Queue)[0];
+        let command = Command::Collection(CollectionCommand::Push);
+        let pusher = world.begin_patiently(&[Request { key, command }; 60]);
+        world.finish(pusher, SECOND * 100);
+        world.add_load(Habits {
+            pause_max: world.timeout() / 16,
+            timeout: world.timeout() / 100,
+            pipeline_max: 1,
+            stubborn: false,
+        });
+        world.end_load();
+        let (client, now_ms) = (pusher + 1, world.processes[0].wall_ms(world.now));
+        let command = Command::CollectionOnce {
+            command: CollectionCommand::Pop {
+                timeout_ms: 1,
+                is_of_job: false,
+            },
+            id: [client as u64, 1, 0, now_ms],
+        };
+        world.go_on(client, Request { key, command });
+        let reply = world.finish(client, SECOND * 20);
+        assert!(matches!(reply, Some(Reply::Array(_))), "{reply:?}");
+    });
 }
 
 pub fn write_meets_a_job(world: &mut World) {
