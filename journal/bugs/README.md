@@ -56,6 +56,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
 - [silent-gap-at-cut-link](silent-gap-at-cut-link.md): A cut link leaves a silent gap in a subscriber's messages
 - [slot-fills-a-node](slot-fills-a-node.md): The recovery of a slot that fills a whole node does not end
+- [slow-hearsay](slow-hearsay.md): A coordinator's slow monotonic clock left a restarted cluster without a time
 - [slow-syncs-long-freeze](slow-syncs-long-freeze.md): When every disk is slow, a crash freezes requests for over 2 s
 - [small-differences](small-differences.md): Small silent differences from Valkey
 - [snapshot-while-writes-refused](snapshot-while-writes-refused.md): No snapshot could be taken while too few machines were left for writes
@@ -79,6 +80,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 ## Shown not to occur
 
+- [hasty-client-of-a-job](hasty-client-of-a-job.md): A blocking read within `ONCE` seemed to get no answer
 - [return-from-new-heir](return-from-new-heir.md): Slots seemed able to return from an heir whose log could never be recovered
 - [two-leads-about-trades](two-leads-about-trades.md): Two suspected faults of trades: a missed wake-up, and a half-changed hash under SORT
 

@@ -45,4 +45,4 @@ A keeper that is silent meanwhile looks like a dead machine. Clocks that come pa
 The model assumes that a step is known, so only the simulator checks that it is.
 
 **The fix was attacked.** An independent test, `hearsay_creeps`, saw the passed-on time gain about 6 ms a second, since both ends rounded and the latest report counts. A step of 3 s was thus followed after 160 s. Each process now passes on a millisecond less. The test is `a_time_that_is_passed_to_and_fro_does_not_creep_ahead`.
-The simulator then found that [one late report could bar right clocks for good](late-report-of-time.md).
+The simulator then found that [one late report could bar right clocks for good](late-report-of-time.md), and an independent test that [a slow monotonic clock could too](slow-hearsay.md).

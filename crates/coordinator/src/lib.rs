@@ -522,6 +522,9 @@ impl Machine for Coordinator {
 
     fn poll(&mut self, clock: Clock, out: &mut Outbox) -> Time {
         self.clock = clock;
+        if !Mutant::HearsayIgnoresWallClock.is_on() {
+            self.hearsay.follow_wall(clock);
+        }
         self.hearsay.poll(clock.now);
         self.start_anew_if_paused(false);
         let is_tick = clock.now >= self.tick_at;

@@ -15,7 +15,7 @@ use scatterback_protocol::clocks::{
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::ToNode;
-use scatterback_protocol::{Addr, FeatureLevel, LogId, Retry, Time, Timing};
+use scatterback_protocol::{Addr, Clock, FeatureLevel, LogId, Retry, Time, Timing};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -110,11 +110,14 @@ impl ClockPanel {
     }
 
     /// Begins each turn.
-    pub fn time_hearsay(&mut self, now: Time, keeps_time: bool) {
+    pub fn time_hearsay(&mut self, clock: Clock, keeps_time: bool) {
         self.has_older_keys &= !keeps_time;
         match keeps_time || Mutant::ForgetHeardTime.is_on() {
             true => self.hearsay = Hearsay::default(),
-            false => self.hearsay.poll(now),
+            false => {
+                self.hearsay.follow_wall(clock);
+                self.hearsay.poll(clock.now);
+            }
         }
     }
 
@@ -449,7 +452,9 @@ mod tests {
                 let (now, now_ms) = (self.now, self.now.0 / 1_000_000);
                 for node in 0..NODES {
                     while self.due[node] <= now {
-                        self.panels[node].time_hearsay(now, self.votes[node].kept.is_some());
+                        let wall_ms = now_ms.saturating_add_signed(self.votes[node].wall);
+                        self.panels[node]
+                            .time_hearsay(Clock { now, wall_ms }, self.votes[node].kept.is_some());
                         let place = (&member(node as u16), &self.map);
                         let (verdict, due) =
                             self.panels[node].poll(now, (self.votes[node], None), place, out);

@@ -63,7 +63,7 @@ impl ExpiryClock {
         out: &mut Outbox,
     ) -> (Clock, Time) {
         let has_jumped = self.time.advance(clock);
-        (self.panel).time_hearsay(clock.now, self.time.cluster_ms().is_some());
+        (self.panel).time_hearsay(clock, self.time.cluster_ms().is_some());
         // A question cannot come from the future, so this node's clocks have stood still.
         let is_behind = (self.askers_ms.take().zip(self.time.cluster_ms()))
             .is_some_and(|(theirs, own)| theirs > own.saturating_add(TOLERANCE_MS));

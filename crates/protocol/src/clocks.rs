@@ -5,7 +5,7 @@
 //! monotonic clock, so that readings of different moments can be compared.
 
 use crate::map::{ClusterMap, Duty, Member};
-use crate::{Addr, COPIES, LogId, Time, Timing};
+use crate::{Addr, COPIES, Clock, LogId, Time, Timing};
 use minicbor::{Decode, Encode};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +24,8 @@ pub const LASTING_STEP: Duration = Duration::from_secs(120);
 const HEARSAY_LASTS: Duration = Duration::from_secs(5);
 /// It takes no report that may be older than this.
 const REPORT_AGE_MAX_MS: u64 = TOLERANCE_MS / 2;
+/// Two clocks of one machine that have not moved apart may seem to have done so by this much.
+const JITTER_MS: i64 = 10;
 
 /// A node's answer to [`ToNode::AskTime`](crate::message::ToNode::AskTime).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -70,6 +72,10 @@ pub struct Hearsay {
     earlier: Option<(Time, i64)>,
     /// When the last one came, and its offset.
     rumour: Option<(Time, i64)>,
+    /// The clocks when they were last read.
+    last: Option<Clock>,
+    /// What the wall clock has gained on the monotonic one since `offset` was set, without its jumps.
+    wall_gain_ms: i64,
 }
 
 /// Shows the receiver of a message how old that may be.
@@ -187,6 +193,18 @@ impl Hearsay {
         self.arrived_ms.extend(cluster_ms.map(|it| (it, since_ms)));
     }
 
+    /// Comes before each poll. A slow monotonic clock alone would in the end bar right clocks.
+    pub fn follow_wall(&mut self, clock: Clock) {
+        let last = self.last.replace(clock).unwrap_or(clock);
+        let offset = |it: Clock| Vote::new(it.now, it.wall_ms, None).wall;
+        let gain_ms = offset(clock).saturating_sub(offset(last));
+        // A monotonic clock may be slow by a twelfth.
+        let drift_ms = ((clock.now - last.now) / 11).as_millis() as i64;
+        if gain_ms.saturating_abs() <= drift_ms + JITTER_MS {
+            self.wall_gain_ms += gain_ms;
+        }
+    }
+
     pub fn poll(&mut self, now: Time) {
         let mut heard = None;
         for (cluster_ms, since_ms) in self.arrived_ms.drain(..) {
@@ -203,25 +221,28 @@ impl Hearsay {
         };
         let (since, latest) = self.earlier.take().unwrap_or((now, heard));
         let latest = latest.max(heard);
-        match Some(latest) >= self.offset || now >= since + HEARSAY_LASTS {
-            true => self.offset = Some(latest),
+        match Some(latest) >= self.offset() || now >= since + HEARSAY_LASTS {
+            true => (self.offset, self.wall_gain_ms) = (Some(latest), 0),
             false => self.earlier = Some((since, latest)),
         }
     }
 
     pub fn offset(&self) -> Option<i64> {
-        self.offset
+        Some(
+            self.offset?
+                .saturating_add((self.wall_gain_ms - JITTER_MS).max(0)),
+        )
     }
 
     /// The offset that clocks must not be ahead of. A rumour stands in until a prompt report has had time to come.
     pub fn bar(&self, now: Time, timing: Timing) -> Option<i64> {
         let rumour = (self.rumour).filter(|(came, _)| now < *came + timing.rumour());
-        self.offset.or(rumour.map(|(_, offset)| offset))
+        self.offset().or(rumour.map(|(_, offset)| offset))
     }
 
     /// Rounding can gain almost a millisecond each time that it is passed on, so one is taken off.
     pub fn ms(&self, now: Time) -> Option<u64> {
-        Some((now.0 / 1_000_000).saturating_add_signed(self.offset?.saturating_sub(1)))
+        Some((now.0 / 1_000_000).saturating_add_signed(self.offset()?.saturating_sub(1)))
     }
 }
 
@@ -562,6 +583,22 @@ mod tests {
             hear(teller.stamp(peer, at(590)), at(90)),
             ([Some(7); 2], true)
         );
+    }
+
+    #[test]
+    fn hearsay_follows_a_wall_clock_that_gains_slowly_but_not_one_that_jumps_or_loses() {
+        let offset = |gain_ms: i64| {
+            let mut hearsay = Hearsay::default();
+            hearsay.hear(Some(0), Some(0));
+            for second in 0..=100 {
+                let now = Time(0) + Duration::from_secs(second);
+                let wall_ms = second * 1000_u64.saturating_add_signed(gain_ms);
+                hearsay.follow_wall(Clock { now, wall_ms });
+                hearsay.poll(now);
+            }
+            hearsay.offset().unwrap()
+        };
+        assert_eq!([60, 200, -60].map(offset), [6000 - JITTER_MS, 0, 0]);
     }
 
     /// Half of the delay would pass for an error of the clock.

@@ -88,6 +88,8 @@ listed_enum! {
         CoordinatorsForgetTime,
         /// A report of the time that may have been held up is believed for good (rule: steps-need-a-word).
         TakeLateReportOfTime,
+        /// A coordinator carries on the time by its monotonic clock alone (rule: steps-need-a-word).
+        HearsayIgnoresWallClock,
         /// A node learns a time, but not that it rests only on the clocks of a recent start (rule: steps-need-a-word).
         ForgetTrialOfTime,
         /// The time follows most wall clocks at once when they step back (rule: steps-need-a-word).

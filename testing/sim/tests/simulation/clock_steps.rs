@@ -302,6 +302,48 @@ fn nor_does_a_late_reading_of_a_clock() {
     play(5, |world| restart_and_deliver_late(world, is_reading));
 }
 
+/// Their monotonic clocks lose a fifteenth, and all wall clocks are right.
+pub fn coordinators_drift_while_all_nodes_are_down(world: &mut World) {
+    world.run_for(SECOND * 2);
+    world.nodes().for_each(|id| world.kill(id));
+    for _ in 0..600 {
+        let next = world.now + SECOND * 75 / 1000;
+        (world.coordinators()).for_each(|id| world.hide_pause(id, SECOND * 5 / 1000));
+        world.run_for(next - world.now);
+    }
+    world.nodes().for_each(|id| world.start(id));
+    world.run_for(SECOND * 10);
+    if clock_status(world).may_need_word() {
+        Promise::Recovery.fail("a slow monotonic clock bars right clocks");
+    }
+}
+
+#[test]
+fn a_slow_monotonic_clock_leaves_no_node_without_a_time() {
+    play(5, coordinators_drift_while_all_nodes_are_down);
+}
+
+/// To each process, this is the same as a step of all clocks.
+#[test]
+#[should_panic(expected = "right clocks give no time")]
+fn known_bug_right_clocks_are_barred_if_coordinators_hide_a_pause_while_all_nodes_are_down() {
+    play(5, |world| {
+        world.run_for(SECOND * 2);
+        world.nodes().for_each(|id| world.kill(id));
+        world
+            .coordinators()
+            .for_each(|id| world.freeze(id, SECOND * 60));
+        world.run_for(SECOND * 3);
+        (world.coordinators()).for_each(|id| world.resume_unaware(id, SECOND * 3));
+        world.nodes().for_each(|id| world.start(id));
+        world.run_for(SECOND * 20);
+        assert!(
+            clock_status(world).unsettled.is_empty(),
+            "right clocks give no time"
+        );
+    });
+}
+
 /// To each process, this is the same as a stop of an hour.
 #[test]
 #[should_panic(expected = "expired early")]
