@@ -11,6 +11,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
+- [celery-runs-twice](celery-runs-twice.md): Celery runs a task twice when a node restarts
 - [confirmed-message-dies](confirmed-message-dies.md): A confirmed message died with its publisher's node
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
 - [documents-disagree](documents-disagree.md): The documents disagreed in 18 places
