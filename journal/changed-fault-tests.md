@@ -705,3 +705,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 
 - [noisy-machine-proxy.md](changed-fault-tests/noisy-machine-proxy.md)
 - [noisy-machine-real.md](changed-fault-tests/noisy-machine-real.md)
+
+## A simulated client that was too hasty
+
+- [hasty-client.md](changed-fault-tests/hasty-client.md)
