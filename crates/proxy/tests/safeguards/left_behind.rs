@@ -487,15 +487,20 @@ fn a_line_beyond_all_seats_has_further_clients_refused_and_keeps_its_order() {
 
 #[test]
 fn nobody_is_evicted_from_a_line_behind_input_that_is_not_taken() {
-    let (rig, is_over) = with_outage(|it| it.buffer_bytes_max = 2 << 20);
-    leave(&rig, "WATCH a;SET k old");
     let commands = format!("CLIENT REPLY OFF;SET k {};WATCH a", "v".repeat(30_000));
-    for _ in 0..60 {
-        drop(half_close(rig.connect(), &commands));
-        // This takes about as long as the write would, if it went on at once.
-        (0..3).for_each(|_| drop(rig.connect().ask("SET other 1", 1)));
-    }
-    is_over.store(true, SeqCst);
+    let rig = set_scene(|| {
+        let (rig, is_over) = with_outage(|it| it.buffer_bytes_max = 2 << 20);
+        let began = Instant::now();
+        leave(&rig, "WATCH a;SET k old");
+        for _ in 0..60 {
+            drop(half_close(rig.connect(), &commands));
+            // This takes about as long as the write would, if it went on at once.
+            (0..3).for_each(|_| drop(rig.connect().ask("SET other 1", 1)));
+        }
+        is_over.store(true, SeqCst);
+        // The outage must end well within the proxy's timeout of 10 s, at which the writes may be dropped.
+        (began.elapsed() < Duration::from_secs(8)).then_some(rig)
+    });
     assert!(await_clients(&rig, 0, 60));
     assert_eq!((rig.stats().evictions, rig.seen("SET k v").len()), (0, 60));
 }
