@@ -9,7 +9,7 @@ The last column is for the plain stress, and never for overload.
 | test | cause | change | failed before | after |
 |---|---|---|---|---|
 | `a_request_rides_out_five_deaths_if_masters_that_never_had_it_die_too` | [A bug of the proxy](../bugs/loss-noted-late.md) | None to the test | 3 of 5 | 0 of 5 |
-| `a_loader_that_ends_its_input_at_once_loses_no_write_to_a_contested_key_by_a_long_wait`, and its sibling with `SET` | The loader's close arrived over 250 ms after it had connected, which is a timeout. The proxy's start counted too. | The proxy is ready first. The scene is set again unless the close was acknowledged within 230 ms. The rival waits until the node has the older write. | 4 of 20 | 0 of 20 |
+| `a_loader_that_ends_its_input_at_once_loses_no_write_to_a_contested_key_by_a_long_wait`, and its sibling with `SET` | The loader's close arrived over 250 ms after it had connected, which is a timeout. The proxy's start counted too. | The proxy is ready first. The scene is set again unless the loader had sent all within 10 ms, and its close was acknowledged within 230 ms. With only the second check, 1 of 54 runs failed. The rival waits until the node has the older write. | 4 of 20 | 0 of 20 |
 | `a_client_does_not_give_up_by_waiting_for_a_loaders_input` | Each client ended its input only after all eight had made a round trip. After 20 ms, that is giving up. | Each ends its input straight after its own reply, and the scene is set again if one took 10 ms. The verdict had five tries, and now has one. | 10 of 20 | 0 of 20 |
 | `the_flush_of_a_client_that_has_closed_at_once_deletes_only_what_is_older` | A slow reading of the node's clock dated the close before the older write. | It waits for a reading that took under 100 ms. So does `a_client_that_closes_at_once_after_a_lull_loses_no_large_value`, which had not failed. | 3 of 20 | 0 of 20 |
 | `a_departed_clients_slow_script_is_not_stopped_while_others_wait_out_an_outage` | Its node was silent for over 5 s, after which a link counts as failed. | The node sends its reply bit by bit, for as long as before. | 1 of 20 | 0 of 20 |
