@@ -6,7 +6,7 @@
 
 **How it showed.** With long requests, a client repeated `XREADGROUP ... BLOCK 3` within `ONCE` for 8 s after all faults had ended, and got no answer.
 
-**The cause.** The request never blocked, since the stream had entries for it. It had become a [job](../jobs.md), which that world slows down to a step in 0.8 ms. The client reset its connection after 13 ms, before the job was done.
+**The cause.** The request never blocked, since the stream had entries for it. It had become a [job](../jobs.md), which that world slows down to a step in 0.8 ms. The client reset its connection after 13.4 ms, and the job took 14.5.
 A job ends with its connection, so each attempt began anew.
 
 **The fix** is [in the simulator's client](../changed-fault-tests/hasty-client.md).
@@ -17,4 +17,4 @@ A job ends with its connection, so each attempt began anew.
 
 This was argued, and not built.
 
-**The test** is `a_client_that_gives_up_sooner_than_its_job_ends_is_answered_in_the_end`.
+**The test** is `a_client_that_gives_up_sooner_than_its_job_ends_is_answered_in_the_end`. The seed passes with the fix at its commit.

@@ -21,4 +21,4 @@ This was argued, and not built.
 **What no process can see.** If both clocks of every running coordinator fall behind by over 2 s while all nodes are stopped, the restart takes `accept-time`. Right coordinators whose nodes come back with fast clocks would see the same, and there the keys must stay.
 The same goes for a pause that they all hide, which `known_bug_right_clocks_are_barred_if_coordinators_hide_a_pause_while_all_nodes_are_down` shows.
 
-**The test** is `a_slow_monotonic_clock_leaves_no_node_without_a_time` in the simulator, with the mutant `HearsayIgnoresWallClock`.
+**The test** is `a_slow_monotonic_clock_leaves_no_node_without_a_time` in the simulator, with the mutant `HearsayIgnoresWallClock`. The test that found it now passes, and so does `hearsay_creeps`.
