@@ -13,6 +13,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
 - [celery-runs-twice](celery-runs-twice.md): Celery runs a task twice when a node restarts
 - [confirmed-message-dies](confirmed-message-dies.md): A confirmed message died with its publisher's node
+- [crash-during-drain](crash-during-drain.md): A crash during a drain stops writes, with four machines up
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
 - [documents-disagree](documents-disagree.md): The documents disagreed in 18 places
 - [expiry-in-a-moving-slot](expiry-in-a-moving-slot.md): A collection expired in a slot that had been handed over
@@ -34,6 +35,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [lesser-differences-at-the-proxy](lesser-differences-at-the-proxy.md): Lesser differences between the proxy and a node
 - [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
 - [locked-by-cut-link](locked-by-cut-link.md): One cut link between two masters locked keys for as long as it lasted
+- [loss-at-a-wrong-time](loss-at-a-wrong-time.md): A loss that is accepted under wrong clocks records their time
 - [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md): Four ways to lose a write that need more than two faults, or a setting
 - [master-hides-pause](master-hides-pause.md): After a master's hidden pause, an abandoned write replaces a direct one
 - [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients

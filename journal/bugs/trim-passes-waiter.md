@@ -41,3 +41,6 @@ Such keys still wait that long. `a_silent_proxys_waiter_holds_up_a_trim_for_only
 
 **A removal across slots passed all the same**, unless its home had the key: 56 of 60 jobs were missed (`trade_passes_waiter`). Two fixes had been merged, after which the lender looked for the hash of a pair instead of a key's, and no test covered that.
 `ZUNIONSTORE`, `SORT` with `STORE`, `SET` with `XX` and their like passed too. `a_claim_holds_up_a_removal_across_slots_whichever_is_its_home` and new rows of the test of limits fail without these two mends.
+
+**The waits added up**, as the test of those mends found (`claims_add_up`). Each claim began with its push, so a pipeline that capped four queues waited 8.1 s. A claim now counts from the time until which its proxy last vouched (`the_waits_for_a_silent_proxys_waiters_do_not_add_up`).
+So the scenes with a silent proxy now name the present as that time, where they named zero. `EXPIREAT` with a past time had still passed, and now waits too.

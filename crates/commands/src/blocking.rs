@@ -190,16 +190,23 @@ pub fn run<'a>(
         ..
     }) = wait
         && request.session.job.is_none()
-        && request.shared.waiters.vouched_until.get(&proxied.name) <= Some(&now)
+        && let vouched_until = request
+            .shared
+            .waiters
+            .vouched_until
+            .get(&proxied.name)
+            .copied()
+        && vouched_until <= Some(now)
         && !Mutant::PopForUnvouchedWaiter.is_on()
     {
-        // Its client may well be there.
+        // Its client may well be there. All claims of a silent proxy end together, or their waits would add up.
+        let since = vouched_until.unwrap_or(now);
         for key in blocked
             .keys
             .iter()
             .filter(|_| command.writes && now < *until)
         {
-            (request.shared.waiters.claims).add(request.session.origin.client, key, now);
+            (request.shared.waiters.claims).add(request.session.origin.client, key, since);
         }
         return Err(Stop::Refused(
             late(request.shared.written.reading(now)).into(),

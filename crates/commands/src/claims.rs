@@ -55,6 +55,8 @@ pub fn removal_by(command: &Command, args: Args) -> Option<Removal> {
         "xadd" if args[2..].iter().take(3).any(trims) => Some(Removal::Routine),
         "ltrim" | "lrem" | "lset" | "zrem" | "zremrangebyrank" | "zremrangebyscore"
         | "zremrangebylex" | "rename" | "renamenx" | "restore" | "set" => Some(Removal::Discard),
+        // Its time may have passed.
+        "expireat" | "pexpireat" => Some(Removal::Discard),
         "expire" | "pexpire" if !matches!(args[2], [b'1'..=b'9', ..]) => Some(Removal::Discard),
         _ => replaced_by(command, args).map(|_| Removal::Discard),
     }
@@ -89,9 +91,9 @@ impl Claims {
         (self.by_key.get(&hash(key))).is_some_and(|it| it.stands(now))
     }
 
-    /// Makes a claim, or renews it. Beyond the limit on memory it does nothing.
-    pub fn add(&mut self, client: ClientId, key: &[u8], now: Time) {
-        let (hash, end) = (hash(key), now + TERM);
+    /// Makes a claim, or renews it, as of that time. Beyond the limit on memory it does nothing.
+    pub fn add(&mut self, client: ClientId, key: &[u8], since: Time) {
+        let (hash, end) = (hash(key), since + TERM);
         if self.bytes > BYTES_MAX && !self.by_client.contains_key(&(client, hash)) {
             return;
         }

@@ -410,6 +410,20 @@ mod tests {
         assert!(sighting.since_data >= sighting.since_packet + late::GRACE);
     }
 
+    /// The client has closed at once, and its kernel has sent that again after three ticks.
+    #[test]
+    #[should_panic(expected = "it is taken to have given up")]
+    fn known_bug_a_repeat_of_a_prompt_close_counts_as_a_wait() {
+        let ms = Duration::from_millis;
+        let info = TcpInfo {
+            since_data: ms(60),
+            since_packet: ms(48),
+            ..tcp_info(-1)
+        };
+        let wait = allow_for_late_ticks(&info, (ms(4), ms(1))) - info.since_packet;
+        assert!(wait < late::GRACE, "it is taken to have given up");
+    }
+
     #[test]
     fn a_wait_from_which_ticks_may_be_missing_counts_as_long() {
         let wait = |[data, packet, tick, lag]: [u64; 4]| {

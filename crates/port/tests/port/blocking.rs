@@ -391,11 +391,31 @@ fn a_proxys_batch_is_refused_if_a_waiter_would_miss_what_happens_within_it() {
     }
 }
 
+/// A proxy's client blocks, and the proxy falls silent at once.
+fn wait_unvouched(rig: &mut Rig, link: usize, key: &str) {
+    let until = in_ms(rig, 0);
+    rig.send(
+        link,
+        &format!("CLIENT WAITER {link} {until} 0;BLPOP {key} 0"),
+    );
+}
+
+#[test]
+fn the_waits_for_a_silent_proxys_waiters_do_not_add_up() {
+    let mut rig = Rig::new();
+    wait_unvouched(&mut rig, 1, "q");
+    wait_unvouched(&mut rig, 2, "{q}2");
+    assert_eq!(rig.ask("RPUSH q a;DEL q;RPUSH {q}2 a;DEL {q}2"), ":1");
+    rig.wait_ms(2100);
+    rig.save();
+    assert_eq!(rig.read(0), ":1 :1 :1");
+}
+
 #[test]
 fn removals_wait_for_a_waiter_that_was_not_vouched_for_until_it_returns_or_closes() {
     for returns in [true, false] {
         let mut rig = Rig::new();
-        rig.send(1, "CLIENT WAITER 1 0 0;BLPOP q 0");
+        wait_unvouched(&mut rig, 1, "q");
         assert_eq!(rig.ask("RPUSH q job;DEL q"), ":1");
         rig.wait_ms(1990);
         rig.save();
@@ -430,6 +450,7 @@ fn a_claim_holds_up_only_removals_and_none_for_ever() {
         ("SET q 1", 2),
         ("RENAME {q}2 q", 2),
         ("EXPIRE q 0", 2),
+        ("EXPIREAT q 1", 2),
         ("SET q 1 XX", 2),
         ("COPY {q}2 q REPLACE", 2),
         ("SORT {q}2 ALPHA STORE q", 2),
@@ -475,7 +496,7 @@ fn a_claim_holds_up_a_removal_across_slots_whichever_is_its_home() {
 #[test]
 fn a_silent_proxys_waiter_holds_up_a_trim_for_only_2_s() {
     let mut rig = Rig::new();
-    rig.send(1, "CLIENT WAITER 1 0 0;BLPOP q 0");
+    wait_unvouched(&mut rig, 1, "q");
     assert_eq!(rig.ask("RPUSH q a b;LTRIM q 1 1"), ":2");
     rig.wait_ms(2100);
     rig.save();
@@ -487,7 +508,7 @@ fn a_silent_proxys_waiter_holds_up_a_trim_for_only_2_s() {
 #[should_panic(expected = "the waiter has missed it")]
 fn known_bug_a_waiter_whose_proxy_is_silent_for_over_2_s_misses_an_element() {
     let mut rig = Rig::new();
-    rig.send(1, "CLIENT WAITER 1 0 0;BLPOP q 0");
+    wait_unvouched(&mut rig, 1, "q");
     rig.ask("RPUSH q job;DEL q");
     rig.wait_ms(3000);
     rig.send(1, "BLPOP q 0");

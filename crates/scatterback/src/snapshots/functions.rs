@@ -39,13 +39,13 @@ pub fn check(code: &[u8], bytes: &mut usize) -> Result<(), String> {
     Ok(())
 }
 
-/// Returns false if the cluster refuses, and then nothing has changed. One library at a time would not do, since a
+/// Returns false if another library has a function's name, and then nothing has changed. One library at a time would not do, since a
 /// function that has moved between two of them could be lost.
 pub async fn replace_all(client: &Client, codes: &BTreeSet<Vec<u8>>) -> anyhow::Result<bool> {
     let payload = functions::dump(codes.iter().map(Vec::as_slice));
     let restore = Command::keyless("FUNCTION").arg("RESTORE").arg(payload);
     match ask_any(client, restore.arg("REPLACE"), super::PATIENCE).await {
-        Err(Error::Server(why)) if why.starts_with("ERR") => Ok(false),
+        Err(Error::Server(why)) if why.ends_with("already exists") => Ok(false),
         reply => reply.map(|_| true).context("cannot load the functions"),
     }
 }

@@ -363,6 +363,28 @@ fn a_function_that_has_moved_to_another_library_is_restored_with_its_own() {
 }
 
 #[test]
+fn a_restore_fails_if_the_libraries_that_it_is_to_replace_have_no_room() {
+    let (cluster, folder) = (empty_cluster(4), tempfile::tempdir().unwrap());
+    let node = &mut cluster.connect("node-0").unwrap();
+    let mut load = |name: &str, bytes: usize| {
+        let register = format!("redis.register_function('{name}', function() end)");
+        let code = format!("#!lua name={name}\n{register} --{}", "x".repeat(bytes));
+        let load = cmd("FUNCTION").arg(&["LOAD", "REPLACE", &code]).exec(node);
+        load.unwrap();
+    };
+    load("a", 150_000);
+    succeed(tool("snapshot", &cluster.cluster.client_addrs(), &["--to"]).arg(folder.path()));
+    load("a", 0);
+    load("b", 150_000);
+    let restored = restore(&cluster, &["--replace"])
+        .arg(folder.path())
+        .output()
+        .unwrap();
+    assert!(String::from_utf8_lossy(&restored.stderr).contains("cannot load the functions"));
+    assert!(!restored.status.success());
+}
+
+#[test]
 fn a_snapshots_functions_are_those_of_its_instant() {
     let (source, folder) = (empty_cluster(4), tempfile::tempdir().unwrap());
     let mut node = source.connect(&source.owner("node-0", "version")).unwrap();

@@ -270,3 +270,23 @@ fn nodes_that_start_empty_get_slots_from_a_death_and_not_from_a_drain() {
         world.operator().drain(0, true);
     });
 }
+
+#[test]
+#[should_panic(expected = "four machines are up, and the write is refused")]
+fn known_bug_a_draining_node_is_no_backup_even_if_writes_need_it() {
+    play(5, |world| {
+        let subject = world.subject();
+        let [drained, crashed, _] = subject.backups;
+        world.operator().drain(drained, false);
+        world.kill(crashed);
+        world.run_for(SECOND * 10);
+        let write = world.new_value(subject.key);
+        let reply = world.try_at(subject.master, write);
+        assert!(
+            reply.is_some_and(|it| !it.is_refusal()),
+            "four machines are up, and the write is refused"
+        );
+        world.start(crashed);
+        world.operator().drain(drained, true);
+    });
+}

@@ -109,7 +109,8 @@ fn a_silent_proxys_waiter_takes_no_job() {
 pub fn waiter_returns_from_a_paused_proxy(world: &mut World) {
     let subject @ Subject { master, .. } = settled_subject(world);
     let key = key_beside(world, subject);
-    let link = world.listen(master, "CLIENT WAITER 1 0 0");
+    let Time(until) = stamps(world, None)[master];
+    let link = world.listen(master, &format!("CLIENT WAITER 1 {until} 0"));
     world.say(link, &format!("BLPOP {key} 0"));
     world.run_for(MS * 300);
     ask(world, subject, &format!("RPUSH {key} job"));
