@@ -375,4 +375,20 @@ mod tests {
         tokio::time::advance(Duration::from_millis(400)).await;
         assert_eq!([pause_at(1), pause_at(2)], [PAUSE_MAX, PAUSE_MIN]);
     }
+
+    /// Each master dies of the request, and an unrelated node leaves the map each time.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the request has killed 6 masters")]
+    async fn known_bug_a_request_that_kills_its_master_is_repeated_on_six() {
+        let (mut losses, mut departures) = (Losses::default(), Departures::default());
+        let kills = |master: &u32| {
+            let is_sent = losses.permit(master, &departures).is_ok();
+            losses.note(*master);
+            departures.note(*master, None);
+            departures.note(master + 100, None);
+            is_sent
+        };
+        let killed = (0..20).take_while(kills).count();
+        assert!(killed <= 1, "the request has killed {killed} masters");
+    }
 }

@@ -514,6 +514,27 @@ async fn a_write_across_slots_that_is_in_doubt_holds_up_only_the_slots_that_it_n
     assert_eq!(Slot::of(&seen[3][6]), Slot::of(b"a"));
 }
 
+/// The script's home cannot say whether it has run. The later write is for another slot.
+#[tokio::test]
+#[should_panic(expected = "the write was held up")]
+async fn known_bug_an_abandoned_script_without_keys_holds_up_all_writes() {
+    let is_sent_after = async |script: Command| {
+        let across = Command::across(Slot::of(b"a"), &[], &[script], false);
+        let answers = [HANG_UP, "-UNAVAILABLE out of reach"];
+        let (_, seen) = against(Options::default(), &answers, async |client| {
+            let result = client.try_call(across).await;
+            assert!(matches!(result, Err(Error::Unknown(_))));
+            client.set("b", "new").await
+        })
+        .await;
+        commands(&seen).contains(&"SET")
+    };
+    let script = || Command::write("EVAL", "script");
+    assert!(is_sent_after(script().number(1).arg("a")).await);
+    let is_sent = is_sent_after(script().number(0)).await;
+    assert!(is_sent, "the write was held up");
+}
+
 #[tokio::test]
 async fn the_deepest_reply_of_a_script_is_understood() {
     let deep: &str = ("*1\r\n".repeat(1002) + ":1").leak();

@@ -228,4 +228,13 @@ mod tests {
             assert_eq!(served, [0, 4, 1, 2, 3]);
         }
     }
+
+    #[test]
+    #[should_panic(expected = "the flood has pushed out the caller")]
+    fn known_bug_a_flood_from_a_callers_own_address_pushes_it_out() {
+        let first_out = |flood| lobby_of(&["10.0.0.1", flood, flood, flood]).push_out();
+        assert_eq!(first_out("10.0.0.2"), Some(1));
+        let first = first_out("10.0.0.1");
+        assert_ne!(first, Some(0), "the flood has pushed out the caller");
+    }
 }

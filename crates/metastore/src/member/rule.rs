@@ -233,4 +233,21 @@ mod tests {
             [RUNNING, Seen::Waiting(LONG), silent, silent]
         ));
     }
+
+    /// The three sound members all wait in this way, until an operator accepts the loss.
+    #[test]
+    #[should_panic(expected = "three sound members wait")]
+    fn known_bug_the_store_waits_for_two_damaged_members_that_alone_have_the_last_write() {
+        let waits_for_two_at = |index| {
+            let damaged = Log::Withheld { term: 3, index };
+            let logs = [SHORT, SHORT, damaged, damaged];
+            may_pass_over_a_commit(
+                SHORT,
+                &logs.map(|it| ("a", Seen::Waiting(it))),
+                &logs.map(Some),
+            )
+        };
+        assert!(!waits_for_two_at(7));
+        assert!(!waits_for_two_at(8), "three sound members wait");
+    }
 }

@@ -1,7 +1,10 @@
 //! Expected failures. Each sets the scene of a known issue, and ends by asserting the right behaviour.
 
 use crate::holding::restore;
-use crate::rig::Rig;
+use crate::late::write_behind_much_work;
+use crate::rig::{Rig, START_MS, encode};
+use scatterback_commands::Writes;
+use scatterback_protocol::late::{Sighting, Socket};
 
 #[test]
 #[should_panic(expected = "the healthy key has waited for over a second")]
@@ -56,4 +59,80 @@ fn known_bug_a_large_trim_is_refused_at_the_limit_on_growth() {
     let grown = rig.host.log.grown_bytes();
     rig.host.log.set_grown_bytes_max(grown);
     assert_eq!(rig.ask_patiently("ZREMRANGEBYRANK z 0 1999"), ":2000");
+}
+
+/// The script touches only `k`, and comes after 250 turns' worth of other requests.
+#[test]
+#[should_panic(expected = "a write to another slot has waited")]
+fn known_bug_all_writes_at_a_node_wait_for_a_departed_clients_script_without_keys() {
+    let turns_with = |keys: &str| {
+        let script = format!("EVAL \"redis.call('set', 'k', 'old')\" {keys}\r\n");
+        write_behind_much_work(&mut crate::late::rig(), script.as_bytes(), true)[0]
+    };
+    assert!(turns_with("1 k") < 50);
+    assert!(turns_with("0") < 50, "a write to another slot has waited");
+}
+
+/// The loader keeps its socket full, and reads every reply.
+#[test]
+#[should_panic(expected = "the loader is still refused")]
+fn known_bug_a_loader_that_never_pauses_is_refused_long_after_one_tryagain() {
+    let (mut rig, batch) = (Rig::new(), b"INCR a\r\n".repeat(5000));
+    let full = Sighting {
+        socket: Socket::Full,
+        ..Sighting::default()
+    };
+    rig.sockets.insert(0, full);
+    rig.host.writes = Writes::Refused("few");
+    rig.send_bytes(0, &batch);
+    assert!(rig.read(0).starts_with("-TRYAGAIN"));
+    rig.host.writes = Writes::Open;
+    let is_served = (0..100).any(|_| {
+        rig.wait_ms(100);
+        rig.send_bytes(0, &batch);
+        rig.save();
+        let replies = rig.read(0);
+        assert!(!replies.is_empty());
+        replies.contains(':')
+    });
+    assert!(is_served, "the loader is still refused");
+}
+
+/// The proxy wraps every write in `ONCE`.
+#[test]
+#[should_panic(expected = "the write is refused for its reply")]
+fn known_bug_a_write_whose_reply_has_over_16_mib_is_refused_within_once() {
+    let mut rig = Rig::new();
+    for (wrapper, failure) in [
+        (String::new(), "the plain write is refused"),
+        (
+            format!("ONCE me 1 0 {START_MS} "),
+            "the write is refused for its reply",
+        ),
+    ] {
+        assert_eq!(rig.ask_patiently("SETRANGE k 16999999 v"), ":17000000");
+        let reply = rig.ask_patiently(&format!("{wrapper}GETDEL k"));
+        assert!(reply.starts_with("$17000000"), "{failure}: {reply:.100}");
+    }
+}
+
+/// Valkey aborts the transaction.
+#[test]
+#[should_panic(expected = "the watch has held")]
+fn known_bug_setting_a_fields_deadline_to_what_it_is_breaks_no_watch() {
+    let mut rig = Rig::new();
+    rig.ask("HSET h f v");
+    let request = "WATCH h;HPEXPIREAT h 4000000000000 FIELDS 1 f;MULTI;EXEC";
+    assert_eq!(rig.ask(request), "+OK *1 :1 +OK *-1");
+    assert_ne!(rig.ask(request), "+OK *1 :1 +OK *0", "the watch has held");
+}
+
+#[test]
+#[should_panic(expected = "the error names no limit")]
+fn known_bug_the_refusal_of_a_request_with_too_many_arguments_names_no_limit() {
+    let mut rig = Rig::new();
+    rig.send_bytes(0, &encode(&vec!["EXISTS"; 140_000]));
+    let reply = rig.read(0);
+    assert!(reply.starts_with("-ERR") && reply.contains("too large"));
+    assert!(reply.contains("131"), "the error names no limit");
 }

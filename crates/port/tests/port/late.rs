@@ -560,7 +560,7 @@ fn a_client_that_has_closed_at_once_with_much_left_to_run_replaces_no_later_writ
 
 /// Client 1 hangs up at once, with far more to do before its last write than all writes wait for. Returns
 /// how many turns the writes of `other` and of `k` took.
-fn write_behind_much_work(rig: &mut Rig, last: &[u8], still_reads: bool) -> [usize; 2] {
+pub fn write_behind_much_work(rig: &mut Rig, last: &[u8], still_reads: bool) -> [usize; 2] {
     rig.ask("SETRANGE large 1000000 v");
     let input = [
         &b"GET large\r\n".repeat(200),

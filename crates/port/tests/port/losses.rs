@@ -259,3 +259,33 @@ fn known_bug_a_tombstone_outlasts_a_key_that_its_transaction_made() {
     let values = lose_all_but_a_tombstone("SET {t}voucher 1", commands);
     assert_ne!(values, "*2 $-1 $-1", "half of a transaction is served");
 }
+
+#[test]
+#[should_panic(expected = "a sound key is withheld")]
+fn known_bug_a_key_that_was_once_traded_with_a_damaged_slot_is_withheld() {
+    let rig = &mut Rig::new();
+    trade(rig, "coins", "CALL MSET coins 0 sword 1");
+    rig.wait_ms(60_000);
+    assert_eq!(rig.ask("SET coins 5;GET sword"), "+OK $1 1");
+    announce_loss(rig, "coins");
+    assert_eq!(rig.ask("GET coins"), "$1 5");
+    let reply = rig.ask("GET sword");
+    assert!(!reply.starts_with("-TORN"), "a sound key is withheld");
+}
+
+/// A proxy whose earlier attempt went to the dead master passes this on as `-INDOUBT`.
+#[test]
+#[should_panic(expected = "a write that never ran is in doubt")]
+fn known_bug_a_write_that_waits_while_a_loss_is_accepted_is_left_in_doubt() {
+    let (rig, write) = (&mut Rig::new(), format!("ONCE me 1 0 {START_MS} INCR a"));
+    rig.host.access = Access::Unavailable("a segment is missing");
+    assert!(rig.ask(&write).starts_with("-UNAVAILABLE"));
+    rig.wait_ms(100);
+    announce_loss(rig, "a");
+    rig.host.access = Access::Open;
+    let reply = rig.ask(&write);
+    assert!(
+        !reply.starts_with("-FORGOTTEN"),
+        "a write that never ran is in doubt"
+    );
+}

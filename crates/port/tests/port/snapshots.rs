@@ -1,7 +1,8 @@
 //! `CAPTURE`, as `scatterback snapshot` uses it.
 
 use crate::rig::Rig;
-use scatterback_protocol::FeatureLevel;
+use scatterback_log::SlotState;
+use scatterback_protocol::{FeatureLevel, SlotRange};
 
 #[test]
 fn an_earlier_release_is_refused_once_its_snapshot_could_be_torn() {
@@ -70,4 +71,21 @@ fn no_reader_can_prolong_a_hold_or_begin_the_next_at_once() {
     }
     assert_eq!(rig.read(0), "+OK");
     assert_eq!(rig.ask("SET k 2"), "+OK");
+}
+
+#[test]
+#[should_panic(expected = "the snapshot waits")]
+fn known_bug_a_snapshot_waits_for_an_unsaved_write_from_during_a_replay() {
+    let is_answered = |state| {
+        let mut rig = Rig::new();
+        rig.ask("SET k first");
+        rig.host.log.set_state(SlotRange::ALL, state);
+        rig.send(0, "SET k doubtful");
+        rig.host.log.set_state(SlotRange::ALL, SlotState::Owned);
+        rig.send(1, "CAPTURE k 0 RAW");
+        rig.wait_ms(1000);
+        rig.read(1).contains("first")
+    };
+    assert!(is_answered(SlotState::Owned));
+    assert!(is_answered(SlotState::Replaying), "the snapshot waits");
 }

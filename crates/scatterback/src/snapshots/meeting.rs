@@ -301,4 +301,25 @@ mod tests {
         confer(&mut parts, 0);
         assert_eq!(parts[0].next_step(true), Step::Offer);
     }
+
+    /// The node keeps the last notes of the parts that were stopped.
+    #[test]
+    #[should_panic(expected = "the new parts wait for the stopped ones")]
+    fn known_bug_parts_that_are_started_again_wait_for_their_former_selves() {
+        let mut stopped = halves();
+        confer(&mut stopped, 1000);
+        let has_begun = |left: &[Meeting]| {
+            let mut again = part(3, 0, 99);
+            for second in 0..10 {
+                let notes = left.iter().map(|it| it.own.clone());
+                again.hear(notes, Duration::from_secs(second));
+            }
+            again.own.stage != Stage::Queued
+        };
+        assert!(has_begun(&[]));
+        assert!(
+            has_begun(&stopped),
+            "the new parts wait for the stopped ones"
+        );
+    }
 }

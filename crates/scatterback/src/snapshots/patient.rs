@@ -53,3 +53,19 @@ impl Patient {
 pub fn is_full(error: &Error) -> bool {
     matches!(error, Error::Server(why) | Error::NoEffect(why) if why.starts_with("OOM"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use scatterback_client::routing::error_of;
+
+    /// `restore` names the lack of room, and removes its half-built keys, only after such an error.
+    #[test]
+    #[should_panic(expected = "full disks pass for a silent node")]
+    fn known_bug_restore_does_not_take_full_disks_for_a_lack_of_room() {
+        assert!(is_full(&error_of("OOM the memory is full".into())));
+        let why = "TRYAGAIN a write needs three other machines whose disks are not nearly full";
+        let refusal = error_of(why.into());
+        assert!(is_full(&refusal), "full disks pass for a silent node");
+    }
+}

@@ -18,7 +18,7 @@ pub fn setup(seed: u64) -> Setup {
     }
 }
 
-fn bytes_written(world: &World) -> u64 {
+pub fn bytes_written(world: &World) -> u64 {
     world
         .nodes()
         .map(|node| world.processes[node].disk.bytes_written)

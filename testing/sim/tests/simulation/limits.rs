@@ -186,7 +186,7 @@ fn restart_everything_on_full_disks(meanwhile: fn(&mut World)) {
     });
 }
 
-fn much_data(seed: u64) -> Setup {
+pub fn much_data(seed: u64) -> Setup {
     Setup {
         memory_bytes: 512 << 10,
         absorb: 0,
@@ -194,7 +194,7 @@ fn much_data(seed: u64) -> Setup {
     }
 }
 
-fn give_unlimited_room(world: &mut World) {
+pub fn give_unlimited_room(world: &mut World) {
     for node in world.nodes() {
         world.processes[node].disk.capacity_bytes = None;
     }
@@ -383,14 +383,14 @@ fn a_dead_log_is_copied_and_freed_without_delay_while_a_disk_is_nearly_full() {
     });
 }
 
-fn give_room(world: &mut World, nodes: Range<Id>, segments: u64) {
+pub fn give_room(world: &mut World, nodes: Range<Id>, segments: u64) {
     for node in nodes {
         let disk = &mut world.processes[node].disk;
         disk.capacity_bytes = Some(disk.used_bytes() + segments * world.setup.segment_bytes as u64);
     }
 }
 
-fn grow_until_refused(world: &mut World) -> Option<Reply> {
+pub fn grow_until_refused(world: &mut World) -> Option<Reply> {
     world
         .keys(|key| key.kind == KeyKind::Cold)
         .into_iter()

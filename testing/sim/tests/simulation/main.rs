@@ -29,6 +29,7 @@ mod hidden_pauses;
 mod history;
 mod jobs;
 mod juries;
+mod known_gaps;
 mod known_waits;
 mod late;
 mod limits;

@@ -44,7 +44,7 @@ pub fn grow(world: &mut World, key: usize) -> bool {
     grow_at_once(world, key)
 }
 
-fn grow_at_once(world: &mut World, key: usize) -> bool {
+pub fn grow_at_once(world: &mut World, key: usize) -> bool {
     let command = Command::Set(world.workload.values.issue(800));
     let reply = world.try_at(master_of(world, key), Request { key, command });
     !reply.as_ref().is_some_and(Reply::is_refusal)

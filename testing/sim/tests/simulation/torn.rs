@@ -536,7 +536,7 @@ fn expect_only_whole_transfers(world: &mut World, subject: Subject) {
 
 /// Some additions to a list are in a segment that is destroyed. Returns the dead master's subject,
 /// and the new owner.
-fn tear_collection(world: &mut World) -> (Subject, Id) {
+pub fn tear_collection(world: &mut World) -> (Subject, Id) {
     let (subject, lost) = write_collections(world);
     destroy_segment(world, subject.log, lost);
     world.kill(subject.master);
