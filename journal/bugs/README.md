@@ -14,8 +14,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [confirmed-message-dies](confirmed-message-dies.md): A confirmed message died with its publisher's node
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
 - [documents-disagree](documents-disagree.md): The documents disagreed in 18 places
-- [expiry-in-a-moving-slot](expiry-in-a-moving-slot.md): A collection expired in a slot that had been handed over
-- [failed-sync-in-the-cache](failed-sync-in-the-cache.md): A file whose sync had failed was useless until a restart, and then wrongly believed
 - [failing-member-takes-every-turn](failing-member-takes-every-turn.md): A member of the store with a full disk kept sound ones out
 - [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
 - [flood-without-login](flood-without-login.md): A flood of connections without a login kept users out, and got a node declared dead
@@ -46,16 +44,17 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [refused-across-slots](refused-across-slots.md): Three kinds of request that work within a slot were refused across slots
 - [resent-pipeline-reversed](resent-pipeline-reversed.md): A write that is sent again runs after the ones behind it
 - [restore-on-full-disks](restore-on-full-disks.md): `restore` on full disks waits two minutes, and leaves half-built keys
-- [restored-consumers](restored-consumers.md): Restored consumers looked as if they had just been active
 - [roles-share-a-user](roles-share-a-user.md): A node could read the other roles' keys
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
+- [room-for-failures-missing](room-for-failures-missing.md): The room for two failures, or for a restart's copies, can be missing
 - [script-time-goes-back](script-time-goes-back.md): A script can see an earlier time than the request before it
 - [second-cut-off-master-stays](second-cut-off-master-stays.md): A second master that reached too few backups kept its slots
-- [seed-does-not-replay](seed-does-not-replay.md): A seed of the simulator did not replay
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
 - [silent-gap-at-cut-link](silent-gap-at-cut-link.md): A cut link leaves a silent gap in a subscriber's messages
 - [slow-syncs-long-freeze](slow-syncs-long-freeze.md): When every disk is slow, a crash freezes requests for over 2 s
 - [small-differences](small-differences.md): Small silent differences from Valkey
+- [small-finds-at-the-clients](small-finds-at-the-clients.md): Four small faults that clients can meet
+- [small-finds-in-the-tools](small-finds-in-the-tools.md): Small faults of the operator's tools
 - [snapshot-while-writes-refused](snapshot-while-writes-refused.md): No snapshot could be taken while too few machines were left for writes
 - [starved-request](starved-request.md): A costly request can get a node that is starved of a core declared dead
 - [state-outgrows-etcd](state-outgrows-etcd.md): The state outgrew etcd's limit on a request, and no coordinator could become active again
@@ -119,9 +118,11 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [ends-needlessly-unproven](ends-needlessly-unproven.md): In three cases a log's end stayed unproven although the disks showed it
 - [examples-trust-their-libraries](examples-trust-their-libraries.md): The examples made half a trade, made one twice, and let a login go back
 - [expired-key-stops-reads](expired-key-stops-reads.md): While writes were refused, one expired key made an MGET across slots fail
+- [expiry-in-a-moving-slot](expiry-in-a-moving-slot.md): A collection expired in a slot that had been handed over
 - [failback-copies-twice](failback-copies-twice.md): Slots that went home in two commits were copied for nothing
 - [failback-lost-write](failback-lost-write.md): Two plain crashes lost writes that were acknowledged after both
 - [failback-stalls-heir](failback-stalls-heir.md): A node that gave slots back uncopied stalled in proportion to their size
+- [failed-sync-in-the-cache](failed-sync-in-the-cache.md): A file whose sync had failed was useless until a restart, and then wrongly believed
 - [fast-clock-joins](fast-clock-joins.md): One node with a fast wall clock deleted nine tenths of the cluster's keys that had an expiry
 - [fatal-request-repeated](fatal-request-repeated.md): The proxy and the Rust client repeated a request that killed one master after another
 - [fence-on-used-ids](fence-on-used-ids.md): A fence that came after the last change of the map kept a node from backing up living masters
@@ -255,6 +256,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [restore-receipts](restore-receipts.md): A cluster that was 40% full could not restore its own snapshot
 - [restore-skip-unsupported](restore-skip-unsupported.md): `--skip-unsupported` could not skip most of what the manual lists
 - [restore-twice](restore-twice.md): `restore` succeeded, although large collections were cut short or had another key's values
+- [restored-consumers](restored-consumers.md): Restored consumers looked as if they had just been active
 - [restored-move](restored-move.md): A restore could lose a list, or add old elements to it, if the snapshot had caught a move between slots
 - [retired-replica-kept](retired-replica-kept.md): A backup that had just restarted kept the replicas of retired logs for long
 - [revoked-admin](revoked-admin.md): A removed admin could still list and close a proxy's clients
@@ -278,6 +280,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [second-end-unchecked](second-end-unchecked.md): After `accept-loss` of a recorded end and a change of coordinator, half of a transaction was served
 - [second-manifest](second-manifest.md): After a change of coordinator, `accept-loss` of a head lost other segments too
 - [second-pass-scan](second-pass-scan.md): A paused second scan misses keys without an error
+- [seed-does-not-replay](seed-does-not-replay.md): A seed of the simulator did not replay
 - [served-starts-count](served-starts-count.md): A sound member of the store held back for 20 s because of starts that had succeeded
 - [silent-gaps-at-the-proxy](silent-gaps-at-the-proxy.md): The proxy's subscribers missed messages without notice
 - [slot-outgrows-its-move](slot-outgrows-its-move.md): A slot could outgrow every node while it moved
@@ -410,7 +413,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `third_link_loses_messages` | fixed |  | [third-link-loses-messages](third-link-loses-messages.md) |
 | `wait_confirms_unsaved_write` | fixed |  | [wait-confirms-unsaved-write](wait-confirms-unsaved-write.md) |
 | `lost_segment_stops_other_collections` | fixed |  | [lost-segment-stops-other-collections](lost-segment-stops-other-collections.md) |
-| `indoubt_on_full_memory` | fixed |  | [doubt-on-full-memory](doubt-on-full-memory.md) |
+| `indoubt_on_full_memory` | partly fixed | The script behaves. Open within a client's own `ONCE` | [doubt-on-full-memory](doubt-on-full-memory.md) |
 | `read_waits_for_long_trade` | open |  | [read-waits-for-long-trade](read-waits-for-long-trade.md) |
 | `undeclared_keys_quadratic` | fixed |  | [undeclared-keys-quadratic](undeclared-keys-quadratic.md) |
 | `no_majority_expires_keys` | fixed |  | [bad-time-server](bad-time-server.md) |
@@ -428,7 +431,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `batch_skips_waiters` | fixed |  | [batch-skips-waiters](batch-skips-waiters.md), [trim-passes-waiter](trim-passes-waiter.md) |
 | `function_messages_reordered` | partly fixed |  | [function-messages-reordered](function-messages-reordered.md) |
 | `huge_timeout_one_list` | fixed |  | [pop-gives-false-nil](pop-gives-false-nil.md) |
-| `roll_without_store` | partly fixed |  | [roll-passes-broken-coordinator](roll-passes-broken-coordinator.md) |
+| `roll_without_store` | partly fixed | Open for the chart's roll and evictions | [roll-passes-broken-coordinator](roll-passes-broken-coordinator.md) |
 | `rust_dropped_settle` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
 | `rust_unrouted_write` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
 | `rust_given_up_pop` | fixed |  | [rust-blocking-commands](rust-blocking-commands.md) |
@@ -454,7 +457,17 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `generated_proxy_cannot_connect` | fixed | One's own authority needs a step that the manual lacked | [generated-proxy-cannot-connect](generated-proxy-cannot-connect.md) |
 | `lost_store_looks_new` | fixed |  | [status-misjudges-the-store](status-misjudges-the-store.md) |
 | `running_members_called_silent` | open |  | [status-misjudges-the-store](status-misjudges-the-store.md) |
-| `skipped_release_is_not_stopped` | fixed | In the manual only, since this build runs safely beside 0.3.0. The script still fails | [operating](../../docs/operating.md#upgrades) |
+| `skipped_release_is_not_stopped` | fixed | In the manual only, since this build runs safely beside 0.3.0. The script still fails | [small-finds-in-the-tools](small-finds-in-the-tools.md) |
+| `silent_gap_at_cut_link` | open |  | [silent-gap-at-cut-link](silent-gap-at-cut-link.md) |
+| `watch_outlives_hello` | open |  | [small-finds-at-the-clients](small-finds-at-the-clients.md) |
+| `cut_member_blocks_others` | open |  | [failing-member-takes-every-turn](failing-member-takes-every-turn.md) |
+| `unread_write_dropped` | open | From an earlier fix | [left-by-the-proxys-fixes](left-by-the-proxys-fixes.md) |
+| `reliable_queue_ack_waits` | fixed | From an earlier fix | [trim-passes-waiter](trim-passes-waiter.md) |
+| `unread_load_at_drain`, `flush_ok_but_key_stays` | fixed | From an earlier fix, part of which was undone | [yield-had-gaps](yield-had-gaps.md) |
+| `proxy_after_loss` | fixed | By undoing the fix that had caused it | [once-after-a-loss](once-after-a-loss.md) |
+| `hearsay_creeps` | fixed | From an earlier fix | [unrecorded-step](unrecorded-step.md) |
+| `cut_fuzz` | open | Two cases that an earlier fix has left | [second-cut-off-master-stays](second-cut-off-master-stays.md) |
+| `patches_stay` | open | A case that an earlier fix has left | [promised-keys-unreadable](promised-keys-unreadable.md) |
 | K1 | fixed | A wait that the kernel's ticks missed | [unseen-wait](unseen-wait.md) |
 | K2 | partly fixed | A client that closes at once. Its first 20 ms are shown impossible | [unseen-wait](unseen-wait.md) |
 | K3 | partly fixed | A paused proxy, with TLS, `QUIT` or a Unix socket | [unseen-wait](unseen-wait.md) |
@@ -491,8 +504,8 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K34 | open | One step cannot be interrupted. Two long ones are fixed | [hard-numbers](hard-numbers.md), [wide-transaction-kills](wide-transaction-kills.md), [watched-keys-kill](watched-keys-kill.md) |
 | K35 | open | The store waits for two members | [store-waits-for-two](store-waits-for-two.md) |
 | K36 | open | A cut-off coordinator | [cut-off-coordinator](../cut-off-coordinator.md) |
-| K37 | open | Copies stick on well-filled disks | [full-disks](../full-disks.md) |
-| K38 | partly fixed | Memory outside the limits. Fixed for held patches | [room-on-disks-and-in-memory](room-on-disks-and-in-memory.md) |
+| K37 | open | Copies stick on well-filled disks | [room-for-failures-missing](room-for-failures-missing.md) |
+| K38 | partly fixed | Memory outside the limits. Fixed for held patches, and open at the proxy | [room-on-disks-and-in-memory](room-on-disks-and-in-memory.md), [small-finds-at-the-clients](small-finds-at-the-clients.md) |
 | K39 | partly fixed | A stop behind a stuck move | [stop-behind-stuck-move](stop-behind-stuck-move.md) |
 | K40 | open | Damaged members of the store | [audit](../audit.md) |
 | K41 | open | 1,000 nodes on a starved host | [starting-a-thousand-nodes](../starting-a-thousand-nodes.md) |
@@ -509,7 +522,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K52 | open | 64 deaths in a row | [state-outgrows-etcd](state-outgrows-etcd.md) |
 | K53 | open | Redirections in a circle | [island-hides-new-owners](island-hides-new-owners.md) |
 | K54 | open | Too few jurors and no coordinator | [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md) |
-| K55 | open | No room for two failures | [full-memory](../full-memory.md) |
+| K55 | open | No room for two failures | [room-for-failures-missing](room-for-failures-missing.md) |
 | K56 | open | Three jurors away. See W16 | [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md), [jury](../jury.md) |
 | K57 | open | Recoveries that need an operator | [store-loses-a-commit](store-loses-a-commit.md) |
 | K58 | open | A slow restart of everything | [after-a-power-cut](../after-a-power-cut.md) |
@@ -550,7 +563,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | K93 | open | A member rejoins slowly | [names](../names.md) |
 | K94 | open | Stock clients and a silent master | [news-of-a-death](../news-of-a-death.md) |
 | K95 | fixed | The benchmark's ports | [ports-freed-early](ports-freed-early.md) |
-| K96 | partly fixed | The records disagree. `largest-elements` and `untaken-write` are still out of date | [known issues](../../docs/known-issues.md) |
+| K96 | fixed | The records disagreed | [known issues](../../docs/known-issues.md) |
 | K97 | open | One replaced value, not reproduced | [unseen-wait](unseen-wait.md) |
 | K98 | open | Replaced values in code that is gone, not reproduced | [unseen-wait](unseen-wait.md) |
 | K99 | open | An undecided history | [audit](../audit.md) |

@@ -20,6 +20,6 @@ Strangers at a peer port have their own lines, with about 16 steps of handshakes
 
 **Cost.** A connection that has yet to log in can now be closed when its port is full. A busy node takes a quarter as many peers' handshakes in a turn. We did not measure a start of 1,000 nodes with TLS.
 
-**What is left.** Before a login, nothing tells a caller from a flood at its own address, or from one with a connection each from thousands of networks. A proxy still answers TLS hellos in their order. etcd's ports are its own.
+**What is left.** Before a login, nothing tells a caller from a flood at its own address, or from one with a connection each from thousands of networks (`known_bug_a_flood_from_a_callers_own_address_pushes_it_out`). A proxy still answers TLS hellos in their order. etcd's ports are its own.
 
 **Tests.** `connections_without_a_login_make_room_for_a_user_and_push_out_none` (of the runtime and of the proxy), `a_flood_does_not_push_out_a_slow_caller_at_another_address`, `a_flood_is_pushed_out_first_and_served_last` and `no_request_stops_the_server_or_holds_up_the_next`. Only the run above covers the separate lines.

@@ -1,6 +1,6 @@
 # Elements that were within the documented limit were refused
 
-**State:** partly fixed.
+**State:** fixed, but for two members of nearly the largest size that share a score and almost all their bytes.
 
 **How it showed.** A list took elements of at most 1,048,571 bytes, although the error and the documents named 1,048,576.
 
@@ -35,7 +35,8 @@ The format has not changed, and earlier releases already write branches with one
 | 1,048,563 | 1, since the prefix and the branch's header exceed a value | not tried |
 
 A branch would have to refer to a long prefix in place of holding it, which earlier releases could not read.
-`known_bug_a_sorted_set_takes_only_so_many_members_that_share_a_score_and_a_huge_prefix` shows it.
+[Long requests](../jobs.md) have since lifted the limit of one segment (`a_sorted_set_takes_many_members_that_share_a_score_and_a_huge_prefix`). At 87fcd747, real nodes took all 60 members of 600,000 bytes that we tried, and all 12 of 1,048,400.
+Only the last row remains (`known_bug_two_of_the_largest_members_cannot_share_a_score_and_all_but_one_byte`).
 
 **Attacked.** Over a million random additions and removals of ordinary and huge members were checked against a model, with segments of 4 KiB, 64 KiB and 8 MiB, and with a recovery in each run. No answer was wrong, no removal was refused, and no page was left.
 Nor was a removal refused when we added and removed one member hundreds of times, so that the tallies on its path were folded. With the two small sizes, 14 of 346,000 additions of an ordinary member to such a set were refused.

@@ -19,4 +19,4 @@ That was not enough. The script still failed, for a third cause: a lender exited
 
 **The cost.** A rack takes longer to stop, since all its nodes now hand over.
 
-**What is left.** An independent test of the fix found that at 16 Mbit/s a move stalls, and its node exits after 32 s, as in 0.4.0. We have not traced that. By reading, a small leaver behind a large one also gives up after 32 s.
+**What is left.** An independent test of the fix found that at 16 Mbit/s a move stalls, and its node exits after 32 s, as in 0.4.0. We have not traced that. The simulator shows it too, in `known_bug_a_stopping_nodes_move_stalls_at_16_megabits_a_second`: 12 MB move in 1.5 s at 100 Mbit/s, and not in 32 s at 16. By reading, a small leaver behind a large one also gives up after 32 s.

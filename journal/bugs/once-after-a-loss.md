@@ -16,7 +16,7 @@ In ab557011, the map's time covered the five minutes that `sent-ms` may lead, so
 The proxy would have to learn that time before its first attempt. The test is `known_bug_a_request_from_a_fast_clock_runs_again_after_a_loss`.
 
 **Cost.** A request that was in doubt at a loss is refused even if it had not run, also in the slots of earlier losses.
-The proxy then answers `-INDOUBT`, which broke the audit's P37. No other answer is true: the cleaner or an heir may have copied the write without its receipt, and its messages or the other half of a trade may have had their effects.
+The proxy then answers `-INDOUBT`, which broke the audit's P37 (`known_bug_a_write_that_waits_while_a_loss_is_accepted_is_left_in_doubt`). No other answer is true: the cleaner or an heir may have copied the write without its receipt, and its messages or the other half of a trade may have had their effects.
 Sparing the losses of only a log's end was considered, and fails for the last three reasons.
 
 **Deleted keys.** If the segment with a tombstone is lost and the older value survives, the disks hold what they would if that segment had held other keys' writes. A key directory can say which keys the segment may have had, but it can be lost too, and has false hits.

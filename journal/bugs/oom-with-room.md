@@ -15,7 +15,7 @@ That alone left 18 refusals in 5,409 writes: slots that returned counted twice a
 
 **Cost.** Clients can go on adding data while a rack is away, so a failure just then finds that much less room.
 
-**What is left.** A paused node cannot be told from a dead one, so the rule still asks for room for two more. A coordinator that takes over in a roll does not know the old allowances.
+**What is left.** A paused node cannot be told from a dead one, so the rule still asks for room for two more (`known_bug_new_keys_are_refused_while_a_paused_node_is_taken_for_dead`). A coordinator that takes over in a roll does not know the old allowances.
 
 **Tests.** `a_restart_at_over_half_full_refuses_no_new_key`, `a_restart_leaves_the_allowances_as_they_were_and_a_failure_does_not` and `no_room_is_kept_for_the_failure_of_all_nodes`.
 

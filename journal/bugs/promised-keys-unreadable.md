@@ -89,6 +89,6 @@ Every merge waits for one save before its copies begin. No message or file has c
 
 - A write from during its slot's replay cannot be dropped, and then none of that master's can (`known_bug_a_write_during_a_replay_cannot_be_dropped`). The replay has passed over the key's older entries and patches, and look-ups have taken it for settled. The replay would have to begin again, which we have not tried.
 - Nor can they if the cleaner has taken over 64 MiB of what they replaced, or a replay has filled the memory that they freed.
-- An independent test of the fix found that pipelined `SETRANGE`s of 8 kB values were not dropped at a master of 32 MiB that was 42 to 60% full, in 11 of 11 runs. It did not see that with 64 or 256 MiB.
+- An independent test of the fix, `patches_stay`, found that pipelined `SETRANGE`s of 8 kB values were not dropped at a master of 32 MiB that was 42 to 60% full, in 11 of 11 runs. It did not see that with 64 or 256 MiB.
   We have not traced it, and no test shows it. By reading, each unsaved patch keeps a whole composite that the cleaner may not touch, and those leave no room for the copies that must return.
 - By reading, repeated writes can still starve reads across slots on nearly full disks, where a trade must run to show whether it only removes.

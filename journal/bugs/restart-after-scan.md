@@ -12,6 +12,6 @@
 
 **Cost.** The slots still return late, after 22 s in the script. A scan that outlasts the 35 s gets those errors.
 
-**What is left.** A node that returns without its memory still has its data copied twice after a scan.
+**What is left.** A node that returns without its memory still has its data copied twice after a scan (`known_bug_a_node_that_returns_soon_after_a_scan_has_its_data_copied_twice`).
 
 **Test.** `a_restart_makes_no_copies_although_a_client_scans_once_or_all_the_time`.

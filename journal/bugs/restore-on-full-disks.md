@@ -1,6 +1,6 @@
 # `restore` on full disks waits two minutes, and leaves half-built keys
 
-**State:** open. The script is `restore_on_full_disks`. No fix was tried, and no test in the repository shows it.
+**State:** open. The script is `restore_on_full_disks`. No fix was tried. `known_bug_restore_does_not_take_full_disks_for_a_lack_of_room` shows the cause, and not the wait.
 
 **Who found it.** An independent test of the operator's tools, at ef12d6f9, in 2 of 2 runs.
 

@@ -13,6 +13,6 @@ A start time for each standby would be exact, but the active coordinator is stil
 
 **Cost.** None by default. With 4 s, each step waits 22 s.
 
-**What is left.** The chart's roll and evictions do not look at the store.
+**What is left.** The chart's roll and evictions do not look at the store (`known_bug_nodes_are_ready_for_an_eviction_while_the_store_refuses_writes`).
 
 **Tests.** [fleet.rs](../../crates/scatterback/tests/real/fleet.rs).

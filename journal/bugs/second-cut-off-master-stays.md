@@ -25,3 +25,7 @@ On five real nodes, all slots took writes again within 2 s when one more master 
 **The cost.** Such a master's keys, which could be read, now freeze for a recovery. All slots can end up on one node. Without the room, the master keeps its slots and refuses writes.
 
 **What is left.** Probes are small. A master whose links drop only large packets is not isolated, and still needs the majority (`known_bug_a_master_whose_probes_pass_keeps_its_slots_without_a_majority`).
+
+An independent test of the fix, `cut_fuzz`, found no regression on real processes. With four links among five nodes dropping large packets, 35 of 40 slots refused writes, as at 2ae0add6.
+It also cut two links of one node among four, and the coordinator's links to their other ends. After three deaths, 22 of 40 slots still refused writes, against 40 at 2ae0add6, although one node reached all others.
+We have not traced that. The test is `known_bug_two_cut_links_among_four_nodes_leave_slots_without_writes`.

@@ -1,6 +1,6 @@
 # Small silent differences from Valkey
 
-**State:** fixed in Lua, and open for three counts and times
+**State:** fixed, but for one count
 
 **Found by** two independent comparisons with Valkey 9.1, with the scripts `lua_libraries` and `types/small_differences`, and by a reading of the journal (K29, K30).
 
@@ -23,10 +23,8 @@ A table into which a script itself assigns holes may still have another length t
 
 ## What is open
 
-No fix was built for these.
-
-- Closed clients are counted for some turns after a mass hang-up. This was not reproduced.
-- `restore` claims the pending entries beyond 50,000 with `XCLAIM`, which makes their consumers look active. It needs an option that keeps their times. This was not reproduced.
+Closed clients are counted for some turns after a mass hang-up (`known_bug_subscribers_are_counted_for_some_turns_after_many_have_closed`). No fix was built for that.
+The [count of patterns](publish-counts-patterns.md) and the [times of restored consumers](restored-consumers.md) were fixed later.
 
 The order of a geo search without `ASC` or `DESC` stays as it is. Valkey promises none either.
 

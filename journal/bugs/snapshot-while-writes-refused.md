@@ -1,6 +1,6 @@
 # No snapshot could be taken while too few machines were left for writes
 
-**State:** partly fixed. It is open for a slot with an unsaved write from during its replay, and beyond 64 MiB of copies.
+**State:** partly fixed. It is open for a slot with an unsaved write from during its replay (`known_bug_a_snapshot_waits_for_an_unsaved_write_from_during_a_replay`), and beyond 64 MiB of copies.
 
 **Who found it.** An independent test of the operator's tools (`operator/snapshot_while_writes_refused`).
 

@@ -2,7 +2,7 @@
 
 *The fix below has been replaced by [one rule](../late-writes-at-the-proxy.md).*
 
-**State:** partly fixed. The order of closes and the wait for a script without keys are [known issues](../../docs/known-issues.md), and their tests are gone.
+**State:** partly fixed. The order of two closes across a step of the clock, and the wait for a script without keys, are [known issues](../../docs/known-issues.md). The expected failures that are named below are gone, and that page names the present ones.
 
 **How it showed.** A client sends a write behind a `WATCH` or a full window, closes at once, and writes a newer value through the same proxy. In [`proxy/untaken_write`](../../testing/reproductions/proxy/untaken_write.py), with no fault, all 60 newer values were replaced at be3a1d5. Now none is.
 

@@ -11,7 +11,7 @@ The author of [the fix for unseen waits](unseen-wait.md) listed these by reading
 | A direct client's trade replaced a value at another master. | A node vouched for it without end, but keeps the order only of its own writes. | After 20 ms it yields. Other masters count the home as its sender. They used to take the client for any of their own with the same number. | `the_trade_of_a_direct_client_that_has_closed_at_once_yields_at_other_masters` |
 | An `APPEND` or `HSET` followed a newer trade. | Lenders noted each key of a trade as merely added to. | The home tells them what it has done to each. | `an_addition_yields_to_a_trade_whose_home_is_another_master` |
 
-**What failed.** 179cb99b also refused to replace any entry that its master had inherited over 20 ms after the close. That kept the newer value through crashes and moves. But an independent test (`unread_load_at_drain.py`, 2 of 2) drained a node during an unread load that nobody contested, and about 19,300 of 20,000 lists stayed old, since one refusal ends a connection whose replies are off. 99a977d6 took it out. For the same reason, a client whose own writes may be among the forgotten ones is no longer refused.
+**What failed.** 179cb99b also refused to replace any entry that its master had inherited over 20 ms after the close. That kept the newer value through crashes and moves. But an independent test (`unread_load_at_drain.py`, 2 of 2) drained a node during an unread load that nobody contested, and about 19,300 of 20,000 lists stayed old, since one refusal ends a connection whose replies are off. 99a977d6 took it out. For the same reason, a client whose own writes may be among the forgotten ones is no longer refused: that test had also seen a loader that wrote each key twice at a busy master lose its second half, in 4 of 4 runs, and in none of 4 afterwards.
 
 **What we decided against.** To count all that is forgotten, as after a proxy's pause, would drop the whole rest of an unread load on a busy master.
 

@@ -136,3 +136,21 @@ fn known_bug_the_refusal_of_a_request_with_too_many_arguments_names_no_limit() {
     assert!(reply.starts_with("-ERR") && reply.contains("too large"));
     assert!(reply.contains("131"), "the error names no limit");
 }
+
+/// The branch that tells them apart would exceed a value of the log.
+#[test]
+#[should_panic(expected = "a member within the limit is refused")]
+fn known_bug_two_of_the_largest_members_cannot_share_a_score_and_all_but_one_byte() {
+    let mut rig = Rig::new();
+    let mut add = |key: &str, score: &str, last: char| {
+        let member = format!("{}{last}", "m".repeat(1_048_562));
+        rig.send_bytes(0, &encode(&["ZADD", key, score, &member]));
+        rig.wait_ms(100);
+        rig.save();
+        rig.read(0)
+    };
+    assert_eq!([add("a", "0", 'x'), add("b", "0", 'y')], [":1"; 2]);
+    let reply = add("a", "0", 'y');
+    assert!(reply == ":1" || reply.contains("too large"), "{reply}");
+    assert_eq!(reply, ":1", "a member within the limit is refused");
+}
