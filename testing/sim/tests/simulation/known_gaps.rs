@@ -338,13 +338,21 @@ fn known_bug_copies_stick_on_well_filled_disks_after_restarts_of_everything_in_a
 }
 
 /// Among four nodes a master needs all three others. Only node 1 reaches them, and it has room for all slots.
+/// The trigger is that the active coordinator lacks the same two links as node 0.
 #[test]
 #[should_panic = "slots take no writes"]
-fn known_bug_two_cut_links_among_four_nodes_leave_slots_without_writes() {
+fn known_bug_cut_links_among_four_nodes_leave_slots_without_writes() {
     play(4, |world| {
         world.obstruct(Fate::Lost, FOREVER, |it| {
             matches!((it.from, it.to), (0, 2 | 3) | (2 | 3, 0))
         });
+        if !is_control(world) {
+            let active = world.active_coordinator();
+            world.obstruct(Fate::Lost, FOREVER, move |it| {
+                it.from == active && [2, 3].contains(&it.to)
+                    || it.to == active && [2, 3].contains(&it.from)
+            });
+        }
         world.run_for(SECOND * 30);
         let report = world.processes[1].report(world.now).expect("it runs");
         assert!(report.figures.is_some_and(|it| it.takes_writes));
@@ -353,7 +361,7 @@ fn known_bug_two_cut_links_among_four_nodes_leave_slots_without_writes() {
             let (master, write) = (room::master_of(world, key), world.new_value(key));
             (world.try_at(master, write)).is_some_and(|it| it.error().is_none())
         });
-        assert!(are_written, "slots take no writes");
+        demand(world, are_written, "slots take no writes");
     });
 }
 
