@@ -434,7 +434,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `long_key_names_wrong_limit` | fixed |  | [long-key-names-wrong-limit](long-key-names-wrong-limit.md) |
 | `restore_on_full_disks` | open |  | [restore-on-full-disks](restore-on-full-disks.md) |
 | `batch_skips_waiters` | fixed |  | [batch-skips-waiters](batch-skips-waiters.md), [trim-passes-waiter](trim-passes-waiter.md) |
-| `function_messages_reordered` | partly fixed |  | [function-messages-reordered](function-messages-reordered.md) |
+| `function_messages_reordered` | partly fixed | Open for a script that hides its `PUBLISH`, and for `SPUBLISH` in two slots | [function-messages-reordered](function-messages-reordered.md) |
 | `huge_timeout_one_list` | fixed |  | [pop-gives-false-nil](pop-gives-false-nil.md) |
 | `roll_without_store` | partly fixed | Open for the chart's roll and evictions | [roll-passes-broken-coordinator](roll-passes-broken-coordinator.md) |
 | `rust_dropped_settle` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
@@ -454,7 +454,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `local_up_without_proxy` | fixed |  | [local-up-without-proxy](local-up-without-proxy.md) |
 | `python_trade_reconnects`, `go_trade_runs_twice`, `login_goes_back` | fixed |  | [examples-trust-their-libraries](examples-trust-their-libraries.md) |
 | `go_watch_confirms_nothing` | open | A bug of go-redis, which the example and the manual now avoid | [examples-trust-their-libraries](examples-trust-their-libraries.md) |
-| `stop_cuts_pipeline` | fixed |  | [stop-cuts-pipeline](stop-cuts-pipeline.md) |
+| `stop_cuts_pipeline` | partly fixed | Open for a pipeline with a command that could block | [stop-cuts-pipeline](stop-cuts-pipeline.md), [stop-cuts-at-blocking-command](stop-cuts-at-blocking-command.md) |
 | `neighbour_locks_out` | fixed |  | [wrong-passwords](wrong-passwords.md) |
 | `repeated_datagrams` | fixed |  | [repeated-pulses](repeated-pulses.md) |
 | `snapshot_needs_its_seed`, `snapshot_functions_late`, `restore_stops_at_moved_function` | fixed |  | [functions-in-snapshots](functions-in-snapshots.md) |
@@ -471,6 +471,8 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `unread_load_at_drain`, `flush_ok_but_key_stays` | fixed | From an earlier fix, part of which was undone | [yield-had-gaps](yield-had-gaps.md) |
 | `proxy_after_loss` | fixed | By undoing the fix that had caused it | [once-after-a-loss](once-after-a-loss.md) |
 | `hearsay_creeps` | fixed | From an earlier fix | [unrecorded-step](unrecorded-step.md) |
+| `reads_behind_refused_write` | fixed | From an earlier fix | [reads-behind-refused-write](reads-behind-refused-write.md) |
+| `confirmed_script_loses_message` | open | Its variant `HIDDEN=1` came from an earlier fix, which was undone | [receipt-without-message](receipt-without-message.md) |
 | `cut_fuzz` | open | Two cases that an earlier fix has left | [second-cut-off-master-stays](second-cut-off-master-stays.md) |
 | `patches_stay` | open | A case that an earlier fix has left | [promised-keys-unreadable](promised-keys-unreadable.md) |
 | K1 | fixed | A wait that the kernel's ticks missed | [unseen-wait](unseen-wait.md) |

@@ -28,4 +28,4 @@ On five real nodes, all slots took writes again within 2 s when one more master 
 
 An independent test of the fix, `cut_fuzz`, found no regression on real processes. With four links among five nodes dropping large packets, 35 of 40 slots refused writes, as at 2ae0add6.
 It also cut two links of one node among four, and the coordinator's links to their other ends. After three deaths, 22 of 40 slots still refused writes, against 40 at 2ae0add6, although one node reached all others.
-We have not traced that. The test is `known_bug_cut_links_among_four_nodes_leave_slots_without_writes`.
+We have not traced that. In the simulator it needs the cuts of the coordinator's links too. The test is `known_bug_cut_links_among_four_nodes_leave_slots_without_writes`.
