@@ -11,6 +11,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
+- [celery-runs-twice](celery-runs-twice.md): Celery runs a task twice when a node restarts
 - [confirmed-message-dies](confirmed-message-dies.md): A confirmed message died with its publisher's node
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
 - [documents-disagree](documents-disagree.md): The documents disagreed in 18 places
@@ -52,6 +53,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [second-cut-off-master-stays](second-cut-off-master-stays.md): A second master that reached too few backups kept its slots
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
 - [silent-gap-at-cut-link](silent-gap-at-cut-link.md): A cut link leaves a silent gap in a subscriber's messages
+- [slot-fills-a-node](slot-fills-a-node.md): The recovery of a slot that fills a whole node does not end
+- [slow-hearsay](slow-hearsay.md): A coordinator's slow monotonic clock left a restarted cluster without a time
 - [slow-syncs-long-freeze](slow-syncs-long-freeze.md): When every disk is slow, a crash freezes requests for over 2 s
 - [small-differences](small-differences.md): Small silent differences from Valkey
 - [small-finds-at-the-clients](small-finds-at-the-clients.md): Four small faults that clients can meet
@@ -68,6 +71,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
 - [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
 - [trim-passes-waiter](trim-passes-waiter.md): A trim took the jobs that a proxy's workers were blocked for
+- [unread-addition-dropped](unread-addition-dropped.md): An unread addition is dropped although it would undo nothing
 - [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
@@ -76,6 +80,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 ## Shown not to occur
 
+- [hasty-client-of-a-job](hasty-client-of-a-job.md): A blocking read within `ONCE` seemed to get no answer
 - [return-from-new-heir](return-from-new-heir.md): Slots seemed able to return from an heir whose log could never be recovered
 - [two-leads-about-trades](two-leads-about-trades.md): Two suspected faults of trades: a missed wake-up, and a half-changed hash under SORT
 
@@ -94,6 +99,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [chart-arguments](chart-arguments.md): The chart's pods did not start on IPv6, or with a number for their memory
 - [chart-rolls-nodes-first](chart-rolls-nodes-first.md): The chart's upgrade from 0.4.0 never ended
 - [close-during-reset-wait](close-during-reset-wait.md): A write overtook a client that closed while the node was waiting for a reset
+- [close-sent-twice](close-sent-twice.md): A close that TCP sent twice let an abandoned write replace a newer one
 - [closed-blocked-client](closed-blocked-client.md): An element was popped for a client that had long gone
 - [closed-waiter-pops](closed-waiter-pops.md): A worker that has closed at the proxy takes the next job
 - [config-patterns](config-patterns.md): Pipelined `CONFIG GET` with long patterns had a node declared dead
@@ -182,6 +188,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [long-shard-channels](long-shard-channels.md): Long sharded channels stalled a node at each change of the map
 - [long-unsubscribe](long-unsubscribe.md): `UNSUBSCRIBE` without names could garble its own replies
 - [long-wait-loses-turn](long-wait-loses-turn.md): A client that had blocked for a minute at the proxy lost its turn
+- [loss-noted-late](loss-noted-late.md): A busy proxy gave up an innocent request one death too soon
 - [loss-of-answered-log](loss-of-answered-log.md): `accept-loss` could give up a log whose backups had just answered
 - [loss-takes-intact-data](loss-takes-intact-data.md): `accept-loss` of a lost head destroyed data that was intact
 - [loss-understates-keys](loss-understates-keys.md): `accept-loss` said "up to about 201" keys, and lost 5,257
@@ -320,6 +327,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [torn-collections](torn-collections.md): After `accept-loss`, large collections contradicted themselves for good
 - [torn-parts](torn-parts.md): The parts of a snapshot held halves of transactions, and no snapshot was of one instant
 - [torn-transactions](torn-transactions.md): After `accept-loss`, transactions were left half applied
+- [trade-age-drifts](trade-age-drifts.md): An abandoned write followed a newer request across slots that had waited long
 - [trades-begun-again-for-ever](trades-begun-again-for-ever.md): Trades that only had to wait were thrown away and begun again, for ever
 - [trades-beside-a-missing-segment](trades-beside-a-missing-segment.md): A missing segment made a master refuse every request across slots
 - [transaction-count](transaction-count.md): At the proxy, `PUBLISH` in a transaction left out the proxy's own subscribers
