@@ -9,14 +9,14 @@ The last column is for the plain stress, and never for overload.
 | test | cause | change | failed before | after |
 |---|---|---|---|---|
 | `a_request_rides_out_five_deaths_if_masters_that_never_had_it_die_too` | [A bug of the proxy](../bugs/loss-noted-late.md) | None to the test | 3 of 5 | 0 of 5 |
-| `a_loader_that_ends_its_input_at_once_loses_no_write_to_a_contested_key_by_a_long_wait`, and its sibling with `SET` | The loader's close arrived over 250 ms after it had connected, which is a timeout. The proxy's start counted too. | The proxy is ready first. The scene is set again unless the loader had sent all within 10 ms, and its close was acknowledged within 230 ms. With only the second check, 1 of 54 runs failed. The rival waits until the node has the older write. | 4 of 20 | 0 of 20 |
+| `a_loader_that_ends_its_input_at_once_loses_no_write_to_a_contested_key_by_a_long_wait`, and its sibling with `SET` | The loader's close arrived over 250 ms after it had connected, which is a timeout. The proxy's start counted too. | The proxy is ready first. The scene is set again unless the loader had sent all within 10 ms, and its close was acknowledged within 230 ms. The rival waits until the node has the older write. | 4 of 20 | 1 of 29 with only the second check. [See below](#what-is-left) |
 | `a_client_does_not_give_up_by_waiting_for_a_loaders_input` | Each client ended its input only after all eight had made a round trip. After 20 ms, that is giving up. | Each ends its input straight after its own reply, and the scene is set again if one took 10 ms. The verdict had five tries, and now has one. | 10 of 20 | 0 of 20 |
 | `the_flush_of_a_client_that_has_closed_at_once_deletes_only_what_is_older` | A slow reading of the node's clock dated the close before the older write. | It waits for a reading that took under 100 ms. So does `a_client_that_closes_at_once_after_a_lull_loses_no_large_value`, which had not failed. | 3 of 20 | 0 of 20 |
 | `a_departed_clients_slow_script_is_not_stopped_while_others_wait_out_an_outage` | Its node was silent for over 5 s, after which a link counts as failed. | The node sends its reply bit by bit, for as long as before. | 1 of 20 | 0 of 20 |
 | `nothing_that_waits_for_a_killed_clients_write_goes_ahead_of_it` | The other client's `BLPOP jobs 3` went on with 2.99 s left, and was taken for the forbidden `BLPOP jobs 2.5`. | The other's number is 30. | 1 of 20 | 0 of 20 |
 | `a_client_can_end_its_input_while_a_command_runs_alone` | The proxy's start counted toward the scene's 200 ms. | The proxy is ready first, and it uses `set_scene`. | 5 of 7, in overload | 0 of 20 |
 | `a_large_value_whose_end_comes_after_the_pause_replaces_no_newer_one` | Probably the proxy had no turn between its pause and the value's end. | It waits until the proxy has read the start. So does `a_loader_that_gives_up_just_as_its_last_input_is_read_adds_nothing_to_a_newer_value`. | 1 of 7, in overload | 0 of 20 |
-| `nobody_is_evicted_from_a_line_behind_input_that_is_not_taken` | Up to three writes were missing. Probably making the line took the proxy's whole timeout of 10 s: a pause across that moment drops them too. | The scene is set again if it took 8 s. | 2 of 7, in overload | not measured |
+| `nobody_is_evicted_from_a_line_behind_input_that_is_not_taken` | Up to three writes were missing. Probably making the line took the proxy's whole timeout of 10 s: a pause across that moment drops them too. | The scene is set again if it took 8 s. | 2 of 7, in overload | 0 of 9 |
 | All that pause the proxy, such as `nor_does_one_whose_client_has_timed_out_while_the_proxy_was_paused` | Nothing showed that the pause had begun, or that the proxy had started. | The rig waits for both. | 1 of 7, in overload | 0 of 20 |
 | Five tests of moves that an older proxy has left | The scripted node passed 16,384 reads to another thread one by one. | It passes on together those that have arrived. | 1 of 2, in overload | 0 of 5 |
 | Reads with a timeout in the proxy's rig, and polls in three of the runtime's unit tests | They end with `EINTR` when the process is stopped and continued. | They are repeated after that error alone. | up to 32 of 39 | 0 of 20, and 0 of 36 for the runtime |
@@ -30,8 +30,10 @@ The last column is for the plain stress, and never for overload.
 
 ## What is left
 
+`a_loader_that_ends_its_input_at_once_loses_no_write_to_a_contested_key_by_a_long_wait` still got `-LATE` in 2 of 157 runs with both checks, with twenty copies at once on a virtual machine that lost some 40% of its time to its host. The cause is not confirmed. When the kernel's ticks lag, the proxy counts a short wait as long, and the test does not measure that lag.
+
 In overload, tests whose proxy has a timeout of 0.5 to 10 s still fail when a healthy request misses that. The most frequent was `a_write_in_doubt_replaces_no_later_one_of_its_own_connection` (4 of 7). Their limits are unchanged.
 
-`loaders_that_write_the_same_keys_in_opposite_orders_all_get_their_replies` failed in 3 of 7 runs in overload, in 1 of 25 with four programs at once, and in none of 479 by itself under stress. A loader gives way after its first 63 writes, and gets `-UNAVAILABLE` for the rest. Probably the proxy is starved for a second before it has looked through that input. Slow nodes alone do not cause it. The test is unchanged, since setting a slow scene again could hide the deadlock that it looks for.
+`loaders_that_write_the_same_keys_in_opposite_orders_all_get_their_replies` failed in 3 of 7 runs in overload, in 1 of 25 with four programs at once, in 1 of 29 under the plain stress, and in none of 479 by itself under stress. A loader gives way after its first 63 writes, and gets `-UNAVAILABLE` for the rest. Probably the proxy is starved for a second before it has looked through that input. Slow nodes alone do not cause it. The test is unchanged, since setting a slow scene again could hide the deadlock that it looks for.
 
 `a_loader_whose_close_lagged_is_not_stopped_at_the_end_of_its_input` and `a_blocking_pop_is_not_sent_again_once_its_client_has_left` still give their verdicts several tries.
