@@ -301,6 +301,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [slots-moved-twice](slots-moved-twice.md): Slots that had just come back were moved on in the midst of an overload
 - [slow-clock-dies](slow-clock-dies.md): Keys that were written by a slow clock vanished at their master's next crash
 - [slow-handover](slow-handover.md): A node with large slots gave up its hand-over after 32 s
+- [slow-master-clock](slow-master-clock.md): An unread write replaced a confirmed one at a master with a slow clock
 - [snapshot-mode](snapshot-mode.md): Every user of the machine could read a snapshot
 - [snapshot-outrun](snapshot-outrun.md): A snapshot could be outrun by the balancer, and crawled on busy cores
 - [split-script-messages](split-script-messages.md): With `--split-writes`, a script's message came before other writes of its transaction

@@ -9,7 +9,7 @@ use super::{Kind, Link};
 use scatterback_client::routing::error_of;
 use scatterback_client::{Command, Error};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{STAMP_VERSION, earlier, reading_in};
+use scatterback_protocol::late::{STAMP_VERSION, reading_in};
 use scatterback_protocol::time::drift;
 use scatterback_resp::frames;
 use std::cell::{Cell, RefCell};
@@ -106,13 +106,13 @@ impl LinkClock {
         let readings = self.0.readings.borrow();
         match readings.iter().rfind(|it| it.own <= own) {
             _ if own == Time::NEVER => own,
-            Some(it) => earlier(it.at(own + later), drift(own + later - it.own)),
+            Some(it) => it.at(own + later),
             None => Time(0),
         }
     }
 
-    /// The likeliest translation, for where one that is too early would cost a write. It allows for no drift,
-    /// and takes the quickest of a few readings. If none is old enough, it goes by the first.
+    /// A closer translation, for where one that is too early would cost a write. It takes the quickest of a few
+    /// readings. If none is old enough, it goes by the first.
     pub(super) fn estimate(&self, own: Time) -> Time {
         let readings = self.0.readings.borrow();
         let older = readings.iter().rev().filter(|it| it.own <= own).take(4);
@@ -144,8 +144,10 @@ impl LinkClock {
 }
 
 impl Reading {
+    /// The least that the master's clock can show, with drift.
     fn at(&self, own: Time) -> Time {
-        earlier(self.theirs + (own - self.own), self.own - own)
+        let passed = own - self.own;
+        (self.theirs + (passed - drift(passed))).back_by_up_to(self.own - own)
     }
 }
 
@@ -174,6 +176,14 @@ mod tests {
         );
     }
 
+    /// A close that is dated too late would let its write replace a newer one.
+    #[test]
+    fn no_estimate_is_ahead_of_a_slow_master_after_a_pause_of_the_proxy() {
+        let clock = LinkClock::default();
+        clock.learn(Time(5000 * MS), Time(0));
+        assert_eq!(clock.estimate(Time(6400 * MS)), Time(11_300 * MS));
+    }
+
     /// The proxy's clock stands still for 10 s when it shows 200 ms. Another link then reads on for an hour.
     #[test]
     fn a_hidden_pause_of_the_proxy_moves_no_earlier_time() {
@@ -183,7 +193,7 @@ mod tests {
         for own_ms in (200..3_600_000).step_by(250) {
             other_link.learn(Time((15_000 + own_ms) * MS), Time(own_ms * MS));
             assert_eq!([99, 164].map(|it| translation(&clock, it)), [0, 5163]);
-            assert_eq!(clock.estimate(Time(164 * MS)), Time(5164 * MS));
+            assert_eq!(clock.estimate(Time(164 * MS)), Time(5163 * MS));
             assert_eq!(translation(&clock, own_ms), 15_000 + own_ms);
         }
         assert!(clock.0.readings.borrow().len() <= READINGS_MAX);
