@@ -74,6 +74,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
 - [trim-passes-waiter](trim-passes-waiter.md): A trim took the jobs that a proxy's workers were blocked for
 - [unread-addition-dropped](unread-addition-dropped.md): An unread addition is dropped although it would undo nothing
+- [standby-keeps-time](standby-keeps-time.md): Fast clocks deleted keys although a standby had kept running
 - [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
@@ -481,6 +482,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `reliable_queue_ack_waits` | fixed | From an earlier fix | [trim-passes-waiter](trim-passes-waiter.md) |
 | `unread_load_at_drain`, `flush_ok_but_key_stays` | fixed | From an earlier fix, part of which was undone | [yield-had-gaps](yield-had-gaps.md) |
 | `proxy_after_loss` | fixed | By undoing the fix that had caused it | [once-after-a-loss](once-after-a-loss.md) |
+| `standby_keeps` | fixed | Unless the standby is heard too late | [standby-keeps-time](standby-keeps-time.md) |
 | `hearsay_creeps` | fixed | From an earlier fix | [unrecorded-step](unrecorded-step.md) |
 | `reads_behind_refused_write` | fixed | From an earlier fix | [reads-behind-refused-write](reads-behind-refused-write.md) |
 | `confirmed_script_loses_message` | open | Its variant `HIDDEN=1` came from an earlier fix, which was undone | [receipt-without-message](receipt-without-message.md) |

@@ -203,7 +203,7 @@ impl Active {
                 let (balancer, store, inputs) = self.balancing();
                 balancer.claimed((log, earlier), store.draft(), inputs, turn);
             }
-            ToCoordinator::Watching(build, _) => self.answer_standby(from, build, turn),
+            ToCoordinator::Watching(build, ..) => self.answer_standby(from, build, turn),
             ToCoordinator::Admin(request) => {
                 let reply = self.administer(request, turn);
                 turn.out.send(from, reply);
@@ -599,7 +599,7 @@ mod tests {
             driver.out.messages.clear();
             active.handle(
                 testing::addr(9),
-                ToCoordinator::Watching(None, None),
+                ToCoordinator::Watching(None, None, None),
                 &mut driver.turn(),
             );
             let is_leading = |(_, it): &(_, _)| {

@@ -97,6 +97,8 @@ pub struct Coordinator {
     highest_counter: u64,
     clock: Clock,
     hearsay: Hearsay,
+    /// Soon after it has first heard a time, standbys only echo it. That would keep it from ever going back.
+    heeds_standbys_until: Time,
     postmarks: Postmarks,
     ticks: Ticks,
     tick_at: Time,
@@ -181,6 +183,7 @@ impl Coordinator {
             highest_counter: 0,
             clock: Clock::default(),
             hearsay: Hearsay::default(),
+            heeds_standbys_until: Time(0),
             postmarks: Postmarks::default(),
             ticks: 0,
             tick_at: Time(0),
@@ -332,7 +335,11 @@ impl Coordinator {
             ToCoordinator::Leading {
                 heard_ms, postmark, ..
             } => (*heard_ms, postmark),
-            ToCoordinator::Watching(_, postmark) => (None, postmark),
+            ToCoordinator::Watching(_, postmark, heard_ms) => {
+                let is_heeded = self.clock.now < self.heeds_standbys_until
+                    && !Mutant::IgnoreTimeOfStandbys.is_on();
+                (heard_ms.filter(|_| is_heeded), postmark)
+            }
             _ => return,
         };
         let since_ms = (self.postmarks).read(from, postmark.as_deref(), self.clock.now);
@@ -359,14 +366,16 @@ impl Coordinator {
                 *heard = self.inquiries.get(to).copied().unwrap_or_default();
             }
             if let Message::Node(ToNode::Ping { heard_ms, .. })
-            | Message::Coordinator(ToCoordinator::Leading { heard_ms, .. }) = message
+            | Message::Coordinator(
+                ToCoordinator::Leading { heard_ms, .. } | ToCoordinator::Watching(_, _, heard_ms),
+            ) = message
                 && !Mutant::CoordinatorsForgetTime.is_on()
             {
                 *heard_ms = self.hearsay.ms(self.clock.now);
             }
             if let Message::Node(ToNode::Ping { postmark, .. })
             | Message::Coordinator(
-                ToCoordinator::Leading { postmark, .. } | ToCoordinator::Watching(_, postmark),
+                ToCoordinator::Leading { postmark, .. } | ToCoordinator::Watching(_, postmark, _),
             ) = message
             {
                 *postmark = self.postmarks.stamp(*to, self.clock.now);
@@ -524,6 +533,9 @@ impl Machine for Coordinator {
         self.clock = clock;
         if !Mutant::HearsayIgnoresWallClock.is_on() {
             self.hearsay.follow_wall(clock);
+        }
+        if self.hearsay.offset().is_none() {
+            self.heeds_standbys_until = clock.now + self.config.timing.rumour();
         }
         self.hearsay.poll(clock.now);
         self.start_anew_if_paused(false);

@@ -60,6 +60,8 @@ pub struct ClockPanel {
     hearsay: Hearsay,
     /// A coordinator has told it what it has heard, if anything.
     was_pinged: bool,
+    /// A round has ended. So a standby has had time to speak, even if the active coordinator has heard no time.
+    has_waited: bool,
     /// Since when each round has found most wall clocks behind this node's time.
     behind_since: Option<Time>,
     /// The time that this node has lately left on an operator's word. Clocks that return to it take that word back.
@@ -208,6 +210,7 @@ impl ClockPanel {
         let is_new = self.round_began.is_none_or(|it| now >= it + heartbeat);
         if is_new {
             if let Some(began) = self.round_began {
+                self.has_waited = true;
                 let ballot = self.ballot(now, own, true);
                 self.is_split = ballot.is_split() && !Mutant::IgnoreSplitTime.is_on();
                 let is_behind = own.kept.is_some_and(|it| ballot.is_behind(it));
@@ -263,6 +266,7 @@ impl ClockPanel {
         } else {
             now
         };
+        let have_spoken = self.was_pinged && (self.has_waited || Mutant::AwaitNoStandby.is_on());
         let mut ballot = Ballot {
             votes: votes.collect(),
             asked: self.seats.len() + 1,
@@ -272,7 +276,7 @@ impl ClockPanel {
             recorded_step: match self.hearsay.bar(now, self.timing) {
                 Some(time) => Some(time.saturating_add(TOLERANCE_MS as i64 + 1)),
                 // A coordinator that has yet to speak may have heard a time.
-                None if self.has_older_keys && !self.was_pinged && !is_over => Some(i64::MIN),
+                None if self.has_older_keys && !have_spoken && !is_over => Some(i64::MIN),
                 None => self.recorded_step,
             },
             has_step_lasted: Mutant::FollowBriefStepBack.is_on()

@@ -599,9 +599,14 @@ pub enum ToCoordinator {
         #[cbor(n(2), default)]
         durable_mark: DurableMark,
     },
-    /// From a standby to the active coordinator, which answers [`ToCoordinator::Leading`].
+    /// From a standby to the active coordinator, which answers [`ToCoordinator::Leading`]. It ends with the time that
+    /// the standby has heard.
     #[n(12)]
-    Watching(#[n(0)] Option<Build>, #[n(1)] Option<Box<Postmark>>),
+    Watching(
+        #[n(0)] Option<Build>,
+        #[n(1)] Option<Box<Postmark>>,
+        #[n(2)] Option<u64>,
+    ),
     #[n(13)]
     Leading {
         #[n(0)]

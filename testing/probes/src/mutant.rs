@@ -90,6 +90,10 @@ listed_enum! {
         TakeLateReportOfTime,
         /// A coordinator carries on the time by its monotonic clock alone (rule: steps-need-a-word).
         HearsayIgnoresWallClock,
+        /// The active coordinator does not learn the time from its standbys.
+        IgnoreTimeOfStandbys,
+        /// A restarted node follows the clocks as soon as one coordinator has told it of no time.
+        AwaitNoStandby,
         /// A node learns a time, but not that it rests only on the clocks of a recent start (rule: steps-need-a-word).
         ForgetTrialOfTime,
         /// The time follows most wall clocks at once when they step back (rule: steps-need-a-word).

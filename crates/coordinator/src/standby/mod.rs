@@ -468,7 +468,7 @@ impl Standby {
 }
 
 fn watching() -> ToCoordinator {
-    ToCoordinator::Watching(Some(Build::own()), None)
+    ToCoordinator::Watching(Some(Build::own()), None, None)
 }
 
 fn ping_a_sample(state: &State, leader: Option<Addr>, inquiry: Option<InquiryId>, turn: &mut Turn) {

@@ -9,6 +9,7 @@ use crate::stage::{SECOND, Stage, play, play_with};
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_sim::world::network::Packet;
 use scatterback_sim::{Promise, World};
+use std::time::Duration;
 
 /// Returns a key that has ten minutes to live. So many nodes keep their right clocks.
 fn step(world: &mut World, spared: usize) -> usize {
@@ -250,6 +251,51 @@ fn one_standby_that_has_kept_running_shows_the_step() {
         let key = restart_fast(world, 0, HOUR_MS, |it| it.kill(it.active_coordinator()));
         mend_and_expect(world, key);
     });
+}
+
+/// All others restart. One standby runs on, but is silent until so long after a restarted coordinator has taken over.
+fn restart_fast_around_a_standby(world: &mut World, silence: Duration) {
+    world.run_for(SECOND * 2);
+    let key = expiring_subject(world).key;
+    set_expiring(world, key, SECOND * 60);
+    let active = world.active_coordinator();
+    let standby = world.coordinators().find(|&it| it != active).unwrap();
+    world.freeze(standby, SECOND * 60);
+    let others = Vec::from_iter(world.everyone().filter(|&it| it != standby));
+    for &id in &others {
+        world.kill(id);
+        stray(world, id, HOUR_MS);
+    }
+    others.iter().for_each(|&id| world.start(id));
+    world.await_sent(|it| {
+        matches!(
+            it.message,
+            Message::Node(ToNode::Ping {
+                map_version: 1..,
+                ..
+            })
+        )
+    });
+    world.run_for(silence);
+    world.resume(standby);
+    world.coordinators().for_each(|it| stray(world, it, 0));
+    mend_and_expect(world, key);
+}
+
+pub fn standby_loses_the_takeover(world: &mut World) {
+    restart_fast_around_a_standby(world, SECOND / 20);
+}
+
+#[test]
+fn so_does_one_that_loses_the_takeover_to_a_restarted_coordinator() {
+    play(5, standby_loses_the_takeover);
+}
+
+/// Until it speaks, it looks like a dead one.
+#[test]
+#[should_panic(expected = "expired early")]
+fn known_bug_fast_clocks_are_followed_if_the_last_standby_is_heard_too_late() {
+    play(5, |world| restart_fast_around_a_standby(world, SECOND * 5));
 }
 
 /// All clocks are right. Every process is down for five seconds, and then gets such a message from before.

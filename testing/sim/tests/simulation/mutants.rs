@@ -129,6 +129,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         ForgetHeardTime => crate::clock_steps::most_nodes_restart_into_a_step,
         CoordinatorsForgetTime => crate::clock_steps::nodes_restart_fast_while_the_last_is_paused,
         TakeLateReportOfTime => crate::clock_steps::late_ping_meets_a_restart,
+        IgnoreTimeOfStandbys | AwaitNoStandby => crate::clock_steps::standby_loses_the_takeover,
         HearsayIgnoresWallClock => crate::clock_steps::coordinators_drift_while_all_nodes_are_down,
         ForgetTrialOfTime => crate::clock_steps::most_nodes_restart_again_after_a_fast_start,
         FollowBriefStepBack => crate::clock_steps::clocks_step_back_and_return,

@@ -1,0 +1,26 @@
+# Fast clocks deleted keys although a standby had kept running
+
+**State:** fixed, if the standby is heard within a heartbeat of the nodes' return. Release 0.4.0 follows any such clocks.
+
+**Found by** an independent test of b26302bf on real processes, `standby_keeps`.
+
+**How it showed.** All nodes and two coordinators restarted with clocks an hour ahead, while one standby ran on. If a restarted coordinator won the takeover, all 100 keys with 30 minutes to live were gone.
+
+**The cause** was a gap in [the fix for an unrecorded step](unrecorded-step.md). A standby told its time only in the pings of its own attempt to take over, so the winner never learnt it. And the winner's first ping, which had no time, ended the nodes' wait for one.
+
+**The fix.** A standby tells the active coordinator its time. A restarted node that finds no kept time waits out its first round, whatever the pings say. It is pinged often meanwhile, since it takes no writes.
+
+A coordinator heeds standbys only until four heartbeats after it has first heard a time. Later they only echo it, which would keep it from following a time that has gone back.
+
+| option | why not |
+|---|---|
+| Wait for every coordinator. | One dead machine would leave the cluster without a time. |
+| Wait for several heartbeats. | Each restart of a whole cluster would refuse requests. Those of the first round are held. |
+
+These were argued, and not built.
+
+**The cost.** After a restart of all nodes, requests are held for up to a heartbeat longer. One message has a new field, which 0.4.0 ignores.
+
+**What no process can see.** A standby that is silent for that round looks like a dead one, as `known_bug_fast_clocks_are_followed_if_the_last_standby_is_heard_too_late` shows.
+
+**The test** is `so_does_one_that_loses_the_takeover_to_a_restarted_coordinator` in the simulator's `clock_steps.rs`, with the mutants `IgnoreTimeOfStandbys` and `AwaitNoStandby`.
