@@ -21,6 +21,7 @@ mod page;
 mod program;
 mod proxy;
 mod pulses;
+mod restored_functions;
 mod restoring;
 mod rust_client;
 mod rust_giving_up;

@@ -338,53 +338,6 @@ fn a_snapshot_outlives_its_only_seed_and_is_restored_beside_a_renamed_library() 
 }
 
 #[test]
-fn a_function_that_has_moved_to_another_library_is_restored_with_its_own() {
-    let (cluster, folder) = (empty_cluster(4), tempfile::tempdir().unwrap());
-    let node = &mut cluster.connect("node-0").unwrap();
-    let release = |node: &mut dyn ConnectionLike, number: u64, libraries: [(&str, &[&str]); 2]| {
-        for (name, functions) in libraries {
-            let register =
-                |it| format!("\nredis.register_function('{it}', function() return {number} end)");
-            let code = format!(
-                "#!lua name={name}{}",
-                String::from_iter(functions.iter().map(register))
-            );
-            let load = cmd("FUNCTION").arg(&["LOAD", "REPLACE", &code]).exec(node);
-            load.unwrap();
-        }
-    };
-    release(node, 1, [("a", &["f", "h"]), ("b", &["g"])]);
-    succeed(tool("snapshot", &cluster.cluster.client_addrs(), &["--to"]).arg(folder.path()));
-    release(node, 2, [("a", &["h"]), ("b", &["f", "g"])]);
-    succeed(restore(&cluster, &["--replace"]).arg(folder.path()));
-    for function in ["f", "g", "h"] {
-        assert_eq!(cmd("FCALL").arg(function).arg(0).query(node), Ok(1));
-    }
-}
-
-#[test]
-fn a_restore_fails_if_the_libraries_that_it_is_to_replace_have_no_room() {
-    let (cluster, folder) = (empty_cluster(4), tempfile::tempdir().unwrap());
-    let node = &mut cluster.connect("node-0").unwrap();
-    let mut load = |name: &str, bytes: usize| {
-        let register = format!("redis.register_function('{name}', function() end)");
-        let code = format!("#!lua name={name}\n{register} --{}", "x".repeat(bytes));
-        let load = cmd("FUNCTION").arg(&["LOAD", "REPLACE", &code]).exec(node);
-        load.unwrap();
-    };
-    load("a", 150_000);
-    succeed(tool("snapshot", &cluster.cluster.client_addrs(), &["--to"]).arg(folder.path()));
-    load("a", 0);
-    load("b", 150_000);
-    let restored = restore(&cluster, &["--replace"])
-        .arg(folder.path())
-        .output()
-        .unwrap();
-    assert!(String::from_utf8_lossy(&restored.stderr).contains("cannot load the functions"));
-    assert!(!restored.status.success());
-}
-
-#[test]
 fn a_snapshots_functions_are_those_of_its_instant() {
     let (source, folder) = (empty_cluster(4), tempfile::tempdir().unwrap());
     let mut node = source.connect(&source.owner("node-0", "version")).unwrap();
@@ -685,7 +638,7 @@ fn audit_bank(bank: &Data) -> u64 {
     transfers as u64
 }
 
-fn empty_cluster(nodes: usize) -> Fixture {
+pub fn empty_cluster(nodes: usize) -> Fixture {
     let settings = Settings {
         nodes,
         allow_flush: true,
@@ -827,7 +780,7 @@ pub fn tool(name: &str, addrs: &[SocketAddr], words: &[&str]) -> Command {
     command
 }
 
-fn restore(target: &Fixture, words: &[&str]) -> Command {
+pub fn restore(target: &Fixture, words: &[&str]) -> Command {
     tool("restore", &target.cluster.client_addrs(), words)
 }
 
