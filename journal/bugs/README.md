@@ -358,6 +358,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 The scripts with a folder come from the first independent tests of 6d0e8037, and those without from later ones. K numbers are bugs that a reading of the journal and the manual found. W numbers are limits that stood in place of fixes, and weakened tests.
 Each state is taken from the linked file, and a report that nobody has worked on is open. Some fixes need feature level 8.
+We ran 59 of the 64 scripts with a folder again at b26302bf, in their default variants and on two cores. All behaved but `trades/refused_across_slots` and `operator/roll_refuses_writes`. The other five need Kubernetes, Helm or a build of the Rust client.
 
 | report | state | note | where |
 |---|---|---|---|
@@ -417,7 +418,7 @@ Each state is taken from the linked file, and a report that nobody has worked on
 | `reports/restore_newer_encodings` | fixed | Some other types are refused by name | [restore-newer-encodings](restore-newer-encodings.md) |
 | `trades/refused_across_slots` | partly fixed | Open for `SPUBLISH` | [refused-across-slots](refused-across-slots.md) |
 | `record/oom_when_empty` | fixed |  | [oom-with-room](oom-with-room.md) |
-| `operator/roll_refuses_writes` | fixed |  | [oom-with-room](oom-with-room.md) |
+| `operator/roll_refuses_writes` | partly fixed | One of five runs on two cores still had 2 refusals | [oom-with-room](oom-with-room.md) |
 | `operator/rack_exits_without_handover` | fixed |  | [leaver-waits-wrongly](leaver-waits-wrongly.md) |
 | `operator/restore_inflates_bitmaps` | fixed |  | [restore-into-an-equal-cluster](restore-into-an-equal-cluster.md) |
 | `operator/restore_runs_out_of_room` | fixed |  | [restore-into-an-equal-cluster](restore-into-an-equal-cluster.md) |

@@ -1,6 +1,6 @@
 # `-OOM` during a roll, and in a nearly empty cluster
 
-**State:** fixed. The scripts are `operator/roll_refuses_writes` and `record/oom_when_empty`.
+**State:** fixed, but for the cases at the end. The scripts are `operator/roll_refuses_writes` and `record/oom_when_empty`.
 
 **Who found them.** Independent tests of the operator's tools and of a recorded load.
 
@@ -21,3 +21,5 @@ That alone left 18 refusals in 5,409 writes: slots that returned counted twice a
 
 **Attacked.** In an independent test's `restart_oom`, the old allowances ended after 15 s while a scan still held the slots back. They now last while any node has dormant slots.
 One case is **open**. With `WAIT=6`, a second node restarts before the first one's slots are back. One node then fills up, and writes get `-OOM` for 3 s. We have not looked for the cause.
+
+At b26302bf, with its twelve nodes on two cores, `roll_refuses_writes` itself once had 2 refusals in 5,039 writes, within 0.1 s. Four more runs had none, and nor had two at 2ae0add6. We did not keep the nodes' logs, and do not know the cause.
