@@ -709,3 +709,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## A simulated client that was too hasty
 
 - [hasty-client.md](changed-fault-tests/hasty-client.md)
+
+## Found by a later check
+
+- [unrecorded.md](changed-fault-tests/unrecorded.md)

@@ -45,3 +45,8 @@ A running coordinator now [shows a step](../bugs/unrecorded-step.md#two-more-way
 |---|---|
 | `fast_clocks_are_alone_after_a_restart` | The coordinators restart too, so that the mutant `CountOnlyClocksThatAreUp` still does harm. The rest of its test keeps the old scene. |
 | `clocks_that_were_fast_at_a_restart_are_followed_as_soon_as_they_are_mended` | It also runs with restarted coordinators. |
+
+### The independent check
+
+A model that had not written these two changes read their diffs, and ran nothing. Neither test was wrong, and both are at least as strict.
+The first now has no coordinator to show the step, which is harder, and its test still has running coordinators for 300 s. The second keeps its old case and adds one.

@@ -9,3 +9,10 @@
 | the hunt for `CountPastAbandonedHead` | Its scene is played without spares, and also runs so without the mutant. The scene with spares still runs. | The mutant escaped in all twelve worlds once the new messages had changed their random choices. |
 
 An independent review of the first three, from the diffs, found them as strict. They had lost the case of a master that is cut off but not isolated, which is back as an expected failure.
+
+## The independent check
+
+Another model read the diffs of the last two, and ran nothing.
+
+- **The fence is as strict.** The further loss only sets the old scene again. The test still waits for the fence, and has the same limit.
+- **The hunt is weaker in one respect.** Both scenes run as tests, but nothing shows any more that the one with spares can catch `CountPastAbandonedHead`. A scene that does so without luck is still wanted.

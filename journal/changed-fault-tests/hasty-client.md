@@ -10,3 +10,12 @@ A client now waits two failure timeouts, which is what those that read the keys 
 - Its last 24 requests have all failed.
 
 The same request must still be answered, within the same limit, and its history is checked as before. Faults, workloads and seeds are unchanged. What now passes is a job that takes longer than such a client's own timeout, but less than two failure timeouts.
+
+## The independent check
+
+A model that had not written the change read its diff, and ran nothing.
+
+**The old test was wrong.** No document promises that a job outlasts its client's timeout, and the simulator itself had slowed the job. The traders' clients already wait longer in such worlds.
+
+**The new one is as strict, with one narrow gap.** The limit on the answer and the check of the history are the same, and so are all worlds without long requests.
+But the longer wait is not tied to a job. The 24 failures may be refusals from during the faults, so a client can have it from its first attempt after the load. In those worlds, a short request that wrongly takes up to two failure timeouts can then pass.

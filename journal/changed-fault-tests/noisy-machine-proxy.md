@@ -37,3 +37,22 @@ In overload, tests whose proxy has a timeout of 0.5 to 10 s still fail when a he
 `loaders_that_write_the_same_keys_in_opposite_orders_all_get_their_replies` failed in 3 of 7 runs in overload, in 1 of 25 with four programs at once, in 1 of 29 under the plain stress, and in none of 479 by itself under stress. A loader gives way after its first 63 writes, and gets `-UNAVAILABLE` for the rest. Probably the proxy is starved for a second before it has looked through that input. Slow nodes alone do not cause it. The test is unchanged, since setting a slow scene again could hide the deadlock that it looks for.
 
 `a_loader_whose_close_lagged_is_not_stopped_at_the_end_of_its_input` and `a_blocking_pop_is_not_sent_again_once_its_client_has_left` still give their verdicts several tries.
+
+## The independent check
+
+A model that had not written the changes read their diffs. It also ran ten of the new tests against 17 faults in the proxy and the flush. They caught twelve, and the old tests missed the other five too.
+
+| test | was it wrong? | verdict |
+|---|---|---|
+| The two of a loader that ends its input at once: the check of 230 ms | Yes. A later close counts as a timeout. | As strict. The one with `APPEND` fails if a loader that has ended in time gets no excuse. |
+| The same: the check of 10 ms | **Not shown.** Without it, loaders that paused on purpose, for 1 to 30 ms at a time, passed 55 of 55 runs. The test also still fails with it. | **Weaker than needed.** It only narrows the scene, and should go. |
+| `a_client_does_not_give_up_by_waiting_for_a_loaders_input` | Yes. Its clients could wait long enough to have given up. | Stricter, with one try. It fails if a prompt close earns no patience, or if waiting clients are dismissed. |
+| The flush, and the large value after a lull: the wait for a quick reading | **No.** The guarantees let a flush leave only what was written since the close, and it left a key from 200 ms before. | **Weaker.** The wait avoids a real limit of the proxy, which needs a known issue and an expected failure. |
+| The flush: the newer write follows at once | It had become weaker. | Stricter. A close that is dated 100 ms late fails only the new test. A flush that spares all keys, or none, fails it too. |
+| `a_departed_clients_slow_script_is_not_stopped_while_others_wait_out_an_outage` | Yes. A silent link is an outage. | As strict. It fails if any client that stands still has to give way. |
+| The two that wait until a large value's start is read | Plausibly. The cause is not confirmed. | As strict. Old and new fail alike if the proxy trusts a full socket after a pause. |
+| `nobody_is_evicted_from_a_line_behind_input_that_is_not_taken` | Plausibly. The cause is not confirmed. | As strict by reading, but for a scene of 8 to 10 s. It usually takes 0.12 s. |
+| `nor_does_it_run_a_write_that_may_be_abandoned` | It had become weaker. | Stricter, by reading. |
+| The killed client's `BLPOP`, the command that runs alone, the pauses, the moves and `EINTR` | Yes. | As strict, by reading. |
+
+The times that `set_scene` checks include the proxy's own replies and reads. So a proxy that is always too slow fails after two minutes, and one that is only sometimes too slow passes.

@@ -13,3 +13,15 @@ The stress was several copies of a test at once, on eight cores that also ran th
 After these changes, all five also passed in four runs of all or most of the suite, with 10 to 14 tests at once on eight cores. Two of those runs added up to 10 ms to each sync.
 
 **One failure was left alone.** With over twenty tests at once on eight cores, a node waited 1.1 s for a core and was rightly declared dead, which failed `many_clients_that_never_read_are_dropped_before_they_fill_memory`. Most tests' clusters have a failure timeout of 1 s, so such a stall can fail others too.
+
+## The independent check
+
+A model that had not written the changes read their diffs, and ran nothing.
+
+| test | was it wrong? | verdict |
+|---|---|---|
+| The long script | Yes. Its scene depended on a race with its own probe. | As strict. The script, the limits and the checks are the same. |
+| The next process of a stopped node | Yes. It subtracted the counters of different processes. | Stricter. The old process's bytes no longer hide the new one's. |
+| The two members on whose databases etcd fails | Its scene was. The failure was a real bug, which is a known issue with an expected failure. | As strict for the scene that it names. But all 16 uses of `commit_without_the_last_two` now seldom meet a trailing copy, and could no longer find another bug with one by chance. |
+| A snapshot's functions | Yes. `INDOUBT` is a lawful answer, and `LOAD REPLACE` may be repeated. | The check of the snapshot is as strict. Needless doubts now pass wherever `load_library` is used, also in `functions_move_in_from_valkey_and_out_again`, which had not failed. |
+| The listeners beyond loopback | The harness was. | As strict. The test is unchanged. |

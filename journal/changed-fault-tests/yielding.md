@@ -27,3 +27,10 @@ After the review, `a_node_without_the_memory_to_read_on_refuses_the_write` becam
 |---|---|---|
 | `a_node_without_the_memory_to_read_on_refuses_no_write_of_a_loader` | The loader that must be served at once has stalled for 200 ms, and not 1 s. One that has stalled for 1 s must be served without an error after it is read on, on a node that is short of memory but has room for one search. | It demanded the very result that the expected failure beside it called the bug, in the same history. |
 | the expected failure for a flush | It also checks that older keys are deleted, and waits 200 ms before the newer write. | It is now `the_flush_of_a_client_that_has_closed_at_once_deletes_only_what_is_older`. |
+
+### The independent check
+
+A model that had not written these two changes read their diffs.
+
+- **The loader's test was wrong**, since it and the expected failure demanded opposite results of one history. It is weaker on availability: at 32 MiB, a healthy loader that has stalled for 1 s need no longer be served.
+- **The flush's test was weaker.** It had lost its first pipeline, and its newer write came 200 ms after the close. [Both are restored](noisy-machine-proxy.md#two-tests-that-had-become-weaker).
