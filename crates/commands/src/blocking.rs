@@ -133,6 +133,8 @@ pub struct Waiters {
     pub(crate) announced: BTreeMap<ClientId, Proxied>,
     /// For those of proxies, by their names.
     vouched_until: BTreeMap<i64, Time>,
+    /// When a new silence of a proxy was last found. It may be this node that has stood still until then.
+    found_silent_at: Time,
     by_slot: BTreeMap<(Slot, Option<AssignmentId>), BTreeSet<ClientId>>,
     /// The keys that were written and are being offered to their clients.
     written: VecDeque<Vec<u8>>,
@@ -200,7 +202,11 @@ pub fn run<'a>(
         && !Mutant::PopForUnvouchedWaiter.is_on()
     {
         // Its client may well be there. All claims of a silent proxy end together, or their waits would add up.
-        let since = vouched_until.unwrap_or(now);
+        let waiters = &mut request.shared.waiters;
+        if vouched_until.is_none_or(|it| waiters.found_silent_at <= it) {
+            waiters.found_silent_at = now;
+        }
+        let since = waiters.found_silent_at;
         for key in blocked
             .keys
             .iter()

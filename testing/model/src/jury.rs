@@ -78,8 +78,6 @@ pub enum Flaw {
     UnsureBackupTestifies,
     /// So does a node that is no backup of the later head.
     StrangerTestifies,
-    /// So does a backup whose process has restarted, although it has no note at all.
-    NewProcessTestifies,
     LeaseFromTwo,
     LeaseFromNewJuryAlone,
     WaitForEarliestGrant,
@@ -263,12 +261,7 @@ impl Juries {
     /// back to when this head was the last. Notes do not go back.
     fn passes_without_syncs(&self, state: &State, head: u8, cut: Set, old: Set) -> bool {
         let has_note = |it: &Node| !has(it.closed, head) || self.has(Flaw::UnsureBackupTestifies);
-        // Only a process that has ended can have its disk go back.
-        let unbroken = match self.has(Flaw::NewProcessTestifies) {
-            true => self.all(),
-            false => !old,
-        };
-        let witnesses = (state.those(|it| has(it.opened, head) && has_note(it)) | unbroken) & !cut;
+        let witnesses = state.those(|it| has(it.opened, head) && has_note(it)) & !cut;
         let may_only_look_empty = |later| {
             let holders = state.those(|it| has(it.opened, later)) & !old;
             let backups =

@@ -45,7 +45,6 @@ fn each_flaw_of_a_jury_has_a_counterexample() {
         (BelieveRebootedHead, &[2, 2], KEPT_UNSYNCED),
         (UnsureBackupTestifies, &[2, 2], KEPT_UNSYNCED),
         (StrangerTestifies, &[2, 2], KEPT_UNSYNCED),
-        (NewProcessTestifies, &[2, 2], KEPT_UNSYNCED),
         (SealIsIgnored, &[2, 2], KEPT),
         (ProofLacksOne, &[2, 2], KEPT),
         (ToldSpareVotes, &[2, 2], KEPT),

@@ -11,7 +11,7 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::segment::{
     Custody, DurableMark, OpenHead, ReadOnly, Replica, ReplicaState, SegmentInfo, Spare,
 };
-use scatterback_protocol::{Addr, COPIES, LogId, NodeId, SegmentId, Time};
+use scatterback_protocol::{Addr, COPIES, NodeId, SegmentId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -325,44 +325,26 @@ fn may_have_gone_on(
 
 /// Whether the power may have taken the saved records of a head that came after head `id`. It has not if one
 /// of that head's backups never got it, as it shows by having kept its power since it opened head `id`, or its
-/// process since before the later head began.
+/// process since it opened any earlier head.
 /// An old disk looks the same, but lacks the note for head `id` if the backup has gone on to close that.
 fn may_only_look_empty(
     replica_map: &ReplicaMap,
     id: SegmentId,
     (later, terms): (SegmentId, &OpenHead),
 ) -> bool {
-    let has_kept_power = |backup: &Answer| {
-        let mut own = (replica_map.replicas()).filter(|(it, _)| it.node == backup.node);
-        let since = backup.process_since;
-        since.is_some_and(|it| began_before(replica_map, it, later))
-            || Mutant::RebootedBackupTestifies.is_on()
-            || own.any(|(_, Replica { segment, state, .. })| match state {
-                ReplicaState::Open(head) => match head.custody {
-                    Custody::Unbroken => segment.id < later,
-                    Custody::Restarted => segment.id == id && (head.is_whole || backup.lacks_notes),
-                    Custody::Rebooted => false,
-                },
-                _ => false,
-            })
-    };
-    let backups = terms.backups.iter();
-    let mut lacking = (backups.filter_map(|&it| replica_map.answer(it)))
-        .filter(|it| (replica_map.replicas_of(later)).all(|(holder, _)| holder.node != it.node));
+    let never_got_it = replica_map.replicas().filter(|(answer, replica)| {
+        let has_kept_power = |head: &OpenHead| match head.custody {
+            Custody::Unbroken => replica.segment.id < later,
+            Custody::Restarted => replica.segment.id == id && (head.is_whole || answer.lacks_notes),
+            Custody::Rebooted => false,
+        };
+        matches!(&replica.state, ReplicaState::Open(head) if has_kept_power(head))
+            && terms.backups.contains(&answer.node)
+            && (replica_map.replicas_of(later)).all(|(holder, _)| holder.node != answer.node)
+    });
     open_replicas(replica_map, later).all(|(.., it)| it.custody == Custody::Rebooted)
-        && !lacking.any(has_kept_power)
-}
-
-/// Whether this incarnation is known to be older than this head. Incarnations are numbered in the order in
-/// which they begin, whichever their nodes.
-fn began_before(replica_map: &ReplicaMap, incarnation: LogId, id: SegmentId) -> bool {
-    let names_a_later_one = |(_, replica): (&Answer, &Replica)| match &replica.state {
-        ReplicaState::Open(head) if replica.segment.id <= id => {
-            head.spares.iter().any(|it| incarnation <= it.incarnation)
-        }
-        _ => false,
-    };
-    incarnation <= replica_map.log() || replica_map.replicas().any(names_a_later_one)
+        && never_got_it.count() == 0
+        && !Mutant::RebootedBackupTestifies.is_on()
 }
 
 /// Whether some juror would show it if a later head had counted, however many disks are empty or damaged.
@@ -420,13 +402,16 @@ fn never_got(replica_map: &ReplicaMap, node: NodeId, id: SegmentId) -> bool {
     let Some(since) = replica_map.answer(node).and_then(|it| it.disk_since) else {
         return false;
     };
-    let dates_the_disk = |(answer, replica): (&Answer, &Replica)| {
-        matches!(&replica.state, ReplicaState::Open(head) if head.custody != Custody::Rebooted)
-            && answer.node == node
-            && replica.segment.id <= id
+    // Incarnations are numbered in the order in which they begin, whichever their nodes.
+    let dates_the_disk = |(answer, replica): (&Answer, &Replica)| match &replica.state {
+        ReplicaState::Open(head) if replica.segment.id <= id => {
+            head.spares.iter().any(|it| since <= it.incarnation)
+                || answer.node == node && head.custody != Custody::Rebooted
+        }
+        _ => false,
     };
     (replica_map.replicas_of(id)).all(|(it, file)| it.node != node || !file.may_have_been_head())
-        && (began_before(replica_map, since, id) || replica_map.replicas().any(dates_the_disk))
+        && (since <= replica_map.log() || replica_map.replicas().any(dates_the_disk))
 }
 
 /// A restarted juror may have an old disk, and so may a second. A third would then show it, and if
@@ -575,7 +560,6 @@ mod tests {
             seats: Vec::new(),
             disk_since: None,
             lacks_notes: None,
-            process_since: None,
             directories: Vec::new(),
             replicas: Vec::new(),
         }

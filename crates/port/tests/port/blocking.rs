@@ -401,10 +401,22 @@ fn wait_unvouched(rig: &mut Rig, link: usize, key: &str) {
 }
 
 #[test]
+fn a_waiter_keeps_its_element_if_its_master_has_yet_to_read_the_vouches() {
+    let mut rig = Rig::new();
+    wait_unvouched(&mut rig, 1, "q");
+    rig.wait_ms(2500);
+    assert_eq!(rig.ask("RPUSH q job;DEL q"), ":1");
+    rig.send(1, "BLPOP q 0");
+    rig.save();
+    assert!(rig.read(1).ends_with("job"));
+}
+
+#[test]
 fn the_waits_for_a_silent_proxys_waiters_do_not_add_up() {
     let mut rig = Rig::new();
     wait_unvouched(&mut rig, 1, "q");
     wait_unvouched(&mut rig, 2, "{q}2");
+    rig.wait_ms(1);
     assert_eq!(rig.ask("RPUSH q a;DEL q;RPUSH {q}2 a;DEL {q}2"), ":1");
     rig.wait_ms(2100);
     rig.save();

@@ -261,3 +261,24 @@ fn a_script_does_not_run_again_for_each_large_collection_in_another_slot() {
     let [few, many] = [20, 80].map(|it| look_into_large_lists(it).0);
     assert!(many < 6 * few, "it ran again for each");
 }
+
+/// The trade's records are its promise, its verdict, and the promise's replacement. Writes are refused from the
+/// second or the third on.
+#[test]
+fn a_promised_key_whose_outcome_is_final_can_be_read_while_writes_are_refused() {
+    for value in ["old", "new"] {
+        let mut rig = Rig::new();
+        rig.ask("SET a old;SET b old");
+        rig.send(2, "WATCH b");
+        rig.send(1, "ACROSS 15495 CALL MSET a new b new");
+        assert!(value == "old" || rig.save_one_record());
+        rig.host.writes = scatterback_commands::Writes::Refused("too few machines");
+        assert!(rig.save_one_record());
+        rig.send(0, "GET a;GET b;DBSIZE");
+        rig.wait_ms(100);
+        assert_eq!(rig.read(0), format!("$3 {value} $3 {value} :2"));
+        assert_eq!(rig.read(1) == "+OK", value == "new");
+        rig.send(2, "MULTI;GET b;EXEC");
+        assert_eq!(rig.read(2).ends_with("*-1"), value == "new");
+    }
+}

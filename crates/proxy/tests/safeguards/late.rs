@@ -618,14 +618,12 @@ fn load_against(rival: &str) -> (Node, String) {
         let (began, loader) = (Instant::now(), node.rig.connect());
         (SockRef::from(&loader.0).set_send_buffer_size(4 << 20)).unwrap();
         let loader = half_close(loader, &commands);
-        // One that pauses while it sends may never fill the socket, and is then no loader.
-        let is_at_once = began.elapsed() < GRACE / 2;
         await_that("the close has not arrived", || {
             unacknowledged_bytes(loader.0.as_raw_fd()) == 0
         });
         node.rig.stats();
         // A close that comes later than this is a timeout. The kernel's dates are coarse.
-        let is_in_time = is_at_once && began.elapsed() < LOADER_PATIENCE - GRACE;
+        let is_in_time = began.elapsed() < LOADER_PATIENCE - GRACE;
         node.is_over.store(!is_in_time, SeqCst);
         is_in_time.then_some((node, loader))
     });

@@ -39,26 +39,34 @@ pub fn check(code: &[u8], bytes: &mut usize) -> Result<(), String> {
     Ok(())
 }
 
-/// Returns false if another library has a function's name, and then nothing has changed. One library at a time would not do, since a
-/// function that has moved between two of them could be lost.
-pub async fn replace_all(client: &Client, codes: &BTreeSet<Vec<u8>>) -> anyhow::Result<bool> {
+/// All are written or none. One library at a time would not do, since a function that has moved between two of
+/// them could be lost.
+pub async fn replace_all(client: &Client, codes: &BTreeSet<Vec<u8>>) -> anyhow::Result<Loaded> {
     let payload = functions::dump(codes.iter().map(Vec::as_slice));
     let restore = Command::keyless("FUNCTION").arg("RESTORE").arg(payload);
-    match ask_any(client, restore.arg("REPLACE"), super::PATIENCE).await {
-        Err(Error::Server(why)) if why.ends_with("already exists") => Ok(false),
-        reply => reply.map(|_| true).context("cannot load the functions"),
-    }
+    load(client, restore.arg("REPLACE"), |why| {
+        format!("the libraries: {why}")
+    })
+    .await
 }
 
 pub async fn add(client: &Client, code: &[u8]) -> anyhow::Result<Loaded> {
-    let load = Command::keyless("FUNCTION").arg("LOAD").arg(code);
-    match ask_any(client, load, super::PATIENCE).await {
+    let command = Command::keyless("FUNCTION").arg("LOAD").arg(code);
+    load(client, command, |why| describe(code, why)).await
+}
+
+async fn load(
+    client: &Client,
+    command: Command,
+    describe: impl Fn(&str) -> String,
+) -> anyhow::Result<Loaded> {
+    match ask_any(client, command, super::PATIENCE).await {
         // Its own name may be taken, or that of one of its functions, by another library.
         Err(Error::Server(why)) if why.ends_with("already exists") => Ok(Loaded::Existing),
         Err(Error::Server(why)) if why.starts_with("ERR") => {
-            Ok(Loaded::Failed(anyhow!(describe(code, &why))))
+            Ok(Loaded::Failed(anyhow!(describe(&why))))
         }
-        Err(why) => Err(anyhow!("cannot load {}", describe(code, &why.to_string()))),
+        Err(why) => Err(anyhow!("cannot load {}", describe(&why.to_string()))),
         Ok(_) => Ok(Loaded::Written),
     }
 }

@@ -171,11 +171,15 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     );
     let load_all = async {
         let mut libraries = std::mem::take(&mut counts.libraries);
-        if flags.replace
-            && !libraries.is_empty()
-            && functions::replace_all(&client, &libraries).await?
-        {
-            counts.libraries_written = std::mem::take(&mut libraries).len() as u64;
+        if flags.replace && !libraries.is_empty() {
+            match functions::replace_all(&client, &libraries).await? {
+                Loaded::Written => {
+                    counts.libraries_written = std::mem::take(&mut libraries).len() as u64
+                }
+                Loaded::Failed(why) if !flags.skip_unsupported => bail!("cannot hold {why}"),
+                Loaded::Failed(why) => counts.note_misfit(&why.to_string(), &progress),
+                Loaded::Existing | Loaded::Expired => {}
+            }
         }
         for code in libraries {
             match functions::add(&client, &code).await? {

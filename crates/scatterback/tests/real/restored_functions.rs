@@ -46,6 +46,7 @@ fn a_restore_fails_if_the_libraries_that_it_is_to_replace_have_no_room() {
         .arg(folder.path())
         .output()
         .unwrap();
-    assert!(String::from_utf8_lossy(&restored.stderr).contains("cannot load the functions"));
+    assert!(String::from_utf8_lossy(&restored.stderr).contains("cannot hold the libraries"));
     assert!(!restored.status.success());
+    succeed(restore(&cluster, &["--replace", "--skip-unsupported"]).arg(folder.path()));
 }

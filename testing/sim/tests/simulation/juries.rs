@@ -512,7 +512,8 @@ pub fn next_head_only_looks_empty(world: &mut World) {
 }
 
 #[test]
-fn a_spare_that_has_run_without_a_break_shows_that_a_later_head_is_empty() {
+#[should_panic(expected = "its end cannot be proven")]
+fn known_bug_a_spare_that_has_run_all_along_does_not_show_that_a_later_head_is_empty() {
     play_with(setup_in_memory, |world| {
         next_head_reaches_one_spare(world);
         world.end_faults();
@@ -520,20 +521,8 @@ fn a_spare_that_has_run_without_a_break_shows_that_a_later_head_is_empty() {
     });
 }
 
-#[test]
-#[should_panic(expected = "its end cannot be proven")]
-fn known_bug_a_spare_that_has_restarted_with_its_power_on_does_not_show_it() {
-    play_with(setup_in_memory, |world| {
-        let other_spare = next_head_reaches_one_spare(world);
-        world.kill(other_spare);
-        world.end_faults();
-        world.read_keys(|_| true);
-    });
-}
-
-/// The master dies as it changes its head, and three jurors lose power. Returns the other spare, which has no
-/// file of the log.
-fn next_head_reaches_one_spare(world: &mut World) -> Id {
+/// The master dies as it changes its head, and three jurors lose power. The other spare has no file of the log.
+fn next_head_reaches_one_spare(world: &mut World) {
     let subject @ Subject { master, .. } = settled_subject(world);
     let jury = world.jury_of(subject.log);
     let holder = jury[3];
@@ -554,7 +543,6 @@ fn next_head_reaches_one_spare(world: &mut World) -> Id {
         world.cut_power(node);
         world.replace_disk(node, disk);
     }
-    jury[4]
 }
 
 fn play_to_a_loss(setup: impl Fn(u64) -> Setup, script: impl Fn(&mut World)) {
