@@ -317,7 +317,11 @@ impl Progress {
     /// Returns whether that participant is to be asked again. None if the answer is not the one that is awaited.
     fn hear(
         &mut self,
-        &TradeMessage { slot, ref step, .. }: &TradeMessage,
+        &TradeMessage {
+            trade,
+            slot,
+            ref step,
+        }: &TradeMessage,
         now: Time,
     ) -> Option<bool> {
         let party = (self.parties.get_mut(&slot)).filter(|_| self.awaited.contains(&slot))?;
@@ -334,7 +338,11 @@ impl Progress {
                 }
                 party.heard_at = now;
                 if let Some(ago_ns) = written_ago_ns {
-                    let written_at = now.back_by(Duration::from_nanos(ago_ns));
+                    // This node's own loans go by its own clock.
+                    let written_at = match loan.0 == trade.log {
+                        true => Time(now.0.saturating_sub(ago_ns)),
+                        false => now.back_by(Duration::from_nanos(ago_ns)),
+                    };
                     self.written_until = self.written_until.max(written_at);
                 }
                 self.bytes += entries.len() + marks.len() * COPY_BYTES;
