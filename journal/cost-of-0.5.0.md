@@ -1,6 +1,6 @@
 # What the fixes of 0.5.0 cost
 
-Pipelined `GET` and `SET` lost 15 to 35% of their throughput. One connection's pipelined scripts at the proxy run about 20 times as slowly. We saw no loss for scripts or for `MSET` across slots from 64 connections.
+In [the last measurement](#at-the-end), pipelined `GET` and `SET` lost up to 19% of their throughput, and in the first 15 to 35%. One connection's pipelined scripts at the proxy run about 20 times as slowly. We saw no loss for scripts or for `MSET` across slots from 64 connections.
 
 We compared release builds of 6d0e8037 (release 0.4.0) and a8bd460f, so the figures show all fixes up to that commit together, and none of the later ones. The two ran by turns, three times each, on one otherwise idle virtual machine of 32 AMD EPYC cores. Its host disturbed the first and above all the third run of 6d0e8037.
 
@@ -43,6 +43,27 @@ The same method compared 6d0e8037 with e56211ad, all through the proxy, with `-r
 | `BRPOP` from that list | `-c 64` | 34,819 / 32,787 / 33,135 | 28,802 / 29,797 / 28,620 |
 
 A lone `GET` takes twice as long, as [three jurors now confirm it](bugs/stale-read-by-stamp.md). Blocking pops lost about 13%.
+
+## At the end
+
+The commands of `scripts/figures`, without that for memory, ran by turns on 6d0e8037 and 53fd7a11. Slashes part the three runs. The host withheld 48, 1 and 1 processor seconds from the old build's runs, and 18, 3 and 27 from the new one's.
+
+| | 53fd7a11, directly | by proxy | 6d0e8037, directly | by proxy |
+|---|---|---|---|---|
+| A lone `GET`, median µs | 134 140 114 / 128 102 111 / 134 143 136 | 136 153 199 / 127 145 133 / 135 139 120 | 151 141 144 / 131 106 107 / 135 120 115 | 93 120 103 / 77 106 71 / 80 92 74 |
+| A lone `GET`, p99 µs | 285 307 303 / 252 230 262 / 246 322 278 | 406 381 573 / 291 462 364 / 329 513 321 | 328 318 332 / 283 295 265 / 299 257 278 | 260 368 298 / 235 289 235 / 231 285 212 |
+| A lone `SET`, median µs | 708 764 695 / 583 476 550 / 520 668 655 | 1004 1020 953 / 718 716 958 / 810 987 730 | 779 725 738 / 714 689 577 / 514 466 593 | 973 951 968 / 761 1094 738 / 703 741 663 |
+| Pipelined `GET`s, thousands a second | 628 385 556 / 717 738 698 / 647 615 681 | 643 427 595 / 656 633 501 / 527 628 613 | 601 675 630 / 738 726 739 / 710 755 690 | 577 644 814 / 755 821 636 / 755 778 868 |
+| Pipelined `SET`s, thousands a second | 401 335 322 / 439 446 387 / 334 310 361 | 155 147 158 / 157 157 178 / 185 186 162 | 361 388 385 / 420 396 407 / 456 418 354 | 147 145 188 / 156 170 152 / 158 163 154 |
+
+| | 53fd7a11 | 6d0e8037 |
+|---|---|---|
+| Freeze after a crash (`--fault kill`), ms | 50 / 36 / 40 | 34 / 38 / 44 |
+| Until a burst of thousands of keys has answered too, ms | 85 / 67 / 72 | 68 / 68 / 96 |
+| Freeze after a silent failure (`--fault freeze`), ms | 79 / 75 / 81 | 114 / 93 / 94 |
+| Until a burst of thousands of keys has answered too, ms | 110 / 110 / 115 | 168 / 123 / 132 |
+
+Only the proxy's lone read and the silent failure's freeze lie wholly outside the old ranges. But a whole run took 31% more processor time: 1,020 to 1,033 s, against 771 to 849 s. We did not trace that.
 
 ## What we do not know
 

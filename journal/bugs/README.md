@@ -12,6 +12,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
 - [celery-runs-twice](celery-runs-twice.md): Celery runs a task twice when a node restarts
+- [close-is-not-synced](close-is-not-synced.md): Under `durability = "memory"`, a power cut and one old disk can hide a later head
 - [confirmed-message-dies](confirmed-message-dies.md): A confirmed message died with its publisher's node
 - [crash-during-drain](crash-during-drain.md): A crash during a drain stops writes, with four machines up
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
@@ -62,6 +63,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [small-finds-at-the-clients](small-finds-at-the-clients.md): Four small faults that clients can meet
 - [small-finds-in-the-tools](small-finds-in-the-tools.md): Small faults of the operator's tools
 - [snapshot-while-writes-refused](snapshot-while-writes-refused.md): No snapshot could be taken while too few machines were left for writes
+- [standby-keeps-time](standby-keeps-time.md): Fast clocks deleted keys although a standby had kept running
 - [starved-request](starved-request.md): A costly request can get a node that is starved of a core declared dead
 - [state-outgrows-etcd](state-outgrows-etcd.md): The state outgrew etcd's limit on a request, and no coordinator could become active again
 - [status-misjudges-the-store](status-misjudges-the-store.md): `status` took a lost store for a new one, and calls waiting members silent
@@ -74,7 +76,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
 - [trim-passes-waiter](trim-passes-waiter.md): A trim took the jobs that a proxy's workers were blocked for
 - [unread-addition-dropped](unread-addition-dropped.md): An unread addition is dropped although it would undo nothing
-- [standby-keeps-time](standby-keeps-time.md): Fast clocks deleted keys although a standby had kept running
 - [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing

@@ -1,6 +1,6 @@
 # In three cases a log's end stayed unproven although the disks showed it
 
-**State:** fixed.
+**State:** two cases are fixed, and the third is open.
 
 **Who found it.** Seeds 988, 1024 and 1291 of the simulator, shortly after c0e210fd. By reading, 6d0e8037 refuses the same answers.
 
@@ -29,8 +29,7 @@ They look exactly like three damaged copies of a head that has saved writes, so 
 
 **The cause.** The backup that never got the later head had run without a break, but had only been a spare of the earlier one. So it had no file by which to show that.
 
-**The fix.** An inventory says since which incarnation its process has run. The numbers of the master's log and of the heads' spares date that, as they already dated disks.
+**The fix that we undid.** In 3afc8380, an inventory said since which incarnation its process had run, and such a backup counted as a witness. The model, a new flaw and 6,000 seeds all passed.
+An independent test then [lost writes with it](close-is-not-synced.md), in 6 of 6 runs. The witness was truthful, but the needless wait had also covered a hole in the rule. UNDO removed it.
 
-**The tests.** `a_spare_that_has_run_without_a_break_shows_that_a_later_head_is_empty` fails without the field. The model's flaw `NewProcessTestifies` and the mutant `RebootedBackupTestifies` believe a process that has restarted, and both lose a write.
-
-**The cost.** One more field in inventories, which earlier releases skip.
+**The tests.** `known_bug_a_spare_that_has_run_all_along_does_not_show_that_a_later_head_is_empty` shows the wait. The mutant `RebootedBackupTestifies` stays, since the rule had none.

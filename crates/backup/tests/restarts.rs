@@ -74,19 +74,21 @@ impl Rig {
     }
 
     fn open_heads(mut self) -> Files {
-        for segment in (1..=HEADS).map(SegmentId) {
-            self.send(ToBackup::Open(Open {
-                log: LOG,
-                segment,
-                incarnation: INCARNATION,
-                backups: vec![NodeId(1); 3],
-                spares: Vec::new(),
-                lease: Duration::from_millis(250),
-                ticket: 0,
-                digest: vec![7; 300].into(),
-            }));
-        }
+        (1..=HEADS).for_each(|it| self.open_head(SegmentId(it)));
         self.files
+    }
+
+    fn open_head(&mut self, segment: SegmentId) {
+        self.send(ToBackup::Open(Open {
+            log: LOG,
+            segment,
+            incarnation: INCARNATION,
+            backups: vec![NodeId(1); 3],
+            spares: Vec::new(),
+            lease: Duration::from_millis(250),
+            ticket: 0,
+            digest: vec![7; 300].into(),
+        }));
     }
 
     /// The custody that all the heads are reported to have.
@@ -328,4 +330,26 @@ fn a_journal_is_not_replaced_while_a_head_lacks_the_mark_that_it_is_complete() {
     };
     let files = Rig::start(after_a_crash(), fills_up).files;
     assert_eq!(Rig::start(files, SOUND).custody(), Custody::Restarted);
+}
+
+/// The close counts towards ruling its head out, so a power cut should not undo it (rule: any-three-jurors).
+#[test]
+#[should_panic(expected = "nothing was synced")]
+fn known_bug_the_close_of_an_empty_head_is_confirmed_without_a_sync() {
+    use scatterback_protocol::message::ToMaster;
+    let is_closed = |fault: Fault| {
+        let mut rig = Rig::start_with(Durability::Memory, Files::new(), SOUND);
+        rig.open_head(SegmentId(1));
+        rig.fault = fault;
+        let segment = scatterback_protocol::segment::SegmentInfo {
+            id: SegmentId(1),
+            ..Default::default()
+        };
+        rig.send(ToBackup::Close { log: LOG, segment });
+        (rig.out.messages.iter()).any(|it| matches!(it.1, Message::Master(ToMaster::Closed { .. })))
+    };
+    assert!(is_closed(SOUND));
+    let without_syncs: Fault =
+        |op| matches!(op, DiskOp::Sync(_) | DiskOp::SyncLastWrite(_)).then_some(ErrorKind::Other);
+    assert!(!is_closed(without_syncs), "nothing was synced");
 }

@@ -515,6 +515,16 @@ fn a_silent_proxys_waiter_holds_up_a_trim_for_only_2_s() {
     assert_eq!(rig.read(0), "+OK", "the producer still waits");
 }
 
+/// A claim does not say which type its client pops.
+#[test]
+#[should_panic(expected = "the removal waits")]
+fn known_bug_a_waiter_of_another_type_holds_up_a_removal() {
+    let mut rig = Rig::new();
+    rig.send(1, "CLIENT CLAIM ON q");
+    assert_eq!(rig.ask("ZADD q 1 a"), ":1");
+    assert_eq!(rig.ask("ZREM q a"), ":1", "the removal waits");
+}
+
 /// Its proxy may as well be dead, and the key must not wait for ever.
 #[test]
 #[should_panic(expected = "the waiter has missed it")]
