@@ -63,7 +63,7 @@ The commands of `scripts/figures`, without that for memory, ran by turns on 6d0e
 | Freeze after a silent failure (`--fault freeze`), ms | 79 / 75 / 81 | 114 / 93 / 94 |
 | Until a burst of thousands of keys has answered too, ms | 110 / 110 / 115 | 168 / 123 / 132 |
 
-Only the proxy's lone read and the silent failure's freeze lie wholly outside the old ranges. But a whole run took 31% more processor time: 1,020 to 1,033 s, against 771 to 849 s. We did not trace that.
+The old and new ranges overlap, except that the proxy's lone read is slower and the silent failure's freeze shorter. But a whole run took 31% more processor time: 1,020 to 1,033 s, against 771 to 849 s. We did not trace that.
 
 ## What we do not know
 

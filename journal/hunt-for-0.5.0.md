@@ -44,9 +44,17 @@ The three shared out the 112 promises that the first record of 0.4.0 had left un
 | checked by none of the three | P12 and P80, which need a quiet machine; P84, whose flag is gone; N37, which needs a newer build |
 | kept | all others |
 
-### Fixes that are only in the history
+### Fixes that had to wait
 
-Commit 87fcd747 has further fixes. Its tree was not merged, since its seed 1872 leaves a log's end unproven, as does seed 1623 of 72be7a1d. That may be an older gap, which its `ends-needlessly-unproven.md` describes. To take them up, apply its difference from 8d5603f1.
+Most fixes of this hunt were at first kept out of the tree, since each combination of them failed a seed of the simulator. We had run the seeds on the merged code too late. They came in with 5dc5e647, and the seeds were then traced.
+
+| commit | seed | cause |
+|---|---|---|
+| 8d5603f1 and 72be7a1d | 1072 and 2000000000116 | [A late report of the time](bugs/late-report-of-time.md), which is fixed. |
+| 66e8a607 | 1754 | [The simulator's own client](bugs/hasty-client-of-a-job.md). |
+| 87fcd747 and 72be7a1d | 1872 and 1623 | [A log's end stays unproven](bugs/ends-needlessly-unproven.md). That is open, and those seeds pass today only because they are dealt differently. |
+
+The last of those fixes were these.
 
 - Partial cuts: an heir that is cut off during its replay, a second cut-off master, links that drop large packets, rejoining behind a cut, and K64.
 - Answers: paused scans, a hidden `PUBLISH`, a script's time, K29, and timeouts in turn.
@@ -57,9 +65,25 @@ Two fixes were undone within it. ab557011 guarded `ONCE` from fast clocks after 
 Independent tests of the merged fixes left these open, without tests:
 
 - About one in a thousand unread writes vanished while nodes restarted cleanly on overloaded cores, also in 2ae0add6.
-- At a node, a closed client's `BLPOP` behind a long unread pipeline now pops an element that is there. That comes from our fix for unread pipelines.
+- At a node, a closed client's `BLPOP` behind a long unread pipeline now pops an element that is there. That came from our fix for unread pipelines, and [is mended](bugs/unread-pop-takes-element.md).
 - Pipelined patches at a very small master are not dropped while writes are refused.
 - Two changed fault tests are weaker: that of the unread flush waits 200 ms before the newer write, and `nor_does_it_run_a_write_that_may_be_abandoned` accepts a closed connection. [Both have since been tightened](changed-fault-tests/noisy-machine-proxy.md).
+
+## The fourth hunt, at 5dc5e647
+
+Three more independent tests made 14 finds. Two of them replaced confirmed values, and both are fixed: [a close that TCP sends twice](bugs/close-sent-twice.md), and [a master's slow clock](bugs/slow-master-clock.md).
+
+| part | finds | what held |
+|---|---|---|
+| The core, by a record | 4 | Through 1,073 faults, 1,356,598 requests fitted one order, and none of 353,100 confirmed appends was lost. The checker caught 26 of 26 forgeries. |
+| The clients | 7 | The Rust client, BullMQ, RQ and the examples stayed exact under faults. 1,792 random pipelines matched Valkey, but for two known differences. |
+| The operator's tools | 3 | Rolls from 0.4.0 and back under faults, 33 snapshots, 68 drains and six accepted losses. |
+
+The record also covered the promises that had been left. P84 and N37 held, and so did the freezes of P80. P12 is broken in part, since 200 nodes saturate four cores.
+
+The tests of the next fixes found 14 more faults. Eight came from those fixes, and one of them [lost writes](bugs/close-is-not-synced.md), so we undid it. Sweeps of 12,000 seeds found [a wrong answer](bugs/trade-age-drifts.md) and [a stalled recovery](bugs/slot-fills-a-node.md) that CI's 2,000 do not reach.
+
+Of the 130 scripts for older bugs, 124 behaved on 48347cc2, none failed, and six could not set their scenes. All six are among those named [above](#the-second-hunt-at-ef12d6f9), or known before.
 
 ## What we learnt
 
@@ -84,6 +108,9 @@ These also used a development build on a busy machine.
 
 ## Leads that nobody has followed
 
+- With a proxy of 0.4.0 beside a new one, `WATCH` and `ONCE` across slots, retried at either, ended with wrong balances in 3 of 3 runs. Two new proxies were exact. It may be [0.4.0's own bug](../CHANGELOG.md).
+- A `Watching` that takes a detour has no postmark. A step of the wall clock during a coordinator's pause counts as drift, up to an eleventh of the pause.
+- 239 writes got `-OOM` just after two kills of all nodes, in a cluster that ended 16% full.
 - A false death restarts a node's wait of 10 minutes before it drops receipts, so frequent ones might fill its memory.
 - A node with no free file descriptors once froze keys for 4.3 s after a short pause.
 - At 4 MB/s, six runs of `accept-loss` took 158 s, and two failed.

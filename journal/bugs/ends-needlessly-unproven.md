@@ -30,6 +30,6 @@ They look exactly like three damaged copies of a head that has saved writes, so 
 **The cause.** The backup that never got the later head had run without a break, but had only been a spare of the earlier one. So it had no file by which to show that.
 
 **The fix that we undid.** In 3afc8380, an inventory said since which incarnation its process had run, and such a backup counted as a witness. The model, a new flaw and 6,000 seeds all passed.
-An independent test then [lost writes with it](close-is-not-synced.md), in 6 of 6 runs. The witness was truthful, but the needless wait had also covered a hole in the rule. UNDO removed it.
+An independent test then [lost writes with it](close-is-not-synced.md), in 6 of 6 runs. The witness was truthful, but the needless wait had also covered a hole in the rule. bf84e272 removed it.
 
 **The tests.** `known_bug_a_spare_that_has_run_all_along_does_not_show_that_a_later_head_is_empty` shows the wait. The mutant `RebootedBackupTestifies` stays, since the rule had none.

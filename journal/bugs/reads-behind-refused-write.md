@@ -13,3 +13,5 @@
 **Cost.** At a master that really is silent, one request of each kind gets an attempt.
 
 **Test.** `a_master_that_refuses_writes_is_still_asked_for_reads_and_messages`.
+
+**An independent test of the fix** found that a mixed pipeline at a silent master gets several attempts for each kind (`silent`). With a timeout of 4 s, its last answer took 24.6 s, against 8 s before the fix. By reading, one kind's entry lapses during another's attempt. That is open.

@@ -13,3 +13,5 @@
 **Test.** `no_estimate_is_ahead_of_a_slow_master_after_a_pause_of_the_proxy` fails without the fix. The test of a hidden pause now expects an estimate that is 1 ms earlier.
 
 **Cost.** An unread write that is held up also yields to another sender's from just before its close: by 4 ms, or by a 64th of the proxy's pause.
+
+It did so before too, by the delay of the reading, as two independent checks found (`earlier_write_drops_unread_one`). That is a known issue now, without a test.

@@ -10,6 +10,7 @@
 
 **Fix.** All four durations that a trade takes from another clock now allow for drift, each in its safe direction, as leases and fences already did.
 
-**Test.** `a_write_does_not_follow_a_newer_trade_that_has_waited_at_a_home_with_a_fast_clock` fails without the fix. The other three durations have no test of their own.
+**Test.** `a_write_does_not_follow_a_newer_trade_that_has_waited_at_a_home_with_a_fast_clock` fails without the fix. The other three durations have no test of their own. An independent test on real processes had 4 of 280 values replaced before the fix, and 0 of 1,575 after.
+At first a home allowed for drift in its own loans too, so a script ran again needlessly, and `a_collection_stays_whole_under_a_trade_that_outlasts_it` failed.
 
 **Cost.** None that we could see. A request may be found late, and sent again, a little more often.

@@ -45,7 +45,7 @@ A model that had not written the changes read their diffs. It also ran ten of th
 | test | was it wrong? | verdict |
 |---|---|---|
 | The two of a loader that ends its input at once: the check of 230 ms | Yes. A later close counts as a timeout. | As strict. The one with `APPEND` fails if a loader that has ended in time gets no excuse. |
-| The same: the check of 10 ms | **Not shown.** Without it, loaders that paused on purpose, for 1 to 30 ms at a time, passed 55 of 55 runs. The test also still fails with it. | **Weaker than needed.** It only narrows the scene, and should go. |
+| The same: the check of 10 ms | **Not shown.** Without it, loaders that paused on purpose, for 1 to 30 ms at a time, passed 55 of 55 runs. The test also still fails with it. | **Weaker than needed.** It only narrowed the scene, and has been removed since. |
 | `a_client_does_not_give_up_by_waiting_for_a_loaders_input` | Yes. Its clients could wait long enough to have given up. | Stricter, with one try. It fails if a prompt close earns no patience, or if waiting clients are dismissed. |
 | The flush, and the large value after a lull: the wait for a quick reading | **No.** The guarantees let a flush leave only what was written since the close, and it left a key from 200 ms before. | **Weaker.** The wait avoids a real limit of the proxy, which needs a known issue and an expected failure. |
 | The flush: the newer write follows at once | It had become weaker. | Stricter. A close that is dated 100 ms late fails only the new test. A flush that spares all keys, or none, fails it too. |

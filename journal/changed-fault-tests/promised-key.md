@@ -16,4 +16,4 @@ A model that had not written the changes read their diffs.
 |---|---|
 | The expected failure | It was wrong, since its verdict could still count. Its two replacements together are as strict. |
 | `the_status_names_a_master_whose_writes_cannot_be_saved` | **Somewhat weaker.** It checks the report only under a mutant, although a real master keeps a write from during a replay. That scene would need none. |
-| `a_promised_key_whose_outcome_is_final_can_be_read_while_writes_are_refused` | **Weaker, and not recorded above.** It was folded into the new test, which always drops the unsaved writes first. The old one read without a drop, as at a master that cannot drop. It was run again, passed unchanged, and should come back. |
+| `a_promised_key_whose_outcome_is_final_can_be_read_while_writes_are_refused` | **Weaker, and not recorded above.** It was folded into the new test, which always drops the unsaved writes first. The old one read without a drop, as at a master that cannot drop. It was run again, passed unchanged, and has come back. |
