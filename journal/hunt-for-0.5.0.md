@@ -52,7 +52,7 @@ Most fixes of this hunt were at first kept out of the tree, since each combinati
 |---|---|---|
 | 8d5603f1 and 72be7a1d | 1072 and 2000000000116 | [A late report of the time](bugs/late-report-of-time.md), which is fixed. |
 | 66e8a607 | 1754 | [The simulator's own client](bugs/hasty-client-of-a-job.md). |
-| 87fcd747 and 72be7a1d | 1872 and 1623 | [A log's end stays unproven](bugs/ends-needlessly-unproven.md). That is open, and those seeds pass today only because they are dealt differently. |
+| 87fcd747 and 72be7a1d | 1872 and 1623 | [A log's end stays unproven](bugs/ends-needlessly-unproven.md). The first is fixed. The second's disks cannot be told from a loss, and it passes today only because it is dealt differently. |
 
 The last of those fixes were these.
 
@@ -81,7 +81,7 @@ Three more independent tests made 14 finds. Two of them replaced confirmed value
 
 The record also covered the promises that had been left. P84 and N37 held, and so did the freezes of P80. P12 is broken in part, since 200 nodes saturate four cores.
 
-The tests of the next fixes found 14 more faults. Eight came from those fixes, and one of them [lost writes](bugs/close-is-not-synced.md), so we undid it. Sweeps of 12,000 seeds found [a wrong answer](bugs/trade-age-drifts.md) and [a stalled recovery](bugs/slot-fills-a-node.md) that CI's 2,000 do not reach.
+The tests of the next fixes found 14 more faults. Eight came from those fixes, and one of them [lost writes](bugs/close-is-not-synced.md), so we replaced it. Sweeps of 12,000 seeds found [a wrong answer](bugs/trade-age-drifts.md) and [a stalled recovery](bugs/slot-fills-a-node.md) that CI's 2,000 do not reach.
 
 Of the 130 scripts for older bugs, 124 behaved on 48347cc2, none failed, and six could not set their scenes. All six are among those named [above](#the-second-hunt-at-ef12d6f9), or known before.
 

@@ -9,7 +9,7 @@ All three copies are gone by then, and an operator has vouched for an old disk. 
 
 **Cause.** A backup confirms a close before its closing block is synced, and for an empty head it syncs nothing. The model lets closes survive a power cut, so its property `KEPT_UNSYNCED` is proven of more than the code does.
 
-**What we did.** We undid the fix that had widened this to a scene with one more head. The simpler scene loses the writes on 2ae0add6 too.
+**What we did.** We replaced the fix that had widened this to a scene with one more head. The simpler scene loses the writes on 2ae0add6 too.
 
 **What we did not try.** To sync the closing block before the confirmation. That adds a sync to every change of heads, which a failover waits for, and we had no time left for its seeds and its independent test.
 

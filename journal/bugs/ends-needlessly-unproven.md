@@ -1,6 +1,6 @@
 # In three cases a log's end stayed unproven although the disks showed it
 
-**State:** two cases are fixed, and the third is open.
+**State:** fixed, unless a further juror restarts.
 
 **Who found it.** Seeds 988, 1024 and 1291 of the simulator, shortly after c0e210fd. By reading, 6d0e8037 refuses the same answers.
 
@@ -32,4 +32,10 @@ They look exactly like three damaged copies of a head that has saved writes, so 
 **The fix that we undid.** In 3afc8380, an inventory said since which incarnation its process had run, and such a backup counted as a witness. The model, a new flaw and 6,000 seeds all passed.
 An independent test then [lost writes with it](close-is-not-synced.md), in 6 of 6 runs. The witness was truthful, but the needless wait had also covered a hole in the rule. bf84e272 removed it.
 
-**The tests.** `known_bug_a_spare_that_has_run_all_along_does_not_show_that_a_later_head_is_empty` shows the wait. The mutant `RebootedBackupTestifies` stays, since the rule had none.
+**The second fix.** Seed 1872 then failed again. The first fix had shown only that the later head was empty, and had left it to the disks to show that none had followed. The second needs no disk.
+If all but two jurors of the very next head have run without a break, and have neither it nor a later one, then it never had three backups, and no three jurors have given it up. So nothing after the proven head has counted.
+
+**The tests.** `jurors_that_have_run_all_along_show_that_the_next_head_was_a_dead_end` fails without it. The model has the property `DEAD_END` and the flaw `DeadEndLacksOne`. The mutant `RebootedBackupTestifies` believes a restarted process, and loses a write.
+`known_bug_a_spare_that_has_restarted_with_its_power_on_does_not_show_it` shows what is left.
+
+**The cost.** One more field in inventories, which earlier releases skip.

@@ -14,4 +14,5 @@
 
 **Cost.** An unread write that is held up also yields to another sender's from just before its close: by 4 ms, or by a 64th of the proxy's pause.
 
-It did so before too, by the delay of the reading, as two independent checks found (`earlier_write_drops_unread_one`). That is a known issue now, without a test.
+An independent test met that in plain use (`earlier_write_drops_unread_one`). Straight after a confirmed write at one proxy, a client sent 3,000 writes and that key to another, and closed. Its last write was dropped in 29 of 40 rounds, and in none before the fix or with a gap of 15 ms.
+We kept the fix, since the old bug lost confirmed values. The new one is a known issue, without a test. The same test had 0 of 900 confirmed values replaced, against about 280 of 300 before.

@@ -43,7 +43,7 @@ Such keys still wait that long. `a_silent_proxys_waiter_holds_up_a_trim_for_only
 `ZUNIONSTORE`, `SORT` with `STORE`, `SET` with `XX` and their like passed too. `a_claim_holds_up_a_removal_across_slots_whichever_is_its_home` and new rows of the test of limits fail without these two mends.
 
 **The waits added up**, as the test of those mends found (`claims_add_up`). Each claim began with its push, so a pipeline that capped four queues waited 8.1 s. A claim now counts from the time until which its proxy last vouched (`the_waits_for_a_silent_proxys_waiters_do_not_add_up`).
-So the scenes with a silent proxy now name the present as that time, where they named zero. `EXPIREAT` with a past time had still passed, and now waits too.
+So the scenes with a silent proxy now name the present as that time, where they named zero. `EXPIREAT` with a past time had still passed, and now waits too, whatever its time.
 
 **Then a paused master lost jobs**, as the next test found (`paused_master_passes_waiter`): 60 of 60 after a pause of 2.5 s. It ran the trim before it read the healthy proxy's vouches, so each claim was born expired.
 Claims now count from when the node first found that silence (`a_waiter_keeps_its_element_if_its_master_has_yet_to_read_the_vouches`).

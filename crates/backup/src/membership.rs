@@ -36,6 +36,10 @@ impl Membership {
         self.incarnation
     }
 
+    pub fn first_incarnation(self) -> LogId {
+        self.first_incarnation
+    }
+
     /// Whether an incarnation of this node ended before this process began.
     pub fn is_of_earlier_process(self, incarnation: LogId) -> bool {
         incarnation < self.first_incarnation

@@ -204,6 +204,9 @@ pub struct Inventory {
     /// It has no place for notes, so the lack of one shows nothing. Release 0.4 leaves a null here.
     #[n(10)]
     pub lacks_notes: Option<bool>,
+    /// Its process has run without a break since this incarnation began.
+    #[n(11)]
+    pub process_since: Option<LogId>,
 }
 
 /// One of a backup's files. It may have several of one segment.

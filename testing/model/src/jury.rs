@@ -17,6 +17,7 @@ pub const KEPT_BESIDE_BLANKS: &str =
     "so has every end that they prove with any number of empty disks";
 pub const KEPT_UNSYNCED: &str =
     "and every earlier end, after power cuts without syncs and with one old disk";
+pub const DEAD_END: &str = "no write is saved in or after a head that all but two jurors lack";
 pub const FRESH: &str = "no new owner answers while the master's lease runs";
 pub const PROVABLE: &str = "an end can be proven without the master and any two nodes";
 pub const UNAIDED: &str = "the last head is in use, with no help from a backup or the coordinator";
@@ -78,6 +79,8 @@ pub enum Flaw {
     UnsureBackupTestifies,
     /// So does a node that is no backup of the later head.
     StrangerTestifies,
+    /// A head is taken for a dead end although three of its jurors may have given it up.
+    DeadEndLacksOne,
     LeaseFromTwo,
     LeaseFromNewJuryAlone,
     WaitForEarliestGrant,
@@ -487,6 +490,15 @@ impl Model for Juries {
                     subsets(model.all(), 1)
                         .any(|old| model.passes_without_syncs(state, head, writers & !old, old))
                 })
+            }),
+            // Those jurors have run without a break, so no disk matters.
+            Property::<Self>::always(DEAD_END, |model, state| {
+                let is_dead_end = |head: u8| {
+                    let sure = state.jury(head) & state.those(|it| it.opened >> head == 0);
+                    sure.count_ones() + u32::from(model.has(Flaw::DeadEndLacksOne))
+                        > model.spares[usize::from(head)]
+                };
+                !(model.passed_heads(state)).any(|it| is_dead_end(it + 1))
             }),
             Property::<Self>::always(FRESH, |model, state| {
                 let is_stale = |now| {

@@ -1,6 +1,6 @@
 use scatterback_model::jury::Watched::{Renewal, Write};
 use scatterback_model::jury::{
-    FRESH, Flaw, Juries, KEPT, KEPT_BESIDE_BLANKS, KEPT_ON_DISKS, KEPT_UNSYNCED, PROVABLE,
+    DEAD_END, FRESH, Flaw, Juries, KEPT, KEPT_BESIDE_BLANKS, KEPT_ON_DISKS, KEPT_UNSYNCED, PROVABLE,
 };
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -45,6 +45,7 @@ fn each_flaw_of_a_jury_has_a_counterexample() {
         (BelieveRebootedHead, &[2, 2], KEPT_UNSYNCED),
         (UnsureBackupTestifies, &[2, 2], KEPT_UNSYNCED),
         (StrangerTestifies, &[2, 2], KEPT_UNSYNCED),
+        (DeadEndLacksOne, &[1, 1, 1], DEAD_END),
         (SealIsIgnored, &[2, 2], KEPT),
         (ProofLacksOne, &[2, 2], KEPT),
         (ToldSpareVotes, &[2, 2], KEPT),

@@ -87,6 +87,7 @@ mod tests {
             seats: Vec::new(),
             disk_since: None,
             lacks_notes: None,
+            process_since: None,
             directories: Vec::new(),
             replicas: Vec::new(),
         }

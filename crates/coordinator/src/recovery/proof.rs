@@ -11,7 +11,7 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::segment::{
     Custody, DurableMark, OpenHead, ReadOnly, Replica, ReplicaState, SegmentInfo, Spare,
 };
-use scatterback_protocol::{Addr, COPIES, NodeId, SegmentId, Time};
+use scatterback_protocol::{Addr, COPIES, LogId, NodeId, SegmentId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -344,7 +344,33 @@ fn may_only_look_empty(
     });
     open_replicas(replica_map, later).all(|(.., it)| it.custody == Custody::Rebooted)
         && never_got_it.count() == 0
-        && !Mutant::RebootedBackupTestifies.is_on()
+        && !(later.0 == id.0 + 1 && is_dead_end(replica_map, (later, terms)))
+}
+
+/// Whether neither this head nor any later one has counted, whatever the disks have lost. All but two of its
+/// jurors have run since before it began, and have no file of it or of a later one. So one of its backups never
+/// got it, and no three jurors have given it up (rule: any-three-jurors).
+fn is_dead_end(replica_map: &ReplicaMap, (id, terms): (SegmentId, &OpenHead)) -> bool {
+    let is_sure = |juror: &&Answer| {
+        let mut files = (replica_map.replicas()).take_while(|(_, it)| it.segment.id >= id);
+        let has_run = (juror.process_since).is_some_and(|it| began_before(replica_map, it, id));
+        (has_run || Mutant::RebootedBackupTestifies.is_on())
+            && files.all(|(holder, _)| holder.node != juror.node)
+    };
+    let answers = jurors(terms).filter_map(|it| replica_map.answer(it));
+    terms.backups.len() == COPIES && answers.filter(is_sure).count() > terms.spares.len()
+}
+
+/// Whether this incarnation is known to be older than this head. Incarnations are numbered in the order in
+/// which they begin, whichever their nodes.
+fn began_before(replica_map: &ReplicaMap, incarnation: LogId, id: SegmentId) -> bool {
+    let names_a_later_one = |(_, replica): (&Answer, &Replica)| match &replica.state {
+        ReplicaState::Open(head) if replica.segment.id <= id => {
+            head.spares.iter().any(|it| incarnation <= it.incarnation)
+        }
+        _ => false,
+    };
+    incarnation <= replica_map.log() || replica_map.replicas().any(names_a_later_one)
 }
 
 /// Whether some juror would show it if a later head had counted, however many disks are empty or damaged.
@@ -402,16 +428,13 @@ fn never_got(replica_map: &ReplicaMap, node: NodeId, id: SegmentId) -> bool {
     let Some(since) = replica_map.answer(node).and_then(|it| it.disk_since) else {
         return false;
     };
-    // Incarnations are numbered in the order in which they begin, whichever their nodes.
-    let dates_the_disk = |(answer, replica): (&Answer, &Replica)| match &replica.state {
-        ReplicaState::Open(head) if replica.segment.id <= id => {
-            head.spares.iter().any(|it| since <= it.incarnation)
-                || answer.node == node && head.custody != Custody::Rebooted
-        }
-        _ => false,
+    let dates_the_disk = |(answer, replica): (&Answer, &Replica)| {
+        matches!(&replica.state, ReplicaState::Open(head) if head.custody != Custody::Rebooted)
+            && answer.node == node
+            && replica.segment.id <= id
     };
     (replica_map.replicas_of(id)).all(|(it, file)| it.node != node || !file.may_have_been_head())
-        && (since <= replica_map.log() || replica_map.replicas().any(dates_the_disk))
+        && (began_before(replica_map, since, id) || replica_map.replicas().any(dates_the_disk))
 }
 
 /// A restarted juror may have an old disk, and so may a second. A third would then show it, and if
@@ -560,6 +583,7 @@ mod tests {
             seats: Vec::new(),
             disk_since: None,
             lacks_notes: None,
+            process_since: None,
             directories: Vec::new(),
             replicas: Vec::new(),
         }

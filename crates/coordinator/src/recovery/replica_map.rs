@@ -34,6 +34,7 @@ pub struct Answer {
     pub seats: Vec<Seat>,
     pub disk_since: Option<LogId>,
     pub lacks_notes: bool,
+    pub process_since: Option<LogId>,
     /// Its replicas do not count as copies, and are read only if there is no other.
     pub is_disk_failed: bool,
     stamp: u64,
@@ -226,6 +227,7 @@ impl ReplicaMap {
             seats,
             disk_since,
             lacks_notes,
+            process_since,
             ..
         } = inventory;
         let (Some(member), Some(lease_left)) =
@@ -262,6 +264,7 @@ impl ReplicaMap {
                 seats,
                 disk_since,
                 lacks_notes: lacks_notes == Some(true),
+                process_since,
                 is_disk_failed: member.is_disk_failed,
                 stamp,
                 replicas,

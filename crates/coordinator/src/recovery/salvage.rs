@@ -86,6 +86,7 @@ mod tests {
             seats: Vec::new(),
             disk_since: None,
             lacks_notes: None,
+            process_since: None,
             directories: Vec::new(),
             replicas: held.iter().chain(&[(5, 50)]).map(replica).collect(),
         };

@@ -119,6 +119,7 @@ impl Backup {
                     seats: Vec::new(),
                     disk_since: None,
                     lacks_notes: Some(true),
+                    process_since: None,
                     directories: Vec::new(),
                     replicas: self.replicas.get(&log).cloned().unwrap_or_default(),
                 };

@@ -512,8 +512,7 @@ pub fn next_head_only_looks_empty(world: &mut World) {
 }
 
 #[test]
-#[should_panic(expected = "its end cannot be proven")]
-fn known_bug_a_spare_that_has_run_all_along_does_not_show_that_a_later_head_is_empty() {
+fn jurors_that_have_run_all_along_show_that_the_next_head_was_a_dead_end() {
     play_with(setup_in_memory, |world| {
         next_head_reaches_one_spare(world);
         world.end_faults();
@@ -521,8 +520,20 @@ fn known_bug_a_spare_that_has_run_all_along_does_not_show_that_a_later_head_is_e
     });
 }
 
-/// The master dies as it changes its head, and three jurors lose power. The other spare has no file of the log.
-fn next_head_reaches_one_spare(world: &mut World) {
+#[test]
+#[should_panic(expected = "its end cannot be proven")]
+fn known_bug_a_spare_that_has_restarted_with_its_power_on_does_not_show_it() {
+    play_with(setup_in_memory, |world| {
+        let other_spare = next_head_reaches_one_spare(world);
+        world.kill(other_spare);
+        world.end_faults();
+        world.read_keys(|_| true);
+    });
+}
+
+/// The master dies as it changes its head, and three jurors lose power. Returns the other spare, which has no
+/// file of the log.
+fn next_head_reaches_one_spare(world: &mut World) -> Id {
     let subject @ Subject { master, .. } = settled_subject(world);
     let jury = world.jury_of(subject.log);
     let holder = jury[3];
@@ -543,6 +554,7 @@ fn next_head_reaches_one_spare(world: &mut World) {
         world.cut_power(node);
         world.replace_disk(node, disk);
     }
+    jury[4]
 }
 
 fn play_to_a_loss(setup: impl Fn(u64) -> Setup, script: impl Fn(&mut World)) {
