@@ -14,3 +14,5 @@ All three copies are gone by then, and an operator has vouched for an old disk. 
 **What we did not try.** To sync the closing block before the confirmation. That adds a sync to every change of heads, which a failover waits for, and we had no time left for its seeds and its independent test.
 
 **Test.** `known_bug_the_close_of_an_empty_head_is_confirmed_without_a_sync` shows the cause.
+
+A machine that returns after it was replaced under its name is such an old disk too (`replaced_node_returns` with `EARLY=1` or `HELD=1`).

@@ -24,3 +24,6 @@ These were argued, and not built.
 **What no process can see.** A standby that is silent for that round looks like a dead one, as `known_bug_fast_clocks_are_followed_if_the_last_standby_is_heard_too_late` shows.
 
 **The test** is `so_does_one_that_loses_the_takeover_to_a_restarted_coordinator` in the simulator's `clock_steps.rs`, with the mutants `IgnoreTimeOfStandbys` and `AwaitNoStandby`.
+
+**An independent test** lost no key in 20 rounds, and found the cost to be larger than it sounds. A heartbeat is 16/7 of `failure-timeout`, and a restart of all nodes and coordinators always pays it, even with one coordinator.
+The first read came after 0.95 s by default, where it had taken 0.18 s, and after 11.6 s with a timeout of 5 s. Meanwhile `status` blames the backups. We kept the fix, and have not shortened the wait.

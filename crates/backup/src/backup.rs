@@ -147,6 +147,10 @@ impl Backup {
                 node,
                 incarnation,
             } => self.admit(now, cluster, node, incarnation),
+            BackupOrder::NoteReplacement => self
+                .membership
+                .iter_mut()
+                .for_each(Membership::note_replacement),
             BackupOrder::AdmitDead {
                 cluster,
                 incarnation,

@@ -111,7 +111,7 @@ pub fn take(
         seats: seats.of_log(log),
         disk_since: seats.disk_since,
         lacks_notes: Some(seats.lacks_notes),
-        process_since: Some(me.first_incarnation()),
+        process_since: me.process_since(),
     }
 }
 

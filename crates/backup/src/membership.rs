@@ -9,6 +9,7 @@ pub struct Membership {
     incarnation: LogId,
     /// A node that is wrongly declared dead has several incarnations in one process.
     first_incarnation: LogId,
+    was_replaced: bool,
     is_draining: bool,
 }
 
@@ -19,6 +20,7 @@ impl Membership {
             node,
             incarnation,
             first_incarnation: earlier.map_or(incarnation, |it| it.first_incarnation),
+            was_replaced: earlier.is_some_and(|it| it.was_replaced),
             is_draining: false,
         }
     }
@@ -36,8 +38,13 @@ impl Membership {
         self.incarnation
     }
 
-    pub fn first_incarnation(self) -> LogId {
-        self.first_incarnation
+    pub fn note_replacement(&mut self) {
+        self.was_replaced = true;
+    }
+
+    /// All incarnations of this node from that one on have been this process (rule: proof-of-end).
+    pub fn process_since(self) -> Option<LogId> {
+        (!self.was_replaced).then_some(self.first_incarnation)
     }
 
     /// Whether an incarnation of this node ended before this process began.

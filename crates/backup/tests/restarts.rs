@@ -353,3 +353,23 @@ fn known_bug_the_close_of_an_empty_head_is_confirmed_without_a_sync() {
         |op| matches!(op, DiskOp::Sync(_) | DiskOp::SyncLastWrite(_)).then_some(ErrorKind::Other);
     assert!(!is_closed(without_syncs), "nothing was synced");
 }
+
+#[test]
+fn a_process_that_was_replaced_does_not_vouch_for_its_name() {
+    for (was_replaced, since) in [(false, Some(INCARNATION)), (true, None)] {
+        let mut rig = Rig::start(Files::new(), SOUND);
+        if was_replaced {
+            (rig.backup).obey(
+                rig.now,
+                scatterback_protocol::halves::BackupOrder::NoteReplacement,
+            );
+        }
+        (rig.backup).admit(rig.now, ClusterId(5), NodeId(1), LogId(20));
+        rig.send(ToBackup::Seal { log: LOG });
+        let found = rig.out.messages.iter().find_map(|(_, it)| match it {
+            Message::Coordinator(ToCoordinator::Inventory(it)) => Some(it.process_since),
+            _ => None,
+        });
+        assert_eq!(found, Some(since));
+    }
+}

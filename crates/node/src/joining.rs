@@ -17,6 +17,7 @@ pub struct Joining {
     ask: Retry,
     requests: u32,
     refused_since: Option<Time>,
+    was_member: bool,
 }
 
 /// What the map says to a node that has no incarnation.
@@ -38,12 +39,13 @@ impl Joining {
             ask: Retry::default(),
             requests: 0,
             refused_since: None,
+            was_member: false,
         }
     }
 
     /// Starts over for the process's next incarnation.
     pub fn begin_again(&mut self) {
-        self.nonce = self.nonce.wrapping_add(1);
+        (self.nonce, self.was_member) = (self.nonce.wrapping_add(1), true);
         (self.ask, self.requests, self.refused_since) = (Retry::default(), 0, None);
     }
 
@@ -94,6 +96,11 @@ impl Joining {
         now > since + timeout
     }
 
+    /// Whether the node's entry is that of another process, which has come after this one.
+    pub fn was_replaced(&self, entry: &Member) -> bool {
+        self.was_member && !entry.has_process_of(self.nonce)
+    }
+
     /// Judges the node's entry in a new map. `earlier` is the log that its entry had before.
     pub fn admission(&self, entry: &Member, earlier: Option<LogId>, is_formed: bool) -> Admission {
         let is_mine = entry.nonce == self.nonce;
@@ -117,6 +124,16 @@ mod tests {
 
     fn joining() -> Joining {
         Joining::new(Timing::default(), &mut fastrand::Rng::with_seed(1))
+    }
+
+    #[test]
+    fn only_a_stranger_in_the_entry_of_a_former_member_has_replaced_it() {
+        let mut joining = joining();
+        let [own, other] =
+            [joining.nonce(), !joining.nonce()].map(|nonce| Member { nonce, ..member(1) });
+        assert!(!joining.was_replaced(&other));
+        joining.begin_again();
+        assert!(joining.was_replaced(&other) && !joining.was_replaced(&own));
     }
 
     #[test]

@@ -33,6 +33,8 @@ pub enum BackupOrder {
         node: NodeId,
         incarnation: LogId,
     },
+    /// Since this process joined, another has had the node's name, and may have taken heads under it.
+    NoteReplacement,
     /// The node was admitted, but declared dead before it heard of that. It has not joined.
     AdmitDead {
         cluster: ClusterId,

@@ -204,7 +204,7 @@ pub struct Inventory {
     /// It has no place for notes, so the lack of one shows nothing. Release 0.4 leaves a null here.
     #[n(10)]
     pub lacks_notes: Option<bool>,
-    /// Its process has run without a break since this incarnation began.
+    /// Its process has run without a break since this incarnation began, and no other has had its name meanwhile.
     #[n(11)]
     pub process_since: Option<LogId>,
 }
