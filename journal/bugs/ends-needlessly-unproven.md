@@ -41,4 +41,4 @@ If all but two jurors of the very next head have run without a break, and have n
 **The cost.** One more field in inventories, which earlier releases skip.
 
 **An independent test broke the second fix too** (`replaced_node_returns`), in 3 of 3 runs. Jurors are names, and the rule spoke of processes. A machine was cut off and replaced under its name, the replacement took the head and died, and the first process returned as a witness.
-A process that finds another in its node's entry now vouches for nothing. `a_process_that_was_replaced_does_not_vouch_for_its_name` and `only_a_stranger_in_the_entry_of_a_former_member_has_replaced_it` cover the two halves. The simulator never has two processes of one name.
+A process that finds another in its node's entry now vouches for nothing. `a_process_that_was_replaced_does_not_vouch_for_its_name` and `only_a_stranger_in_the_entry_of_a_former_member_has_replaced_it` cover the two halves. The simulator never has two processes of one name, and no test joins the halves. The finder's script did: our first try missed the map that ends the incarnation, and the second refused in 8 of 8 runs.

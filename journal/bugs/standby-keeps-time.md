@@ -27,3 +27,4 @@ These were argued, and not built.
 
 **An independent test** lost no key in 20 rounds, and found the cost to be larger than it sounds. A heartbeat is 16/7 of `failure-timeout`, and a restart of all nodes and coordinators always pays it, even with one coordinator.
 The first read came after 0.95 s by default, where it had taken 0.18 s, and after 11.6 s with a timeout of 5 s. Meanwhile `status` blames the backups. We kept the fix, and have not shortened the wait.
+A standby whose machine was suspended, and which resumes in that round, now also leaves the cluster waiting for `accept-time` (`stale_standby`).
