@@ -81,9 +81,10 @@ Three more independent tests made 14 finds. Two of them replaced confirmed value
 
 The record also covered the promises that had been left. P84 and N37 held, and so did the freezes of P80. P12 is broken in part, since 200 nodes saturate four cores.
 
-The tests of the next fixes found 14 more faults. Eight came from those fixes, and one of them [lost writes](bugs/close-is-not-synced.md), so we replaced it. Sweeps of 12,000 seeds found [a wrong answer](bugs/trade-age-drifts.md) and [a stalled recovery](bugs/slot-fills-a-node.md) that CI's 2,000 do not reach.
+**Each of five independent tests of the next fixes found a regression.** Two of those lost writes, both through [a wider proof of a log's end](bugs/ends-needlessly-unproven.md#a-third-case), and both are mended. That last mend got only reruns and one reading. A few small regressions are open, as known issues or in their fixes' files.
+Sweeps of 12,000 seeds found [a wrong answer](bugs/trade-age-drifts.md) and [a stalled recovery](bugs/slot-fills-a-node.md) that CI's 2,000 do not reach.
 
-Of the 130 scripts for older bugs, 124 behaved on 48347cc2, none failed, and six could not set their scenes. All six are among those named [above](#the-second-hunt-at-ef12d6f9), or known before.
+Of the 130 scripts for older bugs, 124 behaved on a development build of 48347cc2, and none failed. Six could not set their scenes: `bullmq_stalled`, `rename_overwrites`, `long_pop`, `future_watermark`, `tls_evicted_client_crash` and `hard_numbers`.
 
 ## What we learnt
 
@@ -106,8 +107,18 @@ These also used a development build on a busy machine.
 - **The audit failed** with seed 21417, in the new scenario `refused-writes`: with three machines, keys that were being written [cannot be read](bugs/promised-keys-unreadable.md). It found no lost write and no illegal history. `store-goes-back` [did not end](changed-fault-tests/restored.md#the-independent-check).
 - Of the 55 scripts that were run for lost data, wrong answers, hangs and stops, 53 behave in their default variants. The other two show that same bug.
 
+## The checks of 9bffc81b
+
+No product code has changed since. These used a release build, beside a run of all tests.
+
+- **The audit passed** with seed 30109: 23 untimed scenarios, 16.1 million requests and 434 faults. It found 65 promises kept and none broken, and left 72 unchecked.
+- **The independent record passed** with seed 90127, in all its 56 checks, through 47 rounds of faults.
+- **A cluster rolled from 0.4.0 under checked load**, with no error or wrong answer in 13,213 steps. Data that 0.4.0 had stored opened whole, after a clean stop and after a kill.
+
 ## Leads that nobody has followed
 
+- A master of 0.4.0 frees a damaged head's file early, so a running juror could lack a file that it had confirmed.
+- Two old disks, an empty one and a hung spare served old values after `confirm-disks`, in 12 of 12 runs of `two_old_one_empty`.
 - With a proxy of 0.4.0 beside a new one, `WATCH` and `ONCE` across slots, retried at either, ended with wrong balances in 3 of 3 runs. Two new proxies were exact. It may be [0.4.0's own bug](../CHANGELOG.md).
 - A `Watching` that takes a detour has no postmark. A step of the wall clock during a coordinator's pause counts as drift, up to an eleventh of the pause.
 - 239 writes got `-OOM` just after two kills of all nodes, in a cluster that ended 16% full.

@@ -232,8 +232,17 @@ fn a_client_that_never_reads_harms_only_itself() {
         (":2".into(), 1)
     );
 
+    // A seat that became free later would go to one of the last.
+    eventually("the closed clients have left their seats", || {
+        let info = line.ask("INFO clients");
+        let has_two = info.split(' ').any(|it| it == "connected_clients:2");
+        has_two.then_some(()).ok_or(info)
+    });
     let mut crowd: Vec<_> = (0..9).map(|_| proxy.connect()).collect();
-    assert_eq!(crowd[8].read(1), "-ERR max number of clients reached");
+    for refused in &mut crowd[6..] {
+        assert_eq!(refused.read(1), "-ERR max number of clients reached");
+    }
+    assert_eq!(crowd[5].ask("PING"), "+PONG");
 }
 
 #[test]
