@@ -25,3 +25,8 @@ A model that had not written the changes read their diffs, and ran nothing.
 | The two members on whose databases etcd fails | Its scene was. The failure was a real bug, which is a known issue with an expected failure. | As strict for the scene that it names. But all 16 uses of `commit_without_the_last_two` now seldom meet a trailing copy, and could no longer find another bug with one by chance. |
 | A snapshot's functions | Yes. `INDOUBT` is a lawful answer, and `LOAD REPLACE` may be repeated. | The check of the snapshot is as strict. Needless doubts now pass wherever `load_library` is used, also in `functions_move_in_from_valkey_and_out_again`, which had not failed. |
 | The listeners beyond loopback | The harness was. | As strict. The test is unchanged. |
+
+## Too many clients
+
+`a_client_that_never_reads_harms_only_itself` failed once, beside the audit, and in none of 48 further runs. By reading, a seat that the test had just given up became free in the middle of its crowd, so the last client was rightly admitted.
+It now waits for the free seats, and demands that exactly the eighth client is the last to be served. It passed 30 of 30 runs. An independent reading found the same race, and the new test stricter.
