@@ -109,11 +109,14 @@ These also used a development build on a busy machine.
 
 ## The checks of 9bffc81b
 
-No product code has changed since. These used a release build, beside a run of all tests.
+No product code has changed since. These used a release build, and the first three ran beside all tests.
 
 - **The audit passed** with seed 30109: 23 untimed scenarios, 16.1 million requests and 434 faults. It found 65 promises kept and none broken, and left 72 unchecked.
 - **The independent record passed** with seed 90127, in all its 56 checks, through 47 rounds of faults.
 - **A cluster rolled from 0.4.0 under checked load**, with no error or wrong answer in 13,213 steps. Data that 0.4.0 had stored opened whole, after a clean stop and after a kill.
+- **Four timed scenarios of the audit passed** on a quiet machine, where a dead master's keys waited at most 0.31 s. Most of its scenarios were not run.
+- **`thousand-promise` [failed all three runs](bugs/thousand-on-one-machine.md).**
+- Of the 2,520 tests, [one failed](changed-fault-tests/noisy-machine-real.md#too-many-clients), by a race of its own.
 
 ## Leads that nobody has followed
 

@@ -77,3 +77,11 @@ These are single runs of `thousand-promise`, at 30,000 requests a second unless 
 
 The host's share varied too much to tell what the fix gains in time. The servers used about 22 cores at 15,000 requests a second and 23 at 30,000, so on this machine the nodes' own upkeep is what saturates it.
 A profile had no function of ours above 0.5%, and most of the time in the kernel, sending and waking. We suppose that the renewals of leases are the cause, and have not tried to slow them.
+
+Three more runs used 9bffc81b, with seeds 1 to 3. No answer was wrong, and **all three failed**. The host withheld 11% of the processor time in the first.
+
+| seed | all keys back, s | longest wait of other keys, s |
+|---|---|---|
+| 1 | 16.1 | 5.1 |
+| 2 | 3.6 | 4.2 |
+| 3 | 4.2 | 2.2 |
