@@ -311,6 +311,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [stale-read-by-stamp](stale-read-by-stamp.md): A deposed master serves a stale read to a client that was paused with it
 - [standby-stays-slow](standby-stays-slow.md): A standby that had once been deposed several times stayed slow to take over
 - [starved-coordinators](starved-coordinators.md): Starved coordinators kept deposing each other
+- [starved-proxy-refuses-loaders](starved-proxy-refuses-loaders.md): A starved proxy refused the writes of healthy loaders
 - [stop-cuts-pipeline](stop-cuts-pipeline.md): A proxy that stopped cut a pipeline in two
 - [stop-waits-in-vain](stop-waits-in-vain.md): A stopping node with much data did not exit once the coordinators were gone
 - [stop-while-loading](stop-while-loading.md): Stopping nodes while they loaded turned a crash into a wait for an operator

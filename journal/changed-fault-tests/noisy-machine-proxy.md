@@ -9,7 +9,7 @@ The last column is for the plain stress, and never for overload.
 | test | cause | change | failed before | after |
 |---|---|---|---|---|
 | `a_request_rides_out_five_deaths_if_masters_that_never_had_it_die_too` | [A bug of the proxy](../bugs/loss-noted-late.md) | None to the test | 3 of 5 | 0 of 5 |
-| `a_loader_that_ends_its_input_at_once_loses_no_write_to_a_contested_key_by_a_long_wait`, and its sibling with `SET` | The loader's close arrived over 250 ms after it had connected, which is a timeout. The proxy's start counted too. | The proxy is ready first. The scene is set again unless the loader had sent all within 10 ms, and its close was acknowledged within 230 ms. The rival waits until the node has the older write. | 4 of 20 | 1 of 29 with only the second check. [See below](#what-is-left) |
+| `a_loader_that_ends_its_input_at_once_loses_no_write_to_a_contested_key_by_a_long_wait`, and its sibling with `SET` | The loader's close arrived over 250 ms after it had connected, which is a timeout. The proxy's start counted too. | The proxy is ready first. The scene is set again unless the loader had sent all within 10 ms, and its close was acknowledged within 230 ms. The rival waits until the node has the older write. | 4 of 20 | 1 of 29 with only the second check. [See below](#with-single-threads-held-still) |
 | `a_client_does_not_give_up_by_waiting_for_a_loaders_input` | Each client ended its input only after all eight had made a round trip. After 20 ms, that is giving up. | Each ends its input straight after its own reply, and the scene is set again if one took 10 ms. The verdict had five tries, and now has one. | 10 of 20 | 0 of 20 |
 | `the_flush_of_a_client_that_has_closed_at_once_deletes_only_what_is_older` | A slow reading of the node's clock dated the close before the older write. | It waits for a reading that took under 100 ms. So does `a_client_that_closes_at_once_after_a_lull_loses_no_large_value`, which had not failed. | 3 of 20 | 0 of 20 |
 | `a_departed_clients_slow_script_is_not_stopped_while_others_wait_out_an_outage` | Its node was silent for over 5 s, after which a link counts as failed. | The node sends its reply bit by bit, for as long as before. | 1 of 20 | 0 of 20 |
@@ -28,13 +28,21 @@ The last column is for the plain stress, and never for overload.
 | `the_flush_of_a_client_that_has_closed_at_once_deletes_only_what_is_older` | The newer write follows the close at once again, and the first pipeline, `GET old;FLUSHALL`, is back. The 200 ms now come after that write and before the fault ends, since [no write yields in its first 20 ms](../bugs/unseen-wait.md#what-is-left). |
 | `nor_does_it_run_a_write_that_may_be_abandoned` | It demands an error again, and accepts no closed connection in its place. It looks at the first reply when that is released, before the later ones use up the node's memory. |
 
+## With single threads held still
+
+A preloaded library held a thread still for up to 60 or 100 ms at some of its system calls, as a busy host does. Up to four test programs ran at once on seven cores.
+
+| test | cause | change | failed before | after |
+|---|---|---|---|---|
+| `loaders_that_write_the_same_keys_in_opposite_orders_all_get_their_replies` | [A bug of the proxy](../bugs/starved-proxy-refuses-loaders.md) | None to the test | 1 of 34 | 0 of 30 |
+| The two of a loader that ends its input at once | The loader's kernel sends its close again in about half of all scenes. A proxy that looks 20 ms late [takes that for a wait](../bugs/unread-addition-dropped.md), which is an open bug with its own expected failure. Lagging ticks were not needed. | The scene is set again if the loader's kernel has repeated a packet. | 16 of 309, with the proxy held after its reads. None of the 99 without a repeat failed. | 0 of 185 |
+| `nor_does_a_pipeline_whose_close_got_stuck_while_the_proxy_was_paused` | The newer client got `-LATE`. It sent its write and its close in two packets, so a stall between them, or a repeat of the close, is a wait. | Its close leaves with its write. | 3 of 34 | 0 of 30 |
+| `a_clients_own_once_runs_once_through_any_proxy` | Its watched transaction got nil. The node had refused it as late, for the test's own write to that key from just before the `WATCH`, and a watched transaction cannot be sent again. | The transaction counts in another key of the slot. Both counts are checked. | 1 of 34, and 1 of 225 by itself | 0 of 30 |
+| `known_bug_a_pipeline_of_slow_writes_holds_up_other_deep_pipelines` | The bug did not show. Probably the quick reads were slow, which keeps a client's pipeline shallow. | It demands the right outcome in ten scenes in a row. | 1 of 34 | 0 of 30 |
+
 ## What is left
 
-`a_loader_that_ends_its_input_at_once_loses_no_write_to_a_contested_key_by_a_long_wait` still got `-LATE` in 2 of 157 runs with both checks, with twenty copies at once on a virtual machine that lost some 40% of its time to its host. The cause is not confirmed. When the kernel's ticks lag, the proxy counts a short wait as long, and the test does not measure that lag.
-
 In overload, tests whose proxy has a timeout of 0.5 to 10 s still fail when a healthy request misses that. The most frequent was `a_write_in_doubt_replaces_no_later_one_of_its_own_connection` (4 of 7). Their limits are unchanged.
-
-`loaders_that_write_the_same_keys_in_opposite_orders_all_get_their_replies` failed in 3 of 7 runs in overload, in 1 of 25 with four programs at once, in 1 of 29 under the plain stress, and in none of 479 by itself under stress. A loader gives way after its first 63 writes, and gets `-UNAVAILABLE` for the rest. Probably the proxy is starved for a second before it has looked through that input. Slow nodes alone do not cause it. The test is unchanged, since setting a slow scene again could hide the deadlock that it looks for.
 
 `a_loader_whose_close_lagged_is_not_stopped_at_the_end_of_its_input` and `a_blocking_pop_is_not_sent_again_once_its_client_has_left` still give their verdicts several tries.
 

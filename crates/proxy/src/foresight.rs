@@ -87,6 +87,8 @@ impl Foresight {
                     pipeline.host.is_unproven.set(!self.may_write);
                     return charge;
                 }
+                // The others wait for the proxy's own work here, and not for a client that stands still.
+                pipeline.host.stalls.set(0);
                 yield_now().await;
             }
         }

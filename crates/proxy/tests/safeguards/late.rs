@@ -8,7 +8,7 @@ use scatterback_proxy::Config;
 use scatterback_runtime::unacknowledged_bytes;
 use socket2::SockRef;
 use std::io::{Read, Write};
-use std::net::{Shutdown, TcpStream};
+use std::net::Shutdown;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
@@ -327,11 +327,10 @@ fn nor_does_one_whose_close_is_still_on_the_clients_machine() {
 
 #[test]
 fn nor_does_a_pipeline_whose_close_got_stuck_while_the_proxy_was_paused() {
-    let ends: [fn(&TcpStream); 2] = [|_| {}, |it| it.shutdown(Shutdown::Write).unwrap()];
-    for (first, end) in [
-        ("SET k later", ends[0]),
-        ("SET k old", ends[0]),
-        ("SET k later", ends[1]),
+    for (first, ends_input) in [
+        ("SET k later", false),
+        ("SET k old", false),
+        ("SET k later", true),
     ] {
         let node = Node::new(Fault::Refuses);
         let (mut client, mut newer) = (node.rig.connect(), node.rig.connect());
@@ -342,8 +341,11 @@ fn nor_does_a_pipeline_whose_close_got_stuck_while_the_proxy_was_paused() {
             client.ask(first, 0);
             fill(&mut client);
             drop(client);
-            newer.ask("SET k new", 0);
-            end(&newer.0);
+            let mut newer = Connection(newer.0.try_clone().unwrap());
+            match ends_input {
+                true => drop(half_close(newer, "SET k new")),
+                false => drop(newer.ask("SET k new", 0)),
+            }
         });
         node.assert_newer_value_stays(newer);
     }
@@ -554,11 +556,12 @@ fn a_clients_own_once_runs_once_through_any_proxy() {
     for rig in [&node.rig, &other] {
         assert_eq!(rig.connect().ask(&first, 1), ":1");
     }
-    for (rig, watch) in [(&other, "WATCH k"), (&node.rig, "UNWATCH")] {
+    // After a slow reading of the node's clock, a recent write to its key would abort a watched transaction.
+    for (rig, watch) in [(&other, "WATCH {k}n"), (&node.rig, "UNWATCH")] {
         let replies = rig
             .connect()
-            .ask(&format!("{watch};MULTI;INCR k;{second}"), 4);
-        assert_eq!(replies, "+OK +OK +QUEUED *1 :2");
+            .ask(&format!("{watch};MULTI;INCR {{k}}n;{second}"), 4);
+        assert_eq!(replies, "+OK +OK +QUEUED *1 :1");
     }
     for (commands, error) in [
         (first.clone(), "-FORGOTTEN"),
@@ -574,7 +577,7 @@ fn a_clients_own_once_runs_once_through_any_proxy() {
         let replies = (node.rig.connect()).ask(&commands, commands.split(';').count());
         assert!(replies.contains(error), "{commands} got {replies}");
     }
-    assert_eq!(node.finally("GET k"), "$1 2");
+    assert_eq!(node.finally("MGET k {k}n"), "*2 $1 1 $1 1");
 }
 
 #[test]
@@ -624,8 +627,10 @@ fn load_against(rival: &str) -> (Node, String) {
         node.rig.stats();
         // A close that comes later than this is a timeout. The kernel's dates are coarse.
         let is_in_time = began.elapsed() < LOADER_PATIENCE - GRACE;
-        node.is_over.store(!is_in_time, SeqCst);
-        is_in_time.then_some((node, loader))
+        // With a repeated close, it is the scene of `known_bug_a_repeat_of_a_prompt_close_counts_as_a_wait`.
+        let is_set = is_in_time && !loader.has_repeated_a_packet();
+        node.is_over.store(!is_set, SeqCst);
+        is_set.then_some((node, loader))
     });
     node.rig.await_request("old", 0);
     sleep(PATIENCE * 3);

@@ -348,6 +348,25 @@ fn loaders_that_write_the_same_keys_in_opposite_orders_all_get_their_replies() {
 }
 
 #[test]
+fn a_loader_does_not_give_way_while_a_starved_proxy_looks_through_its_input() {
+    let (rig, is_over) = with_outage(|it| it.timeout *= 10);
+    let (loader, mut other) = (rig.connect(), rig.connect());
+    other.ask("SET other 1", 1);
+    let writes = Vec::from_iter((0..1000).map(|it| format!("SET slow{it} 1"))).join(";");
+    let mut loaders = Vec::new();
+    rig.starve_after(30, || {
+        loaders.push(half_close(loader, &format!("{writes};SET k old")));
+        other.ask("SET k new", 0);
+    });
+    is_over.store(true, SeqCst);
+    let replies = loaders[0].read(1001);
+    assert!(!replies.contains('-'), "{replies:.500}");
+    assert_eq!(other.read(1), "+OK");
+    drop(other);
+    assert_order(&rig, "old", "new");
+}
+
+#[test]
 fn no_write_overtakes_that_of_a_connection_that_a_busy_proxy_has_yet_to_accept() {
     let (rig, is_over) = with_outage(|_| {});
     let mut pooled = rig.connect();

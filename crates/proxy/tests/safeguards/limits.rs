@@ -236,8 +236,11 @@ fn a_pipeline_of_slow_writes_holds_up_no_other_client() {
 #[test]
 #[should_panic(expected = "one deep pipeline has waited for another")]
 fn known_bug_a_pipeline_of_slow_writes_holds_up_other_deep_pipelines() {
-    let run = slow_requests_run_before("SPOP", "", 40);
-    assert!(run < 200, "one deep pipeline has waited for another");
+    // On a busy machine the quick requests can pass for slow, which keeps that pipeline shallow.
+    for _ in 0..10 {
+        let run = slow_requests_run_before("SPOP", "", 40);
+        assert!(run < 200, "one deep pipeline has waited for another");
+    }
 }
 
 /// Tied keys take more memory, and a loss would withhold them (rule: no-torn-transactions).

@@ -8,6 +8,7 @@ use scatterback_resp::parser::{Parsed, Parser};
 use scatterback_resp::slot::{SLOT_COUNT, Slot};
 use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::os::fd::AsRawFd;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{self as unix, UnixListener, UnixStream};
 use std::sync::{Arc, Mutex};
@@ -176,6 +177,24 @@ impl Rig {
         act()
     }
 
+    /// The proxy stands still during `act`, and then for 100 ms after each of so many turns.
+    pub fn starve_after(&self, turns: usize, act: impl FnOnce()) {
+        let mut held = Vec::new();
+        self.while_paused(|| {
+            act();
+            held.extend((0..turns).map(|_| {
+                let ((held, brake), (answer, stats)) =
+                    (std::sync::mpsc::channel::<()>(), oneshot::channel());
+                self.stats.send(Question { answer, brake }).unwrap();
+                (held, stats)
+            }));
+        });
+        for (_held, stats) in held {
+            stats.blocking_recv().unwrap();
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    }
+
     /// Waits until the proxy takes clients.
     pub fn await_ready(&self) {
         self.connect().ask("PING", 1);
@@ -295,6 +314,17 @@ impl Connection {
 
     pub fn is_closed_by_the_proxy(&mut self) -> bool {
         matches!(uninterrupted(|| self.0.read(&mut [0])), Ok(0))
+    }
+
+    #[expect(unsafe_code)]
+    pub fn has_repeated_a_packet(&self) -> bool {
+        // The start of `struct tcp_info`, up to `tcpi_total_retrans`.
+        let (mut info, socket) = ([0u32; 26], self.0.as_raw_fd());
+        let mut length = size_of_val(&info) as libc::socklen_t;
+        let (level, value) = (libc::IPPROTO_TCP, info.as_mut_ptr().cast());
+        // SAFETY: the call writes at most `length` bytes, or nothing if it fails.
+        unsafe { libc::getsockopt(socket, level, libc::TCP_INFO, value, &raw mut length) };
+        info[25] > 0
     }
 
     /// Waits for a reply, and leaves it unread.
@@ -445,6 +475,7 @@ fn run_proxy(
             while let Some(question) = questions.recv().await {
                 let _ = question.answer.send(proxy.stats());
                 let _ = question.brake.recv();
+                tokio::task::yield_now().await;
             }
         };
         let run = proxy.clone().run(listeners, until_the_test_ends);
