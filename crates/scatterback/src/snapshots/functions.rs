@@ -50,6 +50,32 @@ pub async fn replace_all(client: &Client, codes: &BTreeSet<Vec<u8>>) -> anyhow::
     .await
 }
 
+/// Returns an outcome for each. One that is refused is tried again after any other has been replaced, which may have
+/// freed room or the name of a function.
+pub async fn replace_those_that_fit(
+    client: &Client,
+    codes: &BTreeSet<Vec<u8>>,
+) -> anyhow::Result<Vec<Loaded>> {
+    let (mut left, mut written) = (Vec::from_iter(codes), Vec::new());
+    loop {
+        let (tried, mut refusals) = (left.len(), Vec::new());
+        for code in std::mem::take(&mut left) {
+            let command = Command::keyless("FUNCTION").arg("LOAD").arg("REPLACE");
+            match load(client, command.arg(&code[..]), |why| describe(code, why)).await? {
+                Loaded::Written => written.push(Loaded::Written),
+                refusal => {
+                    refusals.push(refusal);
+                    left.push(code);
+                }
+            }
+        }
+        if left.len() == tried {
+            written.append(&mut refusals);
+            return Ok(written);
+        }
+    }
+}
+
 pub async fn add(client: &Client, code: &[u8]) -> anyhow::Result<Loaded> {
     let command = Command::keyless("FUNCTION").arg("LOAD").arg(code);
     load(client, command, |why| describe(code, why)).await

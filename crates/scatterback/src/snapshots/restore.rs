@@ -170,25 +170,8 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         now_ms,
     );
     let load_all = async {
-        let mut libraries = std::mem::take(&mut counts.libraries);
-        if flags.replace && !libraries.is_empty() {
-            match functions::replace_all(&client, &libraries).await? {
-                Loaded::Written => {
-                    counts.libraries_written = std::mem::take(&mut libraries).len() as u64
-                }
-                Loaded::Failed(why) if !flags.skip_unsupported => bail!("cannot hold {why}"),
-                Loaded::Failed(why) => counts.note_misfit(&why.to_string(), &progress),
-                Loaded::Existing | Loaded::Expired => {}
-            }
-        }
-        for code in libraries {
-            match functions::add(&client, &code).await? {
-                Loaded::Written => counts.libraries_written += 1,
-                Loaded::Failed(why) if !flags.skip_unsupported => bail!("cannot hold {why}"),
-                Loaded::Failed(why) => counts.note_misfit(&why.to_string(), &progress),
-                Loaded::Existing | Loaded::Expired => counts.libraries_existing += 1,
-            }
-        }
+        let libraries = std::mem::take(&mut counts.libraries);
+        load_libraries(&client, &libraries, flags, &mut counts, &progress).await?;
         let mut left = &mut checked[..];
         while let Some(batch) = Batch::split_off(&mut left) {
             load(
@@ -328,6 +311,39 @@ fn check<'v>(
         progress.set_position(start + file.reader.offset() as u64);
     }
     Ok(file)
+}
+
+async fn load_libraries(
+    client: &Client,
+    codes: &BTreeSet<Vec<u8>>,
+    flags: &Flags,
+    counts: &mut Counts,
+    progress: &ProgressBar,
+) -> anyhow::Result<()> {
+    let mut note = |loaded| {
+        match loaded {
+            Loaded::Written => counts.libraries_written += 1,
+            Loaded::Failed(why) if !flags.skip_unsupported => bail!("cannot hold {why}"),
+            Loaded::Failed(why) => counts.note_misfit(&why.to_string(), progress),
+            Loaded::Existing | Loaded::Expired => counts.libraries_existing += 1,
+        }
+        Ok(())
+    };
+    if flags.replace && !codes.is_empty() {
+        match functions::replace_all(client, codes).await? {
+            Loaded::Written => return codes.iter().try_for_each(|_| note(Loaded::Written)),
+            Loaded::Failed(_) if flags.skip_unsupported => {
+                let outcomes = functions::replace_those_that_fit(client, codes).await?;
+                return outcomes.into_iter().try_for_each(note);
+            }
+            failed @ Loaded::Failed(_) => return note(failed),
+            Loaded::Existing | Loaded::Expired => {}
+        }
+    }
+    for code in codes {
+        note(functions::add(client, code).await?)?;
+    }
+    Ok(())
 }
 
 /// Returns only when all of the batch is saved, so a key that two files have is never raced for.
