@@ -164,14 +164,9 @@ fn no_refusal_is_overtaken_in_its_slot_although_its_cause_has_passed() {
     }
 }
 
-#[test]
-fn nor_by_the_part_of_a_long_pipeline_that_is_still_in_the_socket() {
-    let (mut rig, batch) = (
-        Rig::new(),
-        b"INCR a
-"
-        .repeat(5000),
-    );
+/// Client 0 keeps its socket full, and has sent the returned batch while writes were refused. They are open again.
+pub fn refuse_a_loader() -> (Rig, Vec<u8>) {
+    let (mut rig, batch) = (Rig::new(), b"INCR a\r\n".repeat(5000));
     let full = Sighting {
         socket: Socket::Full,
         ..Sighting::default()
@@ -179,8 +174,14 @@ fn nor_by_the_part_of_a_long_pipeline_that_is_still_in_the_socket() {
     rig.sockets.insert(0, full);
     rig.host.writes = Writes::Refused("few");
     rig.send_bytes(0, &batch);
-    rig.discard_output(0);
+    assert!(rig.read(0).starts_with("-TRYAGAIN"));
     rig.host.writes = Writes::Open;
+    (rig, batch)
+}
+
+#[test]
+fn nor_by_the_part_of_a_long_pipeline_that_is_still_in_the_socket() {
+    let (mut rig, batch) = refuse_a_loader();
     rig.sockets.clear();
     rig.send_bytes(0, &batch);
     assert_eq!(rig.read(0).matches(BEHIND).count(), 5000);

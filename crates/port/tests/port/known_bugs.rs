@@ -1,10 +1,8 @@
 //! Expected failures. Each sets the scene of a known issue, and ends by asserting the right behaviour.
 
-use crate::holding::restore;
+use crate::holding::{refuse_a_loader, restore};
 use crate::late::write_behind_much_work;
 use crate::rig::{Rig, START_MS, encode};
-use scatterback_commands::Writes;
-use scatterback_protocol::late::{Sighting, Socket};
 
 #[test]
 #[should_panic(expected = "the healthy key has waited for over a second")]
@@ -77,16 +75,7 @@ fn known_bug_all_writes_at_a_node_wait_for_a_departed_clients_script_without_key
 #[test]
 #[should_panic(expected = "the loader is still refused")]
 fn known_bug_a_loader_that_never_pauses_is_refused_long_after_one_tryagain() {
-    let (mut rig, batch) = (Rig::new(), b"INCR a\r\n".repeat(5000));
-    let full = Sighting {
-        socket: Socket::Full,
-        ..Sighting::default()
-    };
-    rig.sockets.insert(0, full);
-    rig.host.writes = Writes::Refused("few");
-    rig.send_bytes(0, &batch);
-    assert!(rig.read(0).starts_with("-TRYAGAIN"));
-    rig.host.writes = Writes::Open;
+    let (mut rig, batch) = refuse_a_loader();
     let is_served = (0..100).any(|_| {
         rig.wait_ms(100);
         rig.send_bytes(0, &batch);

@@ -188,23 +188,34 @@ fn a_removal_that_has_used_up_the_last_room_on_the_disks_waits_for_the_cleaner()
     }
 }
 
+/// Client 1 makes both keys new, and client 2 watches one of them.
+fn begin_a_watched_trade() -> Rig {
+    let mut rig = Rig::new();
+    rig.ask("SET a old;SET b old");
+    rig.send(2, "WATCH b");
+    rig.send(1, "ACROSS 15495 CALL MSET a new b new");
+    rig
+}
+
+/// A reader, the writer and the watcher must agree on the outcome.
+fn expect_all_to_see(rig: &mut Rig, value: &str) {
+    rig.send(0, "GET a;GET b;DBSIZE");
+    rig.wait_ms(100);
+    assert_eq!(rig.read(0), format!("$3 {value} $3 {value} :2"));
+    assert_eq!(rig.read(1) == "+OK", value == "new");
+    rig.send(2, "MULTI;GET b;EXEC");
+    assert_eq!(rig.read(2).ends_with("*-1"), value == "new");
+}
+
 /// The trade's records are its promise, its verdict, and the promise's replacement.
 #[test]
 fn a_promised_key_can_be_read_while_writes_are_refused() {
     for (saved_records, value) in [(0, "old"), (1, "old"), (2, "new")] {
-        let mut rig = Rig::new();
-        rig.ask("SET a old;SET b old");
-        rig.send(2, "WATCH b");
-        rig.send(1, "ACROSS 15495 CALL MSET a new b new");
+        let mut rig = begin_a_watched_trade();
         (0..saved_records).for_each(|_| assert!(rig.save_one_record()));
         rig.host.writes = scatterback_commands::Writes::Refused("too few machines");
         crate::dropped_writes::drop_unsaved(&mut rig);
-        rig.send(0, "GET a;GET b;DBSIZE");
-        rig.wait_ms(100);
-        assert_eq!(rig.read(0), format!("$3 {value} $3 {value} :2"));
-        assert_eq!(rig.read(1) == "+OK", value == "new");
-        rig.send(2, "MULTI;GET b;EXEC");
-        assert_eq!(rig.read(2).ends_with("*-1"), value == "new");
+        expect_all_to_see(&mut rig, value);
     }
 }
 
@@ -267,18 +278,10 @@ fn a_script_does_not_run_again_for_each_large_collection_in_another_slot() {
 #[test]
 fn a_promised_key_whose_outcome_is_final_can_be_read_while_writes_are_refused() {
     for value in ["old", "new"] {
-        let mut rig = Rig::new();
-        rig.ask("SET a old;SET b old");
-        rig.send(2, "WATCH b");
-        rig.send(1, "ACROSS 15495 CALL MSET a new b new");
+        let mut rig = begin_a_watched_trade();
         assert!(value == "old" || rig.save_one_record());
         rig.host.writes = scatterback_commands::Writes::Refused("too few machines");
         assert!(rig.save_one_record());
-        rig.send(0, "GET a;GET b;DBSIZE");
-        rig.wait_ms(100);
-        assert_eq!(rig.read(0), format!("$3 {value} $3 {value} :2"));
-        assert_eq!(rig.read(1) == "+OK", value == "new");
-        rig.send(2, "MULTI;GET b;EXEC");
-        assert_eq!(rig.read(2).ends_with("*-1"), value == "new");
+        expect_all_to_see(&mut rig, value);
     }
 }

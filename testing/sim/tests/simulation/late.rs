@@ -306,30 +306,40 @@ fn known_bug_it_does_replace_one_that_its_master_has_inherited_since() {
     });
 }
 
+/// A trade writes a key at each master. Then an older write with this stamp reaches the far one.
+fn expect_a_trade_to_outlast(
+    world: &mut World,
+    (home, far): (Subject, Subject),
+    command: &[u8],
+    stamp: Stamp,
+) {
+    let [near, key] = [home, far].map(|it| key_beside(world, it));
+    let slot = Slot::of(near.as_bytes());
+    ask(
+        world,
+        home,
+        &format!("ACROSS {slot} CALL MSET {near} new {key} new"),
+    );
+    ask(world, far, &format!("GET {key}"));
+    let link = ProxyLink::open(world, far.master);
+    link.write_old(world, command, &key, stamp);
+    await_replies(world, link.listener, 2).unwrap();
+    expect_value(world, far, &key, "new");
+    expect_value(world, home, &near, "new");
+}
+
 #[test]
 fn an_addition_yields_to_a_trade_whose_home_is_another_master() {
     play(6, |world| {
         let home = settled_subject(world);
         let mut subjects = (0..world.workload.keys.len()).map(|it| world.subject_of(it));
         let far = subjects.find(|it| it.master != home.master).unwrap();
-        let [near, key] = [home, far].map(|it| key_beside(world, it));
         let stamp = Stamp {
             until: stamps(world, None)[far.master],
             yields: Some(Yield::ToKnown),
             ..Stamp::default()
         };
-        let slot = Slot::of(near.as_bytes());
-        ask(
-            world,
-            home,
-            &format!("ACROSS {slot} CALL MSET {near} new {key} new"),
-        );
-        ask(world, far, &format!("GET {key}"));
-        let link = ProxyLink::open(world, far.master);
-        link.write_old(world, b"APPEND", &key, stamp);
-        await_replies(world, link.listener, 2).unwrap();
-        expect_value(world, far, &key, "new");
-        expect_value(world, home, &near, "new");
+        expect_a_trade_to_outlast(world, (home, far), b"APPEND", stamp);
     });
 }
 
@@ -450,7 +460,6 @@ fn a_write_does_not_follow_a_newer_trade_that_has_waited_at_a_home_with_a_fast_c
             Vec::from_iter((0..world.workload.keys.len()).map(|it| world.subject_of(it)));
         subjects.sort_by_key(|it| after[it.master] - before[it.master]);
         let (far, home) = (subjects[0], subjects[subjects.len() - 1]);
-        let [near, key] = [home, far].map(|it| key_beside(world, it));
         let stamp = Stamp {
             until: stamps(world, None)[far.master],
             ..Stamp::default()
@@ -461,17 +470,6 @@ fn a_write_does_not_follow_a_newer_trade_that_has_waited_at_a_home_with_a_fast_c
                 Message::Node(ToNode::Trade(_)) | Message::Detour(_)
             )
         });
-        let slot = Slot::of(near.as_bytes());
-        ask(
-            world,
-            home,
-            &format!("ACROSS {slot} CALL MSET {near} new {key} new"),
-        );
-        ask(world, far, &format!("GET {key}"));
-        let link = ProxyLink::open(world, far.master);
-        link.set_old(world, &key, stamp);
-        await_replies(world, link.listener, 2).unwrap();
-        expect_value(world, far, &key, "new");
-        expect_value(world, home, &near, "new");
+        expect_a_trade_to_outlast(world, (home, far), b"SET", stamp);
     });
 }
