@@ -46,6 +46,7 @@ mod pulses;
 mod races;
 mod racks;
 mod ranges;
+mod replacements;
 mod restarts;
 mod room;
 mod salvage;
