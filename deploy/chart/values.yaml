@@ -32,7 +32,7 @@ store:
   flags: []
 
 proxy:
-  # Its password is in the secret RELEASE-user-NAME.
+  # Its password is in the secret RELEASE-user-NAME, in lower case and with - for _.
   user: game
   flags: []
 

@@ -10,4 +10,4 @@
 
 **Why it is not fixed.** A close is the only way to tell a stock subscriber that it may have missed messages, and the old bug lost those in silence. A gapless move of a subscription needs nodes that keep messages, which we have not built.
 
-**Test.** None shows the repeat, since the tests do not run Celery. `a_subscriber_is_closed_if_its_node_dies` shows the close.
+**Test.** None shows the repeat, since the tests do not run Celery. `a_subscriber_is_closed_if_its_node_dies` shows the close after a crash, and `known_bug_a_subscriber_is_closed_when_its_node_restarts_cleanly` shows it on real processes in a roll.

@@ -15,4 +15,4 @@ An overdraft for intents was not built. It would take more of the room that is k
 
 **The cost.** Such a write no longer waits for room to be freed.
 
-**What is left.** A request within the client's own `ONCE` is not settled, since that would use up its name. By reading, the write also stays in doubt once [the allowance for receipts](receipts-fill-reserve.md) is used up.
+**What is left.** A request within the client's own `ONCE` is not settled, since that would use up its name (`known_bug_a_write_across_slots_within_its_own_once_stays_in_doubt_on_full_memory`). By reading, the write also stays in doubt once [the allowance for receipts](receipts-fill-reserve.md) is used up.

@@ -15,4 +15,4 @@
 **Cost.** An unread write that is held up also yields to another sender's from just before its close: by 4 ms, or by a 64th of the proxy's pause.
 
 An independent test met that in plain use (`earlier_write_drops_unread_one`). Straight after a confirmed write at one proxy, a client sent 3,000 writes and that key to another, and closed. Its last write was dropped in 29 of 40 rounds, and in none before the fix or with a gap of 15 ms.
-We kept the fix, since the old bug lost confirmed values. The new one is a known issue, without a test. The same test had 0 of 900 confirmed values replaced, against about 280 of 300 before.
+We kept the fix, since the old bug lost confirmed values. The new one is a known issue. `known_bug_an_unread_write_yields_to_one_from_just_before_its_close` shows its cause, which is the early estimate, and no test shows the drop itself. The same test had 0 of 900 confirmed values replaced, against about 280 of 300 before.

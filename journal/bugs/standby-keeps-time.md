@@ -26,5 +26,5 @@ These were argued, and not built.
 **The test** is `so_does_one_that_loses_the_takeover_to_a_restarted_coordinator` in the simulator's `clock_steps.rs`, with the mutants `IgnoreTimeOfStandbys` and `AwaitNoStandby`.
 
 **An independent test** lost no key in 20 rounds, and found the cost to be larger than it sounds. A heartbeat is 16/7 of `failure-timeout`, and a restart of all nodes and coordinators always pays it, even with one coordinator.
-The first read came after 0.95 s by default, where it had taken 0.18 s, and after 11.6 s with a timeout of 5 s. Meanwhile `status` blames the backups. We kept the fix, and have not shortened the wait.
-A standby whose machine was suspended, and which resumes in that round, now also leaves the cluster waiting for `accept-time` (`stale_standby`).
+The first read came after 0.95 s by default, where it had taken 0.18 s, and after 11.6 s with a timeout of 5 s. Meanwhile `status` blames the backups. We kept the fix, and have not shortened the wait (`known_bug_nothing_is_served_for_a_heartbeat_after_a_restart_of_everything`).
+A standby whose machine was suspended, and which resumes in that round, now also leaves the cluster waiting for `accept-time` (`stale_standby`), as `known_bug_a_standby_that_was_suspended_bars_right_clocks_after_a_restart_of_all_others` shows.

@@ -49,4 +49,4 @@ So the scenes with a silent proxy now name the present as that time, where they 
 Claims now count from when the node first found that silence (`a_waiter_keeps_its_element_if_its_master_has_yet_to_read_the_vouches`).
 
 **Also open.** A push across slots waits if its transaction removes from another key of the queue's slot (`sibling`). And a burst of `RPUSH` and `SET` passed waiters across slots that share a key, 45 times in 240 (`set_passes_waiter_across_slots`). We did not trace that.
-The time of a silence is one for all proxies, so a second proxy that keeps stalling makes the waits add up again: 8.7 to 10.7 s for six queues (`claims`). That is open too.
+The time of a silence is one for all proxies, so a second proxy that keeps stalling makes the waits add up again: 8.7 to 10.7 s for six queues (`claims`). That is open too, and `known_bug_the_waits_for_a_silent_proxy_add_up_if_another_stalls_meanwhile` shows it.

@@ -147,6 +147,24 @@ def check_rendering():
     assert containers["node"]["readinessProbe"]["httpGet"]["path"] == "/copied", "the budget outruns the repair"
 
 
+def check_names_of_secrets():
+    """It works in a folder of its own, so that the cluster does not get these users."""
+    make = ["env", "--chdir=names", DEPLOY / "chart/make-secrets", "kv", "games"]
+    Path("names/passwords").mkdir(parents=True)
+    users = {"Match_Service": "kv-user-match-service", "shop_": "kv-user-shop", "game": "kv-user-game"}
+    for user in users:
+        files = ["--users-file=names/users.toml", f"--password-file=names/passwords/{user}"]
+        run("scatterback", "add-user", user, "--role=read-write", *files)
+    secrets = {it["metadata"]["name"]: it["data"] for it in yaml.safe_load_all(run(*make))}
+    for user, name in users.items():
+        assert user in secrets.get(name, {}), f"{name} is not among {list(secrets)}"
+        rendered = run("helm", "template", "kv", DEPLOY / "chart", f"--set=proxy.user={user}", "--set-json", APPLICATION)
+        assert f'secretName: "{name}"' in rendered, f"the sidecar of {user} mounts another secret"
+    Path("names/passwords/Game").touch()
+    clash = subprocess.run(make, capture_output=True, text=True)
+    assert clash.returncode == 1 and not clash.stdout and "kv-user-game" in clash.stderr, clash.stderr
+
+
 KUBECTL = """#!/bin/sh
 case "$*" in
 *eviction*) basename "$(dirname "$3")" >>evicted ;;
@@ -214,6 +232,7 @@ def main():
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home:
         os.chdir(home)
         check_rendering()
+        check_names_of_secrets()
         check_order_of_roll()
         run("mount", "--mkdir", "-t", "tmpfs", "none", "memory")
         Path("hosts").touch()

@@ -5,7 +5,7 @@ mod flag_list;
 
 use crate::{
     accept_loss, accept_time, certs, config, confirm_disks, drain, generate, local, logging,
-    raise_level, server, snapshots, status, store_member, users,
+    output, raise_level, server, snapshots, status, store_member, users,
 };
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
@@ -128,7 +128,7 @@ pub fn main() -> ExitCode {
     for name in config::unknown_variables(&program) {
         tracing::warn!("the environment has {name}, which is not a setting");
     }
-    let outcome = run(cli.command);
+    let outcome = run(cli.command).and_then(|code| output::check().map(|()| code));
     drop(log);
     match outcome {
         Ok(code) => code,

@@ -18,6 +18,9 @@ const SERVERS: [&str; 4] = ["node", "coordinator", "store-member", "proxy"];
 /// Of a tool's flags, only those that say where the cluster is. `--yes` must be typed.
 const TARGET_FLAGS: [&str; 2] = ["coordinators", "tls-dir"];
 const CONFIG: &str = "config";
+const NO_SPIN: &str = "no_spin";
+/// A node's `no-spin` is short for turning these off, so it overrides them and they override it.
+pub const NO_SPIN_PARTS: [&str; 2] = ["spin", "replication_thread"];
 
 /// Adds `--config` and the environment variables.
 pub fn extend(program: Command) -> Command {
@@ -60,15 +63,26 @@ pub fn with_file(program: &Command, mut argv: Vec<OsString>) -> Result<Vec<OsStr
     let Ok(Some(path)) = given.try_get_one::<PathBuf>(CONFIG) else {
         return Ok(argv);
     };
+    let is_given = |id: &str| {
+        matches!(
+            given.value_source(id),
+            Some(ValueSource::CommandLine | ValueSource::EnvVariable)
+        )
+    };
     let mut added = Vec::new();
     for (arg, values) in
         read(program, name, path).with_context(|| format!("in {}", path.display()))?
     {
-        let source = given.value_source(arg.get_id().as_str());
-        if !matches!(
-            source,
-            Some(ValueSource::CommandLine | ValueSource::EnvVariable)
-        ) {
+        let id = arg.get_id().as_str();
+        let is_shorthand = name == "node" && id == NO_SPIN && !values.is_empty();
+        let is_turned_off =
+            NO_SPIN_PARTS.contains(&id) && matches!(given.try_get_one(NO_SPIN), Ok(Some(true)));
+        if is_given(id) || is_turned_off {
+            continue;
+        } else if is_shorthand && NO_SPIN_PARTS.into_iter().any(is_given) {
+            let others = NO_SPIN_PARTS.into_iter().filter(|it| !is_given(it));
+            added.extend(others.map(|it| format!("--{}=off", it.replace('_', "-")).into()));
+        } else {
             added.extend(values.into_iter().map(OsString::from));
         }
     }

@@ -2,9 +2,9 @@
 //!
 //! It is a library so that benchmarks and tests can start clusters through [`local::Cluster`].
 
-// Unlike the standard ones, these do not panic when their reader has gone, as `head` does.
-#[macro_use(eprintln, print, println)]
-extern crate anstream;
+// It comes first, so that its macros hide the standard ones in all that follow.
+#[macro_use]
+mod output;
 
 mod accept_loss;
 mod accept_time;

@@ -24,5 +24,6 @@ livenessProbe: {httpGet: {path: /health, port: 7302}, periodSeconds: 10, timeout
 {{- end }}
 
 {{- define "scatterback.proxyVolume" -}}
-{name: scatterback, secret: {secretName: {{ print .Release.Name "-user-" .Values.proxy.user | quote }}, defaultMode: 0440}}
+{{- $user := print "-user-" .Values.proxy.user | lower | replace "_" "-" -}}
+{name: scatterback, secret: {secretName: {{ print .Release.Name (regexReplaceAll "-+$" $user "") | quote }}, defaultMode: 0440}}
 {{- end }}

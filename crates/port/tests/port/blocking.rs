@@ -423,6 +423,26 @@ fn the_waits_for_a_silent_proxys_waiters_do_not_add_up() {
     assert_eq!(rig.read(0), ":1 :1 :1");
 }
 
+/// The second proxy is found silent during the first wait. Its waiter has another slot.
+#[test]
+#[should_panic(expected = "the waits have added up")]
+fn known_bug_the_waits_for_a_silent_proxy_add_up_if_another_stalls_meanwhile() {
+    let mut rig = Rig::new();
+    let until = in_ms(&mut rig, 1000);
+    rig.send(3, &format!("CLIENT WAITER 3 {until} 0;BLPOP other 0"));
+    wait_unvouched(&mut rig, 1, "q");
+    wait_unvouched(&mut rig, 2, "{q}2");
+    rig.wait_ms(1);
+    assert_eq!(rig.ask("RPUSH q a;DEL q;RPUSH {q}2 a;DEL {q}2"), ":1");
+    rig.wait_ms(1500);
+    rig.clients.open(ClientId(4));
+    rig.send(4, "RPUSH other a");
+    rig.wait_ms(600);
+    rig.save();
+    assert!(rig.read(3).contains("-LATE"));
+    assert_eq!(rig.read(0), ":1 :1 :1", "the waits have added up");
+}
+
 #[test]
 fn removals_wait_for_a_waiter_that_was_not_vouched_for_until_it_returns_or_closes() {
     for returns in [true, false] {

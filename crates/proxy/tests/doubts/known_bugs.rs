@@ -1,6 +1,6 @@
-//! Expected failures, in which a real client port answers every request.
+//! Expected failures, against the scripted cluster.
 
-use super::{LONG_TIMEOUT, RUN, Rig};
+use super::{HANG_UP, LONG_TIMEOUT, RUN, Rig, TIMEOUT};
 
 /// The manual says that a change of the protocol aborts a watched transaction.
 #[test]
@@ -15,4 +15,22 @@ fn known_bug_a_watch_across_slots_outlives_hello_3() {
     };
     assert!(!has_run("a"));
     assert!(!has_run("a b"), "the transaction has run");
+}
+
+/// Its first attempt gets no answer and has not run, and every later one finds no memory. Without a client's
+/// own `ONCE`, the proxy has that settled, and answers `-OOM`.
+#[test]
+#[should_panic(expected = "the write was not settled")]
+fn known_bug_a_write_across_slots_within_its_own_once_stays_in_doubt_on_full_memory() {
+    let rig = Rig::with_trades(TIMEOUT, |request, earlier| {
+        match earlier.iter().any(|it| it.contains("MSET")) {
+            _ if request.starts_with("SETTLE") => "*0",
+            false => HANG_UP,
+            true => "-OOM full",
+        }
+        .into()
+    });
+    let sent_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
+    let reply = (rig.connect()).ask(&format!("ONCE me 1 0 {sent_ms} MSET a 1 b 2"), 1);
+    assert!(reply == "-OOM full", "the write was not settled: {reply}");
 }

@@ -1,7 +1,9 @@
 //! `scatterback local up`, `add` and `down`.
 
 use super::cluster::saved_settings;
-use super::{Cluster, Credentials, DEFAULT_DIR, Progress, Settings, StoreKind, monitoring, proxy};
+use super::{
+    Cluster, Credentials, DEFAULT_DIR, Progress, Role, Settings, StoreKind, monitoring, proxy,
+};
 use crate::flags::{self, Durability};
 use anyhow::ensure;
 use clap::{Args, Subcommand};
@@ -28,7 +30,8 @@ pub enum Command {
         #[arg(long, default_value = "1")]
         nodes: NonZeroUsize,
     },
-    /// Restart the coordinators and then the nodes with this program, one at a time, while the cluster serves
+    /// Restart the coordinators and the nodes with this program, one at a time, while the cluster serves.
+    /// The proxy comes last, and its clients must connect again
     Restart {
         /// The cluster's folder
         #[arg(long, default_value = DEFAULT_DIR)]
@@ -347,12 +350,17 @@ fn add(dir: &Path, count: usize) -> anyhow::Result<()> {
 
 fn restart(dir: &Path) -> anyhow::Result<()> {
     let (mut cluster, program) = (Cluster::attach(dir)?, std::env::current_exe()?);
-    let processes = cluster.processes().to_vec();
+    let processes = [cluster.processes(), proxy::running(dir)?.as_slice()].concat();
     let with = |role| processes.iter().filter(move |it| it.role == role);
-    let mut in_order = with(super::Role::Coordinator).chain(with(super::Role::Node));
+    let mut in_order = [Role::Coordinator, Role::Node, Role::Proxy]
+        .into_iter()
+        .flat_map(with);
     let rolled = in_order.try_for_each(|process| {
         let began = Instant::now();
-        cluster.roll(&process.name, &program)?;
+        match process.role {
+            Role::Proxy => proxy::restart(dir, process.clone(), &program)?,
+            _ => cluster.roll(&process.name, &program)?,
+        }
         println!(
             "{} has restarted, in {:.1?}.",
             process.name,

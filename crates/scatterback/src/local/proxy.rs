@@ -72,16 +72,34 @@ pub fn start(cluster: &Cluster, settings: &Settings, is_port_given: bool) -> Res
         ));
     }
     proxy.argv.extend(flags);
+    launch(dir, proxy).map(|()| addr)
+}
+
+/// The folder's proxy, if that is running.
+pub fn running(dir: &Path) -> Result<Option<Process>> {
+    let mut recorded = with_proxy(dir, Vec::new());
+    let is_running = !find_running(&recorded)?.is_empty();
+    Ok(recorded.pop().filter(|_| is_running))
+}
+
+/// Stops it cleanly, and starts it with `program`.
+pub fn restart(dir: &Path, mut proxy: Process, program: &Path) -> Result<()> {
+    process::stop(&find_running(std::slice::from_ref(&proxy))?)?;
+    proxy.argv[0] = program.display().to_string();
+    launch(dir, proxy)
+}
+
+fn launch(dir: &Path, mut proxy: Process) -> Result<()> {
     write_json(&dir.join("proxy.json"), &proxy)?;
     let (mut child, began) = (proxy.spawn()?, Instant::now());
     write_json(&dir.join("proxy.json"), &proxy)?;
-    while TcpStream::connect(addr).is_err() {
+    while TcpStream::connect(proxy.peer_addr).is_err() {
         if child.try_wait()?.is_some() || began.elapsed() > START_TIMEOUT {
             bail!("{}", proxy.last_words());
         }
         std::thread::sleep(POLL_INTERVAL);
     }
-    Ok(addr)
+    Ok(())
 }
 
 /// Adds the folder's proxy, if it has had one.

@@ -118,7 +118,7 @@ pub struct Flags {
     #[arg(long, default_value = "auto")]
     spin: Choice,
     /// The same as --spin off --replication-thread off
-    #[arg(long, conflicts_with_all = ["spin", "replication_thread"])]
+    #[arg(long, conflicts_with_all = crate::config::NO_SPIN_PARTS)]
     no_spin: bool,
     /// Whether replication has a thread of its own, so that reads do not wait behind it. With auto,
     /// it has one if the node may use four cores. Turn it off where several nodes share their cores

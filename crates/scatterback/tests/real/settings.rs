@@ -40,6 +40,22 @@ fn a_flag_beats_a_variable_which_beats_a_table_which_beats_the_top_of_the_file()
 }
 
 #[test]
+fn no_spin_and_what_it_stands_for_override_each_other_in_a_file() {
+    let machine = Machine::new();
+    for (table, line, has_thread) in [
+        ("no-spin = true", "node --spin on", false),
+        ("no-spin = true", "node --replication-thread on", true),
+        ("replication-thread = 'on'", "node --spin off", true),
+        ("replication-thread = 'on'", "node --no-spin", false),
+    ] {
+        machine.configure("", table);
+        let said = machine.start(line, &[]);
+        let expected = format!("has_replication_thread={has_thread}");
+        assert!(said.contains(&expected), "{line}: {said}");
+    }
+}
+
+#[test]
 fn mistakes_in_the_file_are_named() {
     let machine = Machine::new();
     for (top, table, complaint) in [
@@ -205,6 +221,18 @@ fn a_command_finishes_although_nobody_reads_its_output() {
     let mut command = machine.command("certs tls --operators a,b");
     assert!(command.stdout(closed).status().unwrap().success());
     assert!(machine.dir.path().join("tls/operator-b").exists());
+}
+
+#[test]
+fn a_command_whose_output_cannot_be_written_finishes_and_says_so() {
+    let (machine, full) = (Machine::new(), std::fs::File::create("/dev/full").unwrap());
+    let mut command = machine.command("certs tls --operators a,b");
+    let output = command.stdout(full.try_clone().unwrap()).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(said.starts_with("error: the command has run"), "{said}");
+    assert_eq!(output.status.code(), Some(1));
+    assert!(machine.dir.path().join("tls/operator-b").exists());
+    assert_eq!(command.stderr(full).status().unwrap().code(), Some(1));
 }
 
 impl Machine {

@@ -298,6 +298,38 @@ fn known_bug_fast_clocks_are_followed_if_the_last_standby_is_heard_too_late() {
     play(5, |world| restart_fast_around_a_standby(world, SECOND * 5));
 }
 
+/// All wall clocks are right. The standby's machine is suspended until the others have all restarted.
+#[test]
+#[should_panic(expected = "right clocks wait for an operator")]
+fn known_bug_a_standby_that_was_suspended_bars_right_clocks_after_a_restart_of_all_others() {
+    play(5, |world| {
+        world.run_for(SECOND * 2);
+        let active = world.active_coordinator();
+        let standby = world.coordinators().find(|&it| it != active).unwrap();
+        let others = Vec::from_iter(world.everyone().filter(|&it| it != standby));
+        let began = world.now;
+        world.freeze(standby, SECOND * 60);
+        others.iter().for_each(|&id| world.kill(id));
+        world.run_for(SECOND * 6);
+        others.iter().for_each(|&id| world.start(id));
+        world.await_sent(|it| {
+            matches!(
+                it.message,
+                Message::Node(ToNode::Ping {
+                    map_version: 1..,
+                    ..
+                })
+            )
+        });
+        world.resume_unaware(standby, world.now - began);
+        world.run_for(SECOND * 10);
+        assert!(
+            !clock_status(world).may_need_word(),
+            "right clocks wait for an operator"
+        );
+    });
+}
+
 /// All clocks are right. Every process is down for five seconds, and then gets such a message from before.
 fn restart_and_deliver_late(world: &mut World, is_wanted: fn(&Message) -> bool) {
     world.run_for(SECOND * 2);

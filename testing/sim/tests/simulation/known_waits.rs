@@ -2,6 +2,9 @@
 
 use crate::stage::{SECOND, Stage, play, play_with};
 use scatterback_coordinator::ConfirmDisks;
+use scatterback_probes::Mutant;
+use scatterback_protocol::Timing;
+use scatterback_protocol::message::{Message, ToNode};
 use scatterback_sim::clients::Reply;
 use scatterback_sim::world::Id;
 use scatterback_sim::{Setup, World};
@@ -54,4 +57,44 @@ fn known_bug_a_read_waits_when_all_three_backups_fall_silent() {
         let waited = world.now - began;
         assert!(waited < SECOND / 50, "a read has waited for its backups");
     });
+}
+
+/// Without its wait for the time of standbys, which the mutant leaves out, it is quick.
+#[test]
+#[should_panic = "the nodes have waited for a heartbeat"]
+fn known_bug_nothing_is_served_for_a_heartbeat_after_a_restart_of_everything() {
+    let setup = |seed| Setup {
+        timing: Timing {
+            failure_timeout: SECOND,
+        },
+        watchers: true,
+        ..Setup::plain(seed, 6)
+    };
+    for (mutant, failure) in [
+        (Some(Mutant::AwaitNoStandby), "something else is slow"),
+        (None, "the nodes have waited for a heartbeat"),
+    ] {
+        Mutant::activate(mutant);
+        play_with(setup, |world| {
+            let key = world.subject().key;
+            world.everyone().for_each(|it| world.kill(it));
+            world.everyone().for_each(|it| world.start(it));
+            world.await_sent(|it| {
+                matches!(
+                    it.message,
+                    Message::Node(ToNode::Ping {
+                        map_version: 1..,
+                        ..
+                    })
+                )
+            });
+            let (began, client) = (
+                world.now,
+                world.begin_patiently(&[world.workload.read(key)]),
+            );
+            world.finish(client, SECOND * 20);
+            let waited = world.now - began;
+            assert!(waited < world.timeout() / 2, "{failure}: {waited:?}");
+        });
+    }
 }

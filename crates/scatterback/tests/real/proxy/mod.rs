@@ -12,14 +12,16 @@ mod trades;
 
 use crate::fixture::{Fixture, Home};
 use crate::harness::{PROGRAM, eventually};
+use crate::snapshots::succeed;
 use rig::{Line, Proxy};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use scatterback::local::{Cluster, Credentials, Settings};
+use scatterback::local::{Cluster, Credentials, Process, Role, Settings};
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 
 /// What a fixture begins with.
 const KEYS: usize = 1500;
@@ -43,6 +45,58 @@ fn local_up_starts_a_proxy_and_local_down_stops_it() {
     assert_eq!(line.ask("SET a 1;SET b 2;MGET a b"), "+OK +OK *2 1 2");
     assert_eq!(home.run("local down", "").0, 0);
     assert_eq!(line.await_close(), 0);
+}
+
+#[test]
+fn local_restart_gives_the_proxy_the_new_program_too() {
+    let (home, old) = (
+        Home::new(),
+        tempfile::tempdir_in(Path::new(PROGRAM).parent().unwrap()).unwrap(),
+    );
+    // To the kernel, another name of the same file is another program.
+    let old_program = old.path().join("scatterback");
+    std::fs::hard_link(PROGRAM, &old_program).unwrap();
+    let words = "local up --nodes 5 --coordinators 1 --failure-timeout 1s --detach --base-port";
+    let up = home.command(&format!("{words} {}", home.ports.first));
+    succeed(std::process::Command::new(&old_program).args(up.get_args()));
+    let program_of_proxy = || {
+        let record = std::fs::read(home.dir.path().join("proxy.json")).unwrap();
+        let proxy: Process = serde_json::from_slice(&record).unwrap();
+        std::fs::read_link(format!("/proc/{}/exe", proxy.pid)).unwrap()
+    };
+    let connect = || Line::new(TcpStream::connect(("127.0.0.1", home.ports.first - 1)).unwrap());
+    assert_eq!(program_of_proxy(), old_program.canonicalize().unwrap());
+    assert_eq!(connect().ask("SET a 1"), "+OK");
+
+    let (code, output) = home.run("local restart", "");
+    assert_eq!(code, 0, "{output}");
+    assert_eq!(program_of_proxy(), std::fs::canonicalize(PROGRAM).unwrap());
+    let mut line = connect();
+    assert_eq!(line.ask("GET a"), "1");
+    assert_eq!(home.run("local down", "").0, 0);
+    assert_eq!(line.await_close(), 0);
+}
+
+/// Celery's worker takes that for the loss of its broker, and queues its unacknowledged tasks again.
+#[test]
+#[should_panic(expected = "the subscriber was closed")]
+fn known_bug_a_subscriber_is_closed_when_its_node_restarts_cleanly() {
+    let mut fixture = Fixture::start_with_fixed_slots(Settings::default());
+    let proxy = Proxy::start(&fixture, "");
+    let mut subscriber = proxy.connect();
+    assert_eq!(subscriber.ask("SUBSCRIBE news"), "*3 subscribe news :1");
+    for node in fixture.names(Role::Node) {
+        fixture.cluster.roll(&node, PROGRAM.as_ref()).unwrap();
+    }
+    proxy.connect().ask("PUBLISH news 1");
+    let is_open = subscriber.stream.peek(&mut [0]).unwrap() > 0;
+    let heard = is_open.then(|| subscriber.read(1));
+    // A panic would leave the cluster's folder behind.
+    drop((proxy, fixture));
+    assert_eq!(
+        heard.expect("the subscriber was closed"),
+        "*3 message news 1"
+    );
 }
 
 #[test]
