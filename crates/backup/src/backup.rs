@@ -302,7 +302,8 @@ impl Backup {
                     self.heads.reject(key, (&self.seals, now), out);
                     self.sync_failed(now, key);
                 }
-                self.heads.follow_checkpoints(&self.checkpoints);
+                let (heads, mut cx) = self.heads(now);
+                heads.follow_checkpoints(&mut cx, out);
                 self.is_turn_of_copies = self.config.durability == Durability::Memory;
             }
             DiskLane::Background => {

@@ -35,9 +35,10 @@ pub struct Head {
     is_unsynced: bool,
     /// Its file has failed, and it only grants the lease.
     lacks_file: bool,
-    /// The checkpoints for which its digest and its close are waiting.
+    /// The checkpoints that are to sync its digest, the records of its close, and its closing block.
     digest_checkpoint: Option<u64>,
     close_checkpoint: Option<u64>,
+    block_checkpoint: Option<u64>,
 }
 
 /// What each answer says of the backup's disk.
@@ -118,6 +119,7 @@ impl Head {
             lacks_file: false,
             digest_checkpoint: None,
             close_checkpoint: None,
+            block_checkpoint: None,
         }
     }
 
@@ -193,13 +195,19 @@ impl Head {
         }
     }
 
-    /// Goes on with whatever waited for a checkpoint that has ended.
-    pub fn follow_checkpoints(&mut self, checkpoints: &Checkpoints) {
+    /// Has the closing block, which was written without a sync, put into a checkpoint.
+    pub fn sync_closing_block(&mut self, checkpoints: &mut Checkpoints) {
+        self.block_checkpoint = Some(checkpoints.demand(self.key));
+    }
+
+    /// Goes on with whatever waited for a checkpoint that has ended. Returns the close, if that is now synced.
+    pub fn follow_checkpoints(&mut self, checkpoints: &Checkpoints) -> Option<SegmentInfo> {
         let has_ended = |checkpoint: &mut u64| checkpoints.has_ended(*checkpoint);
         self.is_unsynced &= self.digest_checkpoint.take_if(has_ended).is_none();
         if self.close_checkpoint.take_if(has_ended).is_some() {
             self.queue_closing_block();
         }
+        self.block_checkpoint.take_if(has_ended).and(self.closing)
     }
 
     fn queue_closing_block(&mut self) {

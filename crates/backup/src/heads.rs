@@ -196,7 +196,7 @@ impl Heads {
         if self.open.get(&key).is_some_and(|it| it.head.lacks_file()) {
             self.forget(key);
         }
-        // A confirmed close says that the records are synced (rule: synced-before-freed).
+        // A closing block that reached the disk before its records would look like damage.
         let must_sync = self.durability == Durability::Memory && segment.length > 0;
         let sync = || must_sync.then(|| cx.checkpoints.demand(key));
         let watched = self.open.get_mut(&key);
@@ -206,9 +206,12 @@ impl Heads {
     }
 
     /// A checkpoint may have ended, and the heads whose syncs failed have been rejected.
-    pub fn follow_checkpoints(&mut self, checkpoints: &Checkpoints) {
-        for watched in self.open.values_mut() {
-            watched.head.follow_checkpoints(checkpoints);
+    pub fn follow_checkpoints(&mut self, cx: &mut Context, out: &mut Outbox) {
+        let heads = self.open.iter_mut();
+        let synced =
+            heads.filter_map(|(&key, it)| Some((key, it.head.follow_checkpoints(cx.checkpoints)?)));
+        for (key, segment) in Vec::from_iter(synced) {
+            self.confirm_close(key, segment, cx, out);
         }
     }
 
@@ -450,27 +453,43 @@ impl Heads {
                 })));
                 head.acknowledge(cx.disk, cx.now, out);
             }
-            Achievement::Closed(segment) => {
-                let records_start = cx.catalog.advance(key, segment, ReplicaState::Closed);
-                cx.directories.close(key, segment, records_start);
-                let Key { log, segment, .. } = key;
-                if !Mutant::NoteOutlivesClose.is_on() {
-                    out.notes.push(NoteChange::Clear(log, segment));
-                }
-                let clock = Some(cx.now.0);
-                out.send(
-                    head.master(),
-                    ToMaster::Closed {
-                        log,
-                        segment,
-                        clock,
-                    },
-                );
-                self.open.remove(&key);
-                self.closed.push_front(key);
-                self.closed.truncate(CLOSES_REMEMBERED);
+            Achievement::Closed(_)
+                if self.durability == Durability::Memory && !Mutant::ClosedBeforeSync.is_on() =>
+            {
+                head.sync_closing_block(cx.checkpoints)
             }
+            Achievement::Closed(segment) => self.confirm_close(key, segment, cx, out),
         }
+    }
+
+    /// The master counts on it that no power cut undoes this close (rule: any-three-jurors), or takes the head's
+    /// records (rule: synced-before-freed).
+    fn confirm_close(
+        &mut self,
+        key: Key,
+        segment: SegmentInfo,
+        cx: &mut Context,
+        out: &mut Outbox,
+    ) {
+        assert_unsealed(key, cx.seals);
+        let Watched { head, .. } = self.open.remove(&key).expect("the head is open");
+        let records_start = cx.catalog.advance(key, segment, ReplicaState::Closed);
+        cx.directories.close(key, segment, records_start);
+        let Key { log, segment, .. } = key;
+        if !Mutant::NoteOutlivesClose.is_on() {
+            out.notes.push(NoteChange::Clear(log, segment));
+        }
+        let clock = Some(cx.now.0);
+        out.send(
+            head.master(),
+            ToMaster::Closed {
+                log,
+                segment,
+                clock,
+            },
+        );
+        self.closed.push_front(key);
+        self.closed.truncate(CLOSES_REMEMBERED);
     }
 
     fn watch(&mut self, key: Key, head: Head) {

@@ -332,10 +332,9 @@ fn a_journal_is_not_replaced_while_a_head_lacks_the_mark_that_it_is_complete() {
     assert_eq!(Rig::start(files, SOUND).custody(), Custody::Restarted);
 }
 
-/// The close counts towards ruling its head out, so a power cut should not undo it (rule: any-three-jurors).
+/// The close counts towards ruling its head out, so a power cut must not undo it (rule: any-three-jurors).
 #[test]
-#[should_panic(expected = "nothing was synced")]
-fn known_bug_the_close_of_an_empty_head_is_confirmed_without_a_sync() {
+fn a_close_is_confirmed_only_once_its_block_is_synced() {
     use scatterback_protocol::message::ToMaster;
     let is_closed = |fault: Fault| {
         let mut rig = Rig::start_with(Durability::Memory, Files::new(), SOUND);

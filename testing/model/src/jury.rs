@@ -79,6 +79,8 @@ pub enum Flaw {
     UnsureBackupTestifies,
     /// So does a node that is no backup of the later head.
     StrangerTestifies,
+    /// A close is confirmed before it is synced, so that a power cut undoes it.
+    CloseIsUnsynced,
     /// A head is taken for a dead end although three of its jurors may have given it up.
     DeadEndLacksOne,
     LeaseFromTwo,
@@ -260,18 +262,27 @@ impl Juries {
         (self.possible_ends(state)).filter(|it| state.is_saved && state.write_sent >> it > 1)
     }
 
-    /// All nodes answer. Those that were `cut` off from power have lost the write, and the `old` disk has gone
-    /// back to when this head was the last. Notes do not go back.
+    /// All nodes answer. Those that were `cut` off from power have lost the write, and every later head but one
+    /// with which a spare has helped. The `old` disk has gone back to when this head was the last. Notes do not.
     fn passes_without_syncs(&self, state: &State, head: u8, cut: Set, old: Set) -> bool {
         let has_note = |it: &Node| !has(it.closed, head) || self.has(Flaw::UnsureBackupTestifies);
         let witnesses = state.those(|it| has(it.opened, head) && has_note(it)) & !cut;
         let may_only_look_empty = |later| {
-            let holders = state.those(|it| has(it.opened, later)) & !old;
+            let has_synced = |it: &Node| {
+                let mut passed = (head..later).filter(|&left| it.told > left);
+                passed.any(|left| {
+                    has(it.juror_of & !it.backup_of, left)
+                        && (left + 1..later).all(|between| !has(it.opened, between))
+                })
+            };
+            let kept = !cut | state.those(has_synced);
+            let holders = state.those(|it| has(it.opened, later)) & kept & !old;
             let backups =
                 state.those(|it| has(it.backup_of, later) || self.has(Flaw::StrangerTestifies));
             holders != 0 && holders & !cut == 0 && witnesses & backups & !holders == 0
         };
-        state.gone_on(head, cut) & !old == 0
+        let reopened = cut * Set::from(self.has(Flaw::CloseIsUnsynced));
+        state.gone_on(head, cut) & !old & !reopened == 0
             && (self.has(Flaw::BelieveRebootedHead)
                 || !(head + 1..=state.head).any(may_only_look_empty))
     }

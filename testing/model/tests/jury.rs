@@ -45,6 +45,7 @@ fn each_flaw_of_a_jury_has_a_counterexample() {
         (BelieveRebootedHead, &[2, 2], KEPT_UNSYNCED),
         (UnsureBackupTestifies, &[2, 2], KEPT_UNSYNCED),
         (StrangerTestifies, &[2, 2], KEPT_UNSYNCED),
+        (CloseIsUnsynced, &[2, 2], KEPT_UNSYNCED),
         (DeadEndLacksOne, &[1, 1, 1], DEAD_END),
         (SealIsIgnored, &[2, 2], KEPT),
         (ProofLacksOne, &[2, 2], KEPT),

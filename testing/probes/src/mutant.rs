@@ -210,6 +210,8 @@ listed_enum! {
         EmptyHeadIsPassedOver,
         /// A backup that has lost its power shows that it never got a later head (rule: proof-of-end).
         RebootedBackupTestifies,
+        /// Under `Durability::Memory`, a close is confirmed before its block is synced (rule: any-three-jurors).
+        ClosedBeforeSync,
         /// A damaged head's file is freed above the min open segment (rule: proof-of-end).
         DamagedHeadIsFreed,
         /// The copy that replaces a damaged head passes for one of a side segment (rule: proof-of-end).

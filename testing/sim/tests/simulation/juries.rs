@@ -9,9 +9,11 @@ use scatterback_coordinator::ConfirmDisks;
 use scatterback_probes::Mutant;
 use scatterback_protocol::LogId;
 use scatterback_protocol::admin::AdminRequest;
+use scatterback_protocol::disk::DiskLane;
 use scatterback_protocol::message::Message::{Backup, Master};
 use scatterback_protocol::message::{ToBackup, ToMaster};
 use scatterback_sim::world::Id;
+use scatterback_sim::world::disk::DiskTrouble;
 use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Promise, Setup, World};
 use std::time::Duration;
@@ -503,6 +505,34 @@ pub fn next_head_only_looks_empty(world: &mut World) {
     let next = write_and_die(world, subject, &[]);
     assert!(jury[2..].iter().all(|it| next[..3].contains(it)));
     for (&node, disk) in jury[2..].iter().zip(disks) {
+        world.cut_power(node);
+        world.replace_disk(node, disk);
+    }
+    world.end_faults();
+    read_in_a_while(world, subject);
+    world.operator().demand_recovery(true);
+}
+
+#[test]
+fn a_power_cut_undoes_no_close_that_has_counted() {
+    play_with(setup_in_memory, backups_close_a_head_and_lose_their_power);
+}
+
+/// Two backups sync nothing from before the master leaves an empty head, and the spare that joins them gets an old disk.
+pub fn backups_close_a_head_and_lose_their_power(world: &mut World) {
+    let subject @ Subject { master, log, .. } = settled_subject(world);
+    cut(world, master, &subject.backups[..1]);
+    world.run_for(SECOND * 3);
+    let jury = world.jury_of(log);
+    let disks = Vec::from_iter(jury[1..].iter().map(|&it| (it, world.copy_disk(it))));
+    for &node in &jury[1..3] {
+        world.trouble_disk(node, DiskTrouble::Stuck(DiskLane::Background), FOREVER);
+    }
+    cut(world, master, &jury[..1]);
+    let next = write_and_die(world, subject, &[]);
+    let spare = jury[3..].iter().find(|it| next[..3].contains(it));
+    let victims = [jury[1], jury[2], *spare.expect("a spare is a backup now")];
+    for (node, disk) in disks.into_iter().filter(|it| victims.contains(&it.0)) {
         world.cut_power(node);
         world.replace_disk(node, disk);
     }

@@ -73,6 +73,12 @@ fn script(mutant: Mutant) -> Option<Script> {
         RebootedBackupTestifies => {
             return Some((setup_in_memory, juries::next_head_only_looks_empty));
         }
+        ClosedBeforeSync => {
+            return Some((
+                setup_in_memory,
+                juries::backups_close_a_head_and_lose_their_power,
+            ));
+        }
         DamagedHeadIsFreed => |world: &mut World| juries::spares_head_is_damaged(world, false),
         RepairForgetsHead => |world: &mut World| juries::spares_head_is_damaged(world, true),
         NoDetours => crate::cut_links::master_crashes_while_three_jurors_lack_the_coordinator,
