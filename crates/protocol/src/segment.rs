@@ -168,6 +168,9 @@ pub struct ReadOnly {
     /// The last head that counted and took writes, as far as it was saved.
     #[n(2)]
     pub last_writable: Option<SegmentInfo>,
+    /// Those of `backups`, in their order. Release 0.4 leaves them out.
+    #[cbor(n(3), default)]
+    pub incarnations: Vec<LogId>,
 }
 
 /// What one backup holds of one log.

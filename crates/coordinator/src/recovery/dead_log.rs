@@ -574,11 +574,14 @@ impl Recovery {
             .ok_or(Phase::CopyingEnd)
     }
 
-    /// Whether the log's master has exited, or has been succeeded at its address while every backup
-    /// that it could use has sealed the log.
+    /// Whether the log's master has exited, or has been succeeded at its address and on its disk while
+    /// every backup that it could use has sealed the log.
     fn is_gone(&self, record: &LogRecord, view: View) -> bool {
+        let successor = self.replica_map.answer(record.node);
         record.process == Process::Exited
-            || record.has_successor && self.silent_backups(view).next().is_none()
+            || record.has_successor
+                && successor.is_some_and(|it| !it.may_be_namesake_of(self.log))
+                && self.silent_backups(view).next().is_none()
     }
 
     /// A node whose drain has ended holds nothing, and opens no head.

@@ -110,11 +110,13 @@ fn by_record(
         backups,
         lease,
         last_writable,
+        incarnations,
     } = read_only;
-    let is_fenced = backups.iter().any(|&(node, addr)| {
-        replica_map
-            .answer(node)
-            .is_some_and(|answer| answer.addr == addr)
+    let is_fenced = backups.iter().enumerate().any(|(place, &(node, addr))| {
+        let named = incarnations.get(place);
+        (replica_map.answer(node)).is_some_and(|answer| {
+            answer.addr == addr && !named.is_some_and(|&it| answer.may_be_namesake_of(it))
+        })
     });
     // A master that has exited needs no lease refused.
     let is_fenced = is_fenced || process == Process::Exited;

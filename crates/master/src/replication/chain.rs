@@ -726,6 +726,7 @@ impl Chain {
                 backups: head.backups().map(|it| (it.node, it.addr)).collect(),
                 lease: self.timing.lease(),
                 last_writable: self.last_writable,
+                incarnations: head.backups().map(|it| it.incarnation).collect(),
             });
             turn.tell_coordinator(ToCoordinator::RaiseMinOpenSegment {
                 log: self.log,

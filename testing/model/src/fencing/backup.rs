@@ -43,8 +43,8 @@ pub struct Answer {
     pub granted_since_watched: bool,
     /// Noted only where it is used: by the backups of a head that takes no writes.
     pub came_after_watched: bool,
-    /// Nobody in the protocol knows this.
-    disk: Disk,
+    /// The protocol knows only whether it is wholly empty.
+    pub disk: Disk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -67,6 +67,8 @@ pub enum BackupStep {
     /// A replica from an earlier incarnation is never written again, so what the disk did to it can
     /// be chosen as late as this, when it is reported.
     Seal(Replicas, Disk),
+    /// Another machine answers the seal in its name, with an empty disk. This one runs on, unsealed.
+    NamesakeAnswers,
 }
 
 /// What a backup reads to tell which messages may have been sent to it.
@@ -138,7 +140,16 @@ impl Backup {
                     .filter(|_| peers.coordinator.believes(peers.model, head as HeadId))
             };
             self.seal_steps(peers, 0, std::array::from_fn(believed), Disk::Intact, offer);
+            if may_restart && self.is_in_recorded_head(peers) {
+                offer(BackupStep::NamesakeAnswers);
+            }
         }
+    }
+
+    /// Whether the store names it as a backup of a head that takes no writes.
+    fn is_in_recorded_head(&self, peers: Peers) -> bool {
+        (peers.coordinator.min_open_segment())
+            .is_some_and(|head| self.is_named_in(head) && !peers.model.takes_writes(head))
     }
 
     pub fn take(&mut self, peers: Peers, step: BackupStep) {
@@ -190,13 +201,7 @@ impl Backup {
                     granted_since_watched,
                     ..
                 } = *self;
-                let is_read_only =
-                    |head: HeadId| self.is_named_in(head) && !peers.model.takes_writes(head);
-                let came_after_watched = now
-                    && peers
-                        .coordinator
-                        .min_open_segment()
-                        .is_some_and(is_read_only);
+                let came_after_watched = now && self.is_in_recorded_head(peers);
                 self.answer = Some(Answer {
                     replicas,
                     unbroken,
@@ -206,6 +211,16 @@ impl Backup {
                 });
                 self.sealed = true;
                 self.granted_since_watched = false;
+            }
+            BackupStep::NamesakeAnswers => {
+                self.has_restarted = true;
+                self.answer = Some(Answer {
+                    replicas: Replicas::default(),
+                    unbroken: [false; HEADS_MAX],
+                    granted_since_watched: now,
+                    came_after_watched: now,
+                    disk: Disk::Emptied,
+                });
             }
         }
     }

@@ -71,6 +71,8 @@ pub enum Flaw {
     OneOpenSuffices,
     /// A head with two backups is proven only if both hold it open.
     ReadOnlyHeadNeedsBoth,
+    /// A seal with an empty disk stops the lease of a head with two backups.
+    NamesakeFences,
     /// Two open replicas outvote a closed one.
     IgnoreClosed,
     /// Data in a later head is no objection.

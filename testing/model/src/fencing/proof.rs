@@ -1,7 +1,7 @@
 //! What a coordinator may conclude from the answers to its seals: where the log ends
 //! (rule: proof-of-end), and when its lease does (rule: wait-out-the-lease).
 
-use super::backup::{Answer, Replica};
+use super::backup::{Answer, Disk, Replica};
 use super::backups::Backups;
 use super::coordinator::Coordinator;
 use super::master::Master;
@@ -76,8 +76,8 @@ impl<'a> Evidence<'a> {
     }
 
     /// With a min open segment at a head that takes no writes, the store also records how far the
-    /// log was saved. One seal stops that head's lease, whatever is on the disk, and then a whole
-    /// lease is waited out.
+    /// log was saved. One seal stops that head's lease, and then a whole lease is waited out. But an
+    /// empty disk may be another machine's.
     fn recorded_proof(self) -> Option<End> {
         let head = self
             .coordinator
@@ -86,6 +86,7 @@ impl<'a> Evidence<'a> {
             .filter(|&head| !self.model.takes_writes(head))?;
         let outwaits_watched = self
             .answers(head)
+            .filter(|answer| answer.disk != Disk::Emptied || self.model.has(Flaw::NamesakeFences))
             .map(|answer| answer.came_after_watched)
             .min()?;
         (!self.model.has(Flaw::ReadOnlyHeadNeedsBoth)).then_some(End {

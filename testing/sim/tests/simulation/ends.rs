@@ -598,3 +598,59 @@ fn a_proven_exit_fences_a_master_whose_only_backup_is_gone() {
         world.read_keys(|_| true);
     });
 }
+
+#[test]
+fn replacements_with_empty_disks_do_not_fence_a_master() {
+    play_with(five_nodes, backups_of_a_head_without_writes_are_replaced);
+}
+
+pub fn five_nodes(seed: u64) -> Setup {
+    Setup::plain(seed, 5)
+}
+
+/// The coordinator sees the same if the master and its backups have been cut off together, and still serve reads.
+pub fn backups_of_a_head_without_writes_are_replaced(world: &mut World) {
+    let subject @ Subject {
+        master, backups, ..
+    } = world.subject();
+    let others = Vec::from_iter((0..5).filter(|it| *it != master && *it != backups[0]));
+    let (replaced, away) = ([backups[0], others[0]], &others[1..]);
+    away.iter().for_each(|&it| world.kill(it));
+    world.run_for(SECOND * 10);
+    world.kill(master);
+    replaced.into_iter().for_each(|it| world.wipe(it));
+    start_all_but(world, &[master]);
+    world.run_for(SECOND * 10);
+    if !(incomplete(world).iter()).any(|it| it.log == subject.log && it.master_may_run) {
+        Promise::RightAnswers.fail("a master that may still have its lease was not fenced");
+    }
+    world.end_faults();
+    world.operator().demand_recovery(true);
+}
+
+#[test]
+fn only_a_successor_with_the_masters_disk_shows_that_it_has_ended() {
+    for is_replaced in [false, true] {
+        play(9, |world| {
+            let subject = world.subject();
+            world.kill(subject.master);
+            subject.backups.iter().for_each(|&it| world.wipe(it));
+            if is_replaced {
+                world.wipe(subject.master);
+            }
+            world.end_faults();
+            world.run_for(SECOND * 10);
+            let lost = incomplete(world)
+                .into_iter()
+                .find(|it| it.log == subject.log);
+            let lost = lost.expect("it has no end");
+            assert_eq!(lost.master_may_run, is_replaced);
+            let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(false)));
+            if is_replaced {
+                let reply = world.operator().ask(&request);
+                assert!(matches!(reply, Some(AdminReply::Refused(_))), "{reply:?}");
+            }
+            world.operator().demand_recovery(true);
+        });
+    }
+}

@@ -79,6 +79,12 @@ fn script(mutant: Mutant) -> Option<Script> {
                 juries::backups_close_a_head_and_lose_their_power,
             ));
         }
+        NamesakeFences => {
+            return Some((
+                ends::five_nodes,
+                ends::backups_of_a_head_without_writes_are_replaced,
+            ));
+        }
         DamagedHeadIsFreed => |world: &mut World| juries::spares_head_is_damaged(world, false),
         RepairForgetsHead => |world: &mut World| juries::spares_head_is_damaged(world, true),
         NoDetours => crate::cut_links::master_crashes_while_three_jurors_lack_the_coordinator,
