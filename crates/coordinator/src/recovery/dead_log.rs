@@ -577,10 +577,8 @@ impl Recovery {
     /// Whether the log's master has exited, or has been succeeded at its address and on its disk while
     /// every backup that it could use has sealed the log.
     fn is_gone(&self, record: &LogRecord, view: View) -> bool {
-        let successor = self.replica_map.answer(record.node);
         record.process == Process::Exited
-            || record.has_successor
-                && successor.is_some_and(|it| !it.may_be_namesake_of(self.log))
+            || proof::is_succeeded(&self.replica_map, record)
                 && self.silent_backups(view).next().is_none()
     }
 

@@ -48,7 +48,7 @@ pub fn prove(
     let recorded = record
         .read_only
         .as_ref()
-        .and_then(|read_only| by_record(replica_map, read_only, record.process, now));
+        .and_then(|read_only| by_record(replica_map, read_only, record, now));
     recorded.or_else(|| by_open_heads(replica_map, record, restarted).next())
 }
 
@@ -103,7 +103,7 @@ pub fn with_most_copies(
 fn by_record(
     replica_map: &ReplicaMap,
     read_only: &ReadOnly,
-    process: Process,
+    record: &LogRecord,
     now: Time,
 ) -> Option<Proven> {
     let ReadOnly {
@@ -113,13 +113,14 @@ fn by_record(
         incarnations,
     } = read_only;
     let is_fenced = backups.iter().enumerate().any(|(place, &(node, addr))| {
-        let named = incarnations.get(place);
+        // An empty disk may be another machine's, which matters unless the master has ended.
+        let named = (incarnations.get(place)).filter(|_| !is_succeeded(replica_map, record));
         (replica_map.answer(node)).is_some_and(|answer| {
             answer.addr == addr && !named.is_some_and(|&it| answer.may_be_namesake_of(it))
         })
     });
     // A master that has exited needs no lease refused.
-    let is_fenced = is_fenced || process == Process::Exited;
+    let is_fenced = is_fenced || record.process == Process::Exited;
     let is_held = |head| {
         replica_map
             .holders(head)
@@ -134,6 +135,12 @@ fn by_record(
             fence: now + *lease,
         }
     })
+}
+
+/// Whether the master's node has joined again at its address, and with its disk.
+pub fn is_succeeded(replica_map: &ReplicaMap, record: &LogRecord) -> bool {
+    let successor = replica_map.answer(record.node);
+    record.has_successor && successor.is_some_and(|it| !it.may_be_namesake_of(replica_map.log()))
 }
 
 /// The ends that open heads prove, the newest first.

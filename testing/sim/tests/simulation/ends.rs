@@ -610,6 +610,34 @@ pub fn five_nodes(seed: u64) -> Setup {
 
 /// The coordinator sees the same if the master and its backups have been cut off together, and still serve reads.
 pub fn backups_of_a_head_without_writes_are_replaced(world: &mut World) {
+    let subject = replace_backups_of_a_head_without_writes(world);
+    world.wipe(subject.master);
+    world.end_faults();
+    world.run_for(SECOND * 10);
+    if !(incomplete(world).iter()).any(|it| it.log == subject.log && it.master_may_run) {
+        Promise::RightAnswers.fail("a master that may still have its lease was not fenced");
+    }
+    world.operator().demand_recovery(true);
+}
+
+#[test]
+fn but_a_master_that_restarts_with_its_disk_needs_no_fence() {
+    play_with(five_nodes, |world| {
+        let subject = replace_backups_of_a_head_without_writes(world);
+        let is_incomplete = |world: &mut World| {
+            world.run_for(SECOND * 10);
+            incomplete(world).iter().any(|it| it.log == subject.log)
+        };
+        assert!(is_incomplete(world));
+        world.start(subject.master);
+        assert!(!is_incomplete(world));
+        world.end_faults();
+        world.operator().demand_recovery(true);
+    });
+}
+
+/// Three machines are left. The master dies, the two others get empty disks, and the first two return.
+fn replace_backups_of_a_head_without_writes(world: &mut World) -> Subject {
     let subject @ Subject {
         master, backups, ..
     } = world.subject();
@@ -620,12 +648,7 @@ pub fn backups_of_a_head_without_writes_are_replaced(world: &mut World) {
     world.kill(master);
     replaced.into_iter().for_each(|it| world.wipe(it));
     start_all_but(world, &[master]);
-    world.run_for(SECOND * 10);
-    if !(incomplete(world).iter()).any(|it| it.log == subject.log && it.master_may_run) {
-        Promise::RightAnswers.fail("a master that may still have its lease was not fenced");
-    }
-    world.end_faults();
-    world.operator().demand_recovery(true);
+    subject
 }
 
 #[test]
