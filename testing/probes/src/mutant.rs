@@ -210,6 +210,8 @@ listed_enum! {
         EmptyHeadIsPassedOver,
         /// A backup that has lost its power shows that it never got a later head (rule: proof-of-end).
         RebootedBackupTestifies,
+        /// Under `Durability::Memory`, a close is confirmed before its block is synced (rule: any-three-jurors).
+        ClosedBeforeSync,
         /// A damaged head's file is freed above the min open segment (rule: proof-of-end).
         DamagedHeadIsFreed,
         /// The copy that replaces a damaged head passes for one of a side segment (rule: proof-of-end).
@@ -300,6 +302,8 @@ listed_enum! {
         ExitLiftsAllFences,
         /// A head with fewer than three backups takes writes (rule: lease-without-writes).
         WriteWithFewBackups,
+        /// A node with an empty disk shows that the earlier process at its address has ended (rule: lease-without-writes).
+        NamesakeFences,
         /// A min open segment is confirmed before the store has it (rule: store-before-acting).
         ActBeforeRecording,
         /// A coordinator works from a store that is behind what nodes have seen
