@@ -13,8 +13,10 @@ use scatterback_client::Login;
 use scatterback_proxy::{Access, Config, Listener, Proxy};
 use scatterback_resp::frames::Scanner;
 use scatterback_resp::parser::{Parsed, Parser};
+use std::collections::HashMap;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::thread::{sleep, spawn};
@@ -353,6 +355,8 @@ struct Node {
     names: Mutex<Vec<Vec<String>>>,
     /// The `sent-ms` of each.
     times: Mutex<Vec<String>>,
+    /// The connections that do not wait for a map. One that waits for input shows its socket.
+    links: Mutex<HashMap<usize, Option<RawFd>>>,
 }
 
 struct Connection(TcpStream);
@@ -403,6 +407,7 @@ impl Rig {
             seen: Mutex::default(),
             names: Mutex::default(),
             times: Mutex::default(),
+            links: Mutex::default(),
         });
         let (proxy, proxy_life) = start_proxy(node.addr, timeout, login);
         let rig = Rig {
@@ -413,7 +418,11 @@ impl Rig {
         spawn(move || {
             for stream in listener.incoming().flatten() {
                 let node = node.clone();
-                spawn(move || node.serve(stream));
+                spawn(move || {
+                    let client = node.port.connect();
+                    node.serve(stream, client);
+                    node.links.lock().unwrap().remove(&client);
+                });
             }
         });
         rig
@@ -437,10 +446,10 @@ impl Rig {
 
 impl Node {
     /// Replies are sent when no further request has arrived, so a failure loses several.
-    fn serve(&self, mut stream: TcpStream) -> Option<()> {
+    fn serve(&self, mut stream: TcpStream, client: usize) -> Option<()> {
         let (mut bytes, mut parser) = (Vec::new(), Parser::default());
         let (mut queued, mut replies) = (None::<String>, String::new());
-        let (mut unrun, client) = (Vec::new(), self.port.connect());
+        let mut unrun = Vec::new();
         // A proxy reads the ledgers of all slots, on a link that has nothing else. One by one, that takes long.
         let mut ledger_reads = Vec::new();
         loop {
@@ -453,6 +462,10 @@ impl Node {
                 }
                 let unsent = Vec::from_iter(replies.drain(..).map(|it| it as u8));
                 stream.write_all(&unsent).ok()?;
+                (self.links.lock().unwrap()).insert(client, Some(stream.as_raw_fd()));
+                let has_input = stream.peek(&mut [0]).is_ok();
+                self.links.lock().unwrap().insert(client, None);
+                has_input.then_some(())?;
                 read_more(&mut stream, &mut bytes)?;
             }
             let words = parser.arguments().iter();
@@ -474,7 +487,10 @@ impl Node {
             }
             let command = words.join(" ");
             replies += &match (&*command, &mut queued) {
-                _ if command.starts_with("CLUSTER NEXTMAP") => self.next_map(&words[2]),
+                _ if command.starts_with("CLUSTER NEXTMAP") => {
+                    self.links.lock().unwrap().remove(&client);
+                    self.next_map(&words[2])
+                }
                 ("PING", None) => "+PONG".into(),
                 _ if command.starts_with("HKEYS") => {
                     ledger_reads.append(&mut unrun);

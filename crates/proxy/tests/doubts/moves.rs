@@ -2,6 +2,7 @@
 //! look at where the element ends up.
 
 use super::*;
+use scatterback_runtime::unread_bytes;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 const MOVE: &str = "LMOVE jobs taken LEFT RIGHT";
@@ -16,6 +17,16 @@ impl Rig {
     fn with_jobs(self) -> Rig {
         self.node.port.ask("RPUSH jobs job next");
         self
+    }
+
+    /// Waits until the node has answered all that has reached it by now.
+    fn catch_up(&self) {
+        let links = || self.node.links.lock().unwrap();
+        let clients = Vec::from_iter(links().keys().copied());
+        let is_idle = |it: &Option<RawFd>| it.is_some_and(|it| unread_bytes(it) == 0);
+        for client in clients {
+            eventually(|| links().get(&client).is_none_or(is_idle));
+        }
     }
 
     /// Waits until no move has left anything, and returns what the two lists then hold.
@@ -187,6 +198,8 @@ fn a_worker_that_has_hung_up_during_an_outage_takes_no_later_job() {
     for _ in 0..3 {
         other.ask("PING", 1);
     }
+    // An attempt from before that may still be on its way.
+    rig.catch_up();
     let rig = rig.with_jobs();
     gate.open();
     assert_eq!(worker.0.read(&mut [0]).unwrap_or(0), 0);

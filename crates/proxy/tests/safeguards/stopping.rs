@@ -1,6 +1,6 @@
 //! How connections end. These nodes take no stamps, so a client that has given up is stopped outright.
 
-use crate::giving_up::await_clients;
+use crate::giving_up::{await_clients, half_close};
 use crate::rig::{Rig, stay_silent, uninterrupted};
 use std::io::{ErrorKind, Read, Write};
 use std::net::Shutdown;
@@ -252,10 +252,7 @@ fn a_client_that_shuts_down_its_sending_side_at_once_rides_out_a_fault() {
             "-TRYAGAIN later".into()
         })
     });
-    let mut client = rig.connect();
-    client.ask("SET k 1", 0);
-    client.0.shutdown(Shutdown::Write).unwrap();
-    assert_eq!(client.read(1), "+OK");
+    assert_eq!(half_close(rig.connect(), "SET k 1").read(1), "+OK");
 }
 
 /// After a plain close, a node would still run what it had received.

@@ -1,6 +1,6 @@
 //! What the proxy tells the nodes of its blocked clients (rule: waiters-are-vouched-for).
 
-use crate::rig::{Request, Rig, stay_silent};
+use crate::rig::{Request, Rig, await_that, stay_silent};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Barrier};
 
@@ -21,8 +21,12 @@ fn a_waiter_that_is_refused_as_late_waits_on_in_its_place_and_is_vouched_for() {
         let command = rig.await_request("CLIENT WAITER", earlier).command;
         Vec::from_iter(command.split(' ').filter_map(|it| it.parse::<u64>().ok()))
     });
-    let vouch = rig.await_request(&format!(" {}", second[0]), 1).command;
-    assert!(vouch.starts_with("CLIENT VOUCH") && first[0] != second[0] && first[2] < second[2]);
+    assert!(first[0] != second[0] && first[2] < second[2]);
+    // The word goes on another link, and may arrive before the waiter.
+    await_that("it is not vouched for", || {
+        let named = rig.seen(&format!(" {}", second[0]));
+        (named.iter()).any(|it| it.command.starts_with("CLIENT VOUCH"))
+    });
     rig.connect().ask("RPUSH jobs job", 1);
     assert_eq!(worker.read(1), "*2 $4 jobs $3 job");
 }
