@@ -14,6 +14,9 @@ use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, Stream
 /// Far longer than the wait after which the proxy takes a close for giving up.
 const PATIENCE: Duration = Duration::from_secs(1);
 
+/// A client that closes so soon after its request has not waited, even by the kernel's coarse dates.
+pub const AT_ONCE: Duration = Duration::from_millis(10);
+
 /// A node that refuses all requests with `slow` in them, until the flag is set.
 fn with_outage() -> (Rig, Arc<AtomicBool>) {
     let is_over = Arc::new(AtomicBool::new(false));
@@ -377,8 +380,13 @@ fn a_client_that_half_closes_at_once_gets_every_reply_after_an_outage_and_nothin
         ("PING;EVAL slow 0", 2),
         (&deep, 3000),
     ] {
-        let (rig, is_over) = with_outage();
-        let mut client = half_close(rig.connect(), commands);
+        // The deep pipeline takes two packets, and a stall between them is a wait.
+        let (rig, is_over, mut client) = set_scene(|| {
+            let (rig, is_over) = with_outage();
+            let (client, began) = (rig.connect(), Instant::now());
+            let client = half_close(client, commands);
+            (began.elapsed() < AT_ONCE).then_some((rig, is_over, client))
+        });
         rig.await_request("slow", 0);
         sleep(PATIENCE * 3 / 2);
         is_over.store(true, SeqCst);

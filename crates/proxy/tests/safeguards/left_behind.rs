@@ -1,6 +1,6 @@
 //! The input that a client has left by hanging up, and that the proxy has not yet taken.
 
-use crate::giving_up::{await_clients, half_close, with_tls};
+use crate::giving_up::{AT_ONCE, await_clients, half_close, with_tls};
 use crate::rig::{Connection, Request, Rig, set_scene, with_users};
 use scatterback_proxy::Config;
 use socket2::SockRef;
@@ -14,9 +14,6 @@ use std::time::{Duration, Instant};
 
 /// A write that does not wait usually reaches the node within this time.
 const MOMENT: Duration = Duration::from_millis(100);
-
-/// A client that closes so soon after its request has not waited, even by the kernel's coarse dates.
-const AT_ONCE: Duration = Duration::from_millis(10);
 
 /// The node refuses the requests with `slow` in them until the flag is set.
 fn outage() -> (Arc<AtomicBool>, impl Fn(&Request) -> Option<String>) {
