@@ -120,6 +120,7 @@ impl Backup {
         BackupStatus {
             is_loaded: self.is_loaded(),
             cluster: self.identity().cluster,
+            disk_since: self.identity().since,
             counter: self.identity().counter,
             counter_doubt: self.identity.doubt(),
             fence_version: self.fenced.version,

@@ -107,6 +107,7 @@ impl Active {
                 nonce,
                 replaces,
                 watch,
+                disk_since,
                 ..
             } => {
                 crate::membership::spelling::unify(&mut profile, store.draft());
@@ -115,6 +116,7 @@ impl Active {
                     nonce,
                     replaces,
                     watch: *watch,
+                    disk_since,
                 };
                 self.join(from, request, turn);
             }
@@ -518,6 +520,15 @@ impl Active {
             }
             AdminRequest::AcceptLoss(_, None) => {
                 Err("this program is too old to say what it has shown you: use a newer one".into())
+            }
+            // The operator's word is as good as a watcher's, and nothing need be given up.
+            AdminRequest::AcceptLoss(log, Some(consent))
+                if consent.master_is_off
+                    && (self.recoveries).lacks_only_a_fence(log, self.store.committed(), turn) =>
+            {
+                tracing::warn!(%log, "an operator says that its master is off");
+                self.membership.record_exit(log, &mut self.store);
+                Ok(())
             }
             AdminRequest::AcceptLoss(log, Some(consent)) => {
                 let view = View::new(&self.store, &self.detector);

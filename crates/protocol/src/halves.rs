@@ -57,6 +57,7 @@ pub struct BackupStatus {
     /// It has looked at all the files that it found at its start.
     pub is_loaded: bool,
     pub cluster: ClusterId,
+    pub disk_since: Option<LogId>,
     /// The highest counter of the store that this disk has heard of.
     pub counter: u64,
     pub counter_doubt: Option<CounterDoubt>,

@@ -513,6 +513,9 @@ pub enum ToCoordinator {
         watch: Box<Watch>,
         #[n(5)]
         doubt: Option<Box<CounterDoubt>>,
+        /// The first incarnation that has used its disk, if any has.
+        #[n(6)]
+        disk_since: Option<LogId>,
     },
     #[n(1)]
     WantMap {

@@ -302,7 +302,7 @@ listed_enum! {
         ExitLiftsAllFences,
         /// A head with fewer than three backups takes writes (rule: lease-without-writes).
         WriteWithFewBackups,
-        /// A node with an empty disk shows that the earlier process at its address has ended (rule: lease-without-writes).
+        /// A node with another disk shows that the earlier process at its address has ended (rule: lease-without-writes).
         NamesakeFences,
         /// A min open segment is confirmed before the store has it (rule: store-before-acting).
         ActBeforeRecording,

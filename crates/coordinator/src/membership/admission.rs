@@ -14,6 +14,7 @@ pub struct JoinRequest {
     /// The log that the node's name has in the latest map that the node has seen.
     pub replaces: Option<LogId>,
     pub watch: Watch,
+    pub disk_since: Option<LogId>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -127,6 +128,7 @@ mod tests {
             nonce,
             replaces: replaces.map(LogId),
             watch: Watch::default(),
+            disk_since: None,
         }
     }
 

@@ -112,7 +112,11 @@ impl Membership {
         witnesses::drop_needless(&name, store);
         let watch = request.watch;
         let process = watch.hash.map_or(Process::Unwatched, Process::Watched);
-        store.propose(Change::Log(log, LogRecord::new(id, process)));
+        let record = LogRecord {
+            disk_since: request.disk_since,
+            ..LogRecord::new(id, process)
+        };
+        store.propose(Change::Log(log, record));
         let predecessor = watch.predecessor.iter().map(|secret| secret.hash());
         self.record_exits(&predecessor.collect(), store, turn);
         admission::form_if_complete(store, turn.config.initial_nodes);
@@ -191,7 +195,7 @@ impl Membership {
         self.durable_marks.timeline(log)
     }
 
-    fn record_exit(&mut self, log: LogId, store: &mut Store) {
+    pub fn record_exit(&mut self, log: LogId, store: &mut Store) {
         self.declare_dead(log, store);
         let record = LogRecord {
             process: Process::Exited,

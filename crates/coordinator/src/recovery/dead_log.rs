@@ -574,11 +574,23 @@ impl Recovery {
             .ok_or(Phase::CopyingEnd)
     }
 
+    /// Whether the log would have its end if its master were known to have exited (rule: lease-without-writes).
+    pub fn lacks_only_a_fence(&self, record: &LogRecord, turn: &Turn) -> bool {
+        let has_end = |it: &LogRecord| {
+            proof::prove(&self.replica_map, it, self.restarted, turn.now).is_some()
+        };
+        let exited = LogRecord {
+            process: Process::Exited,
+            ..record.clone()
+        };
+        record.valid_end().is_none() && !has_end(record) && has_end(&exited)
+    }
+
     /// Whether the log's master has exited, or has been succeeded at its address and on its disk while
     /// every backup that it could use has sealed the log.
     fn is_gone(&self, record: &LogRecord, view: View) -> bool {
         record.process == Process::Exited
-            || proof::is_succeeded(&self.replica_map, record)
+            || super::fence::is_succeeded(&self.replica_map, record)
                 && self.silent_backups(view).next().is_none()
     }
 

@@ -5,8 +5,9 @@
 //! still stand by a head, every saved write is in that head or in its digest (rule: any-three-jurors).
 //! What remains is whether they can be believed.
 
+use super::fence;
 use super::replica_map::{Answer, ReplicaMap};
-use crate::store::{LogRecord, Process};
+use crate::store::LogRecord;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::segment::{
     Custody, DurableMark, OpenHead, ReadOnly, Replica, ReplicaState, SegmentInfo, Spare,
@@ -106,21 +107,8 @@ fn by_record(
     record: &LogRecord,
     now: Time,
 ) -> Option<Proven> {
-    let ReadOnly {
-        backups,
-        lease,
-        last_writable,
-        incarnations,
-    } = read_only;
-    let is_fenced = backups.iter().enumerate().any(|(place, &(node, addr))| {
-        // An empty disk may be another machine's, which matters unless the master has ended.
-        let named = (incarnations.get(place)).filter(|_| !is_succeeded(replica_map, record));
-        (replica_map.answer(node)).is_some_and(|answer| {
-            answer.addr == addr && !named.is_some_and(|&it| answer.may_be_namesake_of(it))
-        })
-    });
-    // A master that has exited needs no lease refused.
-    let is_fenced = is_fenced || record.process == Process::Exited;
+    let (lease, last_writable) = (read_only.lease, read_only.last_writable);
+    let is_fenced = fence::is_fenced(replica_map, read_only, record);
     let is_held = |head| {
         replica_map
             .holders(head)
@@ -129,18 +117,12 @@ fn by_record(
     (is_fenced && last_writable.is_none_or(is_held)).then(|| {
         Mark::EndBeforeReadOnlyHead.hit();
         Proven {
-            head: *last_writable,
+            head: last_writable,
             backups: Vec::new(),
-            lease: *lease,
-            fence: now + *lease,
+            lease,
+            fence: now + lease,
         }
     })
-}
-
-/// Whether the master's node has joined again at its address, and with its disk.
-pub fn is_succeeded(replica_map: &ReplicaMap, record: &LogRecord) -> bool {
-    let successor = replica_map.answer(record.node);
-    record.has_successor && successor.is_some_and(|it| !it.may_be_namesake_of(replica_map.log()))
 }
 
 /// The ends that open heads prove, the newest first.

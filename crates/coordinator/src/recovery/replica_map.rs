@@ -54,12 +54,6 @@ impl Answer {
         found.map(|&(_, matches)| matches)
     }
 
-    /// Whether its disk has been emptied or replaced since this incarnation of its node began. That one may then
-    /// still run on another machine, even at the same address (rule: lease-without-writes).
-    pub fn may_be_namesake_of(&self, incarnation: LogId) -> bool {
-        self.disk_since > Some(incarnation) && !Mutant::NamesakeFences.is_on()
-    }
-
     pub fn holds_any(&self) -> bool {
         !self.replicas.is_empty() || !self.seats.is_empty()
     }

@@ -339,6 +339,7 @@ mod tests {
         let profile = &state.map.up().next().unwrap().profile;
         check.mute.insert(profile.peer_addr);
         let join = ToCoordinator::Join {
+            disk_since: None,
             profile: profile.clone(),
             nonce: u64::MAX,
             replaces: None,

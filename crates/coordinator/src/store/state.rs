@@ -57,8 +57,8 @@ pub struct LogRecord {
     pub end: Option<End>,
     #[n(5)]
     pub process: Process,
-    /// Its node has joined again from the same address. That is no proof that the log's master is
-    /// gone, and only spares an operator a question.
+    /// Its node has joined again from the same address. That shows that the log's master is gone only
+    /// if it has the same disk too.
     #[cbor(n(6), default)]
     pub has_successor: bool,
     /// The highest number in the log, as its first end had it. It stays if an operator gives up that
@@ -68,6 +68,9 @@ pub struct LogRecord {
     /// The head of `end`, from when an operator gives that up until another is recorded.
     #[n(8)]
     pub lost_end: Option<SegmentId>,
+    /// The incarnation that first used its master's disk, if that is known to be an earlier one.
+    #[n(9)]
+    pub disk_since: Option<LogId>,
 }
 
 /// What is known of the process that writes a log.
@@ -204,6 +207,7 @@ impl LogRecord {
             has_successor: false,
             seq_max: None,
             lost_end: None,
+            disk_since: None,
         }
     }
 

@@ -41,6 +41,7 @@ fn only_a_member_can_join() {
         ..scene.victim.profile.clone()
     };
     let join = Message::from(ToCoordinator::Join {
+        disk_since: None,
         doubt: None,
         profile,
         nonce: 1,
@@ -120,6 +121,7 @@ fn only_a_member_can_declare_a_death() {
     } = scene.victim.clone();
     let name = profile.name.clone();
     let usurp = Message::from(ToCoordinator::Join {
+        disk_since: None,
         doubt: None,
         profile,
         nonce: !nonce,

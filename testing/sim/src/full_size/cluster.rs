@@ -300,6 +300,7 @@ impl<'a> Cluster<'a> {
         );
         let earlier = self.map.members.values().find(|it| it.profile.name == name);
         let join = ToCoordinator::Join {
+            disk_since: None,
             doubt: None,
             profile: Profile {
                 feature_levels: FeatureLevels::OF_THIS_BUILD,

@@ -610,8 +610,13 @@ pub fn five_nodes(seed: u64) -> Setup {
 
 /// The coordinator sees the same if the master and its backups have been cut off together, and still serve reads.
 pub fn backups_of_a_head_without_writes_are_replaced(world: &mut World) {
-    let subject = replace_backups_of_a_head_without_writes(world);
+    let subject = world.subject();
+    replace_backups_of_a_head_without_writes(world, (subject.master, subject.backups[0]));
     world.wipe(subject.master);
+    stays_unfenced(world, subject);
+}
+
+fn stays_unfenced(world: &mut World, subject: Subject) {
     world.end_faults();
     world.run_for(SECOND * 10);
     if !(incomplete(world).iter()).any(|it| it.log == subject.log && it.master_may_run) {
@@ -621,9 +626,70 @@ pub fn backups_of_a_head_without_writes_are_replaced(world: &mut World) {
 }
 
 #[test]
+fn nor_do_replacements_with_disks_that_were_replaced_before() {
+    let setup = |seed| Setup {
+        rebalance: true,
+        ..five_nodes(seed)
+    };
+    play_with(setup, |world| {
+        let Subject {
+            master, backups, ..
+        } = world.subject();
+        let retired = [master, backups[0]].map(|it| (it, world.copy_disk(it)));
+        for (node, _) in &retired {
+            world.wipe(*node);
+            world.start(*node);
+            world.operator().demand_recovery(false);
+        }
+        world.run_for(SECOND * 30);
+        let key = (world.keys(|it| it.kind == KeyKind::String).into_iter())
+            .find(|&it| world.observer.owner(world.workload.keys[it].slot) == Some(master));
+        let subject = world.subject_of(key.expect("it has got slots again"));
+        replace_backups_of_a_head_without_writes(world, (master, backups[0]));
+        for (node, disk) in retired {
+            world.replace_disk(node, disk);
+        }
+        stays_unfenced(world, subject);
+    });
+}
+
+#[test]
+#[should_panic(expected = "was not fenced")]
+fn known_bug_a_replacement_with_an_image_of_the_masters_disk_passes_for_its_restart() {
+    play_with(five_nodes, |world| {
+        let subject = world.subject();
+        let image = world.copy_disk(subject.master);
+        replace_backups_of_a_head_without_writes(world, (subject.master, subject.backups[0]));
+        world.replace_disk(subject.master, image);
+        stays_unfenced(world, subject);
+    });
+}
+
+#[test]
+fn an_operator_who_stands_in_for_a_fence_gives_nothing_up() {
+    play_with(five_nodes, |world| {
+        let subject = world.subject();
+        world.run_for(SECOND);
+        replace_backups_of_a_head_without_writes(world, (subject.master, subject.backups[0]));
+        world.run_for(SECOND * 10);
+        let lost = incomplete(world)
+            .into_iter()
+            .find(|it| it.log == subject.log);
+        let consent = lost.expect("it lacks a fence").consent(true);
+        (world.operator()).ask(&AdminRequest::AcceptLoss(subject.log, Some(consent)));
+        world.run_for(SECOND * 5);
+        assert!(incomplete(world).iter().all(|it| it.log != subject.log));
+        assert_eq!(world.observer.map.losses.count(), 0);
+        world.end_faults();
+        world.operator().demand_recovery(true);
+    });
+}
+
+#[test]
 fn but_a_master_that_restarts_with_its_disk_needs_no_fence() {
     play_with(five_nodes, |world| {
-        let subject = replace_backups_of_a_head_without_writes(world);
+        let subject = world.subject();
+        replace_backups_of_a_head_without_writes(world, (subject.master, subject.backups[0]));
         let is_incomplete = |world: &mut World| {
             world.run_for(SECOND * 10);
             incomplete(world).iter().any(|it| it.log == subject.log)
@@ -637,18 +703,14 @@ fn but_a_master_that_restarts_with_its_disk_needs_no_fence() {
 }
 
 /// Three machines are left. The master dies, the two others get empty disks, and the first two return.
-fn replace_backups_of_a_head_without_writes(world: &mut World) -> Subject {
-    let subject @ Subject {
-        master, backups, ..
-    } = world.subject();
-    let others = Vec::from_iter((0..5).filter(|it| *it != master && *it != backups[0]));
-    let (replaced, away) = ([backups[0], others[0]], &others[1..]);
+fn replace_backups_of_a_head_without_writes(world: &mut World, (master, backup): (Id, Id)) {
+    let others = Vec::from_iter((0..5).filter(|it| *it != master && *it != backup));
+    let (replaced, away) = ([backup, others[0]], &others[1..]);
     away.iter().for_each(|&it| world.kill(it));
     world.run_for(SECOND * 10);
     world.kill(master);
     replaced.into_iter().for_each(|it| world.wipe(it));
     start_all_but(world, &[master]);
-    subject
 }
 
 #[test]

@@ -216,6 +216,7 @@ fn a_late_request_to_join_does_not_stand_for_an_answer_to_the_inquiry() {
         let member = members.find(|it| it.profile.peer_addr == peer_addr(node));
         let member = member.expect("it is up");
         let join = ToCoordinator::Join {
+            disk_since: None,
             profile: member.profile.clone(),
             nonce: member.nonce,
             replaces: None,

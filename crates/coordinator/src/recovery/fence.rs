@@ -1,0 +1,35 @@
+//! Whether a master can still get a lease, where no jury's votes settle that (rule: lease-without-writes).
+//!
+//! A name and an address do not tell a restart from a second machine, beside which the first may still
+//! run. A disk does, since only one process at a time can use it.
+
+use super::replica_map::{Answer, ReplicaMap};
+use crate::store::{LogRecord, Process};
+use scatterback_probes::Mutant;
+use scatterback_protocol::LogId;
+use scatterback_protocol::segment::ReadOnly;
+
+/// Whether this head that takes no writes will be granted no further lease.
+pub fn is_fenced(replica_map: &ReplicaMap, read_only: &ReadOnly, record: &LogRecord) -> bool {
+    let is_same_machine = |answer: &Answer, named: Option<&LogId>| {
+        let mut files = replica_map.replicas_of(record.min_open_segment);
+        named.is_some_and(|&it| answer.process_since.unwrap_or(answer.incarnation) <= it)
+            || files.any(|(holder, file)| holder.node == answer.node && file.may_have_been_head())
+    };
+    let has_ended = is_succeeded(replica_map, record) || Mutant::NamesakeFences.is_on();
+    let mut backups = read_only.backups.iter().enumerate();
+    // A master that has exited needs no lease refused.
+    record.process == Process::Exited
+        || backups.any(|(place, &(node, addr))| {
+            let answer = replica_map.answer(node).filter(|it| it.addr == addr);
+            let named = read_only.incarnations.get(place);
+            answer.is_some_and(|it| has_ended || is_same_machine(it, named))
+        })
+}
+
+/// Whether the master's node has joined again at its address, and with its disk.
+pub fn is_succeeded(replica_map: &ReplicaMap, record: &LogRecord) -> bool {
+    let disk = record.disk_since.unwrap_or(replica_map.log());
+    let successor = replica_map.answer(record.node);
+    record.has_successor && successor.is_some_and(|it| it.disk_since == Some(disk))
+}
