@@ -122,7 +122,6 @@ No product code has changed since. These used a release build, and the first thr
 
 - A master of 0.4.0 frees a damaged head's file early, so a running juror could lack a file that it had confirmed.
 - Two old disks, an empty one and a hung spare served old values after `confirm-disks`, in 12 of 12 runs of `two_old_one_empty`.
-- With a proxy of 0.4.0 beside a new one, `WATCH` and `ONCE` across slots, retried at either, ended with wrong balances in 3 of 3 runs. Two new proxies were exact. It may be [0.4.0's own bug](../CHANGELOG.md).
 - A `Watching` that takes a detour has no postmark. A step of the wall clock during a coordinator's pause counts as drift, up to an eleventh of the pause.
 - 239 writes got `-OOM` just after two kills of all nodes, in a cluster that ended 16% full.
 - A false death restarts a node's wait of 10 minutes before it drops receipts, so frequent ones might fill its memory.

@@ -284,6 +284,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [rust-blocking-commands](rust-blocking-commands.md): A blocking command in the Rust client held up others, and lost an element
 - [rust-client-no-build](rust-client-no-build.md): The Rust client did not compile as a dependency
 - [rust-client-script](rust-client-script.md): After a script, the Rust client acknowledged a write that it never applied
+- [rust-gives-up-across-slots](rust-gives-up-across-slots.md): One crash made the Rust client give up a write across slots
+- [rust-sees-one-node](rust-sees-one-node.md): The Rust client passed one master's keys off as the cluster's
 - [rust-xread-skips](rust-xread-skips.md): The Rust client's `XREAD BLOCK … $` skipped entries
 - [scan-outrun](scan-outrun.md): A `SCAN` of each master silently missed keys that were there throughout
 - [script-error-text](script-error-text.md): A script ran twice if its own error read like a refusal of `ONCE`
@@ -460,6 +462,8 @@ We ran 59 of the 64 scripts with a folder again at b26302bf, in their default va
 | `dead_link_holds_trade` | fixed |  | [dead-link-holds-trade](dead-link-holds-trade.md) |
 | `rust_deep_reply` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
 | `rust_read_script_strays` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
+| `rust_gives_up_across_slots` | fixed |  | [rust-gives-up-across-slots](rust-gives-up-across-slots.md) |
+| `rust_sees_one_node` | fixed | The commands are refused | [rust-sees-one-node](rust-sees-one-node.md) |
 | `loss_takes_intact_data` | fixed |  | [loss-takes-intact-data](loss-takes-intact-data.md) |
 | `loss_understates_keys` | fixed |  | [loss-understates-keys](loss-understates-keys.md) |
 | `drain_disowns_needed_disk` | fixed |  | [drain-disowns-needed-disk](drain-disowns-needed-disk.md) |

@@ -32,4 +32,15 @@ The Rust client takes no name from its caller. Its `watch` settles a lost commit
 
 **Cost.** One more round trip to the backups, and one small receipt in each slot for 10 minutes, for an `ONCE ... EXEC` that spans slots, is watched or only reads. An attempt through a proxy of 0.4.0 leaves no notes, so only a retry with the same first key finds its receipt.
 
+**Beside a proxy of 0.4.0.** Under faults, with an old proxy beside a new one, purchases across slots ended with wrong balances in 3 of 3 runs. An independent test of the upgrade traced that to this bug, with `once_beside_old_proxy`, which needs no fault. The old proxy keeps the receipt in the slot of the attempt's first key, and neither writes nor reads notes. So a retry that reads only the payee gets that read's reply, and one with the same commands in another order pays twice. The nodes' release made no difference.
+
+| first attempt, then retry | wrong |
+|---|---|
+| old proxy, then old, with another first key | 20 of 20 for each such retry, also with 0.4.0 alone |
+| old, then new, or new, then old | the same |
+| any of those, with the same first key | 0 of 360 |
+| two new proxies, with any retry | 0 of 200 |
+
+The run under faults failed with 0.4.0 alone too, and both passed once the retry read the payer. A new proxy could ask every slot for an old one's receipt, which was not built. Nothing can make an old proxy look elsewhere, so [the upgrade steps](../../CHANGELOG.md#upgrading-to-050) say to keep the first key until the last one is gone, and its receipts have expired.
+
 **Tests.** The four in `real/proxy/once.rs`.

@@ -20,6 +20,9 @@ use tokio::time::timeout;
 /// Stands for any longer timeout, which could not be added to the time.
 const TIMEOUT_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
 
+const ONE_MASTER_ONLY: &str = "a command over all keys would reach only one of several masters: \
+    send it to the proxy, or use CLUSTERSCAN, or Client::call_node for one node's keys";
+
 /// How a [`Client`] behaves.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -136,6 +139,9 @@ impl Client {
 
     /// Runs a command at its key's owner, through redirections and failovers. It is atomic even if its keys
     /// are in several slots, but then it does not block.
+    ///
+    /// Unless one master has all the slots, `SCAN`, `KEYS`, `DBSIZE`, `RANDOMKEY`, `FLUSHALL` and `FLUSHDB` get
+    /// [`Error::NoEffect`]. `Command::read("CLUSTERSCAN", cursor)`, from a cursor of `0`, goes through all keys.
     pub async fn call(&self, mut command: Command) -> Result<Reply, Error> {
         if command.wait().is_some() {
             command = Box::pin(stream_ends::pin(self, command)).await?;
@@ -380,9 +386,23 @@ impl Client {
     async fn request<'a>(
         &'a self,
         before: &'a [Command],
-        command: Command,
+        mut command: Command,
         retries: bool,
     ) -> Result<Tracked<'a>, Error> {
+        if before
+            .iter()
+            .chain([&command])
+            .any(Command::is_over_all_keys)
+        {
+            if self.map.nodes().len() > 1 {
+                return Err(Error::NoEffect(ONE_MASTER_ONLY.into()));
+            }
+            // Slots may have left that master since the map was read, or have no owner. In a transaction, it
+            // refuses the command anyway.
+            if before.is_empty() && self.map.dialer.home.is_scatterback() {
+                command = command.in_all_slots();
+            }
+        }
         let ticket = (command.writes && self.options.exactly_once)
             .then(|| self.senders.ticket(command.slot));
         let mut request = Request::new(before, command, ticket, &self.map);

@@ -3,6 +3,7 @@
 use crate::Slot;
 use crate::shape::{first_key_of, timeout_of};
 use scatterback_resp::shape::Keys;
+use scatterback_resp::slot::SlotRange;
 use scatterback_resp::words::{Keyword, parse_integer};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -161,6 +162,21 @@ impl Command {
 
     pub(crate) fn is_across(&self) -> bool {
         self.words.starts_with(b"$6\r\nACROSS\r\n")
+    }
+
+    /// Whether it is about all keys, which a node takes to mean all of its own.
+    pub(crate) fn is_over_all_keys(&self) -> bool {
+        matches!(
+            Keyword::new(self.each_word().next().unwrap_or_default()).as_str(),
+            "dbsize" | "flushall" | "flushdb" | "keys" | "randomkey" | "scan"
+        )
+    }
+
+    /// The same command, which a node refuses unless it owns every slot.
+    pub(crate) fn in_all_slots(&self) -> Command {
+        let last = SlotRange::ALL.last.to_string();
+        let scope: [&[u8]; 3] = [b"INSLOTS", b"0", last.as_bytes()];
+        self.with_words(&Vec::from_iter(scope.into_iter().chain(self.each_word())))
     }
 
     /// Whether it is an `EVAL`, an `EVALSHA` or an `FCALL`.

@@ -168,6 +168,13 @@ impl<'a> Request<'a> {
                 Some(reply) => Ok(reply),
                 None => Err(error_of(why.clone())),
             },
+            // The keys that it declares are in several slots, so every attempt is refused before it runs. No script
+            // can give this answer to `SETTLE`. A request across slots gets it for the level, which may differ.
+            Err(Error::Server(why))
+                if why.starts_with("CROSSSLOT ") && !self.command.is_across() =>
+            {
+                Err(Error::Server(why))
+            }
             _ => unknown,
         }
     }

@@ -3,7 +3,7 @@
 use futures_util::FutureExt;
 use scatterback_client::{Client, Command, Error, Options, Reply, Slot};
 use std::io::{BufRead, BufReader, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -81,7 +81,7 @@ async fn a_flush_whose_answer_is_lost_stays_in_doubt() {
         "CONFIG SET a 1",
         "PUBLISH a 1",
     ] {
-        let command = Command::from_words(&Vec::from_iter(words.split(' ').map(str::as_bytes)));
+        let command = command_of(words);
         let send_twice = async |client: Client| {
             let at_node = client.call_node(client.nodes()[0], command.clone()).await;
             [at_node, client.call(command).await]
@@ -536,6 +536,95 @@ async fn known_bug_an_abandoned_script_without_keys_holds_up_all_writes() {
     assert!(is_sent, "the write was held up");
 }
 
+const OVER_ALL_KEYS: [&str; 6] = [
+    "SCAN 0",
+    "keys *",
+    "DBSIZE",
+    "RANDOMKEY",
+    "FLUSHALL",
+    "FlushDB ASYNC",
+];
+
+#[tokio::test]
+async fn a_command_over_all_keys_is_refused_where_there_are_several_masters() {
+    for (words, is_scatterback) in OVER_ALL_KEYS.map(|it| [(it, true), (it, false)]).concat() {
+        let command = command_of(words);
+        let send = async |client: Client| {
+            let queued = [command.clone().routed_by("a")];
+            let watched = client.watch(&["a"], || async { Ok(queued.to_vec()) });
+            for result in [
+                client.call(command.clone()).await.map(drop),
+                client.try_call(command.clone()).await.map(drop),
+                client.transaction(&queued).await.map(drop),
+                watched.await.map(drop),
+            ] {
+                let is_refused =
+                    matches!(&result, Err(Error::NoEffect(why)) if why.contains("CLUSTERSCAN"));
+                assert!(is_refused, "{words}: {result:?}");
+            }
+            client.call_node(client.nodes()[0], command).await
+        };
+        let (at_node, seen) = against_cluster(is_scatterback, 2, &["*0"], send).await;
+        assert_eq!(at_node, Ok(Reply::Array(Vec::new())));
+        assert_eq!(
+            seen.len(),
+            2,
+            "only WATCH and the call to one node are sent"
+        );
+    }
+}
+
+/// The client's map may be old, so a node of Scatterback is asked for every slot by number.
+#[tokio::test]
+async fn a_command_over_all_keys_runs_at_a_master_that_has_every_slot() {
+    for words in OVER_ALL_KEYS {
+        for (is_scatterback, scope) in [(true, "INSLOTS 0 16383 "), (false, "")] {
+            let call = async |client: Client| client.call(command_of(words)).await;
+            let (result, seen) = against_cluster(is_scatterback, 1, &[":1"], call).await;
+            assert_eq!(result, Ok(Reply::Integer(1)));
+            assert_eq!(seen[0].join(&b' '), format!("{scope}{words}").as_bytes());
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_write_whose_keys_span_slots_goes_across_although_its_plain_attempt_was_lost() {
+    const SPANS: &str = "-CROSSSLOT Keys in request don't hash to the same slot";
+    let mset = Command::write("MSET", "a").arg("1").arg("b").arg("2");
+    let call = async |client: Client| client.call(mset.clone()).await;
+    let (result, seen) = against_cluster(true, 1, &[HANG_UP, SPANS, SPANS, "+OK"], call).await;
+    assert_eq!(result, Ok(Reply::Status("OK".into())));
+    assert_eq!(commands(&seen), ["MSET", "MSET", "MSET", "ACROSS"]);
+
+    // The refusal is for the queued command, and `EXEC` only says that there was one.
+    let abort = "-EXECABORT Transaction discarded because of previous errors.";
+    let script = [HANG_UP, SPANS, abort, SPANS, abort, "*1\r\n+OK"];
+    let transaction = async |client: Client| client.transaction(&[mset]).await;
+    let (result, seen) = against_cluster(true, 1, &script, transaction).await;
+    assert_eq!(result, Ok(vec![Reply::Status("OK".into())]));
+    assert_eq!(commands(&seen)[3..], ["MSET", "EXEC", "ACROSS"]);
+}
+
+#[tokio::test]
+async fn a_refusal_across_slots_that_may_concern_one_attempt_settles_nothing() {
+    let strays = "-ERR Script attempted to access keys that do not hash to the same slot";
+    let script = Command::write("EVAL", "text").number(1).arg("a");
+    for (receipt, expected) in [
+        ("*1\r\n:7", Ok(Reply::Integer(7))),
+        (strays, Err(Error::Unknown(strays[1..].into()))),
+    ] {
+        let call = async |client: Client| client.call(script.clone()).await;
+        let (result, seen) = against_cluster(true, 1, &[HANG_UP, strays, receipt], call).await;
+        assert_eq!((result, commands(&seen)), (expected, vec!["EVAL"; 3]));
+    }
+    // The node that had the lost attempt may have known of a higher level.
+    let too_old = format!("-{}", scatterback_protocol::trade::NEEDS_LEVEL).leak();
+    let across = Command::across(Slot::of(b"a"), &[], &[script], false);
+    let call = async |client: Client| client.call(across).await;
+    let (result, _) = against_cluster(true, 1, &[HANG_UP, too_old], call).await;
+    assert!(matches!(result, Err(Error::Unknown(_))), "{result:?}");
+}
+
 #[tokio::test]
 async fn the_deepest_reply_of_a_script_is_understood() {
     let deep: &str = ("*1\r\n".repeat(1002) + ":1").leak();
@@ -566,6 +655,10 @@ async fn a_connection_whose_data_is_not_taken_closes_by_itself() {
         {}
     };
     assert!(tokio::time::timeout(patience, flood).await.is_ok());
+}
+
+fn command_of(words: &str) -> Command {
+    Command::from_words(&Vec::from_iter(words.split(' ').map(str::as_bytes)))
 }
 
 fn assert_settles(question: &Words, write: &Words) {
@@ -617,46 +710,90 @@ async fn against<T>(
     script: &[&'static str],
     act: impl AsyncFnOnce(Client) -> T,
 ) -> (T, Vec<Words>) {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let (addr, seen) = (
-        listener.local_addr().unwrap(),
-        Arc::new(Mutex::new(Vec::new())),
-    );
+    let options = Options {
+        timeout: Duration::from_secs(2),
+        ..options
+    };
+    against_map(options, (false, 1), script, act).await
+}
+
+/// The same, where the node is one of so many masters. None of these requests should time out.
+async fn against_cluster<T>(
+    is_scatterback: bool,
+    masters: usize,
+    script: &[&'static str],
+    act: impl AsyncFnOnce(Client) -> T,
+) -> (T, Vec<Words>) {
+    let options = Options {
+        timeout: Duration::from_secs(600),
+        ..Options::default()
+    };
+    against_map(options, (is_scatterback, masters), script, act).await
+}
+
+async fn against_map<T>(
+    options: Options,
+    (is_scatterback, masters): (bool, usize),
+    script: &[&'static str],
+    act: impl AsyncFnOnce(Client) -> T,
+) -> (T, Vec<Words>) {
+    let bind = |_| TcpListener::bind("127.0.0.1:0").unwrap();
+    let listeners = Vec::from_iter((0..masters).map(bind));
+    let addrs = Vec::from_iter(listeners.iter().map(|it| it.local_addr().unwrap()));
+    let (identity, map) = match is_scatterback {
+        true => ("*2\r\n$1\r\nc\r\n:8", pushed_map_of(&addrs)),
+        false => ("+OK", slots_of(&addrs)),
+    };
+    let seen = Arc::new(Mutex::new(Vec::<Words>::new()));
     let (script, requests) = (script.to_vec(), seen.clone());
-    accept(listener, move |stream| {
-        converse(stream, |words| match &words[0][..] {
-            b"CLUSTER" => map_naming(addr.port()),
-            b"UNWATCH" | b"MULTI" | b"DECR" => "+OK".into(),
-            name => {
-                let mut requests = requests.lock().unwrap();
-                let turn = requests
-                    .iter()
-                    .filter(|words: &&Words| words[0] != b"WATCH")
-                    .count();
-                requests.push(words.clone());
-                if name == b"WATCH" {
-                    "+OK"
-                } else {
-                    script[turn.min(script.len() - 1)]
-                }
-                .into()
-            }
-        })
-    });
-    let client = Client::connect(
-        &[addr],
-        Options {
-            timeout: Duration::from_secs(2),
-            ..options
+    let answer_to = move |words: Words| match &words[0][..] {
+        // The client has this map already, and there will be no other.
+        b"CLUSTER" if words[words.len() - 1] == b"1" => loop {
+            std::thread::park()
         },
-    )
-    .await;
-    let result = act(client.unwrap()).await;
+        b"CLUSTER" => map.clone(),
+        b"UNWATCH" | b"MULTI" | b"DECR" => "+OK".into(),
+        name => {
+            let mut requests = requests.lock().unwrap();
+            let turn = requests.iter().filter(|words| words[0] != b"WATCH").count();
+            requests.push(words.clone());
+            match name {
+                b"WATCH" => "+OK".into(),
+                _ => script[turn.min(script.len() - 1)].into(),
+            }
+        }
+    };
+    for listener in listeners {
+        let answer_to = answer_to.clone();
+        accept(listener, move |it| converse_as(identity, it, &answer_to));
+    }
+    let result = act(Client::connect(&addrs, options).await.unwrap()).await;
     (result, seen.lock().unwrap().clone())
 }
 
+/// The answer to `CLUSTER NEXTMAP`, with a digest of 1. The masters have equal shares.
+fn pushed_map_of(masters: &[SocketAddr]) -> String {
+    let (mut nodes, mut ranges) = (String::new(), String::new());
+    for (at, addr) in masters.iter().enumerate() {
+        nodes += &format!("\r\n+{addr}\r\n:{at}");
+        ranges += &format!("\r\n:{}\r\n:{at}", 16384 / masters.len() * (at + 1) - 1);
+    }
+    let fields = 2 * masters.len();
+    format!("*4\r\n:1\r\n:1\r\n*{fields}{nodes}\r\n*{fields}{ranges}")
+}
+
+/// The same for `CLUSTER SLOTS`.
+fn slots_of(masters: &[SocketAddr]) -> String {
+    let (mut map, share) = (format!("*{}", masters.len()), 16384 / masters.len());
+    for (at, addr) in masters.iter().enumerate() {
+        let (first, last, port) = (share * at, share * (at + 1) - 1, addr.port());
+        map += &format!("\r\n*3\r\n:{first}\r\n:{last}\r\n*2\r\n$0\r\n\r\n:{port}");
+    }
+    map
+}
+
 fn map_naming(port: u16) -> String {
-    format!("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$0\r\n\r\n:{port}")
+    slots_of(&[([127, 0, 0, 1], port).into()])
 }
 
 fn accept(listener: TcpListener, serve: impl Fn(TcpStream) -> Option<()> + Clone + Send + 'static) {
@@ -669,15 +806,24 @@ fn accept(listener: TcpListener, serve: impl Fn(TcpStream) -> Option<()> + Clone
 }
 
 fn converse(stream: TcpStream, answer_to: impl Fn(Words) -> String) -> Option<()> {
+    converse_as("+OK", stream, answer_to)
+}
+
+/// `identity` is its answer to `CLIENT CLUSTER`.
+fn converse_as(
+    identity: &str,
+    stream: TcpStream,
+    answer_to: impl Fn(Words) -> String,
+) -> Option<()> {
     let mut reader = BufReader::new(&stream);
     loop {
         let words: Words = (0..read_count(&mut reader)?)
             .map(|_| read_word(&mut reader))
             .collect::<Option<_>>()?;
-        let answer = if words[0] == b"CLIENT" {
-            "+OK".into()
-        } else {
-            answer_to(words)
+        let answer = match &words[0][..] {
+            b"CLIENT" if words[1] == b"CLUSTER" => identity.into(),
+            b"CLIENT" => "+OK".into(),
+            _ => answer_to(words),
         };
         if answer == HANG_UP {
             return None;
