@@ -574,11 +574,12 @@ impl Recovery {
             .ok_or(Phase::CopyingEnd)
     }
 
-    /// Whether the log's master has exited, or has been succeeded at its address while every backup
-    /// that it could use has sealed the log.
+    /// Whether the log's master has exited, or has been succeeded at its address and on its disk while
+    /// every backup that it could use has sealed the log.
     fn is_gone(&self, record: &LogRecord, view: View) -> bool {
         record.process == Process::Exited
-            || record.has_successor && self.silent_backups(view).next().is_none()
+            || proof::is_succeeded(&self.replica_map, record)
+                && self.silent_backups(view).next().is_none()
     }
 
     /// A node whose drain has ended holds nothing, and opens no head.
