@@ -12,7 +12,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
 - [celery-runs-twice](celery-runs-twice.md): Celery runs a task twice when a node restarts
-- [close-is-not-synced](close-is-not-synced.md): Under `durability = "memory"`, a power cut and one old disk can hide a later head
 - [confirmed-message-dies](confirmed-message-dies.md): A confirmed message died with its publisher's node
 - [crash-during-drain](crash-during-drain.md): A crash during a drain stops writes, with four machines up
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
@@ -38,6 +37,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [loss-at-a-wrong-time](loss-at-a-wrong-time.md): A loss that is accepted under wrong clocks records their time
 - [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md): Four ways to lose a write that need more than two faults, or a setting
 - [master-hides-pause](master-hides-pause.md): After a master's hidden pause, an abandoned write replaces a direct one
+- [namesake-fences-nothing](namesake-fences-nothing.md): A replacement passed for proof that the earlier process had ended
 - [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
 - [patches-lost-with-their-base](patches-lost-with-their-base.md): `accept-loss` dropped intact patches, and served the older value
 - [paused-scan](paused-scan.md): A scan of each master that paused missed keys in silence
@@ -104,6 +104,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [chart-arguments](chart-arguments.md): The chart's pods did not start on IPv6, or with a number for their memory
 - [chart-rolls-nodes-first](chart-rolls-nodes-first.md): The chart's upgrade from 0.4.0 never ended
 - [close-during-reset-wait](close-during-reset-wait.md): A write overtook a client that closed while the node was waiting for a reset
+- [close-is-not-synced](close-is-not-synced.md): Under `durability = "memory"`, a power cut and one old disk could hide a later head
 - [close-sent-twice](close-sent-twice.md): A close that TCP sent twice let an abandoned write replace a newer one
 - [closed-blocked-client](closed-blocked-client.md): An element was popped for a client that had long gone
 - [closed-waiter-pops](closed-waiter-pops.md): A worker that has closed at the proxy takes the next job

@@ -1,18 +1,21 @@
-# Under `durability = "memory"`, a power cut and one old disk can hide a later head
+# Under `durability = "memory"`, a power cut and one old disk could hide a later head
 
-**State:** open.
+**State:** fixed.
 
-**Found by** an independent test of [a fix](ends-needlessly-unproven.md#a-third-case) (`empty_close_unsynced`).
+**Found by** an independent test of [a fix](ends-needlessly-unproven.md#a-third-case) (`empty_close_unsynced`). 2ae0add6 has it too.
 
-**How it shows.** With the coordinator away, a master leaves an empty head, and confirms writes in the next on three backups. It dies, two of those lose power before any sync, and the third gets an old disk. After `confirm-disks`, the keys are served with their old values.
-All three copies are gone by then, and an operator has vouched for an old disk. But the keys should wait for `accept-loss`.
+**How it showed.** With the coordinator away, a master left an empty head, and confirmed writes in the next on three backups. It died, two of those lost power before any sync, and the third got an old disk. After `confirm-disks`, the keys were served with their old values.
+All three copies were gone by then, and an operator had vouched for an old disk. But the keys should have waited for `accept-loss`.
 
-**Cause.** A backup confirms a close before its closing block is synced, and for an empty head it syncs nothing. The model lets closes survive a power cut, so its property `KEPT_UNSYNCED` is proven of more than the code does.
+**The cause.** A backup confirmed a close before its closing block was synced, and for an empty head it synced nothing. So a power cut brought back its vote for the old head.
+Our checks hid that in two ways. The model let every close and every later head's file survive a power cut. The simulator counts a power cut under this durability as harm to a disk, and so excuses a close that it undoes.
 
-**What we did.** We replaced the fix that had widened this to a scene with one more head. The simpler scene loses the writes on 2ae0add6 too.
+**The fix.** The closing block goes into a checkpoint, and the close is confirmed when that has ended. Until then the head stays open and renews the lease, just as while the block is being written.
 
-**What we did not try.** To sync the closing block before the confirmation. That adds a sync to every change of heads, which a failover waits for, and we had no time left for its seeds and its independent test.
+**What we rejected,** by reading. A sync in the heads' own batch would hold up other masters' appends, which this durability exists to avoid. One sync for the records and the block together could leave a closed file without its records, which looks like damage.
+The coordinator could instead have doubted every such end, but then a power cut of three jurors would always need `accept-loss`.
 
-**Test.** `known_bug_the_close_of_an_empty_head_is_confirmed_without_a_sync` shows the cause.
+**The tests.** `a_close_is_confirmed_only_once_its_block_is_synced` was the expected failure. `a_power_cut_undoes_no_close_that_has_counted` plays the whole scene, and gives a wrong answer with the mutant `ClosedBeforeSync`.
+The model's power cuts now take later heads' files too, and the flaw `CloseIsUnsynced` breaks `KEPT_UNSYNCED`. Our first version of that flaw had no counterexample, which is how we noticed those files.
 
-A machine that returns after it was replaced under its name is such an old disk too (`replaced_node_returns` with `EARLY=1` or `HELD=1`).
+**The cost.** Under this durability, each change of heads waits for one more sync. The default is unchanged.
