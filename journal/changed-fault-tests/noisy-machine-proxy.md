@@ -40,7 +40,7 @@ A preloaded library held a thread still for up to 60, 100 or 120 ms at some of i
 | `a_clients_own_once_runs_once_through_any_proxy` | Its watched transaction got nil. The node had refused it as late, for the test's own write to that key from just before the `WATCH`, and a watched transaction cannot be sent again. | The transaction counts in another key of the slot. Both counts are checked. | 1 of 34, and 1 of 225 by itself | 0 of 30 |
 | `known_bug_a_pipeline_of_slow_writes_holds_up_other_deep_pipelines` | The bug did not show. Probably the quick reads were slow, which keeps a client's pipeline shallow. | It demands the right outcome in ten scenes in a row. | 1 of 34 | 0 of 30 |
 | `a_client_that_shuts_down_its_sending_side_at_once_rides_out_a_fault` | A stall between its write and its close is a wait. | The close leaves with the write. | 22 of 157 | 0 of 147 |
-| `a_client_that_half_closes_at_once_gets_every_reply_after_an_outage_and_nothing_else` | The deep pipeline takes two packets. In the two failures that were traced, the second came over 60 ms after the first. | The scene is set again unless the client has sent all within 10 ms. | 2 of 1,177 | NNN |
+| `a_client_that_half_closes_at_once_gets_every_reply_after_an_outage_and_nothing_else` | The deep pipeline takes two packets. In the two failures that were traced, the second came over 60 ms after the first. | The scene is set again unless the client has sent all within 10 ms. | 2 of 1,177 | 0 of 311 |
 | `a_waiter_that_is_refused_as_late_waits_on_in_its_place_and_is_vouched_for` | It took the second request with the waiter's name for `CLIENT VOUCH`. By reading, that goes on another link, and can arrive first. | It waits for a `CLIENT VOUCH` with that name. | 3 of 16, and 1 of 157 by itself | 0 of 11, and 0 of 147 |
 | `a_worker_that_has_hung_up_during_an_outage_takes_no_later_job` | The scripted node came to an attempt from before the close only after the outage had ended. | The outage ends once the node has answered all that had reached it when the proxy saw the close. | 8 of 212 | 0 of 337 |
 
