@@ -2,10 +2,12 @@
 //! heads meanwhile, so that process is no witness that its name never had them (rule: proof-of-end).
 
 use crate::stage::{FOREVER, SECOND, Stage};
-use scatterback_protocol::message::{Message, ToCoordinator};
+use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, peer_addr};
 use scatterback_sim::{Setup, World};
+use std::cell::Cell;
+use std::rc::Rc;
 
 const ORIGINAL: Id = 0;
 const REPLACEMENT: Id = 1;
@@ -41,9 +43,7 @@ fn only_a_replacement_silences_the_witness(cut_off: fn(&mut World)) {
         if is_replaced {
             replace_for_a_while(&mut world);
         }
-        world.heal_network();
-        assert!(world.run_until(SECOND * 20, |it| is_member(it, ORIGINAL)));
-        world.run_for(SECOND * 3);
+        let_it_return(&mut world);
         assert_eq!(vouches(&mut world), !is_replaced, "in world {seed}");
     }
 }
@@ -54,6 +54,33 @@ fn replace_for_a_while(world: &mut World) {
     assert!(world.run_until(SECOND * 20, |it| is_member(it, REPLACEMENT)));
     world.run_for(SECOND);
     world.kill(REPLACEMENT);
+    world.run_for(SECOND * 3);
+}
+
+/// It gets nothing but current maps, and no more of those than it needs to join. Any further one would also
+/// show the replacement, and hide that the first was passed over.
+fn let_it_return(world: &mut World) {
+    world.heal_network();
+    let (has_had_one, has_asked) = (Rc::new(Cell::new(false)), Cell::new(false));
+    let (is_barred, newest) = (has_had_one.clone(), world.observer.map.version);
+    world.obstruct(Fate::Lost, FOREVER, move |it| {
+        if is_barred.get() && it.from == ORIGINAL && is_join(&it.message) {
+            has_asked.set(true);
+        }
+        it.to == ORIGINAL
+            && match it.message {
+                Message::Node(ToNode::Map { version, .. }) => {
+                    version < newest || has_asked.get() || is_barred.replace(true)
+                }
+                _ => true,
+            }
+    });
+    let has_joined = (0..100).any(|_| {
+        has_had_one.set(false);
+        world.run_until(SECOND / 2, |it| is_member(it, ORIGINAL))
+    });
+    assert!(has_joined);
+    world.heal_network();
     world.run_for(SECOND * 3);
 }
 
