@@ -41,4 +41,7 @@ If all but two jurors of the very next head have run without a break, and have n
 **The cost.** One more field in inventories, which earlier releases skip.
 
 **An independent test broke the second fix too** (`replaced_node_returns`), in 3 of 3 runs. Jurors are names, and the rule spoke of processes. A machine was cut off and replaced under its name, the replacement took the head and died, and the first process returned as a witness.
-A process that finds another in its node's entry now vouches for nothing. `a_process_that_was_replaced_does_not_vouch_for_its_name` and `only_a_stranger_in_the_entry_of_a_former_member_has_replaced_it` cover the two halves. The simulator never has two processes of one name, and no test joins the halves. The finder's script did: our first try missed the map that ends the incarnation, and the second refused in 8 of 8 runs.
+A process that finds another in its node's entry now vouches for nothing. `a_process_that_was_replaced_does_not_vouch_for_its_name` and `only_a_stranger_in_the_entry_of_a_former_member_has_replaced_it` cover the two halves, and each fails without its half. The finder's script showed that our first try, 8bea538c, missed the map that ends the incarnation. The second, 9bffc81b, refused in 8 of 8 runs.
+
+The simulator's `replacements.rs` joins the halves: it replaces a node under its name, lets the first process return, and reads that one's inventory. Both its tests fail if the node does not tell its backup, and `a_process_that_learns_of_its_death_and_its_replacement_at_once_vouches_for_nothing` also fails with the first try.
+For that, the process must hear nothing but one current map. It otherwise learns of its death from a backup, and any later map shows it the replacement. The tests do not go on to the lost write, and random seeds never have two processes of one name.

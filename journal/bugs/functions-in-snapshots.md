@@ -15,7 +15,7 @@
 **The tests** are `a_snapshot_outlives_its_only_seed_and_is_restored_beside_a_renamed_library` and `a_snapshots_functions_are_those_of_its_instant`.
 
 **The third fix lost a function**, as another independent test found (`moved_function_vanishes`). If `f` had moved from library `a` to `b`, then `restore --replace` kept the cluster's `a`, replaced `b`, and so had no `f`.
-It now replaces all libraries by one `FUNCTION RESTORE`. If another library has one of the names, it only adds. At first any refusal had that effect, which hid a lack of room (`replace_hides_refusal`). The mend of that then ignored `--skip-unsupported` (`skip_unsupported_restores_nothing`). One test covers both. `a_function_that_has_moved_to_another_library_is_restored_with_its_own` shows it.
+It now replaces all libraries by one `FUNCTION RESTORE`. If another library has one of the names, it only adds. At first any refusal had that effect, which hid a lack of room (`replace_hides_refusal`). The mend of that then ignored `--skip-unsupported` (`skip_unsupported_restores_nothing`). `a_restore_fails_if_the_libraries_that_it_is_to_replace_have_no_room` covers both, and its last step fails if that flag is ignored. `a_function_that_has_moved_to_another_library_is_restored_with_its_own` shows it.
 
 **With that flag and one library that had no room**, the others were not replaced either, and the summary counted one record too many (`restore_fallback`). The refusal of all was counted as a record, and each library was then only added.
 Each is now replaced by itself, and one that is refused is tried again after any other has succeeded, so a function that has moved returns with its library. `the_libraries_that_fit_are_replaced_if_another_is_skipped` fails without that.

@@ -10,7 +10,7 @@ A later independent test (`confirmed_message_lost_at_proxy`) lost 3 to 6 message
 
 **Cause.** The master dies after the script's writes are saved, and before it has sent the message. The retry is answered from the receipt, which has no messages. Only those that the proxy has withheld are in there, and that fix had ended the withholding.
 
-**Fix.** We undid 91ed6057. The test is `a_pipelined_script_that_hides_its_message_keeps_it_in_its_receipt`.
+**Fix.** We undid 91ed6057. The test is `a_pipelined_script_that_hides_its_message_keeps_it_in_its_receipt`, which fails with that commit put back.
 
 **Cost.** Such a script's messages can again come after those of another client's later request.
 
