@@ -2,14 +2,14 @@
 //! them whole (rule: room-for-failures).
 
 use crate::limits::small_memories;
-use crate::stage::{FOREVER, SECOND, Stage, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, play_with, try_play};
 use scatterback_protocol::health::Health;
 use scatterback_protocol::message::{Message, ToCoordinator, ToMaster};
 use scatterback_protocol::takeover::ReadPart;
 use scatterback_protocol::{Slot, room};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
-use scatterback_sim::world::network::Fate;
+use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::{Promise, Setup, World};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -604,4 +604,60 @@ fn known_bug_a_small_slot_refuses_new_keys_after_several_owners_have_died_during
         demand_restoration(world);
         shrink(world, cold);
     });
+}
+
+/// A manifest has the sizes of only those slots that its addressee had when it was sent. One that is delayed is
+/// taken for later slots too, so their owner keeps no room for them, and takes writes that the slot cannot hold.
+#[test]
+#[should_panic(expected = "a slot that fitted its master fits no other")]
+fn known_bug_a_full_slot_outgrows_every_node_if_its_heir_gets_an_old_manifest() {
+    let control = try_play(one_small_slot, |it| full_slot_is_handed_on(it, false));
+    assert!(control.is_ok(), "it fails without the old manifest too");
+    play_with(one_small_slot, |it| full_slot_is_handed_on(it, true));
+}
+
+/// Its first heir dies before its replay, and clients write what they can to the second. That one may get the
+/// manifest that was meant for its other slots before the new one.
+fn full_slot_is_handed_on(world: &mut World, is_a_manifest_late: bool) {
+    let cold = world.keys(|key| key.kind == KeyKind::Cold);
+    let filled = cold.iter().take_while(|&&key| grow(world, key)).count();
+    let full = world.subject_of(cold[0]);
+    let is_its_manifest = move |it: &Packet| matches!(it.message, Message::Master(ToMaster::Manifest { source, .. }) if source == full.log);
+    world.lose_reads(|read| matches!(read.part, ReadPart::Entries(_)));
+    world.kill(full.master);
+    let (end, mut sent) = (world.now + SECOND * 2, BTreeMap::new());
+    while let Some(manifest) = world.run_until_sent(end - world.now, is_its_manifest) {
+        sent.insert(manifest.to, manifest);
+    }
+    // The emptiest node is the next heir, and is to be one that has had a manifest.
+    for node in world
+        .nodes()
+        .filter(|it| *it != full.master && !sent.contains_key(it))
+    {
+        let is_its = |key: &String| world.observer.owner(Slot::of(key.as_bytes())) == Some(node);
+        let key = (0..).map(|it| format!("{it}")).find(is_its).unwrap();
+        world.listen(node, &format!("SET {key} {}", "x".repeat(500)));
+    }
+    world.run_for(SECOND * 2);
+
+    let first_heir = world.subject_of(cold[0]);
+    if is_a_manifest_late {
+        world.obstruct(Fate::Lost, FOREVER, |it| {
+            matches!(&it.message, Message::Master(ToMaster::Manifest { sizes, .. }) if !sizes.is_empty())
+        });
+    }
+    world.kill(first_heir.master);
+    let second_heir = world.await_recovery_master(first_heir);
+    world.run_for(SECOND / 10);
+    if is_a_manifest_late {
+        world.transmit(Box::new(sent[&second_heir].clone()));
+    }
+    world.run_for(SECOND);
+    cold[filled..]
+        .iter()
+        .take(20)
+        .for_each(|&key| _ = grow(world, key));
+    world.heal_network();
+    demand_restoration(world);
+    shrink(world, cold);
 }
