@@ -43,10 +43,9 @@ A preloaded library held a thread still for up to 60, 100 or 120 ms at some of i
 | `a_client_that_half_closes_at_once_gets_every_reply_after_an_outage_and_nothing_else` | The deep pipeline takes two packets. In the two failures that were traced, the second came over 60 ms after the first. | The scene is set again unless the client has sent all within 10 ms. | 2 of 1,177 | 0 of 311 |
 | `a_waiter_that_is_refused_as_late_waits_on_in_its_place_and_is_vouched_for` | It took the second request with the waiter's name for `CLIENT VOUCH`. By reading, that goes on another link, and can arrive first. | It waits for a `CLIENT VOUCH` with that name. | 3 of 16, and 1 of 157 by itself | 0 of 11, and 0 of 147 |
 | `a_worker_that_has_hung_up_during_an_outage_takes_no_later_job` | The scripted node came to an attempt from before the close only after the outage had ended. | The outage ends once the node has answered all that had reached it when the proxy saw the close. | 8 of 212 | 0 of 337 |
+| `on_a_contested_key_it_is_refused_only_until_it_has_taken_a_reply` | Its second write got `-LATE` too. That yields to what is written after the first reply, and the rival's write could lie within [the gap](../../docs/known-issues.md) before it. The proxy then repeats the write for only 20 ms. | The fault ends 200 ms after the rival's write. | 6 of 4,303 | 0 of 6,400 |
 
 ## What is left
-
-`on_a_contested_key_it_is_refused_only_until_it_has_taken_a_reply` had its second write refused too, in 1 of 57 runs of the whole program with threads held still, and in none of 598 by itself. The cause is not confirmed, and the test is unchanged.
 
 In overload, tests whose proxy has a timeout of 0.5 to 10 s still fail when a healthy request misses that. The most frequent was `a_write_in_doubt_replaces_no_later_one_of_its_own_connection` (4 of 7). Their limits are unchanged.
 

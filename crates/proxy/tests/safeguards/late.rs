@@ -603,6 +603,8 @@ fn on_a_contested_key_it_is_refused_only_until_it_has_taken_a_reply() {
     client.0.shutdown(Shutdown::Write).unwrap();
     sleep(PATIENCE);
     node.write_elsewhere("SET k new");
+    // A write from just before that reply would pass for a later one.
+    sleep(PATIENCE);
     node.is_over.store(true, SeqCst);
     let replies = client.read(3);
     assert!(
