@@ -26,6 +26,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [halves-without-a-trace](halves-without-a-trace.md): After `accept-loss`, a deletion can outlast the rest of its transaction
 - [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
 - [heir-cannot-read](heir-cannot-read.md): An heir that could not read the dead log kept its slots
+- [hot-key-crowd](hot-key-crowd.md): A crowd's requests across slots for one hot key collapse
 - [innocent-request-given-up](innocent-request-given-up.md): Plain writes got `-INDOUBT` within 3 s when partitions had many masters declared dead
 - [island-hides-new-owners](island-hides-new-owners.md): A dead master that was cut off with other nodes did not lead its clients to the new owners
 - [largest-elements](largest-elements.md): Elements that were within the documented limit were refused
@@ -39,6 +40,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [master-hides-pause](master-hides-pause.md): After a master's hidden pause, an abandoned write replaces a direct one
 - [namesake-fences-nothing](namesake-fences-nothing.md): A replacement passed for proof that the earlier process had ended
 - [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
+- [one-slow-clock](one-slow-clock.md): One clock that is a little slow shortens a lifetime
 - [patches-lost-with-their-base](patches-lost-with-their-base.md): `accept-loss` dropped intact patches, and served the older value
 - [paused-scan](paused-scan.md): A scan of each master that paused missed keys in silence
 - [promised-keys-unreadable](promised-keys-unreadable.md): With under four machines, the keys that trades were writing cannot be read
@@ -491,6 +493,8 @@ We ran 59 of the 64 scripts with a folder again at b26302bf, in their default va
 | `unread_load_at_drain`, `flush_ok_but_key_stays` | fixed | From an earlier fix, part of which was undone | [yield-had-gaps](yield-had-gaps.md) |
 | `proxy_after_loss` | fixed | By undoing the fix that had caused it | [once-after-a-loss](once-after-a-loss.md) |
 | `standby_keeps` | fixed | Unless the standby is heard too late | [standby-keeps-time](standby-keeps-time.md) |
+| `one_clock_shortens_a_lock` | open |  | [one-slow-clock](one-slow-clock.md) |
+| `crowd_collapses`, `bulk_producer` | open | The producer's errors are new since 0.4.0 | [hot-key-crowd](hot-key-crowd.md) |
 | `hearsay_creeps` | fixed | From an earlier fix | [unrecorded-step](unrecorded-step.md) |
 | `reads_behind_refused_write` | fixed | From an earlier fix | [reads-behind-refused-write](reads-behind-refused-write.md) |
 | `confirmed_script_loses_message` | open | Its variant `HIDDEN=1` came from an earlier fix, which was undone | [receipt-without-message](receipt-without-message.md) |

@@ -506,3 +506,25 @@ fn known_bug_wide_trades_for_the_same_keys_slow_each_other_down() {
         "they have repeated their work: {together} times"
     );
 }
+
+/// Each request needs the one hot key, and is refused once it has waited for 2 s. A proxy then sends it again, so
+/// the crowd does not shrink.
+#[test]
+#[should_panic = "the larger crowd has got less done"]
+fn known_bug_a_larger_crowd_finishes_fewer_trades_for_one_hot_key() {
+    let [smaller, larger] = [1000, 3000].map(|crowd| {
+        let rig = &mut Rig::new();
+        for client in 0..crowd {
+            rig.clients.open(ClientId(client));
+            let request = format!("{ACROSS} CALL MSET a 1 own:{client} 1");
+            receive(rig, client, &request, "");
+        }
+        (0..2100).for_each(|_| turn(rig, 1));
+        (0..crowd).filter(|&it| rig.read(it) == "+OK").count()
+    });
+    assert!(smaller > 0);
+    assert!(
+        larger >= smaller,
+        "the larger crowd has got less done: {larger} against {smaller}"
+    );
+}

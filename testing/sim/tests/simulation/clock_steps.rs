@@ -5,10 +5,10 @@ use crate::clocks::{
     set_expiring, stray,
 };
 use crate::races::setup;
-use crate::stage::{SECOND, Stage, play, play_with};
+use crate::stage::{SECOND, Stage, Subject, play, play_with, try_play};
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_sim::world::network::Packet;
-use scatterback_sim::{Promise, World};
+use scatterback_sim::{Promise, Setup, World};
 use std::time::Duration;
 
 /// Returns a key that has ten minutes to live. So many nodes keep their right clocks.
@@ -499,4 +499,24 @@ fn known_bug_a_minority_of_right_clocks_gives_no_time() {
             "right clocks give no time"
         );
     });
+}
+
+/// A node goes by its own clock if that is within 2 s of the cluster's time.
+#[test]
+#[should_panic(expected = "it has expired early")]
+fn known_bug_one_clock_that_is_a_little_slow_shortens_a_lifetime() {
+    let outlives_its_master = |error_ms| {
+        move |world: &mut World| {
+            let Subject { key, master, .. } = expiring_subject(world);
+            stray(world, master, error_ms);
+            world.run_for(SECOND * 3);
+            set_expiring(world, key, SECOND * 5);
+            world.kill(master);
+            world.run_for(SECOND * 9 / 2);
+            assert!(exists(world, key), "it has expired early");
+        }
+    };
+    let control = try_play(|seed| Setup::plain(seed, 6), outlives_its_master(0));
+    assert!(control.is_ok(), "it fails with right clocks too");
+    play(6, outlives_its_master(-1000));
 }
