@@ -65,6 +65,16 @@ The commands of `scripts/figures`, without that for memory, ran by turns on 6d0e
 
 The old and new ranges overlap, except that the proxy's lone read is slower and the silent failure's freeze shorter. But a whole run took 31% more processor time: 1,020 to 1,033 s, against 771 to 849 s. We did not trace that.
 
+## With `durability = "memory"`
+
+`scatterback-bench sidecar speed --durability memory --seconds 1.5` ran by turns on 6d0e8037 and 2447d2f6, which [syncs each close](bugs/close-is-not-synced.md). The figures show all fixes together, and the host withheld under a second from each run.
+
+| | 6d0e8037 | 2447d2f6 | Medians |
+|---|---|---|---|
+| Pipelined `SET`s, direct, thousands a second | 455 497 415 / 467 467 465 / 439 509 483 | 428 463 460 / 419 372 354 / 380 362 339 | 467 to 380 |
+| The same by proxy | 199 196 156 / 196 181 188 / 205 156 193 | 141 208 172 / 188 141 134 / 197 157 191 | 193 to 172 |
+| A lone direct `SET`, median µs | 205 206 217 / 198 203 197 / 201 203 208 | 205 185 192 / 201 201 204 / 204 204 220 | 203 to 204 |
+
 ## What we do not know
 
 - We did not trace why direct requests are slower.
