@@ -47,6 +47,10 @@ A preloaded library held a thread still for up to 60, 100 or 120 ms at some of i
 
 ## What is left
 
+With threads held for up to 300 ms, three tests each failed in 1 of 22 runs of the whole program.
+- The kernel holds a request back for its close for only 200 ms, so a longer stall between the two is still a wait. One of 300 ms failed `a_client_that_shuts_down_its_sending_side_at_once_rides_out_a_fault` and `a_client_that_half_closes_and_reads_late_replaces_no_newer_write` in 17 of 17 runs.
+- `a_client_can_end_its_input_while_a_command_runs_alone` got `-LATE`, for a cause that is not known. By itself it failed in 2 of 236 such runs, and in none of 754 with stalls of up to 100 ms.
+
 In overload, tests whose proxy has a timeout of 0.5 to 10 s still fail when a healthy request misses that. The most frequent was `a_write_in_doubt_replaces_no_later_one_of_its_own_connection` (4 of 7). Their limits are unchanged.
 
 `a_loader_whose_close_lagged_is_not_stopped_at_the_end_of_its_input` and `a_blocking_pop_is_not_sent_again_once_its_client_has_left` still give their verdicts several tries.
