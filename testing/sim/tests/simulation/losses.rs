@@ -3,7 +3,7 @@
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
 use fastrand::Rng;
 use scatterback_protocol::Time;
-use scatterback_protocol::admin::AdminRequest;
+use scatterback_protocol::admin::{AdminReply, AdminRequest};
 use scatterback_protocol::disk::DiskOp;
 use scatterback_protocol::disk::Durability;
 use scatterback_sim::world::disk::Disk;
@@ -407,4 +407,32 @@ pub fn store_goes_back_and_an_empty_node_answers_first(world: &mut World) {
 #[test]
 fn one_nodes_word_does_not_vouch_for_the_store() {
     play(6, store_goes_back_and_an_empty_node_answers_first);
+}
+
+/// `scatterback accept-loss` waits until the status counts no such owner.
+#[test]
+#[should_panic(expected = "the only node has not heard of the loss")]
+fn known_bug_a_loss_is_not_acknowledged_while_only_one_node_is_up() {
+    let unaware_among = |nodes_up: usize| {
+        let world = &mut World::new(Setup {
+            watchers: true,
+            ..Setup::plain(0, 8)
+        });
+        world.operator().await_service();
+        world.operator().demand_recovery(false);
+        world.nodes().for_each(|node| world.kill(node));
+        (1..nodes_up).for_each(|node| world.wipe(node));
+        (0..nodes_up).for_each(|node| world.start(node));
+        world.run_for(SECOND * 5);
+        let lost = world.operator().status().unwrap().incomplete.remove(0);
+        let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true)));
+        assert_eq!(world.operator().ask(&request), Some(AdminReply::Done));
+        world.run_for(SECOND * 60);
+        let recoveries = world.operator().status().unwrap().recoveries;
+        recoveries
+            .iter()
+            .any(|it| it.log == lost.log && it.unaware_of_loss > 0)
+    };
+    assert!(!unaware_among(4));
+    assert!(!unaware_among(1), "the only node has not heard of the loss");
 }

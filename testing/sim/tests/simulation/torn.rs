@@ -3,11 +3,12 @@
 use crate::on_demand::{ask, await_missing, destroy_segment, expect, segment_with, show};
 use crate::on_demand::{segment_with_mark, write_in_own_segment};
 use crate::races;
-use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with, try_play};
 use scatterback_protocol::SegmentId;
 use scatterback_protocol::admin::AdminRequest;
 use scatterback_protocol::message::Message::{Backup, Coordinator, Master};
 use scatterback_protocol::message::{Purpose, ToBackup, ToCoordinator, ToMaster, decode};
+use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::takeover::{Manifest, ReadPart};
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::world::{Id, WALL_ORIGIN_MS};
@@ -652,4 +653,29 @@ fn receipt_from_a_fast_clock_is_lost(world: &mut World) {
     world.run_for(SECOND * 3);
     let reply = show(ask(world, owner, &request).as_ref());
     assert_ne!(reply, "OK", "the request has run again");
+}
+
+/// The check after a loss has to write to withhold a key, and every key of a transaction waits for its end.
+#[test]
+#[should_panic(expected = "sound keys are not read")]
+fn known_bug_among_three_machines_the_replay_after_a_loss_does_not_end() {
+    let control = try_play(races::setup, |it| accept_a_loss_among(it, 4));
+    assert!(control.is_ok(), "it fails among four machines too");
+    play_with(races::setup, |it| accept_a_loss_among(it, 3));
+}
+
+/// The other machines fail one by one, and so lose nothing more.
+fn accept_a_loss_among(world: &mut World, machines: usize) {
+    let (subject, owner) = tear_transfer(world);
+    let is_other = |&it: &Id| it != owner && it != subject.master;
+    for node in world.nodes().filter(is_other).skip(machines - 1) {
+        world.kill(node);
+        world.run_for(SECOND * 3);
+    }
+    accept_loss(world, subject);
+    world.run_for(SECOND * 20);
+    let status = world.operator().status().expect("a coordinator answers");
+    assert_eq!(status.slots_served, SLOT_COUNT);
+    let found = show(ask(world, owner, "MGET @left @right").as_ref());
+    assert_eq!(found, "[2 1]", "sound keys are not read");
 }
