@@ -18,4 +18,12 @@ The coordinator could instead have doubted every such end, but then a power cut 
 **The tests.** `a_close_is_confirmed_only_once_its_block_is_synced` was the expected failure. `a_power_cut_undoes_no_close_that_has_counted` plays the whole scene, and gives a wrong answer with the mutant `ClosedBeforeSync`.
 The model's power cuts now take later heads' files too, and the flaw `CloseIsUnsynced` breaks `KEPT_UNSYNCED`. Our first version of that flaw had no counterexample, which is how we noticed those files.
 
-**The cost.** Under this durability, each change of heads waits for one more sync. The default is unchanged.
+**The cost.** Under this durability, each change of heads waits for one more sync. The default is unchanged. An independent test compared the builds before and after, by turns, and these are its medians of three runs:
+
+| A sync takes | Writes of 16 KB a second | Their p99, ms | Gap in writes when a backup is killed, ms | The same without a coordinator |
+|---|---|---|---|---|
+| what a real disk took | 5,554 to 5,499 | 24 to 25 | not run | not run |
+| 2 ms | 5,666 to 5,143 | 15 to 18 | 23 to 28 | 40 to 46 |
+| 10 ms | 3,921 to 3,473 | 61 to 72 | 56 to 60 | 109 to 208 |
+
+**That test broke nothing.** The finder's scene confirmed no write while the syncs stalled (6 of 6 runs), and 427 faults during closes lost none of 585,000 writes.

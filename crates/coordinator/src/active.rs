@@ -116,7 +116,7 @@ impl Active {
                     nonce,
                     replaces,
                     watch: *watch,
-                    disk_since,
+                    disk_since: disk_since.map(|it| *it),
                 };
                 self.join(from, request, turn);
             }
@@ -523,10 +523,14 @@ impl Active {
             }
             // The operator's word is as good as a watcher's, and nothing need be given up.
             AdminRequest::AcceptLoss(log, Some(consent))
-                if consent.master_is_off
-                    && (self.recoveries).lacks_only_a_fence(log, self.store.committed(), turn) =>
+                if self.recoveries.lacks_only_a_fence(
+                    log,
+                    &consent,
+                    View::new(&self.store, &self.detector),
+                    turn,
+                ) =>
             {
-                tracing::warn!(%log, "an operator says that its master is off");
+                tracing::warn!(%log, "its master is off, and nothing else was missing");
                 self.membership.record_exit(log, &mut self.store);
                 Ok(())
             }

@@ -515,7 +515,7 @@ pub enum ToCoordinator {
         doubt: Option<Box<CounterDoubt>>,
         /// The first incarnation that has used its disk, if any has.
         #[n(6)]
-        disk_since: Option<LogId>,
+        disk_since: Option<Box<LogId>>,
     },
     #[n(1)]
     WantMap {

@@ -171,6 +171,9 @@ pub struct ReadOnly {
     /// Those of `backups`, in their order. Release 0.4 leaves them out.
     #[cbor(n(3), default)]
     pub incarnations: Vec<LogId>,
+    /// For each of those, the incarnation that first used its disk. The coordinator adds them.
+    #[cbor(n(4), default)]
+    pub disks: Vec<LogId>,
 }
 
 /// What one backup holds of one log.

@@ -42,6 +42,12 @@ pub fn raise(
             if Mutant::ActBeforeRecording.is_on() {
                 out.send(master, confirmation);
             }
+            let logs = &store.draft().logs;
+            let disk_of = |it: &LogId| logs.get(it).and_then(|it| it.disk_since).unwrap_or(*it);
+            let read_only = read_only.map(|it| ReadOnly {
+                disks: it.incarnations.iter().map(disk_of).collect(),
+                ..it
+            });
             let record = LogRecord {
                 min_open_segment,
                 read_only,

@@ -588,7 +588,7 @@ impl Recovery {
 
     /// Whether the log's master has exited, or has been succeeded at its address and on its disk while
     /// every backup that it could use has sealed the log.
-    fn is_gone(&self, record: &LogRecord, view: View) -> bool {
+    pub fn is_gone(&self, record: &LogRecord, view: View) -> bool {
         record.process == Process::Exited
             || super::fence::is_succeeded(&self.replica_map, record)
                 && self.silent_backups(view).next().is_none()

@@ -6,14 +6,18 @@
 use super::replica_map::{Answer, ReplicaMap};
 use crate::store::{LogRecord, Process};
 use scatterback_probes::Mutant;
-use scatterback_protocol::LogId;
 use scatterback_protocol::segment::ReadOnly;
 
 /// Whether this head that takes no writes will be granted no further lease.
 pub fn is_fenced(replica_map: &ReplicaMap, read_only: &ReadOnly, record: &LogRecord) -> bool {
-    let is_same_machine = |answer: &Answer, named: Option<&LogId>| {
+    let is_same_machine = |answer: &Answer, place: usize| {
+        let (named, disk) = (
+            read_only.incarnations.get(place),
+            read_only.disks.get(place),
+        );
         let mut files = replica_map.replicas_of(record.min_open_segment);
         named.is_some_and(|&it| answer.process_since.unwrap_or(answer.incarnation) <= it)
+            || disk.is_some_and(|&it| answer.disk_since == Some(it))
             || files.any(|(holder, file)| holder.node == answer.node && file.may_have_been_head())
     };
     let has_ended = is_succeeded(replica_map, record) || Mutant::NamesakeFences.is_on();
@@ -22,8 +26,7 @@ pub fn is_fenced(replica_map: &ReplicaMap, read_only: &ReadOnly, record: &LogRec
     record.process == Process::Exited
         || backups.any(|(place, &(node, addr))| {
             let answer = replica_map.answer(node).filter(|it| it.addr == addr);
-            let named = read_only.incarnations.get(place);
-            answer.is_some_and(|it| has_ended || is_same_machine(it, named))
+            answer.is_some_and(|it| has_ended || is_same_machine(it, place))
         })
 }
 

@@ -727,6 +727,7 @@ impl Chain {
                 lease: self.timing.lease(),
                 last_writable: self.last_writable,
                 incarnations: head.backups().map(|it| it.incarnation).collect(),
+                disks: Vec::new(),
             });
             turn.tell_coordinator(ToCoordinator::RaiseMinOpenSegment {
                 log: self.log,

@@ -686,6 +686,26 @@ fn an_operator_who_stands_in_for_a_fence_gives_nothing_up() {
 }
 
 #[test]
+fn backups_that_restart_with_their_own_disks_fence_a_head_that_has_no_file() {
+    play_with(five_nodes, |world| {
+        let subject = world.subject();
+        let others = Vec::from_iter((0..5).filter(|&it| it != subject.master));
+        for &node in &others {
+            world.fail_disk(node, DiskTrouble::Dead);
+        }
+        let write = world.new_value(subject.key);
+        world.try_at(subject.master, write);
+        world.run_for(SECOND * 20);
+        assert!(world.observer.head(subject.log).unwrap().open.backups.len() < 3);
+        world.kill(subject.master);
+        others.iter().for_each(|&it| world.kill(it));
+        world.wipe(subject.master);
+        world.end_faults();
+        world.read_keys(|_| true);
+    });
+}
+
+#[test]
 fn but_a_master_that_restarts_with_its_disk_needs_no_fence() {
     play_with(five_nodes, |world| {
         let subject = world.subject();
