@@ -35,6 +35,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [lesser-differences-at-the-proxy](lesser-differences-at-the-proxy.md): Lesser differences between the proxy and a node
 - [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
 - [locked-by-cut-link](locked-by-cut-link.md): One cut link between two masters locked keys for as long as it lasted
+- [loss-among-too-few](loss-among-too-few.md): Among too few machines, an accepted loss does not end the outage
 - [loss-at-a-wrong-time](loss-at-a-wrong-time.md): A loss that is accepted under wrong clocks records their time
 - [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md): Four ways to lose a write that need more than two faults, or a setting
 - [master-hides-pause](master-hides-pause.md): After a master's hidden pause, an abandoned write replaces a direct one
@@ -495,6 +496,7 @@ We ran 59 of the 64 scripts with a folder again at b26302bf, in their default va
 | `standby_keeps` | fixed | Unless the standby is heard too late | [standby-keeps-time](standby-keeps-time.md) |
 | `one_clock_shortens_a_lock` | open |  | [one-slow-clock](one-slow-clock.md) |
 | `crowd_collapses`, `bulk_producer` | open | The producer's errors are new since 0.4.0 | [hot-key-crowd](hot-key-crowd.md) |
+| `loss_among_three`, `accept_loss_hangs` | open |  | [loss-among-too-few](loss-among-too-few.md) |
 | `hearsay_creeps` | fixed | From an earlier fix | [unrecorded-step](unrecorded-step.md) |
 | `reads_behind_refused_write` | fixed | From an earlier fix | [reads-behind-refused-write](reads-behind-refused-write.md) |
 | `confirmed_script_loses_message` | open | Its variant `HIDDEN=1` came from an earlier fix, which was undone | [receipt-without-message](receipt-without-message.md) |
