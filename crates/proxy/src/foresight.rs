@@ -19,7 +19,9 @@ use std::rc::Rc;
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::Instant;
 
-const REQUESTS_A_TURN: u64 = 256;
+/// All writes wait for the search, so each turn of the proxy gives it about a millisecond.
+const REQUESTS_A_TURN: u64 = 2048;
+const BYTES_A_TURN: usize = 512 << 10;
 const BYTES_ALWAYS_ALLOWED: usize = 4 << 10;
 
 /// What a command may change in one slot. Without a slot, that is any key at all.
@@ -70,6 +72,7 @@ impl Foresight {
         for (slot, keys) in &self.queued {
             pipeline.foresee(self.request, *slot, keys);
         }
+        let mut turn_began = (self.request, 0);
         while pipeline.has_unseen_rest() {
             let parsed = self.parser.parse(&mut self.input[start..]);
             start += self.parser.take_discarded();
@@ -79,17 +82,18 @@ impl Foresight {
                 Ok(Parsed::Incomplete) | Err(_) => break,
             }
             (start, self.request) = (start + self.parser.finish(), self.request + 1);
-            if self.request.is_multiple_of(REQUESTS_A_TURN)
-                || pipeline.rest_bytes() > charge.bytes() + BYTES_ALWAYS_ALLOWED
-            {
+            let has_had_its_turn = self.request >= turn_began.0 + REQUESTS_A_TURN
+                || pipeline.rest_bytes() > turn_began.1 + BYTES_A_TURN;
+            if has_had_its_turn || pipeline.rest_bytes() > charge.bytes() + BYTES_ALWAYS_ALLOWED {
                 charge.set(pipeline.rest_bytes());
                 if !client.is_memory_ample() && charge.bytes() > BYTES_ALWAYS_ALLOWED {
                     pipeline.host.is_unproven.set(!self.may_write);
                     return charge;
                 }
-                // The others wait for the proxy's own work here, and not for a client that stands still.
-                pipeline.host.stalls.set(0);
+            }
+            if has_had_its_turn {
                 yield_now().await;
+                turn_began = (self.request, pipeline.rest_bytes());
             }
         }
         pipeline.note_rest_seen();

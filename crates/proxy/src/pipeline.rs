@@ -57,7 +57,7 @@ pub struct Seat {
     pub is_unproven: Cell<bool>,
     /// Since its last reply, one of its requests has had to pause.
     pub is_held_up: Cell<bool>,
-    /// How often it has been looked at since it last made progress, after it had hung up.
+    /// How often it has been looked at since then, after it had hung up.
     pub stalls: Cell<u32>,
     pub trades: Semaphore,
     /// A job with a script is under way.

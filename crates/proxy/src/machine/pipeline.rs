@@ -168,10 +168,10 @@ impl<H: Host> Pipeline<H> {
     }
 
     /// Later writes stop waiting for that input, whose first request gets this place. It still runs, except where
-    /// one of them has written the same key.
+    /// anyone has written the same key since the close.
     pub fn give_way(&self, from: Place) {
         let now = self.host.routes().time();
-        self.voucher.give_way(from, now);
+        self.voucher.give_way(&self.host, from, now);
         self.release.note(&self.order, now);
         self.pass(u64::MAX);
     }

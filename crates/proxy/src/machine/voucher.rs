@@ -273,8 +273,14 @@ impl Voucher {
         self.has_queued.get()
     }
 
-    pub fn give_way(&self, from: Place, now: Time) {
-        self.gave_way.set(Some((from, now)));
+    /// The client may have gone on at another proxy ever since its last sign of life.
+    pub fn give_way(&self, host: &impl Host, from: Place, now: Time) {
+        let last_sign = (self.seen_at() + GRACE).max(self.taken_at());
+        let at = match host.still_reads() {
+            true => now,
+            false => now.min(last_sign),
+        };
+        self.gave_way.set(Some((from, at)));
     }
 
     /// Since when later writes may have gone ahead of this one.

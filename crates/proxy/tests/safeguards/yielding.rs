@@ -400,3 +400,19 @@ fn a_pipeline_that_is_sent_again_keeps_its_order_on_a_scripts_undeclared_key() {
     assert_eq!(node.rig.connect().ask(&pipeline, 3), "+OK +OK +OK");
     assert_eq!(node.finally("GET k"), NEW);
 }
+
+/// The bystander's write is answered only once the departed client has given way.
+#[test]
+fn a_client_that_has_given_way_replaces_no_write_from_between_its_close_and_that() {
+    for left in [
+        "EVAL \"return redis.call('SET', 'k', 1)\" 0",
+        "WATCH a;UNWATCH;SET k 1;EVAL \"return 1\" 0",
+    ] {
+        let node = Node::new(Fault::Refuses);
+        node.close_at_once(&format!("GET old;{left}"));
+        sleep(PATIENCE);
+        node.write_elsewhere("SET k new");
+        assert_eq!(node.rig.connect().ask("SET b 1", 1), "+OK");
+        assert_eq!(node.finally("GET k"), NEW, "{left}");
+    }
+}

@@ -350,7 +350,7 @@ fn add(dir: &Path, count: usize) -> anyhow::Result<()> {
 
 fn restart(dir: &Path) -> anyhow::Result<()> {
     let (mut cluster, program) = (Cluster::attach(dir)?, std::env::current_exe()?);
-    let processes = [cluster.processes(), proxy::running(dir)?.as_slice()].concat();
+    let processes = proxy::with_proxy(dir, cluster.processes().to_vec());
     let with = |role| processes.iter().filter(move |it| it.role == role);
     let mut in_order = [Role::Coordinator, Role::Node, Role::Proxy]
         .into_iter()

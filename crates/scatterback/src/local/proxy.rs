@@ -75,14 +75,7 @@ pub fn start(cluster: &Cluster, settings: &Settings, is_port_given: bool) -> Res
     launch(dir, proxy).map(|()| addr)
 }
 
-/// The folder's proxy, if that is running.
-pub fn running(dir: &Path) -> Result<Option<Process>> {
-    let mut recorded = with_proxy(dir, Vec::new());
-    let is_running = !find_running(&recorded)?.is_empty();
-    Ok(recorded.pop().filter(|_| is_running))
-}
-
-/// Stops it cleanly, and starts it with `program`.
+/// Stops it cleanly if it is running, and starts it with `program`.
 pub fn restart(dir: &Path, mut proxy: Process, program: &Path) -> Result<()> {
     process::stop(&find_running(std::slice::from_ref(&proxy))?)?;
     proxy.argv[0] = program.display().to_string();

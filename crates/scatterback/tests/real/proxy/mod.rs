@@ -68,6 +68,12 @@ fn local_restart_gives_the_proxy_the_new_program_too() {
     assert_eq!(program_of_proxy(), old_program.canonicalize().unwrap());
     assert_eq!(connect().ask("SET a 1"), "+OK");
 
+    // A proxy that has refused its file is started by the next try.
+    let file = home.dir.path().join("proxy.toml");
+    std::fs::write(&file, "[proxy]\nnonsense = 1\n").unwrap();
+    let (code, output) = home.run("local restart", "");
+    assert!(code != 0 && output.contains("nonsense"), "{output}");
+    std::fs::write(&file, "[proxy]\n").unwrap();
     let (code, output) = home.run("local restart", "");
     assert_eq!(code, 0, "{output}");
     assert_eq!(program_of_proxy(), std::fs::canonicalize(PROGRAM).unwrap());
