@@ -10,6 +10,7 @@ A name such as `disk/dead_disk_counts` is that of a script from one of those. [T
 Many of these have [a test that is expected to fail](../../testing/expected-failures.md).
 
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
+- [batch-apart-at-a-lock](batch-apart-at-a-lock.md): A producer's pipeline failed beside many consumers across slots
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
 - [celery-runs-twice](celery-runs-twice.md): Celery runs a task twice when a node restarts
 - [confirmed-message-dies](confirmed-message-dies.md): A confirmed message died with its publisher's node
@@ -80,6 +81,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
+- [waiter-gets-wrongtype](waiter-gets-wrongtype.md): A waiter across slots fails if one of its keys gets another type
 - [wrong-passwords](wrong-passwords.md): Wrong passwords were neither slowed nor logged
 - [yield-had-gaps](yield-had-gaps.md): Some unread requests did not yield to newer writes
 
@@ -464,6 +466,8 @@ We ran 59 of the 64 scripts with a folder again at b26302bf, in their default va
 | `dead_link_holds_trade` | fixed |  | [dead-link-holds-trade](dead-link-holds-trade.md) |
 | `rust_deep_reply` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
 | `rust_read_script_strays` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
+| `bulk_producer` | partly fixed | From earlier fixes. Open for pipelines with lifetimes, removals or several keys | [batch-apart-at-a-lock](batch-apart-at-a-lock.md) |
+| `waiter_gets_wrongtype` | open |  | [waiter-gets-wrongtype](waiter-gets-wrongtype.md) |
 | `rust_gives_up_across_slots` | fixed |  | [rust-gives-up-across-slots](rust-gives-up-across-slots.md) |
 | `rust_sees_one_node` | fixed | The commands are refused | [rust-sees-one-node](rust-sees-one-node.md) |
 | `loss_takes_intact_data` | fixed |  | [loss-takes-intact-data](loss-takes-intact-data.md) |

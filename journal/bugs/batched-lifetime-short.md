@@ -14,5 +14,6 @@ That covers `SET ... PX`, `HEXPIRE` and `XADD *` too, and a key that should expi
 We did not give each command of a batch its own time. A job's thread has no clock in the simulator, and a hidden pause would have to be ruled out at each reading.
 
 **The cost.** Up to 256 writes then wait for the backups one by one. The node gives the same answer if a batch meets a key that a job or a trade holds, so such a batch is taken apart too.
+That [made producers fail](batch-apart-at-a-lock.md), so quick writes to one key that set no lifetime now stay together, and may become a job.
 
 **The test** is `writes_that_would_make_a_job_together_go_one_by_one`.

@@ -1,6 +1,8 @@
 //! Requests whose outcome is in doubt, and commands of several steps that are cut short, against a
 //! scripted cluster in which one node at a time owns every slot.
 
+#[path = "doubts/batches.rs"]
+mod batches;
 #[path = "doubts/known_bugs.rs"]
 mod known_bugs;
 #[path = "doubts/moves.rs"]

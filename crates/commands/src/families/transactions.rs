@@ -211,6 +211,16 @@ impl Transaction {
         })
     }
 
+    /// Whether it only batches writes that all name the same key, and no other.
+    pub(crate) fn is_batch_of_one_key(&self) -> bool {
+        let arena = Bump::new();
+        let mut keys =
+            (self.queued.iter()).flat_map(|it| it.command.keys_in(self.args(it, &arena)));
+        self.is_batch()
+            && !self.has_script()
+            && keys.next().is_some_and(|first| keys.all(|it| it == first))
+    }
+
     fn dry_run(&self, request: &mut Request) {
         let (arena, work_max) = (request.arena, request.tally.work + DRY_RUN_WORK);
         for queued in &self.queued {

@@ -79,7 +79,7 @@ impl<'a> Task<'a, '_> {
     pub(super) fn may_have_several_keys(self) -> bool {
         match self {
             Task::Command(it, args, _) => it.is_script() || it.keys_in(args).nth(1).is_some(),
-            Task::Transaction(..) => true,
+            Task::Transaction(it, watched, _) => !watched.is_empty() || !it.is_batch_of_one_key(),
             Task::Trade(..) => false,
         }
     }

@@ -223,6 +223,28 @@ fn a_short_request_gets_keys_that_trades_never_leave_free_together() {
     assert_eq!((&*reply, rig.clients.stats().job_counts.begun), (":2", 1));
 }
 
+/// A job would wait for all older trades, where a short request gets its key from the first.
+#[test]
+fn a_proxys_batch_for_one_key_does_not_become_a_job_for_being_locked_out() {
+    for (other, jobs, reply) in [("t", 0, ":1 :2"), ("{t}2", 1, ":1 :1")] {
+        let rig = &mut Rig::new();
+        lend(rig, b"t", 60_000);
+        let batch = format!("MULTI;INCR t;INCR {other};PING batched-writes;EXEC");
+        rig.send(0, &batch);
+        for _ in 0..20 {
+            receive(rig, 1, &format!("{ACROSS} CALL MSET a 1 {{t}}3 1"), "");
+            assert_eq!(reply_within(rig, 1, 50), "+OK");
+        }
+        assert!(rig.read(0).ends_with("+QUEUED"));
+        assert_eq!(rig.clients.stats().job_counts.begun, jobs);
+        rig.host.map.as_mut().unwrap().version += 1;
+        assert_eq!(
+            reply_within(rig, 0, 100),
+            format!("*3 {reply} $14 batched-writes")
+        );
+    }
+}
+
 #[test]
 fn a_job_waits_for_a_locked_key_no_longer_than_a_short_request() {
     let rig = &mut rig_with_slow_jobs();

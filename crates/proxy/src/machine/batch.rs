@@ -11,6 +11,7 @@ use scatterback_commands::END_OF_BATCH;
 use scatterback_protocol::ALONE;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
+use scatterback_resp::words::Keyword;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
@@ -102,8 +103,7 @@ impl Batch {
     pub fn take(&mut self, host: &impl Host, node: Node, outcome: Outcome) -> Next {
         let next = match outcome {
             Ok(reply) => self.take_reply(host, reply),
-            // A job goes by the time of its start, so its first writes would use up the lifetimes of its last.
-            Err(Error::NoEffect(why)) if why == ALONE && self.is_transaction() => {
+            Err(Error::NoEffect(why)) if why == ALONE && !self.may_wait_whole() => {
                 Ok(self.take_apart(host))
             }
             Err(failure) => {
@@ -164,6 +164,16 @@ impl Batch {
         self.probe.is_none() && self.asks.len() > 1
     }
 
+    /// Whether it may go on a link of its own. There it can become a job, which goes by the time of its start, so
+    /// its first writes would use up the lifetimes of its last. But one by one, each write waits anew for a key
+    /// that trades keep taking.
+    fn may_wait_whole(&self) -> bool {
+        let writes = &self.commands[..self.asks.len()];
+        let first = key_of_plain(&writes[0]);
+        !self.is_transaction()
+            || first.is_some() && writes.iter().all(|it| key_of_plain(it) == first)
+    }
+
     /// The writes go one by one, once it is certain that the whole has not run.
     fn take_apart(&mut self, host: &impl Host) -> Next {
         if !self.course.retries.in_doubt {
@@ -197,4 +207,19 @@ impl Batch {
             body,
         }
     }
+}
+
+/// The only key of a write that is quick and sets no lifetime.
+fn key_of_plain(command: &Command) -> Option<&[u8]> {
+    let mut words = command.each_word();
+    let (name, key) = (Keyword::new(words.next()?), words.next()?);
+    let is_plain = match name.as_str() {
+        "set" => words.count() == 1,
+        "incr" | "incrby" | "incrbyfloat" | "decr" | "decrby" => true,
+        "hset" | "hmset" | "hsetnx" | "hincrby" | "hincrbyfloat" | "hdel" => true,
+        "lpush" | "rpush" | "lpushx" | "rpushx" | "sadd" | "srem" => true,
+        "zadd" | "zincrby" | "geoadd" | "pfadd" | "xadd" | "xack" => true,
+        _ => false,
+    };
+    is_plain.then_some(key)
 }

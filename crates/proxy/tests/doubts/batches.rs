@@ -1,0 +1,46 @@
+//! Pipelined writes that meet a lock.
+
+use super::{LONG_TIMEOUT, Rig};
+
+/// Whether the writes after the first are still one request, once the node has wanted that on a link of its own.
+fn waits_whole(pipeline: &str) -> bool {
+    let is_batch = |request: &str| request.ends_with("EXEC");
+    let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| {
+        match is_batch(request) {
+            true if earlier.iter().any(|it| is_batch(it)) => {
+                "*3\r\n+whole\r\n+whole\r\n+whole".into()
+            }
+            true => format!("-{}", scatterback_protocol::ALONE),
+            false => "+apart".into(),
+        }
+    });
+    let replies = rig.connect().ask(&format!("DEL a;{pipeline}"), 3);
+    assert!(rig.seen().iter().any(|it| is_batch(it)));
+    assert!(["+apart +whole +whole", "+apart +apart +apart"].contains(&&*replies));
+    replies.ends_with("+whole")
+}
+
+#[test]
+fn plain_writes_to_a_locked_key_wait_for_it_together() {
+    assert!(waits_whole("XADD a * n 1;xadd a MAXLEN 9 * n 2"));
+    assert!(waits_whole("RPUSH a 1;RPUSH a 2"));
+    assert!(waits_whole("ZADD a 1 x;ZADD a 2 y"));
+    assert!(waits_whole("SET a 1;INCR a"));
+    assert!(!waits_whole("SET a 1;SET a 2 PX 100"));
+    assert!(!waits_whole("SUNIONSTORE a {a}b;SADD a x"));
+}
+
+/// The node's answer does not say whether they have met a lock or would make a job.
+#[test]
+#[should_panic(expected = "each write waits for the lock anew")]
+fn known_bug_other_pipelined_writes_wait_for_a_locked_key_one_by_one() {
+    let pipelines = [
+        "RPUSH a 1;EXPIRE a 9",
+        "RPUSH a 1;HSET {a}job state new",
+        "LREM a 1 x;LREM a 1 y",
+    ];
+    assert!(
+        pipelines.into_iter().all(waits_whole),
+        "each write waits for the lock anew"
+    );
+}
