@@ -498,7 +498,7 @@ We ran 59 of the 64 scripts with a folder again at b26302bf, in their default va
 | `proxy_after_loss` | fixed | By undoing the fix that had caused it | [once-after-a-loss](once-after-a-loss.md) |
 | `standby_keeps` | fixed | Unless the standby is heard too late | [standby-keeps-time](standby-keeps-time.md) |
 | `one_clock_shortens_a_lock` | open |  | [one-slow-clock](one-slow-clock.md) |
-| `crowd_collapses`, `bulk_producer` | open | The producer's errors are new since 0.4.0 | [hot-key-crowd](hot-key-crowd.md) |
+| `crowd_collapses` | open |  | [hot-key-crowd](hot-key-crowd.md) |
 | `hearsay_creeps` | fixed | From an earlier fix | [unrecorded-step](unrecorded-step.md) |
 | `reads_behind_refused_write` | fixed | From an earlier fix | [reads-behind-refused-write](reads-behind-refused-write.md) |
 | `confirmed_script_loses_message` | open | Its variant `HIDDEN=1` came from an earlier fix, which was undone | [receipt-without-message](receipt-without-message.md) |

@@ -1,6 +1,6 @@
 # A crowd's requests across slots for one hot key collapse
 
-**State:** open. Release 0.4.0 collapses too, but a producer's plain pushes did not fail there.
+**State:** open. Release 0.4.0 collapses too.
 
 **Found by** an independent test of the clients (`crowd_collapses`), with no fault, and four cores for everything.
 
@@ -11,9 +11,8 @@ All six runs with 1,500 clients or more failed, and 1,000 passed in up to 32 s. 
 
 **Cause.** By reading, only `BLPOP` and `BRPOP` share their waits at the proxy. Every other request runs a trade of its own. All of those wait for one lock, are looked at again and again, are refused after 2 s, and begin anew.
 
-**A smaller crowd fails a pipeline** (`bulk_producer`), which is a regression. Beside 600 consumers in `XREADGROUP` of two streams, about 200 of 500 pipelined `XADD`s got `-UNAVAILABLE` in both runs. In 0.4.0, all ran in 1.2 s.
-By reading, a batch that meets a trade's lock is [taken apart](batched-lifetime-short.md), so each write waits for a whole round of trades, and all share one deadline.
+**The failed pushes** had [a cause of their own](batch-apart-at-a-lock.md), which is fixed for plain writes to one key. Beside 2,000 workers they then took 8 s, and none failed.
 
 **Why it is not fixed.** We tried no fix. It was found too late to test a change of the order in which trades get their keys.
 
-**Test.** `known_bug_a_larger_crowd_finishes_fewer_trades_for_one_hot_key` shows the collapse at one node. No test shows the failed pushes.
+**Test.** `known_bug_a_larger_crowd_finishes_fewer_trades_for_one_hot_key` shows the collapse at one node.
