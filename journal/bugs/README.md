@@ -160,6 +160,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [function-changes-undone](function-changes-undone.md): Confirmed changes of functions were undone
 - [functions-in-snapshots](functions-in-snapshots.md): Functions made a snapshot fail, show a state that never was, or not restore
 - [generated-proxy-cannot-connect](generated-proxy-cannot-connect.md): Two settings of the client port cut off all generated proxies
+- [giving-way-dates-too-late](giving-way-dates-too-late.md): The write of a client that had given way replaced a newer one
 - [glance-misses-last-field](glance-misses-last-field.md): A glance did not see a hash end with its last field
 - [gone-client](gone-client.md): At the proxy, the writes of a client that had timed out replaced newer values
 - [half-close-then-timeout](half-close-then-timeout.md): A client that had ended its input was vouched for without end

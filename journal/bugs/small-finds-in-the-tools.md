@@ -23,3 +23,5 @@
 | `--spin` | A file's `no-spin` gives way to each of the two settings that it stands for, and they give way to `--no-spin`. | `no_spin_and_what_it_stands_for_override_each_other_in_a_file` | Both among the flags and variables, or both in the file, are still an error. |
 | `certs` | No tool panics over its output. It finishes its work, and then fails with an error. | `a_command_whose_output_cannot_be_written_finishes_and_says_so` | None. |
 | `local restart` | It restarts a running proxy last. | `local_restart_gives_the_proxy_the_new_program_too` | The proxy's clients must connect again. |
+
+An independent test of the fix for `local restart` found that a mistake in `proxy.toml` then ended the proxy for good, since only a running one was restarted. It now starts the recorded one either way. The same test covers that, and failed before.

@@ -6,10 +6,13 @@
 
 **How it showed.** A loader that had ended its input got `-UNAVAILABLE` for all but its first 63 writes, although no node had failed.
 
-**The cause.** All writes wait for a departed client's input until the proxy has looked through it, which takes a turn for every 16 keys. A client gives way if it holds up all writes and has had no reply for a second. That second included the proxy's own search, so a proxy with slow turns blamed the loader.
+**The cause.** All writes wait for a departed client's input until the proxy has looked through it, which took a turn for every 16 keys. A client gives way if it holds up all writes and has had no reply for a second. That second included the proxy's own search, so a proxy with slow turns blamed the loader.
 
-**The fix.** Each step of the search counts as progress.
+**The fix that we undid.** In 9896a67f, each step of the search counted as progress. An independent test showed that giving way had been the only bound on that search (`departed_holds`). At a busy proxy, one loader then spread a master's outage to all writes for 6 to 44 s, where that had taken 1.1 to 1.5 s.
+It also showed the older root: with no outage, eight loaders beside 200 readers stopped all writes for 11 s.
 
-**The test** is `a_loader_does_not_give_way_while_a_starved_proxy_looks_through_its_input`. It failed in 3 of 3 runs without the fix.
+**The fix.** A turn now searches 2,048 requests, or about as many keys. In one run of each scene, the longest waits were 0.8 s and 0.25 s.
 
-**The cost.** In an outage, a departed client with a flush or a script without keys gives way later, by the time that the search takes. The client's input bounds that.
+**The test** is `a_loader_does_not_give_way_while_a_starved_proxy_looks_through_its_input`, which fails without the fix. Only the finder's script shows the waits at a busy proxy.
+
+**The cost.** A turn of the proxy is longer for each large input that is being searched. A proxy that stands still for a second within a huge one can still blame its loader.
