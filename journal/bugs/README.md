@@ -10,6 +10,7 @@ A name such as `disk/dead_disk_counts` is that of a script from one of those. [T
 Many of these have [a test that is expected to fail](../../testing/expected-failures.md).
 
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
+- [batch-apart-at-a-lock](batch-apart-at-a-lock.md): A producer's pipeline failed beside many consumers across slots
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
 - [celery-runs-twice](celery-runs-twice.md): Celery runs a task twice when a node restarts
 - [confirmed-message-dies](confirmed-message-dies.md): A confirmed message died with its publisher's node
@@ -35,6 +36,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [lesser-differences-at-the-proxy](lesser-differences-at-the-proxy.md): Lesser differences between the proxy and a node
 - [limit-backup-fails-without-coordinator](limit-backup-fails-without-coordinator.md): A master that loses a backup while no coordinator can help serves nothing, and redirected in a circle
 - [locked-by-cut-link](locked-by-cut-link.md): One cut link between two masters locked keys for as long as it lasted
+- [loss-among-too-few](loss-among-too-few.md): Among too few machines, an accepted loss does not end the outage
 - [loss-at-a-wrong-time](loss-at-a-wrong-time.md): A loss that is accepted under wrong clocks records their time
 - [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md): Four ways to lose a write that need more than two faults, or a setting
 - [master-hides-pause](master-hides-pause.md): After a master's hidden pause, an abandoned write replaces a direct one
@@ -82,6 +84,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
+- [waiter-gets-wrongtype](waiter-gets-wrongtype.md): A waiter across slots fails if one of its keys gets another type
 - [wrong-passwords](wrong-passwords.md): Wrong passwords were neither slowed nor logged
 - [yield-had-gaps](yield-had-gaps.md): Some unread requests did not yield to newer writes
 
@@ -157,6 +160,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [function-changes-undone](function-changes-undone.md): Confirmed changes of functions were undone
 - [functions-in-snapshots](functions-in-snapshots.md): Functions made a snapshot fail, show a state that never was, or not restore
 - [generated-proxy-cannot-connect](generated-proxy-cannot-connect.md): Two settings of the client port cut off all generated proxies
+- [giving-way-dates-too-late](giving-way-dates-too-late.md): The write of a client that had given way replaced a newer one
 - [glance-misses-last-field](glance-misses-last-field.md): A glance did not see a hash end with its last field
 - [gone-client](gone-client.md): At the proxy, the writes of a client that had timed out replaced newer values
 - [half-close-then-timeout](half-close-then-timeout.md): A client that had ended its input was vouched for without end
@@ -466,6 +470,8 @@ We ran 59 of the 64 scripts with a folder again at b26302bf, in their default va
 | `dead_link_holds_trade` | fixed |  | [dead-link-holds-trade](dead-link-holds-trade.md) |
 | `rust_deep_reply` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
 | `rust_read_script_strays` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
+| `bulk_producer` | partly fixed | From earlier fixes. Open for pipelines with lifetimes, removals or several keys | [batch-apart-at-a-lock](batch-apart-at-a-lock.md) |
+| `waiter_gets_wrongtype` | open |  | [waiter-gets-wrongtype](waiter-gets-wrongtype.md) |
 | `rust_gives_up_across_slots` | fixed |  | [rust-gives-up-across-slots](rust-gives-up-across-slots.md) |
 | `rust_sees_one_node` | fixed | The commands are refused | [rust-sees-one-node](rust-sees-one-node.md) |
 | `loss_takes_intact_data` | fixed |  | [loss-takes-intact-data](loss-takes-intact-data.md) |
@@ -494,7 +500,8 @@ We ran 59 of the 64 scripts with a folder again at b26302bf, in their default va
 | `proxy_after_loss` | fixed | By undoing the fix that had caused it | [once-after-a-loss](once-after-a-loss.md) |
 | `standby_keeps` | fixed | Unless the standby is heard too late | [standby-keeps-time](standby-keeps-time.md) |
 | `one_clock_shortens_a_lock` | open |  | [one-slow-clock](one-slow-clock.md) |
-| `crowd_collapses`, `bulk_producer` | open | The producer's errors are new since 0.4.0 | [hot-key-crowd](hot-key-crowd.md) |
+| `crowd_collapses` | open |  | [hot-key-crowd](hot-key-crowd.md) |
+| `loss_among_three`, `accept_loss_hangs` | open |  | [loss-among-too-few](loss-among-too-few.md) |
 | `hearsay_creeps` | fixed | From an earlier fix | [unrecorded-step](unrecorded-step.md) |
 | `reads_behind_refused_write` | fixed | From an earlier fix | [reads-behind-refused-write](reads-behind-refused-write.md) |
 | `confirmed_script_loses_message` | open | Its variant `HIDDEN=1` came from an earlier fix, which was undone | [receipt-without-message](receipt-without-message.md) |
