@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**Found by** an independent test of [another fix](starved-proxy-refuses-loaders.md) (`abandoned_script`). A plain `SET` that a script without keys follows was replaced in every build that it tried. For such a script itself, 19 of 20 values were replaced, and none on 2ae0add6 or 6d0e8037, so that form came from our own fixes.
+**Found by** an independent test of [another fix](starved-proxy-refuses-loaders.md) (`abandoned_script`). It replaced 19 of 20 values. With no other writes before the script, 6d0e8037 loses the value too.
 
 **How it showed.** While one master was out, a client sent a write to that master and then a script, and closed. A newer `SET` of the script's key was confirmed at another proxy 0.3 s later. After the outage, the key had the script's value.
 

@@ -161,7 +161,7 @@ def check_names_of_secrets():
         rendered = run("helm", "template", "kv", DEPLOY / "chart", f"--set=proxy.user={user}", "--set-json", APPLICATION)
         assert f'secretName: "{name}"' in rendered, f"the sidecar of {user} mounts another secret"
     Path("names/passwords/Game").touch()
-    clash = subprocess.run(make, capture_output=True, text=True)
+    clash = subprocess.run(make, check=False, capture_output=True, text=True)
     assert clash.returncode == 1 and not clash.stdout and "kv-user-game" in clash.stderr, clash.stderr
 
 
