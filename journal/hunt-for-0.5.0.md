@@ -86,6 +86,18 @@ Sweeps of 12,000 seeds found [a wrong answer](bugs/trade-age-drifts.md) and [a s
 
 Of the 130 scripts for older bugs, 124 behaved on a development build of 48347cc2, and none failed. Six could not set their scenes: `bullmq_stalled`, `rename_overwrites`, `long_pop`, `future_watermark`, `tls_evicted_client_crash` and `hard_numbers`.
 
+## The fifth hunt, at 69f307b3
+
+Three more independent tests made 11 finds, and none lost a confirmed write on the new programs. Two let [a replaced master answer beside the new owner](bugs/namesake-fences-nothing.md), and one came from [our own fixes](bugs/batch-apart-at-a-lock.md).
+
+| part | finds | what held |
+|---|---|---|
+| The core, by a record | 3 | Through about 1,000 faults, 2,338,712 requests fitted one order, and none of 644,932 confirmed writes was lost. The checker caught 26 of 26 forgeries. |
+| The clients | 5 | About 318,000 commands matched Valkey but for known differences. Five direct libraries made 387,000 writes through restarts and drains, none twice. |
+| The operator's tools | 3 | 677,820 operations matched Valkey through 244 procedures. Two alarms were put down to the harness. |
+
+The tests of the next fixes found four regressions, all in availability and all mended, and [an older lost write](bugs/giving-way-dates-too-late.md), which is fixed.
+
 ## What we learnt
 
 - **The fixes needed their own hunt.** In five of the first six groups of fixes, half an hour of independent testing found a bug that 0.4.0 did not have. Most were refusals or stalls, and one was a wrong answer.
@@ -109,7 +121,7 @@ These also used a development build on a busy machine.
 
 ## The checks of 9bffc81b
 
-No product code has changed since. These used a release build, and the first three ran beside all tests.
+These used a release build, and the first three ran beside all tests.
 
 - **The audit passed** with seed 30109: 23 untimed scenarios, 16.1 million requests and 434 faults. It found 65 promises kept and none broken, and left 72 unchecked.
 - **The independent record passed** with seed 90127, in all its 56 checks, through 47 rounds of faults.
@@ -120,6 +132,11 @@ No product code has changed since. These used a release build, and the first thr
 
 ## Leads that nobody has followed
 
+- One of 9,144 unread writes vanished at a cut link and a failover. It was a script with an undeclared key, and did not repeat.
+- Three times, a half-closed loader that was still reading had its `SET` run after a later one at the same busy proxy. The two overlapped, but the rules put the loader's first.
+- 22 retries of clients' own `ONCE` got `-FORGOTTEN` early, perhaps by the limit on replies' bytes. Replicas took up to 3.69 times the data, where 3.6 is promised (P59).
+- After a replacement, `status` names no backup for an incomplete log, so nothing tells the operator to keep the old disks.
+- `SCRIPT FLUSH` leaves other proxies' scripts. `status > /dev/full` exits with 0, and `SCATTERBACK_NO_SPIN` is an error beside `--spin`. With one master, a flush just after its crash can be in doubt and partly done.
 - A master of 0.4.0 frees a damaged head's file early, so a running juror could lack a file that it had confirmed.
 - Two old disks, an empty one and a hung spare served old values after `confirm-disks`, in 12 of 12 runs of `two_old_one_empty`.
 - A `Watching` that takes a detour has no postmark. A step of the wall clock during a coordinator's pause counts as drift, up to an eleventh of the pause.
