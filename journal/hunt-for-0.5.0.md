@@ -96,7 +96,7 @@ Three more independent tests made 11 finds, and none lost a confirmed write on t
 | The clients | 5 | About 318,000 commands matched Valkey but for known differences. Five direct libraries made 387,000 writes through restarts and drains, none twice. |
 | The operator's tools | 3 | 677,820 operations matched Valkey through 244 procedures. Two alarms were put down to the harness. |
 
-The tests of the next fixes found four regressions, all in availability and all mended, and [an older lost write](bugs/giving-way-dates-too-late.md), which is fixed.
+The tests of the next fixes found four regressions, all in availability, and mended but for [one corner after an upgrade](bugs/namesake-fences-nothing.md). They also found [an older lost write](bugs/giving-way-dates-too-late.md), which is fixed.
 
 ## What we learnt
 
@@ -136,7 +136,7 @@ These used a release build, and the first three ran beside all tests.
 - Three times, a half-closed loader that was still reading had its `SET` run after a later one at the same busy proxy. The two overlapped, but the rules put the loader's first.
 - 22 retries of clients' own `ONCE` got `-FORGOTTEN` early, perhaps by the limit on replies' bytes. Replicas took up to 3.69 times the data, where 3.6 is promised (P59).
 - After a replacement, `status` names no backup for an incomplete log, so nothing tells the operator to keep the old disks.
-- `SCRIPT FLUSH` leaves other proxies' scripts. `status > /dev/full` exits with 0, and `SCATTERBACK_NO_SPIN` is an error beside `--spin`. With one master, a flush just after its crash can be in doubt and partly done.
+- `SCRIPT FLUSH` leaves other proxies' scripts. `status > /dev/full` exits with 0, and `SCATTERBACK_NO_SPIN` is an error beside `--spin`. With one master, a flush just after its crash can be in doubt and partly done. `accept-loss` warns of a loss even where it gives nothing up.
 - A master of 0.4.0 frees a damaged head's file early, so a running juror could lack a file that it had confirmed.
 - Two old disks, an empty one and a hung spare served old values after `confirm-disks`, in 12 of 12 runs of `two_old_one_empty`.
 - A `Watching` that takes a detour has no postmark. A step of the wall clock during a coordinator's pause counts as drift, up to an eleventh of the pause.
@@ -156,5 +156,5 @@ These used a release build, and the first three ran beside all tests.
 - A proxy took 114 MiB with `--buffer-memory 32MiB` (P43). Under steady overwrites, disks held 5.8 times the data (P59).
 - After a restart of all nodes, the slowest half of the clocks set the time at once (N26).
 - `HELLO 3` does not abort a watch across slots (P17), and nor does setting a field's deadline to its present value. Two errors for large requests name no limit, and one the wrong limit (P28).
-- The chart's defaults leave a warning about racks on. `make-secrets` makes an invalid name for a user such as `Match_Service`. `--spin on` does not override `no-spin` in a file (N49), and `certs > /dev/full` panics.
+- The chart's defaults leave a warning about racks on.
 - A `fleet push` that is cut off between a key and its certificate may leave a process that cannot restart.
