@@ -73,3 +73,25 @@ A model that had not written the changes read their diffs. It also ran ten of th
 | The killed client's `BLPOP`, the command that runs alone, the pauses, the moves and `EINTR` | Yes. | As strict, by reading. |
 
 The times that `set_scene` checks include the proxy's own replies and reads. So a proxy that is always too slow fails after two minutes, and one that is only sometimes too slow passes.
+
+## The second independent check
+
+A model that had not written the changes checked those [with single threads held still](#with-single-threads-held-still), and some others of that time. It put faults into the proxy, and ran the old and the new tests against them, mostly once each. It did not repeat the runs with stalls.
+
+| test | was it wrong? | verdict |
+|---|---|---|
+| `a_clients_own_once_runs_once_through_any_proxy` | **No.** Nothing had changed its key since the `WATCH`. | **Weaker. It avoids a real bug**, which is now a [known issue](../../docs/known-issues.md#a-request-can-be-refused-needlessly) and still lacks an expected failure. Only the old test fails if the node's clock is read 100 ms too early. Both fail if the proxy drops the name of every `ONCE`, or only of a watched one. |
+| `on_a_contested_key_it_is_refused_only_until_it_has_taken_a_reply` | **No.** It met the gap, which is a known issue. | **Weaker.** It allows a gap of 200 ms, so only the old test fails with that early clock. Both fail if a reply that was taken counts for nothing. |
+| The two of a loader that ends its input at once | **No.** They met a known issue. | **Weaker.** They leave out every scene with a repeated packet, for whatever cause. With `APPEND`, old and new fail if a loader that has ended in time gets no excuse. |
+| `nor_does_a_pipeline_whose_close_got_stuck_while_the_proxy_was_paused` | Yes. A client that stalls before its close has waited. | As strict. Both fail if the proxy trusts a full socket, or takes every close for one after a wait. |
+| `a_client_that_shuts_down_its_sending_side_at_once_rides_out_a_fault`, and the one that half-closes at once | Yes, for the same reason. | As strict. Old and new fail if a prompt close counts as giving up. The first no longer sends its close apart, but the old one also missed a fault for that case, in 12 of 12 runs. |
+| `a_waiter_that_is_refused_as_late_waits_on_in_its_place_and_is_vouched_for` | Yes. Two links have no order. | As strict. Both fail if the proxy vouches for nobody, or for the wrong name. |
+| `a_worker_that_has_hung_up_during_an_outage_takes_no_later_job` | Yes. An attempt from before the close may run. | As strict. Both fail if the proxy goes on for 100 ms after the close and vouches for ever. Neither fails with only one of those faults. |
+| `known_bug_a_pipeline_of_slow_writes_holds_up_other_deep_pipelines` | Plausibly. The cause is not confirmed. | By reading, it asks more of a fix. It would not show a partial one. |
+| Three pairs that now share a scene, in the port's `holding.rs`, `known_bugs.rs` and `trade_outcomes.rs`, and the simulator's `late.rs` | No. | The same steps and assertions, by reading. One also checks for `-TRYAGAIN` now. |
+| The jury model's power cuts | Yes. Later heads' files always survived. | Stricter. By reading, every state that broke `KEPT_UNSYNCED` still does. Each flaw has a counterexample, and so has the new `CloseIsUnsynced`. |
+| The fencing model's proof for a head without writes | Yes. It had no second machine of one name. | Stricter. It has one more step and the same properties, and `NamesakeFences` breaks `ONE_OWNER`. Its namesake always has an empty disk, so it does not check the rule for used disks. `PROVABLE` asks for nothing once a namesake has answered. |
+
+**The nil.** The scripted node sent each reading of its clock 60 ms late, and the proxy had no fault. One connection wrote a key, and another then watched it and ran a transaction. That got nil in 5 of 5 runs, and had no effect. It never did with readings that were 15 ms late, with 300 ms between the write and the `WATCH`, or on one connection.
+
+The early clock that two of the new tests miss still fails three others, such as `a_client_that_is_still_connected_is_never_refused`.
