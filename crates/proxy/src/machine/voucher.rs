@@ -273,14 +273,14 @@ impl Voucher {
         self.has_queued.get()
     }
 
-    /// The client may have gone on at another proxy ever since its last sign of life.
-    pub fn give_way(&self, host: &impl Host, from: Place, now: Time) {
-        let last_sign = (self.seen_at() + GRACE).max(self.taken_at());
+    /// Returns the client's last sign of life, since when it may have gone on at another proxy.
+    pub fn give_way(&self, host: &impl Host, from: Place, now: Time) -> Time {
         let at = match host.still_reads() {
             true => now,
-            false => now.min(last_sign),
+            false => self.last_sign().map_or(self.seen_at(), |it| it.0),
         };
         self.gave_way.set(Some((from, at)));
+        at
     }
 
     /// Since when later writes may have gone ahead of this one.

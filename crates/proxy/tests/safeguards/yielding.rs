@@ -404,15 +404,30 @@ fn a_pipeline_that_is_sent_again_keeps_its_order_on_a_scripts_undeclared_key() {
 /// The bystander's write is answered only once the departed client has given way.
 #[test]
 fn a_client_that_has_given_way_replaces_no_write_from_between_its_close_and_that() {
-    for left in [
-        "EVAL \"return redis.call('SET', 'k', 1)\" 0",
-        "WATCH a;UNWATCH;SET k 1;EVAL \"return 1\" 0",
-    ] {
-        let node = Node::new(Fault::Refuses);
-        node.close_at_once(&format!("GET old;{left}"));
-        sleep(PATIENCE);
-        node.write_elsewhere("SET k new");
-        assert_eq!(node.rig.connect().ask("SET b 1", 1), "+OK");
-        assert_eq!(node.finally("GET k"), NEW, "{left}");
-    }
+    let (script, tail) = (
+        "EVAL \"return redis.call('SET', 'k', 1)\"",
+        "EVAL \"return 1\" 0",
+    );
+    let cases = [
+        format!("GET old;{script} 0"),
+        format!("GET old;WATCH a;UNWATCH;SET k 1;{tail}"),
+        format!("{script} 1 {{k}}old;{tail}"),
+    ];
+    std::thread::scope(|scope| {
+        for left in &cases {
+            for wait in [std::time::Duration::ZERO, PATIENCE] {
+                scope.spawn(move || {
+                    let node = Node::new(Fault::Refuses);
+                    let other = node.rig.other_proxy();
+                    let mut elsewhere = other.connect();
+                    assert_eq!(elsewhere.ask("SET {k}a 1", 1), "+OK");
+                    node.close_at_once(left);
+                    sleep(wait);
+                    assert_eq!(elsewhere.ask("SET k new", 1), "+OK");
+                    assert_eq!(node.rig.connect().ask("SET b 1", 1), "+OK");
+                    assert_eq!(node.finally("GET k"), NEW, "{left} {wait:?}");
+                });
+            }
+        }
+    });
 }
