@@ -94,4 +94,4 @@ A model that had not written the changes checked those [with single threads held
 
 **The nil.** The scripted node sent each reading of its clock 60 ms late, and the proxy had no fault. One connection wrote a key, and another then watched it and ran a transaction. That got nil in 5 of 5 runs, and had no effect. It never did with readings that were 15 ms late, with 300 ms between the write and the `WATCH`, or on one connection.
 
-The early clock that two of the new tests miss still fails three others, such as `a_client_that_is_still_connected_is_never_refused`.
+**We undid the four changes that were judged weaker**, since those tests had not been wrong. So on a machine that stalls, they can still fail by the known issues that they met.

@@ -556,12 +556,11 @@ fn a_clients_own_once_runs_once_through_any_proxy() {
     for rig in [&node.rig, &other] {
         assert_eq!(rig.connect().ask(&first, 1), ":1");
     }
-    // After a slow reading of the node's clock, a recent write to its key would abort a watched transaction.
-    for (rig, watch) in [(&other, "WATCH {k}n"), (&node.rig, "UNWATCH")] {
+    for (rig, watch) in [(&other, "WATCH k"), (&node.rig, "UNWATCH")] {
         let replies = rig
             .connect()
-            .ask(&format!("{watch};MULTI;INCR {{k}}n;{second}"), 4);
-        assert_eq!(replies, "+OK +OK +QUEUED *1 :1");
+            .ask(&format!("{watch};MULTI;INCR k;{second}"), 4);
+        assert_eq!(replies, "+OK +OK +QUEUED *1 :2");
     }
     for (commands, error) in [
         (first.clone(), "-FORGOTTEN"),
@@ -577,7 +576,7 @@ fn a_clients_own_once_runs_once_through_any_proxy() {
         let replies = (node.rig.connect()).ask(&commands, commands.split(';').count());
         assert!(replies.contains(error), "{commands} got {replies}");
     }
-    assert_eq!(node.finally("MGET k {k}n"), "*2 $1 1 $1 1");
+    assert_eq!(node.finally("GET k"), "$1 2");
 }
 
 #[test]
@@ -603,8 +602,6 @@ fn on_a_contested_key_it_is_refused_only_until_it_has_taken_a_reply() {
     client.0.shutdown(Shutdown::Write).unwrap();
     sleep(PATIENCE);
     node.write_elsewhere("SET k new");
-    // A write from just before that reply would pass for a later one.
-    sleep(PATIENCE);
     node.is_over.store(true, SeqCst);
     let replies = client.read(3);
     assert!(
@@ -629,10 +626,8 @@ fn load_against(rival: &str) -> (Node, String) {
         node.rig.stats();
         // A close that comes later than this is a timeout. The kernel's dates are coarse.
         let is_in_time = began.elapsed() < LOADER_PATIENCE - GRACE;
-        // With a repeated close, it is the scene of `known_bug_a_repeat_of_a_prompt_close_counts_as_a_wait`.
-        let is_set = is_in_time && !loader.has_repeated_a_packet();
-        node.is_over.store(!is_set, SeqCst);
-        is_set.then_some((node, loader))
+        node.is_over.store(!is_in_time, SeqCst);
+        is_in_time.then_some((node, loader))
     });
     node.rig.await_request("old", 0);
     sleep(PATIENCE * 3);

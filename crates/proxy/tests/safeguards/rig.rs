@@ -8,7 +8,6 @@ use scatterback_resp::parser::{Parsed, Parser};
 use scatterback_resp::slot::{SLOT_COUNT, Slot};
 use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::os::fd::AsRawFd;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{self as unix, UnixListener, UnixStream};
 use std::sync::{Arc, Mutex};
@@ -314,17 +313,6 @@ impl Connection {
 
     pub fn is_closed_by_the_proxy(&mut self) -> bool {
         matches!(uninterrupted(|| self.0.read(&mut [0])), Ok(0))
-    }
-
-    #[expect(unsafe_code)]
-    pub fn has_repeated_a_packet(&self) -> bool {
-        // The start of `struct tcp_info`, up to `tcpi_total_retrans`.
-        let (mut info, socket) = ([0u32; 26], self.0.as_raw_fd());
-        let mut length = size_of_val(&info) as libc::socklen_t;
-        let (level, value) = (libc::IPPROTO_TCP, info.as_mut_ptr().cast());
-        // SAFETY: the call writes at most `length` bytes, or nothing if it fails.
-        unsafe { libc::getsockopt(socket, level, libc::TCP_INFO, value, &raw mut length) };
-        info[25] > 0
     }
 
     /// Waits for a reply, and leaves it unread.

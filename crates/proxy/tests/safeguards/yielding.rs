@@ -411,7 +411,7 @@ fn a_client_that_has_given_way_replaces_no_write_from_between_its_close_and_that
     let cases = [
         format!("GET old;{script} 0"),
         format!("GET old;WATCH a;UNWATCH;SET k 1;{tail}"),
-        format!("{script} 1 {{k}}old;{tail}"),
+        format!("SET old 1;{script} 1 a;{tail}"),
     ];
     std::thread::scope(|scope| {
         for left in &cases {
