@@ -96,7 +96,7 @@ Three more independent tests made 11 finds, and none lost a confirmed write on t
 | The clients | 5 | About 318,000 commands matched Valkey but for known differences. Five direct libraries made 387,000 writes through restarts and drains, none twice. |
 | The operator's tools | 3 | 677,820 operations matched Valkey through 244 procedures. Two alarms were put down to the harness. |
 
-The tests of the next fixes found four regressions, all in availability, and mended but for [one corner after an upgrade](bugs/namesake-fences-nothing.md). They also found [an older lost write](bugs/giving-way-dates-too-late.md), which is fixed.
+The tests of the next fixes found [an older lost write](bugs/giving-way-dates-too-late.md), which is fixed, and six regressions, all of them waits or refusals. Three are mended. What is left of the others is in the known issues: [a wait after an upgrade](bugs/namesake-fences-nothing.md), that fix's dropped writes, and [a crowd of loaders](bugs/starved-proxy-refuses-loaders.md).
 
 ## What we learnt
 

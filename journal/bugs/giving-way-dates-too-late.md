@@ -9,8 +9,15 @@
 **The cause.** A departed client that holds up all writes gives way after a second. Its remaining writes were then stamped with that moment, as if the client had still been there. So a master took everything from between the close and that moment for older.
 The release of a script's undeclared keys already allowed for that.
 
-**The fix.** The stamp is the client's last sign of life: 20 ms after it was last seen, or when it last took a reply. A Unix socket that is only half closed shows that its client is still there.
+**The fix.** The stamp is the client's last sign of life: its close, or the last reply that it has taken. That is judged anew for each write, and is never later than the moment of giving way. A Unix socket that is only half closed shows that its client is still there.
 
-**The test** is `a_client_that_has_given_way_replaces_no_write_from_between_its_close_and_that`, which failed without the fix. The finder's script now replaces 0 of 20. The simulator's proxies never give way, so this has no mutant.
+**What failed first.** A second independent test broke a39e6973 in three ways.
 
-**The cost.** A client that has only ended its input over TCP, and has given way, gets `-UNAVAILABLE` for a key that someone has written since its last reply.
+- It allowed 20 ms after the close, which is just when a client retries (`prompt_rewrite`).
+- It missed the scripts that the proxy had already taken, which have a time of their own.
+- It fixed the time once. A half-closed loader then lost 16,615 of 20,000 writes in a failover, although it took its replies (`given_way_drops`). It now loses 364.
+
+**The test** is `a_client_that_has_given_way_replaces_no_write_from_between_its_close_and_that`. It failed without the fix, and on a39e6973 for the scripts that were already taken. Only the finder's script shows the 20 ms, and it now replaces 0 of 36. The simulator's proxies never give way, so this has no mutant. The last mend got only reruns.
+
+**The cost.** A master that has inherited any slot since the close refuses such a write, even for a slot that it always had. So a client that gives way during a failover loses writes that nobody has passed: some if it reads its replies, and most if it has really closed. Before, the later stamp mostly let them run.
+The mend would be to keep that time for each slot. We did not try it, since it loosens a safety rule and no time was left for its test.

@@ -16,3 +16,4 @@ It also showed the older root: with no outage, eight loaders beside 200 readers 
 **The test** is `a_loader_does_not_give_way_while_a_starved_proxy_looks_through_its_input`, which fails without the fix. Only the finder's script shows the waits at a busy proxy.
 
 **The cost.** A turn of the proxy is longer for each large input that is being searched. A proxy that stands still for a second within a huge one can still blame its loader.
+With 100 loaders of 10,000 writes at once on an overloaded machine, 67,000 to 318,000 writes went unconfirmed, where 1,500 to 19,000 had before. The proxy dismissed some of them for lack of room, perhaps because their keys are listed sooner. With 60 loaders, all passed.

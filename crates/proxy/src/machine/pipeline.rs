@@ -171,8 +171,8 @@ impl<H: Host> Pipeline<H> {
     /// anyone has written the same key since the close.
     pub fn give_way(&self, from: Place) {
         let now = self.host.routes().time();
-        let at = self.voucher.give_way(&self.host, from, now);
-        self.release.note(&self.order, at);
+        self.voucher.give_way(from, now);
+        (self.release).note(&self.order, self.voucher.present_until(&self.host, now));
         self.pass(u64::MAX);
     }
 

@@ -273,14 +273,17 @@ impl Voucher {
         self.has_queued.get()
     }
 
-    /// Returns the client's last sign of life, since when it may have gone on at another proxy.
-    pub fn give_way(&self, host: &impl Host, from: Place, now: Time) -> Time {
-        let at = match host.still_reads() {
-            true => now,
-            false => self.last_sign().map_or(self.seen_at(), |it| it.0),
-        };
-        self.gave_way.set(Some((from, at)));
-        at
+    pub fn give_way(&self, from: Place, now: Time) {
+        self.gave_way.set(Some((from, now)));
+    }
+
+    /// For a client that has hung up: its last sign of life, or `at` if that is earlier. It may have gone on
+    /// at another proxy since then.
+    pub fn present_until(&self, host: &impl Host, at: Time) -> Time {
+        match host.still_reads() {
+            true => at,
+            false => at.min(self.last_sign().map_or(self.seen_at(), |it| it.0)),
+        }
     }
 
     /// Since when later writes may have gone ahead of this one.
@@ -307,7 +310,11 @@ impl Voucher {
     #[inline]
     pub fn vouch(&self, host: &impl Host, ask: Ask, now: Time) -> Time {
         if let Some(at) = self.gave_way_at(ask) {
-            return at;
+            // A reply that it has taken since shows that it had only ended its input.
+            if self.taken_at() < at && now - self.looked_at.get() >= LOOK_LASTS {
+                self.look(host);
+            }
+            return self.present_until(host, at);
         }
         let until = || self.presence.get().vouch(ask.sent_after);
         let may_be_stale = until() - now < GRACE / 4 || self.presence.get().still_reads();
