@@ -96,7 +96,7 @@ Three more independent tests made 11 finds, and none lost a confirmed write on t
 | The clients | 5 | About 318,000 commands matched Valkey but for known differences. Five direct libraries made 387,000 writes through restarts and drains, none twice. |
 | The operator's tools | 3 | 677,820 operations matched Valkey through 244 procedures. Two alarms were put down to the harness. |
 
-The tests of the next fixes found [an older lost write](bugs/giving-way-dates-too-late.md), which is fixed, and six regressions, all of them waits or refusals. Three are mended. What is left of the others is in the known issues: [a wait after an upgrade](bugs/namesake-fences-nothing.md), that fix's dropped writes, and [a crowd of loaders](bugs/starved-proxy-refuses-loaders.md).
+The tests of the next fixes found [an older lost write](bugs/giving-way-dates-too-late.md), which is fixed, and seven regressions: waits, refusals, and unanswered writes that are dropped. Three are mended. What is left of the others is in the known issues: [a wait after an upgrade](bugs/namesake-fences-nothing.md), that fix's dropped writes, and [a crowd of loaders](bugs/starved-proxy-refuses-loaders.md).
 
 ## What we learnt
 
@@ -130,8 +130,17 @@ These used a release build, and the first three ran beside all tests.
 - **`thousand-promise` [failed all three runs](bugs/thousand-on-one-machine.md).**
 - Of the 2,520 tests, [one failed](changed-fault-tests/noisy-machine-real.md#too-many-clients), by a race of its own.
 
+## The checks of b67f143a
+
+No product code has changed since. These used a release build on a busy machine.
+
+- **The audit passed** with seed 50923: 23 untimed scenarios, 14.6 million requests and 430 faults. It found 65 promises kept and none broken, and left 72 unchecked.
+- **The independent record passed** with seed 77031.
+- **A cluster rolled from 0.4.0 under checked load**, with no error or wrong answer in 11,064 steps. Data that 0.4.0 had stored opened whole, after a clean stop and after a kill.
+
 ## Leads that nobody has followed
 
+- A client that is blocked across slots usually gets a later element of a pipelined `LPUSH`, `ZADD` or `XADD`, and not the first.
 - One of 9,144 unread writes vanished at a cut link and a failover. It was a script with an undeclared key, and did not repeat.
 - Three times, a half-closed loader that was still reading had its `SET` run after a later one at the same busy proxy. The two overlapped, but the rules put the loader's first.
 - 22 retries of clients' own `ONCE` got `-FORGOTTEN` early, perhaps by the limit on replies' bytes. Replicas took up to 3.69 times the data, where 3.6 is promised (P59).

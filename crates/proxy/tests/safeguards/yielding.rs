@@ -431,3 +431,13 @@ fn a_client_that_has_given_way_replaces_no_write_from_between_its_close_and_that
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "a write that nobody had passed was dropped")]
+fn known_bug_a_client_that_has_given_way_loses_its_writes_after_its_own_flush() {
+    let node = Node::new(Fault::Refuses);
+    node.close_at_once("FLUSHALL;GET old;WATCH a;UNWATCH;SET k 1;EVAL \"return 1\" 0");
+    assert_eq!(node.rig.connect().ask("SET b 1", 1), "+OK");
+    let value = node.finally("GET k");
+    assert_eq!(value, "$1 1", "a write that nobody had passed was dropped");
+}
