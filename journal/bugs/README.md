@@ -353,6 +353,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [undeclared-keys-quadratic](undeclared-keys-quadratic.md): A script's undeclared keys took quadratic time
 - [undeclared-write](undeclared-write.md): The Rust client sent a script again as if it were a read
 - [unit-ignores-mount](unit-ignores-mount.md): A generated unit did not name its data folder's mount
+- [unix-close-in-a-pause](unix-close-in-a-pause.md): A write whose client closed a Unix socket during a pause of its proxy replaced a newer one
 - [unread-close](unread-close.md): A write overtook those of a closed client at the same proxy, which was not reading that connection
 - [unread-pipeline-loses-its-end](unread-pipeline-loses-its-end.md): A client that closes without reading loses the end of its pipeline
 - [unread-pop-takes-element](unread-pop-takes-element.md): A closed client's `BLPOP` behind an unread pipeline took an element

@@ -21,5 +21,5 @@ The release of a script's undeclared keys already allowed for that.
 Two independent tests of the last mend replaced none of 534 and of 680 confirmed writes. The second replaced 82 of 360 without the fix.
 
 **The cost.** A master that has inherited any slot since the close refuses such a write, even for a slot that it always had. So a client that gives way during a failover loses writes that nobody has passed: some if it reads its replies, and most if it has really closed. Before, the later stamp mostly let them run.
-So does a master that has been flushed since, even by that client (529 of 600 writes, in `own_flush_drops`), or has taken 131,072 writes. `known_bug_a_client_that_has_given_way_loses_its_writes_after_its_own_flush` shows that. We keep the fix, since a confirmed write outranks an unanswered one.
+So does a master that has been flushed since, even by that client (529 of 600 writes, in `own_flush_drops`), or has taken 131,072 writes. `known_bug_a_client_that_has_given_way_loses_its_writes_after_its_own_flush` shows that. An `MSET` across slots was also dropped for a write from up to 164 ms before it, after a wait of 12 s. We keep the fix, since a confirmed write outranks an unanswered one.
 For failovers, the mend would be to keep that time for each slot. We did not try it, since it loosens a safety rule and no time was left for its test.

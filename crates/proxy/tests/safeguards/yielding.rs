@@ -170,6 +170,22 @@ fn nor_does_one_on_a_unix_socket_and_its_uncontested_write_runs() {
 }
 
 #[test]
+fn nor_does_one_that_was_waiting_on_a_unix_socket_when_the_pause_began() {
+    let node = Node::new(Fault::Refuses);
+    let mut client = accepted_locally(&node);
+    client.write_all(b"SET k old\r\n").unwrap();
+    node.rig.await_request("old", 0);
+    sleep(PATIENCE);
+    node.rig.while_paused(|| {
+        drop(client);
+        node.write_elsewhere("SET k new");
+        sleep(PATIENCE);
+        node.is_over.store(true, SeqCst);
+    });
+    assert_eq!(node.finally("GET k"), NEW);
+}
+
+#[test]
 fn an_uncontested_write_whose_client_closes_at_a_paused_proxy_runs() {
     for is_proxy_new in [true, false] {
         let node = Node::new(Fault::Refuses);
