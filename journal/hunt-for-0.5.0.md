@@ -96,7 +96,7 @@ Three more independent tests made 11 finds, and none lost a confirmed write on t
 | The clients | 5 | About 318,000 commands matched Valkey but for known differences. Five direct libraries made 387,000 writes through restarts and drains, none twice. |
 | The operator's tools | 3 | 677,820 operations matched Valkey through 244 procedures. Two alarms were put down to the harness. |
 
-The tests of the next fixes found two older lost writes, [after giving way](bugs/giving-way-dates-too-late.md) and [on a Unix socket](bugs/unix-close-in-a-pause.md), which are fixed. They also found seven regressions: waits, refusals, and unanswered writes that are dropped. Three are mended. What is left of the others is in the known issues: [a wait after an upgrade](bugs/namesake-fences-nothing.md), that fix's dropped writes, and [a crowd of loaders](bugs/starved-proxy-refuses-loaders.md).
+The tests of the next fixes found two older lost writes. That [after giving way](bugs/giving-way-dates-too-late.md) is fixed, and we undid our fix for that [on a Unix socket](bugs/unix-close-in-a-pause.md). The other fixes had seven regressions: waits, refusals, and unanswered writes that are dropped. Three are mended. What is left of the others is in the known issues: [a wait after an upgrade](bugs/namesake-fences-nothing.md), that fix's dropped writes, and [a crowd of loaders](bugs/starved-proxy-refuses-loaders.md).
 
 ## What we learnt
 
@@ -132,7 +132,7 @@ These used a release build, and the first three ran beside all tests.
 
 ## The checks of b67f143a
 
-Only [one fix at the proxy](bugs/unix-close-in-a-pause.md) has come since. These used a release build on a busy machine.
+The product code is still the same. These used a release build on a busy machine.
 
 - **The audit passed** with seed 50923: 23 untimed scenarios, 14.6 million requests and 430 faults. It found 65 promises kept and none broken, and left 72 unchecked.
 - **The independent record passed** with seed 77031.

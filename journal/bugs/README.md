@@ -81,6 +81,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
 - [timeouts-one-by-one](timeouts-one-by-one.md): Pipelined requests timed out one after another
 - [trim-passes-waiter](trim-passes-waiter.md): A trim took the jobs that a proxy's workers were blocked for
+- [unix-close-in-a-pause](unix-close-in-a-pause.md): A write whose client closes a Unix socket during a pause of its proxy replaces a newer one
 - [unread-addition-dropped](unread-addition-dropped.md): An unread addition is dropped although it would undo nothing
 - [unrecorded-step](unrecorded-step.md): A bad time server still deletes keys if nodes meet it as they restart
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
@@ -353,7 +354,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [undeclared-keys-quadratic](undeclared-keys-quadratic.md): A script's undeclared keys took quadratic time
 - [undeclared-write](undeclared-write.md): The Rust client sent a script again as if it were a read
 - [unit-ignores-mount](unit-ignores-mount.md): A generated unit did not name its data folder's mount
-- [unix-close-in-a-pause](unix-close-in-a-pause.md): A write whose client closed a Unix socket during a pause of its proxy replaced a newer one
 - [unread-close](unread-close.md): A write overtook those of a closed client at the same proxy, which was not reading that connection
 - [unread-pipeline-loses-its-end](unread-pipeline-loses-its-end.md): A client that closes without reading loses the end of its pipeline
 - [unread-pop-takes-element](unread-pop-takes-element.md): A closed client's `BLPOP` behind an unread pipeline took an element

@@ -1,15 +1,18 @@
-# A write whose client closed a Unix socket during a pause of its proxy replaced a newer one
+# A write whose client closes a Unix socket during a pause of its proxy replaces a newer one
 
-**State:** fixed.
+**State:** open.
 
 **Found by** an independent test of [another fix](giving-way-dates-too-late.md) (`unix_close_in_pause`). 6d0e8037 has it too.
 
 **How it showed.** A client's `SET` was held up at the proxy, which was then paused for 0.5 s. The client closed, and a newer `SET` was confirmed at the master. After the pause, 16 of 16 keys had the older value. Over TCP, none had.
 
-**The cause.** A Unix socket has no dates, so its close seemed to have come when the proxy resumed, and the write was vouched for until then. Only a full or crowded socket's close was dated back to the pause's start.
+**The cause.** A Unix socket has no dates, so its close seemed to have come when the proxy resumed, and the write was vouched for until then. Only a full or crowded socket's close is dated back to the pause's start.
 
-**The fix.** So is every close of a Unix socket. One that has only ended its input is left as it was.
+**The fix that we undid.** e115d862 dated every close of a Unix socket back in that way. The finder's script then replaced 0 of 16, and all tests of the proxy's safeguards passed. The next commit removed it, because an independent test found it worse than the bug.
 
-**The test** is `nor_does_one_that_was_waiting_on_a_unix_socket_when_the_pause_began`, which failed without the fix. The finder's script now replaces 0 of 16.
+- A client that wrote and closed during a pause now seemed to have waited, and so to have given up. Of ten unread `INCR`s only one ran (`forget_in_pause`), and a lone loader lost 112 of 200 writes (`loaders`).
+- Pauses of 40 to 135 ms are too short to be noticed, and still replaced 18 of 18 values (`short_pause`).
 
-**The cost.** By reading, such a write is also refused for another that came during the pause but before the close.
+**What we had no time to try.** Judge the close as now, and only then, if the client has given up, move the time for which it is vouched back to the proxy's last look at all closes.
+
+**The test** is `known_bug_a_waiting_write_whose_unix_socket_closes_during_a_pause_runs_last`.

@@ -173,9 +173,7 @@ impl Host for Seat {
             socket: Socket::Reset,
             ..Sighting::default()
         });
-        // A Unix socket has no dates, so a close would seem to have come only now.
-        let may_be_older = || self.is_crowded() || !self.is_tcp() && !self.still_reads();
-        if sighting.socket == Socket::Full || sighting.socket != Socket::Open && may_be_older() {
+        if sighting.socket == Socket::Full || sighting.socket != Socket::Open && self.is_crowded() {
             for age in [&mut sighting.since_data, &mut sighting.since_packet] {
                 *age = self.cluster.hang_ups.age_before_pause(*age);
             }
