@@ -53,13 +53,15 @@ impl FeatureLevel {
     pub const RELEASE_0_4: FeatureLevel = FeatureLevel(7);
     /// Every message, record and kind of entry that release 0.4.0 cannot read.
     pub const RELEASE_0_5: FeatureLevel = FeatureLevel(8);
+    /// Every message, record and kind of entry that release 0.5.0 cannot read.
+    pub const RELEASE_0_6: FeatureLevel = FeatureLevel(9);
 }
 
 impl FeatureLevels {
     /// `lowest` is the highest level of [`OLDEST_PEER`].
     pub const OF_THIS_BUILD: FeatureLevels = FeatureLevels {
         lowest: FeatureLevel::RELEASE_0_3,
-        highest: FeatureLevel::RELEASE_0_5,
+        highest: FeatureLevel::RELEASE_0_6,
     };
 
     /// The levels of a process of this build that acts like an older one.
