@@ -21,7 +21,7 @@ Only the last option was built.
 After the last copy, the reader goes round the masters twice. The cut begins where the first round found each log. Whenever it has a trade's verdict or one of its decisions, the trade's other slots move on to their parts of it.
 The state of the cluster at any real instant needs no such move, and one such instant lies between the rounds. So the cut never goes beyond the second round.
 
-[The model](../testing/model/src/cuts.rs) has three slots, two trades and a change of owner, and catches all nine planted flaws. One of those was our first idea: to begin at the copies, and go only as far as the visible trades demand. A trade that has been tidied away before its slot is copied is not visible.
+The model (`testing/model/src/cuts.rs` at `add62693`, removed with the two rounds) has three slots, two trades and a change of owner, and catches all nine planted flaws. One of those was our first idea: to begin at the copies, and go only as far as the visible trades demand. A trade that has been tidied away before its slot is copied is not visible.
 
 ### Measurements
 

@@ -317,7 +317,7 @@ impl<'a> Request<'a> {
         self.shared.written.begin_request();
         let (log, in_slot) = (self.host.log(), slot.unwrap_or_default());
         let mut keys = View::new(log, in_slot, final_above, wall_ms, seed, self.arena);
-        // No cluster runs below that level. Tests do, to make the entries that old disks still hold.
+        // No cluster runs below these levels. Tests do, to make the entries that old disks still hold.
         keys.may_tie = self.shared.feature_level >= Some(FeatureLevel::SAFEGUARDS);
         keys.may_chunk = self.shared.feature_level >= Some(FeatureLevel::RELEASE_0_3);
         keys.level = self.shared.feature_level.unwrap_or_default();
@@ -653,8 +653,7 @@ impl<'a> Request<'a> {
         let log = self.host.log();
         let unsaved_before = log.unsaved_bytes();
         // A request that has read no key replaces values, and does not change them.
-        log.may_patch =
-            effects.hits > 0 && self.shared.feature_level >= Some(FeatureLevel::RELEASE_0_4);
+        log.may_patch = effects.hits > 0;
         log.are_sizes_checked = effects.are_sizes_checked;
         let appended = match first_sent_ms {
             Some(sent_ms) if effects.only_removes => {

@@ -23,8 +23,6 @@ const NOTE_BYTES_MAX: usize = 2 << 20;
 pub struct Snapshots {
     pub hold: Hold,
     pub(crate) board: Board,
-    /// Another master has told this one of a request across slots.
-    pub has_met_trades: bool,
     /// When a snapshot last asked for changes.
     pub(crate) followed_at: Option<Time>,
 }

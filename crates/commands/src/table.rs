@@ -354,7 +354,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         server(-1, channels::unsubscribe, "UNSUBSCRIBE [channel ...]").flagged(PUBSUB),
     ]),
     ("All keys of one node", &[
-        server(-3, capture::capture, "CAPTURE key cursor [RAW] | key CHANGES|FOLLOW log after first last | key STILL ms | key NOTE part note").routed_by(First),
+        server(-3, capture::capture, "CAPTURE key cursor RAW | key FOLLOW log after first last | key STILL ms | key NOTE part note").routed_by(First),
         server(-2, scans::clusterscan, "CLUSTERSCAN cursor [MATCH pattern] [COUNT count] [TYPE type] [SLOT slot]").routed_by(First),
         server(1, scans::dbsize, "DBSIZE"),
         server(-1, scans::flushall, "FLUSHALL [ASYNC | SYNC]").writing().for_admins(&[]),

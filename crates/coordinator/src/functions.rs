@@ -20,8 +20,7 @@ impl Registrar {
     pub fn change(&mut self, proposal: Functions, store: &mut Store) {
         let map = &store.draft().map;
         let (present, receipt) = (&map.functions, proposal.receipts.last());
-        if map.feature_level < FeatureLevel::RELEASE_0_4
-            || proposal.bytes() > FUNCTIONS_BYTES_MAX
+        if proposal.bytes() > FUNCTIONS_BYTES_MAX
             || receipt.is_some_and(|it| present.receipt(it.id).is_some())
         {
             return;

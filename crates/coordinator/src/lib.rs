@@ -148,10 +148,6 @@ impl Turn<'_> {
     }
 }
 
-fn has_detours(level: FeatureLevel) -> bool {
-    level >= FeatureLevel::RELEASE_0_5 && !Mutant::NoDetours.is_on()
-}
-
 impl Config {
     /// Room is kept for the loss of any one of each of these.
     fn absorbed(&self) -> impl Iterator<Item = Domain> {

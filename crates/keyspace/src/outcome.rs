@@ -137,8 +137,7 @@ pub fn error_from(text: String) -> Stop {
 pub fn too_large(value_bytes_max: usize) -> Stop {
     let limits = format!(
         "a value may have {value_bytes_max} bytes, and so may an element together with its \
-         header of a few bytes. A key may have {} bytes. \
-         Below feature level 6, one request's changes must fit a segment",
+         header of a few bytes. A key may have {} bytes",
         scatterback_log::KEY_BYTES_MAX
     );
     Stop::Refused(format!("{TOO_LARGE}: {limits}").into())

@@ -34,17 +34,14 @@ pub struct Plan {
 pub struct Sizes {
     part_bytes: usize,
     last_bytes: usize,
-    may_stage: bool,
 }
 
 impl Sizes {
-    /// Below the feature level at which it `may_stage`, the last record takes all that is not written
-    /// ahead. Otherwise it costs no more than the `turn_work` that a short request may.
-    pub fn of(log: &Log, may_stage: bool, turn_work: usize) -> Sizes {
+    /// The last record costs no more than the `turn_work` that a short request may.
+    pub fn of(log: &Log, turn_work: usize) -> Sizes {
         Sizes {
             part_bytes: log.part_bytes(),
             last_bytes: (LAST_PARTS * log.part_bytes()).min(turn_work / BYTE_WORK),
-            may_stage,
         }
     }
 }
@@ -75,11 +72,7 @@ impl Plan {
         ahead.sort_by_key(|&(depth, _)| depth);
         rest.sort_by_key(|it| is_visible(it));
 
-        let mut room = if sizes.may_stage {
-            sizes.last_bytes
-        } else {
-            usize::MAX
-        };
+        let mut room = sizes.last_bytes;
         let fitting = (rest.iter().rev())
             .map_while(|it| room.checked_sub(it.encoded_bytes()).map(|left| room = left));
         let (staged, last) = rest.split_at(rest.len().saturating_sub(fitting.count().max(1)));

@@ -15,7 +15,7 @@ use scatterback_log::Kind;
 use std::ops::Range;
 
 pub(crate) const METADATA_BYTES: usize = 8;
-const CHUNKED_BYTES_MAX: usize = 64 << 20;
+pub const CHUNKED_BYTES_MAX: usize = 64 << 20;
 const CHUNK_BYTES_MAX: usize = 2048;
 /// Up to this length, copying the whole string costs little more than its chunk and their tree.
 const PATCHED_WHOLE_BYTES_MAX: usize = 16 << 10;

@@ -324,7 +324,7 @@ impl World {
 
     fn check_saved_read(&mut self, slot: Slot, key: &[u8]) -> Outcome {
         let Ok(entry) = self.master.log.get_saved(slot, key, &mut 0) else {
-            let capture = self.master.log.begin_capture(slot, true, self.wall_ms);
+            let capture = self.master.log.begin_capture(slot, self.wall_ms);
             return match capture.is_none_or(|(_, shown)| self.master.log.is_saved(shown)) {
                 true => Ok(()),
                 false => {

@@ -389,7 +389,6 @@ impl Master {
 
     /// Called first, and then whenever the map has changed.
     pub fn follow_map(&mut self, turn: &mut Turn) {
-        self.migrating.hears_of_replays = turn.map.feature_level >= FeatureLevel::RELEASE_0_5;
         if woken::comes_too_late(self.me.log, &self.log, turn.map) {
             tracing::warn!("slots have returned after their keys were dropped; ending this log");
             self.is_sealed = true;

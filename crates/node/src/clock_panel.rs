@@ -187,7 +187,7 @@ impl ClockPanel {
         (me, map): (&Member, &ClusterMap),
         out: &mut Outbox,
     ) -> (Option<i64>, Time) {
-        if map.feature_level < FeatureLevel::RELEASE_0_5 || Mutant::FollowAnyStep.is_on() {
+        if Mutant::FollowAnyStep.is_on() {
             self.accepted = Some(i64::MIN..=i64::MAX);
         } else if now >= self.accepted_until {
             self.accepted = None;

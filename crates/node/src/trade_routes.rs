@@ -95,7 +95,7 @@ impl TradeRoutes {
 
     /// Redirects the messages from the `first` on. Returns when to be called again.
     pub fn steer(&mut self, out: &mut Outbox, first: usize, map: &ClusterMap, now: Time) -> Time {
-        if map.feature_level < FeatureLevel::RELEASE_0_5 || Mutant::TradesTakeNoDetour.is_on() {
+        if Mutant::TradesTakeNoDetour.is_on() {
             return Time::NEVER;
         }
         if self.next_review <= now {

@@ -228,7 +228,6 @@ impl Clients {
     /// Takes in what another master says about a request across slots.
     pub fn hear_of_trades(&mut self, messages: Vec<TradeMessage>, now: Time) {
         self.has_news = true;
-        self.shared.snapshots.has_met_trades = true;
         self.shared.trades.hear(messages, now);
     }
 

@@ -6,7 +6,7 @@
 //! ```
 //! # use scatterback_protocol::{FeatureLevel, map::ClusterMap};
 //! # let map = ClusterMap::default();
-//! let writes_the_new_format = map.feature_level >= FeatureLevel::RELEASE_0_4;
+//! let writes_the_new_format = map.feature_level >= FeatureLevel::RELEASE_0_6;
 //! ```
 //!
 //! Reading must not depend on the map, because the sender may have a newer map than the reader.
@@ -33,10 +33,10 @@ pub struct FeatureLevels {
 }
 
 /// The oldest release whose processes may share a cluster with this build.
-pub const OLDEST_PEER: &str = "0.3.0";
+pub const OLDEST_PEER: &str = "0.5.0";
 
 /// What to do about a process that is too old to share a cluster with this build.
-pub const UPGRADE_STEP: &str = "first upgrade every process to release 0.3.0 and run its \
+pub const UPGRADE_STEP: &str = "first upgrade every process to release 0.5.0 and run its \
     `scatterback raise-feature-level`, or else stop the whole cluster and start it with this build";
 
 impl FeatureLevel {
@@ -49,8 +49,6 @@ impl FeatureLevel {
     pub const RELEASE_0_2: FeatureLevel = FeatureLevel(5);
     /// Every message, record and kind of entry that release 0.2.0 cannot read.
     pub const RELEASE_0_3: FeatureLevel = FeatureLevel(6);
-    /// Every message, record and kind of entry that release 0.3.0 cannot read.
-    pub const RELEASE_0_4: FeatureLevel = FeatureLevel(7);
     /// Every message, record and kind of entry that release 0.4.0 cannot read.
     pub const RELEASE_0_5: FeatureLevel = FeatureLevel(8);
     /// Every message, record and kind of entry that release 0.5.0 cannot read.
@@ -60,7 +58,7 @@ impl FeatureLevel {
 impl FeatureLevels {
     /// `lowest` is the highest level of [`OLDEST_PEER`].
     pub const OF_THIS_BUILD: FeatureLevels = FeatureLevels {
-        lowest: FeatureLevel::RELEASE_0_3,
+        lowest: FeatureLevel::RELEASE_0_5,
         highest: FeatureLevel::RELEASE_0_6,
     };
 

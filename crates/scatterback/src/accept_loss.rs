@@ -46,10 +46,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let incomplete = incomplete
         .with_context(|| format!("log {log} is not waiting for anything that is missing"))?;
     println!("{}\n", describe_incomplete(incomplete).join("\n"));
-    println!(
-        "{}\n",
-        describe_loss(incomplete, status.feature_level).join("\n")
-    );
+    println!("{}\n", describe_loss(incomplete).join("\n"));
     ensure!(
         !incomplete.master_may_run || flags.master_is_off,
         "{} may only be cut off, and would then go on answering for these slots. Switch it off, \
@@ -157,7 +154,7 @@ fn what_is_left(admin: &mut Admin, shown: &IncompleteLog) -> anyhow::Result<Opti
 }
 
 /// Which slots, how many keys, and written when. A page of a large collection counts as a key.
-fn describe_loss(log: &IncompleteLog, level: FeatureLevel) -> Vec<String> {
+fn describe_loss(log: &IncompleteLog) -> Vec<String> {
     let time =
         |ms| humantime::format_rfc3339_millis(SystemTime::UNIX_EPOCH + Duration::from_millis(ms));
     let slots: Vec<_> = log.slots.iter().map(ToString::to_string).collect();
@@ -171,7 +168,7 @@ fn describe_loss(log: &IncompleteLog, level: FeatureLevel) -> Vec<String> {
         format!("  Slots              {}", slots.join(", ")),
         format!(
             "  Keys               {}",
-            describe_keys(log, level).join(&format!("\n{:21}", ""))
+            describe_keys(log).join(&format!("\n{:21}", ""))
         ),
         format!("  Written            {when}"),
     ];
@@ -184,19 +181,13 @@ fn describe_loss(log: &IncompleteLog, level: FeatureLevel) -> Vec<String> {
     lines
 }
 
-fn describe_keys(log: &IncompleteLog, level: FeatureLevel) -> Vec<String> {
+fn describe_keys(log: &IncompleteLog) -> Vec<String> {
     if !log.end_proven {
-        let copied: &[&str] = match level >= FeatureLevel::RELEASE_0_5 {
-            true => &["and any others that no backup that answers has"],
-            false => &[
-                "and ALL that cleaning, a move or a recovery has lately copied, even if they are intact",
-                "(to keep those, run `scatterback raise-feature-level` first)",
-            ],
-        };
-        let lines = ["an unknown number: those that were written last,"]
-            .iter()
-            .chain(copied);
-        return lines.map(ToString::to_string).collect();
+        let lines = [
+            "an unknown number: those that were written last,",
+            "and any others that no backup that answers has",
+        ];
+        return lines.map(String::from).into();
     }
     // Nothing says how large the missing entries were, so they may all have been as small as can be.
     let (loss, most_in) = (&log.loss, |bytes| bytes / HEADER_BYTES as u64);
@@ -320,7 +311,7 @@ mod tests {
     #[test]
     fn the_count_of_keys_holds_although_the_missing_ones_are_the_smallest() {
         let mut log = status(None).incomplete.remove(0);
-        let told = |log: &IncompleteLog| describe_keys(log, FeatureLevel::RELEASE_0_5).remove(0);
+        let told = |log: &IncompleteLog| describe_keys(log).remove(0);
         log.missing_bytes = 230_000;
         (log.loss.entries, log.loss.missing_entries) = (Some(12_300), Some(201));
         assert!(told(&log).starts_with("up to about 10000 of 12300, or about 201 "));

@@ -27,7 +27,7 @@ pub struct Flags {
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let mut admin = flags.target.admin()?;
     let status = admin.status(TIMEOUT)?;
-    if status.feature_level < FeatureLevel::RELEASE_0_5 || !status.clocks.may_need_word() {
+    if !status.clocks.may_need_word() {
         println!("No step of the clocks is waiting to be accepted.");
         return Ok(());
     }

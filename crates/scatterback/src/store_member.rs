@@ -23,9 +23,6 @@ pub struct Flags {
     /// members
     #[arg(long, value_name = "HOST:PORT")]
     replaces: Option<Host>,
-    /// Ignored. Members once needed the coordinators' addresses, and scripts still give them
-    #[arg(long = "coordinators", hide = true, value_delimiter = ',')]
-    _coordinators: Vec<String>,
     /// etcd's folder. It is emptied whenever the other members can fill it again
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
@@ -53,7 +50,6 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         name,
         members,
         replaces,
-        _coordinators,
         data_dir,
         election_timeout,
         wait_for_members,

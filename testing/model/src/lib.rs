@@ -11,12 +11,10 @@
 //! [`jury`] adds a head's spares to both, and has leases of two lengths.
 //!
 //! [`late`] does the same for the write of a client that has given up, and [`commits`] for a request
-//! whose writes take several records. [`cuts`] shows that a snapshot holds no half of a request across slots,
-//! and [`instants`] that it is of one instant.
+//! whose writes take several records. [`instants`] shows that a snapshot is of one instant.
 
 pub mod clocks;
 pub mod commits;
-pub mod cuts;
 pub mod fencing;
 pub mod functions;
 pub mod instants;

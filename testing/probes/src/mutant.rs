@@ -424,10 +424,6 @@ listed_enum! {
         RunningCountsAsAborted,
         /// A reader takes a promised intent to be undecided (rule: trades-lock-first).
         ReadPastPromise,
-        /// A snapshot ends each slot where its first round has found it (rule: snapshots-cut-no-trade).
-        CutIgnoresTrades,
-        /// A snapshot makes no second round (rule: snapshots-cut-no-trade).
-        CutAfterOneRound,
         /// A snapshot keeps the copy of a slot that has had another owner since (rule: snapshots-cut-no-trade).
         CutIgnoresMoves,
         /// A snapshot takes every promise at its instant to be void (rule: snapshots-share-an-instant).

@@ -10,52 +10,28 @@ use crate::trades::trade_of_verdict;
 use crate::view::LOOKUP_WORK;
 use scatterback_protocol::message::encode;
 use scatterback_protocol::trail::{Changes, CopiedAt, Still};
-use scatterback_protocol::{AssignmentId, FeatureLevel, LogId, Seq, Slot, SlotRange};
+use scatterback_protocol::{AssignmentId, LogId, Seq, Slot, SlotRange};
 use std::time::Duration;
 
 /// A step looks at several entries even if it returns none.
 const STEP_WORK: usize = 64 * LOOKUP_WORK;
-const NEEDS_CUT: &str = "NEEDSCUT at this feature level, such a snapshot could hold half of a request \
-    across slots: take it again, with the release that the cluster runs";
 
 pub fn capture(request: &mut Request) -> Outcome {
     let is = |word, name| Keyword::new(word).as_str() == name;
-    let (slot, level) = (Slot::of(request.args[1]), request.shared.feature_level);
-    let has_instants = level >= Some(FeatureLevel::RELEASE_0_5);
+    let slot = Slot::of(request.args[1]);
     request.tally.work += STEP_WORK;
     match request.args[2..] {
-        // Such copies have no cut. A trade may come before the map that allows it.
-        [_] if level >= Some(FeatureLevel::RELEASE_0_4)
-            || request.shared.snapshots.has_met_trades =>
-        {
-            Err(refused(NEEDS_CUT))
-        }
-        [cursor] => step(request, slot, cursor, false),
-        _ if level < Some(FeatureLevel::RELEASE_0_4) => {
-            request.admit(slot)?;
-            Err(refused(
-                "NOTRADES no request spans slots at this feature level",
-            ))
-        }
-        [cursor, word] if is(word, "raw") => step(request, slot, cursor, true),
-        [word, log, after, first, last] if is(word, "changes") || is(word, "follow") => {
+        [cursor, word] if is(word, "raw") => step(request, slot, cursor),
+        [word, log, after, first, last] if is(word, "follow") => {
             let bound = |it| Slot::try_from(u16::try_from(Scan::cursor(it).ok()?).ok()?).ok();
             let (first, last) = bound(first).zip(bound(last)).ok_or(SYNTAX)?;
             let position = (LogId(Scan::cursor(log)?), Seq(Scan::cursor(after)?));
             let slots = SlotRange { first, last };
-            // Whoever says `CHANGES` finds a cut of its own.
-            if has_instants && is(word, "changes") && slots != SlotRange::ALL {
-                return Err(refused(NEEDS_CUT));
-            }
-            if is(word, "follow") {
-                request.shared.snapshots.followed_at = Some(request.clock.now);
-            }
+            request.shared.snapshots.followed_at = Some(request.clock.now);
             changes(request, slot, position, slots)
         }
-        [word, ms] if is(word, "still") && has_instants => {
-            still(request, Duration::from_millis(Scan::cursor(ms)?))
-        }
-        [word, author, note] if is(word, "note") && has_instants => {
+        [word, ms] if is(word, "still") => still(request, Duration::from_millis(Scan::cursor(ms)?)),
+        [word, author, note] if is(word, "note") => {
             exchange_notes(request, slot, Scan::cursor(author)?, note)
         }
         _ => Err(SYNTAX),
@@ -63,22 +39,18 @@ pub fn capture(request: &mut Request) -> Outcome {
 }
 
 /// Cursor 0 begins a capture, and ends one in the reply. The reply also has the bytes that the node keeps for this
-/// reader, and some entries in the format of the log. The first of a raw capture ends with a [`CopiedAt`].
-fn step(request: &mut Request, slot: Slot, cursor: &[u8], is_raw: bool) -> Outcome {
+/// reader, and some entries in the format of the log. The first ends with a [`CopiedAt`].
+fn step(request: &mut Request, slot: Slot, cursor: &[u8]) -> Outcome {
     let (wall_ms, own, mut copied_at) = (request.clock.wall_ms, own_log(request), None);
     let step = match Scan::cursor(cursor)? {
         0 => {
-            // An instant settles the slot's promises. A part without one may not see their verdicts.
-            match request.shared.feature_level >= Some(FeatureLevel::RELEASE_0_5) {
-                true => request
-                    .admit_replayed(slot)
-                    .and_then(|()| request.confirm(Some(slot)))?,
-                false => request.admit_whole_slot(slot)?,
-            }
+            // An instant settles the slot's promises.
+            request.admit_replayed(slot)?;
+            request.confirm(Some(slot))?;
             let log = request.host.log();
-            let begun = log.begin_capture(slot, is_raw, wall_ms);
+            let begun = log.begin_capture(slot, wall_ms);
             let (step, seq) = begun.ok_or(refused("TRYAGAIN too many slots are being captured"))?;
-            copied_at = is_raw.then(|| CopiedAt {
+            copied_at = Some(CopiedAt {
                 log: own,
                 epoch: log.assignment(slot).unwrap_or_default(),
                 seq,

@@ -30,9 +30,6 @@ pub fn config(request: &mut Request) -> Outcome {
     match (Keyword::new(request.args[1]).as_str(), &request.args[2..]) {
         ("get", patterns) if patterns.concat().len() > PATTERN_BYTES_MAX => return Err(TOO_MUCH),
         ("get", patterns @ [_, ..]) => {
-            let may_chunk = request.shared.feature_level >= Some(FeatureLevel::RELEASE_0_3);
-            let string_bytes_max =
-                string::bytes_max(request.host.log().value_bytes_max(), may_chunk);
             let (data_bytes, room_bytes) = request.host.log().data_and_room_bytes();
             let mut settings = vec![
                 ("disk-rate", request.host.disk_rate().to_string()),
@@ -49,7 +46,7 @@ pub fn config(request: &mut Request) -> Outcome {
                     "value-bytes-max",
                     request.host.log().value_bytes_max().to_string(),
                 ),
-                ("string-bytes-max", string_bytes_max.to_string()),
+                ("string-bytes-max", string::CHUNKED_BYTES_MAX.to_string()),
                 ("data-bytes-max", (data_bytes + room_bytes).to_string()),
                 ("data-bytes-free", room_bytes.to_string()),
                 // Tools ask for these two before they start.

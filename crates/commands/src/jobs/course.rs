@@ -19,7 +19,7 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::ALONE;
 use scatterback_protocol::late::LATE;
 use scatterback_protocol::machine::ClientId;
-use scatterback_protocol::{FeatureLevel, Seq, Slot, Time};
+use scatterback_protocol::{Seq, Slot, Time};
 use scatterback_workers::{Halt, Place, Status, Worker};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -113,9 +113,7 @@ fn perform_on_either_thread<'a>(
     task: Task<'a, '_>,
 ) -> Outcome {
     // A trade could come between two parts, and the proxy may not know yet that there are any.
-    if request.session.sends_parts
-        && request.shared.feature_level >= Some(FeatureLevel::RELEASE_0_4)
-    {
+    if request.session.sends_parts {
         return Err(refused(crate::SEND_WHOLE));
     }
     // The rest of a split write asks who else has written each key, which only this thread knows.
@@ -350,16 +348,15 @@ impl Job {
             &mut *request.shared,
         );
         let (loan, terms) = Loan::open(log, self.rank, slot);
-        let may_stage = shared.feature_level >= Some(FeatureLevel::RELEASE_0_3);
         let brief = Brief {
             task: task.with_copy(words),
             setting,
-            receipt: (id.filter(|_| may_stage)).map(|it| (it.client.to_vec(), it.seq)),
+            receipt: id.map(|it| (it.client.to_vec(), it.seq)),
             loan,
             final_above: replay.map(|it| it.0),
             wall_ms: request.clock.wall_ms,
             seed,
-            sizes: Sizes::of(log, may_stage, shared.config.jobs.short_work),
+            sizes: Sizes::of(log, shared.config.jobs.short_work),
             bytes_max: shared.config.jobs.limits.bytes_of_one(),
             // A longer one could get its connection closed.
             reply_bytes_max: shared.config.buffer_bytes_max / 4 * 3,

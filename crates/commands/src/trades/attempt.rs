@@ -20,7 +20,7 @@ use std::time::Duration;
 
 const KEYS_AT_ONCE: usize = 256;
 /// A message that has writes tells for so many keys whether commands have named them.
-pub const NAMED_AT_ONCE: usize = TURN_WORK / KEY_WORK;
+const NAMED_AT_ONCE: usize = TURN_WORK / KEY_WORK;
 /// A wide attempt locks nothing while the older ones of its home wait for so many slots.
 const AWAITED_MAX: usize = 4096;
 /// A few commands on deep trees need no more runs.
@@ -73,7 +73,6 @@ pub struct Terms {
     pub new_ids: u32,
     /// For [`Borrowed::new`].
     pub naming: u64,
-    pub named_at_once: usize,
     /// When the first attempt failed.
     pub failing_since: Option<Time>,
     /// The time in the stamp with which a direct client's attempt last had to yield.
@@ -451,7 +450,7 @@ impl Attempt {
             Some((ran, own_writes)) => {
                 let (mut named, mut marks) = (WriteList::default(), Vec::new());
                 let is_at_end = party.unsent.len() <= 1;
-                let (mut keys, most) = (party.keys.iter(), self.terms.named_at_once);
+                let (mut keys, most) = (party.keys.iter(), NAMED_AT_ONCE);
                 while is_at_end
                     && count.max(named.bytes() / KEY_WORK) < most
                     && let Some(key) = keys.next()

@@ -1,7 +1,7 @@
 //! A trade's way at its home. The request is held at the front of its connection, and each time that it is
 //! run it takes the next step.
 
-use super::attempt::{Attempt, NAMED_AT_ONCE, Progress, Terms};
+use super::attempt::{Attempt, Progress, Terms};
 use super::order::{Needs, home_of};
 use super::run::{Finding, NAME_TAKEN, Ran, Run};
 use super::settling::{tell_verdict, verdict_key};
@@ -19,8 +19,8 @@ use scatterback_keyspace::borrowed::{Borrowed, tie_share};
 use scatterback_log::{Kind, Write, WriteList};
 use scatterback_protocol::late::{self, GRACE, LATE, Stamp, Yield};
 use scatterback_protocol::message::encode;
-use scatterback_protocol::trade::{NEEDS_LEVEL, TradeId};
-use scatterback_protocol::{ALONE, FeatureLevel, Slot, Time};
+use scatterback_protocol::trade::TradeId;
+use scatterback_protocol::{ALONE, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,7 +35,7 @@ const NEW_IDS: u32 = 64;
 const ROUND_TRIP: Duration = Duration::from_micros(250);
 
 pub fn across(request: &mut Request) -> Outcome {
-    check_level(request)?;
+    request.host.map().ok_or(crate::outcome::NO_MAP)?;
     if Keyword::new(request.args[2]).as_str() == "glance" {
         return super::glance::run(request);
     } else if let [_, _, word, key] = *request.args
@@ -55,7 +55,7 @@ pub fn across(request: &mut Request) -> Outcome {
 
 /// `ACROSS` with these arguments, and with an id if it came in `ONCE`.
 pub fn run<'a>(request: &mut Request<'a>, args: Args<'a>, id: Option<RequestId>) -> Outcome {
-    check_level(request)?;
+    request.host.map().ok_or(crate::outcome::NO_MAP)?;
     let (session, trades) = (&*request.session, &mut request.shared.trades);
     let mut attempt = match session
         .trade
@@ -101,15 +101,6 @@ pub fn run<'a>(request: &mut Request<'a>, args: Args<'a>, id: Option<RequestId>)
     outcome
 }
 
-fn check_level(request: &Request) -> Outcome {
-    let is_raised = request.shared.feature_level >= Some(FeatureLevel::RELEASE_0_4);
-    match request.host.map() {
-        _ if is_raised => Ok(()),
-        Some(_) => Err(refused(NEEDS_LEVEL)),
-        None => Err(crate::outcome::NO_MAP),
-    }
-}
-
 /// A request that is sent again keeps its age, and so in the end is the oldest.
 fn sent_by(request: &Request) -> Time {
     late::earlier(
@@ -126,8 +117,7 @@ fn stamp_of(request: &Request) -> Stamp {
     let yields = standing.stamp.until == Time::NEVER
         && session.has_hung_up
         && !standing.is_forwarded
-        && request.clock.now - until >= GRACE
-        && request.shared.feature_level >= Some(FeatureLevel::RELEASE_0_5);
+        && request.clock.now - until >= GRACE;
     match yields {
         true => Stamp {
             until,
@@ -144,12 +134,10 @@ fn too_late(request: &Request) -> Stop {
 
 impl Attempt {
     fn first(request: &mut Request, home: Slot) -> Box<Attempt> {
-        let may_split = request.shared.feature_level >= Some(FeatureLevel::RELEASE_0_5);
         let terms = Terms {
             needs: Needs::default(),
             new_ids: NEW_IDS,
             naming: 0,
-            named_at_once: if may_split { NAMED_AT_ONCE } else { usize::MAX },
             failing_since: None,
             yielded_since: None,
             patience: PATIENCE,
@@ -265,8 +253,7 @@ impl Attempt {
                     Some(Finding::Ran(ran, _))
                         if id.is_none()
                             && ran.summary.only_expiries.is_some()
-                            && matches!(request.host.writes(), Writes::Refused(_))
-                            && request.shared.feature_level >= Some(FeatureLevel::RELEASE_0_5) =>
+                            && matches!(request.host.writes(), Writes::Refused(_)) =>
                     {
                         self.prepare(&mut request.shared.trades, ran, BTreeMap::new())
                     }

@@ -19,7 +19,7 @@ use scatterback_protocol::message::encode;
 use scatterback_protocol::trade::{
     Borrow, Claim, LoanId, Prepare, TradeId, TradeMessage, TradeStep,
 };
-use scatterback_protocol::{AssignmentId, FeatureLevel, Seq, Slot, Time};
+use scatterback_protocol::{AssignmentId, Seq, Slot, Time};
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::time::Duration;
@@ -250,10 +250,6 @@ pub fn lend(
     let Some(keys) = WriteList::checked(&borrow.keys).filter(|_| earlier < round) else {
         return Ok(true);
     };
-    // Until its own map shows the level, this node still answers the parts of a command across slots.
-    if shared.feature_level < Some(FeatureLevel::RELEASE_0_4) {
-        return Ok(false);
-    }
     let work = &mut shared.trades.work;
     let Some(entries) = read(&keys, borrow.needs_strings, slot, final_above, host, work)? else {
         return Ok(false);

@@ -51,7 +51,7 @@ use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::ToNode;
 use scatterback_protocol::trade::{TradeId, TradeMessage, TradeStep};
-use scatterback_protocol::{FeatureLevel, LogId, Seq, Slot, Time};
+use scatterback_protocol::{LogId, Seq, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -92,8 +92,6 @@ pub struct Trades {
     gated: Vec<Gated>,
     /// What these show is saved.
     unconfirmed: Vec<Gated>,
-    /// The feature level allows `Busy` and `Wanted`.
-    may_notify: bool,
     /// Each is for the owner of its destination, which may be this node.
     pub outbox: Vec<TradeMessage>,
     /// Those whose own requests have met a lock or a promise in these slots.
@@ -138,7 +136,7 @@ impl Trades {
                     let until = at + Duration::from_millis(ms.into());
                     self.loans.prolong(message.trade, until);
                     self.doubts.note_running(message.trade, until);
-                    if self.may_notify && self.loans.are_wanted(message.trade) {
+                    if self.loans.are_wanted(message.trade) {
                         let step = TradeStep::Wanted;
                         self.outbox.push(TradeMessage { step, ..message });
                     }
@@ -313,8 +311,7 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
         shared.jobs.note_unlocked(host.log());
     }
     trades.loans.forget_ended(host.log());
-    trades.may_notify = shared.feature_level >= Some(FeatureLevel::RELEASE_0_5);
-    if trades.next_notice <= now && trades.may_notify {
+    if trades.next_notice <= now {
         trades.say_busy(now, host);
     }
     let new_map = host.map().filter(|_| is_map_new);

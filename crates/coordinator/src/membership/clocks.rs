@@ -45,9 +45,7 @@ pub fn record_step(detector: &Detector, store: &mut Store) {
             .health(node)
             .is_some_and(|it| it.clock_ahead_ms > 0)
     };
-    if map.feature_level < FeatureLevel::RELEASE_0_5
-        || map.clock_step_ms.is_none() && !map.up().any(|it| is_ahead(it.id))
-    {
+    if map.clock_step_ms.is_none() && !map.up().any(|it| is_ahead(it.id)) {
         return;
     }
     let reports = speakers(map)
@@ -70,12 +68,10 @@ pub fn record_step(detector: &Detector, store: &mut Store) {
     store.propose(Change::Map(MapChange::ClockStep(step_ms)));
 }
 
-/// Passes an operator's word on. Below its feature level, nodes follow any step.
+/// Passes an operator's word on.
 pub fn accept(wall_ms: u64, map: &ClusterMap, turn: &mut Turn) {
-    if map.feature_level >= FeatureLevel::RELEASE_0_5 {
-        tracing::warn!(wall_ms, "an operator vouches for the time");
-        for member in map.up() {
-            (turn.out).send(member.profile.peer_addr, ToNode::AcceptTime(wall_ms));
-        }
+    tracing::warn!(wall_ms, "an operator vouches for the time");
+    for member in map.up() {
+        (turn.out).send(member.profile.peer_addr, ToNode::AcceptTime(wall_ms));
     }
 }

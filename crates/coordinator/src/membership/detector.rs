@@ -108,12 +108,7 @@ impl Detector {
     pub fn review_copies(&mut self, state: &State) {
         let map = &state.map;
         let as_of = map.up().map(|member| {
-            // A node of release 0.4.0 does not say.
-            let can_say = member
-                .profile
-                .feature_levels
-                .contains(FeatureLevel::RELEASE_0_5);
-            let health = self.health(member.id).filter(|it| it.is_copied || !can_say);
+            let health = self.health(member.id).filter(|it| it.is_copied);
             health.map_or(0, |it| it.map_version)
         });
         let as_of = as_of.min().unwrap_or(0);
@@ -352,7 +347,7 @@ impl Detector {
 
     /// A node that is silent, but that no other node misses, may lack only its link to this coordinator.
     pub fn review_detours(&mut self, is_recovery_late: bool, state: &State, turn: &mut Turn) {
-        if !crate::has_detours(state.map.feature_level) {
+        if Mutant::NoDetours.is_on() {
             return;
         }
         let are_in_doubt = is_recovery_late && !Mutant::CoordinatorTestsNoLink.is_on();
@@ -423,7 +418,7 @@ impl Detector {
             };
             turn.out.send(dead.profile.peer_addr, ping.clone());
             // Its requests to join may be lost on their link. This shows it another way.
-            if crate::has_detours(state.map.feature_level) {
+            if !Mutant::NoDetours.is_on() {
                 let well = well.get_or_insert_with(|| self.well_linked(state, turn));
                 let round = (turn.ticks / heartbeat) as usize + dead.id.0 as usize;
                 if let Some(via) = round.checked_rem(well.len()).map(|it| well[it]) {

@@ -20,8 +20,7 @@ pub fn let_leave(log: LogId, load_time: Option<Duration>, store: &mut Store) {
         .cloned()
     {
         tracing::info!(node = member.profile.name, "leaving");
-        let may_lend = map.feature_level >= FeatureLevel::RELEASE_0_4
-            && machines_without(member.id, map) > COPIES;
+        let may_lend = machines_without(member.id, map) > COPIES;
         store.propose_member(Member {
             duty: Duty::Leaving,
             load_time: load_time.filter(|_| may_lend),

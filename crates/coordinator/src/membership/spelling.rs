@@ -26,7 +26,6 @@ pub fn unify(profile: &mut Profile, state: &State) {
         machines,
         is_one_machine,
     );
-    (profile.boot_id).take_if(|_| state.map.feature_level < FeatureLevel::RELEASE_0_5);
     let shares_kernel = |it: &&Profile| it.boot_id.is_some() && it.boot_id == profile.boot_id;
     if let Some(neighbour) = members().find(shares_kernel) {
         profile.machine.clone_from(&neighbour.machine);
@@ -106,7 +105,6 @@ mod tests {
     #[test]
     fn containers_that_share_a_kernel_are_one_machine() {
         let mut state = crate::testing::store(1).draft().clone();
-        state.map.feature_level = FeatureLevel::RELEASE_0_5;
         let first = &mut state.map.members.values_mut().next().unwrap().profile;
         first.boot_id = Some(7);
         let first = first.clone();
@@ -128,7 +126,6 @@ mod tests {
     #[should_panic(expected = "one host counts twice")]
     fn known_bug_virtual_machines_on_one_host_are_several_machines() {
         let mut state = crate::testing::store(1).draft().clone();
-        state.map.feature_level = FeatureLevel::RELEASE_0_5;
         let first = &mut state.map.members.values_mut().next().unwrap().profile;
         first.boot_id = Some(7);
         let (first, mut second) = (first.clone(), first.clone());

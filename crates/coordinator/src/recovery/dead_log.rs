@@ -365,9 +365,7 @@ impl Recovery {
                 // lacks. And the loss of an earlier end may have been accepted under another
                 // coordinator.
                 let is_guess = self.loss.take_consent().is_some() || record.has_lost_an_end();
-                let salvages = is_guess
-                    && view.state.map.feature_level >= FeatureLevel::RELEASE_0_5
-                    && !Mutant::GuessSalvagesNothing.is_on();
+                let salvages = is_guess && !Mutant::GuessSalvagesNothing.is_on();
                 let mut end = End { is_guess, ..end };
                 if salvages {
                     let digest = |id| self.digests.of(id).expect("an end has its digest");

@@ -29,15 +29,9 @@ pub fn publish(log: LogId, cluster_ms: u64, store: &mut Store) {
     let map = &store.draft().map;
     let struck =
         (map.assignments()).filter(|it| it.log == log || it.sources.iter().any(|it| it.log == log));
-    if map.feature_level >= FeatureLevel::RELEASE_0_4 {
-        let at_ms = (map.feature_level >= FeatureLevel::RELEASE_0_5).then_some(cluster_ms);
-        let change = MapChange::Losses(
-            map.losses.count(),
-            struck.map(|it| it.slots).collect(),
-            at_ms,
-        );
-        store.propose(Change::Map(change));
-    }
+    let slots = struck.map(|it| it.slots).collect();
+    let change = MapChange::Losses(map.losses.count(), slots, Some(cluster_ms));
+    store.propose(Change::Map(change));
 }
 
 impl Loss {

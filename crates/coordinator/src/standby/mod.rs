@@ -288,7 +288,7 @@ impl Standby {
             Step::Watching { heard } if is_tick && turn.is_due(Timing::renewal) => {
                 let is_missed = turn.ticks - *heard >= turn.config.ticks_in(Timing::retry);
                 let mut routes = vec![None];
-                if is_missed && crate::has_detours(self.level) && !Mutant::Duel.is_on() {
+                if is_missed && !Mutant::NoDetours.is_on() && !Mutant::Duel.is_on() {
                     let nodes = self.nodes.iter().copied().map(Some);
                     routes.extend(turn.rng.choose_multiple(nodes, DETOURS_TRIED));
                 }

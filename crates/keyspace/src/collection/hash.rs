@@ -260,11 +260,6 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
         let Some(longest) = new.and(names.iter().map(|it| it.len()).max()) else {
             return Ok(());
         };
-        if keys.level < FeatureLevel::RELEASE_0_4 {
-            return Err(refused(
-                "ERR fields that expire need feature level 7: run `scatterback raise-feature-level`",
-            ));
-        }
         keys.check_value_size(longest + EXTRA_BYTES_MAX)?;
         keys.rely_on(new);
         match self.items.deadlines.has_passed(new) {

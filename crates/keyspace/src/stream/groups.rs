@@ -14,9 +14,6 @@ use scatterback_protocol::FeatureLevel;
 use siphasher::sip::SipHasher13;
 use std::ops::{Range, RangeInclusive};
 
-const LEVEL_TOO_LOW: Stop = refused(
-    "ERR consumer groups need feature level 7: finish the upgrade, and run `scatterback raise-feature-level`",
-);
 /// A row without a long name takes less memory than this.
 const SHORT_ROW_BYTES: usize = 128;
 /// What making or decoding a row costs, in bytes copied.
@@ -251,7 +248,6 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
         (entries, history): (&[StreamEntry], History),
         groups: &[WholeGroup],
     ) -> Outcome {
-        check_level(keys)?;
         let consumers = groups.iter().flat_map(|it| &it.consumers);
         let rows = groups.len() + consumers.map(|it| 2 + 2 * it.1.len()).sum::<usize>();
         keys.charge(rows * ROW_WORK)?;
@@ -277,7 +273,6 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
         keys.charge((update.puts.len() + update.removals.len()) * ROW_WORK)?;
         let (old, entries) = (self.extension(), self.len());
         if self.items.type_of() == Type::Stream {
-            check_level(keys)?;
             let metadata = with_news(keys, &old.after(self.items.metadata()));
             self.items.set_type(keys, Type::GroupedStream, &metadata);
         }
@@ -364,10 +359,4 @@ fn bounds_of_pending(
     let mut end = name(ids.end());
     end.push(0);
     [name(ids.start()), end]
-}
-
-fn check_level(keys: &View) -> Outcome {
-    (keys.level >= FeatureLevel::RELEASE_0_4)
-        .then_some(())
-        .ok_or(LEVEL_TOO_LOW)
 }

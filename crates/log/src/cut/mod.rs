@@ -4,14 +4,10 @@
 //! While it copies slots, it goes *round* the masters, and collects what each has saved. It then brings every copy
 //! forward to one [`Instant`] (rule: snapshots-share-an-instant).
 //!
-//! Below feature level 8, masters tell no instant. The cut is then complete after two rounds that began with every slot
-//! copied, and in which no slot has left the log that it was copied from. The first puts every slot past all trades of
-//! which the copies show no trace. The second has the other halves of the trades that the first has run into.
-//!
 //! | file | concept |
 //! |---|---|
 //! | `instant` | where all logs were at one time |
-//! | `traces` | how far beyond the first round each slot must go |
+//! | `traces` | which slots decide the trades that the copies have met |
 //! | `patch` | making a slot's copy and its changes into one state |
 
 mod instant;
@@ -20,7 +16,6 @@ mod traces;
 
 pub use instant::Instant;
 pub use patch::Patch;
-pub(crate) use patch::is_shown;
 
 use scatterback_format::entry::Encoded;
 use scatterback_probes::Mutant;
@@ -29,7 +24,7 @@ use scatterback_protocol::message::encode;
 use scatterback_protocol::trail::{Changes, CopiedAt};
 use scatterback_protocol::{AssignmentId, LogId, Seq, Slot};
 use std::collections::{BTreeMap, BTreeSet};
-use traces::{Counted, Traces};
+use traces::Traces;
 
 /// A cut in the making. Its owner copies the slots that it names, and asks its questions one at a time.
 pub struct Cutter {
@@ -42,9 +37,6 @@ pub struct Cutter {
     losses: Losses,
     /// The slots that no master has spoken for in this round.
     unheard: BTreeSet<Slot>,
-    /// How many rounds in a row have begun with every slot copied, and have lost no copy.
-    good_rounds: u32,
-    ends_at_instant: bool,
 }
 
 #[derive(Default)]
@@ -53,8 +45,6 @@ struct Tracked {
     log: LogId,
     state: State,
     copies: u32,
-    /// Where its log was in the first good round.
-    reached: Seq,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -62,21 +52,21 @@ enum State {
     #[default]
     Uncopied,
     Copying,
-    /// A cluster that has no trades yet does not say when.
-    Copied(Option<CopiedAt>),
+    Copied(CopiedAt),
 }
 
 /// For each slot, how many of its changes count. The default has none, and leaves each copy as it is.
 #[derive(Default)]
 pub struct Cut {
     ends: BTreeMap<Slot, (CopiedAt, Seq)>,
-    counted: Counted,
+    /// The ids of the trades that have taken effect, as they are stored.
+    counted: BTreeSet<Vec<u8>>,
     losses: Losses,
 }
 
 impl Cutter {
-    /// The slots are copied in this order. One that `ends_at_instant` has questions for as long as it is asked.
-    pub fn new(mut slots: Vec<Slot>, ends_at_instant: bool) -> Cutter {
+    /// The slots are copied in this order.
+    pub fn new(mut slots: Vec<Slot>) -> Cutter {
         slots.reverse();
         Cutter {
             slots: slots.iter().map(|&it| (it, Tracked::default())).collect(),
@@ -85,8 +75,6 @@ impl Cutter {
             logs: BTreeMap::new(),
             traces: Traces::default(),
             losses: Losses::default(),
-            good_rounds: 0,
-            ends_at_instant,
         }
     }
 
@@ -104,7 +92,7 @@ impl Cutter {
     }
 
     /// Says that the slot's copy is whole.
-    pub fn note_copied(&mut self, slot: Slot, at: Option<CopiedAt>) {
+    pub fn note_copied(&mut self, slot: Slot, at: CopiedAt) {
         self.tracked(slot).state = State::Copied(at);
     }
 
@@ -114,34 +102,28 @@ impl Cutter {
         self.slots.values().filter(is_copied).count()
     }
 
-    /// Whether that is all of them.
-    fn has_all_copies(&self) -> bool {
-        self.copied() == self.slots.len()
-    }
-
-    /// The slot whose owner is to be asked next, and what follows `CAPTURE key`. None once the cut is complete.
-    pub fn question(&self) -> Option<(Slot, [String; 5])> {
-        let rounds = 2 - u32::from(Mutant::CutAfterOneRound.is_on());
-        let &slot = self
-            .unheard
-            .first()
-            .filter(|_| self.ends_at_instant || self.good_rounds <= rounds)?;
+    /// The slot whose owner is to be asked next, and what follows `CAPTURE key`.
+    pub fn question(&self) -> (Slot, [String; 5]) {
+        let slot = self.asked();
         let log = self.slots[&slot].log;
         let after = self.logs.get(&log).map_or(Seq(u64::MAX), |it| it.1);
-        let (first, last) = (self.slots.keys().next()?, self.slots.keys().next_back()?);
-        let word = if self.ends_at_instant {
-            "FOLLOW"
-        } else {
-            "CHANGES"
-        };
-        let words: [&dyn ToString; 5] = [&word, &log, &after, first, last];
-        Some((slot, words.map(ToString::to_string)))
+        let [first, last] =
+            [self.slots.keys().next(), self.slots.keys().next_back()].map(|it| it.unwrap_or(&slot));
+        let words: [&dyn ToString; 5] = [&"FOLLOW", &log, &after, first, last];
+        (slot, words.map(ToString::to_string))
+    }
+
+    fn asked(&self) -> Slot {
+        *self
+            .unheard
+            .first()
+            .expect("a round ends only to begin the next")
     }
 
     /// Takes the answer. Calls `keep` with each change that [`Patch::add_changes`] may need, and returns whether a
     /// round has ended.
     pub fn hear(&mut self, changes: &Changes, mut keep: impl FnMut(Slot, &[u8])) -> bool {
-        let asked = *self.unheard.first().expect("there was a question");
+        let asked = self.asked();
         if std::mem::replace(&mut self.tracked(asked).log, changes.log) != changes.log {
             return false;
         }
@@ -159,7 +141,7 @@ impl Cutter {
         }
         // A master that writes faster than it can be followed never comes to speak for its slots.
         if floor == changes.after {
-            let is_its = |it: &Tracked| matches!(it.state, State::Copied(Some(at)) if at.log == changes.log && at.seq < floor);
+            let is_its = |it: &Tracked| matches!(it.state, State::Copied(at) if at.log == changes.log && at.seq < floor);
             let stale = self.slots.iter().filter(|it| is_its(it.1));
             Vec::from_iter(stale.map(|it| *it.0))
                 .into_iter()
@@ -168,13 +150,12 @@ impl Cutter {
         for &(slots, epoch) in &changes.served {
             let heard = self.unheard.extract_if(slots.first..=slots.last, |_| true);
             for slot in Vec::from_iter(heard) {
-                self.note_served(slot, (changes.log, epoch), (floor, changes.through));
+                self.note_served(slot, (changes.log, epoch), floor);
             }
         }
         if !self.unheard.is_empty() {
             return false;
         }
-        self.good_rounds += u32::from(self.has_all_copies());
         self.unheard.extend(self.slots.keys());
         self.traces.end_round();
         true
@@ -184,7 +165,7 @@ impl Cutter {
     /// one unless the instant has all of the cluster's slots.
     pub fn cut_at(&self, instant: &Instant) -> Option<Cut> {
         let end = |(&slot, it): (&Slot, &Tracked)| {
-            let (State::Copied(Some(at)), Some(end)) = (it.state, instant.place_of(slot)) else {
+            let (State::Copied(at), Some(end)) = (it.state, instant.place_of(slot)) else {
                 return None;
             };
             let &(floor, through) = self.logs.get(&at.log)?;
@@ -203,42 +184,20 @@ impl Cutter {
         })
     }
 
-    /// There must be no question left.
-    pub fn finish(&self) -> Cut {
-        assert!(self.question().is_none(), "a cut needs two good rounds");
-        let end = |(&slot, it): (&Slot, &Tracked)| match it.state {
-            State::Copied(Some(at)) => (slot, (at, it.reached)),
-            _ => unreachable!("a good round has a copy of every slot"),
-        };
-        let mut ends = self.slots.iter().map(end).collect();
-        let counted = self.traces.complete(&mut ends);
-        Cut {
-            ends,
-            counted,
-            losses: self.losses.clone(),
-        }
-    }
-
-    fn note_served(
-        &mut self,
-        slot: Slot,
-        place: (LogId, AssignmentId),
-        (floor, through): (Seq, Seq),
-    ) {
-        let is_first_good = self.good_rounds == 1;
+    fn note_served(&mut self, slot: Slot, place: (LogId, AssignmentId), floor: Seq) {
         let it = self.tracked(slot);
         it.log = place.0;
-        it.reached = if is_first_good { through } else { it.reached };
         let is_followed = |at: CopiedAt| (at.log, at.epoch) == place && floor <= at.seq;
         if let State::Copied(at) = it.state
-            && !at.is_some_and(|at| is_followed(at) || Mutant::CutIgnoresMoves.is_on())
+            && !is_followed(at)
+            && !Mutant::CutIgnoresMoves.is_on()
         {
             self.drop_copy(slot);
         }
     }
 
     fn drop_copy(&mut self, slot: Slot) {
-        (self.tracked(slot).state, self.good_rounds) = (State::Uncopied, 0);
+        self.tracked(slot).state = State::Uncopied;
         self.uncopied.push(slot);
     }
 

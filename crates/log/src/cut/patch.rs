@@ -70,7 +70,7 @@ impl Patch<'_> {
 }
 
 /// Whether a snapshot has this entry, which is no intent.
-pub(crate) fn is_shown(entry: &Entry, losses: &Losses) -> bool {
+fn is_shown(entry: &Entry, losses: &Losses) -> bool {
     // A restore would serve a withheld key (rule: no-torn-transactions).
     (entry.kind.is_key() || entry.kind == Kind::Page) && !FarTies::are_broken(entry.ties, losses)
 }

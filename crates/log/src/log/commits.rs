@@ -204,20 +204,13 @@ impl Log {
 
     /// Takes the first step through a slot, or returns `None` if too many captures are open. All of the slot
     /// must be in memory. It is given out as it was at the number that is returned, and may be shown only once
-    /// that is saved. A raw capture is for a [`crate::Cutter`], and leaves out unsaved writes if it can.
-    pub fn begin_capture(
-        &mut self,
-        slot: Slot,
-        is_raw: bool,
-        wall_ms: u64,
-    ) -> Option<(CaptureStep, Seq)> {
-        let decided =
-            (!is_raw).then(|| (self.observers.commits.decided(slot), self.losses().clone()));
-        let (state, seq) = match is_raw.then(|| self.tail.saved_slot(&self.store, slot)) {
-            Some(Ok(saved)) => (saved, self.saved_up_to()),
+    /// that is saved. It is for a [`crate::Cutter`], and leaves out unsaved writes if it can.
+    pub fn begin_capture(&mut self, slot: Slot, wall_ms: u64) -> Option<(CaptureStep, Seq)> {
+        let (state, seq) = match self.tail.saved_slot(&self.store, slot) {
+            Ok(saved) => (saved, self.saved_up_to()),
             _ => (SlotAsOf::present(self.last_seq()), self.last_seq()),
         };
-        let step = (self.observers.captures).begin(&self.store, slot, (state, decided), wall_ms)?;
+        let step = (self.observers.captures).begin(&self.store, slot, state, wall_ms)?;
         Some((step, seq))
     }
 

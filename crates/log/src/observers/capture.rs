@@ -8,16 +8,12 @@
 //! the capture is dropped, and its reader starts again.
 
 use super::trail::{self, Trail};
-use crate::cut::is_shown;
 use crate::store::damage::Verify;
 use crate::store::{KeyHash, Observer, Store};
 use crate::tail::SlotAsOf;
-use scatterback_format::entry::{Encoded, Kind, Write};
-use scatterback_format::intent::Intent;
-use scatterback_protocol::losses::Losses;
+use scatterback_format::entry::{Encoded, Kind};
 use scatterback_protocol::trail::Changes;
 use scatterback_protocol::{Seq, Slot, SlotRange};
-use std::borrow::Cow;
 use std::collections::VecDeque;
 
 /// A step ends after this many bytes or entries. A read may have to wait for one step, so it should
@@ -32,7 +28,7 @@ const IDLE_MS_MAX: u64 = 30_000;
 /// One part of a slot.
 #[derive(Debug)]
 pub struct CaptureStep {
-    /// Keys and pages, in the format of the log.
+    /// Entries in the format of the log.
     pub entries: Vec<u8>,
     /// The cursor of the next step, if there is one. It can be used only once.
     pub next: Option<u64>,
@@ -53,8 +49,6 @@ struct Capture {
     slot: Slot,
     /// The instant: entries with higher numbers came later.
     last_seq: Seq,
-    /// The commits that were decided by then, and the losses. Without them it is *raw*, and leaves those to its reader.
-    decided: Option<(Vec<u64>, Losses)>,
     /// The lowest hash that the scan has yet to visit. None once it has ended.
     unscanned: Option<u32>,
     /// The copies are kept in chunks of about [`STEP_BYTES`].
@@ -70,13 +64,12 @@ impl Captures {
         &mut self,
         store: &Store,
         slot: Slot,
-        (state, decided): (SlotAsOf, Option<(Vec<u64>, Losses)>),
+        state: SlotAsOf,
         wall_ms: u64,
     ) -> Option<CaptureStep> {
         let mut capture = Capture {
             slot,
             last_seq: state.last_seq,
-            decided,
             unscanned: Some(0),
             preserved: VecDeque::new(),
             preserved_bytes: 0,
@@ -172,7 +165,7 @@ impl Captures {
                 total -= capture.preserved_bytes;
                 return false;
             }
-            capture.keep(&old);
+            capture.keep(old);
             total += old.len();
             true
         });
@@ -207,30 +200,16 @@ impl Capture {
                 break;
             };
             self.unscanned = store.scan(self.slot, from, 1, |entry| {
-                entries.extend_from_slice(&self.shown(entry).unwrap_or_default());
+                entries.extend_from_slice(self.shown(entry).unwrap_or_default());
             });
         }
         entries
     }
 
-    /// What it gives out for an entry. Of an intent, that is the version that counted at its instant.
-    fn shown<'e>(&self, stored: Encoded<'e>) -> Option<Cow<'e, [u8]>> {
-        let Some((decided, losses)) = &self.decided else {
-            let is_included = stored.seq() <= self.last_seq && stored.kind() != Kind::Tombstone;
-            return (is_included && trail::is_wanted(stored.kind())).then(|| stored.bytes().into());
-        };
-        let intent = Intent::of(&stored.decode());
-        let version = intent.map(|it| it.current(decided.contains(&it.commit)));
-        let entry = version.unwrap_or(stored.decode());
-        let is_included = entry.seq <= self.last_seq && is_shown(&entry, losses);
-        is_included.then(|| match version.map(Write::from) {
-            None => Cow::Borrowed(stored.bytes()),
-            Some(write) => {
-                let mut bytes = vec![0; write.encoded_bytes()];
-                write.encode(entry.slot, entry.assignment, entry.seq, true, &mut bytes);
-                Cow::Owned(bytes)
-            }
-        })
+    /// An intent is given out as it is, since only the reader learns which version counts.
+    fn shown<'e>(&self, stored: Encoded<'e>) -> Option<&'e [u8]> {
+        let is_included = stored.seq() <= self.last_seq && stored.kind() != Kind::Tombstone;
+        (is_included && trail::is_wanted(stored.kind())).then(|| stored.bytes())
     }
 }
 
@@ -238,6 +217,7 @@ impl Capture {
 mod tests {
     use super::*;
     use crate::{Config, Log, SlotState, entries};
+    use scatterback_format::entry::Write;
     use scatterback_protocol::{AssignmentId, SlotRange};
     use std::collections::BTreeMap;
 
@@ -280,7 +260,7 @@ mod tests {
         };
         (0..20_000).for_each(|_| change(&mut log, &mut model, 10_000));
         let (expected, mut found) = (model.clone(), BTreeMap::new());
-        let (mut step, mut was_preserved) = (log.begin_capture(SLOT, false, 0).unwrap().0, false);
+        let (mut step, mut was_preserved) = (log.begin_capture(SLOT, 0).unwrap().0, false);
         loop {
             for raw in entries(&step.entries) {
                 let entry = Encoded::checked(raw.unwrap().bytes).unwrap().decode();
@@ -307,7 +287,7 @@ mod tests {
                 log.adopt(SlotRange::ALL, AssignmentId(2), SlotState::Owned)
             }];
         for mishap in mishaps {
-            let cursor = log.begin_capture(SLOT, false, 0).unwrap().0.next.unwrap();
+            let cursor = log.begin_capture(SLOT, 0).unwrap().0.next.unwrap();
             mishap(&mut log);
             assert!(log.continue_capture(SLOT, cursor, 0).is_none());
         }

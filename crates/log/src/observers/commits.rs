@@ -69,11 +69,6 @@ impl Commits {
         (commits.map(|(_, it)| it.keys[usize::from(it.counts())])).sum()
     }
 
-    pub fn decided(&self, slot: Slot) -> Vec<u64> {
-        let decided = self.of(slot).filter(|(_, it)| it.counts());
-        decided.map(|(&(_, id), _)| id).collect()
-    }
-
     /// The entry itself, or the version that counts if it is an intent.
     #[inline]
     pub fn current<'a>(&self, entry: Entry<'a>) -> Entry<'a> {

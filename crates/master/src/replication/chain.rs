@@ -599,11 +599,7 @@ impl Chain {
         if backups.len() == COPIES && may_publish {
             parts.segments.publish_revisions(id, parts.log);
         }
-        let digest = encode(
-            &parts
-                .segments
-                .digest(parts.log, self.last_lasting, turn.map),
-        );
+        let digest = encode(&parts.segments.digest(parts.log, self.last_lasting));
         let mut head = Head::new(
             (self.log, id),
             (backups, spares),

@@ -64,8 +64,7 @@ impl Keepers {
         turn: &mut Turn,
     ) {
         let (asked, until) = &mut self.asked;
-        let are_used = placement.has_homes() && turn.map.feature_level >= FeatureLevel::RELEASE_0_4;
-        if !are_used || !asked.is_empty() && turn.now < *until {
+        if !placement.has_homes() || !asked.is_empty() && turn.now < *until {
             return;
         }
         let in_turn = self

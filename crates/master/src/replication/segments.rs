@@ -135,8 +135,7 @@ impl Segments {
     }
 
     /// The heads before `last_lasting` are synced.
-    pub fn digest(&self, log: &Log, last_lasting: SegmentId, map: &ClusterMap) -> Digest {
-        let guides_guess = map.feature_level >= FeatureLevel::RELEASE_0_5;
+    pub fn digest(&self, log: &Log, last_lasting: SegmentId) -> Digest {
         let staged = self.all.values().filter(|segment| !segment.is_in_log());
         let era = log.last_seq().era();
         let in_log = self.all.values().filter(|segment| segment.is_in_log());
@@ -144,8 +143,8 @@ impl Segments {
             segments: in_log.map(|segment| segment.info).collect(),
             slots: log.slot_sizes(),
             era_start: (era > 0).then(|| Seq::first_of_era(era)),
-            staged: guides_guess.then(|| staged.map(|segment| segment.info.id).collect()),
-            floor: guides_guess.then_some(last_lasting.max(self.last_inheriting)),
+            staged: Some(staged.map(|segment| segment.info.id).collect()),
+            floor: Some(last_lasting.max(self.last_inheriting)),
         }
     }
 

@@ -622,7 +622,7 @@ impl DeadLog {
 
     /// Asks the holders of a segment that does not come whether they can be heard at all.
     pub fn test_links(&mut self, timing: Timing, turn: &mut Turn) {
-        if turn.map.feature_level < FeatureLevel::RELEASE_0_5 || Mutant::HeirTestsNoLink.is_on() {
+        if Mutant::HeirTestsNoLink.is_on() {
             return;
         }
         let overdue = self.overdue.get().map(|it| &self.segments[it]);

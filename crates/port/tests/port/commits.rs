@@ -27,7 +27,6 @@ fn slot() -> Slot {
 /// A node that has these records.
 fn rig_from(saved: &[u8]) -> Rig {
     let mut rig = Rig::new();
-    rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::RELEASE_0_3;
     rig.saved = saved.into();
     rig.recover_with_segments_of(SEGMENT_BYTES);
     rig
@@ -285,18 +284,4 @@ fn no_accepted_loss_lets_keys_from_before_and_after_a_commit_be_served_together(
         withheld += usize::from(found.iter().any(|it| it.starts_with("-TORN")));
     }
     assert!(withheld > 20);
-}
-
-#[test]
-fn below_level_6_nothing_is_staged_but_a_new_collection_may_be_of_any_size() {
-    let rig = &mut filled();
-    rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::RELEASE_0_2;
-    let script = "for i = 1, 9999 do redis.call('SET', '{t}new' .. i, i) end";
-    rig.send_bytes(0, &encode(&["EVAL", script, "1", "{t}"]));
-    let replies = rig.ask("EXISTS {t}new1;COPY {t}board {t}copy;ZCARD {t}copy");
-    assert!(
-        replies.contains("too large") && replies.ends_with(":0 :1 :2000"),
-        "{replies}"
-    );
-    assert_eq!(hidden_entries(rig)[2..], [0, 0]);
 }

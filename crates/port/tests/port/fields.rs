@@ -240,17 +240,3 @@ fn a_field_that_expires_fails_the_transaction_that_watches_its_hash() {
     rig.clock.wall_ms += 100;
     assert_eq!(rig.ask("MULTI; HLEN h; EXEC"), "+OK +QUEUED *-1");
 }
-
-#[test]
-fn no_deadline_is_written_while_the_last_release_may_have_to_read_it() {
-    let mut rig = Rig::new();
-    rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::RELEASE_0_3;
-    assert_eq!(
-        rig.ask("HSETEX h FIELDS 1 f v; HTTL h FIELDS 1 f"),
-        ":1 *1 :-1"
-    );
-    for command in ["HEXPIRE h 1 FIELDS 1 f", "HSETEX h EX 1 FIELDS 1 f w"] {
-        assert!(rig.ask(command).contains("raise-feature-level"));
-    }
-    assert_eq!(rig.ask("HGET h f"), "$1 v");
-}

@@ -194,18 +194,6 @@ fn workers_can_empty_a_queue_that_has_filled_the_memory_but_cannot_hoard_it() {
 }
 
 #[test]
-fn no_group_is_made_until_the_last_release_can_no_longer_return() {
-    let mut rig = Rig::new();
-    rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::RELEASE_0_3;
-    let refusal = rig.ask("XGROUP CREATE s g 0 MKSTREAM");
-    assert!(refusal.contains("raise-feature-level"), "{refusal}");
-    assert_eq!(
-        rig.ask("EXISTS s; XADD s 1 f v; XACK s g 1; XINFO GROUPS s"),
-        ":0 $3 1-0 :0 *0"
-    );
-}
-
-#[test]
 fn raising_a_register_of_a_dense_hyperloglog_appends_only_its_chunk() {
     let (mut rig, mut most) = (Rig::new(), 0);
     rig.ask(&(0..3000).fold("PFADD h".to_owned(), |all, it| format!("{all} a{it}")));

@@ -212,15 +212,13 @@ fn a_flush_that_has_begun_is_never_said_to_have_had_no_effect() {
 #[test]
 fn a_capture_is_shown_only_once_its_instant_is_saved() {
     catching(&[Mutant::ReplyBeforeSaved], |mut rig| {
-        rig.host.map.as_mut().unwrap().feature_level =
-            scatterback_protocol::FeatureLevel::RELEASE_0_3;
         rig.send(0, "SET k precious");
-        rig.send(1, "CAPTURE k 0");
+        rig.send(1, "CAPTURE k 0 RAW");
         assert_eq!(rig.read(1), "");
         rig.save();
         assert!(rig.read(1).contains("kprecious"));
         assert_eq!(rig.read(0), "+OK");
-        assert!(rig.ask("CAPTURE k 7").starts_with("-NOCAPTURE"));
+        assert!(rig.ask("CAPTURE k 7 RAW").starts_with("-NOCAPTURE"));
     });
 }
 

@@ -5,28 +5,6 @@ use scatterback_log::SlotState;
 use scatterback_protocol::{FeatureLevel, SlotRange};
 
 #[test]
-fn an_earlier_release_is_refused_once_its_snapshot_could_be_torn() {
-    for (level, request, is_refused) in [
-        (FeatureLevel::RELEASE_0_3, "0", false),
-        (FeatureLevel::RELEASE_0_4, "0", true),
-        (FeatureLevel::RELEASE_0_5, "0", true),
-        (FeatureLevel::RELEASE_0_4, "CHANGES 0 0 0 8191", false),
-        (FeatureLevel::RELEASE_0_5, "CHANGES 0 0 0 8191", true),
-        (FeatureLevel::RELEASE_0_5, "CHANGES 0 0 0 16383", false),
-    ] {
-        let mut rig = Rig::new();
-        rig.host.map.as_mut().unwrap().feature_level = level;
-        let reply = rig.ask(&format!("CAPTURE k {request}"));
-        let found = (reply.starts_with('-'), reply.starts_with("-NEEDSCUT"));
-        assert_eq!(
-            found,
-            (is_refused, is_refused),
-            "{level}, {request}: {reply}"
-        );
-    }
-}
-
-#[test]
 fn a_snapshot_gets_what_is_saved_and_waits_for_nothing_else() {
     let mut rig = Rig::new();
     let follow = format!("CAPTURE k FOLLOW {} 0 0 16383", rig.host.myself.log);

@@ -103,9 +103,6 @@ pub struct Flags {
     /// they run [default: as much as --memory, from 512MiB up to 2GiB, or 1/16 of it if that is more]
     #[arg(long, value_name = "SIZE", value_parser = flags::job_memory)]
     job_memory: Option<u64>,
-    /// Has no effect, since every read is confirmed
-    #[arg(long, hide = true, value_parser = flags::on_or_off())]
-    confirm_lease: Option<bool>,
     /// Start as a backup only. The node takes no slots until some master dies, or the last node
     /// that started with slots leaves
     #[arg(long)]

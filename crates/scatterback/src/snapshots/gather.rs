@@ -4,7 +4,7 @@
 use super::meeting::{Meeting, Step};
 use super::pile::{self, Pile};
 use super::shutter::{self, Shutter};
-use super::slot_reader::{COPIES_MAX, SlotReader, TOO_RESTLESS, capture, lacks_trades};
+use super::slot_reader::{COPIES_MAX, SlotReader, TOO_RESTLESS, capture};
 use super::take::Flags;
 use super::{PATIENCE, lock, on_threads, progress_bar};
 use anyhow::{Context, bail, ensure};
@@ -39,7 +39,7 @@ pub struct Gathered {
 #[derive(Default)]
 pub struct End {
     pub cut: Cut,
-    /// Parts fit together if they have the same. There is none while no request can span slots.
+    /// Parts fit together if they have the same.
     pub name: Option<String>,
     /// Parts of all other slots have agreed to it.
     pub is_shared: bool,
@@ -53,8 +53,6 @@ struct Gathering<'a> {
     folder: &'a Path,
     cutter: Mutex<Cutter>,
     copies: Mutex<BTreeMap<Slot, Pile>>,
-    /// Until the feature level allows trades, any copies agree, and no master can be followed.
-    has_trades: AtomicBool,
     /// The copies lead to an instant that other parts are considering, so none may be replaced.
     keeps_copies: AtomicBool,
     /// Some thread has ended, so the others do too.
@@ -67,15 +65,11 @@ pub fn gather(flags: &Flags, folder: &Path) -> anyhow::Result<Gathered> {
     // Neighbouring slots share a node, and this order spreads the jobs over all nodes.
     slots.sort_by_key(|slot| slot.index().reverse_bits());
     let ((runtime, client), mut changes) = (flags.cluster.connect()?, BTreeMap::new());
-    let has_instants = runtime
-        .block_on(shutter::has_instants(&client, flags.slots.first))
-        .with_context(|| cannot_read(flags.slots.first))?;
     let all = Gathering {
         flags,
         folder,
-        cutter: Mutex::new(Cutter::new(slots, has_instants)),
+        cutter: Mutex::new(Cutter::new(slots)),
         copies: Mutex::default(),
-        has_trades: AtomicBool::new(has_instants),
         keeps_copies: AtomicBool::new(false),
         is_over: AtomicBool::new(false),
     };
@@ -91,17 +85,9 @@ pub fn gather(flags: &Flags, folder: &Path) -> anyhow::Result<Gathered> {
     };
     let mut found = End::default();
     let follow = async {
-        found = match has_instants {
-            true => {
-                all.follow_to_instant(&client, &mut changes, &progress)
-                    .await?
-            }
-            false => {
-                let end = (all.follow_for_two_rounds(&client, &mut changes, &progress)).await?;
-                let functions = all.functions(&client).await?;
-                End { functions, ..end }
-            }
-        };
+        found = all
+            .follow_to_instant(&client, &mut changes, &progress)
+            .await?;
         Ok(())
     };
     let follow = || end(runtime.block_on(follow));
@@ -150,10 +136,7 @@ impl Gathering<'_> {
         lock(&self.copies).remove(&slot);
         let path = self.folder.join(format!("{slot}.copy"));
         let note = |entries: &[u8]| lock(&self.cutter).note_entries(entries);
-        let (pile, at) = reader
-            .read(slot, self.has_trades.load(Relaxed), &path, note)
-            .await?;
-        self.has_trades.fetch_or(at.is_some(), Relaxed);
+        let (pile, at) = reader.read(slot, &path, note).await?;
         lock(&self.copies).insert(slot, pile);
         lock(&self.cutter).note_copied(slot, at);
         Ok(())
@@ -249,48 +232,18 @@ impl Gathering<'_> {
         Ok(End::default())
     }
 
-    /// For a cluster below feature level 8.
-    async fn follow_for_two_rounds(
-        &self,
-        client: &Client,
-        piles: &mut BTreeMap<Slot, Pile>,
-        progress: &ProgressBar,
-    ) -> anyhow::Result<End> {
-        while lock(&self.cutter).question().is_some() {
-            let copied = lock(&self.cutter).copied();
-            let has_all = copied == self.flags.slots.count();
-            progress.set_position(copied as u64);
-            if !has_all {
-                sleep(PAUSE_BETWEEN_ROUNDS).await;
-            }
-            self.go_round(client, piles).await?;
-            if self.is_over.load(Relaxed) || has_all && !self.has_trades.load(Relaxed) {
-                return Ok(End::default());
-            }
-        }
-        Ok(End {
-            cut: lock(&self.cutter).finish(),
-            name: Some(format!("{:016x}", getrandom::u64()?)),
-            ..End::default()
-        })
-    }
-
     async fn go_round(
         &self,
         client: &Client,
         piles: &mut BTreeMap<Slot, Pile>,
     ) -> anyhow::Result<()> {
-        let question = || lock(&self.cutter).question();
-        while let Some((slot, words)) = question() {
-            let heard = match capture(client, slot, &words).await {
-                Err(error) if lacks_trades(&error) => break,
-                reply => reply.and_then(|it| self.hear(it, piles)),
-            };
+        loop {
+            let (slot, words) = lock(&self.cutter).question();
+            let heard = (capture(client, slot, &words).await).and_then(|it| self.hear(it, piles));
             if heard.with_context(|| cannot_read(slot))? {
-                break;
+                return Ok(());
             }
         }
-        Ok(())
     }
 
     /// Returns whether the round has ended.
@@ -300,7 +253,6 @@ impl Gathering<'_> {
         };
         let changes: Changes = decode(&bytes)?;
         pile::check(&changes.entries)?;
-        self.has_trades.store(true, Relaxed);
         let mut kept = BTreeMap::<Slot, Vec<u8>>::new();
         let keep = |slot, entry: &[u8]| kept.entry(slot).or_default().extend_from_slice(entry);
         let has_ended = lock(&self.cutter).hear(&changes, keep);

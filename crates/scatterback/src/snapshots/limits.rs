@@ -56,14 +56,6 @@ impl Limits {
     }
 }
 
-/// Whether the feature level is at least 7. Nodes of every release tell that by their answer to this.
-pub async fn has_level_7(client: &Client) -> bool {
-    let words = ["CHANGES", "0", "0", "0", "16383"];
-    !capture(client, Slot::at(0), &words)
-        .await
-        .is_err_and(|it| lacks_trades(&it))
-}
-
 /// A large key is built beside the one that it replaces. This counts a slot's largest twice, where that could matter.
 pub async fn add_replaced(
     client: &Client,

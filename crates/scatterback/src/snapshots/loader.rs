@@ -213,17 +213,10 @@ impl Loader {
             Value::Stream(it) if !it.groups.is_empty() => it,
             _ => return self.add_elements(staging, value).await,
         };
-        let mut parts = groups::take_apart(staging, stream.clone(), true);
+        let parts = groups::take_apart(staging, stream.clone());
         let restore = Command::write("RESTORE", staging).number(STAGING_LIFE_MS);
         self.client.call(restore.arg(parts.groups)).await?;
         self.add_elements(staging, &parts.entries).await?;
-        // The first command is a claim, which may be repeated.
-        if let Some(first) = parts.commands.first()
-            && let Err(Error::Server(why)) = self.client.call(first.clone()).await
-            && why.contains("Unrecognized XCLAIM option")
-        {
-            parts.commands = groups::take_apart(staging, stream.clone(), false).commands;
-        }
         self.run_in_batches(&parts.commands, |it| Some(it.clone()))
             .await
     }

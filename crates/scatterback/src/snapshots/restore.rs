@@ -1,7 +1,7 @@
 //! `scatterback restore`. It reads its files twice: first to check all of them, and then to load.
 
 use super::lanes::Lanes;
-use super::limits::{Limits, add_replaced, check_room, has_level_7};
+use super::limits::{Limits, add_replaced, check_room};
 use super::loader::{Loaded, Loader, has_room_for_key, largest_element, stored_bytes};
 use super::manifest::{Source, check_cuts, format_checksum};
 use super::patient::{Patient, is_full};
@@ -26,7 +26,6 @@ use std::fs::File;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
-const NEED_LEVEL_7: &str = "need feature level 7: run `scatterback raise-feature-level`";
 const MISFITS_SHOWN_MAX: u64 = 50;
 /// That of a cluster with the default size of segments.
 const USUAL_VALUE_BYTES_MAX: usize = 1 << 20;
@@ -60,7 +59,6 @@ struct Selector<'f> {
     pattern: Option<&'f [u8]>,
     value_bytes_max: usize,
     string_bytes_max: usize,
-    has_level_7: bool,
 }
 
 enum Choice<'v> {
@@ -104,12 +102,11 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         value_bytes_max: limits
             .first()
             .map_or(USUAL_VALUE_BYTES_MAX, |it| it.value_bytes_max),
-        string_bytes_max: limits.first().map_or(
-            scatterback_keyspace::string::bytes_max(USUAL_VALUE_BYTES_MAX, true),
-            |it| it.string_bytes_max,
-        ),
-        has_level_7: (cluster.as_ref())
-            .is_none_or(|(runtime, client)| runtime.block_on(has_level_7(client))),
+        string_bytes_max: limits
+            .first()
+            .map_or(scatterback_keyspace::string::CHUNKED_BYTES_MAX, |it| {
+                it.string_bytes_max
+            }),
     };
     let bytes = files.iter().map(|(_, file)| file.len() as u64).sum();
     let template = "{msg} {wide_bar} {bytes}/{total_bytes}, {eta} left";
@@ -405,9 +402,6 @@ impl Selector<'_> {
             Record::Functions(_) | Record::ModuleData if self.pattern.is_some() => {
                 return Choice::Unwanted;
             }
-            Record::Functions(_) if !self.has_level_7 => {
-                return Choice::Misfit(format!("a library: functions {NEED_LEVEL_7}"));
-            }
             Record::Functions(code) => return Choice::Library(code.to_vec()),
             Record::ModuleData => return Choice::Misfit("the data of a module".into()),
         };
@@ -439,20 +433,9 @@ impl Selector<'_> {
             Ok(_) if record.value.as_ref().is_ok_and(has_too_many_fields) => {
                 "it has an entry with too many fields".into()
             }
-            Ok(_) if !self.has_level_7 && record.value.as_ref().is_ok_and(needs_level_7) => {
-                format!("consumer groups and fields that expire {NEED_LEVEL_7}")
-            }
             Ok(_) => return Choice::Load(record),
         };
         Choice::Misfit(format!("{}: {why}", quoted(&record.key)))
-    }
-}
-
-fn needs_level_7(value: &Value) -> bool {
-    match value {
-        Value::ExpiringHash(fields) => fields.iter().any(|it| it.2.is_some()),
-        Value::Stream(stream) => !stream.groups.is_empty(),
-        _ => false,
     }
 }
 

@@ -3,7 +3,7 @@
 //! It asks all masters twice. If none has saved anything between its two answers, they were all true when the last
 //! first answer had come. To make that likely, each master holds back its saves from one question to the next.
 
-use super::slot_reader::{capture, lacks_instants};
+use super::slot_reader::capture;
 use anyhow::Context;
 use futures_util::future::join_all;
 use scatterback_client::{Client, Command, Reply};
@@ -25,14 +25,6 @@ const ANSWER_MAX: Duration = Duration::from_secs(2);
 pub struct Shutter<'c> {
     client: &'c Client,
     hold: Duration,
-}
-
-/// Whether the cluster's feature level lets its masters tell an instant.
-pub async fn has_instants(client: &Client, slot: Slot) -> anyhow::Result<bool> {
-    match capture(client, slot, &["STILL", "0"]).await {
-        Err(error) if lacks_instants(&error) => Ok(false),
-        reply => reply.map(|_| true),
-    }
 }
 
 /// Two instants have the same name only if no key has changed between them.

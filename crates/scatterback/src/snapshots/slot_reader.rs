@@ -49,15 +49,13 @@ impl SlotReader {
         self.small_slots.get().clamp(1, BREADTH_MAX)
     }
 
-    /// Starts again if the slot's master dies or the slot moves, and then at full speed. Only a raw copy says which
-    /// state it shows.
+    /// Starts again if the slot's master dies or the slot moves, and then at full speed.
     pub async fn read(
         &self,
         slot: Slot,
-        mut is_raw: bool,
         path: &Path,
         note: impl Fn(&[u8]),
-    ) -> anyhow::Result<(Pile, Option<CopiedAt>)> {
+    ) -> anyhow::Result<(Pile, CopiedAt)> {
         for dropped in 0..COPIES_MAX {
             let mut pile = Pile::new(path.into());
             let keep = |entries: &[u8]| {
@@ -66,12 +64,8 @@ impl SlotReader {
                 pile.add(entries)
                     .with_context(|| format!("cannot write to {}", path.display()))
             };
-            match self.try_to_read(slot, is_raw, dropped == 0, keep).await {
-                // This node may be the last to hear of a new feature level.
-                Err(error) if is_answer(&error, "NOCAPTURE") || lacks_trades(&error) => {
-                    sleep(PAUSE_BEFORE_RETRY).await
-                }
-                Err(error) if is_answer(&error, "NEEDSCUT") => is_raw = true,
+            match self.try_to_read(slot, dropped == 0, keep).await {
+                Err(error) if is_answer(&error, "NOCAPTURE") => sleep(PAUSE_BEFORE_RETRY).await,
                 at => {
                     pile.close();
                     return Ok((pile, at?));
@@ -84,12 +78,10 @@ impl SlotReader {
     async fn try_to_read(
         &self,
         slot: Slot,
-        is_raw: bool,
         is_paced: bool,
         mut keep: impl FnMut(&[u8]) -> anyhow::Result<()>,
-    ) -> anyhow::Result<Option<CopiedAt>> {
-        let (mut words, mut copied_at) = (vec![b"0".to_vec()], None);
-        words.extend(is_raw.then(|| b"RAW".to_vec()));
+    ) -> anyhow::Result<CopiedAt> {
+        let (mut words, mut copied_at) = ([b"0".to_vec(), b"RAW".to_vec()], None);
         loop {
             let parts = match capture(&self.client, slot, &words).await? {
                 Reply::Array(parts) => parts,
@@ -114,7 +106,7 @@ impl SlotReader {
                 self.pace(entries.len()).await;
             }
             if cursor == b"0" {
-                return Ok(copied_at);
+                return copied_at.context("the reply to CAPTURE names no state");
             }
             words[0].clone_from(cursor);
         }
@@ -154,16 +146,6 @@ pub async fn capture(
         }
         sleep(PAUSE_BEFORE_RETRY).await;
     }
-}
-
-/// Whether the node knows only the plain form of `CAPTURE`, because of its feature level or its release.
-pub fn lacks_trades(error: &anyhow::Error) -> bool {
-    is_answer(error, "NOTRADES") || is_answer(error, "ERR wrong number of arguments")
-}
-
-/// The same for `CAPTURE key STILL`.
-pub fn lacks_instants(error: &anyhow::Error) -> bool {
-    lacks_trades(error) || is_answer(error, "ERR syntax")
 }
 
 fn is_answer(error: &anyhow::Error, start: &str) -> bool {

@@ -89,15 +89,9 @@ fn nodes_that_cannot_use_udp_confirm_reads_over_their_connections() {
 }
 
 #[test]
-fn each_read_of_the_rust_client_is_confirmed_whatever_confirm_lease_says() {
+fn each_read_of_the_rust_client_is_confirmed() {
     const READS: u64 = 2000;
-    for flags in [
-        &[][..],
-        &["--confirm-lease", "off"],
-        &["--confirm-lease", "on"],
-    ] {
-        let (secured, _) = cluster(false, flags, |_| ());
-        let answers: u64 = read(&secured, 1, READS as usize).iter().sum();
-        assert!(answers >= 2 * READS, "{answers} with {flags:?}");
-    }
+    let (secured, _) = cluster(false, &[], |_| ());
+    let answers: u64 = read(&secured, 1, READS as usize).iter().sum();
+    assert!(answers >= 2 * READS, "{answers}");
 }

@@ -92,27 +92,6 @@ fn sparse_bitmaps_stay_small() {
 }
 
 #[test]
-fn what_the_feature_level_forbids_is_named_before_anything_is_loaded() {
-    let fields = vec![(blob("f".into()), blob("v".into()), Some(4_000_000_000_000))];
-    let keys = [("plain", text(1)), ("boosts", Value::ExpiringHash(fields))];
-    let settings = Settings {
-        feature_level_max: Some(6),
-        ..Settings::default()
-    };
-    let target = Target::start(keys.map(|it| (it.0.into(), None, it.1)), settings);
-    for words in [&["--dry-run"][..], &[]] {
-        let (code, said) = run(&mut target.restore(words));
-        assert!(
-            code == 1 && said.contains("boosts") && said.contains("level 7"),
-            "{said}"
-        );
-        assert_eq!(target.total("keys="), 0);
-    }
-    succeed(&mut target.restore(&["--skip-unsupported"]));
-    assert_eq!(target.total("keys="), 1);
-}
-
-#[test]
 fn a_restore_waits_while_a_master_is_full() {
     let settings = Settings {
         memory_bytes: 16 << 20,

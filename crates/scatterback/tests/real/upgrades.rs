@@ -23,7 +23,7 @@ const LEVELS: FeatureLevels = FeatureLevels::OF_THIS_BUILD;
 const CAP: &str = "--feature-level-max";
 
 /// An archived store names its old coordinator's address, which another test may have now. A process of
-/// release 0.2.0 there would stop the new coordinator.
+/// release 0.4.0 there would stop the new coordinator.
 static OUTDATED_OR_ARCHIVED: Mutex<()> = Mutex::new(());
 
 /// A release of this build's own version is this build, or differs from it in no format.
@@ -65,10 +65,10 @@ fn a_running_cluster_below_the_lowest_level_is_told_to_raise_it() {
 }
 
 #[test]
-fn this_build_does_not_join_a_cluster_of_release_0_2_0() {
+fn this_build_does_not_join_a_cluster_of_release_0_4_0() {
     let _turn = OUTDATED_OR_ARCHIVED.lock();
     // This build cannot ask such a cluster for its status, so only the keys show that it serves.
-    let (mut fixture, old) = lay_out(&program_of("0.2.0"), None);
+    let (mut fixture, old) = lay_out(&program_of("0.4.0"), None);
     fixture.write_data();
     let traffic = fixture.traffic();
     for name in ["coordinator-2", "node-0"] {
@@ -106,7 +106,7 @@ fn this_build_does_not_join_a_cluster_of_release_0_2_0() {
 }
 
 #[test]
-fn a_node_of_release_0_2_0_is_never_admitted() {
+fn a_node_of_release_0_4_0_is_never_admitted() {
     let mut upgrade = Upgrade::start(&program_of(OLDEST_PEER), None);
     upgrade.replace(&upgrade.fixture.names(Role::Coordinator), Build::New);
     let node = upgrade
@@ -115,7 +115,7 @@ fn a_node_of_release_0_2_0_is_never_admitted() {
         .find(|it| it.name == "node-0")
         .unwrap();
     let (folder, log_path) = (node.data_dir.clone(), node.log_path());
-    node.argv[0] = program_of("0.2.0");
+    node.argv[0] = program_of("0.4.0");
     let log = upgrade.log_of("node-0");
     for is_empty in [false, true] {
         assert!(

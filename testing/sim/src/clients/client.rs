@@ -556,9 +556,6 @@ impl Call {
             // The node's wall clock is so far behind that the request seems to come from the
             // future.
             Some(reply) if may_forget && reply.is_error("ERR sent-ms") => Ending::Refused,
-            Some(reply) if setup.mixed_builds && reply.is_error("ERR fields that expire need") => {
-                Ending::Refused
-            }
             Some(reply) if self.request.is_refused_by(reply) => Ending::Refused,
             Some(_) => Ending::Answered,
         }

@@ -20,7 +20,6 @@ use std::collections::BTreeMap;
 const MEMBERS: u8 = 20;
 const CHANGES_KEPT: usize = 6;
 const ELEMENT: &str = "an-element-of-the-queue";
-pub const LEVEL_TOO_LOW: &str = "ERR consumer groups need feature level";
 const FINISH: &str = "local made = redis.pcall('XGROUP', 'CREATE', KEYS[1], 'g', 0)
     if made.err and not made.err:find('BUSYGROUP') and redis.call('EXISTS', KEYS[1]) == 1 then return made end
     local claimed = redis.pcall('XAUTOCLAIM', KEYS[1], 'g', 'heir', 0, 0, 'COUNT', 1)
@@ -113,7 +112,6 @@ impl CollectionCommand {
     /// Whether the queue's group exists, if this reply tells.
     pub fn shows_group(self, reply: &Reply) -> Option<bool> {
         match self {
-            Self::Finish if reply.is_error(LEVEL_TOO_LOW) => Some(false),
             Self::Finish
             | Self::Pop {
                 is_of_job: true, ..

@@ -1,6 +1,6 @@
 //! What clients ask for, and what each answer says about the keys.
 
-use super::collections::{CollectionCommand, LEVEL_TOO_LOW};
+use super::collections::CollectionCommand;
 use super::lifetimes::Lifetimes;
 use super::resp::{Reply, encode};
 use super::values::{PATCHED_BYTES_MIN, Values};
@@ -29,7 +29,6 @@ pub struct Workload {
     expiry_ms_max: u64,
     /// Some values are to live for so long that no small error of a clock excuses their expiry.
     has_long_lives: bool,
-    began_at_low_level: bool,
     /// By key, when a reply first showed a queue's group.
     groups_seen: BTreeMap<usize, Time>,
 }
@@ -179,7 +178,6 @@ impl Workload {
             value_bytes_max: setup.value_bytes_max,
             expiry_ms_max: setup.timing.failure_timeout.as_millis() as u64 * 4,
             has_long_lives: setup.wide,
-            began_at_low_level: setup.mixed_builds,
             groups_seen: BTreeMap::new(),
         }
     }
@@ -577,10 +575,7 @@ impl Workload {
         if let Some((at, reply)) = answer {
             match (command.shows_group(reply), self.groups_seen.get(&key)) {
                 (Some(true), None) => drop(self.groups_seen.insert(key, at)),
-                (Some(false), seen)
-                    if seen.is_some_and(|&it| it < sent)
-                        || reply.is_error(LEVEL_TOO_LOW) && !self.began_at_low_level =>
-                {
+                (Some(false), seen) if seen.is_some_and(|&it| it < sent) => {
                     let name = &self.keys[key].name;
                     Promise::RightAnswers.fail(format!(
                         "{name} should have its group, but {command:?} got {reply:?}"

@@ -47,8 +47,6 @@ struct Market {
     payments: (i64, i64),
     /// Each client ends with a trade and a read of all keys, or with a snapshot.
     is_closing: bool,
-    /// Snapshots end at an instant, and not after two rounds.
-    has_instants: bool,
     /// The first wrong answer. It is excused if a loss is accepted.
     complaint: Option<String>,
 }
@@ -146,12 +144,6 @@ pub fn storm_of_trades(world: &mut World) {
         });
         nemesis.storm(world, duration);
     })
-}
-
-/// As [`amid_trades`], with the snapshots of feature level 8.
-pub fn amid_trades_and_instants(world: &mut World, faults: impl FnOnce(&mut World)) {
-    world.traders.market.has_instants = true;
-    amid_trades(world, faults)
 }
 
 /// After these faults, every request must end, one order must explain all replies, and nothing of any trade may be

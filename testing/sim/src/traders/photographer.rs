@@ -38,8 +38,7 @@ struct Snapshot {
 
 impl Asker for Photographer {
     fn next(&mut self, cx: &mut Context, market: &mut Market) -> Option<Question> {
-        let has_ended = |it: &mut Snapshot| it.cut.is_some() || it.cutter.question().is_none();
-        if let Some(snapshot) = self.snapshot.take_if(has_ended) {
+        if let Some(snapshot) = self.snapshot.take_if(|it| it.cut.is_some()) {
             snapshot.judge(market);
         }
         if self.snapshot.is_none() && std::mem::replace(&mut self.has_begun_last, market.is_closing)
@@ -47,7 +46,7 @@ impl Asker for Photographer {
             return None;
         }
         let it = self.snapshot.get_or_insert_with(|| Snapshot {
-            cutter: Cutter::new(market.slots.clone(), market.has_instants),
+            cutter: Cutter::new(market.slots.clone()),
             paid_before: market.payments.1,
             copies: BTreeMap::new(),
             changes: BTreeMap::new(),
@@ -79,20 +78,18 @@ impl Asker for Photographer {
         let (slot, rest) = match capture {
             Some((slot, cursor, _)) => (*slot, format!("{cursor} RAW")),
             None => {
-                // Only a snapshot of all slots may find a cut of its own.
-                let (slot, words) = it.cutter.question()?;
+                let (slot, words) = it.cutter.question();
                 (slot, words[..3].join(" ") + " 0 16383")
             }
         };
         Some(ask(slot, rest))
     }
 
-    fn take(&mut self, cx: &mut Context, market: &mut Market, reply: Option<Reply>) {
+    fn take(&mut self, _: &mut Context, market: &mut Market, reply: Option<Reply>) {
         let (Some(it), Some(reply)) = (&mut self.snapshot, reply) else {
             return;
         };
-        let is_too_early = cx.setup.mixed_builds && reply.is_error("NOTRADES");
-        if !reply.is_refusal() && !is_too_early && it.take(&reply, market).is_none() {
+        if !reply.is_refusal() && it.take(&reply, market).is_none() {
             market.complain(format!("CAPTURE got {reply:?}"));
         }
     }
@@ -113,7 +110,7 @@ impl Snapshot {
             }
             (Reply::Bulk(changes), _) if self.is_following => {
                 let keep = |slot, it: &[u8]| self.changes.entry(slot).or_default().extend(it);
-                if self.cutter.hear(&decode(changes).ok()?, keep) && market.has_instants {
+                if self.cutter.hear(&decode(changes).ok()?, keep) {
                     self.cut = self.instant.take().and_then(|it| self.cutter.cut_at(&it));
                     self.stills = (self.cutter.copied() == market.slots.len()).then(Vec::new);
                 }
@@ -130,7 +127,7 @@ impl Snapshot {
                 self.cutter.note_entries(entries);
                 *cursor = String::from_utf8(next.clone()).ok()?;
                 if let Some((slot, _, at)) = self.capture.take_if(|it| it.1 == "0") {
-                    self.cutter.note_copied(slot, at);
+                    self.cutter.note_copied(slot, at?);
                 }
             }
             (_, Some((_, cursor, _))) if reply.is_error("NOCAPTURE") => *cursor = "0".into(),
@@ -140,10 +137,7 @@ impl Snapshot {
     }
 
     fn judge(self, market: &mut Market) {
-        let (cut, mut values) = (
-            self.cut.unwrap_or_else(|| self.cutter.finish()),
-            BTreeMap::new(),
-        );
+        let (cut, mut values) = (self.cut.expect("it has ended"), BTreeMap::new());
         for (slot, copy) in &self.copies {
             let mut patch = cut.patch(*slot);
             self.changes.get(slot).inspect(|it| patch.add_changes(it));

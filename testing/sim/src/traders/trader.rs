@@ -344,9 +344,7 @@ impl Asker for Trader {
     }
 
     fn take(&mut self, cx: &mut Context, market: &mut Market, reply: Option<Reply>) {
-        let is_refusal =
-            |it: &Reply| it.is_refusal() || cx.setup.mixed_builds && it.is_error("CROSSSLOT");
-        let is_answered = reply.as_ref().is_some_and(|it| !is_refusal(it));
+        let is_answered = reply.as_ref().is_some_and(|it| !it.is_refusal());
         if let Some(request) = self.request.take_if(|it| is_answered || !it.is_once)
             && (is_answered || reply.is_none())
             && (self.judge(market, &request, reply.as_ref().map(|it| (cx.now, it)))).is_none()

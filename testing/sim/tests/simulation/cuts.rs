@@ -8,7 +8,7 @@ use crate::stage::{SECOND, Stage, play_with};
 use crate::torn::accept_loss;
 use crate::trades::setup;
 use scatterback_protocol::{Slot, SlotRange};
-use scatterback_sim::{World, amid_trades, amid_trades_and_instants};
+use scatterback_sim::{World, amid_trades};
 
 #[test]
 fn one_order_explains_all_trades_and_no_snapshot_holds_half_of_one() {
@@ -17,15 +17,6 @@ fn one_order_explains_all_trades_and_no_snapshot_holds_half_of_one() {
 
 pub fn masters_leave_amid_trades_and_snapshots(world: &mut World) {
     amid_trades(world, masters_leave)
-}
-
-#[test]
-fn nor_does_one_that_ends_at_an_instant_and_its_holds_harm_no_request() {
-    play_with(setup, masters_leave_amid_trades_and_instants);
-}
-
-pub fn masters_leave_amid_trades_and_instants(world: &mut World) {
-    amid_trades_and_instants(world, masters_leave)
 }
 
 fn masters_leave(world: &mut World) {

@@ -309,7 +309,6 @@ fn a_power_cut_without_syncs_loses_only_recent_writes() {
     );
 }
 
-/// There, an accepted loss does not keep the copies that only the lost digest named.
 pub fn in_memory_at_the_lowest_level(seed: u64) -> Setup {
     Setup {
         mixed_builds: true,

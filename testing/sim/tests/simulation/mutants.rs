@@ -217,11 +217,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         | ReadPastPromise => {
             return Some((trades::setup, trades::players_pay_each_other_amid_faults));
         }
-        CutIgnoresTrades | CutAfterOneRound | CutIgnoresMoves => {
+        CutIgnoresMoves | InstantIgnoresVerdicts => {
             return Some((trades::setup, cuts::masters_leave_amid_trades_and_snapshots));
-        }
-        InstantIgnoresVerdicts => {
-            return Some((trades::setup, cuts::masters_leave_amid_trades_and_instants));
         }
         ServeTornTrades => cuts::half_of_a_finished_trade_is_lost,
         KeepTornCollections => torn::collection_is_torn,

@@ -19,7 +19,7 @@ use scatterback_protocol::functions::{
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{ToCoordinator, ToNode};
-use scatterback_protocol::{Addr, FeatureLevel, Slot, Time};
+use scatterback_protocol::{Addr, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -28,9 +28,6 @@ const PROPOSE_AGAIN_AFTER: Duration = Duration::from_millis(100);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(5);
 const DOUBT: &str = "INDOUBT a coordinator or a node does not answer, so the change may or may not take effect: send it again";
 const IN_DOUBT: Stop = error(DOUBT);
-const LEVEL_TOO_LOW: Stop = refused(
-    "ERR functions need feature level 7: finish the upgrade, and run `scatterback raise-feature-level`",
-);
 /// An error may quote a name of any length.
 const ERROR_CHARS_MAX: usize = 256;
 
@@ -225,33 +222,21 @@ impl Pending {
         let names = [myself.log.0, myself.nonce, request.session.id, self.request];
         let mix = |hash: u64, it| fastrand::Rng::with_seed(hash ^ it).u64(..);
         let id = (self.terms.id).unwrap_or_else(|| names.into_iter().fold(0, mix));
-        let has_receipts = map.feature_level >= FeatureLevel::RELEASE_0_5
-            && !Mutant::FunctionsWithoutReceipts.is_on();
         if let Some(receipt) = old.receipt(id) {
             self.made_by = Some((revision, receipt.error.clone()));
             return Ok(());
         }
-        let proposal = if has_receipts {
-            let tried_at = self.terms.id.and(self.terms.only_at).or(self.proposed_at);
-            if tried_at.is_some_and(|it| !old.remembers_since(it)) {
-                return Err(IN_DOUBT);
-            }
-            self.change.propose(old, id)?
-        } else if self.terms.id.is_some() {
-            // The proxy has met a newer map.
-            return Ok(());
-        } else if let Some(new) = self.change.apply(old)? {
-            if map.feature_level < FeatureLevel::RELEASE_0_4 {
-                return Err(LEVEL_TOO_LOW);
-            }
-            let revision = revision + 1;
-            Functions { revision, ..new }
-        } else {
+        let tried_at = self.terms.id.and(self.terms.only_at).or(self.proposed_at);
+        if tried_at.is_some_and(|it| !old.remembers_since(it)) {
+            return Err(IN_DOUBT);
+        }
+        if Mutant::FunctionsWithoutReceipts.is_on() && self.change.apply(old)?.is_none() {
             self.made_by = Some((revision, None));
             return Ok(());
-        };
+        }
+        let proposal = self.change.propose(old, id)?;
         match self.terms.only_at.filter(|&it| it != revision) {
-            Some(u64::MAX) if has_receipts => {
+            Some(u64::MAX) => {
                 return Err(error_from(format!("REVISION {revision} ID")));
             }
             Some(_) => return Err(error_from(format!("REVISION {revision}"))),
@@ -263,7 +248,7 @@ impl Pending {
         }
         // Its client may have given up, and made this revision since (rule: no-late-writes).
         let is_late = request.standing.stamp.until < messenger.met.1;
-        if has_receipts && is_late && self.proposed_at != Some(revision) {
+        if is_late && self.proposed_at != Some(revision) {
             return Err(Stop::Held(Slot::default(), Cause::Late));
         }
         messenger.proposals.push(proposal);

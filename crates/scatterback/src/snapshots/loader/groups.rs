@@ -28,8 +28,7 @@ pub fn are_large(stream: &Stream) -> bool {
     consumers.map(|it| 1 + it.pending.len()).sum::<usize>() > BATCH_ELEMENTS_MAX
 }
 
-/// Release 0.4.0 does not know the claim that `keeps_times` of its consumer.
-pub fn take_apart<'v>(key: &str, mut stream: Stream<'v>, keeps_times: bool) -> Parts<'v> {
+pub fn take_apart<'v>(key: &str, mut stream: Stream<'v>) -> Parts<'v> {
     let mut groups = std::mem::take(&mut stream.groups);
     let first_id = stream.entries.first().map(|it| it.id);
     let exists = |id: &StreamId| stream.entries.binary_search_by_key(id, |it| it.id).is_ok();
@@ -51,7 +50,7 @@ pub fn take_apart<'v>(key: &str, mut stream: Stream<'v>, keeps_times: bool) -> P
                 .arg(&group.name)
                 .arg(&consumer.name);
             let claims = claims(claim.number(0), &later);
-            commands.extend(claims.map(|it| if keeps_times { it.arg("UNSEEN") } else { it }));
+            commands.extend(claims.map(|it| it.arg("UNSEEN")));
         }
     }
     if stand_ins.iter().any(was_trimmed) {

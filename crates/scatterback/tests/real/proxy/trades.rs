@@ -156,31 +156,6 @@ fn a_read_across_masters_shows_one_instant_although_its_keys_keep_changing() {
 }
 
 #[test]
-fn below_their_level_writes_across_slots_are_refused_with_the_step_and_reads_are_cut() {
-    let fixture = Fixture::start_with_fixed_slots(Settings {
-        feature_level_max: Some(6),
-        ..Settings::default()
-    });
-    let proxy = Proxy::start(&fixture, "--split-writes");
-    let mut line = proxy.connect();
-    for commands in [
-        "MSET a 1 b 2",
-        "RENAME a b",
-        "BRPOPLPUSH a b 1",
-        "MULTI;INCR a;INCR b;EXEC",
-        "WATCH a b",
-    ] {
-        let reply = line.ask(commands);
-        assert!(
-            reply.contains("-CROSSSLOT") && reply.contains("raise-feature-level"),
-            "{reply}"
-        );
-    }
-    let replies = line.ask("SET b 1;MGET a b c b;EXISTS a b;DEL a b");
-    assert_eq!(replies, "+OK *4 $-1 1 $-1 1 :1 :1");
-}
-
-#[test]
 fn a_transaction_across_slots_may_have_more_words_than_one_request() {
     let (_fixture, proxy, spread) = start();
     let items = " x".repeat(10_000);
