@@ -43,6 +43,7 @@ pub struct Active {
     event_log: EventLog,
     standbys: Standbys,
     functions: Registrar,
+    probation: feature_level::Probation,
 }
 
 impl Active {
@@ -68,6 +69,7 @@ impl Active {
             event_log,
             standbys: Standbys::default(),
             functions: Registrar::default(),
+            probation: feature_level::Probation::new(turn.now),
         };
         active.committed(turn);
         active
@@ -91,6 +93,7 @@ impl Active {
         };
         let mut status = operator::status(inputs, turn);
         (status.store.newcomers, status.store.unheard) = self.stuck_newcomers(turn);
+        status.level_rises_in = (self.probation).time_left(&self.store.committed().map, turn);
         status
     }
 
@@ -205,7 +208,10 @@ impl Active {
                 let (balancer, store, inputs) = self.balancing();
                 balancer.claimed((log, earlier), store.draft(), inputs, turn);
             }
-            ToCoordinator::Watching(build, ..) => self.answer_standby(from, build, turn),
+            ToCoordinator::Watching(build, _, _, consent) => {
+                self.probation.hear_standby(consent, turn);
+                self.answer_standby(from, build, turn)
+            }
             ToCoordinator::Admin(request) => {
                 let reply = self.administer(request, turn);
                 turn.out.send(from, reply);
@@ -352,6 +358,7 @@ impl Active {
         }
         if turn.is_due(Timing::heartbeat) {
             self.membership.record_durable_marks(&mut self.store);
+            self.probation.review(&mut self.store, turn);
             (self.event_log).review(&mut self.store, &self.detector, &self.recoveries, turn);
         }
     }
@@ -614,7 +621,7 @@ mod tests {
             driver.out.messages.clear();
             active.handle(
                 testing::addr(9),
-                ToCoordinator::Watching(None, None, None),
+                ToCoordinator::Watching(None, None, None, None),
                 &mut driver.turn(),
             );
             let is_leading = |(_, it): &(_, _)| {

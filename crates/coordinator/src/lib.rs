@@ -73,6 +73,8 @@ pub struct Config {
     pub confirm_disks: ConfirmDisks,
     /// A new cluster starts at the highest of these.
     pub feature_levels: FeatureLevels,
+    /// The cluster rises to the highest once all its processes have supported that for so long.
+    pub raise_level_after: Option<Duration>,
     pub timing: Timing,
     /// Must be new for each process.
     pub seed: u64,
@@ -149,6 +151,11 @@ impl Turn<'_> {
 }
 
 impl Config {
+    /// Up to which level this coordinator lets the cluster rise without an operator.
+    fn level_consent(&self) -> Option<FeatureLevel> {
+        self.raise_level_after.map(|_| self.feature_levels.highest)
+    }
+
     /// Room is kept for the loss of any one of each of these.
     fn absorbed(&self) -> impl Iterator<Item = Domain> {
         let switches = Domain::ALL
@@ -331,7 +338,7 @@ impl Coordinator {
             ToCoordinator::Leading {
                 heard_ms, postmark, ..
             } => (*heard_ms, postmark),
-            ToCoordinator::Watching(_, postmark, heard_ms) => {
+            ToCoordinator::Watching(_, postmark, heard_ms, _) => {
                 let is_heeded = self.clock.now < self.heeds_standbys_until
                     && !Mutant::IgnoreTimeOfStandbys.is_on();
                 (heard_ms.filter(|_| is_heeded), postmark)
@@ -363,7 +370,8 @@ impl Coordinator {
             }
             if let Message::Node(ToNode::Ping { heard_ms, .. })
             | Message::Coordinator(
-                ToCoordinator::Leading { heard_ms, .. } | ToCoordinator::Watching(_, _, heard_ms),
+                ToCoordinator::Leading { heard_ms, .. }
+                | ToCoordinator::Watching(_, _, heard_ms, _),
             ) = message
                 && !Mutant::CoordinatorsForgetTime.is_on()
             {
@@ -371,7 +379,7 @@ impl Coordinator {
             }
             if let Message::Node(ToNode::Ping { postmark, .. })
             | Message::Coordinator(
-                ToCoordinator::Leading { postmark, .. } | ToCoordinator::Watching(_, postmark, _),
+                ToCoordinator::Leading { postmark, .. } | ToCoordinator::Watching(_, postmark, ..),
             ) = message
             {
                 *postmark = self.postmarks.stamp(*to, self.clock.now);

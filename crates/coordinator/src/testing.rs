@@ -36,6 +36,7 @@ impl Driver {
             absorb_zone: false,
             host_racks: Default::default(),
             rebalance: true,
+            raise_level_after: None,
             confirm_disks: crate::ConfirmDisks::Never,
             feature_levels: FeatureLevels::OF_THIS_BUILD,
             timing: Timing::default(),

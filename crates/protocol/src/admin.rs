@@ -112,6 +112,9 @@ pub struct Status {
     pub history: History,
     #[n(11)]
     pub feature_level: FeatureLevel,
+    /// When the level will rise by itself, unless a standby or a node holds it back meanwhile.
+    #[n(44)]
+    pub level_rises_in: Option<Duration>,
     /// That of the active coordinator.
     #[n(40)]
     pub build: Option<Build>,

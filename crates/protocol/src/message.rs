@@ -603,12 +603,13 @@ pub enum ToCoordinator {
         durable_mark: DurableMark,
     },
     /// From a standby to the active coordinator, which answers [`ToCoordinator::Leading`]. It ends with the time that
-    /// the standby has heard.
+    /// the standby has heard, and the feature level to which it lets the cluster rise without an operator.
     #[n(12)]
     Watching(
         #[n(0)] Option<Build>,
         #[n(1)] Option<Box<Postmark>>,
         #[n(2)] Option<u64>,
+        #[n(3)] Option<FeatureLevel>,
     ),
     #[n(13)]
     Leading {

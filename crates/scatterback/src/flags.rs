@@ -196,6 +196,14 @@ pub fn failure_timeout(text: &str) -> Result<Duration, String> {
     timeout.ok_or_else(|| "expected a time from 40ms to 10m, such as 350ms".into())
 }
 
+/// An alias, since clap would take a plain `Option` for a flag without a default.
+pub type TimeOrNever = Option<Duration>;
+
+pub fn time_or_never(text: &str) -> Result<TimeOrNever, String> {
+    let time = (text != "never").then(|| humantime::parse_duration(text));
+    (time.transpose()).map_err(|_| "expected a time such as 24h, or never".into())
+}
+
 pub fn feature_level(text: &str) -> Result<FeatureLevel, String> {
     let ours = FeatureLevels::OF_THIS_BUILD;
     let level = text.parse().ok().map(FeatureLevel);

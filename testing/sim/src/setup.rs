@@ -58,6 +58,7 @@ pub struct Setup {
     pub forgetful: bool,
     /// The cluster begins at the lowest feature level, with a mix of old and new builds.
     pub mixed_builds: bool,
+    pub raise_level_after: Option<Duration>,
     pub spares_max: usize,
     /// Each node has a watcher, which reports its exit unless the machine has lost power.
     pub watchers: bool,
@@ -221,6 +222,7 @@ impl Setup {
             crowded: rng.one_in(12),
             forgetful: rng.one_in(6),
             mixed_builds: seed % 4 == 3,
+            raise_level_after: None,
             spares_max: scatterback_protocol::segment::SPARES_MAX,
             watchers: !rng.one_in(3),
             replication_threads: seed % 5 < 2,
@@ -266,6 +268,7 @@ impl Setup {
             value_bytes_max: 800,
             crowded: false,
             forgetful: false,
+            raise_level_after: None,
             mixed_builds: false,
             spares_max: scatterback_protocol::segment::SPARES_MAX,
             watchers: false,

@@ -333,8 +333,14 @@ fn upgrade_line(status: &Status) -> Option<String> {
         .collect();
     let (level, &next) = (status.feature_level, supported.iter().max()?);
     let ready = supported.iter().filter(|&&highest| highest == next).count();
+    let by_itself = status.level_rises_in.map_or(String::new(), |left| {
+        format!(
+            "; it rises by itself in {:.1} h",
+            left.as_secs_f64() / 3600.0
+        )
+    });
     (next > level).then(|| {
-        format!("feature level {level}; {ready} of {} nodes are ready for `raise-feature-level --to {next}`", supported.len())
+        format!("feature level {level}; {ready} of {} nodes are ready for `raise-feature-level --to {next}`{by_itself}", supported.len())
     })
 }
 

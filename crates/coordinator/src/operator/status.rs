@@ -62,6 +62,7 @@ pub fn status(inputs: Inputs, turn: &Turn) -> Status {
             .count(),
         assignments: assignments.len(),
         feature_level: map.feature_level,
+        level_rises_in: None,
         build: Some(Build::own()),
         standbys: inputs.standbys.heard_lately(turn).collect(),
         absorb: turn.config.absorb,

@@ -238,7 +238,7 @@ impl Standby {
                     leader_is_gone: true,
                 };
             } else {
-                turn.out.send(peer, watching());
+                turn.out.send(peer, watching(turn.config));
             }
         }
     }
@@ -293,7 +293,8 @@ impl Standby {
                     routes.extend(turn.rng.choose_multiple(nodes, DETOURS_TRIED));
                 }
                 for (leader, via) in routes.into_iter().filter_map(|it| Some((self.leader?, it))) {
-                    let (to, message) = detour::route(leader, via, Cargo::Coordinator(watching()));
+                    let (to, message) =
+                        detour::route(leader, via, Cargo::Coordinator(watching(turn.config)));
                     turn.out.send(to, message);
                 }
             }
@@ -445,7 +446,7 @@ impl Standby {
             if !state.map.is_formed() {
                 self.knew_store_at = Some(turn.now);
             }
-            turn.out.send(leader, watching());
+            turn.out.send(leader, watching(turn.config));
             self.step = Step::Watching { heard: turn.ticks };
             self.store_check = StoreCheck::default();
         } else {
@@ -467,8 +468,8 @@ impl Standby {
     }
 }
 
-fn watching() -> ToCoordinator {
-    ToCoordinator::Watching(Some(Build::own()), None, None)
+fn watching(config: &crate::Config) -> ToCoordinator {
+    ToCoordinator::Watching(Some(Build::own()), None, None, config.level_consent())
 }
 
 fn ping_a_sample(state: &State, leader: Option<Addr>, inquiry: Option<InquiryId>, turn: &mut Turn) {
@@ -481,7 +482,7 @@ fn ping_a_sample(state: &State, leader: Option<Addr>, inquiry: Option<InquiryId>
     leader
         .filter(|&leader| leader != turn.config.addr)
         .into_iter()
-        .for_each(|leader| turn.out.send(leader, watching()));
+        .for_each(|leader| turn.out.send(leader, watching(turn.config)));
 }
 
 fn ping(

@@ -55,6 +55,11 @@ pub struct Flags {
     /// unless a disk is proven whole, which it cannot be after a power cut
     #[arg(long, default_value = "auto")]
     confirm_disks: flags::Choice,
+    /// After an upgrade, the feature level rises once every node and coordinator has run the new
+    /// release for so long. That ends the time for a rollback. With never on any coordinator, it
+    /// waits for `scatterback raise-feature-level`
+    #[arg(long, value_name = "TIME|never", default_value = "24h", value_parser = flags::time_or_never)]
+    raise_level_after: flags::TimeOrNever,
     /// A folder to lock against a second copy of this process. Nothing is kept there
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -94,6 +99,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
             .filter_map(|(host, rack)| Some((first_addresses(&[host]).first()?.ip(), rack)))
             .collect(),
         feature_levels: common.feature_levels(),
+        raise_level_after: flags.raise_level_after,
         rebalance: flags.rebalance,
         confirm_disks: match flags.confirm_disks {
             flags::Choice::Auto => ConfirmDisks::InDoubt,

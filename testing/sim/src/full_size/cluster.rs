@@ -586,6 +586,7 @@ fn coordinator(scenario: &Scenario, seed: u64) -> Coordinator {
         absorb_zone: false,
         host_racks: Default::default(),
         rebalance: false,
+        raise_level_after: None,
         confirm_disks: scatterback_coordinator::ConfirmDisks::Never,
         timing: Timing::default(),
         seed,

@@ -7,6 +7,7 @@ use scatterback_protocol::{FeatureLevel, FeatureLevels};
 use scatterback_sim::upgrade::Builds;
 use scatterback_sim::world::Id;
 use scatterback_sim::{Setup, World};
+use std::time::Duration;
 
 const HIGHEST: FeatureLevel = FeatureLevels::OF_THIS_BUILD.highest;
 const LOWEST: FeatureLevel = FeatureLevels::OF_THIS_BUILD.lowest;
@@ -66,6 +67,35 @@ fn an_old_node_holds_the_level_back_even_when_down_until_it_is_drained() {
             Some(AdminReply::Done)
         );
         assert_eq!(world.observer.map.feature_level, HIGHEST);
+    });
+}
+
+#[test]
+fn the_level_rises_by_itself_once_no_process_has_held_it_back_for_the_stated_time() {
+    const PROBATION: Duration = Duration::from_secs(20);
+    let setup = |seed| Setup {
+        raise_level_after: Some(PROBATION),
+        ..mixed(seed)
+    };
+    play_with(setup, |world| {
+        let stays_for = |world: &mut World, time| {
+            !world.run_until(time, |it| it.observer.map.feature_level != LOWEST)
+        };
+        for id in world.everyone() {
+            restart(world, id, if id == 2 { Builds::Old } else { Builds::New });
+            world.operator().demand_recovery(false);
+        }
+        assert!(stays_for(world, PROBATION * 2), "beside an old node");
+        let (active, nodes) = (world.active_coordinator(), world.nodes());
+        let mut others = world.everyone().into_iter();
+        let standby = others.find(|it| *it != active && !nodes.contains(it));
+        let standby = standby.expect("there are three coordinators");
+        restart(world, standby, Builds::Old);
+        restart(world, 2, Builds::New);
+        assert!(stays_for(world, PROBATION * 2), "beside an old standby");
+        restart(world, standby, Builds::New);
+        assert!(stays_for(world, PROBATION - SECOND), "too soon");
+        assert!(!stays_for(world, SECOND * 5), "it does not rise");
     });
 }
 
