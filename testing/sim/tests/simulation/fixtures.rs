@@ -84,6 +84,14 @@ fn rare_messages() -> Vec<Message> {
         ToNode::Functions(FunctionsMessage::Revision(2)).into(),
         ToBackup::CheckPrefix { log, prefix }.into(),
         ToNode::MoveProposed.into(),
+        scatterback_protocol::message::ToMaster::LinkTested {
+            ticket: scatterback_protocol::takeover::Ticket {
+                owner: log,
+                number: 3,
+            },
+            padding: b"padding"[..].into(),
+        }
+        .into(),
         ToNode::TestLink(b"padding"[..].into()).into(),
         ToCoordinator::LinkTested(b"padding"[..].into()).into(),
         ToNode::AcceptTime(9).into(),
