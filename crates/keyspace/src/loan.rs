@@ -13,6 +13,7 @@ use scatterback_protocol::losses::Losses;
 use scatterback_protocol::{AssignmentId, Seq, Slot};
 use scatterback_workers::{self as workers, Borrower, Lendable};
 use siphasher::sip::SipHasher13;
+use std::cell::Cell;
 
 /// The job has lost its keys or its slot, or has been told to stop.
 pub const CALLED_IN: Stop = Stop::Unfinished;
@@ -25,6 +26,10 @@ pub struct Loan {
     pub(crate) losses: Losses,
     /// Of the collections that it has made, in order.
     pub(crate) new_ids: Vec<u64>,
+    /// The log's last entry when the job's time was read.
+    timed_at: Seq,
+    /// It has come to a key that was written after that.
+    pub(crate) has_met_later: Cell<bool>,
 }
 
 /// What must stay true for a job's copies to be right.
@@ -50,9 +55,8 @@ impl Terms {
 }
 
 impl Loan {
-    /// Opens the job's reservations, which the caller must close.
-    pub fn open(log: &mut Lendable<Log>, rank: Rank, slot: Slot) -> (Loan, Terms) {
-        log.reservations.open(rank, slot);
+    /// The caller has opened the job's reservations, and must close them.
+    pub fn open(log: &mut Lendable<Log>, rank: Rank, slot: Slot, timed_at: Seq) -> (Loan, Terms) {
         let terms = Terms {
             rank,
             slot,
@@ -65,6 +69,8 @@ impl Loan {
             value_bytes_max: log.value_bytes_max(),
             losses: log.losses().clone(),
             new_ids: Vec::new(),
+            timed_at,
+            has_met_later: Cell::new(false),
         };
         (loan, terms)
     }
@@ -94,6 +100,9 @@ impl Loan {
                     false => (log.reservations.reserve(rank, slot, key)).map(|()| use_it(log)),
                 };
                 let is_locked = matches!(attempt, Ok(Err(Stop::Held(_, Cause::Locked))));
+                if (log.get_part(slot, key, 0..0)).is_some_and(|it| it.0.seq > self.timed_at) {
+                    self.has_met_later.set(true);
+                }
                 log.reservations.set_awaited(rank, is_locked.then_some(key));
                 if is_locked {
                     Err(Denial::Taken)

@@ -70,6 +70,8 @@ pub struct Summary {
     pub only_removes: bool,
     /// See [`View::has_used_time`].
     pub has_used_time: bool,
+    /// A job has come to a key that was written after its time was read.
+    pub has_met_later: bool,
     /// See [`Effects::work`].
     pub work: usize,
     /// See [`Effects::only_expiries`].

@@ -42,6 +42,8 @@ struct Holder {
     slot: Slot,
     /// Keys with the same hash only wait for each other.
     hashes: [HashTable<u64>; TABLES],
+    /// It has every key of the slot that no older job has.
+    has_all: bool,
     awaited: Option<u64>,
     /// A trade has had to wait for it.
     is_wanted: bool,
@@ -55,16 +57,21 @@ impl Reservations {
         }
     }
 
-    /// Lets a job reserve keys of this slot.
-    pub fn open(&mut self, rank: Rank, slot: Slot) {
-        let hashes = std::array::from_fn(|_| HashTable::new());
-        self.holders.push(Holder {
-            rank,
-            slot,
-            hashes,
-            awaited: None,
-            is_wanted: false,
-        });
+    /// Lets a job reserve keys of this slot, or gives it them all. It keeps those that it has.
+    pub fn open(&mut self, rank: Rank, slot: Slot, has_all: bool) {
+        if has_all {
+            (self.holders).retain(|it| it.slot != slot || it.rank < rank);
+        }
+        if !self.is_open(rank) {
+            self.holders.push(Holder {
+                rank,
+                slot,
+                hashes: std::array::from_fn(|_| HashTable::new()),
+                has_all,
+                awaited: None,
+                is_wanted: false,
+            });
+        }
     }
 
     /// Frees a job's keys.
@@ -171,13 +178,13 @@ impl Reservations {
 
     fn holder_of_hash(&self, slot: Slot, hash: u64) -> Option<Rank> {
         let has_it = |it: &&Holder| it.slot == slot && it.has(hash);
-        self.holders.iter().find(has_it).map(|it| it.rank)
+        self.holders.iter().filter(has_it).map(|it| it.rank).min()
     }
 }
 
 impl Holder {
     fn has(&self, hash: u64) -> bool {
-        (self.hashes[table_of(hash)].find(hash, |&it| it == hash)).is_some()
+        self.has_all || (self.hashes[table_of(hash)].find(hash, |&it| it == hash)).is_some()
     }
 }
 

@@ -187,6 +187,12 @@ impl Master {
         self.takeovers.service(slot, now)
     }
 
+    /// Whether it has the slot, and no earlier owner can answer for it any more.
+    pub fn answers_alone(&self, slot: Slot, now: Time) -> bool {
+        let service = self.service(slot, now);
+        matches!(service, Some(Service::Open | Service::Restoring { .. }))
+    }
+
     /// A client is waiting for this key of a slot that is being restored. Fails if the key cannot be had.
     pub fn fetch(&mut self, slot: Slot, key: &[u8], now: Time) -> Result<Fetch, &str> {
         self.takeovers.fetch((slot, key), &mut self.log, now)

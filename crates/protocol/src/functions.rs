@@ -68,8 +68,9 @@ pub struct Function {
 pub enum FunctionsMessage {
     #[n(0)]
     WhichRevision,
+    /// With the node's assignments whose sources can answer no more. Release 0.5.0 leaves those out.
     #[n(1)]
-    Revision(#[n(0)] u64),
+    Revision(#[n(0)] u64, #[n(1)] Option<Vec<crate::AssignmentId>>),
 }
 
 impl Functions {

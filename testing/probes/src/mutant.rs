@@ -479,6 +479,8 @@ listed_enum! {
         FunctionsOverwritten,
         /// A change to the functions counts as made when nothing is left to change (rule: functions-change-once).
         FunctionsWithoutReceipts,
+        /// A change of the functions is answered while a dead master may still serve (rule: functions-reach-all).
+        FunctionsIgnoreTheDead,
         /// A write that is to yield replaces another sender's (rule: no-late-writes).
         NeverYield,
         /// It replaces a newer value that its master has forgotten or inherited (rule: no-late-writes).

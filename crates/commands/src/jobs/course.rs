@@ -43,6 +43,8 @@ pub struct Job {
     kept_for: Option<KeptFor>,
     /// It runs again only after the writes of some clients that have hung up.
     is_behind_departed: bool,
+    /// How many of its runs have gone by a time from before a write to one of their keys.
+    outdated_runs: u8,
     /// With since when.
     awaited: Option<(Awaited, Time)>,
 }
@@ -74,6 +76,8 @@ pub enum Stage {
 pub struct Run {
     pub worker: Worker<Report>,
     pub has_script: bool,
+    /// One command comes to its keys before it shows a time.
+    has_steps: bool,
     terms: Terms,
     /// As they were when it began.
     replay: Replay,
@@ -83,6 +87,7 @@ pub struct Run {
 pub struct Finished {
     commit: Outcome<Commit>,
     output: Output,
+    is_outdated: bool,
     /// Its request has been woken, and sees to the rest.
     is_handed_over: bool,
 }
@@ -216,6 +221,7 @@ impl Job {
             ticket: Arc::downgrade(&ticket),
             kept_for: None,
             is_behind_departed: false,
+            outdated_runs: 0,
             awaited: None,
         };
         request.session.job = Some(Ticket(ticket));
@@ -347,7 +353,11 @@ impl Job {
             request.host.lendable_log().ok_or(not_joined)?,
             &mut *request.shared,
         );
-        let (loan, terms) = Loan::open(log, self.rank, slot);
+        // Its keys differ from run to run, so it would never have them all before it reads the time.
+        let needs_all = self.outdated_runs > 1;
+        log.reservations.open(self.rank, slot, needs_all);
+        let timed_at = request.session.reruns.kept_at().unwrap_or(log.last_seq());
+        let (loan, terms) = Loan::open(log, self.rank, slot, timed_at);
         let brief = Brief {
             task: task.with_copy(words),
             setting,
@@ -367,6 +377,7 @@ impl Job {
         self.stage = Stage::Running(Run {
             worker: worker.map_err(|_| refused("TRYAGAIN this node cannot start a thread"))?,
             has_script: task.has_script(),
+            has_steps: task.has_script() || matches!(task, Task::Transaction(..)),
             terms,
             replay,
             knew_time,
@@ -386,6 +397,9 @@ impl Job {
         let no_effect =
             |what: String| Stop::Refused(format!("ERR {what}, and has had no effect").into());
         let is_too_much = it.plan.as_ref().is_err_and(Stop::is_too_much);
+        let summary = &it.output.summary;
+        let is_outdated = (it.halt.is_none() && !is_too_much)
+            && (run.has_steps && summary.has_used_time && summary.has_met_later);
         let plan = match it.halt.or(is_too_much.then_some(Halt::Memory)) {
             Some(Halt::Told) => Err(refused(KILLED)),
             Some(Halt::Time) => {
@@ -406,12 +420,14 @@ impl Job {
             }
             // (rule: clocks-are-outvoted)
             None if it.output.summary.has_used_time && !run.knew_time => Err(CALLED_IN),
+            None if is_outdated => Err(CALLED_IN),
             None => it.plan,
         };
         let only_removes = it.output.summary.only_removes;
         Finished {
             commit: plan.map(|plan| Commit::new(plan, only_removes, host.log())),
             output: it.output,
+            is_outdated,
             is_handed_over: false,
         }
     }
@@ -422,6 +438,9 @@ impl Job {
         let Stage::Finished(run, finished) = &mut self.stage else {
             unreachable!("it has finished")
         };
+        if finished.is_outdated && !is_broken {
+            return Err(self.run_again_at_a_later_time(request));
+        }
         if is_broken || finished.may_revive(request.host) {
             finished.commit = Err(CALLED_IN);
         }
@@ -467,6 +486,19 @@ impl Job {
             _ => {}
         }
         outcome
+    }
+
+    /// It keeps its keys if it can go on at once, so that none of them is written after its new time.
+    fn run_again_at_a_later_time(&mut self, request: &mut Request) -> Stop {
+        let jobs = &mut request.shared.jobs;
+        jobs.counts.repeated += 1;
+        self.outdated_runs = self.outdated_runs.saturating_add(1);
+        request.session.reruns.note_write_at(Time::NEVER);
+        self.stage = Stage::Queued;
+        if self.is_behind_departed || !jobs.admit(self) {
+            jobs.end_run(self, request.host.log());
+        }
+        Stop::Unfinished
     }
 }
 

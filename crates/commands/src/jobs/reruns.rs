@@ -45,6 +45,11 @@ impl Reruns {
         self.kept.as_ref().map(|it| it.0.now)
     }
 
+    /// The log's last entry by then.
+    pub(super) fn kept_at(&self) -> Option<Seq> {
+        self.kept.as_ref().map(|it| it.1)
+    }
+
     /// A key that a trade has borrowed may have been written as late as this.
     pub(crate) fn note_write_at(&mut self, at: Time) {
         self.kept.take_if(|it| it.0.now < at);

@@ -29,7 +29,7 @@ pub enum Reach<'r, T> {
 pub struct Brief {
     pub task: OwnedTask,
     pub setting: Setting,
-    /// The client and the number that `ONCE` has given, if the feature level allows replies in parts.
+    /// The client and the number that `ONCE` has given.
     pub receipt: Option<(Vec<u8>, u64)>,
     pub loan: Loan,
     pub final_above: Option<Seq>,

@@ -112,8 +112,9 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
         self.prepare_for(keys, names, new)?;
         let changes = self.retimings(keys, names, new)?;
         match new {
-            Some(_) => self.retime(keys, &changes),
-            None => keys.removing(|keys| self.retime(keys, &changes)),
+            // Even the deadline that a field has already is a write, as a watch must see.
+            Some(_) if !names.is_empty() => self.store_deadlines(keys, &changes),
+            _ => keys.removing(|keys| self.retime(keys, &changes)),
         }
     }
 
@@ -292,9 +293,15 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
     }
 
     fn retime(&mut self, keys: &mut View<'a, 'log>, changes: &[Retiming]) -> Outcome {
+        match changes {
+            [] => Ok(()),
+            _ => self.store_deadlines(keys, changes),
+        }
+    }
+
+    fn store_deadlines(&mut self, keys: &mut View<'a, 'log>, changes: &[Retiming]) -> Outcome {
         let items = &mut self.items;
         match &mut items.shape {
-            _ if changes.is_empty() => Ok(()),
             &mut Shape::Whole(fields) => {
                 items.deadlines.change(keys, None, changes)?;
                 items.set_whole(keys, fields)

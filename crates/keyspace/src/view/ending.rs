@@ -102,6 +102,7 @@ impl View<'_, '_> {
         Summary {
             only_removes: effects.only_removes,
             has_used_time: self.has_used_time.get(),
+            has_met_later: matches!(&self.source, Source::Loan(it) if it.0.has_met_later.get()),
             work: effects.work,
             only_expiries: effects.only_expiries,
             newest_seen: effects.newest_seen,

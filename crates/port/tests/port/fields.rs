@@ -240,3 +240,21 @@ fn a_field_that_expires_fails_the_transaction_that_watches_its_hash() {
     rig.clock.wall_ms += 100;
     assert_eq!(rig.ask("MULTI; HLEN h; EXEC"), "+OK +QUEUED *-1");
 }
+
+#[test]
+fn setting_a_fields_deadline_to_what_it_is_breaks_a_watch() {
+    for fields in [1, 1000] {
+        let mut rig = Rig::new();
+        rig.ask(&(0..fields).fold("HSET h".to_owned(), |all, it| format!("{all} f{it} v")));
+        for (command, reply) in [
+            ("HPEXPIREAT h 4000000000000 FIELDS 1 f0", "*1 :1 +OK *-1"),
+            ("HPEXPIREAT h 4000000000000 FIELDS 1 f0", "*1 :1 +OK *-1"),
+            ("HGETEX h PXAT 4000000000000 FIELDS 1 f0", "*1 $1 v +OK *-1"),
+            ("HPEXPIREAT h 4000000000000 NX FIELDS 1 f0", "*1 :0 +OK *0"),
+            ("HPEXPIREAT h 4000000000000 FIELDS 1 none", "*1 :-2 +OK *0"),
+        ] {
+            let replies = rig.ask(&format!("WATCH h;{command};MULTI;EXEC"));
+            assert_eq!(replies, format!("+OK {reply}"), "{command}");
+        }
+    }
+}

@@ -105,17 +105,6 @@ fn known_bug_a_write_whose_reply_has_over_16_mib_is_refused_within_once() {
     }
 }
 
-/// Valkey aborts the transaction.
-#[test]
-#[should_panic(expected = "the watch has held")]
-fn known_bug_setting_a_fields_deadline_to_what_it_is_breaks_no_watch() {
-    let mut rig = Rig::new();
-    rig.ask("HSET h f v");
-    let request = "WATCH h;HPEXPIREAT h 4000000000000 FIELDS 1 f;MULTI;EXEC";
-    assert_eq!(rig.ask(request), "+OK *1 :1 +OK *-1");
-    assert_ne!(rig.ask(request), "+OK *1 :1 +OK *0", "the watch has held");
-}
-
 #[test]
 #[should_panic(expected = "the error names no limit")]
 fn known_bug_the_refusal_of_a_request_with_too_many_arguments_names_no_limit() {

@@ -409,16 +409,39 @@ fn nor_does_one_that_has_long_waited_for_a_replay() {
 }
 
 #[test]
-#[should_panic(expected = "the time has gone back")]
-fn known_bug_a_long_script_sees_a_time_before_the_write_of_a_key_that_it_comes_to_late() {
-    let rig = &mut rig_with_slow_jobs();
-    let script =
-        "for i = 1, 20000 do redis.call('GET', '{b}' .. i) end return redis.call('PTTL', 'b')";
-    receive(rig, 0, "EVAL SCRIPT 1 b", script);
-    assert_eq!(reply_within(rig, 0, 10), "");
-    rig.send(1, "SET b 1 PX 60000");
-    let left_ms: i64 = reply_within(rig, 0, 50_000)[1..].parse().unwrap();
-    assert!(left_ms <= 60_000, "the time has gone back");
+fn a_long_script_sees_no_time_before_the_write_of_a_key_that_it_comes_to_late() {
+    // The second names another key in each run, and the third only overwrites one.
+    for (ending, runs) in [
+        ("return redis.call('PTTL', '{b}0') - 60000", 2),
+        (
+            "return redis.call('PTTL', '{b}' .. redis.call('TIME')[2] / 1000 % 16) - 60000",
+            3,
+        ),
+        (
+            "redis.call('TIME') redis.call('SET', '{b}0', 1) return 0",
+            2,
+        ),
+    ] {
+        let rig = &mut rig_with_slow_jobs();
+        let script = format!("for i = 1, 20000 do redis.call('GET', '{{b}}x' .. i) end {ending}");
+        receive(rig, 0, "EVAL SCRIPT 1 b", &script);
+        let mut replies = (0..50_000).map(|_| {
+            for key in 0..16 {
+                if rig.read(1 + key) == "+OK" || rig.clients.stats().jobs == 0 {
+                    receive(rig, 1 + key, &format!("SET {{b}}{key} 1 PX 60000"), "");
+                }
+            }
+            reply_within(rig, 0, 1)
+        });
+        let reply = replies.find(|it| !it.is_empty()).expect("it ends");
+        let gained_ms: i64 = reply[1..].parse().expect(&reply);
+        assert!(gained_ms <= 0, "the time has gone back: {ending}");
+        assert_eq!(
+            rig.clients.stats().job_counts.repeated + 1,
+            runs,
+            "{ending}"
+        );
+    }
 }
 
 #[test]

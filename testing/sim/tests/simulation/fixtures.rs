@@ -81,7 +81,7 @@ fn rare_messages() -> Vec<Message> {
     vec![
         ToCoordinator::Functions(functions.into()).into(),
         ToNode::Functions(FunctionsMessage::WhichRevision).into(),
-        ToNode::Functions(FunctionsMessage::Revision(2)).into(),
+        ToNode::Functions(FunctionsMessage::Revision(2, Some(vec![assignment]))).into(),
         ToBackup::CheckPrefix { log, prefix }.into(),
         ToNode::MoveProposed.into(),
         scatterback_protocol::message::ToMaster::LinkTested {

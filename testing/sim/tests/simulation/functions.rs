@@ -1,7 +1,7 @@
 //! A library of functions is on every node once its load is answered, and no failure loses it.
 
 use crate::races::setup;
-use crate::stage::{SECOND, play_with};
+use crate::stage::{SECOND, Stage, play_with};
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_sim::clients::Reply;
 use scatterback_sim::world::Id;
@@ -62,6 +62,30 @@ pub fn one_node_gets_its_maps_late(world: &mut World) {
         assert!(matches!(load(world, first, number), Reply::Bulk(_)));
         assert_everywhere(world, "f", number);
     }
+}
+
+#[test]
+fn a_load_is_not_confirmed_while_a_dead_master_serves_with_the_old_library() {
+    play_with(setup, a_master_is_cut_off_with_its_backups);
+}
+
+pub fn a_master_is_cut_off_with_its_backups(world: &mut World) {
+    let subject = world.subject();
+    let island = [&[subject.master], &subject.backups[..]].concat();
+    let outside = world.nodes().find(|it| !island.contains(it)).unwrap();
+    assert!(matches!(load(world, outside, 1), Reply::Bulk(_)));
+    world.isolate(&island, SECOND * 60);
+    world.run_for(SECOND * 3);
+    let is_confirmed = matches!(load(world, outside, 2), Reply::Bulk(_));
+    let key = world.workload.keys[subject.key].name.clone();
+    let call = world.listen(subject.master, &format!("FCALL f 1 {key}"));
+    if reply(world, call, 0) == Reply::Integer(1) && is_confirmed {
+        Promise::RightAnswers.fail("the dead master has run the old function");
+    }
+    world.end_faults();
+    world.operator().demand_recovery(false);
+    assert!(matches!(load(world, outside, 3), Reply::Bulk(_)));
+    assert_everywhere(world, "f", 3);
 }
 
 #[test]

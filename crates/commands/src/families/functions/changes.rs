@@ -2,13 +2,15 @@
 //!
 //! The node works out all libraries as they would be after the change, and proposes them to the
 //! coordinators as the next revision, until its map has the request's receipt. It then
-//! asks all other nodes for their revisions, until each has that one. Meanwhile the request is held.
+//! asks all other nodes for their revisions, until each has that one, and no master that was declared
+//! dead can answer any more. Meanwhile the request is held.
 //!
 //! Cluster libraries send each change to every master. So a change that has been made already succeeds.
 //! It takes a revision all the same, as does one that fails, so that no earlier proposal can follow it
 //! (rule: functions-change-once).
 
 use super::library::too_large;
+use crate::host::Access;
 use crate::outcome::{Cause, NO_MAP, Outcome, Stop, error, error_from, refused};
 use crate::request::Request;
 use crate::session::Session;
@@ -17,9 +19,9 @@ use scatterback_protocol::functions::{
     FUNCTIONS_BYTES_MAX, Functions, FunctionsMessage, Library, Receipt,
 };
 use scatterback_protocol::machine::Outbox;
-use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::map::{Assignment, ClusterMap};
 use scatterback_protocol::message::{ToCoordinator, ToNode};
-use scatterback_protocol::{Addr, Slot, Time};
+use scatterback_protocol::{Addr, AssignmentId, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -73,7 +75,7 @@ pub struct Messenger {
     /// The revision that was last asked about, and when.
     asked: (u64, Time),
     /// What each other node has said. One that restarts gets a map that is no older.
-    revisions: BTreeMap<Addr, u64>,
+    revisions: BTreeMap<Addr, (u64, Option<Vec<AssignmentId>>)>,
     /// The revision that a change last met here, and when the first did.
     met: (u64, Time),
 }
@@ -199,11 +201,20 @@ impl Pending {
         let (map, myself) = (request.host.map().zip(request.host.myself())).ok_or(NO_MAP)?;
         let messenger = &mut request.shared.functions;
         if let Some((revision, error)) = &self.made_by {
-            request.tally.work += 128 * map.members.len();
+            request.tally.work += 128 * (map.members.len() + map.assignments().count());
+            let serves = |slot| {
+                matches!(
+                    request.host.access(slot),
+                    Access::Open | Access::Restoring { .. }
+                )
+            };
             let is_everywhere = messenger
                 .behind(*revision, map, myself.profile.peer_addr)
-                .next()
-                .is_none();
+                .is_empty()
+                && left_by_the_dead(map).all(|it| match it.log == myself.log {
+                    true => serves(it.slots.first),
+                    false => map.owner(it).is_some(),
+                });
             if is_everywhere || Mutant::FunctionsAnsweredEarly.is_on() {
                 return error.clone().map_or(Ok(()), |it| Err(error_from(it)));
             }
@@ -294,23 +305,43 @@ impl Messenger {
         from: Addr,
         message: FunctionsMessage,
         map: &ClusterMap,
+        serves: impl Fn(Slot) -> bool,
         out: &mut Outbox,
     ) {
         match message {
             FunctionsMessage::WhichRevision => {
-                let own = FunctionsMessage::Revision(map.functions.revision);
+                let taken_over = (map.assignments())
+                    .filter(|it| !it.sources.is_empty() && serves(it.slots.first));
+                let own = FunctionsMessage::Revision(
+                    map.functions.revision,
+                    Some(taken_over.map(|it| it.id).collect()),
+                );
                 out.send(from, ToNode::Functions(own));
             }
-            FunctionsMessage::Revision(revision) => drop(self.revisions.insert(from, revision)),
+            FunctionsMessage::Revision(revision, taken_over) => {
+                drop(self.revisions.insert(from, (revision, taken_over)))
+            }
         }
     }
 
-    /// The other living nodes that are not known to have this revision.
-    fn behind(&self, revision: u64, map: &ClusterMap, myself: Addr) -> impl Iterator<Item = Addr> {
-        let others = map
-            .up()
-            .map(|it| it.profile.peer_addr)
-            .filter(move |&it| it != myself);
-        others.filter(move |it| self.revisions.get(it).copied().unwrap_or(0) < revision)
+    /// The other living nodes that are not known to have this revision, or to have taken over from the dead.
+    fn behind(&self, revision: u64, map: &ClusterMap, myself: Addr) -> BTreeSet<Addr> {
+        let lacks_it = |node: &Addr| self.revisions.get(node).is_none_or(|it| it.0 < revision);
+        let heirs = left_by_the_dead(map).filter_map(|assignment| {
+            let heir = map.owner(assignment)?.profile.peer_addr;
+            let taken_over = self.revisions.get(&heir)?.1.as_ref()?;
+            (!taken_over.contains(&assignment.id)).then_some(heir)
+        });
+        let others = map.up().map(|it| it.profile.peer_addr).filter(lacks_it);
+        others.chain(heirs).filter(|&it| it != myself).collect()
     }
+}
+
+/// A master that is cut off with its jurors goes on serving these after it was declared dead, and gets no new map.
+fn left_by_the_dead(map: &ClusterMap) -> impl Iterator<Item = &Assignment> {
+    let living = BTreeSet::from_iter(map.up().map(|it| it.log));
+    map.assignments().filter(move |it| {
+        let mut logs = it.sources.iter().map(|it| it.log).chain([it.log]);
+        logs.any(|it| !living.contains(&it)) && !Mutant::FunctionsIgnoreTheDead.is_on()
+    })
 }
