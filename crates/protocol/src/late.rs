@@ -12,12 +12,11 @@
 //! A client that hangs up without a visible wait may have given up too, or may want no reply. Its writes
 //! *yield*: they are refused only where they would undo what another sender has written since the close.
 
-use crate::{LogId, Time};
-use minicbor::{Decode, Encode};
+use crate::Time;
+pub use crate::stamp::old::{Stamp, Yield, abroad, after_breaches, proxy_of, sender_of};
+pub use crate::stamp::{GRACE, LATE, STAMP_VERSION, reading_in};
 use std::time::Duration;
 
-/// No client is taken to give up sooner than this.
-pub const GRACE: Duration = Duration::from_millis(20);
 /// A loader's close is delayed by its input, and a busy cluster keeps it waiting. Unless it has had no reply
 /// for this long before its close, its oldest write runs, and the reply shows whether it is there.
 pub const LOADER_PATIENCE: Duration = Duration::from_millis(250);
@@ -30,130 +29,6 @@ const ACK_DELAY_MAX: Duration = Duration::from_millis(200);
 pub const FULL_BYTES: usize = 32 << 10;
 /// A close is behind at most the buffers of two sockets, so reading this much further finds it.
 pub const READ_ON_BYTES: usize = 16 << 20;
-/// A master's refusal begins with this. The next word is a reading of its clock.
-pub const LATE: &str = "LATE";
-/// `CLIENT CLOCK` takes this as an argument at the nodes that know all of a [`Stamp`].
-pub const STAMP_VERSION: &str = "2";
-
-/// What a sender says of a write. It follows the digits of `ONCE`'s `sent-ms`, in the same word.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Stamp {
-    /// The client had not given up by this time, on the master's clock.
-    pub until: Time,
-    /// That clock had reached this when the write was sent, unless it has stood still.
-    pub sent: Time,
-    /// Stands for the client's connection, whose own writes make none of its others late.
-    pub writer: u64,
-    /// The write is the rest of a transaction that has begun. It is never refused, but leaves alone the keys
-    /// and members that others have overwritten since.
-    pub finishes: bool,
-    /// For a repeat: the sender has had the write for at least this long.
-    pub waited: Duration,
-    /// The write must run behind others that were sent on its connection from this time on. It is refused if
-    /// any of those may have been.
-    pub follows: Option<Time>,
-    /// Its client hung up at `until`, and its sender has kept the order of its own writes since.
-    pub yields: Option<Yield>,
-}
-
-/// To which writes of other senders a write yields.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-#[cbor(index_only)]
-pub enum Yield {
-    /// Those that the master remembers.
-    #[n(0)]
-    ToKnown,
-    /// Also those that it may have forgotten, and those of the slot's earlier owner.
-    #[n(1)]
-    ToPossible,
-}
-
-/// The writers of one proxy share this part of their numbers.
-pub fn sender_of(writer: u64) -> u32 {
-    (writer >> 32) as u32
-}
-
-/// These bits of a writer's number change each time that its proxy breaches its own order.
-const BREACHES: u64 = 0xfff << 32;
-
-/// A writer's number once its proxy has become another sender so many times.
-pub fn after_breaches(writer: u64, breaches: u32) -> u64 {
-    writer ^ (u64::from(breaches) << 32 & BREACHES)
-}
-
-/// What the numbers of one proxy's writers share even through those.
-pub fn proxy_of(writer: u64) -> u64 {
-    u64::from(sender_of(writer)) << 32 & !BREACHES
-}
-
-/// The number by which other masters know a direct client of this log's. They count that node as its sender.
-pub fn abroad(writer: u64, home: LogId) -> u64 {
-    match sender_of(writer) {
-        0 => writer | (1 + home.0 % (BREACHES >> 32)) << 32,
-        _ => writer,
-    }
-}
-
-impl Stamp {
-    /// Whether the write is late because nothing is known of those before that time.
-    pub fn is_from_before(&self, known_since: Time) -> bool {
-        self.until < known_since && self.yields != Some(Yield::ToKnown)
-    }
-
-    /// The last two fields are left out if they are empty.
-    #[inline]
-    pub fn encode(&self, mut append: impl FnMut(&[u8])) {
-        let mode = match self.yields {
-            None => self.finishes.into(),
-            Some(Yield::ToKnown) => 2,
-            Some(Yield::ToPossible) => 3,
-        };
-        append(&[b':', mode]);
-        append(
-            [self.until.0, self.sent.0, self.writer]
-                .map(u64::to_le_bytes)
-                .as_flattened(),
-        );
-        if !self.waited.is_zero() || self.follows.is_some() {
-            let rest = [Time(0) + self.waited, self.follows.unwrap_or(Time::NEVER)];
-            append(rest.map(|it| it.0.to_le_bytes()).as_flattened());
-        }
-    }
-
-    /// Parts a word into what comes before its stamp, and the stamp. None if that is malformed.
-    pub fn split(word: &[u8]) -> Option<(&[u8], Option<Stamp>)> {
-        let Some(start) = word.iter().position(|&byte| byte == b':') else {
-            return Some((word, None));
-        };
-        let (digits, [_, mode @ 0..=3, numbers @ ..]) = word.split_at(start) else {
-            return None;
-        };
-        let (numbers @ ([_, _, _] | [_, _, _, _, _]), []) = numbers.as_chunks() else {
-            return None;
-        };
-        let number = |at: usize| numbers.get(at).copied().map(u64::from_le_bytes);
-        let stamp = Stamp {
-            until: Time(number(0)?),
-            sent: Time(number(1)?),
-            writer: number(2)?,
-            finishes: *mode == 1,
-            waited: Duration::from_nanos(number(3).unwrap_or(0)),
-            follows: number(4).map(Time).filter(|&it| it != Time::NEVER),
-            yields: match mode {
-                2 => Some(Yield::ToKnown),
-                3 => Some(Yield::ToPossible),
-                _ => None,
-            },
-        };
-        Some((digits, Some(stamp)))
-    }
-}
-
-/// The reading of the master's clock in the text of an error, if that refuses a late write.
-pub fn reading_in(error: &str) -> Option<Time> {
-    let rest = error.strip_prefix(LATE)?.strip_prefix(' ')?;
-    rest.split(' ').next()?.parse().ok().map(Time)
-}
 
 /// What one look at a client's socket shows.
 #[derive(Clone, Copy, Debug, Default)]
@@ -430,26 +305,6 @@ mod tests {
         presence.note_request(at(1000));
         presence.observe(at(1000), sighting(Socket::HungUp, 900, 900 - ms));
         presence
-    }
-
-    #[test]
-    fn a_stamp_survives_its_encoding_and_a_damaged_one_is_refused() {
-        let short = Stamp {
-            until: Time(u64::from(b':')),
-            sent: Time(5),
-            writer: 7,
-            finishes: true,
-            ..Stamp::default()
-        };
-        let (waited, follows) = (GRACE, Some(Time(0)));
-        for stamp in [short, Stamp { waited, ..short }, Stamp { follows, ..short }] {
-            let mut word = b"123".to_vec();
-            stamp.encode(|bytes| word.extend(bytes));
-            assert_eq!(Stamp::split(&word), Some((&b"123"[..], Some(stamp))));
-            assert_eq!(Stamp::split(&word[..29]), Some((&b"123"[..], Some(short))));
-            assert!((4..word.len()).all(|it| it == 29 || Stamp::split(&word[..it]).is_none()));
-        }
-        assert_eq!(Stamp::split(b"123"), Some((&b"123"[..], None)));
     }
 
     #[test]

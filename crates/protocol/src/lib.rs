@@ -35,6 +35,7 @@ pub mod pulse;
 mod retry;
 pub mod room;
 pub mod segment;
+pub mod stamp;
 pub mod store;
 pub mod takeover;
 pub mod time;
