@@ -2,7 +2,6 @@
 
 use crate::store::{Change, Store};
 use scatterback_probes::Mutant;
-use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::functions::{FUNCTIONS_BYTES_MAX, Functions};
 use scatterback_protocol::map::MapChange;
 

@@ -15,6 +15,7 @@ use scatterback_log::Kind;
 use std::ops::Range;
 
 pub(crate) const METADATA_BYTES: usize = 8;
+/// The longest string.
 pub const CHUNKED_BYTES_MAX: usize = 64 << 20;
 const CHUNK_BYTES_MAX: usize = 2048;
 /// Up to this length, copying the whole string costs little more than its chunk and their tree.
@@ -40,8 +41,8 @@ pub(crate) struct Layout {
     chunk_bytes: usize,
 }
 
-/// The longest string. Below the feature level at which it `may_chunk`, that is the longest entry.
-pub fn bytes_max(value_bytes_max: usize, may_chunk: bool) -> usize {
+/// Only tests leave out `may_chunk`, to make the long entries that old disks hold.
+fn bytes_max(value_bytes_max: usize, may_chunk: bool) -> usize {
     match may_chunk {
         true => CHUNKED_BYTES_MAX,
         false => value_bytes_max,

@@ -33,7 +33,7 @@ use scatterback_protocol::message::{ToCoordinator, ToMaster};
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::takeover::Ticket;
 use scatterback_protocol::takeover::{Fetch, FetchId};
-use scatterback_protocol::{Addr, Clock, FeatureLevel, LogId, NodeId, Seq, Slot, Time, Timing};
+use scatterback_protocol::{Addr, Clock, LogId, NodeId, Seq, Slot, Time, Timing};
 use scatterback_workers::Lendable;
 use std::collections::BTreeMap;
 use std::time::Duration;

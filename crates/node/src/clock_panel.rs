@@ -15,7 +15,7 @@ use scatterback_protocol::clocks::{
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::ToNode;
-use scatterback_protocol::{Addr, Clock, FeatureLevel, LogId, Retry, Time, Timing};
+use scatterback_protocol::{Addr, Clock, LogId, Retry, Time, Timing};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -440,7 +440,7 @@ mod tests {
             };
             let members = (0..NODES).map(|it| MapChange::Member(member(it as u16)));
             Cluster {
-                map: map_of(members.chain([MapChange::FeatureLevel(FeatureLevel::RELEASE_0_5)])),
+                map: map_of(members),
                 panels: (0..NODES).map(panel).collect(),
                 votes: (0..NODES).map(vote).collect(),
                 due: vec![now; NODES],
@@ -576,7 +576,7 @@ mod tests {
     fn five_nodes() -> Cluster {
         let mut cluster = Cluster::new(|_| 0);
         let members = (0..5).map(|it| MapChange::Member(member(it)));
-        cluster.map = map_of(members.chain([MapChange::FeatureLevel(FeatureLevel::RELEASE_0_5)]));
+        cluster.map = map_of(members);
         cluster.due[5..].fill(Time::NEVER);
         cluster.run(3, &[0]);
         assert!(cluster.votes[..5].iter().all(|it| it.kept == Some(0)));

@@ -10,7 +10,7 @@ use scatterback_protocol::machine::{Input, Outbox};
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{Message, ToNode};
 use scatterback_protocol::trade::{TradeMessage, TradeStep};
-use scatterback_protocol::{Addr, ClusterId, FeatureLevel, Time, Timing};
+use scatterback_protocol::{Addr, ClusterId, Time, Timing};
 use std::collections::BTreeMap;
 
 pub struct TradeRoutes {

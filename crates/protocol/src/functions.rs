@@ -64,7 +64,7 @@ pub struct Function {
 }
 
 /// Between nodes, so that one can find out when all have a change (rule: functions-reach-all).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum FunctionsMessage {
     #[n(0)]
     WhichRevision,

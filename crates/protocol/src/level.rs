@@ -49,6 +49,8 @@ impl FeatureLevel {
     pub const RELEASE_0_2: FeatureLevel = FeatureLevel(5);
     /// Every message, record and kind of entry that release 0.2.0 cannot read.
     pub const RELEASE_0_3: FeatureLevel = FeatureLevel(6);
+    /// Every message, record and kind of entry that release 0.3.0 cannot read.
+    pub const RELEASE_0_4: FeatureLevel = FeatureLevel(7);
     /// Every message, record and kind of entry that release 0.4.0 cannot read.
     pub const RELEASE_0_5: FeatureLevel = FeatureLevel(8);
     /// Every message, record and kind of entry that release 0.5.0 cannot read.

@@ -9,7 +9,6 @@ use crate::stats::Stats;
 use crate::table::{Command, Keys};
 use bytesize::ByteSize;
 use scatterback_keyspace::string;
-use scatterback_protocol::FeatureLevel;
 
 /// Clients choose features by this. It is what Valkey says, too.
 pub const REDIS_VERSION: &str = "7.2.4";

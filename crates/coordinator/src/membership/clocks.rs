@@ -4,7 +4,6 @@
 use super::Detector;
 use crate::Turn;
 use crate::store::{Change, Store};
-use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::clocks::{
     Certainty, ClockStatus, TOLERANCE_MS, WrongClock, agree, is_most, machine_count, median,
     speakers,

@@ -20,7 +20,7 @@ use scatterback_protocol::health::Health;
 use scatterback_protocol::map::Assignment;
 use scatterback_protocol::map::Member;
 use scatterback_protocol::message::{ToNode, decode};
-use scatterback_protocol::{Addr, FeatureLevel, LogId, NodeId, Timing};
+use scatterback_protocol::{Addr, LogId, NodeId, Timing};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 

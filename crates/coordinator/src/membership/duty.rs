@@ -6,7 +6,7 @@ use crate::store::{Change, Store};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Duty, MapChange, Member};
 use scatterback_protocol::message::ToNode;
-use scatterback_protocol::{COPIES, FeatureLevel, LogId, NodeId};
+use scatterback_protocol::{COPIES, LogId, NodeId};
 use std::collections::BTreeSet;
 use std::time::Duration;
 

@@ -5,7 +5,6 @@
 //! since its master would then take its own machine for another.
 
 use crate::store::State;
-use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::map::Profile;
 use scatterback_protocol::map::site::{Domain, Site};
 use scatterback_protocol::map::spelling::{is_one_machine, key, visible};

@@ -25,7 +25,7 @@ use scatterback_protocol::message::{CopyReport, ToBackup, ToMaster};
 use scatterback_protocol::segment::{Inventory, SegmentInfo, Size};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
 use scatterback_protocol::{
-    Addr, AssignmentId, FeatureLevel, LogId, NodeId, Retry, SegmentId, Seq, Slot, SlotRange, Time,
+    Addr, AssignmentId, LogId, NodeId, Retry, SegmentId, Seq, Slot, SlotRange, Time,
 };
 use std::collections::BTreeSet;
 use std::time::Duration;

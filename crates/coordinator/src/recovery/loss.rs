@@ -8,7 +8,7 @@ use scatterback_protocol::admin::Consent;
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::ToMaster;
 use scatterback_protocol::segment::Digest;
-use scatterback_protocol::{Addr, FeatureLevel, LogId, Retry, SegmentId};
+use scatterback_protocol::{Addr, LogId, Retry, SegmentId};
 
 const ANY_HEAD: SegmentId = SegmentId(u64::MAX);
 

@@ -9,10 +9,9 @@ use super::deadlines::{EXTRA_BYTES_MAX, Retiming};
 use super::header::Shape;
 use super::{Collection, NameIndex, Type, names};
 use crate::item::Item;
-use crate::outcome::{CORRUPT, Outcome, refused};
+use crate::outcome::{CORRUPT, Outcome};
 use crate::view::{Value, View};
 use scatterback_probes::Mutant;
-use scatterback_protocol::FeatureLevel;
 
 /// The request that finds no more fields expired than this also reclaims them.
 const RECLAIMED_AT_ONCE_MAX: u64 = 8;

@@ -7,10 +7,9 @@ use crate::collection::header::Header;
 use crate::collection::{Collection, Type};
 use crate::item::Item;
 use crate::order::Order;
-use crate::outcome::{CORRUPT, Outcome, Stop, refused};
+use crate::outcome::{CORRUPT, Outcome};
 use crate::view::View;
 use scatterback_log::Kind;
-use scatterback_protocol::FeatureLevel;
 use siphasher::sip::SipHasher13;
 use std::ops::{Range, RangeInclusive};
 

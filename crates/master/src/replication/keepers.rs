@@ -12,7 +12,7 @@ use scatterback_protocol::copies::{BackupId, KeepDirectory};
 use scatterback_protocol::map::Member;
 use scatterback_protocol::message::{CopyOutcome, CopyReport, ToBackup};
 use scatterback_protocol::segment::{Inventory, ReplicaState};
-use scatterback_protocol::{Addr, FeatureLevel, LogId, SegmentId, Time, Timing};
+use scatterback_protocol::{Addr, LogId, SegmentId, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// So many directories are on their way at a time.

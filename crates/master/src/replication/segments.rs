@@ -16,7 +16,7 @@ use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{Fetch, Purpose, ToBackup};
 use scatterback_protocol::segment::{Digest, SegmentInfo};
-use scatterback_protocol::{Addr, COPIES, FeatureLevel, LogId, NodeId, SegmentId, Seq};
+use scatterback_protocol::{Addr, COPIES, LogId, NodeId, SegmentId, Seq};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 

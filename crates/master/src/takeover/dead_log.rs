@@ -22,7 +22,7 @@ use scatterback_protocol::message::{Message, ToBackup};
 use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::takeover::{Chunk, DirectoryRuns, Manifest, Read, ReadPart, Ticket};
 use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Seq, Slot, SlotRange};
-use scatterback_protocol::{FeatureLevel, Time, Timing};
+use scatterback_protocol::{Time, Timing};
 use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

@@ -81,7 +81,7 @@ fn everything(rig: &mut Rig) -> String {
     let mut names = Vec::from_iter(rig.ask("KEYS *").split(' ').map(String::from));
     names.sort();
     let replies = rig.ask(&(reads().join(";") + ";DBSIZE;GET {t}runs;EXPIRETIME {t}1"));
-    let first = rig.host.log.begin_capture(slot(), false, START_MS);
+    let first = rig.host.log.begin_capture(slot(), START_MS);
     format!(
         "{replies} {names:?} {:?}",
         finish_capture(rig, first.unwrap().0)
@@ -97,7 +97,10 @@ fn finish_capture(
         step = (rig.host.log.continue_capture(slot(), cursor, START_MS)).unwrap();
         bytes.extend(&step.entries);
     }
-    let all = entries(&bytes).map(|it| Encoded::checked(it.unwrap().bytes).unwrap().decode());
+    assert!(entries(&bytes).all(|it| Encoded::checked(it.unwrap().bytes).is_ok()));
+    let cut = scatterback_log::Cut::default();
+    let mut patch = cut.patch(slot());
+    let all = patch.apply(&bytes).flatten();
     let (keys, hidden): (Vec<_>, Vec<_>) = all.partition(|it| it.kind.is_key());
     let mut pages = CapturedPages::default();
     hidden.into_iter().for_each(|it| pages.add(it));
@@ -159,24 +162,14 @@ fn a_crash_after_any_record_leaves_the_request_whole_or_undone_and_no_garbage() 
 #[test]
 fn a_capture_that_begins_amid_a_commit_shows_none_of_it() {
     let rig = &mut filled();
-    let first = rig
-        .host
-        .log
-        .begin_capture(slot(), false, START_MS)
-        .unwrap()
-        .0;
+    let first = rig.host.log.begin_capture(slot(), START_MS).unwrap().0;
     let before = finish_capture(rig, first);
     begin(rig);
     while rig.count(Kind::Intent) < 500 {
         assert!(rig.save_one_record());
     }
     assert_eq!(rig.count(Kind::Decision), 0);
-    let first = rig
-        .host
-        .log
-        .begin_capture(slot(), false, START_MS)
-        .unwrap()
-        .0;
+    let first = rig.host.log.begin_capture(slot(), START_MS).unwrap().0;
     settle(rig);
     assert_eq!(rig.read(1), ":1");
     assert!(finish_capture(rig, first) == before);

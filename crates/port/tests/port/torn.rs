@@ -449,13 +449,12 @@ fn a_withheld_key_can_only_be_replaced_deleted_or_released() {
         assert!(reply.starts_with("-TORN"), "{command}: {reply}");
     }
     assert!(rig.ask("MULTI;SET {t}z 1;INCR {t}0;EXEC").contains("-TORN"));
-    let capture = rig
-        .host
-        .log
-        .begin_capture(Slot::of(b"t"), false, 0)
-        .unwrap()
-        .0;
-    assert_eq!((capture.entries, capture.next), (vec![], None));
+    let capture = rig.host.log.begin_capture(Slot::of(b"t"), 0).unwrap().0;
+    let cut = scatterback_log::Cut::default();
+    let shown = (cut.patch(Slot::of(b"t")).apply(&capture.entries))
+        .flatten()
+        .count();
+    assert_eq!((shown, capture.next), (0, None));
     rig.wait_ms(1000);
     assert_eq!(
         rig.ask("SET {t}0 2;DEL {t}1;RENAME {t}2 {t}2"),

@@ -11,7 +11,7 @@
 
 use super::library::too_large;
 use crate::host::Access;
-use crate::outcome::{Cause, NO_MAP, Outcome, Stop, error, error_from, refused};
+use crate::outcome::{Cause, NO_MAP, Outcome, Stop, error, error_from};
 use crate::request::Request;
 use crate::session::Session;
 use scatterback_probes::Mutant;
