@@ -3,7 +3,7 @@
 use scatterback_log::Log;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::takeover::{Fetch, FetchId};
-use scatterback_protocol::{Addr, Seq, Slot, Time, Timing};
+use scatterback_protocol::{Addr, FeatureLevel, Seq, Slot, SteadyClock, Time, Timing};
 use scatterback_workers::Lendable;
 use std::time::Duration;
 
@@ -50,6 +50,13 @@ pub trait Host {
 
     /// Whether a write may be appended now.
     fn writes(&self) -> Writes;
+
+    /// Converts this node's times to the cluster's. None below feature level 9, and until the node has first learnt
+    /// that time. It may be wrong unless the node [knows the time](Self::knows_time).
+    fn steady_clock(&self) -> Option<SteadyClock> {
+        let has_one = |map: &ClusterMap| map.feature_level >= FeatureLevel::RELEASE_0_6;
+        self.map().is_some_and(has_one).then(SteadyClock::default)
+    }
 
     /// Since when the node has been sure of the time without a break (rule: clocks-are-outvoted).
     fn knows_time_since(&self) -> Option<Time> {

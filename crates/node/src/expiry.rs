@@ -14,13 +14,16 @@ use scatterback_protocol::clocks::{
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::ToCoordinator;
-use scatterback_protocol::{Addr, Clock, LogId, Seq, Time, Timing};
+use scatterback_protocol::{
+    Addr, Clock, FeatureLevel, LogId, Seq, Steady, SteadyClock, Time, Timing,
+};
 use std::collections::BTreeMap;
 
 pub struct ExpiryClock {
     time: ClusterTime,
     panel: ClockPanel,
     postmarks: Postmarks,
+    steady: Option<SteadyClock>,
     /// Since when the time has run on from a watermark that lies in the future.
     ahead_since: Option<Time>,
     /// Each asker's last question, which is answered when the clocks have next been read.
@@ -44,6 +47,7 @@ impl ExpiryClock {
             time: ClusterTime::default(),
             panel: ClockPanel::new(timing),
             postmarks: Postmarks::default(),
+            steady: None,
             ahead_since: None,
             asked: BTreeMap::new(),
             askers_ms: None,
@@ -82,6 +86,14 @@ impl ExpiryClock {
         if let Some(offset) = verdict {
             self.time.correct_by(offset.saturating_sub(own.wall));
         }
+        if let Some(ms) = self.time.cluster_ms()
+            && map.feature_level >= FeatureLevel::RELEASE_0_6
+        {
+            // The time is known in whole milliseconds, so the greatest offset is the closest.
+            let least = Steady::from_ms(ms).offset_from(clock.now);
+            let steady = self.steady.get_or_insert(SteadyClock::new(least));
+            steady.correct(steady.offset().clamp(least, least + 1_000_000), clock.now);
+        }
         let is_sure = self.panel.certainty(clock.now) == Certainty::Sure;
         assert!(
             !is_sure || self.time.cluster_ms().is_some(),
@@ -115,6 +127,10 @@ impl ExpiryClock {
     /// The machine's own wall clock at the last poll.
     pub fn wall_ms(&self) -> u64 {
         self.time.wall_ms()
+    }
+
+    pub fn steady_clock(&self) -> Option<SteadyClock> {
+        self.steady
     }
 
     pub fn certainty(&self, now: Time) -> Certainty {

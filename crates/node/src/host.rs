@@ -12,7 +12,7 @@ use scatterback_probes::{Mutant, Stopwatch};
 use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::takeover::{Fetch, FetchId};
-use scatterback_protocol::{Addr, Slot, Time, Timing};
+use scatterback_protocol::{Addr, Slot, SteadyClock, Time, Timing};
 use scatterback_workers::Lendable;
 use std::time::Duration;
 
@@ -140,6 +140,10 @@ impl Host for NodeHost<'_> {
                 "a write needs backups on three other machines, and there are too few",
             ),
         }
+    }
+
+    fn steady_clock(&self) -> Option<SteadyClock> {
+        self.expiry.steady_clock()
     }
 
     fn knows_time_since(&self) -> Option<Time> {

@@ -35,6 +35,7 @@ pub mod pulse;
 mod retry;
 pub mod room;
 pub mod segment;
+pub mod steady;
 pub mod store;
 pub mod takeover;
 pub mod time;
@@ -48,6 +49,7 @@ pub use ids::{AssignmentId, ClusterId, LogId, NodeId, SegmentId, Seq};
 pub use level::{FeatureLevel, FeatureLevels};
 pub use retry::{ALONE, Backoff, Penalties, Retry};
 pub use scatterback_resp::slot::{self, Slot, SlotRange};
+pub use steady::{Steady, SteadyClock};
 pub use time::{Clock, Time};
 pub use timeouts::Timing;
 

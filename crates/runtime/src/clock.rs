@@ -1,9 +1,11 @@
 //! The clocks that a real machine is given.
 
 use rustix::time::{ClockId, clock_gettime};
-use scatterback_protocol::{Clock, Time};
+use scatterback_protocol::Clock;
 use std::cell::Cell;
 use std::time::{Duration, SystemTime};
+
+pub use scatterback_uptime::now;
 
 /// A hypervisor's pause, or a long fault of a page, can pass for processor time. So however much the
 /// kernel reports between two readings, only this much is believed. One such jump then refuses no
@@ -20,12 +22,6 @@ struct ProcessorTime {
 
 thread_local! {
     static PROCESSOR_TIME: Cell<ProcessorTime> = Cell::default();
-}
-
-/// Unlike `Instant`, this clock runs on while the computer is suspended, as a lease must.
-pub fn now() -> Time {
-    let time = clock_gettime(ClockId::Boottime);
-    Time(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
 }
 
 pub fn read() -> Clock {

@@ -86,6 +86,12 @@ pub fn client(request: &mut Request) -> Outcome {
         ("clock", version) if version.is_empty() || version == [STAMP_VERSION.as_bytes()] => {
             reply.integer(request.shared.written.reading(request.clock.now).0)
         }
+        ("clock", [which]) if which.eq_ignore_ascii_case(b"steady") => {
+            match request.host.steady_clock() {
+                Some(it) if request.host.knows_time() => reply.integer(it.at(request.clock.now).0),
+                _ => reply.optional(None),
+            }
+        }
         // Addresses are reused, so proxies and our client ask this first on each connection.
         ("cluster", []) => {
             let cluster = request.shared.pubsub.cluster.ok_or(NO_MAP)?;

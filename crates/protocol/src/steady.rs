@@ -1,0 +1,167 @@
+//! The *steady time*: one clock for the whole cluster, which no wall clock can step.
+//!
+//! Each process reads it as its own monotonic clock plus an offset. It exists from
+//! [`FeatureLevel::RELEASE_0_6`](crate::FeatureLevel::RELEASE_0_6) on.
+
+mod follower;
+
+pub use follower::{Follower, QUESTION};
+
+use crate::Time;
+use minicbor::{Decode, Encode};
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+/// A correction of more than this is no drift: the process's own clock has stood still, or leapt.
+pub const STEP_MIN: Duration = Duration::from_millis(1);
+
+/// A reading of the steady time, in nanoseconds. It means the same to every process of the cluster. It
+/// starts near the time since 1970, but only a calendar makes a date of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Steady(pub u64);
+
+/// Converts one process's times to the steady time. The default is for a process whose own clock shows it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SteadyClock {
+    offset: i64,
+    /// When the offset last stepped ahead, and what it was until then.
+    step: Option<(Time, i64)>,
+}
+
+/// Where another process's answer puts the offset: its clock was read between the question and the answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bounds {
+    pub least: i64,
+    pub greatest: i64,
+}
+
+impl Steady {
+    pub const NEVER: Steady = Steady(u64::MAX);
+
+    pub fn from_ms(ms: u64) -> Steady {
+        Steady(ms.saturating_mul(1_000_000))
+    }
+
+    pub fn ms(self) -> u64 {
+        self.0 / 1_000_000
+    }
+
+    pub fn back_by(self, duration: Duration) -> Steady {
+        Steady(self.0.saturating_sub(nanos(duration) as u64))
+    }
+
+    /// How many nanoseconds this is ahead of a process's own time.
+    pub fn offset_from(self, own: Time) -> i64 {
+        self.0.wrapping_sub(own.0) as i64
+    }
+}
+
+impl Add<Duration> for Steady {
+    type Output = Steady;
+
+    fn add(self, duration: Duration) -> Steady {
+        Steady((Time(self.0) + duration).0)
+    }
+}
+
+impl Sub for Steady {
+    type Output = Duration;
+
+    /// Zero if `other` is the later one.
+    fn sub(self, other: Steady) -> Duration {
+        Time(self.0) - Time(other.0)
+    }
+}
+
+impl SteadyClock {
+    pub fn new(offset: i64) -> SteadyClock {
+        SteadyClock { offset, step: None }
+    }
+
+    /// A time from before the last step keeps the earlier offset, since a hidden pause may lie between it and now.
+    pub fn at(self, own: Time) -> Steady {
+        match self.step {
+            _ if own == Time::NEVER => Steady::NEVER,
+            Some((at, earlier)) if own < at => Steady(own.0.saturating_add_signed(earlier)),
+            _ => Steady(own.0.saturating_add_signed(self.offset)),
+        }
+    }
+
+    /// The process's own time at which the steady time is `steady`, for setting a timer.
+    pub fn when(self, steady: Steady) -> Time {
+        match steady {
+            Steady::NEVER => Time::NEVER,
+            _ => Time(steady.0.saturating_add_signed(self.offset.saturating_neg())),
+        }
+    }
+
+    pub fn offset(self) -> i64 {
+        self.offset
+    }
+
+    pub fn correct(&mut self, offset: i64, now: Time) {
+        if offset.saturating_sub(self.offset) > nanos(STEP_MIN) {
+            self.step = Some((now, self.offset));
+        }
+        self.step.take_if(|(_, earlier)| *earlier >= offset);
+        self.offset = offset;
+    }
+}
+
+impl Bounds {
+    pub fn new(asked_at: Time, reading: Steady, answered_at: Time) -> Bounds {
+        Bounds {
+            least: reading.offset_from(answered_at.max(asked_at)),
+            greatest: reading.offset_from(asked_at),
+        }
+    }
+
+    /// The median of each end. Of two in the middle it is the earlier, by which nothing expires too soon.
+    pub fn median(all: impl Iterator<Item = Bounds> + Clone) -> Option<Bounds> {
+        Some(Bounds {
+            least: median(all.clone().map(|it| it.least))?,
+            greatest: median(all.map(|it| it.greatest))?,
+        })
+    }
+
+    pub fn middle(self) -> i64 {
+        self.least.midpoint(self.greatest)
+    }
+
+    pub fn width(self) -> Duration {
+        Duration::from_nanos(self.greatest.abs_diff(self.least))
+    }
+
+    pub fn widened(self, by: Duration) -> Bounds {
+        Bounds {
+            least: self.least.saturating_sub(nanos(by)),
+            greatest: self.greatest.saturating_add(nanos(by)),
+        }
+    }
+
+    /// What both allow, if anything.
+    pub fn shared_with(self, other: Bounds) -> Option<Bounds> {
+        let (least, greatest) = (
+            self.least.max(other.least),
+            self.greatest.min(other.greatest),
+        );
+        (least <= greatest).then_some(Bounds { least, greatest })
+    }
+}
+
+/// A sound crystal and the steady time measure any duration alike to within this much.
+pub fn wander(duration: Duration) -> Duration {
+    duration / 1000
+}
+
+/// Of two in the middle this is the lesser.
+pub fn median(values: impl IntoIterator<Item = i64>) -> Option<i64> {
+    let mut values = Vec::from_iter(values);
+    let middle = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable(middle).1)
+}
+
+pub fn nanos(duration: Duration) -> i64 {
+    duration.as_nanos().try_into().unwrap_or(i64::MAX)
+}
