@@ -21,7 +21,7 @@ RAMCloud copies live entries into a reserved pool, and cuts its segments into sm
 build one.
 
 Instead, compaction slides entries forward in place, and a merge gives its victims' pages back as it reads them
-(ec0de07). Neither needs memory in order to free some, so a full log cannot deadlock on a reserve. `tests/full.rs`
+(ec0de07). Neither needs memory in order to free some, so a full log cannot deadlock on a reserve. `tests/log/full.rs`
 overwrites a log at its capacity, with a memory as small as two segments.
 
 ## How much garbage to allow on disk

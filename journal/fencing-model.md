@@ -114,7 +114,7 @@ a run of 40 million states has about one chance in 20,000 of skipping some.
 Those gaps are where reading the code against the model [found bugs](core-protocol.md#what-the-reasoning-missed)
 (fd9328b).
 
-The fuzzer for replica files (`crates/backup/tests/fuzz_files.rs`) found another bug after 7,784 inputs. An entry passes
+The fuzzer for replica files (`crates/backup/tests/backup/fuzz_files.rs`) found another bug after 7,784 inputs. An entry passes
 its checksum wherever it stands, so an open head in which whole entries had moved was believed. A head's file starts
 with a *watermark*, which records its length. The watermark now also has the checksum of all that it covers, and a head
 that fails that checksum vouches for no records. The price is that an accepted loss no longer keeps such a head's sound

@@ -43,7 +43,7 @@ After an accepted loss, a patch whose base is missing is lost too. So a lost seg
 
 ## Measurements
 
-**The log alone** (`crates/log/tests/patches.rs`, with 32 MiB, 87% full, uniform keys). Bytes for one replica, for each change of 20 bytes, cleaning included:
+**The log alone** (`crates/log/tests/log/patches.rs`, with 32 MiB, 87% full, uniform keys). Bytes for one replica, for each change of 20 bytes, cleaning included:
 
 | value | whole | patches (4a8e20a1) | with even folding (6fd2666e) |
 |---|---|---|---|

@@ -51,5 +51,5 @@ We saw two traps on paper:
 - A replayed value may lose to a client's write that is not saved yet. So a replay ends by publishing a new list of the
   log's segments even if it kept nothing, and the earlier owner's log is kept until that write is saved.
 
-`crates/log/tests/model.rs` crashes a log at random against a model of its disk. That test and the simulator both catch
+`crates/log/tests/log/model.rs` crashes a log at random against a model of its disk. That test and the simulator both catch
 the mutants `TombstoneDroppedEarly` and `TombstoneDroppedWithSources`.

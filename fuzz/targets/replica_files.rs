@@ -2,7 +2,7 @@
 #![no_main]
 
 #[allow(dead_code, unused_imports)]
-#[path = "../../crates/backup/tests/fuzz_files.rs"]
+#[path = "../../crates/backup/tests/backup/fuzz_files.rs"]
 mod files;
 
 use files::{Mutation, TRUTH, check_damaged, mutate};

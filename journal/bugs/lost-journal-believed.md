@@ -15,7 +15,7 @@ Since the journal now outlasts a start that is refused, the heads' versions are 
 Damage to more than [one bit](last-journal-record.md) of the last record of a pass, or to all of a pass's number, still cannot be told from a torn write. Such a disk has gone back a moment, which is why restarted disks await confirmation.
 That damage is outside [the assumption](../../docs/guarantees.md#the-fault-model) that a disk keeps what it has synced. It loses writes only within the limit [`disks-await-confirmation`](../../docs/guarantees.md#disks-await-confirmation), when an operator has vouched for such disks.
 
-**Tests.** `crates/backup/tests/restarts.rs`, and the unit tests in `journal.rs`.
+**Tests.** `crates/backup/tests/backup/restarts.rs`, and the unit tests in `journal.rs`.
 
 **Cost.** At most one more sync for each megabyte of journal. Two new fields in a head's blocks, which release `8b5a952` ignores. Keys are unavailable where two such heads were believed before.
 

@@ -1,0 +1,5 @@
+//! A backup, through its public interface.
+
+mod fuzz_files;
+mod lanes;
+mod restarts;

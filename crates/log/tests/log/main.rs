@@ -1,0 +1,7 @@
+//! The log, through its public interface.
+
+mod basics;
+mod full;
+mod model;
+mod patches;
+mod takeovers;

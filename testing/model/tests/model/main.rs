@@ -1,0 +1,15 @@
+//! Exhaustive searches of each model, which must pass as designed and fail with each planted flaw.
+
+mod clocks;
+mod commits;
+mod cuts;
+mod fencing;
+mod functions;
+mod jury;
+mod late;
+mod leases;
+mod quorum;
+mod recording;
+mod trades;
+mod waiters;
+mod woken;
