@@ -36,6 +36,7 @@ mod retry;
 pub mod room;
 pub mod segment;
 pub mod steady;
+pub mod stamp;
 pub mod store;
 pub mod takeover;
 pub mod time;
