@@ -367,6 +367,7 @@ pub static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
             key,
             value: b"some value",
             ties: Ties::None,
+            dates: Default::default(),
         };
         log.append(
             Slot::at(count),

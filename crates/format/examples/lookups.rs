@@ -62,6 +62,7 @@ fn runs(keys: std::ops::Range<u64>) -> Runs {
             key: &key.to_le_bytes(),
             value: &[],
             ties: Ties::None,
+            dates: Default::default(),
         };
         let start = records.len();
         records.resize(start + write.encoded_bytes(), 0);

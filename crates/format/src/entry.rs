@@ -8,7 +8,7 @@
 //! +----------+-------+--------+------+-----+--------+----------+-----------+-----+-------+
 //!
 //! label: bits 0-13 the slot, bit 14 "has an expiry", bit 15 "the record goes on"
-//! kind:  bits 0-5 the [`Kind`], bits 6-7 the sort of [`Ties`]
+//! kind:  bits 0-4 the [`Kind`], bit 5 "has dates", bits 6-7 the sort of [`Ties`]
 //! ```
 //!
 //! A *record* is a run of entries of which only the last has bit 15 clear. It counts whole or not
@@ -17,10 +17,15 @@
 //! [`Ties::Listed`] follow the value, and are followed by their length in one byte. The value
 //! length includes both, so whoever only walks entries need not know of ties.
 //!
+//! [`Dates`] come last, and count in the value length too. They need feature level 9. The last 7 bytes
+//! have the date of the last change, and above it two bits that say when the key was last replaced: never,
+//! at that date, or at the one in the 7 bytes before.
+//!
 //! The checksum is the CRC-32C of everything from `kind` on, xored with a scramble of label and
 //! assignment. So a copy can be restamped without reading its value, and still has the checksum it
 //! was born with.
 
+pub use scatterback_protocol::stamp::Dates;
 use scatterback_protocol::{AssignmentId, Seq, Slot, checksum::checksum};
 
 pub const FORMAT_VERSION: u8 = 1;
@@ -37,6 +42,11 @@ const VALUE_LENGTH_AT: usize = 20;
 
 const EXPIRES: u16 = 1 << 14;
 const GOES_ON: u16 = 1 << 15;
+
+const DATED: u8 = 1 << 5;
+const DATE_BYTES: usize = 7;
+const REPLACED_THEN: u64 = 1 << Dates::BITS;
+const REPLACED_BEFORE: u64 = 2 << Dates::BITS;
 
 const TIES: u8 = 3 << 6;
 const LISTED: u8 = 1 << 6;
@@ -96,6 +106,7 @@ pub struct Entry<'a> {
     pub key: &'a [u8],
     pub value: &'a [u8],
     pub ties: Ties<'a>,
+    pub dates: Dates,
 }
 
 /// An entry before it is appended, which is when it gets its slot, assignment and number.
@@ -106,6 +117,8 @@ pub struct Write<'a> {
     pub key: &'a [u8],
     pub value: &'a [u8],
     pub ties: Ties<'a>,
+    /// Only the keys of clients have any, and the tombstones that stand for writes which changed nothing.
+    pub dates: Dates,
 }
 
 /// An entry whose checksum has not been looked at.
@@ -189,7 +202,7 @@ impl Kind {
             Verdict,
             Patch,
         ];
-        let kind = *ALL.get(usize::from(byte & !TIES).wrapping_sub(1))?;
+        let kind = *ALL.get(usize::from(byte & !(TIES | DATED)).wrapping_sub(1))?;
         (byte & TIES == 0 || kind.is_key() || kind == Patch).then_some(kind)
     }
 }
@@ -215,6 +228,13 @@ impl Ties<'_> {
     }
 }
 
+/// The room that these take in the log.
+#[inline]
+pub fn date_bytes(dates: Dates) -> usize {
+    let are_two = dates.replaced_us != 0 && dates.replaced_us != dates.changed_us;
+    DATE_BYTES * (usize::from(dates.changed_us != 0) + usize::from(are_two))
+}
+
 impl<'a> Write<'a> {
     pub fn tombstone(key: &'a [u8]) -> Write<'a> {
         Write {
@@ -223,6 +243,7 @@ impl<'a> Write<'a> {
             key,
             value: &[],
             ties: Ties::None,
+            dates: Dates::NONE,
         }
     }
 
@@ -233,6 +254,7 @@ impl<'a> Write<'a> {
             + self.key.len()
             + self.value.len()
             + self.ties.encoded_bytes()
+            + date_bytes(self.dates)
     }
 
     /// Fills `out`, which is [`Self::encoded_bytes`] long.
@@ -246,8 +268,9 @@ impl<'a> Write<'a> {
     ) {
         let expires = self.expires_at_ms.map_or(0, |_| EXPIRES);
         let label = u16::from(slot) | expires | if ends_record { 0 } else { GOES_ON };
-        let kind = self.kind as u8 | self.ties.bits();
-        let value_length = self.value.len() + self.ties.encoded_bytes();
+        let date_bytes = date_bytes(self.dates);
+        let kind = self.kind as u8 | self.ties.bits() | if date_bytes > 0 { DATED } else { 0 };
+        let value_length = self.value.len() + self.ties.encoded_bytes() + date_bytes;
         put(out, KIND_AT, &(seq.0 << 8 | u64::from(kind)).to_le_bytes());
         put(out, KEY_LENGTH_AT, &self.key.len().to_le_bytes()[..2]);
         put(out, VALUE_LENGTH_AT, &value_length.to_le_bytes()[..3]);
@@ -256,8 +279,21 @@ impl<'a> Write<'a> {
         }
         put(out, key_at(label), self.key);
         put(out, key_at(label) + self.key.len(), self.value);
+        let (dates_at, dates) = (out.len() - date_bytes, self.dates);
+        if date_bytes > 0 {
+            let mut put_date = |at, date: u64| put(out, at, &date.to_le_bytes()[..DATE_BYTES]);
+            let mode = match dates.replaced_us {
+                0 => 0,
+                _ if date_bytes == DATE_BYTES => REPLACED_THEN,
+                earlier => {
+                    put_date(dates_at, earlier);
+                    REPLACED_BEFORE
+                }
+            };
+            put_date(dates_at + date_bytes - DATE_BYTES, dates.changed_us | mode);
+        }
         if let Ties::Listed(list) = self.ties {
-            let last = out.len() - 1;
+            let last = dates_at - 1;
             put(out, last - list.len(), list);
             out[last] = u8::try_from(list.len()).expect("a longer list is left unlisted");
         }
@@ -273,6 +309,7 @@ impl<'a> From<Entry<'a>> for Write<'a> {
             key: entry.key,
             value: entry.value,
             ties: entry.ties,
+            dates: entry.dates,
         }
     }
 }
@@ -321,7 +358,8 @@ impl<'a> Encoded<'a> {
 
     #[inline]
     pub fn decode(self) -> Entry<'a> {
-        let (value, ties) = self.value_and_ties();
+        let (rest, dates) = self.rest_and_dates();
+        let (value, ties) = self.value_and_ties(rest);
         Entry {
             slot: self.slot(),
             assignment: self.assignment(),
@@ -331,12 +369,44 @@ impl<'a> Encoded<'a> {
             key: self.key(),
             value,
             ties,
+            dates,
         }
     }
 
     #[inline]
-    fn value_and_ties(self) -> (&'a [u8], Ties<'a>) {
+    pub fn dates(self) -> Dates {
+        self.rest_and_dates().1
+    }
+
+    #[inline]
+    fn rest_and_dates(self) -> (&'a [u8], Dates) {
         let all = &self.bytes[self.value_at()..];
+        let last_date = |bytes: &'a [u8]| {
+            let (rest, date) = bytes.split_last_chunk::<DATE_BYTES>()?;
+            let mut number = [0; 8];
+            number[..DATE_BYTES].copy_from_slice(date);
+            Some((rest, u64::from_le_bytes(number)))
+        };
+        let split = || {
+            let (rest, last) = last_date(all)?;
+            let changed_us = last % REPLACED_THEN;
+            let (rest, replaced_us) = match last - changed_us {
+                0 => (rest, 0),
+                REPLACED_THEN => (rest, changed_us),
+                _ => last_date(rest)?,
+            };
+            let dates = Dates {
+                changed_us,
+                replaced_us: replaced_us.min(changed_us),
+            };
+            Some((rest, dates))
+        };
+        let is_dated = self.header[KIND_AT] & DATED != 0;
+        (is_dated.then(split).flatten()).unwrap_or((all, Dates::NONE))
+    }
+
+    #[inline]
+    fn value_and_ties(self, all: &'a [u8]) -> (&'a [u8], Ties<'a>) {
         let split = || {
             let (&length, rest) = all.split_last()?;
             let (value, list) = rest.split_at(rest.len().checked_sub(length.into())?);
@@ -456,6 +526,7 @@ mod tests {
         key: b"k",
         value: b"vv",
         ties: Ties::None,
+        dates: Dates::NONE,
     };
 
     fn record() -> Vec<u8> {
@@ -492,6 +563,29 @@ mod tests {
             let entry = Encoded::checked(&copy).unwrap().decode();
             assert_eq!((entry.kind, entry.seq), (SET.kind, Seq(9)));
             assert_eq!((entry.value, entry.ties), (SET.value, ties));
+        }
+    }
+
+    #[test]
+    fn dates_follow_the_ties_and_take_seven_bytes_unless_they_differ() {
+        for (replaced_us, end) in [
+            (0, &b"list\x04\x02\x01\0\0\0\0\0"[..]),
+            (0x0102, b"list\x04\x02\x01\0\0\0\0\x40"),
+            (9, b"list\x04\x09\0\0\0\0\0\0\x02\x01\0\0\0\0\x80"),
+        ] {
+            let (ties, changed_us) = (Ties::Listed(b"list"), 0x0102);
+            let dates = Dates {
+                changed_us,
+                replaced_us,
+            };
+            let write = Write { ties, dates, ..SET };
+            let mut bytes = vec![0; write.encoded_bytes()];
+            write.encode(Slot::at(1), AssignmentId(7), Seq(9), true, &mut bytes);
+            assert!(bytes[KIND_AT] == 0x62 && bytes.ends_with(end));
+            assert_eq!(
+                Write::from(Encoded::checked(&bytes).unwrap().decode()),
+                write
+            );
         }
     }
 

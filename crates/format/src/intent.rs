@@ -140,6 +140,7 @@ mod tests {
             key: b"key",
             value: b"new",
             ties: Ties::Listed(b"list"),
+            dates: Default::default(),
         };
         let versions = [Write::tombstone(b"key"), after];
         let value = Intent::encode(7, versions);
@@ -152,6 +153,7 @@ mod tests {
             key: b"key",
             value,
             ties: Ties::None,
+            dates: Default::default(),
         };
         let intent = Intent::of(&entry(&value)).unwrap();
         assert_eq!((intent.commit, intent.current(true).seq), (7, Seq(3)));

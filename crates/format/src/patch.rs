@@ -1,6 +1,6 @@
 //! An entry that says how a key's value differs from its last one (rule: patches-keep-their-base).
 //!
-//! A patch has the new value's key, number, expiry and ties. Its own value is:
+//! A patch has the new value's key, number, expiry, ties and dates. Its own value is:
 //!
 //! ```text
 //! | the low 4 bytes of its base's number | the checksum of the result: 4 | edits |

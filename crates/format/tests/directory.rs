@@ -244,6 +244,7 @@ pub fn records(plans: &[Plan]) -> Vec<u8> {
             key: &key.to_le_bytes(),
             value: &vec![b'v'; value_bytes.into()],
             ties: Ties::None,
+            dates: Default::default(),
         };
         let (slot, start) = (Slot::at(slot.into()), records.len());
         records.resize(start + write.encoded_bytes(), 0);

@@ -159,6 +159,7 @@ impl Borrowed {
             key,
             value: write.value,
             ties: write.ties,
+            dates: write.dates,
         })
     }
 

@@ -339,6 +339,7 @@ fn withhold(log: &mut Log, found: &Found, may_append: bool, work: &mut usize) ->
         key: &found.key,
         value: &value,
         ties: Ties::Broken,
+        dates: Default::default(),
     };
     *work += WITHHOLDING_WORK + write.encoded_bytes();
     log.append_removal(found.slot, &[write]).ok()
@@ -389,6 +390,7 @@ impl Repair {
             key,
             value,
             ties: Ties::None,
+            dates: Default::default(),
         });
         let tombstone = self.doomed.iter().map(|key| Write {
             value: ties::REMOVED_AS_TORN,

@@ -184,6 +184,7 @@ pub(crate) fn copy<'a>(entry: Entry, key: &'a [u8], arena: &'a Bump) -> &'a Entr
         key,
         value: arena.alloc_slice_copy(entry.value),
         ties: copy_ties(entry.ties, arena),
+        dates: entry.dates,
     })
 }
 

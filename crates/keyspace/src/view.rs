@@ -471,6 +471,12 @@ impl<'a, 'log> View<'a, 'log> {
         Ok(())
     }
 
+    /// Whether it has written this key.
+    #[inline]
+    pub fn has_written(&self, key: &[u8]) -> bool {
+        self.position(key).is_some()
+    }
+
     /// It rises with each write, also of a key that has one already.
     pub fn puts(&self) -> usize {
         self.puts
@@ -494,6 +500,7 @@ impl<'a, 'log> View<'a, 'log> {
             key,
             value,
             ties: Ties::None,
+            dates: Default::default(),
         };
         self.puts += 1;
         self.effects.work += key_work(key);

@@ -221,6 +221,7 @@ impl Master {
             key,
             value,
             ties: Ties::None,
+            dates: Default::default(),
         };
         loop {
             match self

@@ -31,6 +31,7 @@ pub fn string<'a>(key: &'a [u8], value: &'a [u8]) -> Write<'a> {
         key,
         value,
         ties: Ties::None,
+        dates: Default::default(),
     }
 }
 

@@ -56,7 +56,9 @@ pub use cut::{Cut, Cutter, Instant, Patch};
 pub use disk_log::{Revision, RevisionId, SideBuffer};
 pub use far_ties::FarTies;
 pub use locks::{Grip, Locks};
-pub use log::{Config, Gap, Log, Outdated, Prefix, RunningCommit, Surveys, drop_unsaved, image};
+pub use log::{
+    Config, Gap, Log, Outdated, Prefix, RunningCommit, Surveys, dates, drop_unsaved, image,
+};
 pub use memory::{AppendError, Usage};
 pub use observers::{
     CaptureStep, DueCursor, DueHashes, OrphanCandidate, OrphanCandidates, ReceiptCursor,
@@ -66,10 +68,11 @@ pub use remains::Remains;
 pub use replay::{ReplayError, ReplayNeeds, Unsettled};
 pub use reservations::{Denial, Rank, Reservations};
 pub use scatterback_format::entry::{
-    Entry, KEY_BYTES_MAX, Kind, Ties, Write, entries, whole_records,
+    Dates, Entry, KEY_BYTES_MAX, Kind, Ties, Write, entries, whole_records,
 };
 pub use scatterback_format::fields::FieldTimes;
 pub use scatterback_format::intent::{Intent, WriteList};
 pub use scatterback_format::varint::Varint;
 pub use store::{BufferId, PLACE_STEP, SlotState, hidden_tag};
+pub use sweeper::DATES_KEPT;
 pub use tail::{Appended, Superseded};

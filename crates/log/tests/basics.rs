@@ -26,6 +26,7 @@ fn set<'a>(key: &'a [u8], value: &'a [u8]) -> Write<'a> {
         key,
         value,
         ties: Ties::None,
+        dates: Default::default(),
     }
 }
 

@@ -49,6 +49,7 @@ impl Master {
             key,
             value,
             ties: Ties::None,
+            dates: Default::default(),
         });
         for _ in 0..100_000 {
             match self.log.append(SLOT, &[write]) {
@@ -221,6 +222,7 @@ fn a_buffer_whose_replicas_are_lost_is_written_again() {
             key: b"k",
             value: b"v",
             ties: Ties::None,
+            dates: Default::default(),
         }],
     )
     .unwrap();

@@ -602,6 +602,7 @@ fn as_write<'a>(key: &'a [u8], value: Option<&'a Value>) -> Write<'a> {
         key,
         value: bytes,
         ties: Ties::None,
+        dates: Default::default(),
     }
 }
 

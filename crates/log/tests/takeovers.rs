@@ -87,6 +87,7 @@ fn string<'a>(key: &'a [u8], value: &'a [u8]) -> Write<'a> {
         key,
         value,
         ties: Ties::None,
+        dates: Default::default(),
     }
 }
 

@@ -465,6 +465,7 @@ impl Master {
                 // Only the first chunk has that, and its master had stopped writing before it.
                 if chunk.total_bytes.is_some() {
                     self.inherited_until = turn.now;
+                    scatterback_log::dates::inherit_watermark(&mut self.log, chunk.date_watermark);
                 }
                 (self.takeovers).take_migrated(from, chunk, &mut self.log, turn.now)
             }

@@ -67,6 +67,9 @@ pub struct LogImage {
     pub sizes: Vec<(Slot, Size)>,
     #[n(8)]
     pub buffers: usize,
+    /// As in [`crate::segment::Digest`].
+    #[n(9)]
+    pub date_watermark: Option<crate::stamp::Dates>,
 }
 
 /// What a buffer's bytes do not tell.

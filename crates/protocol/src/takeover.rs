@@ -47,6 +47,9 @@ pub struct Manifest {
     /// their writes above it, and ignore higher entries (rule: writes-outrank-sources).
     #[n(3)]
     pub seq_max: Option<Seq>,
+    /// As in [`crate::segment::Digest`].
+    #[n(4)]
+    pub date_watermark: Option<crate::stamp::Dates>,
 }
 
 impl Manifest {
@@ -209,6 +212,9 @@ pub struct MigrationChunk {
     /// In the first chunk, the memory that all of the slots need.
     #[n(6)]
     pub total_bytes: Option<u64>,
+    /// As in [`crate::segment::Digest`].
+    #[n(7)]
+    pub date_watermark: Option<crate::stamp::Dates>,
 }
 
 /// What a new owner tells the coordinator about one dead source, again and again.

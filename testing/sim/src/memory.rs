@@ -93,6 +93,7 @@ fn encoded_bytes(
         key,
         value,
         ties,
+        dates: Default::default(),
     }
     .encoded_bytes()
 }

@@ -679,10 +679,11 @@ impl Recovery {
 
     /// None until the end's digest has come.
     fn list_segments(&mut self, end: &End, view: View, turn: &mut Turn) -> Option<Locator> {
-        let mut segments = Vec::from_iter(end.head);
+        let (mut segments, mut date_watermark) = (Vec::from_iter(end.head), None);
         if let Some(head) = end.head {
             let fetched = self.digests.fetch(head.id, &self.replica_map, turn)?;
             segments.extend(&fetched.digest.segments);
+            date_watermark = fetched.digest.date_watermark;
         }
         segments.extend(&end.salvaged);
         segments.retain(|segment| segment.length > 0);
@@ -690,7 +691,9 @@ impl Recovery {
         self.report.log_bytes = segments.iter().map(|it| u64::from(it.length)).sum();
         let seq_max = (view.state.logs[&self.log].seq_max)
             .filter(|_| !Mutant::EndWithoutHighestNumber.is_on());
-        Some(Locator::new(segments, end.is_guess, seq_max))
+        let mut locator = Locator::new(segments, end.is_guess, seq_max);
+        locator.date_watermark = date_watermark;
+        Some(locator)
     }
 
     /// Has the segments that lack a copy copied again.

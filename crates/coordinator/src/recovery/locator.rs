@@ -20,6 +20,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const SEGMENTS_PER_BEAT: usize = 1000;
 
 pub struct Locator {
+    /// The digest's, which the manifest passes on.
+    pub date_watermark: Option<scatterback_protocol::stamp::Dates>,
     segments: Vec<SegmentInfo>,
     given_up: BTreeSet<SegmentId>,
     is_end_guessed: bool,
@@ -71,6 +73,7 @@ struct Backup {
 impl Locator {
     pub fn new(segments: Vec<SegmentInfo>, is_end_guessed: bool, seq_max: Option<Seq>) -> Locator {
         Locator {
+            date_watermark: None,
             segments,
             given_up: BTreeSet::new(),
             is_end_guessed,
@@ -134,6 +137,7 @@ impl Locator {
         if let Some(mut walk) = self.walk.take_if(|walk| walk.next == self.segments.len()) {
             walk.manifest.has_gap = self.is_end_guessed || !self.given_up.is_empty();
             walk.manifest.seq_max = self.seq_max;
+            walk.manifest.date_watermark = self.date_watermark;
             (self.located, self.walked_at) = (Some(walk.finish()), turn.now);
         }
     }

@@ -80,6 +80,7 @@ impl View<'_, '_> {
                 key: arena.alloc_slice_copy(write.key),
                 value: arena.alloc_slice_copy(write.value),
                 ties: loan::copy_ties(write.ties, arena),
+                dates: write.dates,
             });
         }
         (effects.awaited).extend(job.awaited.iter().map(|it| &*arena.alloc_slice_copy(it)));

@@ -1,7 +1,7 @@
 //! Carries a log from one process to the next, as an [image](scatterback_protocol::image)
 //! (rule: an-image-is-the-memory).
 
-use super::{Config, Log};
+use super::{Config, Log, dates};
 use crate::store::{SlotState, Stage, hidden_tag};
 use scatterback_protocol::image::{DAMAGED, LogImage, read_part, require, write_part};
 use scatterback_protocol::{Slot, SlotRange};
@@ -39,6 +39,7 @@ pub fn write(mut log: Log, out: &mut dyn Write) -> io::Result<()> {
         epochs: SlotRange::ALL.iter().filter_map(epoch_of).collect(),
         sizes: log.slot_sizes(),
         buffers: log.store.buffers().count(),
+        date_watermark: dates::watermark(&log).if_any(),
     };
     write_part(&part, out)?;
     log.store.write_buffers(out)
@@ -58,6 +59,7 @@ pub fn read(image: &mut dyn Read, memory_bytes: usize, segment_bytes: usize) -> 
         OTHER_SIZES,
     )?;
     log.skip_past(part.last_seq);
+    dates::raise_watermark(&mut log, part.date_watermark.unwrap_or_default());
     log.store.buffers_mut().advance_clock(part.clock as usize);
     for (slot, epoch) in part.epochs {
         log.store.assign(slot, epoch, SlotState::Replaying);

@@ -8,6 +8,7 @@ pub use commits::RunningCommit;
 pub use config::Config;
 pub use gap::{Gap, Outdated, Surveys};
 
+pub mod dates;
 pub mod image;
 mod rollback;
 mod size;

@@ -107,7 +107,11 @@ pub fn sweep_turn(log: &mut Log, wall_ms: u64, may_append: bool, write_waits: bo
         if may_append {
             turn.append();
         }
-        if may_append && log.append(slot, &[Write::tombstone(&key)]).is_ok() {
+        let tombstone = Write {
+            dates: super::dates::of_key(log, slot, &key).unwrap_or_default(),
+            ..Write::tombstone(&key)
+        };
+        if may_append && log.append(slot, &[tombstone]).is_ok() {
             Mark::KeyExpiredUnread.hit();
             log.keys_expired += 1;
         } else {

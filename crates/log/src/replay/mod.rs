@@ -294,6 +294,11 @@ impl Replay {
         self.revisions.push(revision);
     }
 
+    /// The next [`Self::finish`] is to offer a revision, even if nothing has been replayed.
+    pub fn note_unfinished(&mut self) {
+        self.is_unfinished = true;
+    }
+
     pub fn defer_finish(&mut self) {
         self.is_finish_deferred = self.is_unfinished;
     }

@@ -123,6 +123,7 @@ mod tests {
             key,
             value: b"value",
             ties: Ties::None,
+            dates: Default::default(),
         };
         let mut bytes = vec![0; write.encoded_bytes()];
         write.encode(Slot::at(1), AssignmentId(1), Seq(7), true, &mut bytes);

@@ -5,7 +5,7 @@
 //! They can show a part to be sound, but only the entry's own checksum can show it to be damaged.
 
 use super::damage::Verify;
-use scatterback_format::entry::{Encoded, Kind};
+use scatterback_format::entry::{Encoded, Kind, date_bytes};
 use scatterback_protocol::Seq;
 use scatterback_protocol::checksum::checksum;
 use std::cell::RefCell;
@@ -54,7 +54,7 @@ impl BlockSums {
             return 2 * bytes.len();
         };
         let decoded = entry.decode();
-        let end = bytes.len() - decoded.ties.encoded_bytes();
+        let end = bytes.len() - decoded.ties.encoded_bytes() - date_bytes(decoded.dates);
         let at = |offset: usize| end - decoded.value.len().saturating_sub(offset);
         let wanted = [0..at(0), at(part.start)..at(part.end), end..bytes.len()];
         let blocks_of = |it: Range<usize>| it.start / BLOCK_BYTES..it.end.div_ceil(BLOCK_BYTES);

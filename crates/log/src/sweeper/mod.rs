@@ -8,6 +8,9 @@
 mod credit;
 mod dead_keys;
 mod walk;
+mod young;
+
+pub use young::DATES_KEPT;
 
 use crate::memory::Memory;
 use crate::observers::OrphanCandidates;
@@ -25,6 +28,7 @@ const SWEEP_INTERVAL_MS: u64 = 100;
 
 #[derive(Default)]
 pub(crate) struct Sweeper {
+    pub young: young::Young,
     sweep: Option<Sweep>,
     /// How many sweeps there have been, which salts the next filter.
     sweeps: u64,
@@ -119,6 +123,7 @@ impl Sweeper {
         let tolerated = (memory.room_bytes() / 4)
             .min(memory.store.live_bytes() / 16 + memory.limits.segment_bytes);
         if self.sweep.is_none() {
+            self.should_check_tombstones |= self.young.are_due(tolerated / 2);
             let are_piling_up = tombstone_bytes > self.tombstone_bytes_left + tolerated / 2;
             let is_due = wall_ms.abs_diff(self.started_at_ms) >= SWEEP_INTERVAL_MS;
             if is_due || are_piling_up && self.should_check_tombstones {
@@ -179,6 +184,7 @@ impl Sweeper {
                 Step::MissedTombstones => self.should_check_tombstones = true,
                 Step::Finished => {
                     if wanted.tombstones {
+                        self.young.end_sweep();
                         self.tombstone_bytes_left = store.footprint().tombstone_bytes;
                         self.needed_bytes = Some(sweep.needed_bytes);
                     }
@@ -200,6 +206,9 @@ impl Sweeper {
         let has_tombstones = store.index().total().tombstones > 0;
         if !has_tombstones {
             (self.tombstone_bytes_left, self.needed_bytes) = (0, Some(0));
+        }
+        if !has_tombstones || self.should_check_tombstones {
+            self.young.begin_sweep();
         }
         let (buffers, checks) = (
             store.buffers(),
@@ -240,10 +249,12 @@ impl Sweeper {
                 || orphans.is_key_made_here(lookup.hash.slot, entry.key());
             if is_own { SlotState::Owned } else { state }
         });
+        let bytes = Tally::of(entry).tombstone_memory_bytes();
         match Verdict::of(state, is_covered, may_hide_value) {
             Verdict::KeepForSource => Mark::TombstoneKeptForSource.hit(),
             Verdict::CheckAgain => self.should_check_tombstones = true,
-            Verdict::Needed => sweep.needed_bytes += Tally::of(entry).tombstone_memory_bytes(),
+            Verdict::Needed => sweep.needed_bytes += bytes,
+            Verdict::Drop if self.young.keeps(entry.dates(), bytes) => {}
             Verdict::Drop => {
                 Mark::TombstoneDropped.hit();
                 store.newest_removed = store.newest_removed.max(entry.seq());

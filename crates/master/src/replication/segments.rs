@@ -146,6 +146,7 @@ impl Segments {
             era_start: (era > 0).then(|| Seq::first_of_era(era)),
             staged: guides_guess.then(|| staged.map(|segment| segment.info.id).collect()),
             floor: guides_guess.then_some(last_lasting.max(self.last_inheriting)),
+            date_watermark: scatterback_log::dates::watermark(log).if_any(),
         }
     }
 
@@ -555,6 +556,7 @@ mod tests {
                 key: &number.to_le_bytes(),
                 value,
                 ties: Ties::None,
+                dates: Default::default(),
             };
             log.append(Slot::at(0), &[write]).unwrap();
             let appended = log.take_appended(usize::MAX).unwrap();

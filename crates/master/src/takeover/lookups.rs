@@ -581,6 +581,7 @@ mod tests {
             key,
             value: b"value",
             ties: Ties::None,
+            dates: Default::default(),
         };
         let mut bytes = vec![0; write.encoded_bytes()];
         write.encode(Slot::at(slot), epoch, Seq(seq), true, &mut bytes);

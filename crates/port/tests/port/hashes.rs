@@ -55,6 +55,7 @@ fn a_hash_that_has_lost_a_page_can_still_be_read_and_mended() {
         key: &pages[0],
         value: &[],
         ties: Ties::None,
+        dates: Default::default(),
     };
     rig.host.log.append(slot, &[loss]).unwrap();
     rig.save();

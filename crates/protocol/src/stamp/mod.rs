@@ -4,7 +4,10 @@
 //! answers `-LATE t` if the write would undo one from after [`Stamp::seen`]. The door then looks at its client.
 //! If that is still there, it repeats the write with `seen` raised to `t` or more, and otherwise leaves it out.
 
+mod dates;
 pub mod old;
+
+pub use dates::Dates;
 
 use crate::Time;
 use std::time::Duration;

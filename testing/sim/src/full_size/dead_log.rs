@@ -54,6 +54,7 @@ impl DeadLog {
                 .iter()
                 .map(|slot| (slot, Size { bytes, entries }))
                 .collect(),
+            date_watermark: None,
         };
         DeadLog {
             log,
@@ -141,6 +142,7 @@ fn append_entry(key: Key, epoch: AssignmentId, value: &[u8], out: &mut Vec<u8>) 
         key: &key.name,
         value,
         ties: Ties::None,
+        dates: Default::default(),
     };
     let ((segment, place), start) = (key.position(), out.len());
     out.resize(start + write.encoded_bytes(), 0);
