@@ -97,8 +97,10 @@ mod tests {
 
     #[test]
     fn tombstones_stay_for_a_minute_and_then_raise_the_watermark() {
-        let mut young = Young::default();
-        young.now = at(65);
+        let mut young = Young {
+            now: at(65),
+            ..Young::default()
+        };
         assert!(!young.are_due(100));
         assert_eq!(sweep(&mut young, &[5, 6, 7]), [6, 7]);
         assert_eq!(young.watermark.replaced(), at(5));
