@@ -36,6 +36,7 @@ mod retry;
 pub mod room;
 pub mod segment;
 pub mod stamp;
+pub mod steady;
 pub mod store;
 pub mod takeover;
 pub mod time;
@@ -49,6 +50,7 @@ pub use ids::{AssignmentId, ClusterId, LogId, NodeId, SegmentId, Seq};
 pub use level::{FeatureLevel, FeatureLevels};
 pub use retry::{ALONE, Backoff, Penalties, Retry};
 pub use scatterback_resp::slot::{self, Slot, SlotRange};
+pub use steady::{Steady, SteadyClock};
 pub use time::{Clock, Time};
 pub use timeouts::Timing;
 
