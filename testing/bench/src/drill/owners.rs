@@ -3,12 +3,12 @@
 
 use super::record::{Line, Owner, Recorder, UnixMs};
 use anyhow::Result;
-use scatterback_client::{Client, Command, Reply};
-use scatterback_protocol::slot::SLOT_COUNT;
+use scatterback_client::Client;
+use scatterback_protocol::slot::{SLOT_COUNT, SlotRange};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The master of each slot, as far as it is known.
 pub struct Owners(Vec<Option<SocketAddr>>);
@@ -36,43 +36,39 @@ impl Owners {
     }
 }
 
-/// Keeps asking nodes for the map, and records its changes. It returns only with an error.
+/// When slots were seen to leave this master.
+pub fn departures(master: SocketAddr, changes: &[Owner]) -> impl Iterator<Item = UnixMs> {
+    let mut owners = Owners::at(0, &[]);
+    changes.iter().filter_map(move |change| {
+        let had_some = owners.0[change.first..=change.last].contains(&Some(master));
+        owners.adopt(change);
+        (had_some && change.master != master).then_some(change.seen)
+    })
+}
+
+/// Records the changes to the map that nodes push to the client. It returns only with an error.
 pub async fn follow(client: &Client, recorder: &Recorder) -> Result<()> {
     let mut owners = Owners::at(0, &[]);
-    let nodes = client.nodes();
     loop {
-        let next_look = (Instant::now() + LOOK_INTERVAL).into();
-        let node = nodes[fastrand::usize(..nodes.len())];
-        let look = client.call_node(node, Command::keyless("CLUSTER").arg("SLOTS"));
-        if let Ok(Ok(Reply::Array(ranges))) = tokio::time::timeout_at(next_look, look).await {
-            let seen = recorder.unix_ms(Instant::now());
-            for owner in ranges.iter().filter_map(|range| parse(range, seen)) {
-                if owners.adopt(&owner) {
-                    recorder.write(&Line::Owner(owner))?;
-                }
+        let seen = recorder.unix_ms(Instant::now());
+        let all = Vec::from_iter(
+            SlotRange::ALL
+                .iter()
+                .map(|it| (it.index(), client.owner(it))),
+        );
+        for run in all.chunk_by(|one, next| one.1 == next.1) {
+            let ((first, master), (last, _)) = (run[0], run[run.len() - 1]);
+            let owner = Owner {
+                seen,
+                first,
+                last,
+                master,
+            };
+            if owners.adopt(&owner) {
+                recorder.write(&Line::Owner(owner))?;
             }
         }
         recorder.flush()?;
-        tokio::time::sleep_until(next_look).await;
+        tokio::time::sleep(LOOK_INTERVAL).await;
     }
-}
-
-/// Reads one element of the reply to `CLUSTER SLOTS`.
-fn parse(range: &Reply, seen: UnixMs) -> Option<Owner> {
-    let Reply::Array(range) = range else {
-        return None;
-    };
-    let [first, last, Reply::Array(master), ..] = &range[..] else {
-        return None;
-    };
-    let [Reply::Bytes(host), port, ..] = &master[..] else {
-        return None;
-    };
-    let ip = str::from_utf8(host).ok()?.parse().ok()?;
-    Some(Owner {
-        seen,
-        first: first.as_integer()? as usize,
-        last: last.as_integer()? as usize,
-        master: SocketAddr::new(ip, port.as_integer()? as u16),
-    })
 }

@@ -144,7 +144,13 @@ impl Evidence {
         let mut freezes = Vec::new();
         for (victim, waits) in fault.victims.iter().zip(&by_victim) {
             let death = deaths().filter(|it| it.node == victim.name);
-            freezes.extend(freeze::measure(waits, death.map(|it| it.at).max()));
+            // The coordinator's clock may be wrong, so the record's own sighting of the new owner dates the death.
+            let declared = death.map(|it| it.at).max().map(|at| {
+                let seen = super::owners::departures(victim.client_addr, &self.owners);
+                let seen = seen.filter(|it| during.contains(it));
+                seen.min_by_key(|it| it.abs_diff(at)).unwrap_or(at)
+            });
+            freezes.extend(freeze::measure(waits, declared));
             row.longest_stretch_ms = freeze::longest_stretch_ms(waits).max(row.longest_stretch_ms);
         }
         row.onset_ms = freezes.iter().map(|it| it.began - fault.at).min();
@@ -288,5 +294,35 @@ mod tests {
             false_deaths: 1,
         };
         assert_eq!(evidence.row(fault, 8000), expected);
+    }
+
+    #[test]
+    fn a_coordinators_wrong_clock_does_not_make_the_replay_pass_for_the_freeze() {
+        for declared in [1150, 1350, 2500] {
+            let owner = |(seen, master): (_, &str)| Owner {
+                seen,
+                first: 0,
+                last: 9,
+                master: master.parse().unwrap(),
+            };
+            let wait = |(due, answered)| Wait {
+                due,
+                answered,
+                slot: 5,
+                class: Class::Cold,
+            };
+            let evidence = Evidence {
+                owners: [(0, "10.0.0.1:7"), (1180, "10.0.0.2:7")].map(owner).into(),
+                waits: [(1100, 1220), (1300, 2100)].map(wait).into(),
+                deaths: vec![Death {
+                    at: declared,
+                    node: "a".into(),
+                }],
+                span: 0..10_000,
+            };
+            let fault = &faults::parse_list("1 kill a=10.0.0.1:7").unwrap()[0];
+            let row = evidence.row(fault, 8000);
+            assert_eq!(row.freeze_ms[Class::Cold as usize], Some(120), "{declared}");
+        }
     }
 }
