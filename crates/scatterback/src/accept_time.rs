@@ -4,7 +4,6 @@
 use crate::flags::{self, Target};
 use anyhow::{bail, ensure};
 use clap::Args;
-use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::admin::{AdminReply, AdminRequest};
 use scatterback_protocol::clocks::WORD_MS;
 use scatterback_runtime::clock;

@@ -6,7 +6,7 @@ use scatterback_commands::Access;
 use scatterback_format::entry::Encoded;
 use scatterback_keyspace::captured::CapturedPages;
 use scatterback_log::{Kind, entries};
-use scatterback_protocol::{FeatureLevel, Seq, Slot, SlotRange};
+use scatterback_protocol::{Seq, Slot, SlotRange};
 use std::collections::BTreeMap;
 
 /// A part then has 4 kB.

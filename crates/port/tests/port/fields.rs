@@ -6,7 +6,6 @@ use crate::torn::is_found_sound;
 use fastrand::Rng;
 use scatterback_log::Kind;
 use scatterback_probes::Mutant;
-use scatterback_protocol::FeatureLevel;
 use std::collections::BTreeMap;
 use std::ops::Range;
 

@@ -3,7 +3,6 @@
 
 use crate::rig::{Rig, START_MS};
 use scatterback_commands::Writes;
-use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 
 const WAIT: &str = "COUNT 1 BLOCK 0 STREAMS {t}s >";

@@ -2,7 +2,7 @@
 
 use crate::rig::Rig;
 use scatterback_log::SlotState;
-use scatterback_protocol::{FeatureLevel, SlotRange};
+use scatterback_protocol::SlotRange;
 
 #[test]
 fn a_snapshot_gets_what_is_saved_and_waits_for_nothing_else() {

@@ -1,7 +1,6 @@
 //! What a cluster can hold, as its nodes tell it.
 
 use super::loader::exists;
-use super::slot_reader::{capture, lacks_trades};
 use anyhow::{bail, ensure};
 use bytesize::ByteSize;
 use futures_util::future::join_all;

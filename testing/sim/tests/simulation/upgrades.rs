@@ -87,7 +87,7 @@ fn the_level_rises_by_itself_once_no_process_has_held_it_back_for_the_stated_tim
         }
         assert!(stays_for(world, PROBATION * 2), "beside an old node");
         let (active, nodes) = (world.active_coordinator(), world.nodes());
-        let mut others = world.everyone().into_iter();
+        let mut others = world.everyone();
         let standby = others.find(|it| *it != active && !nodes.contains(it));
         let standby = standby.expect("there are three coordinators");
         restart(world, standby, Builds::Old);
