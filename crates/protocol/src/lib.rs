@@ -12,6 +12,7 @@ pub mod clocks;
 pub mod copies;
 pub mod detour;
 pub mod disk;
+pub mod door;
 pub mod exit;
 pub mod fence;
 pub mod functions;

@@ -8,17 +8,83 @@ use crate::clock;
 use crate::sys::tcp_info;
 use scatterback_protocol::Time;
 use scatterback_protocol::late::{GRACE, earlier};
+use std::collections::VecDeque;
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::RawFd;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 /// Two readings of the clocks that differ by less than this show no step.
 const PRECISION_NS: u64 = 20_000;
 
+/// The clocks are compared at most this often. A step in between can misdate only the data of that time.
+const BETWEEN_COMPARISONS: Duration = Duration::from_micros(200);
+/// A wall clock that is being slewed has a new lead at each comparison, so this covers some seconds of that.
+const LEADS_MAX: usize = 8192;
+
 /// A time by this machine's wall clock, in nanoseconds. It is zero if the kernel has told none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Arrival(u64);
+
+/// Puts the kernel's dates on the process's own clock, while the wall clock is stepped or slewed.
+#[derive(Default)]
+pub struct Almanac {
+    /// The oldest first.
+    leads: VecDeque<Lead>,
+}
+
+/// By how much the wall clock was ahead, at the comparisons from one time to another.
+#[derive(Clone, Copy)]
+struct Lead {
+    ns: u64,
+    from: Time,
+    until: Time,
+}
+
+impl Almanac {
+    /// It is to be called at each poll, or a step cannot be told from a later one.
+    #[inline]
+    pub fn follow(&mut self, now: Time) {
+        if (self.leads.back()).is_none_or(|it| now >= it.until + BETWEEN_COMPARISONS) {
+            self.note(lead_of_wall_clock(), now);
+        }
+    }
+
+    /// The date of data that is known to have come between `after` and `now`. Where a change of the wall clock
+    /// leaves a choice, it is the earliest. None if the kernel has told none.
+    #[inline]
+    pub fn date(&mut self, arrival: Arrival, after: Time, now: Time) -> Option<Time> {
+        self.follow(now);
+        (arrival != Arrival::default()).then(|| self.translate(arrival, after, now))
+    }
+
+    fn note(&mut self, ns: u64, now: Time) {
+        match self.leads.back_mut() {
+            Some(last) if ns.abs_diff(last.ns) <= PRECISION_NS => last.until = now,
+            _ => self.leads.push_back(Lead {
+                ns,
+                from: now,
+                until: now,
+            }),
+        }
+        if self.leads.len() > LEADS_MAX {
+            self.leads.pop_front();
+        }
+    }
+
+    /// Each lead may have held from the comparison before its first to that after its last.
+    fn translate(&self, Arrival(wall_ns): Arrival, after: Time, now: Time) -> Time {
+        let slack = Duration::from_nanos(2 * PRECISION_NS);
+        let first = self.leads.partition_point(|it| it.from <= after);
+        let candidates = (first.saturating_sub(1)..self.leads.len()).filter_map(|at| {
+            let date = Time(wall_ns.wrapping_sub(self.leads[at].ns));
+            let began = at.checked_sub(1).map_or(after, |it| self.leads[it].until);
+            let ended = self.leads.get(at + 1).map_or(now, |it| it.from);
+            (date + slack >= began.max(after) && date <= ended + slack).then_some(date)
+        });
+        candidates.min().map_or(after, |it| it.max(after).min(now))
+    }
+}
 
 /// Puts the kernel's dates on the monotonic clock, also across a step of the wall clock.
 pub struct Calendar {
@@ -139,6 +205,34 @@ fn receive<Byte>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const LEAD: u64 = 1 << 60;
+    const MS: u64 = 1_000_000;
+
+    /// The process stands still from 100 to 500 ms. `lead_at` is the wall clock's, by the millisecond.
+    fn dates_after_a_pause(lead_at: impl Fn(u64) -> u64) -> [u64; 3] {
+        let mut almanac = Almanac::default();
+        for ms in (0..=100).chain(500..=600) {
+            almanac.note(lead_at(ms), Time(ms * MS));
+        }
+        [150, 450, 550].map(|ms| {
+            let arrival = Arrival(ms * MS + lead_at(ms));
+            (almanac.translate(arrival, Time(100 * MS), Time(600 * MS))).0 / MS
+        })
+    }
+
+    #[test]
+    fn no_step_or_slew_of_the_wall_clock_makes_a_date_later() {
+        let step = |by: i64| {
+            dates_after_a_pause(|ms| LEAD.wrapping_add_signed(by * i64::from(ms > 300) * MS as i64))
+        };
+        assert_eq!([0, 5000, -5000].map(step), [[150, 450, 550]; 3]);
+        assert_eq!([15, -15].map(step), [[135, 450, 550], [150, 435, 550]]);
+        let [fast, slow] = [1, -1].map(|sign: i64| {
+            dates_after_a_pause(|ms| LEAD.wrapping_add_signed(sign * (ms * MS / 12) as i64))
+        });
+        assert_eq!([fast, slow], [[120, 445, 549], [145, 420, 549]]);
+    }
 
     /// The ticks cannot tell on which side of so small a step a date lies.
     #[test]

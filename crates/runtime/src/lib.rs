@@ -36,7 +36,9 @@ mod trash;
 pub mod watcher;
 mod worker;
 
-pub use arrivals::{Arrival, Calendar, note_arrivals, read_spare_with_arrival, read_with_arrival};
+pub use arrivals::{
+    Almanac, Arrival, Calendar, note_arrivals, read_spare_with_arrival, read_with_arrival,
+};
 pub use cores::{Cores, Spinning};
 pub use disk::DataDir;
 pub use driver::{Driver, ReplicationThread};
@@ -45,8 +47,8 @@ pub use live::Live;
 pub use notes::Notes;
 pub use spin::Spin;
 pub use sys::{
-    HangUps, has_gone, has_hung_up, keep_freed_memory, last_traffic, raise_file_limit, sight,
-    take_short_turns, unacknowledged_bytes, unread_bytes, yield_cpu,
+    HangUps, glimpse, has_gone, has_hung_up, keep_freed_memory, last_traffic, raise_file_limit,
+    sight, take_short_turns, unacknowledged_bytes, unread_bytes, yield_cpu,
 };
 
 use scatterback_protocol::Addr;

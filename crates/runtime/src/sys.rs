@@ -3,7 +3,7 @@
 use rustix::event::{Timespec, epoll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_getres, clock_gettime};
-use scatterback_protocol::late;
+use scatterback_protocol::{door, late};
 use socket2::Socket;
 use std::fs::File;
 use std::io;
@@ -219,6 +219,32 @@ fn is_short_of_memory(socket: std::os::fd::RawFd) -> bool {
     unsafe { libc::getsockopt(socket, level, libc::SO_MEMINFO, value, &raw mut length) };
     let [in_use, capacity] = figures;
     in_use > capacity / 2
+}
+
+/// Looks at a client's socket, which is of TCP or else a Unix socket.
+pub fn glimpse(socket: std::os::fd::RawFd, is_tcp: bool) -> door::Sighting {
+    let (has_unacknowledged, is_reading, is_full) = match is_tcp {
+        true => {
+            let (unsent, unread) = (unacknowledged_bytes(socket), unread_bytes(socket));
+            let is_under_way = unsent > 0 && tcp_info(socket).packets_under_way > 0;
+            let is_full = unread >= door::FULL_BYTES || unread > 0 && is_short_of_memory(socket);
+            let waits_for_room = unsent > 0 && !is_under_way && unacknowledged_bytes(socket) > 0;
+            (is_under_way, waits_for_room, is_full)
+        }
+        false => (false, true, false),
+    };
+    // A reset ends the wait for an acknowledgement too, so it is looked for last.
+    let socket = match has_hung_up(socket) {
+        true if has_gone(socket) => door::Socket::Reset,
+        true => door::Socket::HungUp,
+        false if is_full => door::Socket::Full,
+        false => door::Socket::Open,
+    };
+    door::Sighting {
+        socket,
+        has_unacknowledged,
+        is_reading: is_reading && socket != door::Socket::Reset,
+    }
 }
 
 /// Looks at a client's socket. Only one of TCP can date its traffic.

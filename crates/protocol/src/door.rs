@@ -1,0 +1,302 @@
+//! What a door knows of one client: when each of its writes came, and whether it is still there
+//! (rule: no-late-writes).
+//!
+//! A door is a proxy, or a node for its direct clients. It never guesses why a client has closed.
+//!
+//! 1. It dates each write. No date lies after the client's close, and none falls on one connection.
+//! 2. After `-LATE` it looks at the socket once, and repeats the write only for a sign of life.
+//! 3. Later writes wait for a closed client's writes to the same keys. For keys that are not known they wait
+//!    for [`GRACE`], and then go. That changes no date, so the master protects them.
+//!
+//! All times are on the door's own clock.
+
+use crate::Time;
+pub use crate::late::{FULL_BYTES, READ_ON_BYTES, Socket};
+use crate::stamp::GRACE;
+use std::time::Duration;
+
+/// What a full socket has held back on the client's machine comes within this time of there being room.
+const UNDER_WAY: Duration = Duration::from_millis(10);
+/// TCP sends a dropped packet again after this time, and then after as long as it has tried in vain.
+const RESEND: Duration = Duration::from_millis(200);
+/// The writes of a deep pipeline share a look for this long. An older look only makes their stamps earlier.
+const LOOK_LASTS: Duration = Duration::from_millis(1);
+
+/// What one look at a client's socket shows.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sighting {
+    pub socket: Socket,
+    /// A reply is on its way, and the client's machine has yet to acknowledge or reset it.
+    pub has_unacknowledged: bool,
+    /// A close would have shown as a reset. That is so on a Unix socket, and while replies wait for room.
+    pub is_reading: bool,
+}
+
+/// One read from a client's socket.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Read {
+    /// The door's last poll that found no input in this socket. Zero if there was none since the last read.
+    pub idle_at: Time,
+    /// The kernel's date of the last byte. A Unix socket has none, nor has any under gVisor.
+    pub arrived: Option<Time>,
+    pub began: Time,
+    pub ended: Time,
+    /// What it has taken and left together, if a close can be stuck behind that. On a Unix socket none can.
+    pub backlog_bytes: usize,
+    /// It has left nothing.
+    pub is_drained: bool,
+}
+
+/// When some input came. It holds for the requests that end in that input.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Dates {
+    pub date: Time,
+    pub deadline: Time,
+    /// The date is only that of the read, which may have come after a close. See [`Visitor::settle`].
+    pub is_provisional: bool,
+}
+
+/// What else could still show that a client is there.
+#[derive(Clone, Copy, Debug)]
+pub struct Prospect {
+    /// Replies to earlier requests have yet to go to the socket.
+    pub has_replies_due: bool,
+    pub search: Search,
+}
+
+/// How far the door can read a full socket, to find a close behind its input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Search {
+    GoesOn,
+    /// It has read [`READ_ON_BYTES`] ahead, and found none.
+    Exhausted,
+    NoMemory,
+}
+
+/// What is to become of a write that the master has found late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The client has outlived the refusal. The repeat's `seen` is now, or the refusal's time if that is later.
+    There,
+    /// It was there later than the write said. The repeat's `seen` is this time.
+    WasThere(Time),
+    /// Look again soon. Meanwhile send the replies that are due, and read on if the socket is full.
+    Undecided,
+    /// The write is left out.
+    Gone,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Visitor {
+    /// The last look. Once that has shown a hang-up, it always does.
+    sighting: Sighting,
+    looked_at: Time,
+    /// It had not closed by then.
+    seen_at: Time,
+    /// No close had arrived by then, although one may have been stuck.
+    open_at: Time,
+    /// Whatever is read next has arrived after this.
+    empty_at: Time,
+    read_at: Time,
+    /// Until then, packets may have waited for room on the client's machine, and so have outlasted the client.
+    held_back_until: Time,
+    /// The same for those that the socket has dropped while the door left it full.
+    resent_until: Time,
+    last_date: Time,
+    /// When the last reply left, and the last that was acknowledged although the socket showed nothing else.
+    replied_at: Time,
+    taken_at: Option<Time>,
+    /// The last reply has left since the hang-up, or while a close could be stuck.
+    is_reply_a_probe: bool,
+    /// A kernel that dates no data does not report acknowledgements either.
+    has_kernel_dates: bool,
+}
+
+impl Visitor {
+    /// The connection was made after this time, such as that of the listener's last poll.
+    pub fn new(connected_after: Time) -> Visitor {
+        Visitor {
+            seen_at: connected_after,
+            open_at: connected_after,
+            empty_at: connected_after,
+            last_date: connected_after,
+            ..Visitor::default()
+        }
+    }
+
+    /// After a lull, the door should first look at a socket that holds over a kilobyte. Small packets can fill it.
+    #[inline]
+    pub fn note_read(&mut self, read: Read) -> Dates {
+        let arrived = read.arrived.map_or(read.ended, |it| it.min(read.ended));
+        let empty_at = self.empty_at.max(read.idle_at.min(arrived));
+        self.has_kernel_dates |= read.arrived.is_some();
+        self.note_no_close(empty_at);
+        // Behind a close that has arrived, only packets that were dropped can have waited.
+        if read.backlog_bytes >= FULL_BYTES << u8::from(self.has_hung_up()) {
+            self.held_back_until = Time::NEVER;
+        }
+        let unread_for = read.began - self.read_at.max(empty_at);
+        if self.held_back_until == Time::NEVER && unread_for > GRACE {
+            self.resent_until = self.resent_until.max(read.ended + unread_for + RESEND);
+        }
+        if read.arrived.is_some() {
+            self.note_no_close(arrived);
+        }
+        if !self.may_hide_close(arrived) || arrived <= self.seen_at + GRACE {
+            self.last_date = self.last_date.max(arrived);
+        }
+        let date = self.last_date.max(self.seen_at.min(arrived));
+        (self.empty_at, self.read_at) = (empty_at, read.ended);
+        if read.is_drained {
+            self.empty_at = empty_at.max(read.began);
+            self.note_room(read.ended);
+        }
+        self.last_date = date;
+        Dates {
+            date,
+            deadline: date.min(empty_at) + GRACE,
+            is_provisional: read.arrived.is_none(),
+        }
+    }
+
+    /// The final dates of a write. If they are provisional, the door must have polled for this client's close since
+    /// the read, and have [looked](Self::observe) if there was one.
+    #[inline]
+    pub fn settle(&self, dates: Dates) -> Dates {
+        let date = match dates.is_provisional && self.may_have_closed() {
+            true => dates.date.min(self.open_at),
+            false => dates.date,
+        };
+        Dates {
+            date,
+            deadline: dates.deadline.min(date + GRACE),
+            is_provisional: false,
+        }
+    }
+
+    /// Replies have gone to the socket. `began` is from before that.
+    #[inline]
+    pub fn note_reply(&mut self, began: Time) {
+        self.replied_at = began;
+        self.is_reply_a_probe = self.has_hung_up() || self.may_hide_close(began);
+    }
+
+    /// `now` is from before the look. `told_until` is the door's last poll for closes that came before this client's
+    /// close. It must be no earlier than the date of any write that the door has passed on before that close.
+    pub fn observe(&mut self, now: Time, sighting: Sighting, told_until: Time) {
+        if !self.has_hung_up() {
+            self.open_at = self.open_at.max(told_until.min(now));
+        }
+        let socket = match (self.sighting.socket, sighting.socket) {
+            (Socket::Reset, _) => Socket::Reset,
+            (Socket::HungUp, Socket::Open | Socket::Full) => Socket::HungUp,
+            (_, socket) => socket,
+        };
+        (self.sighting, self.looked_at) = (Sighting { socket, ..sighting }, now);
+        match socket {
+            Socket::Reset => return self.sighting.is_reading = false,
+            Socket::Full => self.held_back_until = Time::NEVER,
+            Socket::Open => {
+                self.note_room(now);
+                self.note_no_close(now);
+            }
+            Socket::HungUp => {}
+        }
+        if sighting.is_reading {
+            (self.seen_at, self.open_at) = (now, now);
+        }
+        // A socket that is closed answers data with a reset.
+        if self.has_kernel_dates && !sighting.has_unacknowledged {
+            if self.replied_at > self.seen_at {
+                (self.seen_at, self.resent_until) = (self.replied_at, Time(0));
+            }
+            if self.is_reply_a_probe {
+                self.taken_at = Some(self.replied_at);
+            }
+        }
+    }
+
+    /// Whether a look could now raise `seen`, for a write that is about to be sent, or the dates of the next read.
+    /// Leaving it out is safe.
+    #[inline]
+    pub fn wants_look(&self, now: Time) -> bool {
+        let could_show = !self.may_have_closed() && self.held_back_until != Time::NEVER
+            || self.replied_at > self.seen_at && self.sighting.socket != Socket::Reset;
+        could_show && now > self.seen_at + GRACE / 2 && now >= self.looked_at + LOOK_LASTS
+    }
+
+    /// For the stamp of any attempt.
+    #[inline]
+    pub fn seen(&self, dates: Dates) -> Time {
+        self.seen_at.max(dates.date)
+    }
+
+    /// It must follow a look that was made after the refusal came. `seen` is what the refused attempt said.
+    pub fn after_late(&mut self, seen: Time, prospect: Prospect) -> Verdict {
+        let (now, sighting) = (self.looked_at, self.sighting);
+        if sighting.socket == Socket::Open && now >= self.held_back_until {
+            (self.seen_at, self.resent_until) = (now, Time(0));
+        }
+        // Over TCP, a close after the end of the input sends nothing, and nor does one that is stuck.
+        let taken_until = self.taken_at.map_or(Time(0), |it| it + GRACE);
+        let is_reset = sighting.socket == Socket::Reset;
+        let last_sign = match sighting.socket {
+            Socket::HungUp => self.seen_at.max(taken_until),
+            _ => self.seen_at,
+        };
+        match (sighting.socket, prospect.search) {
+            (Socket::Open, _) if self.seen_at == now => Verdict::There,
+            _ if sighting.is_reading || !is_reset && now < taken_until => Verdict::There,
+            _ if last_sign > seen => Verdict::WasThere(last_sign),
+            (Socket::Reset, _) => Verdict::Gone,
+            (Socket::Open, _) | (Socket::Full, Search::GoesOn) => Verdict::Undecided,
+            _ if self.has_kernel_dates
+                && (sighting.has_unacknowledged || prospect.has_replies_due) =>
+            {
+                Verdict::Undecided
+            }
+            (Socket::Full, Search::Exhausted) => Verdict::There,
+            (Socket::Full, Search::NoMemory) | (Socket::HungUp, _) => Verdict::Gone,
+        }
+    }
+
+    /// Whether it sends nothing more. It may still read.
+    #[inline]
+    pub fn has_hung_up(&self) -> bool {
+        matches!(self.sighting.socket, Socket::HungUp | Socket::Reset)
+    }
+
+    /// The same, unless the last look has shown that it still reads.
+    #[inline]
+    pub fn may_have_closed(&self) -> bool {
+        self.has_hung_up() && !self.sighting.is_reading
+    }
+
+    /// Whether its close, if any, has come only after the deadline of these writes. That never decides whether a
+    /// write is late, but work that no master can date may be ended for it.
+    pub fn has_outstayed(&self, dates: Dates) -> bool {
+        self.open_at.max(self.seen_at) >= dates.date + GRACE
+    }
+
+    /// Whether a close from before this time could have been stuck until then.
+    #[inline]
+    pub fn may_hide_close(&self, at: Time) -> bool {
+        at < self.held_back_until.max(self.resent_until)
+    }
+
+    #[inline]
+    fn note_no_close(&mut self, at: Time) {
+        self.open_at = self.open_at.max(at);
+        if !self.may_hide_close(at) {
+            self.seen_at = self.seen_at.max(at);
+        }
+    }
+
+    #[inline]
+    fn note_room(&mut self, now: Time) {
+        self.held_back_until = self.held_back_until.min(now + UNDER_WAY);
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,171 @@
+use super::*;
+
+const NOTHING_DUE: Prospect = Prospect {
+    has_replies_due: false,
+    search: Search::GoesOn,
+};
+
+fn at(ms: u64) -> Time {
+    Time(0) + Duration::from_millis(ms)
+}
+
+/// A read that takes all that there is. The door last found the socket empty at 100 ms.
+fn read(arrived_ms: Option<u64>, read_ms: u64, backlog_bytes: usize) -> Read {
+    Read {
+        idle_at: at(100),
+        arrived: arrived_ms.map(at),
+        began: at(read_ms),
+        ended: at(read_ms),
+        backlog_bytes,
+        is_drained: true,
+    }
+}
+
+fn look(visitor: &mut Visitor, ms: u64, socket: Socket) {
+    let sighting = Sighting {
+        socket,
+        ..Sighting::default()
+    };
+    visitor.observe(at(ms), sighting, at(100));
+}
+
+/// Its write came at 150 ms.
+fn writer() -> (Visitor, Time) {
+    let mut visitor = Visitor::new(at(0));
+    let dates = visitor.note_read(read(Some(150), 151, 30));
+    let seen = visitor.seen(dates);
+    (visitor, seen)
+}
+
+#[test]
+fn a_write_has_the_kernels_date_however_late_it_is_read_and_a_deadline_from_the_last_poll() {
+    let mut visitor = Visitor::new(at(0));
+    look(&mut visitor, 900, Socket::HungUp);
+    let dates = visitor.note_read(read(Some(300), 900, 30));
+    let dates = visitor.settle(dates);
+    let times = (dates.date, visitor.seen(dates), dates.deadline);
+    assert_eq!(times, (at(300), at(300), at(120)));
+}
+
+#[test]
+fn undated_input_counts_from_its_read_unless_its_socket_has_closed() {
+    for (socket, is_reading, date_ms) in [
+        (Socket::Open, true, 900),
+        (Socket::HungUp, true, 900),
+        (Socket::HungUp, false, 100),
+        (Socket::Reset, false, 100),
+    ] {
+        let mut visitor = Visitor::new(at(0));
+        let dates = visitor.note_read(read(None, 900, 0));
+        let sighting = Sighting {
+            socket,
+            is_reading,
+            ..Sighting::default()
+        };
+        visitor.observe(at(900), sighting, at(100));
+        let dates = visitor.settle(dates);
+        assert_eq!([dates.date, visitor.seen(dates)], [at(date_ms); 2]);
+    }
+}
+
+#[test]
+fn what_a_full_socket_has_held_back_or_dropped_is_as_old_as_the_last_sign_of_life() {
+    let mut visitor = Visitor::new(at(0));
+    let mut date = |arrived_ms, read_ms, bytes| {
+        let dates = visitor.note_read(read(Some(arrived_ms), read_ms, bytes));
+        visitor.seen(dates)
+    };
+    assert_eq!(date(110, 900, FULL_BYTES), at(110));
+    assert_eq!(date(901, 901, 30), at(110));
+    assert_eq!(date(1800, 1800, 30), at(110));
+    assert_eq!(date(2000, 2000, 30), at(2000));
+}
+
+#[test]
+fn a_socket_that_is_emptied_at_once_is_soon_trusted_again() {
+    let mut visitor = Visitor::new(at(0));
+    let dates = [(105, FULL_BYTES), (130, 30)]
+        .map(|(ms, bytes)| visitor.note_read(read(Some(ms), ms, bytes)).date);
+    assert_eq!(dates, [at(105), at(130)]);
+}
+
+#[test]
+fn dates_never_fall() {
+    let (mut visitor, _) = writer();
+    assert_eq!(visitor.note_read(read(Some(140), 160, 30)).date, at(150));
+}
+
+#[test]
+fn only_a_sign_of_life_has_a_late_write_repeated() {
+    for (socket, verdict) in [
+        (Socket::Open, Verdict::There),
+        (Socket::Full, Verdict::Undecided),
+        (Socket::HungUp, Verdict::Gone),
+        (Socket::Reset, Verdict::Gone),
+    ] {
+        let (mut visitor, seen) = writer();
+        look(&mut visitor, 155, socket);
+        assert_eq!(visitor.after_late(seen, NOTHING_DUE), verdict);
+    }
+}
+
+#[test]
+fn a_reply_that_is_acknowledged_after_the_hang_up_counts_for_the_grace() {
+    let (mut visitor, seen) = writer();
+    look(&mut visitor, 200, Socket::HungUp);
+    visitor.note_reply(at(300));
+    let unacknowledged = Sighting {
+        socket: Socket::HungUp,
+        has_unacknowledged: true,
+        is_reading: false,
+    };
+    visitor.observe(at(301), unacknowledged, at(300));
+    assert_eq!(visitor.after_late(seen, NOTHING_DUE), Verdict::Undecided);
+    let verdict = |mut visitor: Visitor, ms, socket, seen| {
+        look(&mut visitor, ms, socket);
+        visitor.after_late(seen, NOTHING_DUE)
+    };
+    assert_eq!(verdict(visitor, 302, Socket::Reset, seen), Verdict::Gone);
+    assert_eq!(verdict(visitor, 302, Socket::HungUp, seen), Verdict::There);
+    let later = [seen, at(320)].map(|seen| verdict(visitor, 400, Socket::HungUp, seen));
+    assert_eq!(later, [Verdict::WasThere(at(320)), Verdict::Gone]);
+}
+
+#[test]
+fn a_reply_from_before_the_close_counts_only_for_its_own_time() {
+    let (mut visitor, seen) = writer();
+    visitor.note_reply(at(300));
+    look(&mut visitor, 301, Socket::HungUp);
+    let verdicts = [seen, at(300)].map(|seen| visitor.after_late(seen, NOTHING_DUE));
+    assert_eq!(verdicts, [Verdict::WasThere(at(300)), Verdict::Gone]);
+}
+
+#[test]
+fn a_kernel_without_dates_shows_no_acknowledgement() {
+    let mut visitor = Visitor::new(at(0));
+    let dates = visitor.note_read(read(None, 101, 30));
+    look(&mut visitor, 102, Socket::HungUp);
+    visitor.note_reply(at(300));
+    look(&mut visitor, 301, Socket::HungUp);
+    let seen = visitor.seen(visitor.settle(dates));
+    assert_eq!(visitor.after_late(seen, NOTHING_DUE), Verdict::Gone);
+}
+
+#[test]
+fn a_full_socket_is_read_until_its_close_comes_or_cannot_be_stuck() {
+    let (mut visitor, seen) = writer();
+    look(&mut visitor, 500, Socket::Full);
+    let verdicts = [Search::Exhausted, Search::NoMemory].map(|search| {
+        let prospect = Prospect {
+            search,
+            ..NOTHING_DUE
+        };
+        visitor.after_late(seen, prospect)
+    });
+    assert_eq!(verdicts, [Verdict::There, Verdict::Gone]);
+    let verdicts = [501, 511].map(|ms| {
+        look(&mut visitor, ms, Socket::Open);
+        visitor.after_late(seen, NOTHING_DUE)
+    });
+    assert_eq!(verdicts, [Verdict::Undecided, Verdict::There]);
+}
