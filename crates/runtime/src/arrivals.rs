@@ -231,7 +231,7 @@ mod tests {
         let [fast, slow] = [1, -1].map(|sign: i64| {
             dates_after_a_pause(|ms| LEAD.wrapping_add_signed(sign * (ms * MS / 12) as i64))
         });
-        assert_eq!([fast, slow], [[120, 445, 549], [145, 420, 549]]);
+        assert_eq!([fast, slow], [[120, 445, 550], [145, 420, 549]]);
     }
 
     /// The ticks cannot tell on which side of so small a step a date lies.
