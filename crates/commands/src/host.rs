@@ -2,6 +2,7 @@
 
 use scatterback_log::Log;
 use scatterback_protocol::map::{ClusterMap, Member};
+use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::takeover::{Fetch, FetchId};
 use scatterback_protocol::{Addr, FeatureLevel, Seq, Slot, SteadyClock, Time, Timing};
 use scatterback_workers::Lendable;
@@ -58,7 +59,12 @@ pub trait Host {
         self.map().is_some_and(has_one).then(SteadyClock::default)
     }
 
-    /// Since when the node has been sure of the time without a break (rule: clocks-are-outvoted).
+    /// Converts between dates and the time by which keys expire.
+    fn calendar(&self) -> Calendar {
+        self.map().map(|it| it.calendar).unwrap_or_default()
+    }
+
+    /// Since when the node has been sure of the time, and has not had to correct it (rule: clocks-are-outvoted).
     fn knows_time_since(&self) -> Option<Time> {
         Some(Time(0))
     }

@@ -168,13 +168,14 @@ pub fn run_once<'a, 'log>(
     }
     // Its receipt would stay until that time had passed. But a doubt must be settled all the same.
     let lead_ms_max = call.receipts_kept.as_millis() as u64 / 2;
+    let calendar = call.keys.calendar;
     if !id.is_settling
-        && id.sent_ms > call.keys.rough_ms().saturating_add(lead_ms_max)
+        && id.sent_ms > calendar.date_max_ms(call.keys.rough_ms()).saturating_add(lead_ms_max)
         && id.sent_ms > dedup_watermark_ms(&mut call.keys)?.max(lost_ms).saturating_add(1)
         // Only a node that knows the time may say so.
-        && id.sent_ms > call.keys.now_ms()
+        && id.sent_ms > calendar.date_ms(call.keys.now_ms())
     {
-        let now_ms = call.keys.now_ms();
+        let now_ms = calendar.date_ms(call.keys.now_ms());
         return Err(Stop::Refused(
             format!("ERR sent-ms is too far ahead of this node's clock, which shows {now_ms}")
                 .into(),
@@ -190,8 +191,9 @@ pub fn run_once<'a, 'log>(
         call.reply.written()
     };
     receipts.replies.insert(place, (id.seq, reply));
-    if call.keys.rough_ms() > id.sent_ms.saturating_add(LATE_MS) {
-        receipts.ran_late_ms = call.keys.rough_ms();
+    let date_ms = calendar.date_ms(call.keys.rough_ms());
+    if date_ms > id.sent_ms.saturating_add(LATE_MS) {
+        receipts.ran_late_ms = date_ms;
     }
     receipts.last_sent_ms = receipts.last_sent_ms.max(id.sent_ms);
     receipts.acked = receipts.acked.max(id.acked);
@@ -278,7 +280,8 @@ pub fn foresee(keys: &mut View, client: &[u8]) -> Outcome {
 pub fn sweep<'a>(keys: &mut View<'a, '_>, key: &'a [u8], receipts: &[u8], kept_ms: u64) -> Outcome {
     let mut receipts = Receipts::decode(receipts)?;
     let (last_sent_ms, ran_late_ms) = (receipts.last_sent_ms, receipts.ran_late_ms);
-    if !keys.is_past(Some(last_sent_ms.max(ran_late_ms).saturating_add(kept_ms))) {
+    let until_ms = last_sent_ms.max(ran_late_ms).saturating_add(kept_ms);
+    if !keys.is_past(Some(keys.calendar.steady_ms(until_ms))) {
         return Ok(());
     }
     Mark::ReceiptsDropped.hit();

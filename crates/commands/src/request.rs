@@ -311,7 +311,7 @@ impl<'a> Request<'a> {
     }
 
     fn call(&mut self, slot: Option<Slot>, final_above: Option<Seq>) -> Call<'a, '_> {
-        let (seed, wall_ms) = (self.seed(), self.clock.wall_ms);
+        let (seed, wall_ms, calendar) = (self.seed(), self.clock.wall_ms, self.host.calendar());
         let needed = self.session.map_version_min;
         let is_map_behind = needed > 0 && self.host.map().is_none_or(|it| it.version < needed);
         self.shared.written.begin_request();
@@ -321,7 +321,7 @@ impl<'a> Request<'a> {
         keys.may_tie = self.shared.feature_level >= Some(FeatureLevel::SAFEGUARDS);
         keys.may_chunk = self.shared.feature_level >= Some(FeatureLevel::RELEASE_0_3);
         keys.level = self.shared.feature_level.unwrap_or_default();
-        keys.deadline = self.shared.timer.deadline();
+        (keys.deadline, keys.calendar) = (self.shared.timer.deadline(), calendar);
         if !self.shared.hints.is_empty() {
             keys.hints = self.arena.alloc_slice_copy(&self.shared.hints);
         }

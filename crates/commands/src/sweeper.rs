@@ -72,7 +72,7 @@ struct FieldSweeper {
 struct ReceiptSweeper {
     /// The last position that is done in this round.
     done: Option<ReceiptCursor>,
-    /// The clocks when it last looked, and since when the wall clock has not jumped ahead.
+    /// The clocks when it last looked, and since when the date has not jumped ahead.
     steady: Option<(Clock, Time)>,
     /// Work that it may do in this round beyond what time allows.
     credit: usize,
@@ -220,7 +220,7 @@ impl FieldSweeper {
 }
 
 impl ReceiptSweeper {
-    /// Whether the wall clock has run for as long as receipts are kept, without a jump ahead. A time
+    /// Whether the date has run for as long as receipts are kept, without a jump ahead. A time
     /// that is wrong for less than that then drops no receipt early, and cannot take the dedup
     /// watermark into the future.
     fn is_steady(&mut self, clock: Clock, kept: Duration) -> bool {
@@ -241,7 +241,8 @@ impl ReceiptSweeper {
         }
         let earned = std::mem::take(&mut context.shared.ledger.begun) * CREDIT_PER_RECEIPTS;
         self.credit = self.credit.saturating_add(earned);
-        let is_steady = self.is_steady(context.clock, context.shared.config.receipts_kept);
+        let wall_ms = context.host.calendar().date_ms(context.clock.wall_ms);
+        let is_steady = self.is_steady(Clock { now, wall_ms }, context.shared.config.receipts_kept);
         if !context.host.log().has_receipts() {
             return;
         }

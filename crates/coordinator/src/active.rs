@@ -8,12 +8,13 @@ use crate::functions::Registrar;
 use crate::membership::admission::{self, Admission, JoinRequest};
 use crate::membership::witnesses::Newcomers;
 use crate::membership::{
-    Detector, Membership, clocks, duty, expiry_watermark, feature_level, min_open_segment,
+    Detector, Membership, duty, expiry_watermark, feature_level, min_open_segment,
 };
 use crate::operator::{self, EventLog, Severity, Standbys};
 use crate::publisher::Publisher;
 use crate::recovery::Recoveries;
 use crate::store::{Change, Store};
+use crate::timekeeping::{Timekeeper, hearsay};
 use crate::view::View;
 use scatterback_probes::Mutant;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
@@ -43,6 +44,7 @@ pub struct Active {
     event_log: EventLog,
     standbys: Standbys,
     functions: Registrar,
+    timekeeper: Timekeeper,
     probation: feature_level::Probation,
 }
 
@@ -69,6 +71,7 @@ impl Active {
             event_log,
             standbys: Standbys::default(),
             functions: Registrar::default(),
+            timekeeper: Timekeeper::default(),
             probation: feature_level::Probation::new(turn.now),
         };
         active.committed(turn);
@@ -135,6 +138,11 @@ impl Active {
             } => {
                 self.newcomers.ponged(node, counter);
                 let incarnation = incarnation.map(|boxed| *boxed);
+                if let Some((log, health)) = incarnation
+                    && let Some(clocks) = health.clocks
+                {
+                    self.timekeeper.heard_node((node, log), clocks, turn.now);
+                }
                 let was_walked = self.detector.reports_walks(node);
                 self.detector.ponged(node, incarnation, figures, turn);
                 // The walk waits for this.
@@ -208,7 +216,10 @@ impl Active {
                 let (balancer, store, inputs) = self.balancing();
                 balancer.claimed((log, earlier), store.draft(), inputs, turn);
             }
-            ToCoordinator::Watching(build, _, _, consent) => {
+            ToCoordinator::Watching(build, _, _, consent, clocks) => {
+                if let Some(clocks) = clocks {
+                    self.timekeeper.heard_standby(*clocks, turn.now);
+                }
                 self.probation.hear_standby(consent, turn);
                 self.answer_standby(from, build, turn)
             }
@@ -287,7 +298,10 @@ impl Active {
                         self.event_log.follow([report]);
                     }
                 }
-                Change::Found { .. } | Change::DurableMark(..) | Change::Witness(..) => {}
+                Change::Found { .. }
+                | Change::Time(_)
+                | Change::DurableMark(..)
+                | Change::Witness(..) => {}
             }
         }
         if !map_changes.is_empty() {
@@ -334,6 +348,7 @@ impl Active {
         self.detector
             .review_detours(is_late, self.store.committed(), turn);
         self.keep_sight_of_store(turn);
+        (self.timekeeper).tick(&mut self.store, &mut self.detector, turn);
         duty::announce_moves(&self.store, turn.out);
         self.start_recoveries(turn);
         let (assigner, store, inputs) = self.assigning();
@@ -350,7 +365,7 @@ impl Active {
             self.balancer.moves_end(movers, self.store.draft());
             self.detector.review_copies(self.store.committed());
             duty::note_disks(&self.detector, &mut self.store);
-            clocks::record_step(&self.detector, &mut self.store);
+            hearsay::record_step(&self.detector, &mut self.store);
             expiry_watermark::advance(&self.detector, &mut self.store);
             expiry_watermark::bring_back(&self.detector, &mut self.store);
             let (balancer, store, inputs) = self.balancing();
@@ -511,7 +526,8 @@ impl Active {
             AdminRequest::FeatureLevels => return AdminReply::FeatureLevels(levels),
             AdminRequest::Drain { node, cancel } => duty::drain(&node, cancel, &mut self.store),
             AdminRequest::AcceptTime(wall_ms) => {
-                clocks::accept(wall_ms, &self.store.committed().map, turn);
+                self.timekeeper.accept(wall_ms, turn.now);
+                hearsay::accept(wall_ms, &self.store.committed().map, turn);
                 Ok(())
             }
             AdminRequest::RaiseFeatureLevel(level) => {
@@ -621,7 +637,7 @@ mod tests {
             driver.out.messages.clear();
             active.handle(
                 testing::addr(9),
-                ToCoordinator::Watching(None, None, None, None),
+                ToCoordinator::Watching(None, None, None, None, None),
                 &mut driver.turn(),
             );
             let is_leading = |(_, it): &(_, _)| {

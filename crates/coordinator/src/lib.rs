@@ -12,6 +12,7 @@
 //! | `recovery` | proving where a dead log ends, and finding its segments |
 //! | `assignment` | new owners for a dead master's slots |
 //! | `balance` | moving slots between live masters, and keeping room for failures |
+//! | `timekeeping` | the calendar, and carrying the steady time through a restart of all nodes |
 //! | `publisher` | sending the map to the nodes |
 //! | `relay` | carrying a move whose two sides cannot reach each other |
 //! | `operator` | the status and the history that operators see |
@@ -29,6 +30,7 @@ mod standby;
 mod store;
 #[cfg(test)]
 mod testing;
+mod timekeeping;
 mod view;
 
 pub use store::Record;
@@ -37,13 +39,13 @@ use active::Active;
 use membership::{Pulses, RecentExits};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status, StoreMember, StoreStatus};
-use scatterback_protocol::clocks::{Hearsay, Postmarks};
 use scatterback_protocol::detour::{Detours, End};
 use scatterback_protocol::fence::InquiryId;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::site::Domain;
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_protocol::pulse::PulseOrder;
+use scatterback_protocol::steady::{ClockId, Clocks};
 use scatterback_protocol::store::RESTART_MIN;
 use scatterback_protocol::store::StoreReply;
 use scatterback_protocol::{Addr, Clock, ClusterId, FeatureLevel, FeatureLevels, Time, Timing};
@@ -51,6 +53,7 @@ use standby::{Lateness, Standby};
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
+use timekeeping::hearsay::Gossip;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -76,6 +79,8 @@ pub struct Config {
     /// The cluster rises to the highest once all its processes have supported that for so long.
     pub raise_level_after: Option<Duration>,
     pub timing: Timing,
+    /// Names this start of its machine.
+    pub boot_id: u64,
     /// Must be new for each process.
     pub seed: u64,
 }
@@ -98,10 +103,7 @@ pub struct Coordinator {
     /// The highest value of the store's counter that anyone is known to have seen.
     highest_counter: u64,
     clock: Clock,
-    hearsay: Hearsay,
-    /// Soon after it has first heard a time, standbys only echo it. That would keep it from ever going back.
-    heeds_standbys_until: Time,
-    postmarks: Postmarks,
+    gossip: Gossip,
     ticks: Ticks,
     tick_at: Time,
     /// It has been paused for so long that the store may have restarted, and has yet to act on that.
@@ -164,6 +166,15 @@ impl Config {
         switches.filter_map(|(domain, is_on)| is_on.then_some(domain))
     }
 
+    /// Its wall clock has no vote.
+    fn clocks(&self, now: Time) -> Clocks {
+        Clocks {
+            id: ClockId::new(self.boot_id, &self.name),
+            own: now.0,
+            ..Clocks::default()
+        }
+    }
+
     fn tick(&self) -> Duration {
         self.timing.renewal() / 2
     }
@@ -185,9 +196,7 @@ impl Coordinator {
             cluster: ClusterId::UNKNOWN,
             highest_counter: 0,
             clock: Clock::default(),
-            hearsay: Hearsay::default(),
-            heeds_standbys_until: Time(0),
-            postmarks: Postmarks::default(),
+            gossip: Gossip::default(),
             ticks: 0,
             tick_at: Time(0),
             was_paused: false,
@@ -313,7 +322,7 @@ impl Coordinator {
         {
             self.pulses.answered(self.clock.now, incarnation.0);
         }
-        self.hear_of_time(from, &message);
+        self.gossip.hear(from, &message, self.clock.now);
         if let ToCoordinator::Leading { .. } = message {
             (self.lateness).hear_leader(from, self.clock.now, self.config.timing);
         }
@@ -323,31 +332,6 @@ impl Coordinator {
             (Role::Active(active), _) if active.store().is_behind(highest_counter) => {}
             (Role::Active(active), mut turn) => active.handle(from, message, &mut turn),
         }
-    }
-
-    fn hear_of_time(&mut self, from: Addr, message: &ToCoordinator) {
-        let (cluster_ms, postmark) = match message {
-            ToCoordinator::Pong {
-                incarnation,
-                postmark,
-                ..
-            } => {
-                let knower = incarnation.as_ref().filter(|it| it.1.knows_of_time());
-                (knower.map(|it| it.1.cluster_ms()), postmark)
-            }
-            ToCoordinator::Leading {
-                heard_ms, postmark, ..
-            } => (*heard_ms, postmark),
-            ToCoordinator::Watching(_, postmark, heard_ms, _) => {
-                let is_heeded = self.clock.now < self.heeds_standbys_until
-                    && !Mutant::IgnoreTimeOfStandbys.is_on();
-                (heard_ms.filter(|_| is_heeded), postmark)
-            }
-            _ => return,
-        };
-        let since_ms = (self.postmarks).read(from, postmark.as_deref(), self.clock.now);
-        let now_ms = (Mutant::TakeLateReportOfTime.is_on()).then_some(self.clock.now.0 / 1_000_000);
-        self.hearsay.hear(cluster_ms, now_ms.or(since_ms));
     }
 
     /// An active coordinator that has lost sight of the store may be acting on commits that are lost,
@@ -368,21 +352,9 @@ impl Coordinator {
             if let Some(heard) = message.heard_inquiry() {
                 *heard = self.inquiries.get(to).copied().unwrap_or_default();
             }
-            if let Message::Node(ToNode::Ping { heard_ms, .. })
-            | Message::Coordinator(
-                ToCoordinator::Leading { heard_ms, .. }
-                | ToCoordinator::Watching(_, _, heard_ms, _),
-            ) = message
-                && !Mutant::CoordinatorsForgetTime.is_on()
-            {
-                *heard_ms = self.hearsay.ms(self.clock.now);
-            }
-            if let Message::Node(ToNode::Ping { postmark, .. })
-            | Message::Coordinator(
-                ToCoordinator::Leading { postmark, .. } | ToCoordinator::Watching(_, postmark, ..),
-            ) = message
-            {
-                *postmark = self.postmarks.stamp(*to, self.clock.now);
+            self.gossip.complete(*to, message, self.clock.now);
+            if let Message::Coordinator(ToCoordinator::Watching(.., clocks)) = message {
+                *clocks = Some(Box::new(self.config.clocks(self.clock.now)));
             }
         }
     }
@@ -535,13 +507,10 @@ impl Machine for Coordinator {
 
     fn poll(&mut self, clock: Clock, out: &mut Outbox) -> Time {
         self.clock = clock;
-        if !Mutant::HearsayIgnoresWallClock.is_on() {
-            self.hearsay.follow_wall(clock);
+        if let Role::Active(active) = &self.role {
+            self.gossip.is_over = active.store().committed().map.era.is_some();
         }
-        if self.hearsay.offset().is_none() {
-            self.heeds_standbys_until = clock.now + self.config.timing.rumour();
-        }
-        self.hearsay.poll(clock.now);
+        self.gossip.poll(clock, self.config.timing);
         self.start_anew_if_paused(false);
         let is_tick = clock.now >= self.tick_at;
         if is_tick && self.ticks > 0 {

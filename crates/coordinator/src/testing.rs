@@ -38,6 +38,7 @@ impl Driver {
             rebalance: true,
             raise_level_after: None,
             confirm_disks: crate::ConfirmDisks::Never,
+            boot_id: 0,
             feature_levels: FeatureLevels::OF_THIS_BUILD,
             timing: Timing::default(),
             seed: 1,

@@ -24,6 +24,7 @@ use scatterback_log::{
 };
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::losses::Losses;
+use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::{AssignmentId, FeatureLevel, Seq, Slot};
 use scatterback_workers as workers;
 use siphasher::sip::SipHasher13;
@@ -73,7 +74,7 @@ fn key_work(key: &[u8]) -> usize {
 
 /// What is written lives for `'a`, and what is read only for `'log`, since appending may move it.
 pub struct View<'a: 'log, 'log> {
-    /// The Unix time in milliseconds by which the whole request judges expiry.
+    /// The time in milliseconds by which the whole request judges expiry.
     wall_ms: u64,
     has_used_time: Cell<bool>,
     /// How often it has been given a write.
@@ -91,6 +92,8 @@ pub struct View<'a: 'log, 'log> {
     pub may_chunk: bool,
     /// It says which formats may be written.
     pub level: FeatureLevel,
+    /// Its times are [steady](scatterback_protocol::steady), and this converts the dates that clients name and see.
+    pub calendar: Calendar,
     /// Guesses from [`crate::read_ahead`], which may spare the request a descent through a tree.
     pub hints: &'a [Hint],
     /// The request is stopped once it has been charged more.
@@ -141,7 +144,7 @@ impl Source<'_, '_> {
 pub struct Value<'v> {
     /// Tells a string from a collection, and a client's key from a hidden entry.
     pub kind: Kind,
-    /// The Unix time in milliseconds at which the key expires, if it does.
+    /// The time in milliseconds at which the key expires, if it does.
     pub expires_at_ms: Option<u64>,
     /// The string itself, or the header of a collection.
     pub bytes: &'v [u8],
@@ -186,6 +189,7 @@ impl<'a, 'log> View<'a, 'log> {
         let mut it = View::of(source, home.slot, None, home.wall_ms, home.seed, home.arena);
         (it.may_tie, it.may_chunk, it.deadline) = (home.may_tie, home.may_chunk, home.deadline);
         (it.work_max, it.bytes_max, it.level) = (home.work_max, home.bytes_max, home.level);
+        it.calendar = home.calendar;
         it
     }
 
@@ -248,6 +252,7 @@ impl<'a, 'log> View<'a, 'log> {
             is_of_saved: false,
             may_tie: false,
             may_chunk: false,
+            calendar: Calendar::default(),
             level: FeatureLevel::default(),
             hints: &[],
             deadline: Deadline::default(),
@@ -705,7 +710,7 @@ impl<'a, 'log> View<'a, 'log> {
         is_past
     }
 
-    /// The Unix time in milliseconds.
+    /// The time by which keys expire, in milliseconds.
     pub fn now_ms(&self) -> u64 {
         self.has_used_time.set(true);
         self.wall_ms

@@ -546,7 +546,8 @@ impl Master {
     pub fn finish(&mut self, clock: Clock, turn: &mut Turn) -> Time {
         let may_append = self.has_lease(turn.now) && self.takes_writes() && !self.is_backlogged();
         if self.takeovers.take_news_of_death() {
-            self.log.open_overdraft(clock.wall_ms);
+            self.log
+                .open_overdraft(turn.map.calendar.date_ms(clock.wall_ms));
         }
         let is_checking = (self.takeovers).check_collections(&mut self.log, may_append, turn);
         let are_disks_full = self.takes_writes() && !self.has_disk_room();

@@ -1,37 +1,29 @@
-//! The wall clock by which keys expire.
+//! The time by which keys expire.
 //!
 //! An expiry is normally a write. While writes are refused, a key may expire only once the map's
 //! *expiry watermark* has passed its time, since no later owner's clock can then be behind it
 //! (rule: only-saved-is-shown).
 
-use crate::clock_panel::ClockPanel;
-use crate::cluster_time::ClusterTime;
+use crate::steady_time::SteadyTime;
+use crate::wall_time::WallTime;
 use scatterback_master::Master;
 use scatterback_probes::Mutant;
-use scatterback_protocol::clocks::{
-    Certainty, ClockReading, Postmark, Postmarks, TOLERANCE_MS, Vote,
-};
+use scatterback_protocol::clocks::{Certainty, Postmark, TOLERANCE_MS, agree};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
-use scatterback_protocol::message::ToCoordinator;
-use scatterback_protocol::{
-    Addr, Clock, FeatureLevel, LogId, Seq, Steady, SteadyClock, Time, Timing,
-};
-use std::collections::BTreeMap;
+use scatterback_protocol::message::ToNode;
+use scatterback_protocol::steady::{Calendar, ClockId, Clocks};
+use scatterback_protocol::{Addr, Clock, LogId, Seq, SteadyClock, Time, Timing};
 
 pub struct ExpiryClock {
-    time: ClusterTime,
-    panel: ClockPanel,
-    postmarks: Postmarks,
-    steady: Option<SteadyClock>,
+    steady: SteadyTime,
+    /// It stands in until the map has an era.
+    wall_time: Option<Box<WallTime>>,
+    calendar: Calendar,
+    /// The machine's own wall clock at the last poll.
+    wall_ms: u64,
     /// Since when the time has run on from a watermark that lies in the future.
     ahead_since: Option<Time>,
-    /// Each asker's last question, which is answered when the clocks have next been read.
-    asked: BTreeMap<Addr, u64>,
-    /// The latest time that one of them keeps.
-    askers_ms: Option<u64>,
-    /// How far each backup's monotonic clock was ahead of this node's at its last answer.
-    leads_ms: BTreeMap<Addr, i64>,
     /// In this version of the map, this log had deleted all that expires up to the watermark by
     /// this entry.
     swept: Option<((u64, LogId), Seq)>,
@@ -42,20 +34,24 @@ pub struct ExpiryClock {
 }
 
 impl ExpiryClock {
-    pub fn new(timing: Timing) -> ExpiryClock {
+    pub fn new(timing: Timing, id: ClockId) -> ExpiryClock {
         ExpiryClock {
-            time: ClusterTime::default(),
-            panel: ClockPanel::new(timing),
-            postmarks: Postmarks::default(),
-            steady: None,
+            steady: SteadyTime::new(timing, id),
+            wall_time: Some(Box::new(WallTime::new(timing))),
+            calendar: Calendar::default(),
+            wall_ms: 0,
             ahead_since: None,
-            asked: BTreeMap::new(),
-            askers_ms: None,
-            leads_ms: BTreeMap::new(),
             swept: None,
             swept_for_map: None,
             wanted_ms: 0,
         }
+    }
+
+    /// This must come before the node says that it has that map.
+    pub fn follow_map(&mut self, now: Time, me: LogId, map: &ClusterMap, out: &mut Outbox) {
+        self.wall_time.take_if(|_| map.era.is_some());
+        self.calendar = map.calendar;
+        self.steady.follow_map(now, me, map, out);
     }
 
     /// Begins a turn. Returns the clock for its commands, and when to be called again.
@@ -66,37 +62,21 @@ impl ExpiryClock {
         map: &ClusterMap,
         out: &mut Outbox,
     ) -> (Clock, Time) {
-        let has_jumped = self.time.advance(clock);
-        (self.panel).time_hearsay(clock, self.time.cluster_ms().is_some());
-        // A question cannot come from the future, so this node's clocks have stood still.
-        let is_behind = (self.askers_ms.take().zip(self.time.cluster_ms()))
-            .is_some_and(|(theirs, own)| theirs > own.saturating_add(TOLERANCE_MS));
-        if has_jumped || is_behind && !Mutant::IgnoreLaterTime.is_on() {
-            self.panel.doubt(clock.now);
+        self.wall_ms = clock.wall_ms;
+        self.steady.advance(clock);
+        if let Some(it) = &mut self.wall_time {
+            it.advance(clock);
         }
         let Some(master) = master else {
             return (self.for_commands(clock, map), Time::NEVER);
         };
         self.note_sweep(master, map);
-        self.answer(clock.now, master.member().log, out);
-        let kept_ms = self.time.cluster_ms();
-        let own = Vote::new(clock.now, clock.wall_ms, kept_ms);
-        let (verdict, due) =
-            (self.panel).poll(clock.now, (own, kept_ms), (master.member(), map), out);
-        if let Some(offset) = verdict {
-            self.time.correct_by(offset.saturating_sub(own.wall));
-        }
-        if let Some(ms) = self.time.cluster_ms()
-            && map.feature_level >= FeatureLevel::RELEASE_0_6
-        {
-            // The time is known in whole milliseconds, so the greatest offset is the closest.
-            let least = Steady::from_ms(ms).offset_from(clock.now);
-            let steady = self.steady.get_or_insert(SteadyClock::new(least));
-            steady.correct(steady.offset().clamp(least, least + 1_000_000), clock.now);
-        }
-        let is_sure = self.panel.certainty(clock.now) == Certainty::Sure;
+        let due = match &mut self.wall_time {
+            Some(it) => it.poll(clock, master.member(), map, out),
+            None => self.steady.poll(clock.now, master.member(), map, out),
+        };
         assert!(
-            !is_sure || self.time.cluster_ms().is_some(),
+            self.own_certainty(clock.now) != Certainty::Sure || self.kept_ms().is_some(),
             "only a verdict ends a doubt"
         );
         master.set_certainty(self.certainty(clock.now));
@@ -124,109 +104,124 @@ impl ExpiryClock {
         Clock { wall_ms, ..clock }
     }
 
-    /// The machine's own wall clock at the last poll.
     pub fn wall_ms(&self) -> u64 {
-        self.time.wall_ms()
+        self.wall_ms
     }
 
     pub fn steady_clock(&self) -> Option<SteadyClock> {
-        self.steady
+        self.steady.clock()
     }
 
     pub fn certainty(&self, now: Time) -> Certainty {
         match Mutant::ServeWithoutTime.is_on() {
             true => Certainty::Sure,
-            false => self.panel.certainty(now),
+            false => self.own_certainty(now),
         }
     }
 
+    fn own_certainty(&self, now: Time) -> Certainty {
+        (self.wall_time.as_ref()).map_or(self.steady.certainty(now), |it| it.certainty(now))
+    }
+
     pub fn sure_since(&self, now: Time) -> Option<Time> {
-        (self.certainty(now) == Certainty::Sure).then_some(self.panel.last_doubt_ended())
+        let since =
+            (self.wall_time.as_ref()).map_or(self.steady.sure_since(), |it| it.sure_since());
+        (self.certainty(now) == Certainty::Sure).then_some(since)
     }
 
     /// A node that was declared dead may have been paused, with its clocks standing still.
     pub fn begin_incarnation(&mut self, now: Time) {
-        self.panel.begin_incarnation(now);
-    }
-
-    pub fn accept(&mut self, now: Time, wall_ms: u64) {
-        self.panel.accept(now, wall_ms);
-    }
-
-    pub fn pinged(
-        &mut self,
-        now: Time,
-        from: Addr,
-        heard_ms: Option<u64>,
-        postmark: Option<&Postmark>,
-    ) {
-        let since_ms = self.postmarks.read(from, postmark, now);
-        self.panel.pinged(heard_ms, since_ms);
-    }
-
-    pub fn postmarks(&self) -> &Postmarks {
-        &self.postmarks
-    }
-
-    pub fn heard(&mut self, reading: ClockReading) {
-        self.panel.heard(reading);
-    }
-
-    /// A backup has answered with this reading of its clock. If that has gained on this node's, this
-    /// one may have stood still. So no answer renews a lease or confirms a request after a hidden pause
-    /// without causing a doubt first.
-    pub fn heard_backup(&mut self, backup: Addr, reading: Time, now: Time) {
-        let lead_ms = (reading.0 / 1_000_000) as i64 - (now.0 / 1_000_000) as i64;
-        let earlier_ms = self.leads_ms.insert(backup, lead_ms);
-        if earlier_ms.is_some_and(|it| lead_ms > it + TOLERANCE_MS as i64)
-            && !Mutant::IgnoreLaterTime.is_on()
-        {
-            self.panel.doubt(now);
+        self.steady.begin_incarnation(now);
+        if let Some(it) = &mut self.wall_time {
+            it.begin_incarnation(now);
         }
     }
 
-    /// A node that has no time reports a step ahead of the one that it has heard (rule: steps-need-a-word).
+    /// Takes the messages about the time. `me` is None between incarnations.
+    pub fn hear(
+        &mut self,
+        now: Time,
+        from: Addr,
+        message: &ToNode,
+        me: Option<LogId>,
+        out: &mut Outbox,
+    ) {
+        match (message, &mut self.wall_time, me) {
+            (&ToNode::AskSteadyTime(it), _, Some(me)) => {
+                self.steady.asked((from, it), me, now, out)
+            }
+            (&ToNode::SteadyTime(answer), ..) => self.steady.heard(answer, now),
+            (
+                &ToNode::Ping {
+                    pace_ppm: Some(ppm),
+                    ..
+                },
+                None,
+                _,
+            ) => self.steady.set_pace(ppm, now),
+            (
+                ToNode::Ping {
+                    heard_ms, postmark, ..
+                },
+                Some(it),
+                _,
+            ) => it.pinged(now, from, *heard_ms, postmark.as_deref()),
+            (
+                &ToNode::AskTime {
+                    asked_at,
+                    cluster_ms,
+                    is_split,
+                },
+                Some(it),
+                _,
+            ) => it.asked(from, asked_at, cluster_ms, is_split),
+            (&ToNode::AcceptTime(wall_ms), Some(it), _) => it.accept(now, wall_ms),
+            _ => {}
+        }
+    }
+
+    /// None once the cluster has a steady time.
+    pub fn wall_time(&mut self) -> Option<&mut WallTime> {
+        self.wall_time.as_deref_mut()
+    }
+
+    pub fn postmark(&self, to: Addr, now: Time) -> Option<Box<Postmark>> {
+        self.wall_time.as_ref()?.postmarks().stamp(to, now)
+    }
+
+    /// See [`SteadyTime::heard_juror`].
+    pub fn heard_juror(&mut self, juror: Addr, asked_at: Option<Time>, reading: Time, now: Time) {
+        match &mut self.wall_time {
+            Some(it) => it.heard_backup(juror, reading, now),
+            None => self.steady.heard_juror(juror, asked_at, reading, now),
+        }
+    }
+
+    /// How far the wall clock is ahead of the cluster's date, if they disagree.
     pub fn clock_ahead_ms(&self) -> i64 {
-        let heard = self
-            .panel
-            .hearsay()
-            .offset()
-            .filter(|_| self.time.cluster_ms().is_none());
-        (heard.map(|it| self.time.wall_offset().saturating_sub(it)))
-            .filter(|&it| it > TOLERANCE_MS as i64)
-            .unwrap_or(self.wall_ms().wrapping_sub(self.now_ms()) as i64)
+        if let Some(it) = &self.wall_time {
+            return it.clock_ahead_ms();
+        }
+        let ahead_ms = (self.wall_ms).wrapping_sub(self.calendar.date_ms(self.now_ms())) as i64;
+        if agree(ahead_ms, 0) { 0 } else { ahead_ms }
+    }
+
+    pub fn clocks(&self, now: Time) -> Clocks {
+        self.steady.clocks(now)
     }
 
     pub fn swept_for_map(&self) -> Option<u64> {
         self.swept_for_map
     }
 
-    pub fn asked(&mut self, asker: Addr, asked_at: u64, cluster_ms: Option<u64>, is_split: bool) {
-        self.asked.insert(asker, asked_at);
-        self.askers_ms = self.askers_ms.max(cluster_ms);
-        self.panel.was_asked_by(asker, is_split);
+    fn kept_ms(&self) -> Option<u64> {
+        (self.wall_time.as_ref()).map_or(self.steady.now_ms(), |it| it.now_ms())
     }
 
-    fn answer(&mut self, now: Time, log: LogId, out: &mut Outbox) {
-        while let Some((asker, asked_at)) = self.asked.pop_first() {
-            let reading = ClockReading {
-                log,
-                asked_at,
-                read_at: now.0,
-                wall_ms: self.time.wall_ms(),
-                cluster_ms: self.time.cluster_ms(),
-                swept_for_map: self.swept_for_map,
-                heard_ms: self.panel.hearsay().ms(now),
-                on_trial_for: self.panel.on_trial_for(now),
-            };
-            out.send(asker, ToCoordinator::Clock(reading));
-        }
-    }
-
-    /// Until its first verdict, a node has only its own clock.
+    /// Until its first verdict, a node has only its own wall clock.
     fn now_ms(&self) -> u64 {
-        let cluster_ms = (self.time.cluster_ms()).filter(|_| !Mutant::TrustOwnClock.is_on());
-        cluster_ms.unwrap_or(self.time.wall_ms())
+        let kept_ms = self.kept_ms().filter(|_| !Mutant::TrustOwnClock.is_on());
+        kept_ms.unwrap_or(self.calendar.steady_ms(self.wall_ms))
     }
 
     fn is_watermark_ahead(&self, map: &ClusterMap) -> bool {
@@ -274,7 +269,7 @@ mod tests {
     #[test]
     fn a_slow_clock_is_pulled_up_to_the_watermark_and_a_later_expiry_waits_for_it() {
         let map = |wall_ms| map_of([MapChange::ExpiryWatermark { wall_ms }]);
-        let (mut expiry, now) = (ExpiryClock::new(Timing::default()), Time(0));
+        let (mut expiry, now) = (ExpiryClock::new(Timing::default(), ClockId(0)), Time(0));
         let out = &mut Outbox::default();
         let (clock, _) = expiry.poll(Clock { now, wall_ms: 5 }, None, &map(10), out);
         assert_eq!(clock.wall_ms, 10);

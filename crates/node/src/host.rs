@@ -11,6 +11,7 @@ use scatterback_master::{Master, Service};
 use scatterback_probes::{Mutant, Stopwatch};
 use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::map::{ClusterMap, Member};
+use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::takeover::{Fetch, FetchId};
 use scatterback_protocol::{Addr, Slot, SteadyClock, Time, Timing};
 use scatterback_workers::Lendable;
@@ -144,6 +145,10 @@ impl Host for NodeHost<'_> {
 
     fn steady_clock(&self) -> Option<SteadyClock> {
         self.expiry.steady_clock()
+    }
+
+    fn calendar(&self) -> Calendar {
+        self.map.calendar
     }
 
     fn knows_time_since(&self) -> Option<Time> {

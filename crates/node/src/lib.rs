@@ -18,8 +18,6 @@
 //! | `trade_routes` | the way round a cut link to another master |
 //! | `report`, `traffic` | figures for the coordinator and for operators |
 
-mod clock_panel;
-mod cluster_time;
 mod coordinator_link;
 mod early_opens;
 mod expiry;
@@ -34,8 +32,10 @@ mod neighbours;
 mod node;
 mod offer;
 mod report;
+mod steady_time;
 mod trade_routes;
 mod traffic;
+mod wall_time;
 
 pub use halves::BackupHalf;
 pub use leaving::Bequest;

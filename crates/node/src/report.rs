@@ -12,7 +12,7 @@ use scatterback_protocol::health::Health;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::pulse::Loss;
 use scatterback_protocol::room::SLOTS_REPORTED;
-use scatterback_protocol::{Build, Time};
+use scatterback_protocol::{Build, FeatureLevel, Time};
 
 /// What a node's own monitoring port shows.
 pub struct Report {
@@ -89,6 +89,8 @@ impl Sources<'_> {
             hottest: self.traffic.hottest(),
             wall_ms: self.expiry.wall_ms(),
             clock_ahead_ms: self.expiry.clock_ahead_ms(),
+            clocks: (self.map.feature_level >= FeatureLevel::RELEASE_0_6)
+                .then(|| self.expiry.clocks(now)),
             certainty: Some(self.expiry.certainty(now)),
             swept_for_map: self.expiry.swept_for_map(),
             awaits_expiry_watermark: self.expiry.awaits_watermark(self.map),

@@ -68,7 +68,7 @@ pub struct Health {
     /// Its own wall clock, a moment ago.
     #[n(11)]
     pub wall_ms: u64,
-    /// How far that is ahead of the time by which it expires keys.
+    /// How far that is ahead of the cluster's date, if they disagree.
     #[cbor(n(24), default)]
     pub clock_ahead_ms: i64,
     /// None from a node of release 0.1.0, which has to be told the time.
@@ -108,10 +108,21 @@ pub struct Health {
     /// It takes writes, and none of its segments lacks a copy.
     #[cbor(n(42), default)]
     pub is_copied: bool,
+    /// From feature level 9 on.
+    #[n(71)]
+    pub clocks: Option<crate::steady::Clocks>,
 }
 
 impl Health {
     /// The time by which it expires keys, a moment ago.
+    pub fn expiry_ms(&self) -> u64 {
+        let steady = self
+            .clocks
+            .and_then(|it| Some(it.own.saturating_add_signed(it.kept?.1)));
+        steady.map_or(self.cluster_ms(), |it| crate::Steady(it).ms())
+    }
+
+    /// The cluster's date then.
     pub fn cluster_ms(&self) -> u64 {
         self.wall_ms.wrapping_sub(self.clock_ahead_ms as u64)
     }

@@ -6,6 +6,7 @@ pub mod spelling;
 
 use crate::functions::{Functions, Receipt};
 use crate::losses::Losses;
+use crate::steady::{Calendar, Era};
 use crate::{Addr, AssignmentId, FeatureLevel, FeatureLevels, LogId, NodeId, Slot, SlotRange};
 use minicbor::{Decode, Encode};
 use serde::Serialize;
@@ -20,9 +21,12 @@ pub struct ClusterMap {
     /// Which formats and messages may be written.
     pub feature_level: FeatureLevel,
     pub members: BTreeMap<NodeId, Member>,
-    /// A wall time that has passed for every node, whatever its own clock says.
+    /// Set once keys expire by the [steady time](crate::steady).
+    pub era: Option<Era>,
+    pub calendar: Calendar,
+    /// A time of expiry that has passed for every node, whatever its own clock says.
     pub expiry_watermark_ms: u64,
-    /// Most wall clocks have stepped ahead of the cluster's time, to at least this. It tells nodes that have all
+    /// At feature level 8, most wall clocks have stepped ahead of the cluster's time, to at least this. It tells nodes that have all
     /// restarted not to believe them (rule: steps-need-a-word).
     pub clock_step_ms: Option<u64>,
     pub losses: Losses,
@@ -265,6 +269,11 @@ pub enum MapChange {
     /// It needs [`FeatureLevel::RELEASE_0_5`].
     #[n(20)]
     ClockStep(#[n(0)] Option<u64>),
+    /// These two need [`FeatureLevel::RELEASE_0_6`].
+    #[n(71)]
+    Era(#[n(0)] Era),
+    #[n(72)]
+    Calendar(#[n(0)] Calendar),
 }
 
 impl Profile {
@@ -339,6 +348,8 @@ impl ClusterMap {
             MapChange::Member(member) => drop(self.members.insert(member.id, member)),
             MapChange::Assignment(assignment) => self.assign(assignment),
             MapChange::ExpiryWatermark { wall_ms } => self.expiry_watermark_ms = wall_ms,
+            MapChange::Era(era) => self.era = Some(era),
+            MapChange::Calendar(calendar) => self.calendar = calendar,
             MapChange::ClockStep(wall_ms) => self.clock_step_ms = wall_ms,
         }
     }
@@ -362,6 +373,8 @@ impl ClusterMap {
                 (self.functions.revision > 0)
                     .then(|| MapChange::Functions((*self.functions).clone())),
             )
+            .chain(self.era.map(MapChange::Era))
+            .chain(self.era.map(|_| MapChange::Calendar(self.calendar)))
             .chain(self.clock_step_ms.map(|it| MapChange::ClockStep(Some(it))))
             .chain([MapChange::ExpiryWatermark {
                 wall_ms: self.expiry_watermark_ms,

@@ -27,7 +27,9 @@ use crate::pulse::PulseMessage;
 use crate::segment::{DurableMark, Inventory, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo, Size};
 use crate::takeover::{Chunk, DirectoryRuns, MigrationChunk, Pull, Read, TakeoverReport, Ticket};
 use crate::trade::TradeMessage;
-use crate::{Addr, AssignmentId, Build, FeatureLevel, LogId, NodeId, SegmentId, Slot, blob};
+use crate::{
+    Addr, AssignmentId, Build, FeatureLevel, LogId, NodeId, SegmentId, Slot, blob, steady,
+};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use std::time::Duration;
@@ -164,6 +166,9 @@ pub enum ToNode {
         heard_ms: Option<u64>,
         #[n(21)]
         postmark: Option<Box<Postmark>>,
+        /// From the active coordinator: by how many millionths the steady time is to run fast.
+        #[n(22)]
+        pace_ppm: Option<i16>,
     },
     /// The coordinator cannot reach this peer, and wants this node to probe it.
     #[n(2)]
@@ -207,7 +212,7 @@ pub enum ToNode {
     /// Refuses a request to join, because the node's build lacks the cluster's level.
     #[n(9)]
     LevelRequired(#[n(0)] FeatureLevel),
-    /// Asks for a [`ToCoordinator::Clock`]. `asked_at` is the asker's monotonic clock.
+    /// At feature level 8, asks for a [`ToCoordinator::Clock`]. `asked_at` is the asker's monotonic clock.
     #[n(20)]
     AskTime {
         #[n(0)]
@@ -229,6 +234,11 @@ pub enum ToNode {
     Trade(#[n(0)] Vec<TradeMessage>),
     #[n(70)]
     Functions(#[n(0)] FunctionsMessage),
+    /// These two are from feature level 9 on.
+    #[n(71)]
+    AskSteadyTime(#[n(0)] steady::Question),
+    #[n(72)]
+    SteadyTime(#[n(0)] steady::Answer),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -603,13 +613,14 @@ pub enum ToCoordinator {
         durable_mark: DurableMark,
     },
     /// From a standby to the active coordinator, which answers [`ToCoordinator::Leading`]. It ends with the time that
-    /// the standby has heard, and the feature level to which it lets the cluster rise without an operator.
+    /// the standby has heard, the feature level to which it lets the cluster rise without an operator, and its clocks.
     #[n(12)]
     Watching(
         #[n(0)] Option<Build>,
         #[n(1)] Option<Box<Postmark>>,
         #[n(2)] Option<u64>,
         #[n(3)] Option<FeatureLevel>,
+        #[n(4)] Option<Box<steady::Clocks>>,
     ),
     #[n(13)]
     Leading {

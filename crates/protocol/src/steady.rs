@@ -1,10 +1,20 @@
 //! The *steady time*: one clock for the whole cluster, which no wall clock can step.
 //!
-//! Each process reads it as its own monotonic clock plus an offset. It exists from
+//! Each process reads it as its own monotonic clock plus an offset. Lifetimes run by it, and
+//! writes are dated by it. Only a [`Calendar`] turns it into a date. It exists from
 //! [`FeatureLevel::RELEASE_0_6`](crate::FeatureLevel::RELEASE_0_6) on.
 
+mod agreement;
+mod calendar;
+mod era;
 mod follower;
 
+pub use agreement::{Answer, Question, Tally, nudge};
+pub use calendar::{Calendar, PACE_MAX_PPM, Walls};
+pub use era::{
+    ANCHORS_RENEWED, Anchor, Basis, ClockId, Clocks, Era, Evidence, Founding, TimeRecord, Wait,
+    Witness, founding,
+};
 pub use follower::{Follower, QUESTION};
 
 use crate::Time;
@@ -40,7 +50,7 @@ impl Steady {
     pub const NEVER: Steady = Steady(u64::MAX);
 
     pub fn from_ms(ms: u64) -> Steady {
-        Steady(ms.saturating_mul(1_000_000))
+        Steady(ms.saturating_mul(1_000_000).min(i64::MAX as u64))
     }
 
     pub fn ms(self) -> u64 {
@@ -100,6 +110,10 @@ impl SteadyClock {
         self.offset
     }
 
+    pub fn slew(&mut self, by: i64) {
+        self.offset = self.offset.saturating_add(by);
+    }
+
     pub fn correct(&mut self, offset: i64, now: Time) {
         if offset.saturating_sub(self.offset) > nanos(STEP_MIN) {
             self.step = Some((now, self.offset));
@@ -110,6 +124,11 @@ impl SteadyClock {
 }
 
 impl Bounds {
+    pub const ANY: Bounds = Bounds {
+        least: i64::MIN,
+        greatest: i64::MAX,
+    };
+
     pub fn new(asked_at: Time, reading: Steady, answered_at: Time) -> Bounds {
         Bounds {
             least: reading.offset_from(answered_at.max(asked_at)),
@@ -123,6 +142,10 @@ impl Bounds {
             least: median(all.clone().map(|it| it.least))?,
             greatest: median(all.map(|it| it.greatest))?,
         })
+    }
+
+    pub fn contains(self, offset: i64) -> bool {
+        (self.least..=self.greatest).contains(&offset)
     }
 
     pub fn middle(self) -> i64 {

@@ -10,7 +10,8 @@ pub struct Time(pub u64);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Clock {
     pub now: Time,
-    /// Milliseconds since 1970. It may jump, and serves only expiry and reports.
+    /// Milliseconds since 1970. It may jump. A node replaces it for its commands and its log by the time by which keys
+    /// expire, which from feature level 9 on is the [steady](crate::steady) one.
     pub wall_ms: u64,
 }
 

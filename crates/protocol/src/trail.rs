@@ -36,6 +36,9 @@ pub struct Changes {
     /// All of [`crate::losses::Losses`].
     #[n(5)]
     pub losses: Vec<SlotRange>,
+    /// It gives the dates of the entries' deadlines.
+    #[cbor(n(20), default)]
+    pub calendar: crate::steady::Calendar,
 }
 
 /// How far a log is saved, which is all that any client has been told of (rule: snapshots-share-an-instant).

@@ -103,6 +103,23 @@ mod tag {
 }
 
 impl Value<'_> {
+    /// Converts the deadlines of fields, and the times of a stream's consumers and deliveries. Ids are names, and stay.
+    pub fn convert_dates(&mut self, convert: impl Fn(u64) -> u64) {
+        let apply = |ms: &mut u64| *ms = convert(*ms);
+        match self {
+            Value::ExpiringHash(fields) => {
+                fields.iter_mut().flat_map(|it| &mut it.2).for_each(apply)
+            }
+            Value::Stream(stream) => {
+                for it in stream.groups.iter_mut().flat_map(|it| &mut it.consumers) {
+                    let deliveries = it.pending.iter_mut().map(|it| &mut it.delivered_ms);
+                    (deliveries.chain([&mut it.seen_ms]).chain(&mut it.active_ms)).for_each(apply);
+                }
+            }
+            _ => {}
+        }
+    }
+
     /// The byte that [`Reader::value`] needs, to read what [`Writer::value`] has written.
     pub fn tag(&self) -> u8 {
         match self {

@@ -7,7 +7,8 @@
 //!
 //! Left out are clocks that drift or are slewed, and how a paused node comes to doubt its time.
 
-use scatterback_protocol::clocks::{Ballot, Vote, is_most, median};
+use scatterback_protocol::clocks::{Ballot, Vote, is_most};
+use scatterback_protocol::steady::median;
 use stateright::{Model, Property};
 
 pub const RIGHT_TIME: &str = "a node that is sure of the time has the right one";

@@ -5,6 +5,8 @@ listed_enum! {
     Mark {
         DuplicateAnswered,
         ExpiredOnAccess,
+        EraBegun,
+        OutOfStepWithJuror,
         PatchAppended,
         PatchApplied,
         CompositeFolded,

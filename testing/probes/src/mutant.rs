@@ -76,6 +76,16 @@ listed_enum! {
         IgnoreLaterTime,
         /// It stays sure although machines keep different times (rule: clocks-are-outvoted).
         IgnoreSplitTime,
+        /// No other machine's steady time moves a node's (rule: clocks-are-outvoted).
+        KeepOwnTime,
+        /// A node stays sure of the time although its clock is out of step with a juror's (rule: clocks-are-outvoted).
+        IgnoreJurors,
+        /// The first machines that answer set a node's time, whatever the others will say (rule: clocks-are-outvoted).
+        FirstClockDecides,
+        /// After a restart of all nodes, the wall clocks say how long it took (rule: time-is-carried).
+        ForgetAnchors,
+        /// The calendar follows most wall clocks when they step ahead (rule: only-dates-follow-wall-clocks).
+        CalendarStepsAhead,
         /// A write gets its deadline before it is confirmed (rule: clocks-are-outvoted).
         DeadlineUnconfirmed,
         /// The time follows most wall clocks when they step ahead (rule: steps-need-a-word).

@@ -94,6 +94,7 @@ fn changes(
     request.reply.bulk(encode(&Changes {
         log,
         losses,
+        calendar: request.host.calendar(),
         ..changes
     }));
     Ok(())

@@ -10,6 +10,7 @@ use crate::request::Call;
 use scatterback_keyspace::Item;
 use scatterback_keyspace::collection::{Collection, ENTRY_OVERHEAD_BYTES, Type};
 use scatterback_keyspace::contents::{self, Contents};
+use scatterback_protocol::steady::Calendar;
 use scatterback_rdb::{self as rdb, Blob, DECODING_WORK, Value};
 
 const BAD_DATA: Stop = error("ERR Bad data format");
@@ -26,7 +27,7 @@ pub fn dump(call: &mut Call) -> Outcome {
             return Err(TOO_MUCH);
         }
         Some(contents) => {
-            let payload = rdb::dump(&to_rdb(contents));
+            let payload = rdb::dump(&to_rdb(contents, call.keys.calendar));
             call.keys.charge(payload.len() * DECODING_WORK)?;
             call.reply.bulk(payload);
         }
@@ -40,10 +41,11 @@ pub fn restore(call: &mut Call) -> Outcome {
     if call.keys.is_there_to_replace(key)? && !options.replaces {
         return Err(error("BUSYKEY Target key name already exists."));
     }
+    let calendar = call.keys.calendar;
     let expires_at_ms = match integer(call.args[2])? {
         ..0 => return Err(error("ERR Invalid TTL value, must be >= 0")),
         0 => None,
-        at if options.is_absolute => Some(at as u64),
+        at if options.is_absolute => Some(calendar.steady_ms(at as u64)),
         ms => Some(ms.saturating_add_unsigned(call.keys.now_ms()) as u64),
     };
     let payload = call.args[3];
@@ -52,7 +54,7 @@ pub fn restore(call: &mut Call) -> Outcome {
     let mut budget = granted;
     let value = rdb::restore(payload, &mut budget);
     call.keys.charge((granted - budget) * DECODING_WORK)?;
-    let value = value.map_err(|why| match why {
+    let mut value = value.map_err(|why| match why {
         rdb::Error::BadFooter => error("ERR DUMP payload version or checksum are wrong"),
         rdb::Error::Truncated
         | rdb::Error::Malformed
@@ -65,6 +67,7 @@ pub fn restore(call: &mut Call) -> Outcome {
     if has_too_many_fields(&value) {
         return Err(TOO_MUCH);
     }
+    value.convert_dates(|it| calendar.steady_ms(it));
     contents::write(&mut call.keys, key, &from_rdb(&value), expires_at_ms)?;
     call.reply.ok();
     Ok(())
@@ -177,7 +180,7 @@ pub fn has_too_many_fields(value: &Value) -> bool {
 }
 
 /// The same value, as the RDB format sees it.
-pub fn to_rdb(contents: Contents) -> Value {
+pub fn to_rdb(contents: Contents, calendar: Calendar) -> Value {
     fn blobs(elements: Vec<&[u8]>) -> Vec<Blob<'_>> {
         elements.into_iter().map(Blob::from).collect()
     }
@@ -187,7 +190,7 @@ pub fn to_rdb(contents: Contents) -> Value {
             .map(|item| (item.name.into(), item.value.into()))
             .collect()
     }
-    match contents {
+    let mut value = match contents {
         Contents::String(bytes) => Value::String(bytes),
         Contents::List(elements) => Value::List(blobs(elements)),
         Contents::Set(members) => Value::Set(blobs(members)),
@@ -209,7 +212,9 @@ pub fn to_rdb(contents: Contents) -> Value {
         Contents::Stream(entries, history, groups) => {
             Value::Stream(streams::rdb::convert(entries, history, groups))
         }
-    }
+    };
+    value.convert_dates(|it| calendar.date_ms(it).min(i64::MAX as u64));
+    value
 }
 
 fn from_rdb<'v>(value: &'v Value) -> Contents<'v> {

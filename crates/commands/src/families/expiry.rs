@@ -94,27 +94,33 @@ impl Unit {
 
     /// A deadline that has not passed, in this unit.
     pub fn show(self, call: &Call, at_ms: u64) -> u64 {
-        let (origin_ms, step_ms) = self.scale(call);
-        (at_ms.saturating_sub(origin_ms) + step_ms / 2) / step_ms
+        let (keys, step_ms) = (&call.keys, self.step_ms());
+        let ms = match self {
+            Unit::Seconds | Unit::Milliseconds => at_ms.saturating_sub(keys.now_ms()),
+            Unit::UnixSeconds | Unit::UnixMilliseconds => keys.calendar.date_ms(at_ms),
+        };
+        (ms.min(i64::MAX as u64) + step_ms / 2) / step_ms
     }
 
-    /// In milliseconds since 1970.
+    /// By the time by which keys expire. Its date must fit 63 bits.
     fn deadline(self, call: &Call, amount: i64) -> Outcome<u64> {
-        let (origin_ms, step_ms) = self.scale(call);
-        let at_ms = amount
-            .checked_mul(step_ms as i64)
+        let calendar = call.keys.calendar;
+        let origin_ms = match self {
+            Unit::Seconds | Unit::Milliseconds => calendar.date_ms(call.keys.now_ms()),
+            Unit::UnixSeconds | Unit::UnixMilliseconds => 0,
+        };
+        let date_ms = amount
+            .checked_mul(self.step_ms() as i64)
             .and_then(|ms| ms.checked_add_unsigned(origin_ms));
-        at_ms
-            .map(|at_ms| at_ms.max(0) as u64)
+        date_ms
+            .map(|date_ms| calendar.steady_ms(date_ms.max(0) as u64))
             .ok_or_else(|| invalid_time(call))
     }
 
-    fn scale(self, call: &Call) -> (u64, u64) {
+    fn step_ms(self) -> u64 {
         match self {
-            Unit::Seconds => (call.keys.now_ms(), 1000),
-            Unit::Milliseconds => (call.keys.now_ms(), 1),
-            Unit::UnixSeconds => (0, 1000),
-            Unit::UnixMilliseconds => (0, 1),
+            Unit::Seconds | Unit::UnixSeconds => 1000,
+            Unit::Milliseconds | Unit::UnixMilliseconds => 1,
         }
     }
 }

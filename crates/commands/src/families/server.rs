@@ -16,10 +16,10 @@ const PATTERN_BYTES_MAX: usize = 4096;
 
 /// A node in doubt gives its best guess, which helps an operator. But a script would act on that.
 pub fn time(call: &mut Call) -> Outcome {
-    let wall_ms = match call.is_scripted {
+    let wall_ms = call.keys.calendar.date_ms(match call.is_scripted {
         true => call.keys.now_ms(),
         false => call.keys.rough_ms(),
-    };
+    });
     call.reply
         .bulks(&[wall_ms / 1000, wall_ms % 1000 * 1000].map(|number| number.to_string()));
     Ok(())

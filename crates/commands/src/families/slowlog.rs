@@ -56,7 +56,7 @@ pub fn slowlog(request: &mut Request) -> Outcome {
             for entry in entries.iter().take(count) {
                 reply.array(6);
                 reply.integer(entry.id);
-                reply.integer(entry.wall_ms / 1000);
+                reply.integer(request.host.calendar().date_ms(entry.wall_ms) / 1000);
                 reply.integer(entry.took_us);
                 reply.bulks(&entry.words);
                 // Redis has the client's address here, which only the driver knows.

@@ -79,7 +79,8 @@ pub fn xadd(call: &mut Call) -> Outcome {
         call.reply.null();
         return Ok(());
     }
-    let id = new_id.after(stream.history().last_id, || call.keys.now_ms())?;
+    let date_ms = || call.keys.calendar.date_ms(call.keys.now_ms());
+    let id = new_id.after(stream.history().last_id, date_ms)?;
     let fields = fields
         .iter()
         .map(|&[name, value]| Item { name, value })

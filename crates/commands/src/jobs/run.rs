@@ -15,6 +15,7 @@ use crate::written::{Named, Written};
 use bumpalo::Bump;
 use scatterback_keyspace::loan::{CALLED_IN, Loan};
 use scatterback_keyspace::plan::{Plan, Sizes};
+use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::{FeatureLevel, Seq, Slot};
 use scatterback_workers::{self as workers, Borrower, Halt};
 use std::time::Duration;
@@ -56,6 +57,7 @@ pub struct Setting {
     may_tie: bool,
     may_chunk: bool,
     level: FeatureLevel,
+    calendar: Calendar,
     resp3: bool,
 }
 
@@ -103,6 +105,7 @@ impl Setting {
             may_tie: call.keys.may_tie,
             may_chunk: call.keys.may_chunk,
             level: call.keys.level,
+            calendar: call.keys.calendar,
             resp3: call.reply.resp3,
         }
     }
@@ -116,6 +119,7 @@ impl Brief {
         let mut keys = View::on_loan(self.loan, slot, self.final_above, wall_ms, seed, &arena);
         (keys.may_tie, keys.bytes_max) = (setting.may_tie, self.bytes_max);
         (keys.may_chunk, keys.level) = (setting.may_chunk, setting.level);
+        keys.calendar = setting.calendar;
         let mut reply = Reply::of_at_most(self.reply_bytes_max);
         reply.resp3 = setting.resp3;
         let (mut stats, mut written) = (Stats::default(), Written::default());

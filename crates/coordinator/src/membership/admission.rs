@@ -1,9 +1,10 @@
 //! Decides whether a node may join, and gives the first nodes their slots.
 
-use crate::store::Store;
+use crate::store::{Change, Store};
 use scatterback_protocol::exit::Watch;
-use scatterback_protocol::map::{ClusterMap, Member, Profile};
+use scatterback_protocol::map::{ClusterMap, MapChange, Member, Profile};
 use scatterback_protocol::slot::SLOT_COUNT;
+use scatterback_protocol::steady::Era;
 use scatterback_protocol::{Addr, FeatureLevel, LogId, NodeId, Slot, SlotRange};
 
 #[derive(Clone)]
@@ -98,6 +99,9 @@ pub fn form_if_complete(store: &mut Store, initial_nodes: usize) {
 
 /// Divides all slots evenly among the members that want any, in the order of their addresses.
 fn form_cluster(store: &mut Store) {
+    if store.draft().map.feature_level >= FeatureLevel::RELEASE_0_6 {
+        store.propose(Change::Map(MapChange::Era(Era::default())));
+    }
     let wanting = store.draft().map.up().filter(|it| !it.profile.starts_empty);
     let mut masters: Vec<Member> = wanting.cloned().collect();
     masters.sort_by_key(|member| member.profile.client_addr);

@@ -46,6 +46,8 @@ pub struct Detector {
     can_record: bool,
     /// And when all data last had its copies.
     copied_as_of: u64,
+    /// And how fast the steady time is to run.
+    pace_ppm: Option<i16>,
     pub walks: Walks,
     pub link_tests: LinkTests,
 }
@@ -91,6 +93,7 @@ impl Detector {
             reserve: None,
             can_record: true,
             copied_as_of: 0,
+            pace_ppm: None,
             walks: Walks::default(),
             link_tests: LinkTests::default(),
         }
@@ -121,6 +124,10 @@ impl Detector {
                 self.copied_as_of = as_of;
             }
         }
+    }
+
+    pub fn set_pace(&mut self, ppm: i16) {
+        self.pace_ppm = Some(ppm);
     }
 
     pub fn set_can_record(&mut self, can_record: bool) {
@@ -415,6 +422,7 @@ impl Detector {
                 copied_as_of: 0,
                 heard_ms: None,
                 postmark: None,
+                pace_ppm: None,
             };
             turn.out.send(dead.profile.peer_addr, ping.clone());
             // Its requests to join may be lost on their link. This shows it another way.
@@ -558,6 +566,7 @@ impl Detector {
             copied_as_of: self.copied_as_of,
             heard_ms: None,
             postmark: None,
+            pace_ppm: self.pace_ppm,
         };
         turn.out
             .send(state.map.members[&node].profile.peer_addr, ping);

@@ -1,7 +1,7 @@
 //! Letting keys expire while writes are refused.
 //!
 //! An expiry is a write, because the key's next owner may have a slower clock. The *expiry
-//! watermark* does the same without backups: it is a wall time in the map, and no node that has
+//! watermark* does the same without backups: it is a time in the map, and no node that has
 //! that map takes the time to be earlier. Every later owner has it, so a key that expired before
 //! the expiry watermark is gone for good.
 //!
@@ -33,7 +33,10 @@ pub fn advance(detector: &Detector, store: &mut Store) {
     let is_awaited = (reports.iter()).any(|it| it.awaits_expiry_watermark && it.slots_served > 0);
     let slowest_ms = reports
         .iter()
-        .map(|it| it.wall_ms.min(it.cluster_ms()))
+        .map(|it| match map.era {
+            Some(_) => it.expiry_ms(),
+            None => it.wall_ms.min(it.expiry_ms()),
+        })
         .min();
     if let Some(wall_ms) = slowest_ms.filter(|&it| is_awaited && it > map.expiry_watermark_ms) {
         store.propose(Change::Map(MapChange::ExpiryWatermark { wall_ms }));
@@ -47,7 +50,7 @@ pub fn bring_back(detector: &Detector, store: &mut Store) {
     let is_behind = |now_ms: &u64| now_ms.saturating_add(TOLERANCE_MS) < map.expiry_watermark_ms;
     let Some(wall_ms) = reports
         .iter()
-        .map(Health::cluster_ms)
+        .map(Health::expiry_ms)
         .min()
         .filter(is_behind)
     else {

@@ -15,7 +15,7 @@
 //! | [`duty`] | leaving, draining, and disks that are nearly full or have failed |
 //! | [`min_open_segment`] | the lowest segment that may be taken for a log's end |
 //! | [`durable_marks`], [`timeline`] | how far each log has been saved, and when |
-//! | [`clocks`] | what an operator is shown of the wall clocks, and the record of their step |
+//! | [`clocks`] | what an operator is shown of the wall clocks |
 //! | [`expiry_watermark`] | letting keys expire while writes are refused |
 //! | [`feature_level`] | when the cluster may begin to use newer formats |
 

@@ -469,7 +469,7 @@ impl Standby {
 }
 
 fn watching(config: &crate::Config) -> ToCoordinator {
-    ToCoordinator::Watching(Some(Build::own()), None, None, config.level_consent())
+    ToCoordinator::Watching(Some(Build::own()), None, None, config.level_consent(), None)
 }
 
 fn ping_a_sample(state: &State, leader: Option<Addr>, inquiry: Option<InquiryId>, turn: &mut Turn) {
@@ -503,6 +503,7 @@ fn ping(
         copied_as_of: 0,
         heard_ms: None,
         postmark: None,
+        pace_ppm: None,
         can_tell_time: true,
         fence: fence.cloned().map(Box::new),
         can_record: false,

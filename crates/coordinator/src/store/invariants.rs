@@ -6,6 +6,7 @@
 
 use super::state::{Change, LogRecord, Process, State};
 use scatterback_probes::Mutant;
+use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::LogId;
 use scatterback_protocol::map::{Assignment, MapChange, Member};
 
@@ -29,6 +30,11 @@ pub fn check(state: &State, change: &Change) {
             *level >= state.map.feature_level || state.map.coordinator.is_none(),
             "the feature level never goes back"
         ),
+        Change::Map(MapChange::Era(era)) => assert!(
+            state.map.feature_level >= FeatureLevel::RELEASE_0_6
+                && state.map.era.is_none_or(|it| it.number < era.number),
+            "eras begin at feature level 9, and their numbers rise"
+        ),
         Change::Map(MapChange::Losses(after, ..)) => {
             assert_eq!(*after, state.map.losses.count(), "losses are only added")
         }
@@ -37,8 +43,10 @@ pub fn check(state: &State, change: &Change) {
             | MapChange::Functions(_)
             | MapChange::FunctionsKept(_)
             | MapChange::ExpiryWatermark { .. }
+            | MapChange::Calendar(_)
             | MapChange::ClockStep(_),
         )
+        | Change::Time(_)
         | Change::Witness(..) => {}
         Change::Log(log, record) => check_log(state, *log, record),
         Change::DurableMark(log, mark) => assert!(

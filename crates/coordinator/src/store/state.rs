@@ -8,6 +8,7 @@ use scatterback_protocol::history::History;
 use scatterback_protocol::map::{ClusterMap, MapChange};
 use scatterback_protocol::message::{decode, encode_into};
 use scatterback_protocol::segment::{DurableMark, ReadOnly, SegmentInfo};
+use scatterback_protocol::steady::TimeRecord;
 use scatterback_protocol::{AssignmentId, ClusterId, FeatureLevels, LogId, NodeId, SegmentId, Seq};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,6 +26,7 @@ pub struct State {
     pub last_log: LogId,
     pub last_assignment: AssignmentId,
     pub history: Box<History>,
+    pub time: TimeRecord,
     /// The nodes that are not up, and that a standby must yet ask about the store, by name.
     pub witnesses: BTreeMap<String, Witness>,
 }
@@ -148,6 +150,9 @@ pub enum Change {
     Retire(#[n(0)] LogId),
     #[n(5)]
     Witness(#[n(0)] String, #[n(1)] Option<Witness>),
+    /// It needs feature level 9.
+    #[n(71)]
+    Time(#[n(0)] TimeRecord),
 }
 
 /// One write to the store.
@@ -297,6 +302,7 @@ impl State {
                     .entry(log)
                     .and_modify(|record| record.durable_mark = durable_mark);
             }
+            Change::Time(time) => self.time = time,
             Change::Retire(log) => drop(self.logs.remove(&log)),
             Change::Witness(name, Some(witness)) => drop(self.witnesses.insert(name, witness)),
             Change::Witness(name, None) => drop(self.witnesses.remove(&name)),
@@ -321,6 +327,7 @@ impl State {
             .chain(self.map.to_changes().into_iter().map(Change::Map))
             .chain(logs)
             .chain(witnesses)
+            .chain(self.map.era.map(|_| Change::Time(self.time.clone())))
             .collect()
     }
 

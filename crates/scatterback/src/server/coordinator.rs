@@ -101,6 +101,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         feature_levels: common.feature_levels(),
         raise_level_after: flags.raise_level_after,
         rebalance: flags.rebalance,
+        boot_id: super::node::boot_id().unwrap_or_else(random_seed),
         confirm_disks: match flags.confirm_disks {
             flags::Choice::Auto => ConfirmDisks::InDoubt,
             flags::Choice::On => ConfirmDisks::Always,

@@ -381,7 +381,7 @@ fn pass_on_users(users: &[User], node: &Inspector<Node>) {
 }
 
 /// Names this start of this machine's kernel.
-fn boot_id() -> Option<u64> {
+pub(super) fn boot_id() -> Option<u64> {
     let uuid = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
     let number = u128::from_str_radix(&uuid.trim().replace('-', ""), 16).ok()?;
     Some((number >> 64) as u64 ^ number as u64)

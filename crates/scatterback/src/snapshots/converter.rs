@@ -11,6 +11,7 @@ use scatterback_commands::to_rdb;
 use scatterback_format::entry::{Entry, Kind};
 use scatterback_keyspace::captured::CapturedPages;
 use scatterback_log::Patch;
+use scatterback_protocol::steady::Calendar;
 use scatterback_rdb::file::write_key;
 use std::io::{BufWriter, Write};
 use tempfile::{SpooledTempFile, spooled_tempfile_in};
@@ -32,6 +33,7 @@ pub fn convert(
     mut patch: Patch,
     copy: Pile,
     changes: Option<Pile>,
+    calendar: Calendar,
     flags: &Flags,
 ) -> anyhow::Result<Converted> {
     changes.map_or(Ok(()), |it| it.read(|all| patch.add_changes(all)))?;
@@ -52,22 +54,28 @@ pub fn convert(
             match entry.kind {
                 Kind::Page => pages.add(entry),
                 Kind::Root => roots.push(entry),
-                _ => converted.add(entry, &pages)?,
+                _ => converted.add(entry, &pages, calendar)?,
             }
         }
         roots
             .into_iter()
-            .try_for_each(|it| converted.add(it, &pages))
+            .try_for_each(|it| converted.add(it, &pages, calendar))
     })??;
     Ok(converted)
 }
 
 impl Converted {
-    fn add(&mut self, entry: Entry, pages: &CapturedPages) -> anyhow::Result<()> {
+    fn add(
+        &mut self,
+        entry: Entry,
+        pages: &CapturedPages,
+        calendar: Calendar,
+    ) -> anyhow::Result<()> {
         let unreadable = |_| anyhow!("the value of {} cannot be decoded", quoted(entry.key));
         if let Some(contents) = pages.contents(entry).map_err(unreadable)? {
-            let (mut record, value) = (Vec::new(), to_rdb(contents));
-            write_key(&mut record, entry.key, entry.expires_at_ms, &value);
+            let (mut record, value) = (Vec::new(), to_rdb(contents, calendar));
+            let date_ms = (entry.expires_at_ms).map(|it| calendar.date_ms(it).min(i64::MAX as u64));
+            write_key(&mut record, entry.key, date_ms, &value);
             self.records.write_all(&record)?;
             self.version = self.version.max(value.version());
             self.keys += 1;

@@ -13,6 +13,7 @@ use indicatif::ProgressBar;
 use scatterback_client::{Client, Reply};
 use scatterback_log::{Cut, Cutter, Instant};
 use scatterback_protocol::message::decode;
+use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::trail::Changes;
 use scatterback_protocol::{Slot, SlotRange};
 use std::cell::RefCell;
@@ -31,6 +32,7 @@ const NO_INSTANT: &str = "no snapshot was made: the masters never all answered w
 /// All that it takes to write the file.
 pub struct Gathered {
     pub end: End,
+    pub calendar: Calendar,
     /// Each slot's copy, and its changes if it has any.
     pub slots: Vec<(Slot, Pile, Option<Pile>)>,
 }
@@ -52,6 +54,8 @@ struct Gathering<'a> {
     flags: &'a Flags,
     folder: &'a Path,
     cutter: Mutex<Cutter>,
+    /// The last that a master has named.
+    calendar: Mutex<Calendar>,
     copies: Mutex<BTreeMap<Slot, Pile>>,
     /// The copies lead to an instant that other parts are considering, so none may be replaced.
     keeps_copies: AtomicBool,
@@ -69,6 +73,7 @@ pub fn gather(flags: &Flags, folder: &Path) -> anyhow::Result<Gathered> {
         flags,
         folder,
         cutter: Mutex::new(Cutter::new(slots)),
+        calendar: Mutex::default(),
         copies: Mutex::default(),
         keeps_copies: AtomicBool::new(false),
         is_over: AtomicBool::new(false),
@@ -97,6 +102,7 @@ pub fn gather(flags: &Flags, folder: &Path) -> anyhow::Result<Gathered> {
     let copies = std::mem::take(&mut *lock(&all.copies)).into_iter();
     Ok(Gathered {
         end: found,
+        calendar: *lock(&all.calendar),
         slots: copies
             .map(|(slot, copy)| (slot, copy, changes.remove(&slot)))
             .collect(),
@@ -253,6 +259,7 @@ impl Gathering<'_> {
         };
         let changes: Changes = decode(&bytes)?;
         pile::check(&changes.entries)?;
+        *lock(&self.calendar) = changes.calendar;
         let mut kept = BTreeMap::<Slot, Vec<u8>>::new();
         let keep = |slot, entry: &[u8]| kept.entry(slot).or_default().extend_from_slice(entry);
         let has_ended = lock(&self.cutter).hear(&changes, keep);

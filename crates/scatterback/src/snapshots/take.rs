@@ -137,7 +137,11 @@ fn write_slots(flags: &Flags, file: File) -> anyhow::Result<(Written, End)> {
 
 fn write_gathered(
     flags: &Flags,
-    Gathered { end, slots }: Gathered,
+    Gathered {
+        end,
+        calendar,
+        slots,
+    }: Gathered,
     file: File,
 ) -> anyhow::Result<(Written, End)> {
     let progress = progress_bar(
@@ -156,7 +160,7 @@ fn write_gathered(
     });
     let slots_left = Mutex::new(slots);
     let write = |(slot, copy, changes)| {
-        let converted = convert(end.cut.patch(slot), copy, changes, flags)
+        let converted = convert(end.cut.patch(slot), copy, changes, calendar, flags)
             .with_context(|| format!("cannot write slot {slot}, so no snapshot was made"))?;
         let mut records = converted.records.into_inner()?;
         records.rewind()?;

@@ -588,6 +588,7 @@ fn coordinator(scenario: &Scenario, seed: u64) -> Coordinator {
         rebalance: false,
         raise_level_after: None,
         confirm_disks: scatterback_coordinator::ConfirmDisks::Never,
+        boot_id: 0,
         timing: Timing::default(),
         seed,
     })

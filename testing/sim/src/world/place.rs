@@ -2,6 +2,7 @@
 //! jobs under way on it, the power, the wall clock, and the note that a watcher leaves.
 
 use super::agenda::Event;
+use super::clock::MonotonicClock;
 use super::context::Context;
 use super::costs::Queue;
 use super::disk::{Disk, DiskTrouble, Reached};
@@ -37,6 +38,8 @@ pub struct Place {
     has_power: bool,
     is_gone: bool,
     boot_id: u64,
+    /// That of the last process, until the machine reboots.
+    monotonic: Option<MonotonicClock>,
     wall_origin_ms: u64,
     starts: u32,
     feature_levels: FeatureLevels,
@@ -65,6 +68,7 @@ impl Place {
             has_power: true,
             is_gone: false,
             boot_id: 1,
+            monotonic: None,
             wall_origin_ms: WALL_ORIGIN_MS,
             starts: 0,
             feature_levels: FeatureLevels::OF_THIS_BUILD,
@@ -143,7 +147,7 @@ impl Place {
                 Err(error) => tracing::info!("{} drops its image: {error}", self.name),
             }
         }
-        self.process = Some(Process::start(cx, self.id, program));
+        self.process = Some(Process::start(cx, self.id, program, self.monotonic));
         self.running().notes = std::mem::take(&mut self.notes);
     }
 
@@ -152,6 +156,7 @@ impl Place {
         let Some(process) = self.process.take() else {
             return;
         };
+        self.monotonic = Some(process.monotonic);
         if cx.setup.notes {
             self.notes = process.notes;
         }
@@ -181,7 +186,7 @@ impl Place {
     pub(super) fn lose_power(&mut self, cx: &mut Context, values: &mut Values, boot_id: u64) {
         self.end_process(cx, values);
         (self.has_power, self.boot_id) = (false, boot_id);
-        (self.notes, self.image) = (Notes::default(), None);
+        (self.notes, self.image, self.monotonic) = (Notes::default(), None, None);
         self.disk.lose_power(cx.rng);
         cx.observer.lost_power[self.id] = cx.now;
         if cx.setup.durability == Durability::Memory && self.id < cx.setup.nodes {

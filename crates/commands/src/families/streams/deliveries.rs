@@ -92,11 +92,11 @@ pub fn xclaim(call: &mut Call) -> Outcome {
     keys.charge(args.len() * ID_WORK)?;
     let ids = Vec::from_iter(args[5..].iter().map_while(|id| parse_id(id, 0).ok()));
     let mut visit = Visit::begin(keys, &stream, group, args[3])?;
-    let now_ms = visit.now_ms;
-    let claim = Claim::parse(&args[5 + ids.len()..], now_ms)?;
+    let (now_ms, calendar) = (visit.now_ms, call.keys.calendar);
+    let claim = Claim::parse(&args[5 + ids.len()..], calendar.date_ms(now_ms))?;
     visit.group.last_id = group.last_id.max(claim.last_id);
     let given_ms = claim.delivered_ms.and_then(|it| u64::try_from(it).ok());
-    let delivered_ms = given_ms.map_or(now_ms, |it| it.min(now_ms));
+    let delivered_ms = given_ms.map_or(now_ms, |it| calendar.steady_ms(it).min(now_ms));
 
     let olds = stream.pending_at(keys, &group, &ids);
     let entries = stream.entries_at(keys, &ids)?;

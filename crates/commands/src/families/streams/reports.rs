@@ -158,6 +158,8 @@ fn describe_fully<'a, 'log>(
     let entries = stream.entries(&mut call.keys, 0..count)?;
     call.reply.field("entries");
     reply_with_entries(call, &entries);
+    let calendar = call.keys.calendar;
+    let date_ms = move |at_ms| calendar.date_ms(at_ms);
     let groups = stream.groups(&mut call.keys)?;
     call.reply.field("groups").array(groups.len());
     for group in &groups {
@@ -167,7 +169,7 @@ fn describe_fully<'a, 'log>(
             call.reply.field("pel-count").integer(all);
             call.reply.field("pending");
             let owners = owner.is_none().then_some((stream, group));
-            reply_with_pending(call, owners, &pending, |at_ms| at_ms)
+            reply_with_pending(call, owners, &pending, date_ms)
         };
         call.reply.map(7);
         call.reply.field("name").bulk(group.name);
@@ -176,10 +178,12 @@ fn describe_fully<'a, 'log>(
         let consumers = stream.consumers(&mut call.keys, group)?;
         call.reply.field("consumers").array(consumers.len());
         for consumer in consumers {
-            let active_ms = consumer.active_ms.map_or(-1, |it| it as i64);
+            let active_ms = consumer.active_ms.map_or(-1, |it| date_ms(it) as i64);
             call.reply.map(5);
             call.reply.field("name").bulk(consumer.name);
-            call.reply.field("seen-time").integer(consumer.seen_ms);
+            call.reply
+                .field("seen-time")
+                .integer(date_ms(consumer.seen_ms));
             call.reply.field("active-time").integer(active_ms);
             list_pending(call, Some(consumer.number))?;
         }

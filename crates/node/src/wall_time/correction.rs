@@ -1,4 +1,4 @@
-//! The time that this node keeps (rule: clocks-are-outvoted).
+//! The time that this node keeps (rule: steps-need-a-word).
 //!
 //! That is its own wall clock for as long as the other machines agree with it. A jump of that clock
 //! shows against the monotonic one, and is taken off again in the same turn. So it has no effect

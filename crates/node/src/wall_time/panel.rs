@@ -1,4 +1,4 @@
-//! Whom a node asks for their clocks, and when (rule: clocks-are-outvoted).
+//! Whom a node asks for their clocks, and when (rule: steps-need-a-word).
 //!
 //! In each round it asks a *panel* of a few machines. They can confirm the time that it keeps, or
 //! give it theirs if it has none. To change the time takes a *census* of all machines that are up,

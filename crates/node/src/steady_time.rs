@@ -1,0 +1,293 @@
+//! This node's part of the cluster's steady time (rule: clocks-are-outvoted).
+//!
+//! It is the node's own clock plus an offset. In each round the node asks a [`Panel`], and keeps its offset within what
+//! their middle clock can be. Between rounds, a sign that its own clock has stood still or leapt puts it *in doubt*, and
+//! it uses the time for nothing until a new round has settled that.
+
+mod jurors;
+mod panel;
+
+use jurors::Jurors;
+use panel::Panel;
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::clocks::Certainty;
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::map::{ClusterMap, Member};
+use scatterback_protocol::message::ToNode;
+use scatterback_protocol::steady::{
+    Answer, Bounds, ClockId, Clocks, Era, PACE_MAX_PPM, Question, STEP_MIN, nanos, nudge,
+};
+use scatterback_protocol::time::drift;
+use scatterback_protocol::{Addr, Clock, LogId, Steady, SteadyClock, Time, Timing};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Answers that place the time this closely end a doubt at once.
+const PRECISE: Duration = Duration::from_millis(2);
+/// Commands wait out a correction backwards of up to this much, and see no time twice.
+const STANDSTILL_MAX_MS: u64 = 100;
+/// A coordinator's pace holds for so many heartbeats.
+const PACE_LASTS: u32 = 4;
+
+pub struct SteadyTime {
+    timing: Timing,
+    id: ClockId,
+    era: Era,
+    /// None until it has learnt the time of that era.
+    clock: Option<SteadyClock>,
+    doubt: Option<Doubt>,
+    /// When a doubt last ended with a correction.
+    sure_since: Time,
+    panel: Panel,
+    jurors: Jurors,
+    /// In millionths, and until when.
+    pace: (i64, Time),
+    paced_at: Time,
+    /// When the offset last moved towards the panel's.
+    nudged_at: Time,
+    /// Questions about an era that this node's map has yet to show.
+    early: BTreeMap<Addr, Question>,
+    /// The last poll, and how far the wall clock was ahead then.
+    polled_at: Time,
+    wall: i64,
+    shown_ms: u64,
+}
+
+struct Doubt {
+    since: Time,
+    /// The offset then.
+    offset: Option<i64>,
+}
+
+impl SteadyTime {
+    pub fn new(timing: Timing, id: ClockId) -> SteadyTime {
+        SteadyTime {
+            timing,
+            id,
+            era: Era::default(),
+            clock: None,
+            doubt: Some(Doubt {
+                since: Time(0),
+                offset: None,
+            }),
+            sure_since: Time(0),
+            panel: Panel::new(timing),
+            jurors: Jurors::default(),
+            pace: (0, Time(0)),
+            paced_at: Time(0),
+            nudged_at: Time(0),
+            early: BTreeMap::new(),
+            polled_at: Time(0),
+            wall: 0,
+            shown_ms: 0,
+        }
+    }
+
+    pub fn clock(&self) -> Option<SteadyClock> {
+        self.clock
+    }
+
+    /// The time at the last poll, in milliseconds.
+    pub fn now_ms(&self) -> Option<u64> {
+        self.clock.map(|_| self.shown_ms)
+    }
+
+    pub fn certainty(&self, now: Time) -> Certainty {
+        match &self.doubt {
+            None => Certainty::Sure,
+            Some(it) if now < it.since + self.timing.heartbeat() => Certainty::Asking,
+            Some(_) => Certainty::Unsettled,
+        }
+    }
+
+    pub fn sure_since(&self) -> Time {
+        self.sure_since
+    }
+
+    pub fn clocks(&self, now: Time) -> Clocks {
+        Clocks {
+            id: self.id,
+            own: now.0,
+            wall: self.wall,
+            kept: self.clock.map(|it| (self.era.number, it.offset())),
+        }
+    }
+
+    /// A node that was declared dead may have been paused, with its clocks standing still.
+    pub fn begin_incarnation(&mut self, now: Time) {
+        self.doubt(now);
+        self.doubt.as_mut().expect("it doubts").since = now;
+    }
+
+    /// No answer counts that was asked for before now.
+    fn doubt(&mut self, now: Time) {
+        let offset = self.clock.map(SteadyClock::offset);
+        self.doubt.get_or_insert(Doubt { since: now, offset });
+        self.panel.abandon_round();
+    }
+
+    pub fn set_pace(&mut self, ppm: i16, now: Time) {
+        let ppm = i64::from(ppm).clamp(-PACE_MAX_PPM, PACE_MAX_PPM);
+        self.pace = (ppm, now + self.timing.heartbeat() * PACE_LASTS);
+    }
+
+    /// A juror's own clock showed `reading`, after this node's had shown `asked_at`. This must come before its answer
+    /// confirms a request or renews the lease.
+    pub fn heard_juror(&mut self, juror: Addr, asked_at: Option<Time>, reading: Time, now: Time) {
+        if !self.jurors.keeps_step(juror, asked_at, reading, now) && !Mutant::IgnoreJurors.is_on() {
+            Mark::OutOfStepWithJuror.hit();
+            self.doubt(now);
+        }
+    }
+
+    pub fn asked(
+        &mut self,
+        (asker, question): (Addr, Question),
+        me: LogId,
+        now: Time,
+        out: &mut Outbox,
+    ) {
+        if question.era > self.era.number {
+            self.early.insert(asker, question);
+            return;
+        }
+        let time = self.clock.map(|it| it.at(now));
+        // No question comes from the future, beyond what clocks drift between rounds.
+        if let Some((own, theirs)) = time.zip(question.time)
+            && theirs > own + drift(self.timing.heartbeat() * 2)
+            && (question.era, self.doubt.is_none()) == (self.era.number, true)
+        {
+            self.doubt(now);
+        }
+        let answer = Answer {
+            log: me,
+            era: self.era.number,
+            asked_at: question.asked_at,
+            time,
+        };
+        out.send(asker, ToNode::SteadyTime(answer));
+    }
+
+    pub fn heard(&mut self, answer: Answer, now: Time) {
+        if answer.era == self.era.number {
+            self.panel.heard(answer, now);
+        }
+    }
+
+    /// Begins each turn, also between incarnations and before the first era.
+    pub fn advance(&mut self, clock: Clock) {
+        let (now, passed) = (clock.now, clock.now - self.polled_at);
+        // The wall clock shows whole milliseconds, so many readings place it more closely than one.
+        let least = Steady::from_ms(clock.wall_ms).offset_from(now);
+        let wall = self.wall.clamp(least, least.saturating_add(1_000_000));
+        // Some hypervisors step a guest's wall clock after they have hidden a pause from its others.
+        let has_stepped = wall.saturating_sub(self.wall) > nanos(passed / 8 + PRECISE * 50);
+        if has_stepped || passed > self.timing.heartbeat() * 2 {
+            self.doubt(now);
+        }
+        (self.polled_at, self.wall) = (now, wall);
+        if now >= self.paced_at + STEP_MIN {
+            let passed = now.min(self.pace.1) - std::mem::replace(&mut self.paced_at, now);
+            if let Some(it) = &mut self.clock {
+                it.slew(nanos(passed) * self.pace.0 / 1_000_000);
+            }
+        }
+        self.show(now);
+    }
+
+    pub fn follow_map(&mut self, now: Time, me: LogId, map: &ClusterMap, out: &mut Outbox) {
+        if let Some(era) = map.era.filter(|it| it.number > self.era.number) {
+            self.era = era;
+            self.clock = (era.founder == me).then(|| SteadyClock::new(era.offset));
+            (self.doubt, self.shown_ms, self.sure_since) = (None, 0, now);
+            self.doubt(now);
+            for question in std::mem::take(&mut self.early) {
+                self.asked(question, me, now, out);
+            }
+        }
+        // Once it has said that it lacks the time, it must not learn that from a node that was dead by then.
+        if self.clock.is_none() {
+            self.panel.forget_the_dead(map);
+        }
+    }
+
+    /// Returns when to be called again.
+    pub fn poll(&mut self, now: Time, me: &Member, map: &ClusterMap, out: &mut Outbox) -> Time {
+        if self.era.number == 0 {
+            return Time::NEVER;
+        }
+        let is_over = self.panel.is_round_over(now);
+        if self.panel.take_news() || is_over {
+            self.count(now, is_over);
+            self.show(now);
+        }
+        let question = Question {
+            era: self.era.number,
+            asked_at: now.0,
+            time: self.clock.map(|it| it.at(now)),
+        };
+        let founder = self.clock.is_none().then_some(self.era.founder);
+        (self.panel).ask(question, (self.doubt.is_some(), founder), (me, map), out)
+    }
+
+    fn count(&mut self, now: Time, is_over: bool) {
+        let mut tally = self.panel.tally(now);
+        tally.own = self.clock.map(SteadyClock::offset);
+        let middle = match is_over || Mutant::FirstClockDecides.is_on() {
+            true => tally.middle_of_the_heard(drift(self.timing.heartbeat())),
+            false => tally.middle(),
+        };
+        let Some(middle) = middle else {
+            return;
+        };
+        // The longer that it has asked in vain for a close answer, the wider one will do.
+        let is_settled = is_over || middle.width() <= PRECISE.max(self.panel.round_age(now) / 4);
+        let guess = tally.guess().filter(|_| is_settled || tally.silent == 0);
+        let mut offset = match tally.own {
+            Some(own) => own,
+            None if is_settled => guess.unwrap_or(middle.middle()),
+            None => return,
+        };
+        if let Some(guess) = guess {
+            if self.doubt.is_some() && !middle.contains(offset) {
+                offset = guess;
+            } else if (is_over || tally.silent == 0) && self.panel.is_newer_than(self.nudged_at) {
+                let passed = now - std::mem::replace(&mut self.nudged_at, now);
+                offset = nudge(offset, guess, passed.min(self.timing.heartbeat()));
+            }
+        }
+        self.correct(offset, middle, now);
+        if let Some(doubt) = self.doubt.take_if(|_| is_settled) {
+            let offset = self.clock.expect("it was corrected").offset();
+            if (doubt.offset).is_none_or(|it| it.abs_diff(offset) > nanos(STEP_MIN) as u64) {
+                self.sure_since = now;
+            }
+        }
+    }
+
+    fn correct(&mut self, offset: i64, middle: Bounds, now: Time) {
+        let offset = match self.clock {
+            Some(own) if Mutant::KeepOwnTime.is_on() => own.offset(),
+            _ => offset.clamp(middle.least, middle.greatest),
+        };
+        let clock = self.clock.get_or_insert(SteadyClock::new(offset));
+        let by_ms = offset.saturating_sub(clock.offset()) / 1_000_000;
+        if by_ms.unsigned_abs() > STANDSTILL_MAX_MS {
+            tracing::warn!(
+                by_ms,
+                "this machine's clock has stood still or leapt, and is corrected"
+            );
+        }
+        clock.correct(offset, now);
+    }
+
+    fn show(&mut self, now: Time) {
+        let ms = self.clock.map_or(0, |it| it.at(now).ms());
+        if ms > self.shown_ms || ms + STANDSTILL_MAX_MS < self.shown_ms {
+            self.shown_ms = ms;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

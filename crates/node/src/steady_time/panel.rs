@@ -1,0 +1,202 @@
+//! Whom a node asks for the steady time, and when. A round has at most nine questions, however large the cluster is.
+
+use super::PRECISE;
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::map::{ClusterMap, Member};
+use scatterback_protocol::message::ToNode;
+use scatterback_protocol::steady::{Answer, Bounds, Question, Tally, wander};
+use scatterback_protocol::{Addr, LogId, Time, Timing};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const SEATS: usize = 8;
+
+pub struct Panel {
+    timing: Timing,
+    seats: BTreeMap<LogId, Seat>,
+    /// The version of the map for which the seats were drawn, and the founder that had one.
+    drawn_for: Option<(u64, Option<LogId>)>,
+    /// It changes after a round in which most seats gave no time, so that others are drawn.
+    salt: u64,
+    /// None if a new round is due.
+    round_began: Option<Time>,
+    retry_at: Time,
+    has_news: bool,
+}
+
+struct Seat {
+    addr: Addr,
+    said: Said,
+    is_due: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Said {
+    Nothing,
+    NoTime,
+    /// And when.
+    Time(Bounds, Time),
+}
+
+impl Panel {
+    pub fn new(timing: Timing) -> Panel {
+        Panel {
+            timing,
+            seats: BTreeMap::new(),
+            drawn_for: None,
+            salt: 0,
+            round_began: None,
+            retry_at: Time(0),
+            has_news: false,
+        }
+    }
+
+    pub fn abandon_round(&mut self) {
+        (self.round_began, self.has_news) = (None, false);
+    }
+
+    pub fn forget_the_dead(&mut self, map: &ClusterMap) {
+        if self.seats.keys().any(|&it| map.master_of(it).is_none()) {
+            self.seats.retain(|&it, _| map.master_of(it).is_some());
+            self.has_news = false;
+        }
+    }
+
+    pub fn is_round_over(&self, now: Time) -> bool {
+        (self.round_began).is_some_and(|it| now >= it + self.timing.heartbeat())
+    }
+
+    pub fn round_age(&self, now: Time) -> Duration {
+        now - self.round_began.unwrap_or(now)
+    }
+
+    pub fn is_newer_than(&self, time: Time) -> bool {
+        self.round_began >= Some(time)
+    }
+
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
+    /// An answer to a question from the future is for a process from before this machine rebooted.
+    pub fn heard(&mut self, answer: Answer, now: Time) {
+        let asked_at = Time(answer.asked_at);
+        if self
+            .round_began
+            .is_some_and(|it| it <= asked_at && asked_at <= now)
+            && let Some(seat) = self.seats.get_mut(&answer.log)
+        {
+            self.has_news = true;
+            let Some(time) = answer.time else {
+                return seat.said = Said::NoTime;
+            };
+            let new = Bounds::new(asked_at, time, now);
+            let bounds = seat.bounds(now).and_then(|it| it.shared_with(new));
+            let bounds = bounds.unwrap_or(new);
+            (seat.said, seat.is_due) = (Said::Time(bounds, now), bounds.width() > PRECISE);
+        }
+    }
+
+    pub fn tally(&self, now: Time) -> Tally {
+        let count =
+            |is_it: fn(Said) -> bool| self.seats.values().filter(|it| is_it(it.said)).count();
+        Tally {
+            own: None,
+            heard: (self.seats.values())
+                .filter_map(|it| it.bounds(now))
+                .collect(),
+            timeless: count(|it| matches!(it, Said::NoTime)),
+            silent: count(|it| matches!(it, Said::Nothing)),
+        }
+    }
+
+    /// A node in doubt goes on asking those that have given no close answer, and one without a time asks the era's
+    /// `founder` too. Returns when to be called again.
+    pub fn ask(
+        &mut self,
+        question: Question,
+        (is_in_doubt, founder): (bool, Option<LogId>),
+        (me, map): (&Member, &ClusterMap),
+        out: &mut Outbox,
+    ) -> Time {
+        let now = Time(question.asked_at);
+        let is_over = self.is_round_over(now);
+        if is_over && self.tally(now).heard.len() * 2 < self.seats.len() {
+            (self.salt, self.drawn_for) = (self.salt + 1, None);
+        }
+        let is_new = is_over || self.round_began.is_none();
+        if is_new {
+            (self.round_began, self.retry_at) = (Some(now), now + self.timing.retry());
+            for seat in self.seats.values_mut() {
+                (seat.said, seat.is_due) = (Said::Nothing, true);
+            }
+        }
+        let ends_at = self.round_began.expect("one has begun") + self.timing.heartbeat();
+        if !is_new && !is_in_doubt {
+            return ends_at;
+        }
+        let wanted = Some((map.version, founder));
+        if std::mem::replace(&mut self.drawn_for, wanted) != wanted {
+            self.draw(me, map, founder);
+            // The seats that are left may be enough.
+            self.has_news = is_in_doubt;
+        }
+        let is_retry = now >= self.retry_at;
+        if is_retry {
+            (self.retry_at, self.has_news) = (now + self.timing.retry(), true);
+        }
+        for seat in self.seats.values_mut() {
+            if std::mem::take(&mut seat.is_due) || is_retry && seat.bounds(now).is_none() {
+                out.send(seat.addr, ToNode::AskSteadyTime(question));
+            }
+        }
+        match is_in_doubt {
+            true if self.has_news => now,
+            true => ends_at.min(self.retry_at),
+            false => ends_at,
+        }
+    }
+
+    /// Each seat is on another machine. They are spread evenly over the racks, whose machines may be paused together.
+    fn draw(&mut self, me: &Member, map: &ClusterMap, founder: Option<LogId>) {
+        let mut machines = BTreeMap::<_, Vec<&Member>>::new();
+        for member in map.up().filter(|it| it.log != me.log) {
+            let place = (&member.profile.rack, &member.profile.machine);
+            machines.entry(place).or_default().push(member);
+        }
+        let mut machines = Vec::from_iter(machines.into_values());
+        let is_elsewhere = |it: &Vec<&Member>| it[0].profile.machine != me.profile.machine;
+        if machines.iter().any(is_elsewhere) {
+            machines.retain(is_elsewhere);
+        }
+        // A lot belongs to a member and not to a place in the list. Otherwise one death would change half of all nodes'
+        // seats, and each new seat costs a connection.
+        let own_lot = fastrand::Rng::with_seed(me.log.0 ^ self.salt.rotate_left(32)).u64(..);
+        let lot = |it: &&&Member| {
+            let mut rng = fastrand::Rng::with_seed(own_lot ^ it.log.0.rotate_left(32));
+            (Some(it.log) != founder, rng.fork().u64(..))
+        };
+        let (all, count) = (machines.len(), machines.len().min(SEATS));
+        let stretches = (0..count).map(|it| &machines[it * all / count..(it + 1) * all / count]);
+        let drawn = stretches.filter_map(|it| it.iter().flatten().min_by_key(lot).copied());
+        let founder = founder.and_then(|it| map.master_of(it).filter(|_| it != me.log));
+        let mut before = std::mem::take(&mut self.seats);
+        for member in drawn.chain(founder) {
+            let new = Seat {
+                addr: member.profile.peer_addr,
+                said: Said::Nothing,
+                is_due: true,
+            };
+            (self.seats.entry(member.log)).or_insert(before.remove(&member.log).unwrap_or(new));
+        }
+    }
+}
+
+impl Seat {
+    fn bounds(&self, now: Time) -> Option<Bounds> {
+        match self.said {
+            Said::Time(bounds, at) => Some(bounds.widened(wander(now - at))),
+            Said::Nothing | Said::NoTime => None,
+        }
+    }
+}

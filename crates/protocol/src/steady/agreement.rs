@@ -1,0 +1,106 @@
+//! How nodes keep one steady time (rule: clocks-are-outvoted). No wall clock and no coordinator has a part in it.
+
+use super::{Bounds, Steady, nanos};
+use crate::LogId;
+use minicbor::{Decode, Encode};
+use std::time::Duration;
+
+/// A node asks another for its steady time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Question {
+    /// See [`Era::number`](super::Era::number).
+    #[n(0)]
+    pub era: u64,
+    /// By the asker's own clock.
+    #[n(1)]
+    pub asked_at: u64,
+    /// The asker's time. It shows a node that it has been paused unawares.
+    #[n(2)]
+    pub time: Option<Steady>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Answer {
+    #[n(0)]
+    pub log: LogId,
+    #[n(1)]
+    pub era: u64,
+    /// From the question.
+    #[n(2)]
+    pub asked_at: u64,
+    /// None if the node has yet to learn it.
+    #[n(3)]
+    pub time: Option<Steady>,
+}
+
+/// What the machines that a node has asked have said, as offsets from its own clock.
+#[derive(Clone, Debug, Default)]
+pub struct Tally {
+    /// The asker's own, if it has a time.
+    pub own: Option<i64>,
+    pub heard: Vec<Bounds>,
+    /// How many have answered that they have no time.
+    pub timeless: usize,
+    pub silent: usize,
+}
+
+impl Tally {
+    /// Where the middle clock is, whatever the silent ones would say. So neither a late answer nor a lost one can move
+    /// a node that is right.
+    pub fn middle(&self) -> Option<Bounds> {
+        let unknown = std::iter::repeat_n(Bounds::ANY, self.silent);
+        middle_of(self.votes().chain(unknown).collect())
+    }
+
+    /// The same once the silent are given up. Two clocks then settle nothing unless they are within `tolerance`.
+    pub fn middle_of_the_heard(&self, tolerance: Duration) -> Option<Bounds> {
+        let votes = Vec::from_iter(self.votes());
+        let is_disputed = matches!(votes[..], [one, other]
+            if one.widened(tolerance).shared_with(other).is_none());
+        let are_enough = self.heard.len() + self.timeless >= 2 && !is_disputed;
+        middle_of(votes).filter(|_| are_enough || self.silent == 0)
+    }
+
+    /// The best guess at the middle clock, which assumes that a quick answer took as long each way.
+    pub fn guess(&self) -> Option<i64> {
+        let quickest = self.heard.iter().map(|it| it.width()).min()?;
+        let is_quick = |it: &Bounds| it.width() <= quickest.saturating_mul(2);
+        let mut all = Vec::from_iter(self.votes().filter(is_quick).map(Bounds::middle));
+        all.sort_unstable();
+        Some(all[(all.len() - 1) / 2].midpoint(all[all.len() / 2]))
+    }
+
+    fn votes(&self) -> impl Iterator<Item = Bounds> {
+        let own = self.own.map(|it| Bounds {
+            least: it,
+            greatest: it,
+        });
+        self.heard.iter().copied().chain(own)
+    }
+}
+
+/// In a tie the later half wins, since machines that stand still together are far likelier than ones that leap. But one
+/// clock never takes another ahead.
+fn middle_of(votes: Vec<Bounds>) -> Option<Bounds> {
+    let place = match votes.len() {
+        0 => return None,
+        2 => 0,
+        count => count / 2,
+    };
+    let end = |end: fn(&Bounds) -> i64| {
+        *Vec::from_iter(votes.iter().map(end))
+            .select_nth_unstable(place)
+            .1
+    };
+    Some(Bounds {
+        least: end(|it| it.least),
+        greatest: end(|it| it.greatest),
+    })
+}
+
+/// Moves an offset half of the way to a guess, but no faster than 250 millionths of the time that has `passed`. Delays that
+/// differ each way bias all guesses alike, and could otherwise run the whole cluster's time away.
+pub fn nudge(offset: i64, guess: i64, passed: Duration) -> i64 {
+    let most = nanos(passed / 4000);
+    offset.saturating_add((guess.saturating_sub(offset) / 2).clamp(-most, most))
+}

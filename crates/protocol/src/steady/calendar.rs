@@ -1,0 +1,216 @@
+//! Dates, which only commands that name or show one need (rule: only-dates-follow-wall-clocks).
+
+use super::Steady;
+use crate::clocks::{TOLERANCE_MS, WORD_MS, is_most};
+use minicbor::{Decode, Encode};
+use std::time::Duration;
+
+/// The steady time is slewed towards the wall clocks by at most so many millionths.
+pub const PACE_MAX_PPM: i64 = 500;
+/// It is slewed at the rate that would end its error in this time.
+const PACE_HORIZON_MS: i64 = 5000;
+/// A smaller error is only slewed away, so that the dates of stored deadlines stay as they are.
+const STEP_MIN_MS: i64 = 100;
+/// Clocks that have stepped back may return for this long without an operator's word.
+const RETURN_LASTS: Duration = Duration::from_secs(24 * 3600);
+const MS: i64 = 1_000_000;
+
+/// Converts between the steady time and Unix time, both in milliseconds. The default changes nothing, as is right
+/// below feature level 9.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Calendar {
+    /// How far dates are ahead of the steady time.
+    #[n(0)]
+    pub lead_ms: i64,
+    /// The lead that it had before clocks stepped back, and until when they may return to that.
+    #[n(1)]
+    left: Option<(i64, Steady)>,
+    /// No majority of the clocks has borne it out yet, so the first one is followed wherever it is.
+    #[n(2)]
+    is_guess: bool,
+}
+
+/// How far some machines' wall clocks are ahead of the steady time, in nanoseconds.
+pub struct Walls {
+    /// In order.
+    leads: Vec<i64>,
+    machines: usize,
+}
+
+impl Calendar {
+    pub fn date_ms(self, steady_ms: u64) -> u64 {
+        steady_ms.saturating_add_signed(self.lead_ms)
+    }
+
+    pub fn steady_ms(self, date_ms: u64) -> u64 {
+        date_ms.saturating_add_signed(self.lead_ms.saturating_neg())
+    }
+
+    /// The date for clocks that have not stepped back with the others, while those may yet return.
+    pub fn date_max_ms(self, steady_ms: u64) -> u64 {
+        steady_ms.saturating_add_signed(self.lead_max_ms())
+    }
+
+    /// The greatest lead that needs no operator's word.
+    pub fn lead_max_ms(self) -> i64 {
+        self.left.map_or(self.lead_ms, |it| it.0)
+    }
+
+    pub fn as_guess(self) -> Calendar {
+        Calendar {
+            is_guess: true,
+            ..self
+        }
+    }
+
+    /// The calendar that these clocks call for. `word_ms` is the lead that an operator vouches for.
+    ///
+    /// A calendar that is behind only makes a client's deadline come late, so it follows a step back at once. One that is
+    /// ahead would delete the key.
+    pub fn follow(mut self, walls: &Walls, word_ms: Option<i64>, now: Steady) -> Calendar {
+        self.left.take_if(|it| now >= it.1);
+        if let Some(ms) = walls.vouched_for(word_ms).map(|it| it / MS) {
+            let is_step = ms.abs_diff(self.lead_ms) > STEP_MIN_MS as u64;
+            return Calendar {
+                lead_ms: if is_step { ms } else { self.lead_ms },
+                ..Calendar::default()
+            };
+        }
+        let Some([at_least, at_most]) = walls.span_of_majority().map(|it| it.map(|it| it / MS))
+        else {
+            return self;
+        };
+        let most_ms = self.lead_max_ms();
+        let may_return = at_least <= most_ms.saturating_add(TOLERANCE_MS as i64);
+        if at_most < self.lead_ms.saturating_sub(STEP_MIN_MS) {
+            self.left.get_or_insert((self.lead_ms, now + RETURN_LASTS));
+            self.lead_ms = at_most;
+        } else if at_least > self.lead_ms.saturating_add(STEP_MIN_MS) {
+            match self.is_guess {
+                true => self.lead_ms = at_least,
+                false if may_return => self.lead_ms = at_least.min(most_ms),
+                false => {}
+            }
+        }
+        let is_guess = std::mem::take(&mut self.is_guess);
+        self.left.take_if(|it| is_guess || it.0 <= self.lead_ms);
+        self
+    }
+
+    /// By how many millionths the steady time is to run fast, so that dates stay with the wall clocks.
+    pub fn pace_ppm(self, walls: &Walls) -> i16 {
+        let lead = self.lead_ms.saturating_mul(MS);
+        let error = walls.median().filter(|&it| agree(it, lead));
+        let ppm = error.map_or(0, |it| (it - lead) / PACE_HORIZON_MS);
+        ppm.clamp(-PACE_MAX_PPM, PACE_MAX_PPM) as i16
+    }
+}
+
+impl Walls {
+    /// One lead for each machine that has been heard, of so many that have a vote.
+    pub fn new(mut leads: Vec<i64>, machines: usize) -> Walls {
+        leads.sort_unstable();
+        Walls { leads, machines }
+    }
+
+    /// Of two in the middle this is the earlier.
+    pub fn median(&self) -> Option<i64> {
+        self.leads
+            .get(self.leads.len().checked_sub(1)? / 2)
+            .copied()
+    }
+
+    /// The median, if most of all machines agree with it. So the loss of right machines gives wrong ones no say.
+    pub fn majority(&self) -> Option<i64> {
+        (self.median()).filter(|&it| is_most(self.agreeing(it), self.machines))
+    }
+
+    /// The earliest clock, if half of all machines agree with it. No majority can then say that it is ahead.
+    pub fn slowest_half(&self) -> Option<i64> {
+        (self.leads.first().copied()).filter(|&it| self.agreeing(it) * 2 >= self.machines)
+    }
+
+    /// The median, if an operator's word and most of those that were heard agree with it.
+    pub fn vouched_for(&self, word_ms: Option<i64>) -> Option<i64> {
+        let (median, word_ms) = self.median().zip(word_ms)?;
+        let is_agreed = self.agreeing(median) * 2 > self.leads.len();
+        (is_agreed && word_ms.abs_diff(median / MS) <= WORD_MS).then_some(median)
+    }
+
+    /// Most of all machines are at least at the first, and most are at most at the second. The median alone could be a
+    /// wrong clock that right ones only just agree with.
+    fn span_of_majority(&self) -> Option<[i64; 2]> {
+        self.majority()?;
+        let most = self.machines / 2 + 1;
+        Some([self.leads[self.leads.len() - most], self.leads[most - 1]])
+    }
+
+    fn agreeing(&self, with: i64) -> usize {
+        self.leads.iter().filter(|&&it| agree(it, with)).count()
+    }
+}
+
+fn agree(one: i64, other: i64) -> bool {
+    one.abs_diff(other) <= TOLERANCE_MS * MS as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR_MS: i64 = 3_600_000;
+
+    fn walls(leads_ms: &[i64]) -> Walls {
+        Walls::new(leads_ms.iter().map(|it| it * MS).collect(), 5)
+    }
+
+    /// The lead after each step of all clocks, which come so many hours after the start.
+    fn leads<const N: usize>(steps: [(u64, i64, Option<i64>); N]) -> [i64; N] {
+        let mut calendar = Calendar::default();
+        steps.map(|(hour, lead_ms, word_ms)| {
+            let now = Steady::from_ms(hour * HOUR_MS as u64);
+            calendar = calendar.follow(&walls(&[lead_ms; 5]), word_ms, now);
+            calendar.lead_ms
+        })
+    }
+
+    #[test]
+    fn a_step_back_and_a_return_within_a_day_need_no_word() {
+        let (back, home) = ((0, -HOUR_MS, None), (23, 0, None));
+        assert_eq!(leads([back, home, (23, HOUR_MS, None)]), [-HOUR_MS, 0, 0]);
+        assert_eq!(leads([back, (1, HOUR_MS, None)]), [-HOUR_MS; 2]);
+        assert_eq!(leads([back, (25, 0, None)]), [-HOUR_MS; 2]);
+    }
+
+    #[test]
+    fn a_word_counts_only_for_the_time_that_it_names() {
+        let step = |word_ms| (0, HOUR_MS, Some(word_ms));
+        assert_eq!(
+            leads([step(0), step(2 * HOUR_MS), step(HOUR_MS + 5000)]),
+            [0, 0, HOUR_MS]
+        );
+    }
+
+    #[test]
+    fn a_creep_ahead_moves_no_date_and_is_slewed_towards_only_at_first() {
+        assert_eq!(leads([1500, 3000, 4500].map(|it| (0, it, None))), [0; 3]);
+        let pace = |ms| Calendar::default().pace_ppm(&walls(&[ms; 5]));
+        assert_eq!([1, -1, 1500, 3000].map(pace), [200, -200, 500, 0]);
+    }
+
+    #[test]
+    fn a_minority_moves_no_date_even_if_it_is_most_of_those_that_are_up() {
+        for leads_ms in [&[-HOUR_MS, -HOUR_MS, 0][..], &[-1500, -1500, 0]] {
+            let calendar = Calendar::default().follow(&walls(leads_ms), None, Steady(0));
+            assert_eq!(calendar, Calendar::default());
+        }
+    }
+
+    #[test]
+    fn a_guess_gives_way_to_the_first_majority_and_to_no_later_one() {
+        let follow = |it: Calendar, ms| it.follow(&walls(&[ms; 5]), None, Steady(0));
+        let first = follow(Calendar::default().as_guess(), HOUR_MS);
+        assert_eq!(first.lead_ms, HOUR_MS);
+        assert_eq!(follow(first, 2 * HOUR_MS), first);
+    }
+}
