@@ -1,11 +1,8 @@
 //! One time server sets most wall clocks wrong (rule: steps-need-a-word).
 
-use crate::clocks::{
-    HOUR_MS, clock_status, exists, expect_its_whole_life_and_no_more, expiring_subject,
-    set_expiring, stray,
-};
+use crate::clock_stage::*;
 use crate::races::setup;
-use crate::stage::{SECOND, Stage, Subject, play, play_with, try_play};
+use crate::stage::{SECOND, Stage, Subject, try_play};
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_sim::world::network::Packet;
 use scatterback_sim::{Promise, Setup, World};
@@ -376,7 +373,6 @@ fn nor_does_a_late_answer_to_a_standby() {
 
 #[test]
 fn nor_does_a_late_reading_of_a_clock() {
-    let is_reading = |it: &Message| matches!(it, Message::Coordinator(ToCoordinator::Clock(_)));
     play(5, |world| restart_and_deliver_late(world, is_reading));
 }
 

@@ -1,12 +1,11 @@
 //! Wall clocks that are hours from the rest (rule: clocks-are-outvoted).
 
+use crate::clock_stage::*;
 use crate::races::{expiring_key_on_three_machines, set_all_clocks, setup};
-use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, Subject};
 use scatterback_protocol::Timing;
 use scatterback_protocol::clocks::ClockStatus;
-use scatterback_protocol::message::Message::{Coordinator, Node};
-use scatterback_protocol::message::{ToCoordinator, ToNode};
-use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
+use scatterback_sim::clients::{Command, Reply, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::world::process::Step;
@@ -15,48 +14,6 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
-
-pub const HOUR_MS: i64 = 3_600_000;
-
-/// The world checks that no key of this kind expires early.
-pub fn expiring_subject(world: &mut World) -> Subject {
-    let key = world.keys(|key| key.kind == KeyKind::Expiring)[0];
-    world.subject_of(key)
-}
-
-pub fn set_expiring(world: &mut World, key: usize, lifetime: Duration) {
-    let command = Command::SetExpiring(world.workload.values.issue(0), lifetime.as_millis() as u64);
-    let client = world.begin(&[Request { key, command }]);
-    let reply = world.finish(client, SECOND * 20);
-    assert!(matches!(reply, Some(Reply::Status(_))), "{reply:?}");
-}
-
-pub fn exists(world: &mut World, key: usize) -> bool {
-    let client = world.begin(&[world.workload.read(key)]);
-    let reply = world.finish(client, SECOND * 20);
-    world.check_history();
-    match reply {
-        Some(Reply::Bulk(_)) => true,
-        Some(Reply::Nil) => false,
-        other => panic!("{other:?}"),
-    }
-}
-
-pub fn stray(world: &mut World, id: Id, error_ms: i64) {
-    world.set_stray_wall_clock(world.processes[id].machine, error_ms);
-}
-
-/// The key was given 20 s a moment ago.
-pub fn expect_its_whole_life_and_no_more(world: &mut World, key: usize) {
-    world.run_for(SECOND * 5);
-    assert!(exists(world, key), "it has expired early");
-    world.run_for(SECOND * 18);
-    assert!(!exists(world, key), "it has not expired");
-}
-
-pub fn clock_status(world: &mut World) -> ClockStatus {
-    world.operator().status().expect("one is active").clocks
-}
 
 #[test]
 fn a_clock_that_jumps_expires_nothing_and_sets_no_deadlines() {
@@ -162,7 +119,7 @@ fn the_first_few_clocks_after_a_restart_do_not_let_one_wrong_machine_set_the_tim
                     stray(world, id, 2 * HOUR_MS);
                 }
                 world.obstruct(Fate::Lost, SECOND * 8, move |packet| {
-                    matches!(packet.message, Coordinator(ToCoordinator::Clock(_)))
+                    is_reading(&packet.message)
                         && (packet.from + 7 - master) % 7 >= heard
                 });
                 world.everyone().for_each(|id| world.start(id));
@@ -189,7 +146,7 @@ fn the_only_node_that_knows_the_time_does_not_pass_on_a_jump_of_its_clock() {
                 }
                 world.run_for(SECOND * 3);
                 world.obstruct(Fate::Lost, SECOND * 8, move |packet| {
-                    matches!(packet.message, Coordinator(ToCoordinator::Clock(_)))
+                    is_reading(&packet.message)
                         && packet.from != master
                 });
                 others.iter().for_each(|&id| world.start(id));
@@ -250,7 +207,7 @@ fn readings_that_were_held_up_do_not_pass_for_wrong_clocks() {
     play_with(setup, |world| {
         let key = expiring_subject(world).key;
         world.obstruct(Fate::Delayed(SECOND * 10), FOREVER, |packet| {
-            matches!(packet.message, Coordinator(ToCoordinator::Clock(_)))
+            is_reading(&packet.message)
         });
         world.run_for(SECOND * 12);
         assert_eq!(clock_status(world), ClockStatus::default());
@@ -272,7 +229,7 @@ fn a_coordinator_that_was_paused_unawares_sets_no_clock_back() {
         world.pause(active, Step::Receive, FOREVER);
         world.run_for(SECOND * 60);
         world.obstruct(Fate::Lost, SECOND * 2, move |packet| {
-            packet.from != master && matches!(packet.message, Coordinator(ToCoordinator::Clock(_)))
+            packet.from != master && is_reading(&packet.message)
         });
         world.resume_unaware(active, SECOND * 60);
         world.run_for(SECOND);
@@ -299,7 +256,7 @@ fn a_coordinator_that_was_paused_unawares_sets_no_clock_forward() {
             set_expiring(world, key, SECOND * 20);
             world.obstruct(Fate::Lost, SECOND * 3, move |packet| {
                 packet.from == master
-                    && matches!(packet.message, Coordinator(ToCoordinator::Clock(_)))
+                    && is_reading(&packet.message)
             });
             world.resume_unaware(active, SECOND * 30);
             expect_its_whole_life_and_no_more(world, key);
@@ -365,7 +322,7 @@ fn a_paused_coordinator_sets_back_no_node_that_dissented_before_the_pause() {
         let subject @ Subject { master, .. } = expiring_subject(world);
         let active = kill_standbys(world);
         world.obstruct(Fate::Lost, SECOND * 20, move |packet| {
-            packet.to == master && matches!(packet.message, Coordinator(ToCoordinator::Clock(_)))
+            packet.to == master && is_reading(&packet.message)
         });
         set_all_clocks(world, 10_000);
         world.run_for(SECOND * 3);
@@ -422,19 +379,10 @@ fn restart_and_expect_the_time(world: &mut World, wrong: usize, silent: usize) {
     let watcher = seen.clone();
     world.obstruct(Fate::Lost, SECOND * 20, move |packet| {
         let (answered, told) = &mut *watcher.borrow_mut();
-        match packet.message {
-            Coordinator(ToCoordinator::Clock(_)) => {
-                !answered.insert(packet.from) && packet.from >= nodes - silent
-            }
-            Node(ToNode::AskTime {
-                cluster_ms: Some(_),
-                ..
-            }) => {
-                told.insert(packet.from);
-                false
-            }
-            _ => false,
+        if shows_time(&packet.message) {
+            told.insert(packet.from);
         }
+        is_reading(&packet.message) && !answered.insert(packet.from) && packet.from >= nodes - silent
     });
     for node in world.nodes().rev() {
         world.start(node);
@@ -470,7 +418,7 @@ fn a_paused_coordinator_sets_back_no_node_that_was_asked_before_the_pause() {
         let active = kill_standbys(world);
         let held = SECOND * 60 + SECOND / 2;
         world.obstruct(Fate::Delayed(held), SECOND * 9 / 10, move |packet| {
-            packet.to == master && matches!(packet.message, Node(ToNode::AskTime { .. }))
+            packet.to == master && asks_time(&packet.message)
         });
         world.run_for(SECOND * 9 / 10);
         world.pause(active, Step::Receive, FOREVER);
@@ -596,7 +544,7 @@ pub fn master_is_paused_unawares_and_not_missed(world: &mut World) {
     let Subject { key, master, .. } = expiring_subject(world);
     world.coordinators().for_each(|id| world.kill(id));
     world.run_for(SECOND * 3);
-    world.await_sent(|it| it.from == master && matches!(it.message, Node(ToNode::AskTime { .. })));
+    world.await_sent(|it| it.from == master && asks_time(&it.message));
     world.run_for(SECOND / 10);
     world.pause(master, Step::Receive, FOREVER);
     world.run_for(SECOND * 10);
@@ -627,7 +575,7 @@ fn write_as_the_master_wakes(
     world.coordinators().for_each(|id| world.kill(id));
     let client = world.listen(master, "PING");
     let asks =
-        |it: &Packet| it.from == master && matches!(it.message, Node(ToNode::AskTime { .. }));
+        |it: &Packet| it.from == master && asks_time(&it.message);
     for round in 0.. {
         world.say(client, &before(world).replace("KEY", &name));
         if world.run_until_sent(SECOND / 30, asks).is_some() && round > 100 {
@@ -636,7 +584,7 @@ fn write_as_the_master_wakes(
     }
     world.run_for(SECOND / 10);
     world.obstruct(Fate::Lost, pause + SECOND, move |packet| {
-        packet.to == master && matches!(packet.message, Node(ToNode::AskTime { .. }))
+        packet.to == master && asks_time(&packet.message)
     });
     world.stall_serving_thread(master, FOREVER);
     world.stall_replication_thread(master, FOREVER);
@@ -800,7 +748,7 @@ fn a_partial_partition_at_a_restart_misleads_no_node() {
             (0..machines / 2).for_each(|node| stray(world, node, 2 * HOUR_MS));
             let cuts = Vec::from_iter((0..nodes * nodes).map(|_| world.rng.u8(..3) == 0));
             world.obstruct(Fate::Lost, FOREVER, move |it| {
-                matches!(it.message, Coordinator(ToCoordinator::Clock(_)))
+                is_reading(&it.message)
                     && cuts.get(it.from.min(it.to) * nodes + it.from.max(it.to)) == Some(&true)
             });
             world.nodes().for_each(|node| world.start(node));
@@ -867,7 +815,7 @@ fn kill_standbys(world: &mut World) -> Id {
 
 fn lose_readings(world: &mut World, duration: Duration, of: impl Fn(Id) -> bool + 'static) {
     world.obstruct(Fate::Lost, duration, move |packet| {
-        of(packet.from) && matches!(packet.message, Coordinator(ToCoordinator::Clock(_)))
+        of(packet.from) && is_reading(&packet.message)
     });
 }
 

@@ -92,7 +92,7 @@ pub fn xclaim(call: &mut Call) -> Outcome {
     keys.charge(args.len() * ID_WORK)?;
     let ids = Vec::from_iter(args[5..].iter().map_while(|id| parse_id(id, 0).ok()));
     let mut visit = Visit::begin(keys, &stream, group, args[3])?;
-    let (now_ms, calendar) = (visit.now_ms, call.keys.calendar);
+    let (now_ms, calendar) = (visit.now_ms, keys.calendar);
     let claim = Claim::parse(&args[5 + ids.len()..], calendar.date_ms(now_ms))?;
     visit.group.last_id = group.last_id.max(claim.last_id);
     let given_ms = claim.delivered_ms.and_then(|it| u64::try_from(it).ok());
