@@ -1,11 +1,11 @@
 //! What it takes to be let in: whom to trust, and who we are.
 
+use crate::connect::Stream;
 use crate::also_named::AlsoNamed;
 use crate::{Error, Host};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::client::{Resumption, WebPkiServerVerifier};
@@ -61,11 +61,11 @@ impl Tls {
         self
     }
 
-    pub(crate) async fn connect(
+    pub(crate) async fn connect<S: Stream>(
         &self,
         node: SocketAddr,
-        socket: TcpStream,
-    ) -> io::Result<TlsStream<TcpStream>> {
+        socket: S,
+    ) -> io::Result<TlsStream<S>> {
         let connected = TlsConnector::from(self.0.clone())
             .connect(node.ip().into(), socket)
             .await;

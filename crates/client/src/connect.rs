@@ -8,7 +8,8 @@ use crate::home::{Home, Identity};
 use crate::reply::Parser;
 use crate::{Command, Login, Reply, Tls};
 use bytes::BytesMut;
-use std::io;
+use futures_util::future::BoxFuture;
+use std::{fmt, io};
 use std::net::SocketAddr;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -27,6 +28,30 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
+/// How a node is reached. Only tests have another way than [`Tcp`].
+pub trait Network: fmt::Debug + Send + Sync {
+    /// A new connection, which is reset when it is dropped.
+    fn connect(&self, node: SocketAddr) -> BoxFuture<'static, io::Result<Box<dyn Stream>>>;
+}
+
+/// The machine's own.
+#[derive(Debug)]
+pub struct Tcp;
+
+impl Network for Tcp {
+    fn connect(&self, node: SocketAddr) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+        Box::pin(async move {
+            let socket = staggered(move || TcpStream::connect(node)).await?;
+            socket.set_nodelay(true)?;
+            // After a plain close, a node runs the requests that it has received. After a reset it drops
+            // them, so that those which were given up do not run late.
+            socket.set_zero_linger()?;
+            close_when_dead(&socket)?;
+            Ok(Box::new(socket) as Box<dyn Stream>)
+        })
+    }
+}
+
 /// Connects, logs in, and checks that the node is of our cluster. No request is sent before
 /// that, so a refusal leaves none in doubt.
 pub async fn dial(
@@ -36,27 +61,23 @@ pub async fn dial(
     login: Option<&Login>,
     handshake_timeout: Duration,
 ) -> io::Result<Box<dyn Stream>> {
-    let (stream, identity, level) = meet(node, tls, login, handshake_timeout).await?;
+    let (stream, identity, level) = meet(&*home.network, node, tls, login, handshake_timeout).await?;
     home.admit(node, identity)?;
     home.note_level(level);
     Ok(stream)
 }
 
 pub(crate) async fn meet(
+ network: &dyn Network,
     node: SocketAddr,
     tls: Option<&Tls>,
     login: Option<&Login>,
     handshake_timeout: Duration,
 ) -> io::Result<(Box<dyn Stream>, Identity, u64)> {
-    let socket = staggered(|| TcpStream::connect(node)).await?;
-    socket.set_nodelay(true)?;
-    // After a plain close, a node runs the requests that it has received. After a reset it drops
-    // them, so that those which were given up do not run late.
-    socket.set_zero_linger()?;
-    close_when_dead(&socket)?;
+    let socket = network.connect(node).await?;
     let shake_hands = async {
         let mut stream: Box<dyn Stream> = match tls {
-            None => Box::new(socket),
+            None => socket,
             Some(tls) => Box::new(tls.connect(node, socket).await?),
         };
         let (identity, level) = greet(&mut stream, login).await?;
@@ -161,7 +182,7 @@ mod tests {
             io::Write::write_all(&mut theirs, b"+OK\r\n").unwrap();
             theirs
         });
-        let ours = meet(addr, None, None, timeout).await.unwrap();
+        let ours = meet(&Tcp, addr, None, None, timeout).await.unwrap();
         let mut theirs = theirs.join().unwrap();
         drop(ours);
         let end = io::Read::read(&mut theirs, &mut [0]).map_err(|error| error.kind());

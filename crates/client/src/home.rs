@@ -5,10 +5,11 @@
 
 use crate::Reply;
 use crate::access::denied;
+use crate::connect::{Network, Tcp};
 use scatterback_names::{Host, addresses};
 use scatterback_protocol::level::{FeatureLevel, FeatureLevels, OLDEST_PEER, UPGRADE_STEP};
 use std::net::SocketAddr;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fmt, io};
 
 /// How a node from before release 0.2.0 answers.
@@ -18,6 +19,7 @@ const OUTDATED: &str = "ERR unknown subcommand or wrong number of arguments for 
 #[derive(Debug)]
 pub struct Home {
     pub(crate) seeds: Vec<Host>,
+    pub(crate) network: Arc<dyn Network>,
     known: Mutex<Known>,
 }
 
@@ -69,9 +71,15 @@ impl Home {
     pub fn new(seeds: &[Host]) -> Home {
         Home {
             seeds: seeds.to_vec(),
+            network: Arc::new(Tcp),
             known: Mutex::default(),
         }
     }
+
+    /// Its nodes are reached in this way.
+    pub fn over(self, network: Arc<dyn Network>) -> Home {
+ Home { network, ..self }
+ }
 
     /// The present addresses of the hosts that were given at the start. There may be none.
     pub fn seeds(&self) -> Vec<SocketAddr> {

@@ -80,7 +80,7 @@ pub use scatterback_protocol::Slot;
 /// The parts of the client on which Scatterback's proxy is built too. Applications need none of them.
 pub mod routing {
     pub use crate::access::is_denial;
-    pub use crate::connect::{Stream, dial};
+    pub use crate::connect::{Network, Stream, Tcp, dial};
     pub use crate::home::Home;
     pub use crate::informants::{Follower, Informants, OVERDUE, SILENCE_MAX, next_map};
     pub use crate::once::{Senders, Ticket};

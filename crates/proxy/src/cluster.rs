@@ -3,6 +3,7 @@
 use crate::clients::Clients;
 use crate::commands::waiters::Waiters;
 use crate::hang_ups::HangUps;
+use crate::kernel::Kernel;
 use crate::link::{Dial, Link};
 use crate::machine::{ColdSlots, Coldness, LinkClock, Order, Routes};
 use crate::map::{Map, Node};
@@ -217,21 +218,21 @@ impl Follower for Cluster {
 }
 
 impl Cluster {
-    pub fn new(config: &Config, clients: Rc<Clients>) -> std::io::Result<Cluster> {
+    pub fn new(config: &Config, clients: Rc<Clients>, kernel: Rc<dyn Kernel>) -> std::io::Result<Cluster> {
         let map = Arc::new(Map::empty());
         Ok(Cluster {
             timeout: config.timeout,
-            home: Rc::new(Home::new(&config.seeds)),
+            home: Rc::new(Home::new(&config.seeds).over(kernel.network())),
             clients,
             counters: Counters::default(),
             answerer: Cell::new(None),
             departures: RefCell::default(),
-            hang_ups: HangUps::new()?,
+            hang_ups: HangUps::new(kernel.clone()),
             guesses: RefCell::default(),
             order: Rc::default(),
             waiters: Waiters::default(),
             stuck: Stuck::default(),
-            send_threads: SendThreads::start()?,
+            send_threads: kernel.send_threads(),
             started_at: Instant::now(),
             id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..)),
             generation: Cell::new(0),

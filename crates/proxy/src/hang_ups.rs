@@ -1,19 +1,17 @@
 //! Tells each client's pipeline of its close as that arrives, whether or not the connection is being read.
 
+use crate::kernel::{Kernel, Listener, Socket};
 use crate::machine::{Ask, Host};
 use crate::pipeline::Pipeline;
 use foldhash::{HashMap, HashSet};
 use scatterback_protocol::Time;
 use scatterback_protocol::late::{GRACE, PAUSE_MIN, Verdict};
-use scatterback_runtime::{Arrival, Calendar, clock, has_gone, has_hung_up};
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io;
-use std::os::fd::RawFd;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
 use tokio::time::{Instant, sleep};
 
 /// How often the clients that have hung up are looked at, for any that must give way or be dismissed.
@@ -27,7 +25,7 @@ const LISTENER: u64 = 0;
 pub type Accept = dyn Fn();
 
 pub struct HangUps {
-    sockets: AsyncFd<scatterback_runtime::HangUps>,
+    kernel: Rc<dyn Kernel>,
     /// By id, all clients that are connected or have a request under way.
     pipelines: RefCell<HashMap<u64, Weak<Pipeline>>>,
     listeners: RefCell<Vec<Weak<Accept>>>,
@@ -37,7 +35,6 @@ pub struct HangUps {
     deferred: RefCell<Vec<u64>>,
     /// The closes that this look has yet to tell. Telling one may begin another look.
     untold: RefCell<VecDeque<u64>>,
-    calendar: RefCell<Calendar>,
     /// Every close that had arrived by then has been told.
     told_until: Cell<Instant>,
     /// When the proxy's last pause began and ended.
@@ -45,24 +42,20 @@ pub struct HangUps {
 }
 
 impl HangUps {
-    #[expect(unsafe_code)]
-    pub fn new() -> io::Result<HangUps> {
-        let sockets = scatterback_runtime::HangUps::new()?;
-        Ok(HangUps {
-            // SAFETY: the set owns its file, and keeps it open until it is dropped.
-            sockets: unsafe { AsyncFd::register_with_interest(sockets, Interest::READABLE) }?,
+    pub fn new(kernel: Rc<dyn Kernel>) -> HangUps {
+ HangUps {
+ kernel,
             pipelines: RefCell::default(),
             listeners: RefCell::default(),
             new: RefCell::default(),
             deferred: RefCell::default(),
             untold: RefCell::default(),
-            calendar: RefCell::default(),
             told_until: Cell::new(Instant::now()),
             last_pause: Cell::default(),
-        })
+        }
     }
 
-    pub fn watch(&self, pipeline: &Rc<Pipeline>, socket: RawFd) -> io::Result<()> {
+    pub fn watch(&self, pipeline: &Rc<Pipeline>, socket: &dyn Socket) -> io::Result<()> {
         let mut pipelines = self.pipelines.borrow_mut();
         if pipelines.len() == pipelines.capacity() {
             pipelines.retain(|_, it| it.strong_count() > 0);
@@ -70,8 +63,8 @@ impl HangUps {
             pipelines.reserve(living);
         }
         pipelines.insert(pipeline.id(), Rc::downgrade(pipeline));
-        self.sockets.get_ref().add(socket, pipeline.id())?;
-        if has_hung_up(socket) {
+        socket.watch(pipeline.id())?;
+        if socket.has_hung_up() {
             self.new.borrow_mut().insert(pipeline.id());
             pipeline.host.output.client().note_departure();
         }
@@ -79,9 +72,9 @@ impl HangUps {
     }
 
     /// A client may have written and closed before it is accepted.
-    pub fn watch_listener(&self, accept: &Rc<Accept>, socket: RawFd) -> io::Result<()> {
+    pub fn watch_listener(&self, accept: &Rc<Accept>, listener: &dyn Listener) -> io::Result<()> {
         self.listeners.borrow_mut().push(Rc::downgrade(accept));
-        self.sockets.get_ref().add_listener(socket, LISTENER)
+        listener.watch(LISTENER)
     }
 
     pub fn pipeline_of(&self, Ask { client, .. }: Ask) -> Option<Rc<Pipeline>> {
@@ -95,11 +88,10 @@ impl HangUps {
     /// Notes the closes that came before a write, which must go behind those clients' own. If the write
     /// `was_polled`, it came before the runtime last polled its sockets, and this seldom takes a system call.
     pub fn look(&self, was_polled: bool) {
-        let _ =
-            match was_polled && self.new.borrow().is_empty() && self.deferred.borrow().is_empty() {
-                true => self.sockets.try_io(Interest::READABLE, |_| self.drain()),
-                false => self.drain(),
-            };
+        let may_skip = was_polled && self.new.borrow().is_empty() && self.deferred.borrow().is_empty();
+        if !may_skip || self.kernel.has_polled_news() {
+            self.drain();
+        }
     }
 
     /// A close that has not been told came after this.
@@ -123,10 +115,10 @@ impl HangUps {
         pause.map_or(age, |(began, _)| now - began)
     }
 
-    /// When a TCP socket's last data arrived. `last` is the arrival of what was last read.
-    pub fn date_last_data(&self, socket: RawFd, last: Arrival) -> Option<Instant> {
-        let date = self.calendar.borrow_mut().date_close(socket, last).ok()?;
-        Instant::now().checked_sub(clock::now() - date)
+    /// When a TCP socket's last data arrived.
+    pub fn date_last_data(&self, socket: &dyn Socket) -> Option<Instant> {
+        let date = socket.last_arrival()?;
+        Instant::now().checked_sub(self.kernel.now() - date)
     }
 
     /// It never returns.
@@ -148,22 +140,23 @@ impl HangUps {
                 self.told_until.set(began);
             }
         };
-        let _ = tokio::join!(
-            keep_watch,
-            dismiss,
-            self.sockets.async_io(Interest::READABLE, |_| self.drain())
-        );
+        let listen = async {
+            loop {
+                poll_fn(|context| self.kernel.poll_news(context)).await;
+                self.drain();
+            }
+        };
+        tokio::join!(keep_watch, dismiss, listen);
     }
 
-    /// It always ends with the error that has the runtime wait for more.
-    fn drain(&self) -> io::Result<()> {
+    fn drain(&self) {
         let mut closed = self.deferred.take();
-        self.sockets.get_ref().take(|id| closed.push(id));
+        self.kernel.take_news(&mut |id| closed.push(id));
         if closed.contains(&LISTENER) {
             let listeners = self.listeners.borrow();
             (listeners.iter().filter_map(Weak::upgrade)).for_each(|accept| accept());
             let (new, mut deferred) = (self.new.borrow(), self.deferred.borrow_mut());
-            self.sockets.get_ref().take(|id| {
+            self.kernel.take_news(&mut |id| {
                 match id == LISTENER || !deferred.is_empty() && !new.contains(&id) {
                     true => deferred.push(id),
                     false => closed.push(id),
@@ -181,7 +174,6 @@ impl HangUps {
             pipeline.host.output.note_hang_up();
             pipeline.look();
         }
-        Err(io::ErrorKind::WouldBlock.into())
     }
 
     /// The set reports a `new` socket when it is added, however long ago it closed. So those go by the dates of
@@ -195,9 +187,8 @@ impl HangUps {
             let Some(pipeline) = self.pipeline(id) else {
                 continue;
             };
-            let (socket, arrival) = (pipeline.host.socket.get(), pipeline.host.arrival.as_ref());
-            let date = (socket.zip(arrival))
-                .and_then(|it| self.calendar.borrow_mut().date_close(it.0, it.1.get()).ok());
+            let socket = pipeline.host.socket();
+ let date = socket.as_ref().and_then(|it| it.last_arrival());
             let place = match (new.contains(&id), date) {
                 // It has not closed, so none of the others can be its client's next connection.
                 (false, None) if connected.is_some() && pipeline.host.still_reads() => {
@@ -209,7 +200,7 @@ impl HangUps {
                 }
                 (true, Some(date)) => Some((date, position)),
                 // Without a date, one that will get no reply goes as early as it can have come.
-                (true, None) if socket.is_none_or(has_gone) => connected,
+                (true, None) if socket.is_none_or(|it| it.has_gone()) => connected,
                 (true, None) => Some((Time::NEVER, position)),
             };
             places.push((place, id));

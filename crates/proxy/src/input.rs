@@ -7,7 +7,6 @@ use crate::link::read_more;
 use crate::pipeline::Pipeline;
 use scatterback_protocol::late::{FULL_BYTES, GRACE, READ_ON_BYTES};
 use scatterback_resp::parser::Parser;
-use scatterback_runtime::unread_bytes;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -106,7 +105,7 @@ impl Input {
 
     /// How much the client may have sent beyond what the session has read.
     pub fn backlog_bytes(&self) -> usize {
-        let unread = self.pipeline.host.socket.get().map_or(0, unread_bytes);
+        let unread = self.pipeline.host.unread_bytes();
         let held_back = if unread < FULL_BYTES { 0 } else { EARLY_BYTES };
         self.state.borrow().charge.bytes() + unread + held_back
     }
@@ -122,7 +121,7 @@ impl Input {
 
     fn poll_more(&self, context: &mut Context, buffer: &mut Vec<u8>) -> Poll<Option<Read>> {
         let (began, last) = (Instant::now(), self.last_read.get());
-        let unread = || self.pipeline.host.socket.get().map_or(0, unread_bytes);
+        let unread = || self.pipeline.host.unread_bytes();
         // The proxy may have stood still. Once a read has made room, the kernel's dates no longer show that.
         let is_after_lull = last.is_none_or(|it| began - it.ended > GRACE / 2);
         let has_piled_up = is_after_lull && unread() >= LITTLE_BYTES;

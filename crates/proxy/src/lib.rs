@@ -9,7 +9,8 @@
 //! | `listener`, `clients` | accepting connections, and the memory that they hold |
 //! | `input`, `session` | one client's requests, and how each is run |
 //! | [`machine`] | the core, without I/O: the order of effects, retries, and stamps against late writes |
-//! | `pipeline`, `hang_ups`, `dated` | what that core needs of a client's socket, and of the runtime |
+//! | `pipeline`, `hang_ups` | what that core needs of a client's socket, and of the runtime |
+//! | [`kernel`] | sockets and the clock, behind traits |
 //! | `foresight`, `undeclared` | the writes in the input that a client has left by hanging up, and how long others wait for its scripts |
 //! | `output` | the order of one client's replies |
 //! | `commands` | whatever cannot simply be passed on |
@@ -24,12 +25,12 @@ mod any_node;
 mod clients;
 mod cluster;
 mod commands;
-mod dated;
 mod ending;
 mod fence;
 mod foresight;
 mod hang_ups;
 mod input;
+pub mod kernel;
 mod last_message;
 mod link;
 mod listener;
@@ -46,7 +47,7 @@ mod stats;
 mod undeclared;
 
 pub use commands::unfinished::UnfinishedMoves;
-pub use listener::Listener;
+pub use outlet::SendThreads;
 pub use stats::{Counter, Counters, Stats};
 
 use clients::Clients;
@@ -58,6 +59,7 @@ use commands::queues::Lines;
 use commands::scripts::Scripts;
 use commands::{transit, waiters};
 use futures_util::future::join_all;
+use kernel::{Kernel, Listener};
 use scatterback_client::routing::Follower;
 use scatterback_client::routing::{Informants, map};
 use scatterback_client::{Host, Login, Tls};
@@ -116,13 +118,13 @@ pub struct Proxy {
 }
 
 impl Proxy {
-    pub fn new(config: Config) -> io::Result<Rc<Proxy>> {
+    pub fn new(config: Config, kernel: Rc<dyn Kernel>) -> io::Result<Rc<Proxy>> {
         assert!(
             !config.seeds.is_empty(),
             "a proxy needs a node to start from"
         );
         let clients = Clients::new(config.buffer_bytes_max, config.clients_max);
-        let cluster = Rc::new(Cluster::new(&config, clients.clone())?);
+        let cluster = Rc::new(Cluster::new(&config, clients.clone(), kernel)?);
         Ok(Rc::new(Proxy {
             informants: Informants::default(),
             clients,
@@ -143,10 +145,9 @@ impl Proxy {
     /// refuses its login or it refuses the cluster's certificate, at the start.
     pub async fn run(
         self: Rc<Proxy>,
-        listeners: Vec<Listener>,
+        listeners: Vec<Rc<dyn Listener>>,
         stop: impl Future<Output = ()>,
     ) -> io::Result<()> {
-        listeners.iter().for_each(Listener::note_arrivals);
         let accept = async {
             self.cluster.await_map(|map| !map.nodes().is_empty()).await;
             // Otherwise it would cut the commands that the cluster runs whole.
@@ -154,7 +155,7 @@ impl Proxy {
                 tokio::join!(self.ask_level(), sleep(DRAIN_POLL));
             }
             tracing::info!("proxy is ready");
-            let accept = listeners.into_iter().map(|it| it.accept_for(&self));
+            let accept = listeners.into_iter().map(|it| listener::accept_for(it, &self));
             tokio::select! {
                 _ = join_all(accept) => {}
                 () = self.follow_level() => {}

@@ -83,8 +83,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl SendThreads {
     /// The threads end when this and all its outlets have been dropped.
-    pub fn start() -> io::Result<Rc<SendThreads>> {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    pub fn start(cores: usize) -> io::Result<Rc<SendThreads>> {
         let this = Rc::new(SendThreads {
             queue: Arc::default(),
             has_threads: cores >= 2,
@@ -100,7 +99,7 @@ impl SendThreads {
         Ok(this)
     }
 
-    pub fn outlet(self: &Rc<Self>, writer: impl AsyncWrite + Send + 'static) -> Outlet {
+    pub(crate) fn outlet(self: &Rc<Self>, writer: impl AsyncWrite + Send + 'static) -> Outlet {
         let contents = Contents {
             writer: Ok(Box::pin(writer)),
             waiting: Vec::new(),
@@ -272,7 +271,7 @@ mod tests {
 
     /// Its period never ends.
     fn crowded() -> Rc<SendThreads> {
-        let threads = SendThreads::start().unwrap();
+        let threads = SendThreads::start(4).unwrap();
         threads.was_crowded.set(true);
         (threads.period_began).update(|it| it + Duration::from_secs(3600));
         threads

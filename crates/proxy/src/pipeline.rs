@@ -4,10 +4,10 @@
 use crate::clients::{Client, Latch};
 use crate::cluster::{Caller, Cluster, Lane};
 use crate::foresight::Change;
+use crate::kernel;
 use crate::link::Link;
 use crate::machine::{self, Ask, Host, Keys, Kind, Origin, Place, Routes, waited_in_vain};
 use crate::map::Node;
-use crate::outlet::Tray;
 use crate::output::Output;
 use crate::replies;
 use futures_util::FutureExt;
@@ -16,11 +16,8 @@ use scatterback_client::routing::pause;
 use scatterback_protocol::Time;
 use scatterback_protocol::late::{FULL_BYTES, Sighting, Socket, Verdict};
 use scatterback_resp::slot::Slot;
-use scatterback_runtime::{Arrival, has_gone, sight, unacknowledged_bytes, unread_bytes};
-use std::cell::Cell;
-use std::os::fd::RawFd;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::sync::Arc;
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -33,17 +30,12 @@ const TRADES_MAX: usize = 32;
 
 pub type Pipeline = machine::Pipeline<Seat>;
 
-/// What a seat shares with its client's TCP connection.
-pub type TcpParts = (Rc<Cell<Arrival>>, Arc<Tray>);
-
 pub struct Seat {
     pub output: Output,
     pub cluster: Rc<Cluster>,
     /// None once the connection has ended.
-    pub socket: Cell<Option<RawFd>>,
-    /// That of its last input that was read. None on a Unix socket.
-    pub arrival: Option<Rc<Cell<Arrival>>>,
-    tray: Option<Arc<Tray>>,
+    pub socket: RefCell<Option<Rc<dyn kernel::Socket>>>,
+    pub is_tcp: bool,
     pub has_hung_up: Latch,
     /// Later writes no longer wait for the input that it has left.
     pub has_given_way: Latch,
@@ -85,16 +77,14 @@ impl Seat {
     pub fn new(
         cluster: Rc<Cluster>,
         client: &Rc<Client>,
-        socket: RawFd,
-        tcp: Option<TcpParts>,
+        socket: Rc<dyn kernel::Socket>,
+ is_tcp: bool,
     ) -> Seat {
-        let (arrival, tray) = tcp.unzip();
         Seat {
             output: Output::new(client),
             cluster,
-            socket: Cell::new(Some(socket)),
-            arrival,
-            tray,
+            socket: RefCell::new(Some(socket)),
+ is_tcp,
             has_hung_up: Latch::default(),
             has_given_way: Latch::default(),
             awaits_input: Cell::new(true),
@@ -108,16 +98,23 @@ impl Seat {
         }
     }
 
+    pub fn socket(&self) -> Option<Rc<dyn kernel::Socket>> {
+        self.socket.borrow().clone()
+    }
+
+    pub fn unread_bytes(&self) -> usize {
+        self.socket.borrow().as_ref().map_or(0, |it| it.unread_bytes())
+    }
+
     /// The socket, once it has all the replies that count as sent.
-    fn socket_with_replies(&self) -> Option<RawFd> {
-        self.tray.iter().for_each(Tray::send_now);
-        self.socket.get()
+    fn socket_with_replies(&self) -> Option<Rc<dyn kernel::Socket>> {
+        self.socket().inspect(|it| it.flush())
     }
 
     /// The socket may have dropped packets or held them back. The client's machine sends those some 200 ms
     /// later, even if the client has closed by then, so their dates show nothing.
     fn is_crowded(&self) -> bool {
-        (self.socket.get()).is_some_and(|it| unread_bytes(it) >= 2 * FULL_BYTES)
+        self.unread_bytes() >= 2 * FULL_BYTES
     }
 
     /// For a blocking pop, whose element would be lost once no reply can reach the client. Its input then ends.
@@ -126,7 +123,7 @@ impl Seat {
         if self.has_hung_up.is_set() {
             self.output.until(Output::is_all_sent).await;
         }
-        if !self.socket_with_replies().is_none_or(has_gone) {
+        if !self.socket_with_replies().is_none_or(|it| it.has_gone()) {
             tokio::select! {
                 biased;
                 () = self.output.has_failed.wait() => {}
@@ -137,9 +134,6 @@ impl Seat {
         None
     }
 
-    pub fn is_tcp(&self) -> bool {
-        self.arrival.is_some()
-    }
 }
 
 impl Host for Seat {
@@ -169,7 +163,7 @@ impl Host for Seat {
     }
 
     fn sight(&self) -> Sighting {
-        let mut sighting = self.socket_with_replies().map(sight).unwrap_or(Sighting {
+        let mut sighting = self.socket_with_replies().map(|it| it.sight()).unwrap_or(Sighting {
             socket: Socket::Reset,
             ..Sighting::default()
         });
@@ -188,7 +182,7 @@ impl Host for Seat {
 
     fn has_replies_in_socket(&self) -> bool {
         self.socket_with_replies()
-            .is_some_and(|it| unacknowledged_bytes(it) > 0)
+            .is_some_and(|it| it.unacknowledged_bytes() > 0)
     }
 
     fn is_idle(&self) -> bool {
@@ -201,8 +195,7 @@ impl Host for Seat {
 
     fn date_close(&self) -> (Time, Option<Time>) {
         let (hang_ups, time_of) = (&self.cluster.hang_ups, |it| self.cluster.time_of(it));
-        let tcp = self.socket.get().zip(self.arrival.as_ref());
-        let last_data = tcp.and_then(|(socket, last)| hang_ups.date_last_data(socket, last.get()));
+        let last_data = self.socket().and_then(|it| hang_ups.date_last_data(&*it));
         let last_data = last_data.map(|at| match self.is_crowded() {
             true => Instant::now() - hang_ups.age_before_pause(at.elapsed()),
             false => at,
@@ -212,7 +205,7 @@ impl Host for Seat {
 
     /// A Unix socket shows whether its client has closed it, or only ended its input.
     fn still_reads(&self) -> bool {
-        !self.is_tcp() && !self.socket.get().is_none_or(has_gone)
+        !self.is_tcp && !self.socket().is_none_or(|it| it.has_gone())
     }
 
     fn may_have_given_up(&self) -> bool {

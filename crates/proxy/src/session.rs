@@ -32,7 +32,6 @@ use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
-use scatterback_runtime::unacknowledged_bytes;
 use smallvec::SmallVec;
 use std::pin::pin;
 use std::rc::Rc;
@@ -133,7 +132,7 @@ pub async fn serve(
     // The first look dates a close that has come. For the second, the connection has ended.
     let look = || (!seat.is_idle()).then(|| pipeline.look());
     look();
-    let tcp = seat.socket.take().filter(|_| seat.is_tcp());
+    let tcp = seat.socket.take().filter(|_| seat.is_tcp);
     look();
     seat.has_hung_up.set();
     client.kill();
@@ -143,7 +142,7 @@ pub async fn serve(
     // yet sent.
     if let (Some(hang_up), Some(socket)) = (hang_up, tcp) {
         let all_arrived = async {
-            while unacknowledged_bytes(socket) > 0 {
+            while socket.unacknowledged_bytes() > 0 {
                 sleep(LINGER_POLL).await;
             }
         };

@@ -1,0 +1,74 @@
+//! All that the proxy asks of its machine, but for timers. Tests put a fake behind these traits, and run the
+//! proxy on tokio's paused clock.
+
+mod dated;
+mod linux;
+
+pub use linux::{Linux, LinuxListener};
+
+use scatterback_client::routing::Network;
+use scatterback_protocol::Time;
+use scatterback_protocol::late::Sighting;
+use std::io;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+/// It has a set of sockets that it watches for hang-ups, and of listeners that it watches for connections.
+pub trait Kernel {
+    /// The process's own clock, which no time service slews.
+    fn now(&self) -> Time;
+    /// The way to the nodes.
+    fn network(&self) -> Arc<dyn Network>;
+    fn send_threads(&self) -> Rc<crate::SendThreads>;
+
+    /// Tells the ids of those in the set that have had news since the last call, in that order.
+    fn take_news(&self, report: &mut dyn FnMut(u64));
+    /// Whether the runtime's last poll has shown any that this has not told. It takes no system call.
+    fn has_polled_news(&self) -> bool;
+    /// Ready when that is so.
+    fn poll_news(&self, context: &mut Context) -> Poll<()>;
+}
+
+pub trait Listener {
+    fn is_tcp(&self) -> bool;
+    fn poll_accept(&self, context: &mut Context) -> Poll<io::Result<Accepted>>;
+    /// The same for a connection that the runtime may not know of yet. It fails if none is waiting.
+    fn accept_now(&self) -> io::Result<Accepted>;
+    /// Adds it to the kernel's set, until it is dropped.
+    fn watch(&self, id: u64) -> io::Result<()>;
+}
+
+pub struct Accepted {
+    pub stream: Box<dyn Stream>,
+    pub socket: Rc<dyn Socket>,
+    /// None on a Unix socket.
+    pub addr: Option<SocketAddr>,
+}
+
+pub trait Stream: AsyncRead + AsyncWrite + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
+
+/// What can be learnt of a client's connection, for as long as its stream lasts.
+pub trait Socket {
+    /// Adds it to the kernel's set, which reports its hang-up once.
+    fn watch(&self, id: u64) -> io::Result<()>;
+    /// Afterwards the socket has all the replies that were written, unless it is full.
+    fn flush(&self);
+    fn sight(&self) -> Sighting;
+    /// Whether the client's close or reset has arrived, however much is unread before it.
+    fn has_hung_up(&self) -> bool;
+    /// Whether the client is known to read no more either. Over TCP, only a reset shows that.
+    fn has_gone(&self) -> bool;
+    fn unread_bytes(&self) -> usize;
+    /// Of the replies.
+    fn unacknowledged_bytes(&self) -> usize;
+    /// How long a connection that was just accepted has waited for that.
+    fn age(&self) -> Duration;
+    /// When its last data arrived, read or not. None on a Unix socket.
+    fn last_arrival(&self) -> Option<Time>;
+}
