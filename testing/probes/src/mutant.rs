@@ -424,10 +424,6 @@ listed_enum! {
         RunningCountsAsAborted,
         /// A reader takes a promised intent to be undecided (rule: trades-lock-first).
         ReadPastPromise,
-        /// A snapshot ends each slot where its first round has found it (rule: snapshots-cut-no-trade).
-        CutIgnoresTrades,
-        /// A snapshot makes no second round (rule: snapshots-cut-no-trade).
-        CutAfterOneRound,
         /// A snapshot keeps the copy of a slot that has had another owner since (rule: snapshots-cut-no-trade).
         CutIgnoresMoves,
         /// A snapshot takes every promise at its instant to be void (rule: snapshots-share-an-instant).
@@ -483,6 +479,8 @@ listed_enum! {
         FunctionsOverwritten,
         /// A change to the functions counts as made when nothing is left to change (rule: functions-change-once).
         FunctionsWithoutReceipts,
+        /// A change of the functions is answered while a dead master may still serve (rule: functions-reach-all).
+        FunctionsIgnoreTheDead,
         /// A write that is to yield replaces another sender's (rule: no-late-writes).
         NeverYield,
         /// It replaces a newer value that its master has forgotten or inherited (rule: no-late-writes).
