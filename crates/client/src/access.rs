@@ -1,7 +1,7 @@
 //! What it takes to be let in: whom to trust, and who we are.
 
-use crate::connect::Stream;
 use crate::also_named::AlsoNamed;
+use crate::connect::Stream;
 use crate::{Error, Host};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;

@@ -9,9 +9,9 @@ use crate::reply::Parser;
 use crate::{Command, Login, Reply, Tls};
 use bytes::BytesMut;
 use futures_util::future::BoxFuture;
-use std::{fmt, io};
 use std::net::SocketAddr;
 use std::time::Duration;
+use std::{fmt, io};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -61,14 +61,15 @@ pub async fn dial(
     login: Option<&Login>,
     handshake_timeout: Duration,
 ) -> io::Result<Box<dyn Stream>> {
-    let (stream, identity, level) = meet(&*home.network, node, tls, login, handshake_timeout).await?;
+    let (stream, identity, level) =
+        meet(&*home.network, node, tls, login, handshake_timeout).await?;
     home.admit(node, identity)?;
     home.note_level(level);
     Ok(stream)
 }
 
 pub(crate) async fn meet(
- network: &dyn Network,
+    network: &dyn Network,
     node: SocketAddr,
     tls: Option<&Tls>,
     login: Option<&Login>,

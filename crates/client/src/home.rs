@@ -78,8 +78,8 @@ impl Home {
 
     /// Its nodes are reached in this way.
     pub fn over(self, network: Arc<dyn Network>) -> Home {
- Home { network, ..self }
- }
+        Home { network, ..self }
+    }
 
     /// The present addresses of the hosts that were given at the start. There may be none.
     pub fn seeds(&self) -> Vec<SocketAddr> {

@@ -50,7 +50,8 @@ pub async fn survey_seeds(
         }
         let others = if is_repeat { home.seeds() } else { Vec::new() };
         let answer = async {
-            let (mut stream, identity, ..) = meet(&*home.network, seed, tls, login, HANDSHAKE_TIMEOUT).await?;
+            let (mut stream, identity, ..) =
+                meet(&*home.network, seed, tls, login, HANDSHAKE_TIMEOUT).await?;
             let mut own = vec![seed];
             if others.len() > 1 && identity != Identity::OtherProduct {
                 own.extend(timeout(HANDSHAKE_TIMEOUT, nodes_among(&mut stream, others)).await??);

@@ -218,7 +218,11 @@ impl Follower for Cluster {
 }
 
 impl Cluster {
-    pub fn new(config: &Config, clients: Rc<Clients>, kernel: Rc<dyn Kernel>) -> std::io::Result<Cluster> {
+    pub fn new(
+        config: &Config,
+        clients: Rc<Clients>,
+        kernel: Rc<dyn Kernel>,
+    ) -> std::io::Result<Cluster> {
         let map = Arc::new(Map::empty());
         Ok(Cluster {
             timeout: config.timeout,

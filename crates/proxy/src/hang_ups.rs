@@ -43,8 +43,8 @@ pub struct HangUps {
 
 impl HangUps {
     pub fn new(kernel: Rc<dyn Kernel>) -> HangUps {
- HangUps {
- kernel,
+        HangUps {
+            kernel,
             pipelines: RefCell::default(),
             listeners: RefCell::default(),
             new: RefCell::default(),
@@ -88,7 +88,8 @@ impl HangUps {
     /// Notes the closes that came before a write, which must go behind those clients' own. If the write
     /// `was_polled`, it came before the runtime last polled its sockets, and this seldom takes a system call.
     pub fn look(&self, was_polled: bool) {
-        let may_skip = was_polled && self.new.borrow().is_empty() && self.deferred.borrow().is_empty();
+        let may_skip =
+            was_polled && self.new.borrow().is_empty() && self.deferred.borrow().is_empty();
         if !may_skip || self.kernel.has_polled_news() {
             self.drain();
         }
@@ -156,11 +157,11 @@ impl HangUps {
             let listeners = self.listeners.borrow();
             (listeners.iter().filter_map(Weak::upgrade)).for_each(|accept| accept());
             let (new, mut deferred) = (self.new.borrow(), self.deferred.borrow_mut());
-            self.kernel.take_news(&mut |id| {
-                match id == LISTENER || !deferred.is_empty() && !new.contains(&id) {
-                    true => deferred.push(id),
-                    false => closed.push(id),
-                }
+            self.kernel.take_news(&mut |id| match id == LISTENER
+                || !deferred.is_empty() && !new.contains(&id)
+            {
+                true => deferred.push(id),
+                false => closed.push(id),
             });
         }
         let new = self.new.take();
@@ -188,7 +189,7 @@ impl HangUps {
                 continue;
             };
             let socket = pipeline.host.socket();
- let date = socket.as_ref().and_then(|it| it.last_arrival());
+            let date = socket.as_ref().and_then(|it| it.last_arrival());
             let place = match (new.contains(&id), date) {
                 // It has not closed, so none of the others can be its client's next connection.
                 (false, None) if connected.is_some() && pipeline.host.still_reads() => {

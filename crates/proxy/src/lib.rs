@@ -155,7 +155,9 @@ impl Proxy {
                 tokio::join!(self.ask_level(), sleep(DRAIN_POLL));
             }
             tracing::info!("proxy is ready");
-            let accept = listeners.into_iter().map(|it| listener::accept_for(it, &self));
+            let accept = listeners
+                .into_iter()
+                .map(|it| listener::accept_for(it, &self));
             tokio::select! {
                 _ = join_all(accept) => {}
                 () = self.follow_level() => {}

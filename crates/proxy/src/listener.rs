@@ -52,8 +52,11 @@ pub async fn accept_for(listener: Rc<dyn Listener>, proxy: &Rc<Proxy>) {
     let line = Mutex::default();
     let greeter = acceptor.map(|acceptor| Rc::new(Greeter { acceptor, line }));
     // Under TLS, nobody can send a request before being accepted, so there is no hurry.
-    let _accept = (greeter.is_none().then(|| watch(&listener, proxy)).transpose())
-        .inspect_err(|error| tracing::warn!(%error, "cannot watch for new connections"));
+    let _accept = (greeter
+        .is_none()
+        .then(|| watch(&listener, proxy))
+        .transpose())
+    .inspect_err(|error| tracing::warn!(%error, "cannot watch for new connections"));
     loop {
         // Accepting first would hide which closes came before the connection.
         let accept = poll_fn(|context| {
@@ -108,7 +111,12 @@ fn admit(proxy: Rc<Proxy>, accepted: Accepted, greeter: Option<Rc<Greeter>>) {
     }
     let seat = Seat::new(cluster.clone(), &client, socket.clone(), addr.is_some());
     let id = cluster.id_of_client(client.id);
-    let pipeline = Pipeline::new(seat, id, cluster.order.clone(), client.connected_at - socket.age());
+    let pipeline = Pipeline::new(
+        seat,
+        id,
+        cluster.order.clone(),
+        client.connected_at - socket.age(),
+    );
     if let Err(error) = cluster.hang_ups.watch(&pipeline, &*socket) {
         return tracing::warn!(%error, "cannot watch a client's connection");
     }
@@ -130,9 +138,9 @@ fn admit(proxy: Rc<Proxy>, accepted: Accepted, greeter: Option<Rc<Greeter>>) {
         match stream {
             Some(Ok(stream)) => session::serve(proxy, pipeline, stream).await,
             _ => {
- pipeline.host.socket.take();
- pipeline.pass(u64::MAX)
- }
+                pipeline.host.socket.take();
+                pipeline.pass(u64::MAX)
+            }
         }
     });
 }

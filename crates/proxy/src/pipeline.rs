@@ -78,13 +78,13 @@ impl Seat {
         cluster: Rc<Cluster>,
         client: &Rc<Client>,
         socket: Rc<dyn kernel::Socket>,
- is_tcp: bool,
+        is_tcp: bool,
     ) -> Seat {
         Seat {
             output: Output::new(client),
             cluster,
             socket: RefCell::new(Some(socket)),
- is_tcp,
+            is_tcp,
             has_hung_up: Latch::default(),
             has_given_way: Latch::default(),
             awaits_input: Cell::new(true),
@@ -103,7 +103,10 @@ impl Seat {
     }
 
     pub fn unread_bytes(&self) -> usize {
-        self.socket.borrow().as_ref().map_or(0, |it| it.unread_bytes())
+        self.socket
+            .borrow()
+            .as_ref()
+            .map_or(0, |it| it.unread_bytes())
     }
 
     /// The socket, once it has all the replies that count as sent.
@@ -133,7 +136,6 @@ impl Seat {
         self.output.client().ending.set();
         None
     }
-
 }
 
 impl Host for Seat {
@@ -163,10 +165,13 @@ impl Host for Seat {
     }
 
     fn sight(&self) -> Sighting {
-        let mut sighting = self.socket_with_replies().map(|it| it.sight()).unwrap_or(Sighting {
-            socket: Socket::Reset,
-            ..Sighting::default()
-        });
+        let mut sighting = self
+            .socket_with_replies()
+            .map(|it| it.sight())
+            .unwrap_or(Sighting {
+                socket: Socket::Reset,
+                ..Sighting::default()
+            });
         if sighting.socket == Socket::Full || sighting.socket != Socket::Open && self.is_crowded() {
             for age in [&mut sighting.since_data, &mut sighting.since_packet] {
                 *age = self.cluster.hang_ups.age_before_pause(*age);

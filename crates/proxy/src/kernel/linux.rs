@@ -214,7 +214,10 @@ impl Socket for LinuxSocket {
     }
 
     fn last_arrival(&self) -> Option<Time> {
-        let (last, mut calendar) = (self.tcp.as_ref()?.0.get(), self.kernel.calendar.borrow_mut());
+        let (last, mut calendar) = (
+            self.tcp.as_ref()?.0.get(),
+            self.kernel.calendar.borrow_mut(),
+        );
         calendar.date_close(self.socket, last).ok()
     }
 }

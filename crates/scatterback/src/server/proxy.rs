@@ -7,7 +7,8 @@ use clap::Args;
 use scatterback_client::Options;
 use scatterback_names::Host;
 use scatterback_protocol::Addr;
-use scatterback_proxy::{Access, Config, Listener, Proxy, Stats};
+use scatterback_proxy::kernel::{Linux, Listener};
+use scatterback_proxy::{Access, Config, Proxy, Stats};
 use scatterback_runtime::tls::Acceptor;
 use scatterback_runtime::{Cores, Live, Spin, clock};
 use std::os::unix::fs::FileTypeExt;
@@ -15,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::Duration;
-use tokio::net::{TcpSocket, UnixListener};
+use tokio::net::{TcpListener, TcpSocket, UnixListener};
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
@@ -114,17 +115,19 @@ async fn serve(flags: &Flags, config: Config) -> Result<()> {
         .unix_socket
         .is_none()
         .then(|| ([127, 0, 0, 1], 6379).into());
-    let mut listeners = Vec::new();
+    let (kernel, mut listeners) = (Linux::new()?, Vec::<Rc<dyn Listener>>::new());
     if let Some(addr) = flags.listen.or(default) {
         let is_allowed = config.access.get().login.is_some() || flags.allow_unauthenticated;
         flags::check_exposure(addr, is_allowed, "--user for a cluster with users")?;
-        listeners.push(listen_by_tcp(addr).with_context(|| format!("cannot listen on {addr}"))?);
+        let listener = listen_by_tcp(addr).with_context(|| format!("cannot listen on {addr}"))?;
+        listeners.push(Rc::new(kernel.listen_by_tcp(listener)?));
     }
     if let Some(path) = &flags.unix_socket {
-        listeners
-            .push(listen_at(path).with_context(|| format!("cannot listen on {}", path.display()))?);
+        let listener =
+            listen_at(path).with_context(|| format!("cannot listen on {}", path.display()))?;
+        listeners.push(Rc::new(kernel.listen_locally(listener)?));
     }
-    let proxy = Proxy::new(config)?;
+    let proxy = Proxy::new(config, kernel)?;
     start_monitor(&flags.monitor, proxy.clone())?;
     if !flags.no_spin {
         spawn_local(stay_awake(proxy.clone()));
@@ -153,7 +156,7 @@ async fn stay_awake(proxy: Rc<Proxy>) {
     }
 }
 
-fn listen_by_tcp(addr: Addr) -> Result<Listener> {
+fn listen_by_tcp(addr: Addr) -> Result<TcpListener> {
     let socket = if addr.is_ipv4() {
         TcpSocket::new_v4()
     } else {
@@ -163,11 +166,11 @@ fn listen_by_tcp(addr: Addr) -> Result<Listener> {
     // Clients inherit it, so that one whose machine has gone does not keep its seat for ever.
     socket.set_keepalive(true)?;
     socket.bind(addr)?;
-    Ok(Listener::Tcp(socket.listen(BACKLOG)?))
+    Ok(socket.listen(BACKLOG)?)
 }
 
 /// It replaces a socket that an earlier proxy has left behind, and nothing else.
-fn listen_at(path: &Path) -> Result<Listener> {
+fn listen_at(path: &Path) -> Result<UnixListener> {
     if path
         .symlink_metadata()
         .is_ok_and(|it| it.file_type().is_socket())
@@ -178,7 +181,7 @@ fn listen_at(path: &Path) -> Result<Listener> {
         );
         std::fs::remove_file(path)?;
     }
-    Ok(Listener::Unix(UnixListener::bind(path)?))
+    Ok(UnixListener::bind(path)?)
 }
 
 fn start_monitor(options: &monitor::Options, proxy: Rc<Proxy>) -> Result<()> {

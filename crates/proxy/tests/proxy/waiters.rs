@@ -1,8 +1,8 @@
 //! What the proxy tells the nodes of its blocked clients (rule: waiters-are-vouched-for).
 
-use crate::rig::{Request, Rig, await_that, stay_silent};
+use crate::rig::{Barrier, Request, Rig, await_that, sleep, stay_silent};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, Barrier};
 
 #[test]
 fn a_waiter_that_is_refused_as_late_waits_on_in_its_place_and_is_vouched_for() {
@@ -34,7 +34,7 @@ fn a_waiter_that_is_refused_as_late_waits_on_in_its_place_and_is_vouched_for() {
 /// Their shared request is in doubt and then late, during the last chance of a worker that has closed at once.
 #[test]
 fn a_worker_that_stays_gets_no_doubt_of_one_that_has_left() {
-    let barrier = Arc::new(Barrier::new(2));
+    let barrier = Arc::new(Barrier::default());
     let passed = barrier.clone();
     let has_leader = Arc::new(AtomicBool::new(false));
     let may_join = has_leader.clone();
@@ -64,7 +64,7 @@ fn a_worker_that_stays_gets_no_doubt_of_one_that_has_left() {
     // These go on the same link as the looks at the lists, and so are answered after them.
     rig.connect().ask("GET high", 1);
     has_leader.store(true, SeqCst);
-    std::thread::sleep(std::time::Duration::from_millis(50));
+    sleep(std::time::Duration::from_millis(50));
     rig.connect().ask("GET high", 1);
     barrier.wait();
     assert_eq!(stayer.read(1), "*2 $3 low $3 job");

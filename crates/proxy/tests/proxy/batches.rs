@@ -1,6 +1,6 @@
 //! Pipelined writes that meet a lock.
 
-use super::{LONG_TIMEOUT, Rig};
+use crate::doubts::{LONG_TIMEOUT, Rig};
 
 /// Whether the writes after the first are still one request, once the node has wanted that on a link of its own.
 fn waits_whole(pipeline: &str) -> bool {

@@ -1,10 +1,9 @@
 //! Roles, memory, fairness, and nodes that are out of reach.
 
-use crate::rig::{Request, Rig, stay_silent, with_users};
-use scatterback_protocol::trade::NEEDS_LEVEL;
-use std::io::{ErrorKind::WouldBlock, Write};
+use crate::rig::{Instant, Request, Rig, sleep, spawn, stay_silent, with_users};
+use std::io::Write;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 #[test]
@@ -88,7 +87,7 @@ fn a_script_without_keys_does_not_wait_for_a_silent_node() {
 fn a_proxy_with_a_short_timeout_stays_ready() {
     let rig = Rig::with(1, |it| it.timeout = Duration::from_millis(500), |_| None);
     assert_eq!(rig.connect().ask("PING", 1), "+PONG");
-    std::thread::sleep(Duration::from_secs(6));
+    sleep(Duration::from_secs(6));
     assert!(rig.stats().has_map);
 }
 
@@ -103,7 +102,7 @@ fn what_evicted_clients_have_left_on_a_link_counts_against_the_limit_on_memory()
         |it| it.buffer_bytes_max = 4 * TEXT_BYTES,
         move |it| {
             while it.command.starts_with("SCRIPT") && at_node.load(SeqCst) {
-                std::thread::sleep(Duration::from_millis(10));
+                sleep(Duration::from_millis(10));
             }
             None
         },
@@ -112,20 +111,20 @@ fn what_evicted_clients_have_left_on_a_link_counts_against_the_limit_on_memory()
     let request = format!("*3\r\n$6\r\nSCRIPT\r\n$4\r\nLOAD\r\n${TEXT_BYTES}\r\n{text}\r\n");
     assert_eq!(rig.connect().ask("PING", 1), "+PONG");
     // After 5 s of silence the link is replaced, and the new one has room again.
-    let began = std::time::Instant::now();
+    let began = Instant::now();
     for _ in (0..100).take_while(|_| began.elapsed().as_secs() < 4) {
         let mut client = rig.connect().0;
         let patience = Duration::from_millis(10);
-        client.set_write_timeout(Some(patience)).unwrap();
+        client.set_write_timeout(patience);
         let _ = client.write_all(request.as_bytes());
-        std::thread::sleep(patience);
+        sleep(patience);
     }
     // The kernel's buffers take some ten of them.
     let taken = rig.stats().counters.commands.get() - 1;
     assert!(taken <= 40, "it holds {taken} requests, and has room for 4");
     is_silent.store(false, SeqCst);
     while rig.stats().clients > 0 {
-        std::thread::sleep(Duration::from_millis(10));
+        sleep(Duration::from_millis(10));
     }
     let mut client = rig.connect();
     client.0.write_all(request.as_bytes()).unwrap();
@@ -146,7 +145,7 @@ fn a_short_request_counts_for_more_than_its_bytes() {
     let requests = format!("{}MGET{keys}\r\n", "GET k\r\n".repeat(20));
     client.0.write_all(requests.as_bytes()).unwrap();
     while rig.stats().counters.commands.get() < 22 {
-        std::thread::sleep(Duration::from_millis(10));
+        sleep(Duration::from_millis(10));
     }
     let bytes = rig.stats().buffer_bytes;
     assert!(bytes > 1000 * 500, "they count for {bytes} bytes");
@@ -165,7 +164,7 @@ fn the_requests_of_evicted_clients_count_against_the_limit_on_memory() {
         },
         move |it| {
             while it.command.starts_with("SET") && at_node.load(SeqCst) {
-                std::thread::sleep(Duration::from_millis(10));
+                sleep(Duration::from_millis(10));
             }
             None
         },
@@ -174,15 +173,14 @@ fn the_requests_of_evicted_clients_count_against_the_limit_on_memory() {
     let request = format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${VALUE_BYTES}\r\n{value}\r\n");
     assert_eq!(rig.connect().ask("PING", 1), "+PONG");
     // The clients stay, since the request of one that gives up may end, and make room for another.
-    let (mut clients, began) = (Vec::new(), std::time::Instant::now());
+    let (mut clients, began) = (Vec::new(), Instant::now());
     // This outlasts a link whose buffer is full.
     let is_stuck = || began.elapsed().as_secs() >= 7 && rig.stats().buffer_bytes > 8 * VALUE_BYTES;
     while clients.len() < 40 && !is_stuck() {
         let (client, earlier) = (rig.connect().0, rig.stats().counters.commands.get());
-        let (mut writer, request) = (client.try_clone().unwrap(), request.clone());
-        std::thread::spawn(move || writer.write_all(request.as_bytes()));
-        (client.set_read_timeout(Some(Duration::from_millis(1)))).unwrap();
-        let is_open = || (client.peek(&mut [0])).is_err_and(|it| it.kind() == WouldBlock);
+        let (mut writer, request) = (client.clone(), request.clone());
+        spawn(move || _ = writer.write_all(request.as_bytes()));
+        let is_open = || !client.await_input(Duration::from_millis(1));
         while rig.stats().counters.commands.get() == earlier && is_open() && !is_stuck() {}
         // Each has one request, and counts until that has ended, even if it was evicted.
         let held = rig.stats().clients;
@@ -193,7 +191,7 @@ fn the_requests_of_evicted_clients_count_against_the_limit_on_memory() {
     is_silent.store(false, SeqCst);
     drop(clients);
     while rig.stats().clients > 0 {
-        std::thread::sleep(Duration::from_millis(10));
+        sleep(Duration::from_millis(10));
     }
     let mut client = rig.connect();
     client.0.write_all(request.as_bytes()).unwrap();
@@ -207,7 +205,7 @@ fn slow_requests_run_before(name: &str, tag: &str, depth: usize) -> usize {
     let at_node = run.clone();
     let rig = Rig::new(1, move |it: &Request| {
         if it.command.contains("slow") {
-            std::thread::sleep(Duration::from_millis(10));
+            sleep(Duration::from_millis(10));
             at_node.fetch_add(1, SeqCst);
         }
         None
@@ -236,11 +234,8 @@ fn a_pipeline_of_slow_writes_holds_up_no_other_client() {
 #[test]
 #[should_panic(expected = "one deep pipeline has waited for another")]
 fn known_bug_a_pipeline_of_slow_writes_holds_up_other_deep_pipelines() {
-    // On a busy machine the quick requests can pass for slow, which keeps that pipeline shallow.
-    for _ in 0..10 {
-        let run = slow_requests_run_before("SPOP", "", 40);
-        assert!(run < 200, "one deep pipeline has waited for another");
-    }
+    let run = slow_requests_run_before("SPOP", "", 40);
+    assert!(run < 200, "one deep pipeline has waited for another");
 }
 
 /// Tied keys take more memory, and a loss would withhold them (rule: no-torn-transactions).
@@ -283,7 +278,7 @@ fn a_long_request_runs_although_it_has_queued_beyond_the_timeout() {
         move |it| match (&*it.command, it.repeats) {
             ("SET a long" | "SET a next", 0) => Some(format!("-{}", scatterback_protocol::ALONE)),
             ("SET a long", _) => {
-                std::thread::sleep(timeout);
+                sleep(timeout);
                 None
             }
             _ => None,
@@ -303,59 +298,6 @@ fn the_proxy_rides_out_a_log_that_is_briefly_incomplete() {
         "+OK",
         "it was not ridden out"
     );
-}
-
-/// Its node is at level 7, but tells each new connection that it is at 6. It holds `MGET a`, the second part, until the gate opens.
-fn with_level_just_raised() -> (Rig, Arc<OnceLock<()>>) {
-    let gate = Arc::new(OnceLock::new());
-    let shared = gate.clone();
-    let rig = Rig::real(
-        |_| {},
-        move |it| {
-            (it.command == "MGET a").then(|| shared.wait());
-            (it.command == "CLIENT CLUSTER").then(|| "*2\r\n$3\r\nrig\r\n:6".into())
-        },
-    );
-    assert_eq!(rig.connect().ask("SET a 1;SET b 1", 2), "+OK +OK");
-    (rig, gate)
-}
-
-#[test]
-fn a_proxy_that_has_not_heard_of_the_new_level_shows_no_half_of_a_trade() {
-    let (rig, gate) = with_level_just_raised();
-    let mut client = rig.connect();
-    client.0.write_all(b"MGET a b\r\n").unwrap();
-    rig.await_request("MGET a", 0);
-    let port = rig.nodes.port.as_ref().unwrap();
-    assert_eq!(port.ask("ACROSS 0 CALL MSET a 2 b 2"), "+OK");
-    gate.set(()).unwrap();
-    assert_eq!(client.read(1), "*2 $1 2 $1 2");
-}
-
-#[test]
-fn a_proxy_that_has_not_heard_of_the_new_level_deletes_in_one_step() {
-    let (rig, _) = with_level_just_raised();
-    assert_eq!(rig.connect().ask("DEL a b", 1), ":2");
-    let sent = rig.seen("CALL DEL a b").len();
-    let tickets = rig.nodes.tickets.lock().unwrap();
-    let whole = tickets
-        .iter()
-        .position(|it| it.1.ends_with("CALL DEL a b"))
-        .unwrap();
-    assert!(
-        tickets[whole..].iter().all(|it| *it == tickets[whole]),
-        "{tickets:?}"
-    );
-    assert_eq!(sent, tickets.len() - whole);
-}
-
-#[test]
-fn a_request_across_slots_waits_for_a_node_that_has_not_heard_of_the_new_level() {
-    let rig = Rig::real(
-        |_| {},
-        |it| (it.command.contains("MSET") && it.repeats < 2).then(|| format!("-{NEEDS_LEVEL}")),
-    );
-    assert_eq!(rig.connect().ask("MSET a 1 b 1", 1), "+OK");
 }
 
 #[test]

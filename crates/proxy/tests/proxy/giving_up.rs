@@ -1,21 +1,16 @@
 //! Clients that hang up. These nodes take no stamps, so the proxy sends nothing more for a client that has
 //! given up, and the requests that they see show how it has judged each client.
 
-use crate::rig::{Connection, Request, Rig, set_scene};
+use crate::rig::{Barrier, Connection, Instant, Request, Rig, Socket, sleep};
 use scatterback_proxy::Config;
-use socket2::SockRef;
-use std::net::{Shutdown, TcpStream};
+use std::net::Shutdown;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, Barrier};
-use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 
 /// Far longer than the wait after which the proxy takes a close for giving up.
 const PATIENCE: Duration = Duration::from_secs(1);
-
-/// A client that closes so soon after its request has not waited, even by the kernel's coarse dates.
-pub const AT_ONCE: Duration = Duration::from_millis(10);
 
 /// A node that refuses all requests with `slow` in them, until the flag is set.
 fn with_outage() -> (Rig, Arc<AtomicBool>) {
@@ -76,7 +71,7 @@ fn no_write_overtakes_those_of_a_client_that_hung_up_too_soon_to_have_given_up()
     let cases = ["SET k new", "MULTI;SET k new;EXEC"]
         .map(|newer| ["GET k;SET k old", "CLIENT REPLY OFF;GET k;SET k old"].map(|it| (it, newer)));
     for (older, newer) in cases.concat() {
-        let barrier = Arc::new(Barrier::new(2));
+        let barrier = Arc::new(Barrier::default());
         let passed = barrier.clone();
         let rig = Rig::new(1, move |it| {
             (it.command == "GET k").then(|| {
@@ -140,7 +135,7 @@ fn a_client_can_give_up_straight_after_some_of_its_replies() {
 
 #[test]
 fn no_write_follows_a_watch_that_is_answered_just_after_its_client_has_given_up() {
-    let barrier = Arc::new(Barrier::new(2));
+    let barrier = Arc::new(Barrier::default());
     let passed = barrier.clone();
     let rig = Rig::new(1, move |it| {
         (it.command == "WATCH k").then(|| passed.wait());
@@ -158,7 +153,7 @@ fn no_write_follows_a_watch_that_is_answered_just_after_its_client_has_given_up(
 
 /// A node that answers this command once the barrier is passed.
 fn holding(command: &'static str) -> (Rig, Arc<Barrier>) {
-    let barrier = Arc::new(Barrier::new(2));
+    let barrier = Arc::new(Barrier::default());
     let passed = barrier.clone();
     let rig = Rig::new(1, move |it| {
         (it.command == command).then(|| passed.wait());
@@ -174,7 +169,7 @@ fn a_client_that_resets_its_connection_after_a_short_wait_has_given_up() {
     client.ask("GET k;SET k old", 0);
     rig.await_request("GET k", 0);
     sleep(PATIENCE / 20);
-    (SockRef::from(&client.0).set_linger(Some(Duration::ZERO))).unwrap();
+    client.0.reset_on_close();
     drop(client);
     sleep(PATIENCE / 10);
     barrier.wait();
@@ -186,20 +181,15 @@ fn a_client_that_resets_its_connection_after_a_short_wait_has_given_up() {
 fn a_client_can_end_its_input_while_a_command_runs_alone() {
     // The proxy finds the close when that command ends, or before.
     for pause in [Duration::ZERO, PATIENCE / 10] {
-        // On a busy machine, a client may take so long that it has given up.
-        let replies = set_scene(|| {
-            let (rig, barrier) = holding("WATCH k");
-            rig.await_ready();
-            let (began, mut client) = (Instant::now(), rig.connect());
-            client.ask("WATCH k", 0);
-            rig.await_request("WATCH", 0);
-            sleep(PATIENCE / 25);
-            let mut client = half_close(client, "SET a 1");
-            let is_in_time = began.elapsed() < PATIENCE / 5;
-            sleep(pause);
-            barrier.wait();
-            is_in_time.then(|| std::io::read_to_string(&mut client.0).unwrap())
-        });
+        let (rig, barrier) = holding("WATCH k");
+        let mut client = rig.connect();
+        client.ask("WATCH k", 0);
+        rig.await_request("WATCH", 0);
+        sleep(PATIENCE / 25);
+        let client = half_close(client, "SET a 1");
+        sleep(pause);
+        barrier.wait();
+        let replies = std::io::read_to_string(client.0).unwrap();
         assert_eq!(replies, "+OK\r\n+OK\r\n");
     }
 }
@@ -217,7 +207,7 @@ fn a_client_can_give_up_before_a_busy_proxy_has_read_its_request() {
     assert!(await_clients(&rig, 0, 20), "its write goes on");
 }
 
-pub type TlsClient = StreamOwned<ClientConnection, TcpStream>;
+pub type TlsClient = StreamOwned<ClientConnection, Socket>;
 
 /// Also returns how to connect.
 pub fn with_tls(
@@ -325,10 +315,9 @@ fn a_loader_that_has_hung_up_does_not_hold_up_the_other_keys_of_its_slot() {
 }
 
 /// The client closes as soon as its first reply has come, after a long wait.
-/// Returns how often the proxy sends the write after that. On a busy machine, the close
-/// may take so long that the wait for the write counts by itself.
+/// Returns how often the proxy sends the write after that.
 fn attempts_after_a_late_reply() -> usize {
-    let (barrier, refusals) = (Arc::new(Barrier::new(2)), Arc::new(Barrier::new(2)));
+    let (barrier, refusals) = (Arc::new(Barrier::default()), Arc::new(Barrier::default()));
     let (passed, refused, is_first) = (barrier.clone(), refusals.clone(), AtomicBool::new(true));
     let rig = Rig::new(1, move |it| {
         (it.command == "GET k").then(|| passed.wait());
@@ -343,7 +332,7 @@ fn attempts_after_a_late_reply() -> usize {
     rig.await_request("GET k", 0);
     sleep(PATIENCE / 4);
     barrier.wait();
-    client.peek().unwrap();
+    client.peek();
     rig.await_request("old", 0);
     drop(client);
     // The proxy has judged the close by the time that it answers.
@@ -362,12 +351,8 @@ fn a_client_that_closes_with_a_late_reply_unread_has_given_up() {
 }
 
 pub fn half_close(mut client: Connection, commands: &str) -> Connection {
-    // Like a client behind a firewall that clears the flag, it would read urgent data.
-    (SockRef::from(&client.0).set_out_of_band_inline(true)).unwrap();
-    // The close leaves with the last requests, even on a busy machine.
-    SockRef::from(&client.0).set_tcp_cork(true).unwrap();
     client.ask(commands, 0);
-    client.0.shutdown(Shutdown::Write).unwrap();
+    client.0.shutdown(Shutdown::Write);
     client
 }
 
@@ -380,13 +365,8 @@ fn a_client_that_half_closes_at_once_gets_every_reply_after_an_outage_and_nothin
         ("PING;EVAL slow 0", 2),
         (&deep, 3000),
     ] {
-        // The deep pipeline takes two packets, and a stall between them is a wait.
-        let (rig, is_over, mut client) = set_scene(|| {
-            let (rig, is_over) = with_outage();
-            let (client, began) = (rig.connect(), Instant::now());
-            let client = half_close(client, commands);
-            (began.elapsed() < AT_ONCE).then_some((rig, is_over, client))
-        });
+        let (rig, is_over) = with_outage();
+        let mut client = half_close(rig.connect(), commands);
         rig.await_request("slow", 0);
         sleep(PATIENCE * 3 / 2);
         is_over.store(true, SeqCst);
@@ -431,7 +411,7 @@ fn a_client_that_wants_no_replies_loses_no_write_by_closing_during_an_outage() {
 
 #[test]
 fn a_script_that_has_run_publishes_although_its_client_has_given_up() {
-    let barrier = Arc::new(Barrier::new(2));
+    let barrier = Arc::new(Barrier::default());
     let passed = barrier.clone();
     let rig = Rig::new(2, move |it| {
         if it.command.ends_with(",PUBSUB WITHHOLD,EXEC") {
@@ -456,19 +436,15 @@ fn a_script_that_has_run_publishes_although_its_client_has_given_up() {
 
 #[test]
 fn a_blocking_pop_is_not_sent_again_once_its_client_has_left() {
-    // On a busy machine, the proxy may see a close only after its next attempt.
-    let is_stopped = |_| {
-        let (rig, _) = with_outage();
-        let mut client = rig.connect();
-        client.ask("BLPOP slow 60", 0);
-        // By then the pauses between attempts are at their longest.
-        rig.await_request("BLPOP", 40);
-        sleep(Duration::from_millis(3));
-        let before = rig.seen("BLPOP").len();
-        drop(client);
-        await_clients(&rig, 0, 1);
-        sleep(PATIENCE / 5);
-        rig.seen("BLPOP").len() == before
-    };
-    assert!((0..10).any(is_stopped));
+    let (rig, _) = with_outage();
+    let mut client = rig.connect();
+    client.ask("BLPOP slow 60", 0);
+    // By then the pauses between attempts are at their longest.
+    rig.await_request("BLPOP", 40);
+    sleep(Duration::from_millis(3));
+    let before = rig.seen("BLPOP").len();
+    drop(client);
+    await_clients(&rig, 0, 1);
+    sleep(PATIENCE / 5);
+    assert_eq!(rig.seen("BLPOP").len(), before);
 }

@@ -1,16 +1,14 @@
 //! The input that a client has left by hanging up, and that the proxy has not yet taken.
 
-use crate::giving_up::{AT_ONCE, await_clients, half_close, with_tls};
-use crate::rig::{Connection, Request, Rig, set_scene, with_users};
+use crate::giving_up::{await_clients, half_close, with_tls};
+use crate::rig::{Connection, Instant, Request, Rig, sleep, with_users};
 use scatterback_proxy::Config;
-use socket2::SockRef;
 use std::cell::RefCell;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::Shutdown;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// A write that does not wait usually reaches the node within this time.
 const MOMENT: Duration = Duration::from_millis(100);
@@ -75,8 +73,6 @@ fn a_write_that_the_proxy_has_not_taken_replaces_none_through_the_same_proxy() {
         None
     });
     let mut client = rig.connect();
-    // The close leaves with the requests, even on a busy machine.
-    SockRef::from(&client.0).set_tcp_cork(true).unwrap();
     client.ask("GET k;WATCH k;MULTI;SET k old;EXEC", 0);
     drop(client);
     rig.await_request("GET k", 0);
@@ -196,30 +192,22 @@ fn with_slow_loader(is_over: Arc<AtomicBool>) -> (Rig, Connection) {
     (rig, loader)
 }
 
-/// Lets that client run to its end. Its round trips take as long as the machine makes them, so the limit
-/// is on each ten of them.
+/// Lets that client run to its end.
 fn finish_loader(rig: &Rig, is_over: &AtomicBool) {
     is_over.store(true, SeqCst);
-    for earlier in (9..1000).step_by(10) {
-        rig.await_request("WATCH a", earlier);
-    }
+    rig.await_request("WATCH a", 999);
 }
 
 #[test]
 fn a_client_does_not_give_up_by_waiting_for_a_loaders_input() {
     let commands = format!("PING;SET k new;{}", ["PING"; 600].join(";"));
-    let (rig, is_over, _loader, clients) = set_scene(|| {
-        let is_over = Arc::new(AtomicBool::new(false));
-        let (rig, loader) = with_slow_loader(is_over.clone());
-        // They are more than a crowd, and wait for longer than one may.
-        let clients = Option::<Vec<_>>::from_iter((0..8).map(|_| {
-            let (began, mut client) = (Instant::now(), rig.connect());
-            client.ask(&commands, 1);
-            let client = half_close(client, "PING");
-            (began.elapsed() < AT_ONCE).then_some(client)
-        }));
-        is_over.store(clients.is_none(), SeqCst);
-        Some((rig, is_over, loader, clients?))
+    let is_over = Arc::new(AtomicBool::new(false));
+    let (rig, _loader) = with_slow_loader(is_over.clone());
+    // They are more than a crowd, and wait for longer than one may.
+    let clients = [(); 8].map(|()| {
+        let mut client = rig.connect();
+        client.ask(&commands, 1);
+        half_close(client, "PING")
     });
     assert!(!await_clients(&rig, 1, 1), "they have not waited");
     finish_loader(&rig, &is_over);
@@ -388,7 +376,7 @@ fn a_client_that_half_closes_overtakes_no_connection_that_is_not_yet_accepted() 
     pooled.ask("PING", 1);
     rig.while_paused(|| {
         drop(half_close(rig.connect(), "CLIENT REPLY OFF;SET k slow"));
-        half_close(Connection(pooled.0.try_clone().unwrap()), "SET k new");
+        half_close(Connection(pooled.0.clone()), "SET k new");
     });
     sleep(MOMENT);
     is_over.store(true, SeqCst);
@@ -440,24 +428,18 @@ fn no_write_overtakes_a_script_that_has_arrived_just_before_it() {
 
 #[test]
 fn a_loader_whose_close_lagged_is_not_stopped_at_the_end_of_its_input() {
-    // On a busy machine, it may lag by so much that it has given up, or the other may stand still.
-    let is_served = |_| {
-        let is_over = Arc::new(AtomicBool::new(false));
-        let (rig, _loader) = with_slow_loader(is_over.clone());
-        let mut client = rig.connect();
-        client.ask("PING", 1);
-        rig.while_paused(|| {
-            client.ask(&format!("{};SET k new", ["GET b"; 600].join(";")), 0);
-            sleep(MOMENT / 4);
-            client.0.shutdown(Shutdown::Write).unwrap();
-        });
-        if await_clients(&rig, 1, 1) {
-            return false;
-        }
-        finish_loader(&rig, &is_over);
-        !client.read(601).contains('-')
-    };
-    assert!((0..5).any(is_served));
+    let is_over = Arc::new(AtomicBool::new(false));
+    let (rig, _loader) = with_slow_loader(is_over.clone());
+    let mut client = rig.connect();
+    client.ask("PING", 1);
+    rig.while_paused(|| {
+        client.ask(&format!("{};SET k new", ["GET b"; 600].join(";")), 0);
+        sleep(MOMENT / 4);
+        client.0.shutdown(Shutdown::Write);
+    });
+    assert!(!await_clients(&rig, 1, 1));
+    finish_loader(&rig, &is_over);
+    assert!(!client.read(601).contains('-'));
 }
 
 /// Four clients that have left wait for an outage to end, and `newer` behind them.
@@ -504,19 +486,14 @@ fn a_line_beyond_all_seats_has_further_clients_refused_and_keeps_its_order() {
 #[test]
 fn nobody_is_evicted_from_a_line_behind_input_that_is_not_taken() {
     let commands = format!("CLIENT REPLY OFF;SET k {};WATCH a", "v".repeat(30_000));
-    let rig = set_scene(|| {
-        let (rig, is_over) = with_outage(|it| it.buffer_bytes_max = 2 << 20);
-        let began = Instant::now();
-        leave(&rig, "WATCH a;SET k old");
-        for _ in 0..60 {
-            drop(half_close(rig.connect(), &commands));
-            // This takes about as long as the write would, if it went on at once.
-            (0..3).for_each(|_| drop(rig.connect().ask("SET other 1", 1)));
-        }
-        is_over.store(true, SeqCst);
-        // The outage must end well within the proxy's timeout of 10 s, at which the writes may be dropped.
-        (began.elapsed() < Duration::from_secs(8)).then_some(rig)
-    });
+    let (rig, is_over) = with_outage(|it| it.buffer_bytes_max = 2 << 20);
+    leave(&rig, "WATCH a;SET k old");
+    for _ in 0..60 {
+        drop(half_close(rig.connect(), &commands));
+        // This takes about as long as the write would, if it went on at once.
+        (0..3).for_each(|_| drop(rig.connect().ask("SET other 1", 1)));
+    }
+    is_over.store(true, SeqCst);
     assert!(await_clients(&rig, 0, 60));
     assert_eq!((rig.stats().evictions, rig.seen("SET k v").len()), (0, 60));
 }
@@ -549,10 +526,9 @@ fn a_client_that_times_out_behind_a_loader_can_go_on_at_another_proxy() {
         "SET k abandoned;WATCH k",
         &deep,
     ] {
-        let mut client = await_wait(&rig, commands);
+        let client = await_wait(&rig, commands);
         // An unread reply would turn the close into a reset.
-        client.0.set_nonblocking(true).unwrap();
-        let _ = client.0.read(&mut [0; 100]);
+        client.0.discard_input();
     }
     assert_eq!(other.connect().ask("SET k new", 1), "+OK");
     finish_loader(&rig, &is_over);

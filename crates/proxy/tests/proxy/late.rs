@@ -2,18 +2,13 @@
 //! writes, so these tests look at what the keys hold.
 
 use crate::giving_up::{await_clients, half_close};
-use crate::rig::{Connection, Rig, await_that, set_scene};
-use scatterback_protocol::late::{GRACE, LOADER_PATIENCE};
+use crate::rig::{Connection, Rig, for_each, sleep, spawn};
 use scatterback_proxy::Config;
-use scatterback_runtime::unacknowledged_bytes;
-use socket2::SockRef;
-use std::io::{Read, Write};
+use std::io::Write;
 use std::net::Shutdown;
-use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::thread::sleep;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 /// Far longer than the wait after which a close counts as giving up.
 pub const PATIENCE: Duration = Duration::from_millis(200);
@@ -56,19 +51,6 @@ impl Node {
         Node { rig, is_over }
     }
 
-    /// Its proxy has a reading of the node's clock that came quickly. A slower one would date a close so
-    /// early that a write from [`PATIENCE`] before it could pass for a newer one.
-    pub fn with_known_clock(fault: Fault) -> Node {
-        let node = Node::new(fault);
-        set_scene(|| {
-            let taken_at = node.rig.await_clock_reading();
-            // The proxy has taken the reading by the time that it answers.
-            node.rig.await_ready();
-            (taken_at.elapsed() < PATIENCE / 2).then_some(())
-        });
-        node
-    }
-
     /// A client that has sent these commands, and has read what is answered at once.
     pub fn waiting(&self, commands: &str) -> Connection {
         let (mut client, earlier) = (self.rig.connect(), self.rig.seen("old").len());
@@ -76,16 +58,13 @@ impl Node {
         self.rig.await_request("old", earlier);
         sleep(PATIENCE);
         // An unread reply would turn a close into a reset, which is easier to judge.
-        client.0.set_nonblocking(true).unwrap();
-        let _ = client.0.read(&mut [0; 1 << 16]);
-        client.0.set_nonblocking(false).unwrap();
+        client.0.discard_input();
         client
     }
 
     /// The close leaves with the requests, even on a busy machine.
     pub fn close_at_once(&self, commands: &str) {
         let mut client = self.rig.connect();
-        SockRef::from(&client.0).set_tcp_cork(true).unwrap();
         client.ask(commands, 0);
         drop(client);
         self.rig.await_request("old", 0);
@@ -124,7 +103,7 @@ impl Node {
 
 /// Sends until the sockets are full, so that a close cannot leave the client's machine.
 pub fn fill(client: &mut Connection) {
-    client.0.set_write_timeout(Some(PATIENCE)).unwrap();
+    client.0.set_write_timeout(PATIENCE);
     let more = format!("SET k {}\r\n", "later".repeat(200)).repeat(100);
     while client.0.write_all(more.as_bytes()).is_ok() {}
 }
@@ -152,18 +131,14 @@ fn no_kind_of_write_replaces_what_its_client_has_since_written_at_another_proxy(
         format!("MULTI;EVAL {script} 0 k old;EXEC"),
         once(1, "SET k old"),
     ];
-    std::thread::scope(|scope| {
-        for (commands, fault) in cases
-            .iter()
-            .flat_map(|it| [(it, Fault::Refuses), (it, Fault::Delays)])
-        {
-            scope.spawn(move || {
-                let node = Node::new(fault);
-                drop(node.waiting(&commands.replace("GET old", "GET {k}old")));
-                node.write_elsewhere("SET k new");
-                assert_eq!(node.finally("GET k"), NEW, "{commands}");
-            });
-        }
+    let cases = cases
+        .iter()
+        .flat_map(|it| [(it, Fault::Refuses), (it, Fault::Delays)]);
+    for_each(cases, |(commands, fault)| {
+        let node = Node::new(fault);
+        drop(node.waiting(&commands.replace("GET old", "GET {k}old")));
+        node.write_elsewhere("SET k new");
+        assert_eq!(node.finally("GET k"), NEW, "{commands}");
     });
 }
 
@@ -175,7 +150,7 @@ fn nor_does_one_whose_client_has_said_quit_or_whose_proxy_is_stopping() {
     node.write_elsewhere("SET k new");
     assert_eq!(node.finally("GET k"), NEW);
 
-    let mut node = Node::new(Fault::Refuses);
+    let node = Node::new(Fault::Refuses);
     let (client, other) = (node.waiting("SET k old"), node.rig.other_proxy());
     node.rig.stop();
     sleep(PATIENCE);
@@ -272,19 +247,15 @@ fn a_hot_key_does_not_starve_the_write_of_a_distant_proxy() {
                 .and(None)
         },
     );
-    let (other, is_done) = (rig.other_proxy(), AtomicBool::new(false));
+    let other = rig.other_proxy();
     let mut near = other.connect();
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            while !is_done.load(SeqCst) {
-                assert_eq!(near.ask("SET k near", 1), "+OK");
-                sleep(Duration::from_millis(1));
-            }
-        });
-        let reply = rig.connect().ask("SET k far", 1);
-        is_done.store(true, SeqCst);
-        assert_eq!(reply, "+OK");
+    spawn(move || {
+        loop {
+            assert_eq!(near.ask("SET k near", 1), "+OK");
+            sleep(Duration::from_millis(1));
+        }
     });
+    assert_eq!(rig.connect().ask("SET k far", 1), "+OK");
 }
 
 /// The transaction leaves the proxy when its client has waited long, and is then delayed.
@@ -341,7 +312,7 @@ fn nor_does_a_pipeline_whose_close_got_stuck_while_the_proxy_was_paused() {
             client.ask(first, 0);
             fill(&mut client);
             drop(client);
-            let mut newer = Connection(newer.0.try_clone().unwrap());
+            let mut newer = Connection(newer.0.clone());
             match ends_input {
                 true => drop(half_close(newer, "SET k new")),
                 false => drop(newer.ask("SET k new", 0)),
@@ -401,19 +372,15 @@ fn no_write_overtakes_those_of_a_client_that_has_closed_at_once() {
         "MSET a 2 k new".into(),
         format!("{script} new"),
     ];
-    std::thread::scope(|scope| {
-        for (older, newer) in olders
-            .iter()
-            .flat_map(|older| newers.iter().map(move |it| (older, it)))
-        {
-            scope.spawn(move || {
-                let node = Node::new(Fault::Refuses);
-                node.close_at_once(older);
-                let mut client = node.rig.connect();
-                client.ask(newer, 0);
-                node.assert_newer_value_stays(client);
-            });
-        }
+    let cases = olders
+        .iter()
+        .flat_map(|older| newers.iter().map(move |it| (older, it)));
+    for_each(cases, |(older, newer)| {
+        let node = Node::new(Fault::Refuses);
+        node.close_at_once(older);
+        let mut client = node.rig.connect();
+        client.ask(newer, 0);
+        node.assert_newer_value_stays(client);
     });
 }
 
@@ -441,7 +408,6 @@ fn no_write_overtakes_those_of_a_client_whose_close_a_busy_proxy_has_yet_to_read
         // This gives its connection the first turn.
         pooled.ask("CLIENT REPLY SKIP;PING", 0);
         drop(client);
-        pooled.0.set_nodelay(true).unwrap();
         pooled.ask("SET k new", 0);
     });
     node.assert_newer_value_stays(pooled);
@@ -461,7 +427,7 @@ fn a_write_waits_for_input_that_has_not_been_taken_and_is_late_if_its_client_han
             client
         });
         sleep(PATIENCE);
-        hasty.0.shutdown(Shutdown::Write).unwrap();
+        hasty.0.shutdown(Shutdown::Write);
         sleep(PATIENCE);
         node.is_over.store(true, SeqCst);
         assert_eq!(patient.read(1), ":5");
@@ -477,14 +443,7 @@ fn a_crowd_that_has_left_keeps_its_order_loses_no_write_and_holds_up_no_other_ke
     assert_eq!(half_close(node.rig.connect(), "SET {k}b 1").read(1), "+OK");
     let mut last = half_close(node.rig.connect(), "APPEND k !");
     sleep(PATIENCE * 5);
-    assert_eq!(
-        last.0
-            .set_nonblocking(true)
-            .and_then(|()| last.0.peek(&mut [0]))
-            .ok(),
-        None
-    );
-    last.0.set_nonblocking(false).unwrap();
+    assert!(!last.has_reply());
     node.is_over.store(true, SeqCst);
     assert_eq!(last.read(1), ":12");
     assert_eq!(node.finally("GET k"), "$12 old01234567!");
@@ -586,7 +545,7 @@ fn a_client_that_shuts_down_its_sending_side_during_an_outage_gets_its_replies()
     for (commands, count) in [("SET k old", 1), (script, 1), (&deep, 3000)] {
         let node = Node::new(Fault::Refuses);
         let mut client = node.waiting(commands);
-        client.0.shutdown(Shutdown::Write).unwrap();
+        client.0.shutdown(Shutdown::Write);
         sleep(PATIENCE * 2);
         node.is_over.store(true, SeqCst);
         assert_eq!(client.read(count), vec!["+OK"; count].join(" "));
@@ -599,7 +558,7 @@ fn a_client_that_shuts_down_its_sending_side_during_an_outage_gets_its_replies()
 fn on_a_contested_key_it_is_refused_only_until_it_has_taken_a_reply() {
     let node = Node::new(Fault::Refuses);
     let mut client = node.waiting("APPEND k old;APPEND k 1;APPEND k 2");
-    client.0.shutdown(Shutdown::Write).unwrap();
+    client.0.shutdown(Shutdown::Write);
     sleep(PATIENCE);
     node.write_elsewhere("SET k new");
     node.is_over.store(true, SeqCst);
@@ -614,21 +573,8 @@ fn on_a_contested_key_it_is_refused_only_until_it_has_taken_a_reply() {
 fn load_against(rival: &str) -> (Node, String) {
     let rest = format!(";SET {{k}}b {}", "v".repeat(200)).repeat(3000);
     let commands = format!("APPEND k old{rest}");
-    let (node, mut loader) = set_scene(|| {
-        let node = Node::new(Fault::Delays);
-        node.rig.await_ready();
-        let (began, loader) = (Instant::now(), node.rig.connect());
-        (SockRef::from(&loader.0).set_send_buffer_size(4 << 20)).unwrap();
-        let loader = half_close(loader, &commands);
-        await_that("the close has not arrived", || {
-            unacknowledged_bytes(loader.0.as_raw_fd()) == 0
-        });
-        node.rig.stats();
-        // A close that comes later than this is a timeout. The kernel's dates are coarse.
-        let is_in_time = began.elapsed() < LOADER_PATIENCE - GRACE;
-        node.is_over.store(!is_in_time, SeqCst);
-        is_in_time.then_some((node, loader))
-    });
+    let node = Node::new(Fault::Delays);
+    let mut loader = half_close(node.rig.connect(), &commands);
     node.rig.await_request("old", 0);
     sleep(PATIENCE * 3);
     node.write_elsewhere(rival);
@@ -725,7 +671,7 @@ fn no_reply_follows_a_refused_write_whose_own_reply_was_off() {
     ] {
         let node = Node::new(Fault::Refuses);
         let mut client = node.waiting(commands);
-        client.0.shutdown(Shutdown::Write).unwrap();
+        client.0.shutdown(Shutdown::Write);
         sleep(PATIENCE);
         node.write_elsewhere("SET k new");
         assert_eq!(node.finally("GET k"), NEW);
@@ -762,9 +708,6 @@ fn a_worker_that_has_timed_out_takes_no_later_job() {
 fn set_large(client: &mut Connection, word: &str) {
     let value = word.repeat(600_000 / word.len());
     let request = format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$600000\r\n{value}\r\n");
-    SockRef::from(&client.0)
-        .set_send_buffer_size(4 << 20)
-        .unwrap();
     client.0.write_all(request.as_bytes()).unwrap();
 }
 
@@ -785,7 +728,7 @@ fn a_large_value_that_was_given_up_at_a_paused_proxy_replaces_no_newer_one() {
 #[test]
 fn a_client_that_closes_at_once_after_a_lull_loses_no_large_value() {
     for has_sent_one in [false, true] {
-        let node = Node::with_known_clock(Fault::Refuses);
+        let node = Node::new(Fault::Refuses);
         let mut client = node.rig.connect();
         if has_sent_one {
             set_large(&mut client, "first");
@@ -794,8 +737,6 @@ fn a_client_that_closes_at_once_after_a_lull_loses_no_large_value() {
         sleep(PATIENCE);
         node.write_elsewhere("SET k new");
         sleep(PATIENCE);
-        // It fits the socket, so the close leaves with it even on a busy machine.
-        SockRef::from(&client.0).set_tcp_cork(true).unwrap();
         client.ask(&format!("SET k {}", "v".repeat(40_000)), 0);
         drop(client);
         assert_eq!(node.finally("STRLEN k"), ":40000");
@@ -818,7 +759,7 @@ fn a_crowded_proxy_keeps_the_write_of_a_client_that_has_ended_its_input_after_a_
     let node = Node::with(Fault::Refuses, |it| it.clients_max = 8);
     let _idle = [(); 4].map(|()| node.rig.connect());
     let mut client = node.waiting("SET k old");
-    client.0.shutdown(Shutdown::Write).unwrap();
+    client.0.shutdown(Shutdown::Write);
     await_clients(&node.rig, 4, 20);
     node.is_over.store(true, SeqCst);
     assert_eq!(client.read(1), "+OK", "an uncontested write was dropped");

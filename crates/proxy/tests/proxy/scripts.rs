@@ -2,7 +2,7 @@
 
 use crate::giving_up::{await_clients, half_close};
 use crate::late::{Fault, Node};
-use crate::rig::Rig;
+use crate::rig::{Rig, sleep};
 use crate::yielding::send_and_close;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -30,8 +30,8 @@ fn value_after(older: &str, newer: &str, goes_ahead: bool) -> String {
     let mut client = rig.connect();
     client.ask(newer, 0);
     match goes_ahead {
-        true => drop(client.peek().unwrap()),
-        false => std::thread::sleep(Duration::from_millis(100)),
+        true => client.peek(),
+        false => sleep(Duration::from_millis(100)),
     }
     is_over.store(true, SeqCst);
     assert_eq!(client.read(1), "+OK");
@@ -118,7 +118,7 @@ fn count_after_release(fault: Fault, clients: &[&str]) -> String {
         let scripts = scripts.replace("COUNT", "EVAL \"return redis.call('INCR', 'total')\"");
         node.rig.while_paused(|| {
             send_and_close(node.rig.connect(), &scripts);
-            std::thread::sleep(crate::late::PATIENCE)
+            sleep(crate::late::PATIENCE)
         });
         node.rig.await_request("old", 0);
     }
@@ -157,7 +157,7 @@ fn a_write_does_not_wait_for_each_of_many_departed_clients_scripts_in_turn() {
 fn a_script_that_others_have_passed_still_yields_to_an_earlier_write_at_another_proxy() {
     let node = Node::new(Fault::Refuses);
     node.close_at_once(&format!("{SET} 1 a k old"));
-    std::thread::sleep(crate::late::PATIENCE);
+    sleep(crate::late::PATIENCE);
     node.write_elsewhere("SET k new");
     assert_eq!(node.rig.connect().ask("SET x 1", 1), "+OK");
     assert_eq!(node.finally("GET k"), "$3 new");
@@ -181,10 +181,7 @@ fn known_bug_a_script_that_others_have_passed_is_dropped_after_many_unrelated_wr
     let node = Node::new(Fault::Refuses);
     node.close_at_once(&format!("{SET} 1 a k old"));
     assert_eq!(node.rig.connect().ask("SET x 1", 1), "+OK");
-    let (port, writes) = (
-        node.rig.nodes.port.as_ref().unwrap(),
-        format!("DEL{}", " x".repeat(100)),
-    );
+    let (port, writes) = (&node.rig.nodes.port, format!("DEL{}", " x".repeat(100)));
     (0..1400).for_each(|_| drop(port.ask(&writes)));
     assert_eq!(node.finally("GET k"), "$3 old", "the script is dropped");
 }
@@ -204,7 +201,7 @@ fn a_released_script_that_is_in_doubt_replaces_no_later_released_one() {
                 }
                 it.hang_up();
                 while !shared[2].load(SeqCst) {
-                    std::thread::sleep(Duration::from_millis(1));
+                    sleep(Duration::from_millis(1));
                 }
             }
             let is_held = it.command.contains("EVAL") && !shared[usize::from(!is_old)].load(SeqCst);
@@ -219,7 +216,7 @@ fn a_released_script_that_is_in_doubt_replaces_no_later_released_one() {
         assert!(await_clients(&rig, 0, 60));
     }
     assert_eq!(rig.connect().ask("GET k", 1), "$3 new");
-    let writes = rig.nodes.port.as_ref().unwrap().writes();
+    let writes = rig.nodes.port.writes();
     flags[2].store(true, SeqCst);
     rig.await_writes(writes + 1);
     assert_eq!(rig.connect().ask("GET k", 1), "$3 new");

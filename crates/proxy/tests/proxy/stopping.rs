@@ -1,12 +1,11 @@
 //! How connections end. These nodes take no stamps, so a client that has given up is stopped outright.
 
 use crate::giving_up::{await_clients, half_close};
-use crate::rig::{Rig, stay_silent, uninterrupted};
+use crate::rig::{Barrier, Instant, Rig, sleep, stay_silent};
 use std::io::{ErrorKind, Read, Write};
 use std::net::Shutdown;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, Barrier};
-use std::thread::sleep;
 use std::time::Duration;
 
 /// A node whose every `GETDEL` gets a value of this size.
@@ -19,11 +18,11 @@ fn with_values_of(bytes: usize) -> Rig {
 #[test]
 fn a_proxy_that_stops_delivers_its_replies_although_the_client_goes_on_sending() {
     // More than the client's socket takes, but not more than the proxy's.
-    let mut rig = with_values_of(500_000);
+    let rig = with_values_of(500_000);
     let (mut client, mut idle) = (rig.connect(), rig.connect());
     idle.ask("PING", 1);
     client.ask("GETDEL a", 0);
-    client.peek().unwrap();
+    client.peek();
     rig.stop();
     assert!(idle.is_closed_by_the_proxy());
     for _ in 0..5 {
@@ -35,9 +34,9 @@ fn a_proxy_that_stops_delivers_its_replies_although_the_client_goes_on_sending()
 
 /// The proxy is stopped during the first of two `GET`s, which have these requests between them.
 fn stop_during_pipeline(between: &str) {
-    let (has_begun, is_stopping) = (Arc::new(Barrier::new(2)), Arc::new(Barrier::new(2)));
+    let (has_begun, is_stopping) = (Arc::new(Barrier::default()), Arc::new(Barrier::default()));
     let barriers = (has_begun.clone(), is_stopping.clone());
-    let mut rig = Rig::new(1, move |it| {
+    let rig = Rig::new(1, move |it| {
         if it.command.starts_with("GET first") {
             barriers.0.wait();
             barriers.1.wait();
@@ -71,11 +70,11 @@ fn known_bug_a_proxy_that_stops_cuts_a_pipeline_at_a_command_that_could_block() 
 
 #[test]
 fn a_proxy_that_stops_answers_a_client_that_writes_all_before_it_reads() {
-    let mut rig = with_values_of(8 << 20);
+    let rig = with_values_of(8 << 20);
     let (mut client, mut idle) = (rig.connect(), rig.connect());
     idle.ask("PING", 1);
     client.ask("GETDEL a", 0);
-    client.peek().unwrap();
+    client.peek();
     rig.stop();
     assert!(idle.is_closed_by_the_proxy());
     client.0.write_all(&b"PING\r\n".repeat(8 << 20)).unwrap();
@@ -138,11 +137,12 @@ fn a_flush_is_stopped_once_its_client_has_given_up() {
     sleep(Duration::from_millis(500));
     drop(client);
     // After 5 s, the proxy would reset a silent link anyway.
-    flush
+    flush.socket.set_read_timeout(Duration::from_secs(4));
+    let end = flush
         .socket
-        .set_read_timeout(Some(Duration::from_secs(4)))
-        .unwrap();
-    let end = uninterrupted(|| (&*flush.socket).read(&mut [0])).map_err(|error| error.kind());
+        .clone()
+        .read(&mut [0])
+        .map_err(|error| error.kind());
     assert_eq!(end, Err(ErrorKind::ConnectionReset));
 }
 
@@ -158,7 +158,7 @@ fn a_flush_that_was_stopped_is_in_doubt() {
     client.ask("FLUSHALL", 0);
     rig.await_request("FLUSHALL", 0);
     sleep(Duration::from_millis(500));
-    client.0.shutdown(Shutdown::Write).unwrap();
+    client.0.shutdown(Shutdown::Write);
     let reply = client.read(1);
     assert!(reply.starts_with("-INDOUBT"), "{reply}");
     assert!(reply.contains("its client has hung up"), "{reply}");
@@ -185,7 +185,7 @@ fn requests_after_hidden_close(text: &str, patience: Duration) -> usize {
     let mut client = rig.connect();
     client.ask("SET k first", 0);
     rig.await_request("first", 0);
-    client.0.set_write_timeout(Some(patience)).unwrap();
+    client.0.set_write_timeout(patience);
     while (client.0.write_all(&b"SET k later\r\n".repeat(10_000))).is_ok() {}
     drop(client);
     // A busy proxy has a turn between the steps.
@@ -195,7 +195,7 @@ fn requests_after_hidden_close(text: &str, patience: Duration) -> usize {
     }
     let before = rig.seen(text).len();
     is_back.store(true, SeqCst);
-    let began = std::time::Instant::now();
+    let began = Instant::now();
     while rig.stats().clients > 0 {
         assert!(began.elapsed().as_secs() < 60);
         sleep(Duration::from_millis(10));
@@ -266,6 +266,10 @@ fn a_link_that_is_given_up_is_reset() {
     let lost = rig.await_request("SET", 0);
     rig.declare_dead(0);
     assert_eq!(client.read(1), "+OK");
-    let end = (&*lost.socket).read(&mut [0]).map_err(|error| error.kind());
+    let end = lost
+        .socket
+        .clone()
+        .read(&mut [0])
+        .map_err(|error| error.kind());
     assert_eq!(end, Err(ErrorKind::ConnectionReset));
 }

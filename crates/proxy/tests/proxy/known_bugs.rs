@@ -1,13 +1,13 @@
 //! Expected failures, against the scripted cluster.
 
-use super::{HANG_UP, LONG_TIMEOUT, RUN, Rig, TIMEOUT};
+use crate::doubts::{HANG_UP, LONG_TIMEOUT, RUN, Rig, TIMEOUT};
 
 /// The manual says that a change of the protocol aborts a watched transaction.
 #[test]
 #[should_panic(expected = "the transaction has run")]
 fn known_bug_a_watch_across_slots_outlives_hello_3() {
     let has_run = |keys: &str| {
-        let rig = Rig::with_trades(LONG_TIMEOUT, |_, _| RUN.into());
+        let rig = Rig::new(LONG_TIMEOUT, |_, _| RUN.into());
         let mut client = rig.connect();
         assert_eq!(client.ask(&format!("WATCH {keys}"), 1), "+OK");
         assert!(client.ask("HELLO 3", 1).starts_with('%'));
@@ -22,7 +22,7 @@ fn known_bug_a_watch_across_slots_outlives_hello_3() {
 #[test]
 #[should_panic(expected = "the write was not settled")]
 fn known_bug_a_write_across_slots_within_its_own_once_stays_in_doubt_on_full_memory() {
-    let rig = Rig::with_trades(TIMEOUT, |request, earlier| {
+    let rig = Rig::new(TIMEOUT, |request, earlier| {
         match earlier.iter().any(|it| it.contains("MSET")) {
             _ if request.starts_with("SETTLE") => "*0",
             false => HANG_UP,
@@ -39,7 +39,7 @@ fn known_bug_a_write_across_slots_within_its_own_once_stays_in_doubt_on_full_mem
 #[test]
 #[should_panic(expected = "the wait has ended in an error")]
 fn known_bug_a_waiter_across_slots_fails_if_one_of_its_keys_gets_another_type() {
-    let rig = Rig::with_trades(LONG_TIMEOUT, |request, earlier| {
+    let rig = Rig::new(LONG_TIMEOUT, |request, earlier| {
         match earlier.iter().filter(|it| it.contains("BZPOPMIN")).count() {
             _ if !request.contains("BZPOPMIN") => RUN,
             0 => "*-1",

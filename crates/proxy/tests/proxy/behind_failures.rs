@@ -1,6 +1,6 @@
 //! Commands that are pipelined behind one that fails.
 
-use crate::rig::Rig;
+use crate::rig::{Instant, Rig, Socket, sleep};
 use std::time::Duration;
 
 fn doubting() -> Rig {
@@ -72,15 +72,18 @@ fn requests_that_are_out_of_time_behind_one_that_has_timed_out_fail_with_it() {
 /// Each request is sent while the node has the one before, so the proxy never has to wait for input.
 #[test]
 fn a_doubt_ends_on_a_connection_that_is_never_idle() {
-    let client = std::sync::Arc::new(std::sync::OnceLock::<std::net::TcpStream>::new());
+    let client = std::sync::Arc::new(std::sync::OnceLock::<Socket>::new());
     let (sender, calls) = (client.clone(), std::sync::Mutex::new(0..19));
     let hidden = "EVAL \"return redis.call('PUB' .. 'LISH', 'news', 1)\" 1 a";
     let rig = Rig::real(
         |_| {},
         move |it| {
             if it.command.contains("EVAL") && calls.lock().unwrap().next().is_some() {
-                std::io::Write::write_all(&mut sender.wait(), format!("{hidden}\r\n").as_bytes())
-                    .unwrap();
+                std::io::Write::write_all(
+                    &mut sender.wait().clone(),
+                    format!("{hidden}\r\n").as_bytes(),
+                )
+                .unwrap();
             }
             it.command
                 .contains("doubtful")
@@ -88,8 +91,7 @@ fn a_doubt_ends_on_a_connection_that_is_never_idle() {
         },
     );
     let mut connection = rig.connect();
-    connection.0.set_nodelay(true).unwrap();
-    client.set(connection.0.try_clone().unwrap()).unwrap();
+    client.get_or_init(|| connection.0.clone());
     let replies = connection.ask(&format!("SET doubtful 1;{hidden}"), 21);
     assert!(replies.ends_with(&" :0".repeat(15)), "{replies}");
 }
@@ -139,7 +141,7 @@ fn known_bug_many_requests_across_slots_for_a_silent_master_time_out_in_turn() {
 fn known_bug_each_window_of_a_deep_pipeline_gets_a_new_timeout() {
     let rig = Rig::real(with_short_timeout, refuse_if_stuck);
     let requests = Vec::from_iter((0..100).map(|it| format!("SET k{it} stuck")));
-    let (mut client, began) = (rig.connect(), std::time::Instant::now());
+    let (mut client, began) = (rig.connect(), Instant::now());
     client.ask(&requests.join(";"), 100);
     assert!(
         began.elapsed() < 2 * Duration::from_millis(500),
@@ -190,7 +192,7 @@ fn known_bug_a_long_request_has_no_answer_within_the_timeout() {
         _ if !it.command.contains("EVAL") => None,
         0 => Some(format!("-{}", scatterback_protocol::ALONE)),
         _ => {
-            std::thread::sleep(Duration::from_secs(2));
+            sleep(Duration::from_secs(2));
             Some("+late".into())
         }
     });

@@ -1,34 +1,33 @@
 //! A real node's client port, to which a scripted node can hand its requests.
 
 #[expect(dead_code, reason = "the port's own tests use the rest")]
-#[path = "../../../port/tests/port/rig.rs"]
+#[path = "../../../../port/tests/port/rig.rs"]
 mod rig;
 
+use super::world::{now, sleep};
 use scatterback_protocol::Time;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_resp::frames;
 use std::collections::HashSet;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{Sender, channel};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 pub struct Port {
-    requests: Sender<(usize, Vec<u8>, Sender<Vec<String>>)>,
+    requests: Sender<(usize, Vec<u8>, Duration, Sender<Vec<String>>)>,
     clients: AtomicUsize,
     writes: AtomicUsize,
 }
 
 impl Port {
     pub fn start() -> Port {
-        let (port, requests) = channel::<(usize, Vec<u8>, Sender<_>)>();
+        let (port, requests) = channel::<(usize, Vec<u8>, Duration, Sender<_>)>();
         std::thread::spawn(move || {
-            let began = Instant::now();
             let (mut rig, mut open) = (None, HashSet::from([0]));
-            for (client, bytes, answer) in requests {
+            for (client, bytes, now, answer) in requests {
                 let rig = rig.get_or_insert_with(rig::Rig::new);
-                let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
-                rig.clock.wall_ms = now.as_millis() as u64;
-                rig.clock.now = Time(0) + began.elapsed();
+                rig.clock.wall_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+                rig.clock.now = Time(0) + now;
                 if open.insert(client) {
                     rig.clients.open(ClientId(client));
                 }
@@ -71,15 +70,15 @@ impl Port {
                 self.writes.fetch_add(is_write.into(), SeqCst);
                 return reply;
             }
-            std::thread::sleep(Duration::from_millis(5));
+            sleep(Duration::from_millis(5));
         }
     }
 
     /// Returns all replies that come at once, in the same form.
-    pub fn run_all(&self, client: usize, bytes: &[u8]) -> Vec<String> {
+    fn run_all(&self, client: usize, bytes: &[u8]) -> Vec<String> {
         let (answer, replies) = channel();
         self.requests
-            .send((client, bytes.to_vec(), answer))
+            .send((client, bytes.to_vec(), now(), answer))
             .unwrap();
         replies.recv().unwrap()
     }

@@ -1,10 +1,7 @@
 //! What the proxy makes of each kind of answer, against one scripted node that owns every slot.
 
-use scatterback_proxy::{Config, Listener, Proxy};
-use scatterback_resp::frames::Scanner;
-use scatterback_resp::parser::{Parsed, Parser};
-use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use crate::rig::{Connection, Instant, Request, sleep, stay_silent};
+use std::io::Write;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -21,7 +18,7 @@ fn a_lost_write_is_sent_again_under_the_same_name() {
         seen.len() == 4
             && seen
                 .iter()
-                .all(|it| it.name == seen[0].name && it.name.is_some())
+                .all(|it| it.once == seen[0].once && it.once.is_some())
     );
 }
 
@@ -159,28 +156,20 @@ fn a_request_that_waits_holds_up_no_other_client_and_no_other_slot() {
     let mut waiting = rig.connect();
     waiting.ask("INCR {a}cold;GET {a}cold;INCR b", 0);
     assert_eq!(rig.connect().ask("INCR {a}hot;GET {a}hot", 2), ":1 :1");
-    while !rig.seen().iter().any(|it| it.command == "INCR b") {
-        std::thread::yield_now();
-    }
-    waiting.0.set_nonblocking(true).unwrap();
-    assert!(
-        waiting.0.peek(&mut [0]).is_err(),
-        "the cold key was given up first"
-    );
+    rig.rig.await_request("INCR b", 0);
+    assert!(!waiting.has_reply(), "the cold key was given up first");
 }
 
 #[test]
 fn a_flood_of_large_reads_holds_up_no_other_client() {
     let rig = Rig::new(|command, tries| match (command, tries) {
         ("GET {a}large", 0) => format!("$1000000\r\n{}", "x".repeat(1_000_000)),
-        ("GET {a}large", _) => loop {
-            std::thread::park()
-        },
+        ("GET {a}large", _) => stay_silent(),
         _ => ":1".into(),
     });
     let mut greedy = rig.connect();
     greedy.ask(&["GET {a}large"; 50].join(";"), 1);
-    let began = std::time::Instant::now();
+    let began = Instant::now();
     assert_eq!(rig.connect().ask("GET {a}small", 1), ":1");
     assert!(
         began.elapsed() < TIMEOUT,
@@ -211,7 +200,7 @@ fn writes_that_are_in_doubt_together_are_not_tried_one_by_one_until_that_is_sett
     let rig = Rig::in_turn(&[":1", HANG_UP, "-ERR too much", "*2\r\n:2\r\n:3"]);
     assert_eq!(rig.connect().ask("INCR a;INCR a;INCR a", 3), ":1 :2 :3");
     let seen = rig.seen();
-    assert!(seen[3].command.starts_with("EXISTS") && seen[3].name == seen[1].name);
+    assert!(seen[3].command.starts_with("EXISTS") && seen[3].once == seen[1].once);
 }
 
 /// All of a job sees one time, from which the lifetime would count.
@@ -270,14 +259,14 @@ fn a_watch_that_is_lost_is_not_renewed() {
 #[test]
 fn a_pop_is_given_up_when_its_client_leaves_however_much_is_behind_it() {
     let rig = Rig::new(|command, _| {
-        while command.starts_with("BLPOP") {
-            std::thread::park();
+        if command.starts_with("BLPOP") {
+            stay_silent();
         }
         "$-1".into()
     });
     let await_requests = |count| {
         let has_them = |_| {
-            std::thread::sleep(Duration::from_millis(10));
+            sleep(Duration::from_millis(10));
             rig.seen().len() >= count
         };
         assert!((0..2000).any(has_them), "the node has no request {count}");
@@ -324,7 +313,7 @@ fn a_lost_pop_is_sent_again_under_the_same_name_with_the_time_that_is_left() {
         Rig::new(
             |command, _| match command.split(' ').nth(2).unwrap().parse::<f64>().unwrap() {
                 8.0.. => {
-                    std::thread::sleep(Duration::from_secs(3));
+                    sleep(Duration::from_secs(3));
                     HANG_UP.into()
                 }
                 _ => "*2\r\n+list\r\n+item".into(),
@@ -332,23 +321,14 @@ fn a_lost_pop_is_sent_again_under_the_same_name_with_the_time_that_is_left() {
         );
     assert_eq!(rig.connect().ask("BLPOP list 10", 1), "*2 +list +item");
     let seen = rig.seen();
-    assert!(seen.len() == 2 && seen[0].name == seen[1].name && seen[0].name.is_some());
+    assert!(seen.len() == 2 && seen[0].once == seen[1].once && seen[0].once.is_some());
 }
 
 struct Rig {
-    proxy: SocketAddr,
-    seen: Arc<Mutex<Vec<Seen>>>,
+    rig: crate::rig::Rig,
+    /// The requests that the script has answered.
+    seen: Arc<Mutex<Vec<Request>>>,
 }
-
-/// A request that the script answered. A transaction's commands are joined by commas.
-#[derive(Clone)]
-struct Seen {
-    /// The arguments of `ONCE`.
-    name: Option<Vec<Vec<u8>>>,
-    command: String,
-}
-
-struct Connection(TcpStream);
 
 impl Rig {
     /// The node gives these answers in turn, and the last for ever.
@@ -363,137 +343,30 @@ impl Rig {
 
     /// `script` is given a command, and how often it has seen that one before.
     fn new(script: impl Fn(&str, usize) -> String + Send + Sync + 'static) -> Rig {
-        let [node, proxy] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let (node_addr, script) = (node.local_addr().unwrap(), Arc::new(script));
-        let rig = Rig {
-            proxy: proxy.local_addr().unwrap(),
-            seen: Arc::default(),
-        };
-        let seen = rig.seen.clone();
-        std::thread::spawn(move || {
-            for stream in node.incoming().flatten() {
-                let (seen, script) = (seen.clone(), script.clone());
-                let answer = move |request: Seen| {
-                    let tries = {
-                        let mut seen = seen.lock().unwrap();
-                        seen.push(request.clone());
-                        seen.iter()
-                            .filter(|it| it.command == request.command)
-                            .count()
-                    };
-                    script(&request.command, tries - 1)
-                };
-                std::thread::spawn(move || play_node(stream, node_addr, answer));
+        let seen = Arc::<Mutex<Vec<_>>>::default();
+        let noted = seen.clone();
+        let adjust =
+            |it: &mut scatterback_proxy::Config| (it.timeout, it.clients_max) = (TIMEOUT, 10);
+        let rig = crate::rig::Rig::with(1, adjust, move |it| {
+            let is_greeting = it.command.starts_with("CLIENT") && !it.command.contains("FORESEE");
+            if is_greeting || matches!(&*it.command, "HELLO 3" | "UNWATCH") {
+                return None;
             }
+            noted.lock().unwrap().push(it.clone());
+            Some(script(&it.command, it.repeats))
+                .filter(|answer| answer != HANG_UP)
+                .or_else(|| it.hang_up())
         });
-        std::thread::spawn(move || run_proxy(proxy, node_addr));
-        rig
+        Rig { rig, seen }
     }
 
     fn connect(&self) -> Connection {
-        Connection(TcpStream::connect(self.proxy).unwrap())
+        self.rig.connect()
     }
 
-    fn seen(&self) -> Vec<Seen> {
+    fn seen(&self) -> Vec<Request> {
         self.seen.lock().unwrap().clone()
     }
-}
-
-impl Connection {
-    /// Sends commands, separated by semicolons. Returns so many replies, with a space for each
-    /// line's end.
-    fn ask(&mut self, commands: &str, replies: usize) -> String {
-        self.0
-            .write_all(format!("{}\r\n", commands.replace(';', "\r\n")).as_bytes())
-            .unwrap();
-        let (mut bytes, mut scanner) = (Vec::new(), Scanner::default());
-        while scanner.scan(&bytes, replies).unwrap().is_none() {
-            read_more(&mut self.0, &mut bytes).unwrap();
-        }
-        String::from_utf8(bytes)
-            .unwrap()
-            .trim_end()
-            .replace("\r\n", " ")
-    }
-}
-
-fn run_proxy(listener: TcpListener, node: SocketAddr) {
-    let config = Config {
-        seeds: vec![node.into()],
-        splits_writes: None,
-        timeout: TIMEOUT,
-        clients_max: 10,
-        buffer_bytes_max: 16 << 20,
-        access: scatterback_runtime::Live::fixed(Default::default()),
-        client_tls: None,
-    };
-    listener.set_nonblocking(true).unwrap();
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()
-        .unwrap();
-    tokio::task::LocalSet::new().block_on(&runtime, async {
-        let listeners = vec![Listener::Tcp(listener.try_into().unwrap())];
-        Proxy::new(config)
-            .unwrap()
-            .run(listeners, std::future::pending())
-            .await
-            .unwrap()
-    });
-}
-
-fn play_node(
-    mut stream: TcpStream,
-    addr: SocketAddr,
-    script: impl Fn(Seen) -> String,
-) -> Option<()> {
-    let (mut bytes, mut parser, mut queued) = (Vec::new(), Parser::default(), None::<String>);
-    loop {
-        while parser.parse(&mut bytes).unwrap() != Parsed::Request {
-            read_more(&mut stream, &mut bytes)?;
-        }
-        let mut words: Vec<_> = parser
-            .arguments()
-            .iter()
-            .map(|it| bytes[it.clone()].to_vec())
-            .collect();
-        bytes.drain(..parser.finish());
-        let name = (words[0] == b"ONCE").then(|| words.drain(..5).collect());
-        let command = String::from_utf8(words.join(&b' ')).unwrap();
-        let answer = match (&*command, &mut queued) {
-            ("CLUSTER NEXTMAP -1", _) => {
-                format!("*4\r\n:1\r\n:7\r\n*2\r\n+{addr}\r\n:1\r\n*2\r\n:16383\r\n:0")
-            }
-            ("CLUSTER NEXTMAP 7", _) => {
-                std::thread::sleep(Duration::from_secs(1));
-                "$-1".into()
-            }
-            ("CLIENT NO-HOLD ON" | "CLIENT SHARED ON" | "HELLO 3" | "UNWATCH", _) => "+OK".into(),
-            ("CLIENT ORDERED ON" | "CLIENT PARTS ON" | "CLIENT CLUSTER", _) => "+OK".into(),
-            ("CLIENT CLOCK" | "CLIENT CLOCK 2", _) => "+OK".into(),
-            (fence, _) if fence.starts_with("CLIENT FENCE ") => "+OK".into(),
-            ("MULTI", _) => {
-                queued = Some(String::new());
-                "+OK".into()
-            }
-            ("EXEC", _) | (_, None) => {
-                let command = queued.take().unwrap_or_default() + &command;
-                Some(script(Seen { name, command })).filter(|answer| answer != HANG_UP)?
-            }
-            (_, Some(queued)) => {
-                *queued += &format!("{command},");
-                "+QUEUED".into()
-            }
-        };
-        stream.write_all(format!("{answer}\r\n").as_bytes()).ok()?;
-    }
-}
-
-fn read_more(stream: &mut TcpStream, bytes: &mut Vec<u8>) -> Option<()> {
-    let mut chunk = [0; 4096];
-    let length = stream.read(&mut chunk).ok().filter(|&length| length > 0)?;
-    bytes.extend_from_slice(&chunk[..length]);
-    Some(())
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Commands that cannot go inside `ONCE`, and subscriptions.
 
-use crate::rig::{Connection, Request, Rig, stay_silent};
+use crate::rig::{Connection, Instant, Request, Rig, sleep, stay_silent};
 use std::io::Read;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -137,14 +137,6 @@ fn lose_at_first_node(request: &Request) -> Option<String> {
     }
 }
 
-fn is_answered_within(client: &Connection, time: Duration) -> bool {
-    let patience = client.0.read_timeout().unwrap();
-    client.0.set_read_timeout(Some(time)).unwrap();
-    let is_answered = client.peek().is_ok();
-    client.0.set_read_timeout(patience).unwrap();
-    is_answered
-}
-
 /// The client could go on through a proxy that has not heard of the death.
 #[test]
 fn a_message_that_a_dead_node_may_have_sent_is_answered_once_every_node_knows_of_the_death() {
@@ -158,7 +150,7 @@ fn a_message_that_a_dead_node_may_have_sent_is_answered_once_every_node_knows_of
             let rig = Rig::new(3, lose_at_first_node);
             let mut client = lose_with_a_laggard(&rig, request, replies_before);
             let time = Duration::from_millis(300);
-            assert!(!is_answered_within(&client, time), "{request}");
+            assert!(!client.0.await_input(time), "{request}");
             match does_laggard_die {
                 true => rig.declare_dead(2),
                 false => rig.keep_behind(None),
@@ -176,7 +168,7 @@ fn a_message_that_a_dead_node_may_have_sent_is_answered_once_every_node_knows_of
 fn a_script_that_does_not_name_publish_waits_for_no_other_node_after_a_death() {
     let rig = Rig::new(3, lose_at_first_node);
     let mut client = lose_with_a_laggard(&rig, "EVAL plain 1 KEY lost", 0);
-    assert!(is_answered_within(&client, Duration::from_secs(5)));
+    assert!(client.0.await_input(Duration::from_secs(5)));
     assert!(!client.read(1).starts_with('-'));
 }
 
@@ -198,11 +190,10 @@ fn no_script_is_answered_while_a_dead_nodes_last_message_could_be_overtaken_unse
     ] {
         let timeout = Duration::from_millis(timeout_ms);
         let rig = Rig::with(3, |it| it.timeout = timeout, lose_at_first_node);
-        let began = std::time::Instant::now();
+        let began = Instant::now();
         let reply = lose_with_a_laggard(&rig, request, replies_before).read(1);
-        // On a busy machine, the short timeout may pass before the request is sent again.
         let has_waited = began.elapsed() >= Duration::from_millis(864);
-        assert!(has_waited || reply.starts_with("-INDOUBT"), "{request}");
+        assert!(has_waited, "{request}: {reply}");
     }
 }
 
@@ -283,7 +274,7 @@ fn a_subscriber_that_is_being_closed_does_not_get_its_channel_back() {
     let rig = Rig::new(4, move |it| {
         let is_held = || it.node == 3 || it.node == 2 && !may_answer.load(SeqCst);
         while it.command.contains("subscribe ") && is_held() {
-            std::thread::sleep(Duration::from_millis(10));
+            sleep(Duration::from_millis(10));
         }
         None
     });
@@ -359,7 +350,7 @@ fn is_overtaken(commands: &str, replies: usize) -> bool {
     let noted = is_overtaken.clone();
     let rig = Rig::new(3, move |it| {
         if it.command.contains("slow") {
-            std::thread::sleep(Duration::from_millis(300));
+            sleep(Duration::from_millis(300));
             is_done.store(true, SeqCst);
         } else if it.command.contains("news") && it.command.ends_with(",PUBSUB WITHHOLD,EXEC") {
             return Some("*2\r\n:1\r\n*1\r\n*3\r\n+PUBLISH\r\n+news\r\n+1".into());
@@ -496,7 +487,7 @@ fn known_bug_a_pipelined_script_that_hides_its_messages_publishes_outside_its_st
             |_| {},
             move |it| {
                 if it.command.contains("slow") {
-                    std::thread::sleep(Duration::from_millis(300));
+                    sleep(Duration::from_millis(300));
                     is_done.store(true, SeqCst);
                 }
                 let may_publish = it.command.contains("news") && !it.command.contains("WITHHOLD");

@@ -2,13 +2,10 @@
 //! newer one (rule: no-late-writes).
 
 use crate::late::{Fault, NEW, Node, PATIENCE, fill, once};
-use crate::rig::{Connection, await_that};
-use socket2::SockRef;
+use crate::rig::{Connection, Socket, await_that, for_each, sleep};
 use std::io::{Read, Write};
 use std::net::Shutdown;
-use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::SeqCst;
-use std::thread::sleep;
 
 /// A node without a fault, and a client that has written to it.
 fn healthy() -> (Node, Connection) {
@@ -19,26 +16,19 @@ fn healthy() -> (Node, Connection) {
     (node, client)
 }
 
-/// The close leaves with the requests, which is also what a wait looks like while the kernel's ticks stand still.
 pub fn send_and_close(mut client: Connection, commands: &str) {
-    SockRef::from(&client.0).set_tcp_cork(true).unwrap();
     client.ask(commands, 0);
 }
 
 /// Each case has an older write that is held up, a newer one at another proxy, a read, and its reply.
 fn close_at_once_and_go_on(cases: &[[&str; 4]]) {
-    std::thread::scope(|scope| {
-        for &[older, newer, read, expected] in cases {
-            for fault in [Fault::Refuses, Fault::Delays] {
-                scope.spawn(move || {
-                    let node = Node::new(fault);
-                    node.close_at_once(older);
-                    sleep(PATIENCE);
-                    node.write_elsewhere(newer);
-                    assert_eq!(node.finally(read), expected, "{older}");
-                });
-            }
-        }
+    let cases = (cases.iter()).flat_map(|&it| [(it, Fault::Refuses), (it, Fault::Delays)]);
+    for_each(cases, |([older, newer, read, expected], fault)| {
+        let node = Node::new(fault);
+        node.close_at_once(older);
+        sleep(PATIENCE);
+        node.write_elsewhere(newer);
+        assert_eq!(node.finally(read), expected, "{older}");
     });
 }
 
@@ -121,9 +111,8 @@ fn a_client_that_has_ended_its_input_and_taken_a_reply_can_still_give_up() {
     for wait in [PATIENCE / 5, PATIENCE * 3] {
         let node = Node::new(Fault::Refuses);
         let mut client = node.rig.connect();
-        SockRef::from(&client.0).set_tcp_cork(true).unwrap();
         client.ask("SET a 1;SET k old;SET b old", 0);
-        client.0.shutdown(Shutdown::Write).unwrap();
+        client.0.shutdown(Shutdown::Write);
         assert_eq!(client.read(1), "+OK");
         sleep(wait);
         drop(client);
@@ -145,8 +134,8 @@ fn a_write_yields_to_a_newer_flush_but_not_to_its_own_clients() {
     assert_eq!(node.finally("GET k"), "$3 old");
 }
 
-fn accepted_locally(node: &Node) -> UnixStream {
-    let mut client = node.rig.connect_locally();
+fn accepted_locally(node: &Node) -> Socket {
+    let mut client = node.rig.connect_locally().0;
     client.write_all(b"PING\r\n").unwrap();
     client.read_exact(&mut [0; 7]).unwrap();
     client
@@ -158,7 +147,7 @@ fn nor_does_one_on_a_unix_socket_and_its_uncontested_write_runs() {
         let (node, _) = healthy();
         let client = is_accepted.then(|| accepted_locally(&node));
         node.rig.while_paused(|| {
-            let mut client = client.unwrap_or_else(|| node.rig.connect_locally());
+            let mut client = client.unwrap_or_else(|| node.rig.connect_locally().0);
             client.write_all(b"SET k old\r\nSET a 1\r\n").unwrap();
             sleep(PATIENCE);
             drop(client);
@@ -320,7 +309,7 @@ fn a_write_in_doubt_replaces_no_later_one_of_its_own_connection() {
 #[test]
 fn the_flush_of_a_client_that_has_closed_at_once_deletes_only_what_is_older() {
     for held in ["SET b old", "GET old"] {
-        let node = Node::with_known_clock(Fault::Refuses);
+        let node = Node::new(Fault::Refuses);
         let other = node.rig.other_proxy();
         let mut newer = other.connect();
         assert_eq!(newer.ask("SET a 1", 1), "+OK");
@@ -357,7 +346,7 @@ fn a_client_that_closes_without_reading_has_all_of_its_pipeline_run() {
     let requests = format!("PING\r\n{}SET k new\r\n", "SET a 1\r\n".repeat(2000));
     node.rig.while_paused(|| {
         client.write_all(requests.as_bytes()).unwrap();
-        client.shutdown(Shutdown::Both).unwrap();
+        client.shutdown(Shutdown::Both);
     });
     assert_eq!(
         node.finally("GET k"),
@@ -377,7 +366,7 @@ fn but_no_blocking_pop_of_it_takes_an_element() {
         let requests = format!("{}SET k new\r\n{pop}\r\n", "PING\r\n".repeat(5000));
         node.rig.while_paused(|| {
             client.write_all(requests.as_bytes()).unwrap();
-            client.shutdown(Shutdown::Both).unwrap();
+            client.shutdown(Shutdown::Both);
         });
         assert_eq!(node.finally("GET k"), NEW);
         assert_eq!(node.finally("LLEN q"), ":1", "{pop}");
@@ -391,7 +380,7 @@ fn a_half_close_on_a_unix_socket_overtakes_no_close_over_tcp() {
     node.rig.while_paused(|| {
         send_and_close(node.rig.connect(), "SET k old");
         newer.write_all(b"SET k new\r\n").unwrap();
-        newer.shutdown(Shutdown::Write).unwrap();
+        newer.shutdown(Shutdown::Write);
     });
     assert_eq!(std::io::read_to_string(newer).unwrap(), "+OK\r\n");
     assert_eq!(
@@ -430,22 +419,17 @@ fn a_client_that_has_given_way_replaces_no_write_from_between_its_close_and_that
         format!("GET old;WATCH a;UNWATCH;SET k 1;{tail}"),
         format!("SET old 1;{script} 1 a;{tail}"),
     ];
-    std::thread::scope(|scope| {
-        for left in &cases {
-            for wait in [std::time::Duration::ZERO, PATIENCE] {
-                scope.spawn(move || {
-                    let node = Node::new(Fault::Refuses);
-                    let other = node.rig.other_proxy();
-                    let mut elsewhere = other.connect();
-                    assert_eq!(elsewhere.ask("SET {k}a 1", 1), "+OK");
-                    node.close_at_once(left);
-                    sleep(wait);
-                    assert_eq!(elsewhere.ask("SET k new", 1), "+OK");
-                    assert_eq!(node.rig.connect().ask("SET b 1", 1), "+OK");
-                    assert_eq!(node.finally("GET k"), NEW, "{left} {wait:?}");
-                });
-            }
-        }
+    let cases = (cases.iter()).flat_map(|it| [(it, std::time::Duration::ZERO), (it, PATIENCE)]);
+    for_each(cases, |(left, wait)| {
+        let node = Node::new(Fault::Refuses);
+        let other = node.rig.other_proxy();
+        let mut elsewhere = other.connect();
+        assert_eq!(elsewhere.ask("SET {k}a 1", 1), "+OK");
+        node.close_at_once(left);
+        sleep(wait);
+        assert_eq!(elsewhere.ask("SET k new", 1), "+OK");
+        assert_eq!(node.rig.connect().ask("SET b 1", 1), "+OK");
+        assert_eq!(node.finally("GET k"), NEW, "{left} {wait:?}");
     });
 }
 

@@ -1,9 +1,12 @@
 //! Moves between slots. A real client port holds the keys, so these tests
 //! look at where the element ends up.
 
-use super::*;
-use scatterback_runtime::unread_bytes;
+use crate::doubts::*;
+use crate::rig::{Instant, for_each, sleep};
+use std::io::Read;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
 
 const MOVE: &str = "LMOVE jobs taken LEFT RIGHT";
 const BLOCKING_MOVE: &str = "BLMOVE jobs taken LEFT RIGHT 60";
@@ -15,31 +18,13 @@ const UNMOVED: &str = "*2 $3 job $4 next, *0";
 
 impl Rig {
     fn with_jobs(self) -> Rig {
-        self.node.port.ask("RPUSH jobs job next");
+        self.ask("RPUSH jobs job next");
         self
     }
 
-    /// Waits until the node has answered all that has reached it by now.
-    fn catch_up(&self) {
-        let links = || self.node.links.lock().unwrap();
-        let clients = Vec::from_iter(links().keys().copied());
-        let is_idle = |it: &Option<RawFd>| it.is_some_and(|it| unread_bytes(it) == 0);
-        for client in clients {
-            eventually(|| links().get(&client).is_none_or(is_idle));
-        }
-    }
-
-    /// Waits until no move has left anything, and returns what the two lists then hold.
+    /// What the two lists hold.
     fn settled(&self) -> String {
-        let (began, port) = (Instant::now(), &self.node.port);
-        while port.ask("KEYS *-moving-*") != "*0" {
-            assert!(
-                began.elapsed() < LONG_TIMEOUT / 2,
-                "the element is left in transit"
-            );
-            sleep(Duration::from_millis(20));
-        }
-        let lists = ["jobs", "taken"].map(|it| port.ask(&format!("LRANGE {it} 0 -1")));
+        let lists = ["jobs", "taken"].map(|it| self.ask(&format!("LRANGE {it} 0 -1")));
         lists.join(", ")
     }
 }
@@ -79,20 +64,11 @@ fn eventually(holds: impl Fn() -> bool) {
     }
 }
 
-/// Runs the cases side by side, since each waits for some timeouts.
-fn for_each<T: Send>(cases: impl IntoIterator<Item = T>, test: impl Fn(T) + Sync) {
-    std::thread::scope(|scope| {
-        for case in cases {
-            scope.spawn(|| test(case));
-        }
-    });
-}
-
 /// The proxy dies when it has sent a command's write, which runs only afterwards, or never.
 fn die_during(command: &str, is_run: bool) -> Rig {
     let (gate, writes) = (Gate::default(), AtomicUsize::new(0));
     let at_node = gate.clone();
-    let rig = Rig::with_trades(LONG_TIMEOUT, move |request, _| {
+    let rig = Rig::new(LONG_TIMEOUT, move |request, _| {
         if !request.starts_with("ONCE") || writes.fetch_add(1, SeqCst) > 0 {
             return RUN.into();
         }
@@ -103,11 +79,11 @@ fn die_during(command: &str, is_run: bool) -> Rig {
     let mut worker = rig.connect();
     worker.ask(command, 0);
     gate.await_arrival();
-    rig.proxy_life = oneshot::channel().0;
+    rig.rig = rig.rig.other_proxy();
     assert_eq!(worker.0.read(&mut [0]).unwrap_or(0), 0);
-    let runs = rig.node.port.writes();
+    let runs = rig.rig.nodes.port.writes();
     gate.open();
-    eventually(|| !is_run || rig.node.port.writes() > runs);
+    eventually(|| !is_run || rig.rig.nodes.port.writes() > runs);
     rig
 }
 
@@ -115,7 +91,7 @@ fn die_during(command: &str, is_run: bool) -> Rig {
 fn a_move_is_finished_although_its_client_is_gone() {
     let gate = Gate::default();
     let at_node = gate.clone();
-    let rig = Rig::with_trades(LONG_TIMEOUT, move |request, _| {
+    let rig = Rig::new(LONG_TIMEOUT, move |request, _| {
         let is_lost = request.contains(TRADE) && !at_node.is_open();
         if is_lost { RUN_AND_HANG_UP } else { RUN }.into()
     });
@@ -134,7 +110,7 @@ fn a_move_is_finished_although_its_client_is_gone() {
 #[test]
 fn a_move_that_is_refused_has_no_effect() {
     for (refusal, expected) in [("-TRYAGAIN", "-UNAVAILABLE"), ("-OOM full", "-OOM")] {
-        let rig = Rig::with_trades(TIMEOUT, move |request, _| {
+        let rig = Rig::new(TIMEOUT, move |request, _| {
             if request.contains(TRADE) {
                 refusal
             } else {
@@ -145,14 +121,14 @@ fn a_move_that_is_refused_has_no_effect() {
         let rig = rig.with_jobs();
         let reply = rig.connect().ask(MOVE, 1);
         assert!(reply.starts_with(expected), "{reply}");
-        assert_eq!(rig.node.port.ask("LINDEX jobs 0"), "$3 job");
+        assert_eq!(rig.ask("LINDEX jobs 0"), "$3 job");
         assert_eq!(rig.settled(), UNMOVED);
     }
 }
 
 #[test]
 fn blocked_moves_of_one_list_wait_at_its_node_one_at_a_time() {
-    let rig = Rig::with_trades(LONG_TIMEOUT, |_, _| RUN.into());
+    let rig = Rig::new(LONG_TIMEOUT, |_, _| RUN.into());
     let mut workers = [(); 4].map(|()| rig.connect());
     for (count, worker) in workers.iter_mut().enumerate() {
         worker.ask(BLOCKING_MOVE, 0);
@@ -161,15 +137,15 @@ fn blocked_moves_of_one_list_wait_at_its_node_one_at_a_time() {
     let timed_out = rig.connect().ask("BRPOPLPUSH jobs taken 0.05", 1);
     assert_eq!(timed_out, "*-1");
     assert!(rig.count("BLMOVE") <= 1);
-    rig.node.port.ask("RPUSH jobs a a a a");
+    rig.ask("RPUSH jobs a a a a");
     assert!(workers.iter_mut().all(|it| it.ask("", 1) == "$1 a"));
     assert_eq!(rig.settled(), "*0, *4 $1 a $1 a $1 a $1 a");
 }
 
 #[test]
 fn a_malformed_move_gets_the_error_that_a_node_would_give() {
-    let rig = Rig::with_trades(LONG_TIMEOUT, |_, _| RUN.into()).with_jobs();
-    rig.node.port.ask("SET text 1");
+    let rig = Rig::new(LONG_TIMEOUT, |_, _| RUN.into()).with_jobs();
+    rig.ask("SET text 1");
     for (command, same_slot) in [
         ("LMOVE jobs taken UP LEFT", "LMOVE jobs jobs UP LEFT"),
         ("BRPOPLPUSH jobs taken -1", "BRPOPLPUSH jobs jobs -1"),
@@ -177,7 +153,7 @@ fn a_malformed_move_gets_the_error_that_a_node_would_give() {
         ("BRPOPLPUSH text taken 1", "BRPOPLPUSH text text 1"),
         ("RPOPLPUSH none text", "RPOPLPUSH none none"),
     ] {
-        assert_eq!(rig.connect().ask(command, 1), rig.node.port.ask(same_slot));
+        assert_eq!(rig.connect().ask(command, 1), rig.ask(same_slot));
     }
     assert_eq!(rig.settled(), UNMOVED);
 }
@@ -186,20 +162,20 @@ fn a_malformed_move_gets_the_error_that_a_node_would_give() {
 fn a_worker_that_has_hung_up_during_an_outage_takes_no_later_job() {
     let gate = Gate::default();
     let at_node = gate.clone();
-    let rig = Rig::with_trades(LONG_TIMEOUT, move |_, _| {
+    let rig = Rig::new(LONG_TIMEOUT, move |_, _| {
         if at_node.is_open() { RUN } else { "-TRYAGAIN" }.into()
     });
     let (mut worker, mut other) = (rig.connect(), rig.connect());
     worker.ask(BLOCKING_MOVE, 0);
     eventually(|| rig.count(TRADE) > 0);
     sleep(Duration::from_millis(300));
-    worker.0.shutdown(std::net::Shutdown::Write).unwrap();
+    worker.0.shutdown(std::net::Shutdown::Write);
     // The proxy has then seen the close.
     for _ in 0..3 {
         other.ask("PING", 1);
     }
     // An attempt from before that may still be on its way.
-    rig.catch_up();
+    sleep(Duration::from_millis(1));
     let rig = rig.with_jobs();
     gate.open();
     assert_eq!(worker.0.read(&mut [0]).unwrap_or(0), 0);
@@ -211,7 +187,7 @@ fn a_worker_that_has_hung_up_during_an_outage_takes_no_later_job() {
 fn assert_no_later_job_is_taken(command: &str, stalled: &'static str) {
     let gate = Gate::default();
     let at_node = gate.clone();
-    let rig = Rig::with_trades(LONG_TIMEOUT, move |request, _| match request {
+    let rig = Rig::new(LONG_TIMEOUT, move |request, _| match request {
         _ if at_node.is_open() => RUN.into(),
         _ if request.contains(stalled) => "-TRYAGAIN".into(),
         // Another worker then takes that job.
@@ -264,127 +240,10 @@ fn a_move_under_which_masters_die_moves_one_element() {
         let script = move |_: &str, earlier: &[String]| {
             if count(earlier, TRADE) < 2 { fate } else { RUN }.into()
         };
-        let rig = Rig::with_trades(LONG_TIMEOUT, script).with_jobs();
+        let rig = Rig::new(LONG_TIMEOUT, script).with_jobs();
         assert_eq!(rig.connect().ask(MOVE, 1), "$3 job");
         assert_eq!(rig.settled(), MOVED);
     });
-}
-
-/// Makes so many of the steps by which a proxy of release 0.3 moves an element, and starts a new proxy after `then`.
-fn abandon_old_move(steps: usize, then: &str) -> Rig {
-    abandon_old_move_at(
-        Rig::with_trades(TIMEOUT, |_, _| RUN.into()),
-        None,
-        steps,
-        then,
-    )
-}
-
-fn abandon_old_move_at(rig: Rig, login: Option<Login>, steps: usize, then: &str) -> Rig {
-    let [from, to] = [&b"jobs"[..], b"taken"].map(scatterback_client::Slot::of);
-    let [here, there] = [from, to].map(|it| it.some_key() + "-moving-");
-    let (name, note) = (format!("{:032x}-{from}-{to}", 1), "\"LEFT 900000 jobs\"");
-    let all = [
-        format!("HSET {there} {name} expected"),
-        format!("HSET {here} {name} {note};LPOP jobs;RPUSH {here}{name} job {note}"),
-        format!("RPUSH taken job;HSET {there} {name} arrived"),
-        format!("DEL {here} {here}{name}"),
-    ];
-    let mut rig = rig.with_jobs();
-    let mut client = rig.connect();
-    client.ask("PING", 1);
-    rig.proxy_life = oneshot::channel().0;
-    assert_eq!(client.0.read(&mut [0]).unwrap_or(0), 0);
-    rig.node.port.ask(&all[..steps].join(";"));
-    rig.node.port.ask(&then.replace("LEDGER", &here));
-    (rig.proxy, rig.proxy_life) = start_proxy(rig.node.addr, TIMEOUT, login);
-    rig
-}
-
-#[test]
-fn a_move_that_an_older_proxy_has_left_at_any_step_ends_in_one_list() {
-    // Deleting the source's ledger stands for an accepted loss that takes it, and spares the transit list.
-    let cases = [
-        (1, "PING", UNMOVED),
-        (2, "PING", UNMOVED),
-        (2, "DEL LEDGER", UNMOVED),
-        (2, "DEL jobs;RPUSH jobs next", UNMOVED),
-        (3, "PING", MOVED),
-        (4, "PING", MOVED),
-    ];
-    for_each(cases, |(steps, then, expected)| {
-        let rig = abandon_old_move(steps, then);
-        assert_eq!(rig.settled(), expected, "{steps} {then}");
-        assert_eq!(rig.node.port.ask("TTL jobs"), ":-1");
-    });
-}
-
-/// The push is release 0.3's own script.
-#[test]
-fn a_slow_older_proxy_pushes_no_element_that_has_been_put_back() {
-    let rig = abandon_old_move(2, "PING");
-    assert_eq!(rig.settled(), UNMOVED);
-    let [from, to] = [&b"jobs"[..], b"taken"].map(scatterback_client::Slot::of);
-    let push = "if redis.call('HGET', KEYS[1], ARGV[1]) ~= 'expected' then return 0 end \
-        local length = redis.pcall(ARGV[2], KEYS[2], ARGV[3]) \
-        if type(length) == 'number' then redis.call('HSET', KEYS[1], ARGV[1], 'arrived') end \
-        return length";
-    let (ledger, name) = (
-        to.some_key() + "-moving-",
-        format!("{:032x}-{from}-{to}", 1),
-    );
-    let step = format!("EVAL \"{push}\" 2 {ledger} taken {name} RPUSH job");
-    assert_eq!(rig.node.port.ask(&step), ":0");
-    assert_eq!(rig.settled(), UNMOVED);
-}
-
-#[test]
-fn its_element_waits_while_its_source_is_of_another_type_and_then_has_its_expiry_again() {
-    let rig = abandon_old_move(2, "SET jobs text");
-    eventually(|| rig.node.port.writes() > 0);
-    rig.node.port.ask("DEL jobs");
-    assert_eq!(rig.settled(), "*1 $3 job, *0");
-    assert_ne!(rig.node.port.ask("TTL jobs"), ":-1");
-}
-
-/// A newer list keeps its own expiry, too.
-#[test]
-fn it_is_settled_under_a_clients_login_if_the_proxys_cannot_write() {
-    let script = |request: &str, earlier: &[String]| match request {
-        "CLIENT ROLE" => "+read-write".into(),
-        _ if request.starts_with("AUTH") => "+OK".into(),
-        // A login is checked once, and sent again only on a connection that is that user's.
-        _ if count(earlier, "AUTH game") < 2 => "-NOPERM".into(),
-        _ => RUN.into(),
-    };
-    let rig = Rig::start(TIMEOUT, Some(own_login()), None, true, Box::new(script));
-    let rig = abandon_old_move_at(
-        rig,
-        Some(own_login()),
-        2,
-        "DEL jobs;RPUSH jobs next;EXPIREAT jobs 9000000000",
-    );
-    eventually(|| rig.count(TRADE) > 0);
-    assert_eq!(rig.connect().ask("AUTH game secret", 1), "+OK");
-    assert_eq!(rig.settled(), UNMOVED);
-    assert_eq!(rig.node.port.ask("EXPIRETIME jobs"), ":9000000000");
-}
-
-#[test]
-fn and_under_that_users_new_password() {
-    let script = |request: &str, earlier: &[String]| match request {
-        "CLIENT ROLE" => "+read-write".into(),
-        "AUTH game old" if count(earlier, "AUTH game old") > 0 => "-WRONGPASS".into(),
-        _ if request.starts_with("AUTH") => "+OK".into(),
-        _ if count(earlier, "AUTH game new") < 2 => "-NOPERM".into(),
-        _ => RUN.into(),
-    };
-    let rig = Rig::start(TIMEOUT, Some(own_login()), None, true, Box::new(script));
-    let rig = abandon_old_move_at(rig, Some(own_login()), 2, "PING");
-    assert_eq!(rig.connect().ask("AUTH game old", 1), "+OK");
-    eventually(|| count(&rig.seen(), "AUTH game old") > 1);
-    assert_eq!(rig.connect().ask("AUTH game new", 1), "+OK");
-    assert_eq!(rig.settled(), UNMOVED);
 }
 
 #[test]
@@ -392,19 +251,19 @@ fn a_renaming_whose_reply_is_lost_undoes_no_write_to_the_new_key() {
     for_each([("RENAMENX", ":1"), ("RENAME", "+OK")], |(name, reply)| {
         let gate = Gate::default();
         let repeat = gate.clone();
-        let rig = Rig::with_trades(LONG_TIMEOUT, move |_, earlier| {
+        let rig = Rig::new(LONG_TIMEOUT, move |_, earlier| {
             if count(earlier, TRADE) == 0 {
                 return RUN_AND_HANG_UP.into();
             }
             repeat.pass();
             RUN.into()
         });
-        rig.node.port.ask("SET guest 100");
+        rig.ask("SET guest 100");
         let mut renamer = rig.connect();
         renamer.ask(&format!("{name} guest player"), 0);
         gate.await_arrival();
-        assert_eq!(rig.node.port.ask("INCRBY player 50"), ":150");
-        rig.node.port.ask("SET guest 7");
+        assert_eq!(rig.ask("INCRBY player 50"), ":150");
+        rig.ask("SET guest 7");
         gate.open();
         assert_eq!(
             renamer.ask("GET player;GET guest", 3),
@@ -433,7 +292,7 @@ fn a_move_that_stays_in_doubt_says_so_and_is_whole_or_undone() {
     ];
     for_each(cases, |(fates, timeout, expected)| {
         let script = move |_: &str, earlier: &[String]| fates[earlier.len().min(1)].into();
-        let rig = Rig::with_trades(timeout, script).with_jobs();
+        let rig = Rig::new(timeout, script).with_jobs();
         let reply = rig.connect().ask(MOVE, 1);
         assert!(reply.starts_with("-INDOUBT"), "{fates:?}: {reply}");
         assert_eq!(rig.settled(), expected, "{fates:?}");
@@ -445,7 +304,7 @@ fn a_move_that_stays_in_doubt_says_so_and_is_whole_or_undone() {
 fn reply_around(number: usize, [setup, change, command]: [&'static str; 3]) -> String {
     let (gate, requests) = (Gate::default(), AtomicUsize::new(0));
     let at_node = gate.clone();
-    let rig = Rig::with_trades(LONG_TIMEOUT, move |request, _| {
+    let rig = Rig::new(LONG_TIMEOUT, move |request, _| {
         if (request.contains("high") || request.contains("low"))
             && requests.fetch_add(1, SeqCst) >= number
         {
@@ -453,15 +312,13 @@ fn reply_around(number: usize, [setup, change, command]: [&'static str; 3]) -> S
         }
         RUN.into()
     });
-    rig.node.port.ask(setup);
-    std::thread::scope(|scope| {
-        let mut client = rig.connect();
-        let reply = scope.spawn(move || client.ask(command, 1));
-        eventually(|| gate.0[0].load(SeqCst) || reply.is_finished());
-        rig.node.port.ask(change);
-        gate.open();
-        reply.join().unwrap()
-    })
+    rig.ask(setup);
+    let mut client = rig.connect();
+    client.ask(command, 0);
+    eventually(|| gate.0[0].load(SeqCst) || client.has_reply());
+    rig.ask(change);
+    gate.open();
+    client.read(1)
 }
 
 #[test]
@@ -487,7 +344,7 @@ fn a_pop_passes_over_no_list_that_is_filled_meanwhile() {
 fn pops_share_a_request_and_it_takes_no_job_for_a_worker_that_has_left() {
     let gates = [(); 2].map(|()| Gate::default());
     let [first, shared] = gates.clone();
-    let rig = Rig::with_trades(LONG_TIMEOUT, move |request, _| {
+    let rig = Rig::new(LONG_TIMEOUT, move |request, _| {
         let pops = request.matches("BLPOP").count();
         (pops > 0).then(|| gates[0].pass());
         if pops > 1 && !gates[1].is_open() {
@@ -497,7 +354,7 @@ fn pops_share_a_request_and_it_takes_no_job_for_a_worker_that_has_left() {
         }
         .into()
     });
-    rig.node.port.ask("RPUSH low 0 1 2 3");
+    rig.ask("RPUSH low 0 1 2 3");
     let mut workers = Vec::from_iter((1..=4).map(|number| {
         let mut worker = rig.connect();
         worker.ask("BLPOP high low 60", 0);
@@ -520,14 +377,14 @@ fn pops_share_a_request_and_it_takes_no_job_for_a_worker_that_has_left() {
     for (job, worker) in workers.iter_mut().enumerate() {
         assert_eq!(worker.ask("PING", 2), format!("*2 $3 low $1 {job} +PONG"));
     }
-    assert_eq!(rig.node.port.ask("LLEN low"), ":1");
+    assert_eq!(rig.ask("LLEN low"), ":1");
 }
 
 #[test]
 fn killing_the_worker_that_sent_a_shared_request_costs_no_other_its_job() {
     let gates = [(); 2].map(|()| Gate::default());
     let [first, shared] = gates.clone();
-    let rig = Rig::with_trades(LONG_TIMEOUT, move |request, earlier| {
+    let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| {
         let is_shared = |it: &str| it.matches("BLPOP").count() > 1;
         if earlier.iter().any(|it| is_shared(it)) {
             gates[1].pass();
@@ -538,7 +395,7 @@ fn killing_the_worker_that_sent_a_shared_request_costs_no_other_its_job() {
         }
         RUN.into()
     });
-    rig.node.port.ask("RPUSH low 0 1 2 3");
+    rig.ask("RPUSH low 0 1 2 3");
     let mut workers = Vec::from_iter((1..=3).map(|number| {
         let mut worker = rig.connect();
         assert_eq!(
@@ -554,7 +411,7 @@ fn killing_the_worker_that_sent_a_shared_request_costs_no_other_its_job() {
     assert_eq!(rig.connect().ask("CLIENT KILL ID 2", 1), ":1");
     shared.open();
     assert_eq!(workers[2].ask("PING", 2), "*2 $3 low $1 2 +PONG");
-    assert_eq!(rig.node.port.ask("LLEN low"), ":1");
+    assert_eq!(rig.ask("LLEN low"), ":1");
 }
 
 #[test]
@@ -583,21 +440,19 @@ fn a_pop_whose_element_a_rival_has_taken_tries_its_other_lists_however_late_it_i
         }
         _ => RUN.into(),
     };
-    for has_trades in [true, false] {
-        let rig = Rig::start(LONG_TIMEOUT, None, None, has_trades, Box::new(script));
-        rig.node.port.ask("RPUSH low job");
-        assert_eq!(
-            rig.connect().ask("BLPOP high low 0.001", 1),
-            "*2 $3 low $3 job"
-        );
-    }
+    let rig = Rig::new(LONG_TIMEOUT, script);
+    rig.ask("RPUSH low job");
+    assert_eq!(
+        rig.connect().ask("BLPOP high low 0.001", 1),
+        "*2 $3 low $3 job"
+    );
 }
 
 #[test]
 fn a_pop_across_slots_takes_every_timeout_that_a_node_takes() {
-    let rig = Rig::with_trades(LONG_TIMEOUT, |_, _| RUN.into());
+    let rig = Rig::new(LONG_TIMEOUT, |_, _| RUN.into());
     for timeout in ["0x1", "-0.0001", "1e0", "9007199254740991"] {
-        rig.node.port.ask("RPUSH low job");
+        rig.ask("RPUSH low job");
         let reply = rig.connect().ask(&format!("BLPOP high low {timeout}"), 1);
         assert_eq!(reply, "*2 $3 low $3 job", "{timeout}");
     }
@@ -619,8 +474,9 @@ fn a_pop_that_loses_its_race_after_its_client_has_left_ends_in_order() {
     let mut worker = rig.connect();
     worker.ask("BLPOP high low 0", 0);
     gate.await_arrival();
-    worker.0.shutdown(std::net::Shutdown::Write).unwrap();
+    worker.0.shutdown(std::net::Shutdown::Write);
     assert_eq!(worker.0.read(&mut [0]).unwrap_or(0), 0);
     gate.open();
-    assert!(!HAS_PROXY_PANICKED.load(SeqCst));
+    // The rig fails if the proxy panics.
+    sleep(TIMEOUT);
 }

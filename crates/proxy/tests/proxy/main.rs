@@ -1,0 +1,18 @@
+//! The proxy against scripted nodes, on virtual time. Only `real_sockets` meets the machine's own kernel and clock.
+
+mod batches;
+mod behind_failures;
+mod doubts;
+mod giving_up;
+mod known_bugs;
+mod late;
+mod left_behind;
+mod limits;
+mod messages;
+mod moves;
+mod outcomes;
+mod rig;
+mod scripts;
+mod stopping;
+mod waiters;
+mod yielding;

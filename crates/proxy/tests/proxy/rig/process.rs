@@ -1,0 +1,265 @@
+//! A proxy within a [world](super::world), on a fake kernel and tokio's paused clock.
+
+use super::nodes::Nodes;
+use super::socket::{Events, Handle, Socket};
+use super::world::{self, now};
+use futures_util::future::BoxFuture;
+use scatterback_client::routing::{Network, Stream};
+use scatterback_protocol::Time;
+use scatterback_proxy::kernel::{Accepted, Kernel, Listener};
+use scatterback_proxy::{Config, Proxy, SendThreads, Stats};
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::{Arc, Mutex, Once};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
+use tokio::sync::Notify;
+
+pub struct Process {
+    machine: Arc<Machine>,
+    /// For TCP, and for the Unix socket.
+    listeners: [Rc<Queue>; 2],
+    proxy: Rc<Proxy>,
+    stop: Rc<Notify>,
+    /// It has run out of work.
+    is_idle: Arc<Mutex<Idle>>,
+    ran_at: Cell<Duration>,
+    pub is_paused: Cell<bool>,
+    runtime: LocalRuntime,
+}
+
+#[derive(Default)]
+struct Idle(bool, Option<Waker>);
+
+struct Machine {
+    nodes: Arc<Nodes>,
+    events: Arc<Mutex<Events>>,
+    sockets: Mutex<Vec<Handle>>,
+}
+
+struct Fake(Arc<Machine>);
+
+/// The connections that wait at a listener.
+struct Queue {
+    machine: Arc<Machine>,
+    is_tcp: bool,
+    waiting: RefCell<VecDeque<Socket>>,
+    waker: Cell<Option<Waker>>,
+    watched_as: Cell<Option<u64>>,
+}
+
+thread_local! {
+    /// In a test, a panic ends only one task. A release build would abort.
+    static PANICS: Cell<usize> = const { Cell::new(0) };
+}
+
+impl Process {
+    pub fn start(config: Config, nodes: Arc<Nodes>) -> Rc<Process> {
+        count_panics();
+        let (events, sockets) = Default::default();
+        let machine = Arc::new(Machine {
+            nodes,
+            events,
+            sockets,
+        });
+        let listeners = [true, false].map(|is_tcp| {
+            Rc::new(Queue {
+                machine: machine.clone(),
+                is_tcp,
+                waiting: RefCell::default(),
+                waker: Cell::default(),
+                watched_as: Cell::default(),
+            })
+        });
+        let is_idle = Arc::new(Mutex::new(Idle::default()));
+        let noted = is_idle.clone();
+        // That ends the turn, and so keeps tokio from moving its clock to the next timer.
+        let note_idle = move || {
+            let Idle(_, waker) = std::mem::replace(&mut *noted.lock().unwrap(), Idle(true, None));
+            waker.into_iter().for_each(Waker::wake)
+        };
+        let runtime = (Builder::new_current_thread().enable_time())
+            .start_paused(true)
+            .on_thread_park(note_idle)
+            .build_local(LocalOptions::default())
+            .unwrap();
+        let (stop, entered) = (Rc::new(Notify::new()), runtime.enter());
+        let proxy = Proxy::new(config, Rc::new(Fake(machine.clone()))).unwrap();
+        let (queues, stopped) = (listeners.clone().map(|it| it as _), stop.clone());
+        let run = (proxy.clone()).run(queues.into(), async move { stopped.notified().await });
+        let exiting = machine.clone();
+        runtime.spawn_local(async move {
+            run.await.unwrap();
+            exiting.close_all();
+        });
+        drop(entered);
+        let process = Rc::new(Process {
+            machine,
+            listeners,
+            proxy,
+            stop,
+            is_idle,
+            ran_at: Cell::new(now()),
+            is_paused: Cell::new(false),
+            runtime,
+        });
+        world::adopt(&process);
+        process
+    }
+
+    pub fn connect(&self, is_tcp: bool) -> Socket {
+        let ([client, own], queue) = (Socket::pair(is_tcp), &self.listeners[usize::from(!is_tcp)]);
+        self.machine.own(&own);
+        queue.waiting.borrow_mut().push_back(own);
+        let mut events = self.machine.events.lock().unwrap();
+        events.wakers.extend(queue.waker.take());
+        (queue.watched_as.get().into_iter()).for_each(|id| events.report(id));
+        client
+    }
+
+    pub fn stop(&self) {
+        self.stop.notify_one()
+    }
+
+    pub fn stats(&self) -> Stats {
+        let _entered = self.runtime.enter();
+        self.proxy.stats()
+    }
+
+    /// Unless it `is_brief`, it lasts until the proxy has nothing left to do.
+    pub fn take_turn(&self, is_brief: bool) {
+        let panics = PANICS.get();
+        self.runtime.block_on(async {
+            let wakers = std::mem::take(&mut self.machine.events.lock().unwrap().wakers);
+            wakers.into_iter().for_each(Waker::wake);
+            tokio::time::advance(now() - self.ran_at.replace(now())).await;
+            self.is_idle.lock().unwrap().0 = is_brief;
+            let idle = std::future::poll_fn(|context| match &mut *self.is_idle.lock().unwrap() {
+                Idle(true, _) => Poll::Ready(()),
+                Idle(false, waker) => {
+                    *waker = Some(context.waker().clone());
+                    Poll::Pending
+                }
+            });
+            idle.await
+        });
+        assert_eq!(PANICS.get(), panics, "the proxy has panicked");
+    }
+}
+
+impl world::Process for Process {
+    fn is_woken(&self) -> bool {
+        !self.is_paused.get() && !self.machine.events.lock().unwrap().wakers.is_empty()
+    }
+
+    fn run(&self) {
+        if !self.is_paused.get() {
+            self.take_turn(false)
+        }
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.machine.close_all()
+    }
+}
+
+fn count_panics() {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            PANICS.set(PANICS.get() + 1);
+            usual(panic)
+        }))
+    });
+}
+
+impl Machine {
+    fn own(&self, socket: &Socket) {
+        socket.give_to(&self.events);
+        self.sockets.lock().unwrap().push(socket.handle().clone());
+    }
+
+    fn close_all(&self) {
+        self.sockets.lock().unwrap().iter().for_each(Handle::close)
+    }
+}
+
+impl std::fmt::Debug for Machine {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("a fake network")
+    }
+}
+
+impl Network for Machine {
+    fn connect(&self, node: SocketAddr) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+        let [own, theirs] = Socket::pair(true);
+        own.reset_on_close();
+        self.own(&own);
+        let accepted = self.nodes.accept(node, theirs);
+        Box::pin(async move { accepted.map(|()| Box::new(own) as _) })
+    }
+}
+
+impl Kernel for Fake {
+    fn now(&self) -> Time {
+        Time(0) + now()
+    }
+
+    fn network(&self) -> Arc<dyn Network> {
+        self.0.clone()
+    }
+
+    fn send_threads(&self) -> Rc<SendThreads> {
+        SendThreads::start(1).unwrap()
+    }
+
+    fn take_news(&self, report: &mut dyn FnMut(u64)) {
+        let news = std::mem::take(&mut self.0.events.lock().unwrap().news);
+        news.into_iter().for_each(report)
+    }
+
+    fn has_polled_news(&self) -> bool {
+        !self.0.events.lock().unwrap().news.is_empty()
+    }
+
+    fn poll_news(&self, context: &mut Context) -> Poll<()> {
+        if self.has_polled_news() {
+            return Poll::Ready(());
+        }
+        self.0.events.lock().unwrap().awaits_news = Some(context.waker().clone());
+        Poll::Pending
+    }
+}
+
+impl Listener for Queue {
+    fn is_tcp(&self) -> bool {
+        self.is_tcp
+    }
+
+    fn poll_accept(&self, context: &mut Context) -> Poll<io::Result<Accepted>> {
+        self.waker.set(Some(context.waker().clone()));
+        (self.accept_now()).map_or(Poll::Pending, |it| Poll::Ready(Ok(it)))
+    }
+
+    fn accept_now(&self) -> io::Result<Accepted> {
+        let socket = (self.waiting.borrow_mut().pop_front()).ok_or(io::ErrorKind::WouldBlock)?;
+        let port = self.machine.sockets.lock().unwrap().len() as u16;
+        Ok(Accepted {
+            socket: Rc::new(socket.handle().clone()),
+            stream: Box::new(socket),
+            addr: self.is_tcp.then(|| ([127, 0, 0, 1], port).into()),
+        })
+    }
+
+    fn watch(&self, id: u64) -> io::Result<()> {
+        self.watched_as.set(Some(id));
+        Ok(())
+    }
+}

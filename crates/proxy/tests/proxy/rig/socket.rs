@@ -1,0 +1,389 @@
+//! Connections within a [world](super::world), which act like those of Linux on loopback. `real_sockets.rs` puts
+//! the same questions to both.
+
+use super::world::{now, wait};
+use scatterback_protocol::Time;
+use scatterback_protocol::late::{self, FULL_BYTES, Sighting};
+use scatterback_proxy::kernel;
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::net::Shutdown;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::task::coop;
+
+/// What a socket holds unread, and what one of TCP holds unsent.
+const UNREAD_BYTES_MAX: usize = 128 << 10;
+const UNSENT_BYTES_MAX: usize = 4 << 20;
+/// Smaller packets are merged with the next, and take its date.
+const PACKET_BYTES: usize = 16 << 10;
+
+/// One end. It closes when its last clone is dropped.
+#[derive(Clone)]
+pub struct Socket(Arc<End>);
+
+struct End(Handle);
+
+/// The same end, which this does not keep open.
+#[derive(Clone)]
+pub struct Handle(Arc<Mutex<Wire>>, usize);
+
+/// What has happened to the sockets of a process since it last ran.
+#[derive(Default)]
+pub struct Events {
+    pub wakers: Vec<Waker>,
+    /// Of those that it watches.
+    pub news: Vec<u64>,
+    pub awaits_news: Option<Waker>,
+}
+
+struct Wire {
+    is_tcp: bool,
+    sides: [Side; 2],
+}
+
+#[derive(Default)]
+struct Side {
+    unsent: VecDeque<u8>,
+    /// Each packet with its date.
+    unread: VecDeque<(Vec<u8>, Duration)>,
+    has_ended_input: bool,
+    is_closed: bool,
+    resets_on_close: bool,
+    /// The other side's end of input or reset has come.
+    has_heard_end: bool,
+    is_reset: bool,
+    /// A reset is reported to one read.
+    has_error: bool,
+    opened_at: Duration,
+    last_data: Option<Duration>,
+    last_packet: Duration,
+    /// Of a reader, and of a writer.
+    wakers: [Option<Waker>; 2],
+    timeouts: [Option<Duration>; 2],
+    /// Those of the proxy that has it.
+    events: Option<Arc<Mutex<Events>>>,
+    watched_as: Option<u64>,
+}
+
+impl Events {
+    pub fn report(&mut self, id: u64) {
+        if !self.news.contains(&id) {
+            self.news.push(id);
+        }
+        self.wakers.extend(self.awaits_news.take());
+    }
+}
+
+impl Socket {
+    pub fn pair(is_tcp: bool) -> [Socket; 2] {
+        let sides = [(); 2].map(|()| Side {
+            opened_at: now(),
+            last_packet: now(),
+            ..Side::default()
+        });
+        let wire = Arc::new(Mutex::new(Wire { is_tcp, sides }));
+        [0, 1].map(|side| Socket(Arc::new(End(Handle(wire.clone(), side)))))
+    }
+
+    pub fn handle(&self) -> &Handle {
+        &self.0.0
+    }
+
+    pub fn give_to(&self, events: &Arc<Mutex<Events>>) {
+        (self.handle()).change(|it| it.events = Some(events.clone()))
+    }
+
+    pub fn reset_on_close(&self) {
+        self.handle().change(|it| it.resets_on_close = true)
+    }
+
+    pub fn set_read_timeout(&self, time: Duration) {
+        self.handle().change(|it| it.timeouts[0] = Some(time))
+    }
+
+    pub fn set_write_timeout(&self, time: Duration) {
+        self.handle().change(|it| it.timeouts[1] = Some(time))
+    }
+
+    pub fn shutdown(&self, how: Shutdown) {
+        self.handle().change(|it| {
+            it.has_ended_input = true;
+            it.is_closed |= how == Shutdown::Both;
+        })
+    }
+
+    /// Waits until a read would not.
+    pub fn await_input(&self, patience: Duration) -> bool {
+        let peek = |context: &mut Context| self.handle().poll_read(context, &mut []);
+        wait(Some(patience), peek).is_some()
+    }
+
+    /// Drops what has come, which would turn a close into a reset.
+    pub fn discard_input(&self) {
+        self.handle().change(|it| it.unread.clear())
+    }
+
+    fn block(
+        &self,
+        direction: usize,
+        poll: impl FnMut(&mut Context) -> Poll<io::Result<usize>>,
+    ) -> io::Result<usize> {
+        let patience = self.handle().change(|it| it.timeouts[direction]);
+        wait(patience, poll).unwrap_or(Err(ErrorKind::WouldBlock.into()))
+    }
+}
+
+impl Handle {
+    fn wire(&self) -> MutexGuard<'_, Wire> {
+        self.0.lock().unwrap()
+    }
+
+    /// Whatever can then pass between the two sides does so at once.
+    fn change<T>(&self, change: impl FnOnce(&mut Side) -> T) -> T {
+        let mut wire = self.wire();
+        let result = change(&mut wire.sides[self.1]);
+        (0..2).for_each(|from| wire.carry(from));
+        result
+    }
+
+    pub fn close(&self) {
+        let is_tcp = self.wire().is_tcp;
+        self.change(|it| {
+            it.resets_on_close |= is_tcp && !it.unread.is_empty();
+            (it.has_ended_input, it.is_closed, it.watched_as) = (true, true, None);
+        });
+        let mut wire = self.wire();
+        if wire.sides[self.1].resets_on_close {
+            wire.reset(1 - self.1);
+        }
+    }
+
+    fn poll_read(&self, context: &Context, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
+        self.change(|it| {
+            if it.unread.is_empty() && !it.has_heard_end && !it.is_closed {
+                it.wakers[0] = Some(context.waker().clone());
+                return Poll::Pending;
+            } else if it.unread.is_empty() && std::mem::take(&mut it.has_error) {
+                return Poll::Ready(Err(ErrorKind::ConnectionReset.into()));
+            }
+            let mut length = 0;
+            while let Some((packet, _)) = it.unread.front_mut()
+                && length < buffer.len()
+            {
+                let part = packet.len().min(buffer.len() - length);
+                buffer[length..][..part].copy_from_slice(packet.drain(..part).as_slice());
+                length += part;
+                it.unread.pop_front_if(|it| it.0.is_empty());
+            }
+            Poll::Ready(Ok(length))
+        })
+    }
+
+    fn poll_write(&self, context: &Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let wire = self.wire();
+        let (own, other) = (&wire.sides[self.1], &wire.sides[1 - self.1]);
+        let room = match wire.is_tcp {
+            true => UNSENT_BYTES_MAX - own.unsent.len(),
+            false => UNREAD_BYTES_MAX - other.unread_bytes(),
+        };
+        let is_broken = own.is_reset || own.has_ended_input;
+        drop(wire);
+        self.change(|it| match room.min(bytes.len()) {
+            _ if is_broken => Poll::Ready(Err(ErrorKind::BrokenPipe.into())),
+            0 if !bytes.is_empty() => {
+                it.wakers[1] = Some(context.waker().clone());
+                Poll::Pending
+            }
+            length => {
+                it.unsent.extend(&bytes[..length]);
+                Poll::Ready(Ok(length))
+            }
+        })
+    }
+}
+
+impl Wire {
+    fn carry(&mut self, from: usize) {
+        let [sender, receiver] = self.sides.get_disjoint_mut([from, 1 - from]).unwrap();
+        if receiver.is_reset || sender.is_closed && sender.resets_on_close {
+            return;
+        } else if receiver.is_closed && (!sender.unsent.is_empty() || !self.is_tcp) {
+            return self.reset(from);
+        }
+        let mut room = UNREAD_BYTES_MAX - receiver.unread_bytes();
+        if room > 0 {
+            sender.wake(1);
+        }
+        while let length @ 1.. = room.min(sender.unsent.len()).min(PACKET_BYTES) {
+            let merged = (receiver.unread).pop_back_if(|it| it.0.len() < PACKET_BYTES);
+            let mut packet = merged.unwrap_or_default().0;
+            packet.extend(sender.unsent.drain(..length));
+            receiver.unread.push_back((packet, now()));
+            (receiver.last_data, receiver.last_packet) = (Some(now()), now());
+            receiver.wake(0);
+            room -= length;
+        }
+        if sender.has_ended_input && sender.unsent.is_empty() {
+            receiver.hear_end();
+        }
+    }
+
+    fn reset(&mut self, side: usize) {
+        self.sides.iter_mut().for_each(|it| it.unsent.clear());
+        let side = &mut self.sides[side];
+        if !std::mem::replace(&mut side.is_reset, true) {
+            side.has_error = self.is_tcp && !side.has_heard_end;
+            side.hear_end();
+            side.wake(1);
+        }
+    }
+}
+
+impl Side {
+    fn unread_bytes(&self) -> usize {
+        self.unread.iter().map(|it| it.0.len()).sum()
+    }
+
+    fn hear_end(&mut self) {
+        if !std::mem::replace(&mut self.has_heard_end, true) && !self.is_closed {
+            self.last_packet = now();
+            self.report_end();
+            self.wake(0);
+        }
+    }
+
+    fn report_end(&mut self) {
+        let id = self.watched_as.take_if(|_| self.has_heard_end);
+        if let Some((events, id)) = self.events.as_ref().zip(id) {
+            events.lock().unwrap().report(id);
+        }
+    }
+
+    /// A proxy learns of it only in its next turn.
+    fn wake(&mut self, direction: usize) {
+        match (self.wakers[direction].take(), &self.events) {
+            (Some(waker), Some(events)) => events.lock().unwrap().wakers.push(waker),
+            (waker, _) => waker.into_iter().for_each(Waker::wake),
+        }
+    }
+}
+
+impl Drop for End {
+    fn drop(&mut self) {
+        self.0.close()
+    }
+}
+
+impl io::Read for Socket {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.block(0, |context| self.handle().poll_read(context, buffer))
+    }
+}
+
+impl io::Write for Socket {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.block(1, |context| self.handle().poll_write(context, bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let budget = ready!(coop::poll_proceed(context));
+        let length = ready!(
+            self.handle()
+                .poll_read(context, buffer.initialize_unfilled())
+        )?;
+        budget.made_progress();
+        buffer.advance(length);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.handle().poll_write(cx, bytes)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Socket::shutdown(&self, Shutdown::Write);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl kernel::Socket for Handle {
+    fn watch(&self, id: u64) -> io::Result<()> {
+        self.change(|it| {
+            it.watched_as = Some(id);
+            it.report_end();
+        });
+        Ok(())
+    }
+
+    fn flush(&self) {}
+
+    fn sight(&self) -> Sighting {
+        let socket = match self.has_hung_up() {
+            true if self.has_gone() => late::Socket::Reset,
+            true => late::Socket::HungUp,
+            false if self.unread_bytes() >= FULL_BYTES => late::Socket::Full,
+            false => late::Socket::Open,
+        };
+        let wire = self.wire();
+        let (side, age) = (&wire.sides[self.1], |at| (now() - at) * wire.is_tcp.into());
+        Sighting {
+            socket,
+            since_data: age(side.last_data.unwrap_or(side.opened_at)),
+            since_packet: age(side.last_packet),
+            has_unacknowledged: false,
+        }
+    }
+
+    fn has_hung_up(&self) -> bool {
+        self.wire().sides[self.1].has_heard_end
+    }
+
+    fn has_gone(&self) -> bool {
+        let side = &self.wire().sides[self.1];
+        side.is_reset || side.has_heard_end && side.has_ended_input
+    }
+
+    fn unread_bytes(&self) -> usize {
+        self.wire().sides[self.1].unread_bytes()
+    }
+
+    fn unacknowledged_bytes(&self) -> usize {
+        let wire = self.wire();
+        match wire.is_tcp {
+            true => wire.sides[self.1].unsent.len(),
+            false if wire.sides[1 - self.1].is_closed => 0,
+            false => wire.sides[1 - self.1].unread_bytes(),
+        }
+    }
+
+    fn age(&self) -> Duration {
+        let wire = self.wire();
+        (now() - wire.sides[self.1].opened_at) * wire.is_tcp.into()
+    }
+
+    fn last_arrival(&self) -> Option<Time> {
+        let wire = self.wire();
+        let side = &wire.sides[self.1];
+        (wire.is_tcp).then(|| Time(0) + side.last_data.unwrap_or(side.opened_at))
+    }
+}
