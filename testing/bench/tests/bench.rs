@@ -8,7 +8,6 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
-use std::sync::Mutex;
 use std::thread::sleep;
 use std::time::{Duration, SystemTime};
 use tempfile::TempDir;
@@ -345,8 +344,7 @@ fn bench(arguments: &str) -> (Value, TempDir) {
 }
 
 fn run_bench<'a>(arguments: impl Iterator<Item = &'a str>) -> (String, TempDir) {
-    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
-    let (_first, folder) = (ONE_AT_A_TIME.lock(), TempDir::new().unwrap());
+    let folder = TempDir::new().unwrap();
     let mut command = Command::new(PROGRAM);
     command
         .args(arguments)

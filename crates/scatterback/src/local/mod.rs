@@ -21,6 +21,7 @@ pub use crate::flags::Durability;
 pub use cluster::{Cluster, Progress, try_port};
 pub use command::Command;
 pub use credentials::Credentials;
+pub use plan::cores;
 pub use process::{Process, Role};
 pub use settings::{Settings, StoreKind};
 

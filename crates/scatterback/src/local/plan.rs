@@ -30,6 +30,15 @@ const COORDINATOR_NET: u8 = 78;
 const STORE_CLIENT_NET: u8 = 79;
 const STORE_PEER_NET: u8 = 80;
 
+/// The cores for which a cluster is laid out: those that this process may use, unless the variable
+/// `SCATTERBACK_LOCAL_CORES` gives another number.
+pub fn cores() -> usize {
+    let given = std::env::var("SCATTERBACK_LOCAL_CORES").ok();
+    (given.and_then(|text| text.parse().ok()))
+        .or(std::thread::available_parallelism().ok())
+        .map_or(usize::MAX, usize::from)
+}
+
 pub struct Plan<'a> {
     pub program: &'a Path,
     pub dir: &'a Path,
@@ -88,11 +97,12 @@ impl Plan<'_> {
         if settings.auth {
             node.flag("users-file", Credentials(self.dir).users_file().display());
         }
-        let cores = std::thread::available_parallelism().map_or(usize::MAX, usize::from);
+        let cores = cores();
         if settings.nodes > cores.saturating_mul(NODES_PER_CORE_MAX) {
             node.argv.push("--yield-cpu".into());
-        } else if settings.nodes * CORES_PER_NODE_FOR_TWO_THREADS > cores {
-            node.flag("replication-thread", "off");
+        } else {
+            let has_room = settings.nodes * CORES_PER_NODE_FOR_TWO_THREADS <= cores;
+            node.flag("replication-thread", if has_room { "on" } else { "off" });
         }
         if settings.nodes >= NAPPING_NODES_MIN
             && (2..NODES_PER_CORE_MAX).contains(&(settings.nodes / cores))

@@ -1,11 +1,9 @@
-//! Ports, turns, timeout and the program.
+//! Ports, timeout and the program.
 
 use scatterback::local::try_port;
-use std::cell::Cell;
 use std::fmt::Debug;
 use std::net::TcpListener;
 use std::path::Path;
-use std::sync::RwLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
@@ -19,50 +17,11 @@ pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Ports {
     pub first: u16,
     _claim: TcpListener,
-    _turn: Turn,
-}
-
-/// A test's right to use the machine. One that holds a wait to a promised time has it alone, or it
-/// would measure how thirty clusters share the cores and the disk.
-pub struct Turn {
-    /// None inside another turn of the same test.
-    _lock: Option<Box<dyn Sync>>,
-}
-
-static MACHINE: RwLock<()> = RwLock::new(());
-
-thread_local! {
-    static TURNS_HELD: Cell<usize> = const { Cell::new(0) };
-}
-
-impl Turn {
-    pub fn shared() -> Turn {
-        Turn::take(|| Box::new(MACHINE.read()))
-    }
-
-    /// To be taken before any ports.
-    pub fn alone() -> Turn {
-        assert_eq!(TURNS_HELD.get(), 0);
-        Turn::take(|| Box::new(MACHINE.write()))
-    }
-
-    fn take(lock: impl FnOnce() -> Box<dyn Sync>) -> Turn {
-        let is_first = TURNS_HELD.replace(TURNS_HELD.get() + 1) == 0;
-        Turn {
-            _lock: is_first.then(lock),
-        }
-    }
-}
-
-impl Drop for Turn {
-    fn drop(&mut self) {
-        TURNS_HELD.set(TURNS_HELD.get() - 1);
-    }
 }
 
 impl Ports {
     pub fn claim() -> Ports {
-        let (_turn, addr) = (Turn::shared(), |port| ([127, 0, 0, 1], port).into());
+        let addr = |port| ([127, 0, 0, 1], port).into();
         let claim = |first| {
             let claim = TcpListener::bind(addr(first + 19)).ok()?;
             (first - 1..first + 19)
@@ -79,11 +38,7 @@ impl Ports {
             .take(blocks.len())
             .find_map(claim)
             .expect("some ports are free");
-        Ports {
-            first,
-            _claim,
-            _turn,
-        }
+        Ports { first, _claim }
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::fixture::Fixture;
 use crate::harness::eventually;
 use redis::{Cmd, Commands};
-use scatterback::local::{Durability, Settings};
+use scatterback::local::{Durability, Settings, cores};
 use std::fs;
 
 const NODE: &str = "node-0";
@@ -100,7 +100,7 @@ fn known_bug_a_crowded_machine_switches_threads_on_every_backup_for_each_write()
     const WRITES: u64 = 500;
     let fixture = Fixture::start_with_fixed_slots(Settings {
         // So many that they get no replication threads.
-        nodes: (std::thread::available_parallelism().unwrap().get() / 4 + 1).max(4),
+        nodes: (cores() / 4 + 1).max(4),
         durability: Durability::Memory,
         ..Settings::default()
     });

@@ -9,6 +9,7 @@ use crate::{
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
+use std::sync::Mutex;
 
 /// Random seeds catch the other mutants within a few hundred.
 const SEEDS_MAX: u64 = 10_000;
@@ -428,13 +429,16 @@ fn every_mutant_is_caught() {
         let name = format!("{mutant:?}");
         (chosen.as_ref()).is_none_or(|names| names.split(',').any(|it| it == name))
     };
-    assert_eq!(
-        Mutant::ALL
-            .iter()
-            .copied()
-            .filter(is_chosen)
-            .filter(escapes)
-            .collect::<Vec<_>>(),
-        []
-    );
+    let chosen = Mutant::ALL.iter().copied().filter(is_chosen);
+    let (scripted, swept): (Vec<_>, Vec<_>) = chosen.partition(|&it| script(it).is_some());
+    // A sweep has threads of its own.
+    let escaped = Mutex::new(Vec::from_iter(swept.into_iter().filter(escapes)));
+    let queue = Mutex::new(scripted);
+    let work = || {
+        let next = || queue.lock().unwrap().pop();
+        let found: Vec<_> = std::iter::from_fn(next).filter(escapes).collect();
+        escaped.lock().unwrap().extend(found);
+    };
+    std::thread::scope(|scope| (0..threads()).for_each(|_| drop(scope.spawn(work))));
+    assert_eq!(escaped.into_inner().unwrap(), []);
 }

@@ -5,19 +5,15 @@ mod pitfalls;
 mod service;
 
 use crate::fixture::Fixture;
-use crate::harness::Turn;
 use game::{Game, Holdings, MATCHES};
 use scatterback::local::{Role, Settings};
 use service::{Example, Service};
-use std::sync::Mutex;
 use std::thread::sleep;
 use std::time::Duration;
 
 /// The promise: no request waits longer for a failed master's keys.
 const BACK_WITHIN: Duration = Duration::from_secs(2);
 const MOMENT: Duration = Duration::from_secs(1);
-
-static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 
 #[test]
 fn redis_py_rides_out_failures() {
@@ -41,7 +37,6 @@ fn lettuce_rides_out_failures() {
 
 #[test]
 fn without_once_the_totals_are_wrong() {
-    let _turn = ONE_AT_A_TIME.lock();
     let (books, stored) = lose_replies(Example::RedisPyWithoutOnce);
     let coins = |all: Holdings| {
         all.iter()
@@ -55,7 +50,6 @@ fn without_once_the_totals_are_wrong() {
 }
 
 fn ride_out_failures(example: Example) {
-    let _turn = ONE_AT_A_TIME.lock();
     lose_masters(example);
     let (books, stored) = lose_replies(example);
     assert_eq!(stored, books);
@@ -63,7 +57,6 @@ fn ride_out_failures(example: Example) {
 
 /// Kills one master and freezes another, with the failure timeout that a cluster has by default.
 fn lose_masters(example: Example) {
-    let _turn = Turn::alone();
     let mut fixture = Fixture::start_keeping_timeout(Settings {
         rebalance: false,
         ..Settings::default()
