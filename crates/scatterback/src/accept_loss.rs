@@ -158,8 +158,7 @@ fn what_is_left(admin: &mut Admin, shown: &IncompleteLog) -> anyhow::Result<Opti
 
 /// Which slots, how many keys, and written when. A page of a large collection counts as a key.
 fn describe_loss(log: &IncompleteLog, level: FeatureLevel) -> Vec<String> {
-    let time =
-        |ms| humantime::format_rfc3339_millis(SystemTime::UNIX_EPOCH + Duration::from_millis(ms));
+    let time = |ms| crate::times::rfc3339(SystemTime::UNIX_EPOCH + Duration::from_millis(ms), 3);
     let slots: Vec<_> = log.slots.iter().map(ToString::to_string).collect();
     let before = time(log.loss.stored_before_ms);
     let when = match log.loss.stored_after_ms.map(time) {

@@ -34,7 +34,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     println!(
         "By this machine's clock it is {}. Go on only if that is right.\n\
          The cluster's time will step to it, and every key whose deadline has then passed is gone for good.",
-        humantime::format_rfc3339_seconds(SystemTime::now())
+        crate::times::rfc3339(SystemTime::now(), 0)
     );
     if let Some(ahead_ms) = status.clocks.wrong.iter().map(|it| it.ahead_ms).max()
         && ahead_ms > 0

@@ -29,7 +29,7 @@ fn end_of(path: &Path) -> Option<SystemTime> {
 pub fn warn_if_near(dir: &Path) {
     let soon = SystemTime::now() + DAY * DAYS_OF_NOTICE;
     if let Some((end, file)) = earliest(dir).filter(|it| it.0 < soon) {
-        let at = humantime::format_rfc3339_seconds(end);
+        let at = crate::times::rfc3339(end, 0);
         tracing::warn!(?file, %at, "a certificate expires, so renew it");
     }
 }

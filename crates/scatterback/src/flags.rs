@@ -6,6 +6,8 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueEnum};
+use jiff::SpanRelativeTo;
+use jiff::fmt::friendly::SpanParser;
 use scatterback_client::{Login, Options, Tls};
 use scatterback_names::{Host, first_addresses};
 use scatterback_protocol::segment::SEGMENT_BYTES_MAX;
@@ -179,8 +181,20 @@ pub fn job_memory(text: &str) -> Result<u64, String> {
         .ok_or_else(|| "it must be from 16MiB to 1024GiB".into())
 }
 
+/// A length of time. Months and years have no fixed length, and `10M` is more likely a slip for `10m`.
+pub fn time(text: &str) -> Result<Duration, String> {
+    let text = match text.trim() {
+        "0" => "0s",
+        text => text,
+    };
+    (SpanParser::new().parse_span(text))
+        .and_then(|span| span.to_duration(SpanRelativeTo::days_are_24_hours()))
+        .and_then(Duration::try_from)
+        .map_err(|_| "expected a time such as 350ms, 1.5s, 10m, 2h 30m or 7d".into())
+}
+
 pub fn disk_seek(text: &str) -> anyhow::Result<Duration> {
-    let seek = humantime::parse_duration(text)?;
+    let seek = time(text).map_err(anyhow::Error::msg)?;
     anyhow::ensure!(
         seek <= Duration::from_millis(100),
         "it must be at most 100ms"
@@ -192,7 +206,7 @@ pub fn failure_timeout(text: &str) -> Result<Duration, String> {
     let fits = |timeout: &Duration| {
         (Duration::from_millis(40)..=Duration::from_secs(600)).contains(timeout)
     };
-    let timeout = humantime::parse_duration(text).ok().filter(fits);
+    let timeout = time(text).ok().filter(fits);
     timeout.ok_or_else(|| "expected a time from 40ms to 10m, such as 350ms".into())
 }
 

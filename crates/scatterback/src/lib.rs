@@ -25,4 +25,5 @@ mod server;
 mod snapshots;
 mod status;
 mod store_member;
+pub mod times;
 pub mod users;

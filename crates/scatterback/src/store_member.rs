@@ -34,7 +34,7 @@ pub struct Flags {
     election_timeout: Duration,
     /// When there is no quorum, how long the members that answer wait for those that do not, before
     /// they form one without them
-    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = flags::time)]
     wait_for_members: Duration,
     /// This member's folder of certificates, from `scatterback certs`. With it, only members and
     /// coordinators can connect

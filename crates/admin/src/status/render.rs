@@ -491,11 +491,15 @@ impl Display for State {
 
 fn recovery_row(report: &RecoveryReport) -> Vec<String> {
     let declared = SystemTime::UNIX_EPOCH + Duration::from_millis(report.declared_wall_ms);
-    let ago = Duration::from_secs(declared.elapsed().unwrap_or_default().as_secs());
+    let ago = declared.elapsed().unwrap_or_default().as_secs() as i64;
+    let (days, rest) = (ago / 86_400, jiff::SignedDuration::from_secs(ago % 86_400));
     let mut row = vec![
         report.node.clone(),
         report.log.to_string(),
-        format!("{} ago", humantime::format_duration(ago)),
+        match days {
+            0 => format!("{rest:#} ago"),
+            _ => format!("{days}d {rest:#} ago"),
+        },
         ByteSize(report.log_bytes).to_string(),
         report.backups_read.to_string(),
         report.recovery_masters.to_string(),

@@ -88,12 +88,9 @@ impl Plan<'_> {
         node.flag("memory", settings.memory_bytes);
         node.flag("segment-size", settings.segment_bytes);
         node.flag("disk-rate", settings.disk_rate);
-        node.flag("disk-seek", humantime::format_duration(settings.disk_seek));
+        node.flag("disk-seek", format!("{:?}", settings.disk_seek));
         node.flag("durability", word(&settings.durability));
-        node.flag(
-            "failure-timeout",
-            humantime::format_duration(settings.failure_timeout),
-        );
+        node.flag("failure-timeout", format!("{:?}", settings.failure_timeout));
         if settings.auth {
             node.flag("users-file", Credentials(self.dir).users_file().display());
         }
@@ -157,10 +154,7 @@ impl Plan<'_> {
             coordinator.flag("confirm-disks", "off");
         }
         coordinator.flag("rebalance", if settings.rebalance { "on" } else { "off" });
-        coordinator.flag(
-            "failure-timeout",
-            humantime::format_duration(settings.failure_timeout),
-        );
+        coordinator.flag("failure-timeout", format!("{:?}", settings.failure_timeout));
         coordinator
     }
 

@@ -86,18 +86,18 @@ pub struct Flags {
     #[arg(long, default_value = "disk")]
     durability: Durability,
     /// The time in which this node reads all its replicas once, to check them for damage
-    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = flags::time)]
     scrub_interval: Duration,
     /// How long to wait for a dead backup to return, before a segment that has two copies left is
     /// copied again
-    #[arg(long, value_name = "TIME", default_value = "15s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "15s", value_parser = flags::time)]
     repair_delay: Duration,
     /// The processor time after which a request must leave the serving thread, however little work it
     /// has been charged; 0s is no limit
-    #[arg(long, value_name = "TIME", default_value = "150ms", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "150ms", value_parser = flags::time)]
     request_time_limit: Duration,
     /// The processor time after which a long request is refused, without effect; 0s is no limit
-    #[arg(long, value_name = "TIME", default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "60s", value_parser = flags::time)]
     job_time: Duration,
     /// The most memory for all long requests together, besides --memory. It is allocated only while
     /// they run [default: as much as --memory, from 512MiB up to 2GiB, or 1/16 of it if that is more]
@@ -355,7 +355,7 @@ fn inherit(node: &mut Node, data_dir: &Path, timing: Timing) {
 }
 
 fn nap(text: &str) -> Result<Duration, String> {
-    let nap = humantime::parse_duration(text).ok();
+    let nap = flags::time(text).ok();
     (nap.filter(|it| it.as_millis() <= 10))
         .ok_or_else(|| "expected a time up to 10ms, such as 600us".into())
 }

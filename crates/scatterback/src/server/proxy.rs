@@ -200,6 +200,6 @@ fn start_monitor(options: &monitor::Options, proxy: Rc<Proxy>) -> Result<()> {
 fn timeout(text: &str) -> Result<Duration, String> {
     let fits =
         |time: &Duration| (Duration::from_millis(100)..=Duration::from_secs(300)).contains(time);
-    let timeout = humantime::parse_duration(text).ok().filter(fits);
+    let timeout = flags::time(text).ok().filter(fits);
     timeout.ok_or_else(|| "expected a time from 100ms to 5m, such as 30s".into())
 }

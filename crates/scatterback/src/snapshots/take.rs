@@ -29,7 +29,7 @@ pub struct Flags {
     #[arg(long, default_value = "0-16383", value_name = "FIRST-LAST", value_parser = slot_range)]
     pub(super) slots: SlotRange,
     /// How long a part waits for parts of the other slots to start, before it ends without them
-    #[arg(long, default_value = "10s", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10s", value_name = "DURATION", value_parser = flags::time)]
     pub(super) wait_for_parts: Duration,
     /// How many slots are read at once
     #[arg(long, default_value = "4", value_parser = clap::value_parser!(u8).range(1..=64))]
@@ -63,7 +63,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     file.get_ref().sync_all()?;
     let path = part_path(folder, slots, "rdb");
     fs::rename(unfinished, &path)?;
-    let time = |time| humantime::format_rfc3339_millis(time).to_string();
+    let time = |time| crate::times::rfc3339(time, 3);
     let manifest = Manifest {
         first_slot: slots.first.into(),
         last_slot: slots.last.into(),

@@ -301,7 +301,7 @@ impl<'a> Havoc<'a> {
             ),
         };
         *self.counts.entry(kind).or_default() += u32::from(begins);
-        let time = humantime::format_rfc3339_millis(std::time::SystemTime::now());
+        let time = scatterback::times::rfc3339(std::time::SystemTime::now(), 3);
         eprintln!(
             "{time} {:8.3} s  {} {kind} {who}",
             self.began.elapsed().as_secs_f64(),

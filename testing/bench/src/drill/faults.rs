@@ -5,7 +5,6 @@ use super::record::UnixMs;
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use std::net::SocketAddr;
-use std::time::SystemTime;
 
 #[derive(Debug, PartialEq)]
 pub struct Fault {
@@ -74,12 +73,9 @@ fn parse_death(line: &str) -> Option<Death> {
             line.split_once("node=\"")?.1.split('"').next()?,
         ),
     };
-    let time = humantime::parse_rfc3339(time).ok()?;
+    let time = time.parse::<jiff::Timestamp>().ok()?;
     Some(Death {
-        at: time
-            .duration_since(SystemTime::UNIX_EPOCH)
-            .ok()?
-            .as_millis() as u64,
+        at: time.as_millisecond().try_into().ok()?,
         node: node.into(),
     })
 }

@@ -138,7 +138,7 @@ impl Load {
                     match stream() {
                         Ok(totals) => print!("{totals}"),
                         Err(error) => {
-                            let now = humantime::format_rfc3339_millis(SystemTime::now());
+                            let now = scatterback::times::rfc3339(SystemTime::now(), 3);
                             eprintln!("{now} {error:#}");
                             has_failed.store(true, Relaxed);
                         }

@@ -196,8 +196,7 @@ impl State {
             freeze.longest_wait_ms = freeze.longest_wait_ms.max(wait_ms);
         }
         let outage = Outage {
-            began: humantime::format_rfc3339_millis(SystemTime::now() - delays[0].from.elapsed())
-                .to_string(),
+            began: scatterback::times::rfc3339(SystemTime::now() - delays[0].from.elapsed(), 3),
             length_ms: (until - delays[0].from).as_millis() as u64,
             freezes: freezes.into_values().map(|(freeze, _)| freeze).collect(),
             other_reads_ms: others_ms[0],
