@@ -64,12 +64,13 @@ pub struct Function {
 }
 
 /// Between nodes, so that one can find out when all have a change (rule: functions-reach-all).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum FunctionsMessage {
     #[n(0)]
     WhichRevision,
+    /// With the node's assignments whose sources can answer no more. Release 0.5.0 leaves those out.
     #[n(1)]
-    Revision(#[n(0)] u64),
+    Revision(#[n(0)] u64, #[n(1)] Option<Vec<crate::AssignmentId>>),
 }
 
 impl Functions {

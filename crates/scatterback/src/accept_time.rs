@@ -4,7 +4,6 @@
 use crate::flags::{self, Target};
 use anyhow::{bail, ensure};
 use clap::Args;
-use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::admin::{AdminReply, AdminRequest};
 use scatterback_protocol::clocks::WORD_MS;
 use scatterback_runtime::clock;
@@ -27,7 +26,7 @@ pub struct Flags {
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let mut admin = flags.target.admin()?;
     let status = admin.status(TIMEOUT)?;
-    if status.feature_level < FeatureLevel::RELEASE_0_5 || !status.clocks.may_need_word() {
+    if !status.clocks.may_need_word() {
         println!("No step of the clocks is waiting to be accepted.");
         return Ok(());
     }

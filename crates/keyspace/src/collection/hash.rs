@@ -9,10 +9,9 @@ use super::deadlines::{EXTRA_BYTES_MAX, Retiming};
 use super::header::Shape;
 use super::{Collection, NameIndex, Type, names};
 use crate::item::Item;
-use crate::outcome::{CORRUPT, Outcome, refused};
+use crate::outcome::{CORRUPT, Outcome};
 use crate::view::{Value, View};
 use scatterback_probes::Mutant;
-use scatterback_protocol::FeatureLevel;
 
 /// The request that finds no more fields expired than this also reclaims them.
 const RECLAIMED_AT_ONCE_MAX: u64 = 8;
@@ -112,8 +111,9 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
         self.prepare_for(keys, names, new)?;
         let changes = self.retimings(keys, names, new)?;
         match new {
-            Some(_) => self.retime(keys, &changes),
-            None => keys.removing(|keys| self.retime(keys, &changes)),
+            // Even the deadline that a field has already is a write, as a watch must see.
+            Some(_) if !names.is_empty() => self.store_deadlines(keys, &changes),
+            _ => keys.removing(|keys| self.retime(keys, &changes)),
         }
     }
 
@@ -260,11 +260,6 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
         let Some(longest) = new.and(names.iter().map(|it| it.len()).max()) else {
             return Ok(());
         };
-        if keys.level < FeatureLevel::RELEASE_0_4 {
-            return Err(refused(
-                "ERR fields that expire need feature level 7: run `scatterback raise-feature-level`",
-            ));
-        }
         keys.check_value_size(longest + EXTRA_BYTES_MAX)?;
         keys.rely_on(new);
         match self.items.deadlines.has_passed(new) {
@@ -297,9 +292,15 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
     }
 
     fn retime(&mut self, keys: &mut View<'a, 'log>, changes: &[Retiming]) -> Outcome {
+        match changes {
+            [] => Ok(()),
+            _ => self.store_deadlines(keys, changes),
+        }
+    }
+
+    fn store_deadlines(&mut self, keys: &mut View<'a, 'log>, changes: &[Retiming]) -> Outcome {
         let items = &mut self.items;
         match &mut items.shape {
-            _ if changes.is_empty() => Ok(()),
             &mut Shape::Whole(fields) => {
                 items.deadlines.change(keys, None, changes)?;
                 items.set_whole(keys, fields)

@@ -187,6 +187,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         IgnoreAuthor => woken::inherited_segments_are_searched_on_demand,
         WriteIgnoresReservation => return Some((jobs::setup, jobs::write_meets_a_job)),
         FunctionsAnsweredEarly => functions::one_node_gets_its_maps_late,
+        FunctionsIgnoreTheDead => functions::a_master_is_cut_off_with_its_backups,
         FunctionsWithoutReceipts => functions::a_change_in_doubt_is_taken_back,
         FunctionsOverwritten => functions::all_nodes_load_at_once,
         ExpireLent => return Some((jobs::setup, trades::list_expires_under_a_trade)),
@@ -218,11 +219,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         | ReadPastPromise => {
             return Some((trades::setup, trades::players_pay_each_other_amid_faults));
         }
-        CutIgnoresTrades | CutAfterOneRound | CutIgnoresMoves => {
+        CutIgnoresMoves | InstantIgnoresVerdicts => {
             return Some((trades::setup, cuts::masters_leave_amid_trades_and_snapshots));
-        }
-        InstantIgnoresVerdicts => {
-            return Some((trades::setup, cuts::masters_leave_amid_trades_and_instants));
         }
         ServeTornTrades => cuts::half_of_a_finished_trade_is_lost,
         KeepTornCollections => torn::collection_is_torn,
