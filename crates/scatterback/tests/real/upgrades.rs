@@ -583,6 +583,10 @@ fn record_cluster(level: u16, archive: &Path) -> Home {
         (!is_open).then_some(()).ok_or("it has a log")
     });
     let mut tar = Command::new("tar");
+    if std::env::var_os("KEEP_FIXTURES_IN").is_none() {
+        // Packing tightly takes minutes.
+        tar.env("XZ_OPT", "-0");
+    }
     tar.arg("-cJf").arg(archive).arg("-C").arg(dir);
     output_of(tar.arg(REPLIES).args(nodes).arg("store.db"));
     fixture.home
