@@ -214,7 +214,7 @@ pub fn failure_timeout(text: &str) -> Result<Duration, String> {
 pub type TimeOrNever = Option<Duration>;
 
 pub fn time_or_never(text: &str) -> Result<TimeOrNever, String> {
-    let time = (text != "never").then(|| humantime::parse_duration(text));
+    let time = (text != "never").then(|| time(text));
     (time.transpose()).map_err(|_| "expected a time such as 24h, or never".into())
 }
 
