@@ -80,7 +80,7 @@ def main(count: int, command: list[str]) -> int:
     parent = os.environ.get("TMPDIR", "/var/tmp")
     with tempfile.TemporaryDirectory(dir=parent, ignore_cleanup_errors=True) as scratch:
         # Nodes get the threads that they would have on the whole machine, so that those are tested.
-        variables = {"TMPDIR": scratch, "SCATTERBACK_LOCAL_CORES": str(len(allowed))}
+        variables = {"TMPDIR": scratch, "LOCAL_CLUSTER_CORES": str(len(allowed))}
         words = [*unshare, "sh", "-c", ENTER, "sh", *command]
         status = subprocess.call(words, env=os.environ | variables)
         if status != 0:

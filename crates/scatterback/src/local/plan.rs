@@ -31,9 +31,9 @@ const STORE_CLIENT_NET: u8 = 79;
 const STORE_PEER_NET: u8 = 80;
 
 /// The cores for which a cluster is laid out: those that this process may use, unless the variable
-/// `SCATTERBACK_LOCAL_CORES` gives another number.
+/// `LOCAL_CLUSTER_CORES` gives another number.
 pub fn cores() -> usize {
-    let given = std::env::var("SCATTERBACK_LOCAL_CORES").ok();
+    let given = std::env::var("LOCAL_CLUSTER_CORES").ok();
     (given.and_then(|text| text.parse().ok()))
         .or(std::thread::available_parallelism().ok())
         .map_or(usize::MAX, usize::from)

@@ -19,7 +19,7 @@ fn cluster<T>(tls: bool, flags: &[&str], meanwhile: impl Fn(&str) -> T) -> (Secu
     let mut kept = Vec::new();
     for node in secured.cluster.nodes().to_vec() {
         let mut argv = node.argv.clone();
-        if let Some(at) = argv.iter().position(|it| it == "--replication-thread") {
+        if let Some(at) = argv.iter().position(|it| flags.first() == Some(&&**it)) {
             argv.drain(at..at + 2);
         }
         argv.extend(flags.iter().map(|&it| it.into()));
