@@ -42,9 +42,9 @@ pub fn announce(request: &mut Request) {
         && let Some(myself) = request.host.myself()
     {
         // go-redis keeps its connections, but heeds only a push that names its sender.
-        let old = match request.session.library.as_deref() {
-            Some([name, _]) if name.starts_with(b"go-redis") => myself.profile.client_addr,
-            _ => Addr::from(([0; 4], 0)),
+        let old = match request.session.is_go_redis() {
+            true => myself.profile.client_addr,
+            false => Addr::from(([0; 4], 0)),
         };
         let (id, mut push) = (request.shared.failovers.id, Reply::default());
         push.resp3 = true;

@@ -107,6 +107,10 @@ impl Session {
         self.user.as_deref().map_or(&[], |name| name)
     }
 
+    pub fn is_go_redis(&self) -> bool {
+        (self.library.as_deref()).is_some_and(|[name, _]| name.starts_with(b"go-redis"))
+    }
+
     /// Ends its watches and subscriptions. They leave the node's tables over the next turns.
     pub fn unregister(&mut self, shared: &mut Shared) {
         self.watched.clear(&mut shared.watches);

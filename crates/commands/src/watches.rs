@@ -4,11 +4,15 @@
 //! cleaned. So writes to watched keys are counted here. The count covers only this process and this
 //! assignment of the slot, and a watch that outlives either fails.
 
+use crate::parser::REQUEST_BYTES_MAX;
 use crate::view::LOOKUP_WORK;
 use scatterback_log::Write;
 use scatterback_probes::Mutant;
 use scatterback_protocol::{AssignmentId, Slot};
-use std::collections::{BTreeMap, btree_map};
+use std::collections::{BTreeMap, BTreeSet, btree_map};
+
+/// After refused `WATCH`es of more keys than this, a connection's next transaction fails in any case.
+const REFUSED_MAX: usize = 1024;
 
 /// The keys that anybody watches.
 #[derive(Default)]
@@ -31,6 +35,9 @@ pub struct Watched {
     keys: BTreeMap<Vec<u8>, Seen>,
     footprint: usize,
     spoiled: bool,
+    /// The keys whose last `WATCH` was refused. A box keeps idle connections small.
+    #[expect(clippy::box_collection)]
+    refused: Option<Box<BTreeSet<Vec<u8>>>>,
 }
 
 struct Seen {
@@ -87,6 +94,9 @@ impl Watched {
         assignment: Option<AssignmentId>,
         existed: bool,
     ) {
+        if self.refused.as_mut().is_some_and(|it| it.remove(key)) {
+            self.footprint -= key.len();
+        }
         if !self.keys.contains_key(key) {
             let counts = all.counts.entry(key.to_vec()).or_insert_with(|| {
                 all.begun += 1;
@@ -113,9 +123,29 @@ impl Watched {
         self.spoiled |= !self.keys.is_empty();
     }
 
-    /// A client may send its transaction without waiting to hear that `WATCH` was refused.
-    pub fn note_refused(&mut self) {
+    /// A client may send its transaction without waiting to hear that `WATCH` was invalid.
+    pub fn note_invalid(&mut self) {
         self.spoiled = true;
+    }
+
+    /// The same for one that may succeed later, or elsewhere.
+    pub fn note_refused(&mut self, keys: &[&[u8]]) {
+        let refused = self.refused.get_or_insert_default();
+        if refused.len() + keys.len() > REFUSED_MAX || self.footprint > REQUEST_BYTES_MAX {
+            return self.note_invalid();
+        }
+        for key in keys {
+            if refused.insert(key.to_vec()) {
+                self.footprint += key.len();
+            }
+        }
+    }
+
+    /// Whether a refused `WATCH` may have been meant for a transaction in this slot, or in any. None can guard
+    /// another slot's, and a pool gives the connection to its next user without `UNWATCH`.
+    pub fn lacks_guard(&self, slot: Option<Slot>) -> bool {
+        (self.refused.iter().flat_map(|it| it.iter()))
+            .any(|key| slot.is_none_or(|it| it == Slot::of(key)))
     }
 
     pub fn clear(&mut self, all: &mut Watches) {

@@ -4,7 +4,7 @@ use crate::hold;
 use crate::input::{Input, WINDOW_BYTES};
 use crate::latency::Latencies;
 use crate::output::Output;
-use crate::retries::{Overtaken, Retries};
+use crate::retries::{Draft, Overtaken, Print, Retries};
 use crate::sender::Sender;
 use bumpalo::Bump;
 use scatterback_commands::arguments::{Args, Keyword};
@@ -46,6 +46,7 @@ pub struct Connection {
     pub sender: Sender,
     refusals: Option<Box<Refusals>>,
     retries: Option<Box<Retries>>,
+    draft: Option<Box<Draft>>,
 }
 
 /// What a connection's turn needs from outside.
@@ -150,7 +151,7 @@ impl Connection {
             Ok(Parsed::Oversized) => {
                 transactions::spoil(&mut self.session);
                 if self.input.front_is_watch() {
-                    self.session.watched.note_refused();
+                    self.session.watched.note_invalid();
                 }
                 (
                     Err(refused("ERR the request is too large")),
@@ -347,11 +348,25 @@ impl Connection {
                 .slowlog
                 .consider(args, &self.session, began, context.clock);
         }
+        if self.draft.is_some() || self.session.transaction.is_some() && !self.session.no_hold {
+            self.extend_draft(context);
+        }
         (self.session.requests, self.session.wait) = (self.session.requests + 1, None);
         (self.session.listing, self.session.job, self.session.trade) = (None, None, None);
         self.session.reruns = Default::default();
         self.session.login_wait = LoginWait::None;
         self.input.pop()
+    }
+
+    /// The front request belongs to a transaction, and may have ended it.
+    fn extend_draft(&mut self, context: &mut Context) {
+        let args = self.input.args(context.arena);
+        self.draft.get_or_insert_default().print.add(args);
+        if let Some(draft) = self.draft.take_if(|_| self.session.transaction.is_none())
+            && draft.is_refused
+        {
+            (self.retries.get_or_insert_default()).expect(draft.print, context.clock.now);
+        }
     }
 
     /// Counts a request that has been answered, with its work unless it was refused.
@@ -606,12 +621,10 @@ impl Connection {
             tally: Tally::default(),
         };
         (self.retries).take_if(|it| it.are_over(context.clock.now));
-        let outcome = match &mut self.retries {
-            _ if request.args.is_empty() => Ok(()),
-            retries if request.session.transaction.is_none() => {
-                context.overtaken.run(&mut request, retries.as_deref_mut())
-            }
-            _ => request.run(),
+        let (retries, draft) = (self.retries.as_deref_mut(), self.draft.as_deref());
+        let outcome = match request.args.is_empty() {
+            true => Ok(()),
+            false => context.overtaken.run(&mut request, retries, draft),
         };
         (outcome, request.tally)
     }
@@ -696,11 +709,9 @@ impl Connection {
         if self.session.flush_cursor.is_some() {
             return self.abort();
         }
-        transactions::note_refusal(
-            self.input.args(context.arena),
-            &mut self.session,
-            context.shared,
-        );
+        let args = self.input.args(context.arena);
+        transactions::note_refusal(args, &mut self.session, context.shared);
+        let reworded = transactions::reword_refusal(args, &self.session, text);
         let keeps_own_order = self.session.no_hold || Mutant::OvertakeRefused.is_on();
         if Refusals::are_needed_after(text) && !keeps_own_order {
             let refusals = self.refusals.get_or_insert_default();
@@ -709,15 +720,17 @@ impl Connection {
                 .is_some_and(|it| it.writes || !it.fits_transaction());
             text = refusals.add(tally.slot, may_write, text);
             refusals.is_read_up = false;
-            if text.starts_with("TRYAGAIN ") {
-                let args = self.input.args(context.arena);
-                (self.retries.get_or_insert_default()).expect(args, context.clock.now);
+            match (text.starts_with("TRYAGAIN "), &mut self.draft) {
+                (true, Some(draft)) => draft.is_refused = true,
+                (true, None) => (self.retries.get_or_insert_default())
+                    .expect(Print::default().with(args), context.clock.now),
+                (false, _) => {}
             }
             // The client may act as soon as the error has begun to arrive.
             (refusals.input_end, refusals.output_end) =
                 (self.input.ends().1, self.output.ends().1 + 1);
         }
-        self.output.reply.error(text);
+        self.output.reply.error(reworded.as_deref().unwrap_or(text));
     }
 
     /// When to run the front request again at the latest. None if it has been held for long enough.

@@ -2,16 +2,16 @@
 //!
 //! A command that was still on the network when a refusal left looks like one that was sent after it, and runs.
 //! But the refused write can be recognised when its library sends it again. If the connection has meanwhile
-//! written one of its keys, it gets an error that no library retries.
+//! written one of its keys, it gets an error that no library retries. A transaction counts as one write.
 
 use scatterback_commands::Command;
 use scatterback_commands::arguments::Args;
+use scatterback_commands::families::transactions::is_exec;
 use scatterback_commands::request::Request;
 use scatterback_keyspace::outcome::{Outcome, Stop, refused};
 use scatterback_protocol::Time;
-use std::cell::LazyCell;
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::hash::{BuildHasher, Hash};
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -24,6 +24,21 @@ const OVERTAKEN_MAX: usize = 1 << 16;
 const OVERTAKEN: Stop = refused(
     "UNAVAILABLE this command was refused, and a later one of its connection has since written its key",
 );
+
+/// What a write is known by: the hashes of all its commands together, and of the keys that they write.
+#[derive(Clone, Default)]
+pub struct Print {
+    request: u64,
+    keys: Vec<u64>,
+}
+
+/// A connection's open transaction.
+#[derive(Default)]
+pub struct Draft {
+    pub print: Print,
+    /// One of its commands has got `-TRYAGAIN`, so it will not run, and is expected again.
+    pub is_refused: bool,
+}
 
 /// The keys of the writes that one connection has been told to send again, the oldest first.
 #[derive(Default)]
@@ -47,20 +62,36 @@ pub struct Overtaken {
 /// A client's address, and the hashes of a key and of a whole request.
 type Sought = (Option<IpAddr>, u64, u64);
 
+impl Print {
+    pub fn add(&mut self, args: Args) {
+        self.request = hash((self.request, args));
+        let command = (!args.is_empty()).then(|| Command::find(args).ok());
+        let keys = (command.flatten().filter(|it| it.writes)).map(|it| it.keys_in(args));
+        self.keys.extend(keys.into_iter().flatten().map(hash));
+    }
+
+    /// Adds the last command.
+    pub fn with(mut self, args: Args) -> Print {
+        self.add(args);
+        self.keys.sort_unstable();
+        self.keys.dedup();
+        self
+    }
+}
+
 impl Retries {
     /// A request that is refused again keeps its place.
-    pub fn expect(&mut self, args: Args, now: Time) {
-        let (request, until, mut is_new) = (hash(args), now + EXPECTED_FOR, true);
+    pub fn expect(&mut self, Print { request, keys }: Print, now: Time) {
+        let (until, mut is_new) = (now + EXPECTED_FOR, true);
         for it in self.0.iter_mut().filter(|it| it.request == request) {
             (it.until, is_new) = (until, false);
         }
         if is_new {
-            self.0
-                .extend(written_keys(args).into_iter().map(|key| Expected {
-                    request,
-                    key,
-                    until,
-                }));
+            self.0.extend(keys.into_iter().map(|key| Expected {
+                request,
+                key,
+                until,
+            }));
             self.0.drain(..self.0.len().saturating_sub(KEYS_MAX));
             self.0.shrink_to(2 * KEYS_MAX);
         }
@@ -73,12 +104,12 @@ impl Retries {
     }
 
     /// Runs the request, and hands on the earlier ones that it overtakes.
-    fn run(&mut self, request: &mut Request, keys: &[u64], overtaken: &mut Overtaken) -> Outcome {
-        let is_written = |it: &Expected| keys.binary_search(&it.key).is_ok();
+    fn run(&mut self, request: &mut Request, print: &Print, overtaken: &mut Overtaken) -> Outcome {
+        let is_written = |it: &Expected| print.keys.binary_search(&it.key).is_ok();
         if !self.0.iter().any(is_written) {
             return request.run();
         }
-        let this = hash(request.args);
+        let this = print.request;
         let outcome = match request.run() {
             outcome @ (Ok(()) | Err(Stop::Error(_))) => outcome,
             unfinished => return unfinished,
@@ -104,8 +135,16 @@ impl Overtaken {
 
     /// Runs a request of a connection with these retries, unless it is one that has been overtaken.
     #[inline]
-    pub fn run(&mut self, request: &mut Request, retries: Option<&mut Retries>) -> Outcome {
-        if self.writes.is_empty() && retries.is_none() || request.session.no_hold {
+    pub fn run(
+        &mut self,
+        request: &mut Request,
+        retries: Option<&mut Retries>,
+        draft: Option<&Draft>,
+    ) -> Outcome {
+        if self.writes.is_empty() && retries.is_none()
+            || request.session.no_hold
+            || draft.is_some_and(|it| it.is_refused || !is_exec(request.args))
+        {
             return request.run();
         }
         let now = request.clock.now;
@@ -113,21 +152,14 @@ impl Overtaken {
             self.swept_at = now;
             self.writes.retain(|_, until| now < *until);
         }
-        let (host, keys, args) = (host_of(request), written_keys(request.args), request.args);
-        let (this, mut is_overtaken) = (LazyCell::new(|| hash(args)), false);
-        for &key in &keys {
-            if self
-                .writes
-                .range((host, key, 0)..=(host, key, u64::MAX))
-                .next()
-                .is_some()
-            {
-                is_overtaken |= self.writes.remove(&(host, key, *this)).is_some();
-            }
+        let print = (draft.map(|it| it.print.clone()).unwrap_or_default()).with(request.args);
+        let (host, mut is_overtaken) = (host_of(request), false);
+        for &key in &print.keys {
+            is_overtaken |= self.writes.remove(&(host, key, print.request)).is_some();
         }
         match retries {
             _ if is_overtaken => Err(OVERTAKEN),
-            Some(retries) => retries.run(request, &keys, self),
+            Some(retries) => retries.run(request, &print, self),
             None => request.run(),
         }
     }
@@ -137,17 +169,6 @@ fn host_of(request: &Request) -> Option<IpAddr> {
     request.session.origin.addr.map(|it| it.ip())
 }
 
-/// Their hashes, in order.
-fn written_keys(args: Args) -> Vec<u64> {
-    let command = (!args.is_empty())
-        .then(|| Command::find(args).ok())
-        .flatten();
-    let keys = command.filter(|it| it.writes).map(|it| it.keys_in(args));
-    let mut keys = Vec::from_iter(keys.into_iter().flatten().map(hash));
-    keys.sort_unstable();
-    keys
-}
-
 fn hash(it: impl Hash) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::default().hash_one(it)
+    foldhash::quality::FixedState::default().hash_one(it)
 }

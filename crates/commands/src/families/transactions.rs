@@ -72,7 +72,7 @@ pub fn watch(request: &mut Request) -> Outcome {
     forbid_in_transaction(request)?;
     let keys = &request.args[1..];
     let slot = common_slot(keys.iter().map(|key| Slot::of(key)))
-        .inspect_err(|_| request.session.watched.note_refused())?;
+        .inspect_err(|_| request.session.watched.note_invalid())?;
     if request.session.watched.footprint() > REQUEST_BYTES_MAX {
         return Err(Stop::Refused("ERR too many keys are watched".into()));
     }
@@ -155,12 +155,34 @@ pub fn spoil(session: &mut Session) {
 
 /// A request had no effect, perhaps after being held for too long.
 pub fn note_refusal(args: Args, session: &mut Session, shared: &mut Shared) {
-    let name = |position: usize| Keyword::new(args.get(position).copied().unwrap_or_default());
-    match (name(0).as_str(), name(PREFIX_ARGS).as_str()) {
-        ("watch", _) => session.watched.note_refused(),
-        ("exec", _) | ("once", "exec") => end(session, shared),
-        _ => {}
+    if is_exec(args) {
+        end(session, shared);
+    } else if is_watch(args) && !session.is_go_redis() {
+        // That library waits for the reply.
+        session.watched.note_refused(&args[1..]);
     }
+}
+
+/// The error that a refused request gets instead, if any. go-redis reports success for a transaction that never
+/// ran if its last `WATCH` got `-MOVED`. After this one it reads the map again, and retries or reports it.
+pub fn reword_refusal(args: Args, session: &Session, error: &str) -> Option<String> {
+    let (slot, owner) = error.strip_prefix("MOVED ")?.split_once(' ')?;
+    (is_watch(args) && session.is_go_redis()).then(|| {
+        format!("READONLY this node is not the master of slot {slot}, which is at {owner}")
+    })
+}
+
+fn is_watch(args: Args) -> bool {
+    (args.first()).is_some_and(|it| it.eq_ignore_ascii_case(b"watch"))
+}
+
+/// Whether it is `EXEC`, alone or within `ONCE`.
+pub fn is_exec(args: Args) -> bool {
+    let name = |position: usize| Keyword::new(args.get(position).copied().unwrap_or_default());
+    matches!(
+        (name(0).as_str(), name(PREFIX_ARGS).as_str()),
+        ("exec", _) | ("once", "exec")
+    )
 }
 
 pub fn end(session: &mut Session, shared: &mut Shared) {
@@ -254,7 +276,10 @@ impl Transaction {
                 .chain(watched.slots()),
         )?;
         let assignment = slot.and_then(|slot| request.host.log().assignment(slot));
-        let untouched = watched.is_untouched(&request.shared.watches, assignment);
+        // If it was sent before its client can have seen the refusal, it counts on that `WATCH` in any slot.
+        let guarded = slot.filter(|_| request.standing.refusals.is_none());
+        let untouched = watched.is_untouched(&request.shared.watches, assignment)
+            && !watched.lacks_guard(guarded);
         let (keys, existed): (Vec<_>, Vec<_>) = watched
             .keys()
             .map(|(key, existed)| (&*arena.alloc_slice_copy(key), existed))

@@ -283,11 +283,28 @@ fn an_overtaken_write_is_known_on_any_connection_from_its_address() {
 }
 
 #[test]
-#[should_panic(expected = "the older write has run last")]
-fn known_bug_an_overtaken_transaction_runs_when_it_returns() {
+fn an_overtaken_transaction_does_not_run_when_it_returns() {
     let mut rig = overtake("MULTI;SET a old;EXEC");
     rig.ask("MULTI;SET a old;EXEC");
     assert_eq!(rig.ask("GET a"), "$3 new", "the older write has run last");
+}
+
+#[test]
+fn nor_does_one_that_was_refused_while_it_was_queued_or_that_another_has_overtaken() {
+    let old = "MULTI;INCR {a}n;SET a old;EXEC";
+    for newer in ["SET a new", "MULTI;SET a new;EXEC"] {
+        let mut rig = Rig::new();
+        rig.host.access = Access::TryAgain("no lease");
+        assert!(rig.ask(old).contains("-EXECABORT"));
+        rig.host.access = Access::Open;
+        rig.ask(newer);
+        rig.host.access = Access::TryAgain("no lease");
+        assert!(rig.ask(old).contains("-EXECABORT"));
+        rig.host.access = Access::Open;
+        assert!(rig.ask(old).contains("QUEUED -UNAVAILABLE"));
+        assert_eq!(rig.ask("MGET a {a}n"), "*2 $3 new $-1");
+        assert!(rig.ask(old).ends_with("+OK"), "its client has been told");
+    }
 }
 
 #[test]

@@ -112,6 +112,49 @@ fn a_transaction_does_not_run_unguarded_because_its_watch_was_refused() {
 }
 
 #[test]
+fn a_redirected_watch_fails_only_a_transaction_that_may_count_on_it() {
+    for (next, is_run) in [
+        ("WATCH other; MULTI; SET other v; EXEC", true),
+        ("MULTI; SET other v; EXEC", true),
+        ("WATCH k; MULTI; SET k v; EXEC", true),
+        ("WATCH {k}b; MULTI; SET k v; EXEC", false),
+        ("MULTI; SET {k}b v; EXEC", false),
+        ("MULTI; PING; EXEC", false),
+    ] {
+        let mut rig = Rig::new();
+        rig.host.access = Access::Moved(addr(2));
+        assert!(rig.ask("WATCH k").starts_with("-MOVED"));
+        rig.host.access = Access::Open;
+        let outcome = if is_run { "*1 +OK" } else { "*-1" };
+        assert!(rig.ask(next).ends_with(outcome), "{next}");
+    }
+}
+
+#[test]
+fn a_transaction_that_was_sent_before_the_redirection_was_read_fails_in_any_slot() {
+    let mut rig = Rig::new();
+    rig.host.access = Access::Moved(addr(2));
+    rig.send(0, "WATCH k");
+    rig.host.access = Access::Open;
+    assert!(rig.ask("MULTI; SET other v; EXEC").ends_with(FAILED));
+}
+
+/// Its `Watch` would report success if its last attempt got `-MOVED`.
+#[test]
+fn go_redis_is_told_to_read_the_map_again_instead_of_having_its_watch_redirected() {
+    let mut rig = Rig::new();
+    rig.ask("CLIENT SETINFO LIB-NAME go-redis(,go1.26)");
+    rig.host.access = Access::Moved(addr(2));
+    assert_eq!(
+        rig.ask("watch k"),
+        "-READONLY this node is not the master of slot 7629, which is at 127.0.0.1:7002"
+    );
+    assert!(rig.ask("get k").starts_with("-MOVED"));
+    rig.host.access = Access::Open;
+    assert!(rig.ask(GUARDED).ends_with("*1 +OK"));
+}
+
+#[test]
 fn nor_does_it_after_a_watch_of_two_slots_or_of_too_much() {
     let long = "k".repeat(80_000_000);
     let many = [vec!["WATCH"], vec!["k"; 200_000]].concat();
