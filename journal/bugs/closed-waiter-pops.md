@@ -8,7 +8,7 @@
 
 **Cause.** The node pops for a blocked request without asking whether the proxy's client is still there.
 
-**Fix.** The rule is [`waiters-are-vouched-for`](../../docs/rules.md#waiters-are-vouched-for). The proxy names each attempt, and lists the living ones every 40 ms. One that the node has not heard of for 150 ms gets `-LATE` in place of an element.
+**Fix.** [Offers](../offers-to-waiters.md) have since replaced it. The proxy names each attempt, and lists the living ones every 40 ms. One that the node has not heard of for 150 ms gets `-LATE` in place of an element.
 The same now spares the jobs that the waiters of a proxy on a dead machine would have taken.
 
 These were considered, and not built:

@@ -88,6 +88,11 @@ impl Home {
         self.known().level >= FeatureLevel::RELEASE_0_5.0.into()
     }
 
+    /// Whether some node may pop for a waiter for as long as its proxy vouches for it.
+    pub fn may_want_vouches(&self) -> bool {
+        self.known().level < FeatureLevel::RELEASE_0_6.0.into()
+    }
+
     /// Whether all the nodes that it has met had no map yet, and so could not tell the level.
     pub fn lacks_level(&self) -> bool {
         self.is_scatterback() && self.known().level == 0

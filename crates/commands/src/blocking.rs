@@ -5,14 +5,14 @@
 //! So it keeps every rule that other requests do: its pop is one record, `ONCE` looks for its
 //! receipt on each run, and a slot that has moved gets it `-MOVED`.
 //!
-//! The close of a proxy's client does not show here. So a proxy keeps vouching for its waiters, and one whose
-//! time has run out gets `-LATE` in place of an element (rule: waiters-are-vouched-for).
+//! The close of a proxy's client does not show here. So its waiter gets an [offer](crate::offers) in place of an element.
 
 use crate::arguments::{Args, Keyword, parse_integer};
-use crate::claims::{Claims, removal_by};
+use crate::claims::{Claims, Owed, removal_by};
 use crate::families::streams::deliveries;
 use crate::host::{Access, Host};
 use crate::jobs::{self, Task};
+use crate::offers::{Door, Offers, Stock};
 use crate::outcome::{Blocked, Outcome, Stop, error};
 use crate::receipts::RequestId;
 use crate::request::{Call, Request, late};
@@ -25,7 +25,7 @@ use scatterback_keyspace::collection::{Collection, Type};
 use scatterback_keyspace::stream::{self, StreamId};
 use scatterback_log::{Kind, Log, Write};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::late::earlier;
+use scatterback_protocol::late::{GRACE, earlier, sender_of};
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::{AssignmentId, Seq, Slot, Time};
 use scatterback_resp::shape::{Keys, hexadecimal_seconds, stream_option};
@@ -47,6 +47,8 @@ const KEY_OVERHEAD_BYTES: usize = 512;
 pub struct Attempt<'a> {
     may_block: bool,
     ends_with_error: bool,
+    /// All that it could take is set aside for others.
+    pub finds_nothing: bool,
     /// It has blocked before.
     pub is_resumed: bool,
     /// What it noted when it first blocked.
@@ -63,7 +65,8 @@ pub struct Wait {
     group: Option<Arc<[u8]>>,
     /// When its client began to wait.
     since: Time,
-    proxied: Option<Proxied>,
+    /// The proxy that has its client, if any.
+    door: Option<Door>,
     taking: Option<Taking>,
     /// The ids that it has noted for `$` may be those of entries up to this one.
     pub ids_as_of: Seq,
@@ -115,8 +118,6 @@ impl Taking {
 pub struct Proxied {
     /// It is about this session's request that follows so many others.
     pub request: (u64, u64),
-    pub name: i64,
-    pub vouched_until: Time,
     /// By earlier requests, here or at other nodes.
     pub waited: Duration,
 }
@@ -131,10 +132,7 @@ pub struct Waiters {
     by_deadline: BTreeSet<(Time, ClientId)>,
     /// The last `CLIENT WAITER` of each connection.
     pub(crate) announced: BTreeMap<ClientId, Proxied>,
-    /// For those of proxies, by their names.
-    vouched_until: BTreeMap<i64, Time>,
-    /// When a new silence of a proxy was last found. It may be this node that has stood still until then.
-    found_silent_at: Time,
+    offers: Offers,
     by_slot: BTreeMap<(Slot, Option<AssignmentId>), BTreeSet<ClientId>>,
     /// The keys that were written and are being offered to their clients.
     written: VecDeque<Vec<u8>>,
@@ -155,7 +153,7 @@ struct Ticket {
 const LAST_NUMBER: (Time, u64) = (Time::NEVER, u64::MAX);
 
 struct Waiter {
-    name: Option<i64>,
+    door: Option<Door>,
     ticket: Ticket,
     place: (Slot, Option<AssignmentId>),
     until: Time,
@@ -169,6 +167,8 @@ struct Line {
     clients: BTreeMap<Ticket, ClientId>,
     /// While the key is among the written ones: where the tickets begin that it has not been offered to.
     next_offer: Option<Bound<Ticket>>,
+    /// The silent proxies to whose other waiters it need not be offered this time.
+    passed: Vec<Door>,
     /// What [`stream::news_of`] said of the key's last write.
     news: Option<u64>,
     /// If it has been the same for all its clients.
@@ -184,43 +184,20 @@ pub fn run<'a>(
     id: Option<RequestId>,
 ) -> Outcome {
     request.tally.may_block = true;
-    let (now, wait) = (request.clock.now, request.session.wait.as_deref());
-    if let Some(Wait {
-        proxied: Some(proxied),
-        blocked,
-        until,
-        ..
-    }) = wait
-        && request.session.job.is_none()
-        && let vouched_until = request
-            .shared
-            .waiters
-            .vouched_until
-            .get(&proxied.name)
-            .copied()
-        && vouched_until <= Some(now)
-        && !Mutant::PopForUnvouchedWaiter.is_on()
-    {
-        // Its client may well be there. All claims of a silent proxy end together, or their waits would add up.
-        let waiters = &mut request.shared.waiters;
-        if vouched_until.is_none_or(|it| waiters.found_silent_at <= it) {
-            waiters.found_silent_at = now;
-        }
-        let since = waiters.found_silent_at;
-        for key in blocked
-            .keys
-            .iter()
-            .filter(|_| command.writes && now < *until)
-        {
-            (request.shared.waiters.claims).add(request.session.origin.client, key, since);
-        }
-        return Err(Stop::Refused(
-            late(request.shared.written.reading(now)).into(),
-        ));
+    let (now, client) = (request.clock.now, request.session.origin.client);
+    let waiters = &mut request.shared.waiters;
+    let this = (request.session.id, request.session.requests);
+    let proxied = (waiters.announced.get(&client).copied()).filter(|it| it.request == this);
+    let door = proxied.map(|_| sender_of(request.standing.stamp.writer));
+    if let Some(door) = door.filter(|_| request.session.wait.is_none()) {
+        (waiters.offers.hear(door, now).iter()).for_each(|key| waiters.offer(key));
     }
+    let finds_nothing = command.writes && is_all_set_aside(request, command, args, slot)?;
+    let wait = request.session.wait.as_deref();
     let attempt = Attempt {
         may_block: wait.is_none_or(|wait| now < wait.until),
         ends_with_error: wait.is_some_and(|wait| wait.ends_with_error),
+        finds_nothing,
         is_resumed: wait.is_some(),
         last_ids: wait.map_or(&[], |wait| {
             request.arena.alloc_slice_copy(&wait.blocked.last_ids)
@@ -228,7 +205,7 @@ pub fn run<'a>(
     };
     let outcome = jobs::perform(request, slot, id, Task::Command(command, args, attempt));
     if matches!(outcome, Ok(()) | Err(Stop::Blocked(_) | Stop::Error(_))) {
-        (request.shared.waiters.claims).end_all(request.session.origin.client);
+        request.shared.waiters.release(client);
     }
     if let Err(Stop::Blocked(blocked)) = &outcome {
         // That is the finding of a job which began before the time was up, and nothing will wake it again.
@@ -240,18 +217,12 @@ pub fn run<'a>(
         let group = group.flatten().map(|at| args[at]);
         match (group, attempt.is_resumed) {
             (None, _) => {}
-            (_, true) => (request.shared.waiters).pass_group_of(request.session.origin.client),
+            (_, true) if finds_nothing => {}
+            (_, true) => request.shared.waiters.pass_after(client, None),
             (_, false) => enrol(request, args, slot),
         }
         let slot = slot.unwrap_or_default();
         let timeout = blocked.timeout.filter(|&timeout| timeout < TIMEOUT_MAX);
-        let announced = request
-            .shared
-            .waiters
-            .announced
-            .remove(&request.session.origin.client);
-        let proxied =
-            announced.filter(|it| it.request == (request.session.id, request.session.requests));
         let ids_as_of = match blocked.last_ids.is_empty() {
             true => Seq(0),
             false => request.host.log().last_seq(),
@@ -265,7 +236,7 @@ pub fn run<'a>(
                 blocked: blocked.clone(),
                 group: group.map(Arc::from),
                 since: proxied.map_or(now, |it| earlier(now, it.waited)),
-                proxied,
+                door,
                 taking: Taking::of(command, args),
                 ids_as_of,
                 footprint: (blocked.keys.iter())
@@ -277,6 +248,92 @@ pub fn run<'a>(
         wait.assignment = request.host.log().assignment(slot);
     }
     outcome
+}
+
+/// Whether all that the command could take has been offered to others. If not, a proxy's waiter gets an offer.
+fn is_all_set_aside<'a>(
+    request: &mut Request<'a>,
+    command: &'static Command,
+    args: Args<'a>,
+    slot: Option<Slot>,
+) -> Outcome<bool> {
+    let (now, client) = (request.clock.now, request.session.origin.client);
+    let (wait, offers) = (
+        request.session.wait.as_deref(),
+        &request.shared.waiters.offers,
+    );
+    let door = (wait.and_then(|it| it.door)).filter(|_| !Mutant::PopWithoutLook.is_on());
+    // It must not time out on what may be set aside for a client that has gone.
+    let must_see_all = wait.is_some_and(|it| it.until <= now && now <= it.since + GRACE);
+    let sees_all = offers.is_empty() || offers.has(client) || must_see_all;
+    if door.is_none() && sees_all || request.session.job.is_some() {
+        return Ok(false);
+    }
+    // This ends as if it had failed, so that nothing is written, or waits to be confirmed.
+    let mut stocks = Vec::new();
+    match request.on_slot_uncounted::<()>(slot, |call| {
+        stocks = stocks_of(call, command, args)?;
+        Err(Stop::Unfinished)
+    }) {
+        // The command itself gives the error.
+        Ok(()) | Err(Stop::Unfinished | Stop::Error(_)) => {}
+        Err(stop) => return Err(stop),
+    }
+    let waiters = &mut request.shared.waiters;
+    let is_spare = |stock, door| sees_all || waiters.offers.leave_any(stock, door, now);
+    match (stocks.iter().find(|it| is_spare(it, door)), door) {
+        (Some(stock), Some(door)) => {
+            let since = waiters.offers.make(client, door, stock, now);
+            let wait = request.session.wait.as_deref().expect("it has a door");
+            for key in &wait.blocked.keys {
+                let owed = stocks.iter().find(|it| it.key == key).map(|it| it.owed);
+                (waiters.claims).add(client, key, since, owed.unwrap_or(Owed::Element));
+            }
+            let reading = request.shared.written.reading(now);
+            Err(Stop::Refused(late(reading).into()))
+        }
+        (Some(_), None) => Ok(false),
+        (None, _) if stocks.is_empty() => Ok(false),
+        (None, _) => {
+            let is_for_others = stocks.iter().any(|it| is_spare(it, None));
+            waiters.pass_after(client, door.filter(|_| is_for_others));
+            Ok(true)
+        }
+    }
+}
+
+/// Those of its keys that have something for a command that pops.
+fn stocks_of<'a>(
+    call: &mut Call<'a, '_>,
+    command: &Command,
+    args: Args<'a>,
+) -> Outcome<Vec<Stock<'a>>> {
+    call.args = args;
+    if command.keys == Keys::Streams {
+        return deliveries::undelivered(call);
+    }
+    let of = match command.name().as_str().starts_with("bz") {
+        true => Type::SortedSet,
+        false => Type::List,
+    };
+    let moves = Taking::of(command, args).is_some_and(|it| it.moves);
+    let mut stocks = Vec::new();
+    for key in command
+        .keys_in(args)
+        .take(if moves { 1 } else { usize::MAX })
+    {
+        let count = match Collection::open(&mut call.keys, key, of) {
+            Err(Stop::Error(_)) => 0,
+            collection => collection?.len(),
+        };
+        stocks.extend((count > 0).then_some(Stock {
+            key,
+            group: None,
+            count,
+            owed: Owed::Element,
+        }));
+    }
+    Ok(stocks)
 }
 
 /// Creates the consumer of an `XREADGROUP` that begins to wait. If that cannot be done now, the command
@@ -331,6 +388,7 @@ pub fn open<'a, 'log>(
 ) -> Outcome<Collection<'a, 'log>> {
     match Collection::open(&mut call.keys, key, of) {
         Err(Stop::Error(_)) if call.attempt.is_resumed => Ok(Collection::blank(key, of, None)),
+        Ok(_) if call.attempt.finds_nothing => Ok(Collection::blank(key, of, None)),
         outcome => outcome,
     }
 }
@@ -363,6 +421,7 @@ impl Attempt<'_> {
         Attempt {
             may_block: self.may_block,
             ends_with_error: self.ends_with_error,
+            finds_nothing: self.finds_nothing,
             is_resumed: self.is_resumed,
             last_ids,
         }
@@ -396,9 +455,8 @@ impl Waiters {
         }
         self.remove(client);
         self.last_ticket += 1;
-        (self.vouched_until).extend(wait.proxied.map(|it| (it.name, it.vouched_until)));
         let waiter = Waiter {
-            name: wait.proxied.map(|it| it.name),
+            door: wait.door,
             ticket: Ticket {
                 group: wait.group.clone(),
                 number: (wait.since, self.last_ticket),
@@ -425,9 +483,6 @@ impl Waiters {
         let Some(waiter) = self.by_client.remove(&client) else {
             return;
         };
-        if let Some(name) = waiter.name {
-            self.vouched_until.remove(&name);
-        }
         self.ended.push((waiter.ticket, waiter.keys));
         self.by_deadline.remove(&(waiter.until, client));
         if let Some(clients) = self.by_slot.get_mut(&waiter.place) {
@@ -438,9 +493,18 @@ impl Waiters {
         }
     }
 
-    /// For `CLIENT VOUCH`.
-    pub fn vouch(&mut self, name: i64, until: Time) {
-        (self.vouched_until.entry(name)).and_modify(|it| *it = until.max(*it));
+    /// Whether the client comes for what it has been offered.
+    #[inline]
+    pub fn has_offered_to(&self, client: ClientId) -> bool {
+        self.offers.has(client)
+    }
+
+    /// Ends the connection's claims, and passes on what it has been offered.
+    pub fn release(&mut self, client: ClientId) {
+        self.claims.end_all(client);
+        if let Some(key) = self.offers.end(client) {
+            self.offer(&key);
+        }
     }
 
     pub fn has_ended(&self) -> bool {
@@ -524,23 +588,27 @@ impl Waiters {
 
     /// Offers a key to its line, from the first client on.
     fn offer(&mut self, key: &[u8]) {
-        if let Some(line) = self.by_key.get_mut(key)
-            && line.next_offer.replace(Bound::Unbounded).is_none()
-        {
+        let Some(line) = self.by_key.get_mut(key) else {
+            return;
+        };
+        line.passed.clear();
+        if line.next_offer.replace(Bound::Unbounded).is_none() {
             self.written.push_back(key.to_vec());
         }
     }
 
-    /// A consumer has found nothing. If that was in answer to an offer, nor would the rest of its group.
-    fn pass_group_of(&mut self, client: ClientId) {
-        if let Some(line) = self
-            .written
-            .front()
-            .and_then(|key| self.by_key.get_mut(key))
+    /// A client has found nothing for itself. If that was in its turn for a written key, nor would the other waiters
+    /// of this silent proxy, or else the rest of its group.
+    fn pass_after(&mut self, client: ClientId, silent: Option<Door>) {
+        if let Some(line) = (self.written.front()).and_then(|key| self.by_key.get_mut(key))
             && let Some(Bound::Excluded(last)) = &mut line.next_offer
             && line.clients.get(last) == Some(&client)
         {
-            last.number = LAST_NUMBER;
+            match silent {
+                Some(door) if last.group.is_none() => line.passed.push(door),
+                Some(_) => {}
+                None => last.number = LAST_NUMBER,
+            }
         }
     }
 
@@ -573,10 +641,10 @@ impl Waiters {
     /// after another for as long as it exists, so a single push wakes a single worker. The consumers
     /// of groups are also told that it is gone.
     pub fn next_offer(&mut self, log: &Log) -> Option<ClientId> {
-        let still_waits = |(ticket, client): &(&Ticket, &ClientId)| {
-            self.by_client
-                .get(client)
-                .is_some_and(|it| it.ticket == **ticket)
+        let still_waits = |ticket: &Ticket, client, passed: &[Door]| {
+            self.by_client.get(&client).is_some_and(|it| {
+                it.ticket == *ticket && it.door.is_none_or(|door| !passed.contains(&door))
+            })
         };
         let exists = |key: &[u8]| {
             let entry = log.get(Slot::of(key), key);
@@ -598,8 +666,8 @@ impl Waiters {
                 } else {
                     among_groups(from)
                 }
-                && let Some((ticket, &client)) =
-                    (line.clients.range((from, Bound::Unbounded))).find(still_waits)
+                && let Some((ticket, &client)) = (line.clients.range((from, Bound::Unbounded)))
+                    .find(|it| still_waits(it.0, *it.1, &line.passed))
             {
                 line.next_offer = Some(Bound::Excluded(ticket.clone()));
                 return Some(client);
@@ -611,6 +679,9 @@ impl Waiters {
     /// The clients whose time is up, or whose slot has left.
     pub fn take_due(&mut self, now: Time, host: &mut dyn Host) -> Vec<ClientId> {
         let mut due = Vec::new();
+        while let Some(key) = self.offers.next_freed(now) {
+            self.offer(&key);
+        }
         while let Some(&(until, client)) = self.by_deadline.first()
             && until <= now
         {
@@ -641,7 +712,6 @@ impl Waiters {
         deadline
             .into_iter()
             .chain(slot_check)
-            .min()
-            .unwrap_or(Time::NEVER)
+            .fold(self.offers.next_due(), Time::min)
     }
 }

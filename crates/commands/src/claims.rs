@@ -1,7 +1,7 @@
 //! The keys whose elements are owed to a proxy's blocked clients (rule: waiters-come-before-removals).
 //!
-//! A waiter is served straight after the write that fills its key. Two kinds cannot be: one whose proxy has not
-//! vouched for it, and one that waits for several slots. Those pop by a later request. Until then their proxy's
+//! A waiter is served straight after the write that fills its key. Two kinds cannot be: one that has got an
+//! [offer](crate::offers), and one that waits for several slots. Those pop by a later request. Until then their proxy's
 //! connection has a *claim* on the key, and whatever would remove elements from it waits. Additions and other
 //! blocking commands never do.
 //!
@@ -11,22 +11,43 @@ use crate::arguments::{Args, Keyword};
 use crate::table::Command;
 use crate::written::{Written, hash};
 use scatterback_keyspace::collection::Type;
-use scatterback_log::Log;
+use scatterback_keyspace::stream::{self, StreamId};
+use scatterback_log::{Log, Write};
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::trade::Removal;
 use scatterback_protocol::{Slot, Time};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A claim lasts so long unless it is renewed. After a longer wait, libraries give up and send their writes again.
-const TERM: Duration = Duration::from_secs(2);
+pub const TERM: Duration = Duration::from_secs(2);
 /// After so long, a [`Removal::Routine`] waits no more.
 const ROUTINE_WAIT: Duration = Duration::from_secs(1);
 /// For all claims. So many can be dropped within one turn.
 const BYTES_MAX: usize = 32 << 20;
 /// What a claim takes beyond its key.
 const OVERHEAD_BYTES: usize = 512;
+
+/// What a claim is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Owed {
+    /// Whatever may come, for a client that waits for several slots.
+    Any,
+    /// An element of a list or a sorted set that has been offered.
+    Element,
+    /// The entries of a stream after this id. So many had been added before them.
+    Entries(StreamId, u64),
+}
+
+/// What is known of a request that would remove elements.
+pub struct Remover<'a> {
+    pub writes: &'a [Write<'a>],
+    /// It has been waiting since then.
+    pub since: Time,
+    /// Its client has hung up, so a pop that is no repeat would wait for it.
+    pub has_departed: bool,
+}
 
 #[derive(Default)]
 pub struct Claims {
@@ -40,7 +61,7 @@ pub struct Claims {
 #[derive(Default)]
 struct Claimed {
     key: Vec<u8>,
-    ends: BTreeSet<(Time, ClientId)>,
+    ends: BTreeMap<(Time, ClientId), Owed>,
     /// When a removal first had to wait, since the key was last empty or had a new claim.
     in_the_way_since: Option<Time>,
 }
@@ -92,7 +113,7 @@ impl Claims {
     }
 
     /// Makes a claim, or renews it, as of that time. Beyond the limit on memory it does nothing.
-    pub fn add(&mut self, client: ClientId, key: &[u8], since: Time) {
+    pub fn add(&mut self, client: ClientId, key: &[u8], since: Time, owed: Owed) {
         let (hash, end) = (hash(key), since + TERM);
         if self.bytes > BYTES_MAX && !self.by_client.contains_key(&(client, hash)) {
             return;
@@ -108,7 +129,7 @@ impl Claims {
                 self.bytes += OVERHEAD_BYTES + claimed.key.len();
             }
         }
-        claimed.ends.insert((end, client));
+        claimed.ends.insert((end, client), owed);
     }
 
     pub fn end(&mut self, client: ClientId, key: &[u8]) {
@@ -139,8 +160,12 @@ impl Claims {
 
     /// Whether the running request has to wait.
     #[inline]
-    pub fn hold_up(&mut self, written: &Written, log: &Log, now: Time) -> bool {
-        !self.is_empty() && (written.removals()).any(|(key, how)| self.bar(key, how, log, now))
+    pub fn hold_up(&mut self, written: &Written, remover: &Remover, log: &Log, now: Time) -> bool {
+        !self.is_empty()
+            && (written.removals()).any(|(key, how)| {
+                (self.by_key.get(&key)).is_some_and(|it| it.is_harmed_by(remover, how, now))
+                    && self.bar(key, how, log, now)
+            })
     }
 
     /// Whether such a removal from the key with this hash has to wait.
@@ -148,19 +173,38 @@ impl Claims {
         let Some(claimed) = self.by_key.get_mut(&hash).filter(|it| it.stands(now)) else {
             return false;
         };
-        let patience = match removal {
-            Removal::Routine => ROUTINE_WAIT,
-            Removal::Discard => TERM,
-        };
         (log.get(Slot::of(&claimed.key), &claimed.key)).is_some_and(|it| {
             matches!(Type::name_of(it.kind, it.value), "list" | "zset" | "stream")
-        }) && now < *claimed.in_the_way_since.get_or_insert(now) + patience
+        }) && now < *claimed.in_the_way_since.get_or_insert(now) + patience(removal)
             && !Mutant::RemovalPassesWaiter.is_on()
     }
 }
 
 impl Claimed {
     fn stands(&self, now: Time) -> bool {
-        self.ends.last().is_some_and(|it| now < it.0)
+        self.ends.last_key_value().is_some_and(|(it, _)| now < it.0)
+    }
+
+    /// A busy queue always has some offer open, so a removal waits only for those that it would spoil.
+    fn is_harmed_by(&self, remover: &Remover, removal: Removal, now: Time) -> bool {
+        let written = remover.writes.iter().rfind(|it| it.key == self.key);
+        let stream = written.and_then(|it| stream::extent_of(it.kind, it.value));
+        let mut standing = self.ends.iter().rev().take_while(|(it, _)| now < it.0);
+        standing.any(|(&(end, _), &owed)| match (owed, removal, stream) {
+            (Owed::Any, ..) => !remover.has_departed,
+            _ if remover.since + patience(removal) <= now => false,
+            (Owed::Element, Removal::Routine, None) => end <= remover.since + TERM,
+            (Owed::Entries(after, before), Removal::Routine, Some((history, len))) => {
+                after < history.max_deleted_id || before + len < history.entries_added
+            }
+            _ => true,
+        })
+    }
+}
+
+fn patience(removal: Removal) -> Duration {
+    match removal {
+        Removal::Routine => ROUTINE_WAIT,
+        Removal::Discard => TERM,
     }
 }

@@ -22,7 +22,7 @@
 //! | `commit` | writes that are too many for one record |
 //! | `trades` | requests on the keys of several slots |
 //! | `lookahead` | dry runs of queued requests, to fetch their keys early in a recovery |
-//! | `blocking`, `claims` | requests that wait for a key to be written, and keeping its elements for them |
+//! | `blocking`, `offers`, `claims` | requests that wait for a key to be written, and keeping its elements for them |
 //! | `table`, `families` | the commands |
 //! | `receipts`, `sweeper` | data that takes hidden entries, and cleaning those up |
 //! | `walks` | keeping moves from cutting scans and flushes short |
@@ -47,6 +47,7 @@ pub mod jobs;
 pub mod lookahead;
 mod new_keys;
 pub mod next_map;
+mod offers;
 mod receipts;
 pub mod request;
 pub mod score;

@@ -2,7 +2,7 @@
 
 use crate::arguments::{Args, Keyword};
 use crate::blocking::{self, Attempt};
-use crate::claims::{is_removed_from, removal_by};
+use crate::claims::{Remover, is_removed_from, removal_by};
 use crate::failovers;
 use crate::families::{auth, channels, transactions};
 use crate::forgotten;
@@ -542,18 +542,21 @@ impl<'a> Request<'a> {
         if self.session.wait.is_some() {
             return Ok(());
         }
-        self.await_turn(Some(slot))?;
+        if !(self.shared.waiters).has_offered_to(self.session.origin.client) {
+            self.await_turn(Some(slot))?;
+        }
         let (stamp, now) = (self.standing.stamp, self.clock.now);
         let written = &mut self.shared.written;
         let sent_by = || late::earlier(self.session.began.unwrap_or(now), stamp.waited);
         if written.is_kept(stamp.writer, sent_by, now) {
             return Err(Stop::Held(slot, Cause::Kept));
         }
-        // The waiter's own pop would wait for the write of a client that has hung up.
-        if !self.session.has_hung_up
-            && stamp.yields.is_none()
-            && (self.shared.waiters.claims).hold_up(written, self.host.log(), now)
-        {
+        let remover = Remover {
+            writes,
+            since: sent_by(),
+            has_departed: self.session.has_hung_up || stamp.yields.is_some(),
+        };
+        if (self.shared.waiters.claims).hold_up(written, &remover, self.host.log(), now) {
             return Err(Stop::Held(slot, Cause::Owed));
         }
         if self.standing.is_forwarded

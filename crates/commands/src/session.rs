@@ -114,7 +114,7 @@ impl Session {
     /// Ends its watches and subscriptions. They leave the node's tables over the next turns.
     pub fn unregister(&mut self, shared: &mut Shared) {
         self.watched.clear(&mut shared.watches);
-        shared.waiters.claims.end_all(self.origin.client);
+        shared.waiters.release(self.origin.client);
         if !self.subscribed.is_empty() {
             let ended = (self.origin.client, std::mem::take(&mut self.subscribed));
             shared.ended_subscriptions.push(ended);

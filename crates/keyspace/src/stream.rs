@@ -12,7 +12,7 @@ use crate::view::View;
 use std::fmt;
 use std::ops::{Range, RangeInclusive};
 
-pub use groups::news_of;
+pub use groups::{extent_of, news_of};
 pub use rows::{Consumer, Group, Pending, Update, WholeGroup};
 
 pub(crate) const METADATA_BYTES: usize = 40;

@@ -491,8 +491,8 @@ listed_enum! {
         StampOutlivesPause,
         /// A proxy vouches for every write for ever (rule: no-late-writes).
         ProxyVouchesForEver,
-        /// A blocked request pops although its proxy no longer vouches for it (rule: waiters-are-vouched-for).
-        PopForUnvouchedWaiter,
+        /// A proxy's blocked request pops as soon as its key is written (rule: waiters-pop-after-a-look).
+        PopWithoutLook,
         /// A write removes an element that a proxy's waiter is coming back for (rule: waiters-come-before-removals).
         RemovalPassesWaiter,
         /// A proxy takes a full socket for an open one (rule: no-late-writes).

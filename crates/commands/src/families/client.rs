@@ -5,6 +5,7 @@ use super::server::help;
 use super::session::checked_name;
 use crate::arguments::{Args, Keyword, excerpt, integer, parse_integer};
 use crate::blocking::Proxied;
+use crate::claims::Owed;
 use crate::outcome::{NO_MAP, Outcome, SYNTAX, error, error_from, refused};
 use crate::pubsub::Scope;
 use crate::reply::Reply;
@@ -171,26 +172,18 @@ pub fn client(request: &mut Request) -> Outcome {
                 .add(client, integer(seq)? as u64);
             reply.ok();
         }
-        ("waiter", [name, until, waited]) => {
+        // A node of release 0.5.0 goes by the first two, and by `VOUCH`.
+        ("waiter", [_, _, waited]) => {
             request.shared.waiters.announced.insert(
                 session.origin.client,
                 Proxied {
                     request: (session.id, session.requests + 1),
-                    name: integer(name)?,
-                    vouched_until: request.shared.written.time_of(nanoseconds(until)?),
                     waited: nanoseconds(waited)? - Time(0),
                 },
             );
             reply.ok();
         }
-        ("vouch", [until, names @ ..]) if names.len() <= VOUCHED_MAX => {
-            let until = request.shared.written.time_of(nanoseconds(until)?);
-            request.tally.work += names.len() * LOOKUP_WORK;
-            for name in names {
-                request.shared.waiters.vouch(integer(name)?, until);
-            }
-            reply.ok();
-        }
+        ("vouch", [_, ..]) => reply.ok(),
         ("claim", [switch, keys @ ..]) if keys.len() <= VOUCHED_MAX => {
             if session.role <= Some(Role::ReadOnly) {
                 return Err(refused("NOPERM only a user who may write can claim a key"));
@@ -199,7 +192,7 @@ pub fn client(request: &mut Request) -> Outcome {
             for key in keys {
                 request.tally.work += LOOKUP_WORK + key.len();
                 match is_on {
-                    true => claims.add(session.origin.client, key, request.clock.now),
+                    true => claims.add(session.origin.client, key, request.clock.now, Owed::Any),
                     false => claims.end(session.origin.client, key),
                 }
             }

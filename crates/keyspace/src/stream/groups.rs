@@ -3,7 +3,7 @@
 
 use super::rows::{self, Consumer, Group, Pending, Section, Update, WholeGroup};
 use super::{History, METADATA_BYTES, Stream, StreamEntry, StreamId, with_items};
-use crate::collection::header::Header;
+use crate::collection::header::{Header, Shape};
 use crate::collection::{Collection, Type};
 use crate::item::Item;
 use crate::order::Order;
@@ -37,6 +37,18 @@ pub(super) struct Extension {
 pub fn news_of(kind: Kind, value: &[u8]) -> Option<u64> {
     let of = Type::of(kind, value).filter(|&it| it == Type::GroupedStream)?;
     Extension::decode(Header::decode(of, kind, value)?.metadata).map(|it| it.news)
+}
+
+/// If this is a stream with groups: its history, and how many entries it has.
+pub fn extent_of(kind: Kind, value: &[u8]) -> Option<(History, u64)> {
+    let of = Type::of(kind, value).filter(|&it| it == Type::GroupedStream)?;
+    let header = Header::decode(of, kind, value)?;
+    let items = match header.shape {
+        Shape::Whole(items) => Item::walk(items).count() as u64,
+        Shape::Paged(paged) => paged.items,
+    };
+    let rows = Extension::decode(header.metadata)?.rows;
+    Some((History::decode(header.metadata), items.saturating_sub(rows)))
 }
 
 /// The same metadata of a stream, with another number for [`news_of`] if it has one.

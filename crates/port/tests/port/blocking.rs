@@ -2,8 +2,10 @@
 
 use crate::rig::{Rig, START_MS, addr, encode};
 use scatterback_commands::{Access, Writes};
-use scatterback_protocol::late::{Sighting, Socket};
+use scatterback_protocol::Time;
+use scatterback_protocol::late::{Sighting, Socket, Stamp};
 use scatterback_protocol::machine::{ClientId, ClientPort};
+use std::ops::RangeInclusive;
 
 #[test]
 fn waiting_clients_are_served_in_order_and_before_later_requests() {
@@ -308,44 +310,196 @@ fn a_proxys_wait_for_an_element_breaks_no_watch() {
     assert!(rig.ask("MULTI; LLEN q; EXEC").ends_with(":1"));
 }
 
-/// A reading of the node's clock, so much later than now.
-fn in_ms(rig: &mut Rig, ms: u64) -> u64 {
-    rig.ask("CLIENT CLOCK")[1..].parse::<u64>().unwrap() + ms * 1_000_000
+/// A proxy's client sends this on a link of its own. Its sequence number is that of the link.
+fn wait_at(rig: &mut Rig, proxy: u64, link: usize, take: &str) {
+    let stamp = Stamp {
+        until: Time::NEVER,
+        writer: proxy << 48 | link as u64,
+        ..Stamp::default()
+    };
+    let mut sent_ms = START_MS.to_string().into_bytes();
+    stamp.encode(|bytes| sent_ms.extend(bytes));
+    let name = format!("link-{link}");
+    let once = [&b"ONCE"[..], name.as_bytes(), b"1", b"0", &sent_ms];
+    let words = Vec::from_iter(once.into_iter().chain(take.split(' ').map(str::as_bytes)));
+    rig.send(link, "CLIENT WAITER 0 0 0");
+    rig.discard_output(link);
+    rig.send_bytes(link, &encode(&words));
+    rig.save();
+}
+
+/// Which of these links have got an offer since they were last read.
+fn offered(rig: &mut Rig, links: RangeInclusive<usize>) -> Vec<usize> {
+    Vec::from_iter(links.filter(|&it| rig.read(it).starts_with("-LATE")))
+}
+
+/// A rig with 10 more clients, and a stream `s` whose group `g` has been given all.
+fn with_queues() -> Rig {
+    let mut rig = Rig::new();
+    (4..14).for_each(|it| rig.clients.open(ClientId(it)));
+    rig.ask("XADD s * f old;XADD s * f old;XGROUP CREATE s g $");
+    rig
+}
+
+const TAKES_AND_GIVES: [(&str, &str); 5] = [
+    ("BLPOP q 0", "RPUSH q job"),
+    ("BLMPOP 0 2 {q}2 q LEFT", "RPUSH q job"),
+    ("BLMOVE q {q}2 LEFT LEFT 0", "RPUSH q job"),
+    ("BZPOPMIN q 0", "ZADD q 1 job"),
+    (
+        "XREADGROUP GROUP g c COUNT 1 BLOCK 0 NOACK STREAMS s >",
+        "XADD s * f job",
+    ),
+];
+
+#[test]
+fn an_element_is_offered_to_one_waiter_of_a_proxy_after_another_until_one_comes_for_it() {
+    for (take, give) in TAKES_AND_GIVES {
+        let mut rig = with_queues();
+        (1..=3).for_each(|link| wait_at(&mut rig, 1, link, take));
+        rig.ask(give);
+        assert_eq!(offered(&mut rig, 1..=3), [1], "{take}");
+        rig.clients.close(ClientId(1));
+        rig.serve();
+        assert_eq!(offered(&mut rig, 2..=3), [2], "{take}");
+        wait_at(&mut rig, 1, 2, take);
+        assert!(rig.read(2).contains("job"), "{take}");
+        rig.wait_ms(5000);
+        assert_eq!(rig.read(3), "", "{take}");
+    }
 }
 
 #[test]
-fn a_proxys_waiter_takes_something_only_while_it_is_vouched_for() {
+fn a_worker_that_comes_during_an_offer_waits_for_its_turn() {
+    for (take, give) in TAKES_AND_GIVES {
+        let mut rig = with_queues();
+        wait_at(&mut rig, 1, 1, take);
+        rig.ask(give);
+        assert_eq!(offered(&mut rig, 1..=1), [1]);
+        rig.send(2, take);
+        wait_at(&mut rig, 2, 3, take);
+        wait_at(&mut rig, 1, 1, take);
+        assert!(rig.read(1).contains("job"), "{take}");
+        rig.ask(give);
+        assert!(rig.read(2).contains("job"), "{take}");
+        assert_eq!(rig.read(3), "", "{take}");
+    }
+}
+
+#[test]
+fn a_burst_is_offered_to_as_many_waiters_as_it_has_elements() {
     for (take, give) in [
-        ("BLPOP q 0", "RPUSH q job"),
-        ("BLMOVE q {q}2 LEFT LEFT 0", "RPUSH q job"),
-        ("BZPOPMIN q 0", "ZADD q 1 job"),
+        (TAKES_AND_GIVES[0].0, "RPUSH q a b c"),
         (
-            "XREADGROUP GROUP g c BLOCK 0 NOACK STREAMS s >",
-            "XADD s * f job",
+            TAKES_AND_GIVES[4].0,
+            "MULTI;XADD s * f a;XADD s * f b;XADD s * f c;EXEC",
         ),
     ] {
-        let mut rig = Rig::new();
-        rig.ask("XGROUP CREATE s g 0 MKSTREAM");
-        let until = in_ms(&mut rig, 100);
-        for client in 1..=3 {
-            let once = format!("ONCE p{client} 1 0 {START_MS}");
-            rig.send(
-                client,
-                &format!("CLIENT WAITER {client} {until} 0;{once} {take}"),
-            );
-        }
-        let delayed = in_ms(&mut rig, 150);
-        rig.wait_ms(200);
-        let fresh = in_ms(&mut rig, 100);
-        rig.ask(&format!(
-            "CLIENT VOUCH {delayed} 2 3;CLIENT VOUCH {fresh} 3 4"
-        ));
+        let mut rig = with_queues();
+        (1..=9).for_each(|link| wait_at(&mut rig, 1, link, take));
         rig.ask(give);
-        for client in [1, 2] {
-            assert!(rig.read(client).starts_with("+OK -LATE "), "{take}");
-        }
-        assert!(rig.read(3).contains("job"), "{take}");
+        assert_eq!(offered(&mut rig, 1..=9), [1, 2, 3]);
     }
+}
+
+#[test]
+fn a_silent_proxy_costs_the_others_20_ms_however_many_waiters_it_has() {
+    for (take, give) in TAKES_AND_GIVES {
+        let mut rig = with_queues();
+        (1..=9).for_each(|link| wait_at(&mut rig, 1, link, take));
+        (10..=12).for_each(|link| wait_at(&mut rig, 2, link, take));
+        rig.ask(give);
+        rig.wait_ms(19);
+        assert_eq!(offered(&mut rig, 1..=12), [1], "{take}");
+        rig.wait_ms(1);
+        assert_eq!(offered(&mut rig, 1..=12), [10], "{take}");
+        wait_at(&mut rig, 2, 10, take);
+        assert!(rig.read(10).contains("job"), "{take}");
+        rig.ask(give);
+        assert_eq!(offered(&mut rig, 1..=12), [11], "{take}");
+    }
+}
+
+#[test]
+fn a_slow_proxys_waiters_are_not_all_woken_and_keep_their_order() {
+    let mut rig = with_queues();
+    (1..=9).for_each(|link| wait_at(&mut rig, 1, link, "BLPOP q 0"));
+    for link in 1..=8 {
+        rig.ask("RPUSH q job");
+        rig.wait_ms(100);
+        assert_eq!(offered(&mut rig, 1..=9), [link]);
+        wait_at(&mut rig, 1, link, "BLPOP q 0");
+        assert!(rig.read(link).contains("job"));
+    }
+}
+
+#[test]
+fn a_wait_that_ends_with_nothing_to_take_gets_no_offer() {
+    let mut rig = with_queues();
+    wait_at(&mut rig, 1, 1, "BLPOP q 1");
+    wait_at(
+        &mut rig,
+        1,
+        2,
+        "XREADGROUP GROUP g c BLOCK 1000 STREAMS s >",
+    );
+    rig.ask("SET q text;XGROUP CREATE s other 0");
+    rig.wait_ms(1000);
+    rig.save();
+    assert_eq!([rig.read(1), rig.read(2)], ["*-1"; 2]);
+}
+
+#[test]
+fn a_short_wait_does_not_end_with_nil_beside_an_element_that_nobody_comes_for() {
+    let mut rig = Rig::new();
+    wait_at(&mut rig, 1, 1, "BLPOP q 0");
+    assert_eq!(rig.ask("RPUSH q job;BLPOP q 0.005"), ":1");
+    rig.wait_ms(5);
+    rig.save();
+    assert!(rig.read(0).ends_with("job"));
+}
+
+#[test]
+fn a_trim_waits_only_if_it_would_reach_an_entry_that_has_been_offered() {
+    for (write, waits) in [
+        ("XADD s MAXLEN 2 * f next", false),
+        ("XTRIM s MAXLEN 1", false),
+        ("XDEL s 1-1", false),
+        ("XADD s MAXLEN 1 * f next", true),
+        ("XDEL s 1-3", true),
+        ("DEL s", true),
+    ] {
+        let mut rig = Rig::new();
+        rig.ask("XADD s 1-1 f old;XADD s 1-2 f old;XGROUP CREATE s g $");
+        wait_at(&mut rig, 1, 1, TAKES_AND_GIVES[4].0);
+        rig.ask("XADD s 1-3 f job");
+        assert_eq!(rig.ask(write).is_empty(), waits, "{write}");
+    }
+}
+
+#[test]
+fn a_plain_pop_waits_only_for_the_offers_that_were_made_before_it_came() {
+    let mut rig = Rig::new();
+    (1..=2).for_each(|link| wait_at(&mut rig, 1, link, "BLPOP q 0"));
+    assert_eq!(rig.ask("RPUSH q a;LPOP q"), ":1");
+    rig.wait_ms(2);
+    rig.send(3, "RPUSH q b");
+    wait_at(&mut rig, 1, 1, "BLPOP q 0");
+    rig.wait_ms(1);
+    rig.save();
+    assert_eq!(rig.read(0), "$1 b");
+}
+
+#[test]
+fn a_waiter_gets_its_element_before_the_removal_by_a_client_that_has_hung_up() {
+    let mut rig = Rig::new();
+    wait_at(&mut rig, 1, 1, "BLPOP q 0");
+    rig.clients
+        .receive(ClientId(2), b"RPUSH q job\r\nDEL q\r\n");
+    rig.clients.end_input(ClientId(2));
+    rig.wait_ms(1);
+    wait_at(&mut rig, 1, 1, "BLPOP q 0");
+    assert!(rig.read(1).ends_with("job"));
 }
 
 #[test]
@@ -354,14 +508,14 @@ fn a_proxys_waiter_stands_in_line_by_all_the_time_that_it_has_waited() {
     rig.wait_ms(10_000);
     rig.send(1, "BLPOP q 0");
     rig.wait_ms(50_000);
-    let until = in_ms(&mut rig, 100);
-    rig.send(2, &format!("CLIENT WAITER 2 {until} 40000000000;BLPOP q 0"));
-    rig.send(3, &format!("CLIENT WAITER 3 {until} 60000000000;BLPOP q 0"));
-    rig.ask("RPUSH q a b c");
-    assert_eq!(
-        [3, 1, 2].map(|it| rig.read(it).pop().unwrap()),
-        ['a', 'b', 'c']
-    );
+    rig.send(2, "CLIENT WAITER 0 0 40000000000;BLPOP q 0");
+    rig.send(3, "CLIENT WAITER 0 0 60000000000;BLPOP q 0");
+    rig.ask("RPUSH q a");
+    assert!(rig.read(3).contains("-LATE") && rig.read(1).is_empty());
+    rig.ask("RPUSH q b");
+    assert!(rig.read(1).contains('*') && rig.read(2) == "+OK");
+    rig.ask("RPUSH q c");
+    assert!(rig.read(2).starts_with("-LATE"));
 }
 
 #[test]
@@ -392,18 +546,14 @@ fn a_proxys_batch_is_refused_if_a_waiter_would_miss_what_happens_within_it() {
 }
 
 /// A proxy's client blocks, and the proxy falls silent at once.
-fn wait_unvouched(rig: &mut Rig, link: usize, key: &str) {
-    let until = in_ms(rig, 0);
-    rig.send(
-        link,
-        &format!("CLIENT WAITER {link} {until} 0;BLPOP {key} 0"),
-    );
+fn wait_in_silence(rig: &mut Rig, link: usize, key: &str) {
+    wait_at(rig, 1, link, &format!("BLPOP {key} 0"));
 }
 
 #[test]
-fn a_waiter_keeps_its_element_if_its_master_has_yet_to_read_the_vouches() {
+fn a_waiter_keeps_its_element_however_long_its_proxy_has_said_nothing() {
     let mut rig = Rig::new();
-    wait_unvouched(&mut rig, 1, "q");
+    wait_in_silence(&mut rig, 1, "q");
     rig.wait_ms(2500);
     assert_eq!(rig.ask("RPUSH q job;DEL q"), ":1");
     rig.send(1, "BLPOP q 0");
@@ -414,8 +564,8 @@ fn a_waiter_keeps_its_element_if_its_master_has_yet_to_read_the_vouches() {
 #[test]
 fn the_waits_for_a_silent_proxys_waiters_do_not_add_up() {
     let mut rig = Rig::new();
-    wait_unvouched(&mut rig, 1, "q");
-    wait_unvouched(&mut rig, 2, "{q}2");
+    wait_in_silence(&mut rig, 1, "q");
+    wait_in_silence(&mut rig, 2, "{q}2");
     rig.wait_ms(1);
     assert_eq!(rig.ask("RPUSH q a;DEL q;RPUSH {q}2 a;DEL {q}2"), ":1");
     rig.wait_ms(2100);
@@ -425,13 +575,11 @@ fn the_waits_for_a_silent_proxys_waiters_do_not_add_up() {
 
 /// The second proxy is found silent during the first wait. Its waiter has another slot.
 #[test]
-#[should_panic(expected = "the waits have added up")]
-fn known_bug_the_waits_for_a_silent_proxy_add_up_if_another_stalls_meanwhile() {
+fn the_waits_for_a_silent_proxy_do_not_add_up_if_another_stalls_meanwhile() {
     let mut rig = Rig::new();
-    let until = in_ms(&mut rig, 1000);
-    rig.send(3, &format!("CLIENT WAITER 3 {until} 0;BLPOP other 0"));
-    wait_unvouched(&mut rig, 1, "q");
-    wait_unvouched(&mut rig, 2, "{q}2");
+    wait_at(&mut rig, 2, 3, "BLPOP other 0");
+    wait_in_silence(&mut rig, 1, "q");
+    wait_in_silence(&mut rig, 2, "{q}2");
     rig.wait_ms(1);
     assert_eq!(rig.ask("RPUSH q a;DEL q;RPUSH {q}2 a;DEL {q}2"), ":1");
     rig.wait_ms(1500);
@@ -444,10 +592,10 @@ fn known_bug_the_waits_for_a_silent_proxy_add_up_if_another_stalls_meanwhile() {
 }
 
 #[test]
-fn removals_wait_for_a_waiter_that_was_not_vouched_for_until_it_returns_or_closes() {
+fn removals_wait_for_a_waiter_that_has_had_an_offer_until_it_returns_or_closes() {
     for returns in [true, false] {
         let mut rig = Rig::new();
-        wait_unvouched(&mut rig, 1, "q");
+        wait_in_silence(&mut rig, 1, "q");
         assert_eq!(rig.ask("RPUSH q job;DEL q"), ":1");
         rig.wait_ms(1990);
         rig.save();
@@ -528,7 +676,7 @@ fn a_claim_holds_up_a_removal_across_slots_whichever_is_its_home() {
 #[test]
 fn a_silent_proxys_waiter_holds_up_a_trim_for_only_2_s() {
     let mut rig = Rig::new();
-    wait_unvouched(&mut rig, 1, "q");
+    wait_in_silence(&mut rig, 1, "q");
     assert_eq!(rig.ask("RPUSH q a b;LTRIM q 1 1"), ":2");
     rig.wait_ms(2100);
     rig.save();
@@ -550,7 +698,7 @@ fn known_bug_a_waiter_of_another_type_holds_up_a_removal() {
 #[should_panic(expected = "the waiter has missed it")]
 fn known_bug_a_waiter_whose_proxy_is_silent_for_over_2_s_misses_an_element() {
     let mut rig = Rig::new();
-    wait_unvouched(&mut rig, 1, "q");
+    wait_in_silence(&mut rig, 1, "q");
     rig.ask("RPUSH q job;DEL q");
     rig.wait_ms(3000);
     rig.send(1, "BLPOP q 0");
@@ -560,11 +708,9 @@ fn known_bug_a_waiter_whose_proxy_is_silent_for_over_2_s_misses_an_element() {
 
 /// To the node, a proxy that has paused just before its client closed says nothing more.
 #[test]
-#[should_panic(expected = "it was popped for nobody")]
-fn known_bug_a_waiter_that_has_closed_pops_in_the_first_150_ms_of_its_proxys_silence() {
+fn a_waiter_that_has_closed_pops_nothing_at_the_very_start_of_its_proxys_silence() {
     let mut rig = Rig::new();
-    let until = in_ms(&mut rig, 150);
-    rig.send(1, &format!("CLIENT WAITER 1 {until} 0;BLPOP q 0"));
+    rig.send(1, "CLIENT WAITER 1 150000000 0;BLPOP q 0");
     rig.wait_ms(100);
     assert_eq!(
         rig.ask("RPUSH q job;LLEN q"),

@@ -3,6 +3,7 @@
 use super::blocking::Blocking;
 use super::claims::Claims;
 use super::plan::attempts_across;
+use super::waiters;
 use crate::clients::{Client, Latch};
 use crate::cluster::{Caller, Cluster};
 use crate::machine::GIVEN_UP;
@@ -167,7 +168,7 @@ struct Pool {
 
 struct Pop {
     command: Command,
-    deadline: Instant,
+    origin: Origin,
     has_left: Latch,
     reply: RefCell<Option<Result<Vec<u8>, Error>>>,
 }
@@ -193,7 +194,7 @@ impl Pool {
         let (has_left, reply) = Default::default();
         let own = Rc::new(Pop {
             command,
-            deadline: origin.arrived + cluster.timeout,
+            origin,
             has_left,
             reply,
         });
@@ -202,7 +203,7 @@ impl Pool {
         let mut answered = std::pin::pin!(async {
             let turn = Rc::new(self.turn.clone().lock_owned().await);
             if own.reply.borrow().is_none()
-                && let pops = self.unanswered()
+                && let pops = self.unanswered(cluster)
                 && pops.len() > 1
             {
                 // It outlives this session, or the others' elements would be lost with that.
@@ -233,10 +234,15 @@ impl Pool {
         answered.await
     }
 
-    fn unanswered(&self) -> Vec<Rc<Pop>> {
+    /// A shared request has only one client's stamp, so it is for none that has hung up.
+    fn unanswered(&self, cluster: &Cluster) -> Vec<Rc<Pop>> {
         let mut pops = self.pops.borrow_mut();
         pops.retain(|it| it.strong_count() > 0);
-        let is_wanted = |it: &Rc<Pop>| it.reply.borrow().is_none() && !it.has_left.is_set();
+        let is_wanted = |it: &Rc<Pop>| {
+            it.reply.borrow().is_none()
+                && !it.has_left.is_set()
+                && !waiters::is_gone(cluster, it.origin)
+        };
         Vec::from_iter(
             pops.iter()
                 .filter_map(Weak::upgrade)
@@ -263,7 +269,7 @@ async fn pop_together(home: Slot, pops: &[Rc<Pop>], cluster: &Cluster, origin: O
     for pop in pops {
         *pop.reply.borrow_mut() = match &outcome {
             Ok(_) | Err(Error::Server(_)) => items.next().map(|it| unless_error(it.to_vec())),
-            Err(Error::NoEffect(_)) if Instant::now() < pop.deadline => None,
+            Err(Error::NoEffect(_)) if pop.origin.arrived.elapsed() < cluster.timeout => None,
             Err(error) => Some(Err(error.clone())),
         };
     }
@@ -372,6 +378,11 @@ pub async fn block_across(
                 return Ok(Some(replies::build(origin.caller.resp3, |it| it.null_array())));
             }
             filled = filled => filled?,
+        }
+        // The proxy may have stood still, and found the element before the close.
+        if waiters::is_gone(cluster, origin) {
+            client.ending.set();
+            return Ok(None);
         }
         origin.arrived = Instant::now();
     }

@@ -1,11 +1,15 @@
-//! Keeps telling the nodes which blocked clients are still there. A proxy that is paused or cut off cannot say
-//! that one has closed, so the nodes go by its silence (rule: waiters-are-vouched-for).
+//! Tells a node that a blocking write is a proxy's, so that it gets an offer in place of an element
+//! (rule: waiters-pop-after-a-look).
+//!
+//! A node of release 0.5.0 instead pops for as long as it keeps hearing that the client is there. So below feature
+//! level 9, the proxy says that in rounds.
 
 use crate::cluster::Cluster;
 use crate::link::Link;
 use crate::machine::{Link as _, Routes};
 use crate::map::Node;
 use crate::pipeline::Pipeline;
+use crate::request::Origin;
 use foldhash::HashMap;
 use scatterback_client::Command;
 use scatterback_commands::families::client::VOUCHED_MAX;
@@ -33,20 +37,19 @@ impl Drop for Waiter<'_> {
     }
 }
 
-/// For the next request on this link, whose client has waited `since` then. None if the node knows no waiters.
+/// For the next request on this link, whose client has waited `since` then.
 pub fn announce<'c>(
     cluster: &'c Cluster,
     pipeline: &Rc<Pipeline>,
     (node, link): (Node, &Link),
     since: Instant,
 ) -> Option<Waiter<'c>> {
-    if !cluster.home.has_yielding_writes() || !link.clock().takes_stamps() {
-        return None;
-    }
     let (name, now) = (fastrand::i64(0..), cluster.time());
-    let until = match has_left(pipeline) {
-        true => 0,
-        false => vouched_until(link, now),
+    let is_vouched_for = cluster.home.may_want_vouches() && !has_left(pipeline);
+    let until = if is_vouched_for {
+        vouched_until(link, now)
+    } else {
+        0
     };
     let command = Command::keyless("CLIENT").arg("WAITER").number(name);
     drop(
@@ -54,14 +57,22 @@ pub fn announce<'c>(
             .number(until)
             .number(since.elapsed().as_nanos() as i64)]),
     );
-    (cluster.waiters.0.borrow_mut()).insert(name, (node, pipeline.clone()));
-    Some(Waiter(&cluster.waiters, name))
+    is_vouched_for.then(|| {
+        (cluster.waiters.0.borrow_mut()).insert(name, (node, pipeline.clone()));
+        Waiter(&cluster.waiters, name)
+    })
 }
 
 /// Looks whether the client has hung up.
 pub fn has_left(pipeline: &Pipeline) -> bool {
     pipeline.host.cluster.hang_ups.look(false);
     pipeline.host.has_hung_up.is_set()
+}
+
+/// The same for the client of a request.
+pub fn is_gone(cluster: &Cluster, origin: Origin) -> bool {
+    let pipeline = (origin.client).and_then(|ask| cluster.hang_ups.pipeline_of(ask));
+    pipeline.is_some_and(|it| has_left(&it))
 }
 
 fn vouched_until(link: &Link, seen_at: Time) -> i64 {
@@ -71,7 +82,7 @@ fn vouched_until(link: &Link, seen_at: Time) -> i64 {
 /// It never returns.
 pub async fn keep_vouching(cluster: &Cluster) {
     let mut links = HashMap::<Node, Link>::default();
-    loop {
+    while cluster.home.may_want_vouches() {
         sleep(BETWEEN_ROUNDS).await;
         let (map, now) = (cluster.map(), cluster.time());
         cluster.hang_ups.look(false);
@@ -94,4 +105,6 @@ pub async fn keep_vouching(cluster: &Cluster) {
             }
         }
     }
+    drop(links);
+    std::future::pending().await
 }

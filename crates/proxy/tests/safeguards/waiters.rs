@@ -1,11 +1,11 @@
-//! What the proxy tells the nodes of its blocked clients (rule: waiters-are-vouched-for).
+//! What the proxy tells the nodes of its blocked clients (rule: waiters-pop-after-a-look).
 
 use crate::rig::{Request, Rig, await_that, stay_silent};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Barrier};
 
 #[test]
-fn a_waiter_that_is_refused_as_late_waits_on_in_its_place_and_is_vouched_for() {
+fn a_waiter_that_is_refused_as_late_waits_on_in_its_place() {
     let rig = Rig::real(|_| {}, {
         let first = std::sync::Mutex::new(Some("-LATE 1 it is not vouched for".to_owned()));
         move |it| {
@@ -22,11 +22,6 @@ fn a_waiter_that_is_refused_as_late_waits_on_in_its_place_and_is_vouched_for() {
         Vec::from_iter(command.split(' ').filter_map(|it| it.parse::<u64>().ok()))
     });
     assert!(first[0] != second[0] && first[2] < second[2]);
-    // The word goes on another link, and may arrive before the waiter.
-    await_that("it is not vouched for", || {
-        let named = rig.seen(&format!(" {}", second[0]));
-        (named.iter()).any(|it| it.command.starts_with("CLIENT VOUCH"))
-    });
     rig.connect().ask("RPUSH jobs job", 1);
     assert_eq!(worker.read(1), "*2 $4 jobs $3 job");
 }

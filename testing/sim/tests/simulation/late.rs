@@ -86,7 +86,7 @@ fn forward(world: &mut World, subject: Subject, key: &str, stamps: &[Time]) {
     }
 }
 
-/// A proxy falls silent behind a blocked pop, and keeps its link open (rule: waiters-are-vouched-for).
+/// A proxy falls silent behind a blocked pop, and keeps its link open (rule: waiters-pop-after-a-look).
 pub fn waiter_is_left_by_a_silent_proxy(world: &mut World) {
     let subject @ Subject { master, .. } = settled_subject(world);
     let key = key_beside(world, subject);

@@ -382,7 +382,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         OvertakeDeparted => {
             return Some((late::without_pulses, late::clients_hang_up_and_write_again));
         }
-        PopForUnvouchedWaiter => late::waiter_is_left_by_a_silent_proxy,
+        PopWithoutLook => late::waiter_is_left_by_a_silent_proxy,
         RemovalPassesWaiter => late::waiter_returns_from_a_paused_proxy,
         OvertakeRefused => late::pipeline_meets_a_slow_replay,
         TrustHeadAfterReboot => return Some((setup_in_memory, races::power_is_lost_everywhere)),

@@ -4,7 +4,9 @@ use super::groups::{self, Extent, Visit};
 use super::{Reading, open, parse_bound, parse_id, reply_with_entries, reply_with_id};
 use crate::arguments::{Args, Keyword, excerpt, parse_integer};
 use crate::blocking;
+use crate::claims::Owed;
 use crate::families::collections::End;
+use crate::offers::Stock;
 use crate::outcome::{Outcome, SYNTAX, error, error_from};
 use crate::request::Call;
 use crate::view::View;
@@ -44,6 +46,7 @@ pub fn xreadgroup(call: &mut Call) -> Outcome {
         let (mut stream, group) = groups::open(&mut call.keys, [key, name], IN_XREADGROUP)?;
         let mut visit = Visit::begin(&mut call.keys, &stream, group, consumer)?;
         let entries = match start {
+            None if call.attempt.finds_nothing => Vec::new(),
             None => deliver_new(&mut call.keys, &stream, &mut visit, &reading)?,
             Some(id) => deliver_again(&mut call.keys, &stream, &mut visit, id, reading.count)?,
         };
@@ -54,6 +57,28 @@ pub fn xreadgroup(call: &mut Call) -> Outcome {
         Some(it) if found.is_empty() => blocking::block(call, reading.keys, it, Vec::new()),
         _ => Reading::reply(call, &found),
     }
+}
+
+/// The streams in which an `XREADGROUP` would find new entries.
+pub(crate) fn undelivered<'a>(call: &mut Call<'a, '_>) -> Outcome<Vec<Stock<'a>>> {
+    let reading = Reading::parse(call, true)?;
+    let ([name, _], mut stocks) = (reading.member()?, Vec::new());
+    for (&key, _) in (reading.keys.iter().zip(reading.ids)).filter(|it| it.1 == b">") {
+        let (stream, group) = groups::open(&mut call.keys, [key, name], IN_XREADGROUP)?;
+        let Some(start) = group.last_id.next() else {
+            continue;
+        };
+        let ranks = stream.ranks(&mut call.keys, start..=StreamId::MAX)?;
+        let count = ranks.end - ranks.start;
+        let before = stream.history().entries_added.saturating_sub(count);
+        stocks.extend((count > 0).then_some(Stock {
+            key,
+            group: Some(name),
+            count,
+            owed: Owed::Entries(group.last_id, before),
+        }));
+    }
+    Ok(stocks)
 }
 
 /// For an `XREADGROUP` that has blocked, and so has had no effect: creates its consumer, which
