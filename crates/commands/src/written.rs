@@ -158,11 +158,6 @@ impl Written {
         Time(now.0 + self.lost_ns)
     }
 
-    /// The reverse.
-    pub fn time_of(&self, reading: Time) -> Time {
-        Time(reading.0.saturating_sub(self.lost_ns))
-    }
-
     /// Puts a sender's stamp on this node's own clock. One that was sent in the future shows a pause, in
     /// which the stamps before it have expired.
     #[inline]

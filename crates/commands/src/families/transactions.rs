@@ -164,11 +164,11 @@ pub fn note_refusal(args: Args, session: &mut Session, shared: &mut Shared) {
 }
 
 /// The error that a refused request gets instead, if any. go-redis reports success for a transaction that never
-/// ran if its last `WATCH` got `-MOVED`. After this one it reads the map again, and retries or reports it.
+/// ran if its last `WATCH` got `-MOVED`. It would after `-READONLY` too (journal/refused-watches.md).
 pub fn reword_refusal(args: Args, session: &Session, error: &str) -> Option<String> {
     let (slot, owner) = error.strip_prefix("MOVED ")?.split_once(' ')?;
     (is_watch(args) && session.is_go_redis()).then(|| {
-        format!("READONLY this node is not the master of slot {slot}, which is at {owner}")
+        format!("TRYAGAIN slot {slot} is at {owner}: read the map again, as ReloadState does")
     })
 }
 

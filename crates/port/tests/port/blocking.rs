@@ -310,7 +310,7 @@ fn a_proxys_wait_for_an_element_breaks_no_watch() {
     assert!(rig.ask("MULTI; LLEN q; EXEC").ends_with(":1"));
 }
 
-/// A proxy's client sends this on a link of its own. Its sequence number is that of the link.
+/// A proxy's client sends this on a link of its own.
 fn wait_at(rig: &mut Rig, proxy: u64, link: usize, take: &str) {
     let stamp = Stamp {
         until: Time::NEVER,
@@ -322,7 +322,7 @@ fn wait_at(rig: &mut Rig, proxy: u64, link: usize, take: &str) {
     let name = format!("link-{link}");
     let once = [&b"ONCE"[..], name.as_bytes(), b"1", b"0", &sent_ms];
     let words = Vec::from_iter(once.into_iter().chain(take.split(' ').map(str::as_bytes)));
-    rig.send(link, "CLIENT WAITER 0 0 0");
+    rig.send(link, "CLIENT NO-HOLD ON;CLIENT WAITER 0 0 0");
     rig.discard_output(link);
     rig.send_bytes(link, &encode(&words));
     rig.save();

@@ -147,7 +147,7 @@ fn go_redis_is_told_to_read_the_map_again_instead_of_having_its_watch_redirected
     rig.host.access = Access::Moved(addr(2));
     assert_eq!(
         rig.ask("watch k"),
-        "-READONLY this node is not the master of slot 7629, which is at 127.0.0.1:7002"
+        "-TRYAGAIN slot 7629 is at 127.0.0.1:7002: read the map again, as ReloadState does"
     );
     assert!(rig.ask("get k").starts_with("-MOVED"));
     rig.host.access = Access::Open;
