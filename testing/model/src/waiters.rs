@@ -111,7 +111,7 @@ impl Model for Waiters {
             Property::<Self>::always(SPARED, |_, it| !it.has_popped_for_nobody),
             Property::<Self>::always(IN_TURN, |_, it| !it.has_passed),
             Property::<Self>::always(NOT_STUCK, |_, it| {
-                !it.second_waits || it.pushed - it.popped <= it.offer_stands.into()
+                !it.second_waits || it.pushed - it.popped <= u8::from(it.offer_stands)
             }),
             Property::<Self>::sometimes(SERVED, |_, it| it.first == First::Served && it.has_lapsed),
         ]
@@ -127,7 +127,7 @@ impl Waiters {
             }
         }
         let set_aside = it.offer_stands && self.0 != Some(Flaw::SetsNothingAside);
-        if it.second_waits && it.pushed - it.popped > set_aside.into() {
+        if it.second_waits && it.pushed - it.popped > u8::from(set_aside) {
             (it.second_waits, it.popped) = (false, it.popped + 1);
             let first_waits = !matches!(it.first, First::Served | First::Gone);
             it.has_passed |= first_waits && !it.has_lapsed && it.popped == it.pushed;

@@ -1,6 +1,6 @@
 //! What the proxy tells the nodes of its blocked clients (rule: waiters-pop-after-a-look).
 
-use crate::rig::{Request, Rig, await_that, stay_silent};
+use crate::rig::{Request, Rig, stay_silent};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Barrier};
 
