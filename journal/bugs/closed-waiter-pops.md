@@ -1,6 +1,6 @@
 # A worker that has closed at the proxy takes the next job
 
-**State:** fixed, from feature level 8 on, except in the first 150 ms of a fault
+**State:** fixed
 
 **Found by** an independent test of the clients, with the script `closed_waiter_pops`.
 

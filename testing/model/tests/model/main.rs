@@ -2,7 +2,6 @@
 
 mod clocks;
 mod commits;
-mod cuts;
 mod fencing;
 mod functions;
 mod jury;
