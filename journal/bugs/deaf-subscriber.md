@@ -8,7 +8,7 @@
 
 **The fix.** When the connection ends, the proxy finds out whether the node is dead. Only then does it renew the subscription silently, as its manual says. Otherwise, and whenever a renewal fails, it closes the subscribers' connections.
 
-**The tests.** The two tests named `a_subscriber_is_closed_if_...` in `crates/proxy/tests/safeguards`.
+**The tests.** The two tests named `a_subscriber_is_closed_if_...` in `crates/proxy/tests/proxy`.
 
 **The cost.** Subscribers must reconnect when the proxy's connection to a living node breaks. A renewal waits for the verdict on the node, even if the channel's slot has moved elsewhere.
 

@@ -8,7 +8,7 @@
 
 **The fix.** Nodes confirm each batch of messages, and a reply to the proxy waits for that. So does the reply to a repeated request, and to [a fence](late-flush.md). A script or transaction that publishes waits for the earlier commands of its connection. The messages of a split transaction run after its other parts.
 
-**The tests.** The simulator's `ordered_connections_keep_the_order_of_messages_through_two_nodes` and the tests beside it, and the last two of `messages.rs` in `crates/proxy/tests/safeguards`.
+**The tests.** The simulator's `ordered_connections_keep_the_order_of_messages_through_two_nodes` and the tests beside it, and the last two of `messages.rs` in `crates/proxy/tests/proxy`.
 
 **The cost.** A new message of feature level 4. Publishing through the proxy takes up to two more round trips between nodes. While a subscriber's node is silent, it waits for the verdict or for 600 ms. Scripts and transactions that publish have links of their own, so that other writes do not wait with them. Pipelined scripts and transactions that publish run one at a time.
 

@@ -8,7 +8,7 @@
 
 **The fix.** They count until they end. While they keep the sum above the limit, the proxy reads nothing more from clients that hold more than a small share.
 
-**The tests.** `the_requests_of_evicted_clients_count_against_the_limit_on_memory` in `crates/proxy/tests/safeguards`.
+**The tests.** `the_requests_of_evicted_clients_count_against_the_limit_on_memory` in `crates/proxy/tests/proxy`.
 
 **The cost.** Once the limit is reached in an outage, large requests wait, also those for healthy nodes. Small ones go on.
 

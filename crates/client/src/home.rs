@@ -86,19 +86,9 @@ impl Home {
         addresses(&self.seeds)
     }
 
-    /// Whether requests may have keys in several slots, as far as the connections so far have shown.
-    pub fn has_trades(&self) -> bool {
-        self.known().level >= FeatureLevel::RELEASE_0_4.0.into()
-    }
-
-    /// Whether its nodes know the stamps of writes that yield.
-    pub fn has_yielding_writes(&self) -> bool {
-        self.known().level >= FeatureLevel::RELEASE_0_5.0.into()
-    }
-
-    /// Whether all the nodes that it has met had no map yet, and so could not tell the level.
-    pub fn lacks_level(&self) -> bool {
-        self.is_scatterback() && self.known().level == 0
+    /// Whether some node may pop for a waiter for as long as its proxy vouches for it.
+    pub fn may_want_vouches(&self) -> bool {
+        self.known().level < FeatureLevel::RELEASE_0_6.0.into()
     }
 
     /// A node has shown that the cluster has reached this level.

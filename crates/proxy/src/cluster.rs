@@ -93,8 +93,6 @@ pub struct Caller {
     pub may_publish: bool,
     /// The slot's keys are being fetched from the backups. Those of other slots must not wait for that.
     pub is_cold: bool,
-    /// The request is one slot's part of a command, which a node refuses once it could run the whole.
-    pub is_part: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -172,10 +170,6 @@ impl Routes for Cluster {
 
     fn outwaits(&self, refusal: &str) -> bool {
         self.outages.note(refusal, self.now(), self.timeout)
-    }
-
-    fn has_yielding_writes(&self) -> bool {
-        self.home.has_yielding_writes()
     }
 }
 
@@ -352,19 +346,6 @@ impl Cluster {
         UserId(position as u32)
     }
 
-    /// One for each login that a node has accepted, the proxy's own among them, and the latest first.
-    pub fn callers(&self) -> Vec<Caller> {
-        let Some(own) = self.access.get().login.clone() else {
-            return vec![Caller::default()];
-        };
-        self.register(own);
-        let caller = |position| Caller {
-            user: Some(UserId(position as u32)),
-            ..Caller::default()
-        };
-        (0..self.logins.borrow().len()).rev().map(caller).collect()
-    }
-
     pub fn link(&self, node: Node, caller: Caller, lane: Lane) -> Rc<Link> {
         let is_deep = caller.is_deep && matches!(lane, Lane::Reads | Lane::Writes);
         let may_publish = caller.may_publish && lane == Lane::Writes;
@@ -453,7 +434,6 @@ impl Cluster {
             login: caller.user.map(login),
             resp3: caller.resp3,
             is_read_only: caller.is_read_only,
-            carries_parts: caller.is_part,
             maps: self.maps.subscribe(),
             last_loss: self.last_loss.clone(),
             silence_max: SILENCE_MAX.min(self.timeout),

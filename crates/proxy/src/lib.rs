@@ -46,7 +46,6 @@ mod session;
 mod stats;
 mod undeclared;
 
-pub use commands::unfinished::UnfinishedMoves;
 pub use outlet::SendThreads;
 pub use stats::{Counter, Counters, Stats};
 
@@ -57,10 +56,9 @@ use commands::info::Sums;
 use commands::pubsub::Hub;
 use commands::queues::Lines;
 use commands::scripts::Scripts;
-use commands::{transit, waiters};
+use commands::waiters;
 use futures_util::future::join_all;
 use kernel::{Kernel, Listener};
-use scatterback_client::routing::Follower;
 use scatterback_client::routing::{Informants, map};
 use scatterback_client::{Host, Login, Tls};
 use scatterback_runtime::Live;
@@ -71,18 +69,15 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-/// How often a proxy that is stopping looks whether its clients have gone, and one that is starting asks for the level.
+/// How often a proxy that is stopping looks whether its clients have gone.
 const DRAIN_POLL: Duration = Duration::from_millis(5);
-/// How often a proxy asks whether the level has been raised.
-const LEVEL_POLL: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Config {
     /// The client addresses of some nodes. There must be at least one.
     pub seeds: Vec<Host>,
-    /// Whether writes may span slots. They may by default. If it is given as true, this proxy may be taking
-    /// the place of one of release 0.3 that split writes, and settles the moves that such proxies have left.
-    pub splits_writes: Option<bool>,
+    /// Whether writes may span slots.
+    pub splits_writes: bool,
     /// How long a command is tried, not counting the time that it asks to block.
     pub timeout: Duration,
     pub clients_max: usize,
@@ -96,8 +91,8 @@ pub struct Config {
 /// What the proxy needs for each new connection to a node.
 #[derive(Default)]
 pub struct Access {
-    /// For a cluster that has users. The proxy uses it for the map and for abandoned moves, and
-    /// never for a client's request.
+    /// For a cluster that has users. The proxy uses it for the map and the clocks, and never for a
+    /// client's request.
     pub login: Option<Login>,
     pub tls: Option<Tls>,
 }
@@ -150,18 +145,11 @@ impl Proxy {
     ) -> io::Result<()> {
         let accept = async {
             self.cluster.await_map(|map| !map.nodes().is_empty()).await;
-            // Otherwise it would cut the commands that the cluster runs whole.
-            while self.cluster.home.lacks_level() {
-                tokio::join!(self.ask_level(), sleep(DRAIN_POLL));
-            }
             tracing::info!("proxy is ready");
             let accept = listeners
                 .into_iter()
                 .map(|it| listener::accept_for(it, &self));
-            tokio::select! {
-                _ = join_all(accept) => {}
-                () = self.follow_level() => {}
-            }
+            join_all(accept).await;
         };
         let serve = async {
             tokio::select! {
@@ -185,34 +173,6 @@ impl Proxy {
             () = self.lines.claims.keep_telling(&self.cluster) => Ok(()),
             failure = follow => failure,
         }
-    }
-
-    /// Each new connection tells the cluster's level.
-    async fn ask_level(&self) {
-        if let Some(&node) = fastrand::choice(self.cluster.map().nodes()) {
-            drop(timeout(LEVEL_POLL, self.cluster.connect(node)).await);
-        }
-    }
-
-    /// It never returns.
-    async fn follow_level(&self) {
-        let (cluster, home) = (&self.cluster, &self.cluster.home);
-        let follow = async {
-            while home.is_scatterback() && !home.has_yielding_writes() {
-                sleep(LEVEL_POLL).await;
-                self.ask_level().await;
-            }
-        };
-        let settle = async {
-            while home.is_scatterback() && !home.has_trades() {
-                sleep(LEVEL_POLL).await;
-            }
-            if home.has_trades() && self.config.splits_writes == Some(true) {
-                transit::settle_abandoned(cluster).await;
-            }
-        };
-        tokio::join!(follow, settle);
-        std::future::pending().await
     }
 
     /// Returns when a client has sent something since the last call returned.

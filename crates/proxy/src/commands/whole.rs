@@ -327,9 +327,7 @@ async fn yielding(
     let pipeline = origin
         .client
         .and_then(|it| cluster.hang_ups.pipeline_of(it));
-    let Some(pipeline) =
-        pipeline.filter(|it| it.has_hung_up() && cluster.home.has_yielding_writes())
-    else {
+    let Some(pipeline) = pipeline.filter(|it| it.has_hung_up()) else {
         return Ok(scope);
     };
     let link = cluster.link(node, origin.caller, Lane::Other);

@@ -71,7 +71,7 @@ fn a_later_time_is_given_up_when_it_is_refused() {
     ] {
         let rig = Rig::new(LONG_TIMEOUT, |request, earlier| {
             match earlier.iter().filter(|it| it.starts_with("ONCE")).count() {
-                _ if request.starts_with("WATCH") => "+OK",
+                _ if request.contains("WATCH") => "+OK",
                 0 => FORGOTTEN,
                 2 => TOO_LATE,
                 _ if request.ends_with("EXEC") => "*1\r\n:1",
@@ -182,6 +182,19 @@ fn a_watch_is_lost_when_its_client_changes_its_user_or_its_protocol() {
         let reply = client.ask("MULTI;INCR a;EXEC", 3);
         assert_eq!(reply, format!("+OK +QUEUED {expected}"), "{change}");
         assert_eq!(rig.count("ONCE"), usize::from(expected == "*1 :1"));
+    }
+}
+
+#[test]
+fn a_watch_across_slots_still_guards_its_keys_after_hello_3() {
+    for (change, expected) in [("PING", "*1 +OK"), ("SET b 1", "+QUEUED _")] {
+        let rig = Rig::new(LONG_TIMEOUT, |_, _| RUN.into());
+        let mut client = rig.connect();
+        assert_eq!(client.ask("WATCH a b", 1), "+OK");
+        assert!(client.ask("HELLO 3", 1).starts_with('%'));
+        rig.ask(change);
+        let replies = client.ask("MULTI;SET a 1;EXEC", 3);
+        assert!(replies.ends_with(expected), "{replies}");
     }
 }
 

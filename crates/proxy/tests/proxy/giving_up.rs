@@ -18,9 +18,6 @@ fn with_outage() -> (Rig, Arc<AtomicBool>) {
     let is_ready = is_over.clone();
     let patient = |it: &mut Config| it.timeout *= 10;
     let rig = Rig::with(1, patient, move |it| {
-        if it.command == "CLIENT CLUSTER" {
-            return Some("*2\r\n$3\r\nrig\r\n:7".into());
-        }
         let is_slow = it.command.contains("slow") || it.command.contains("FLUSHALL");
         (is_slow && !is_ready.load(SeqCst)).then(|| "-TRYAGAIN later".into())
     });
@@ -138,7 +135,7 @@ fn no_write_follows_a_watch_that_is_answered_just_after_its_client_has_given_up(
     let barrier = Arc::new(Barrier::default());
     let passed = barrier.clone();
     let rig = Rig::new(1, move |it| {
-        (it.command == "WATCH k").then(|| passed.wait());
+        (it.command.ends_with("WATCH k")).then(|| passed.wait());
         None
     });
     let mut client = rig.connect();
@@ -156,7 +153,7 @@ fn holding(command: &'static str) -> (Rig, Arc<Barrier>) {
     let barrier = Arc::new(Barrier::default());
     let passed = barrier.clone();
     let rig = Rig::new(1, move |it| {
-        (it.command == command).then(|| passed.wait());
+        (it.command.ends_with(command)).then(|| passed.wait());
         None
     });
     (rig, barrier)

@@ -19,7 +19,6 @@ fn outage() -> (Arc<AtomicBool>, impl Fn(&Request) -> Option<String>) {
     let is_ready = is_over.clone();
     let script = move |it: &Request| match &*it.command {
         it if it.contains("slow") && !is_ready.load(SeqCst) => Some("-TRYAGAIN later".into()),
-        "CLIENT CLUSTER" => Some("*2\r\n$3\r\nrig\r\n:7".into()),
         _ => None,
     };
     (is_over, script)
@@ -181,7 +180,7 @@ fn input_that_there_is_no_room_to_read_ahead_is_neither_overtaken_nor_lost() {
 /// A node at which each `WATCH` takes a while, and a client that has left many and then a write.
 fn with_slow_loader(is_over: Arc<AtomicBool>) -> (Rig, Connection) {
     let rig = Rig::new(1, move |it| {
-        if it.command.starts_with("WATCH") && !is_over.load(SeqCst) {
+        if it.command.contains("WATCH") && !is_over.load(SeqCst) {
             sleep(Duration::from_millis(5));
         }
         None
@@ -225,7 +224,7 @@ fn nor_does_one_that_has_hung_up_run_out_of_time_while_that_input_advances() {
         |it| it.timeout = MOMENT * 20,
         |it| {
             it.command
-                .starts_with("WATCH")
+                .contains("WATCH")
                 .then(|| sleep(MOMENT))
                 .and(None)
         },

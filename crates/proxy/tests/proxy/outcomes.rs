@@ -98,27 +98,6 @@ fn a_refusal_is_passed_on_only_while_nothing_can_have_been_applied() {
 }
 
 #[test]
-fn a_part_that_is_refused_is_tried_again_if_another_part_was_applied() {
-    let refusing_b = |times| {
-        Rig::new(move |command, tries| match command {
-            "DEL b" if tries < times => "-UNAVAILABLE".into(),
-            _ => ":1".into(),
-        })
-    };
-    assert_eq!(refusing_b(3).connect().ask("DEL a b", 1), ":2");
-    assert!(
-        refusing_b(usize::MAX)
-            .connect()
-            .ask("DEL a b", 1)
-            .contains("may have been applied")
-    );
-    assert_eq!(
-        Rig::in_turn(&["-OOM full"]).connect().ask("DEL a b", 1),
-        "-OOM full"
-    );
-}
-
-#[test]
 fn commands_on_one_slot_keep_their_order_through_refusals() {
     // Each reply says how many commands the node had answered before.
     let clock = Mutex::new(0);
@@ -250,10 +229,9 @@ fn a_watch_that_is_lost_is_not_renewed() {
     let replies = rig
         .connect()
         .ask("WATCH a;WATCH {a}2;WATCH {a}3;MULTI;INCR a;EXEC", 6);
-    assert_eq!(
-        (&*replies, rig.seen().len()),
-        ("+OK +OK +OK +OK +QUEUED *-1", 2)
-    );
+    assert_eq!(replies, "+OK +OK +OK +OK +QUEUED *-1");
+    let is_needless = |it: &Request| it.command.ends_with("EXEC") || it.command.contains("{a}3");
+    assert!(!rig.seen().iter().any(is_needless));
 }
 
 #[test]

@@ -81,7 +81,7 @@ impl Rig {
     pub fn before(nodes: Arc<Nodes>, adjust: impl FnOnce(&mut Config)) -> Rig {
         let mut config = Config {
             seeds: nodes.addrs().map(Into::into).collect(),
-            splits_writes: None,
+            splits_writes: true,
             timeout: PATIENCE / 2,
             clients_max: 1000,
             buffer_bytes_max: 16 << 20,

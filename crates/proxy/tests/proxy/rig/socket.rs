@@ -1,7 +1,7 @@
 //! Connections within a [world](super::world), which act like those of Linux on loopback. `real_sockets.rs` puts
 //! the same questions to both.
 
-use super::world::{now, wait};
+use super::world::{now, spend_a_moment, wait};
 use scatterback_protocol::Time;
 use scatterback_protocol::late::{self, FULL_BYTES, Sighting};
 use scatterback_proxy::kernel;
@@ -286,6 +286,7 @@ impl io::Read for Socket {
 
 impl io::Write for Socket {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        spend_a_moment();
         self.block(1, |context| self.handle().poll_write(context, bytes))
     }
 

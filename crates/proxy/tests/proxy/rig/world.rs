@@ -17,6 +17,8 @@ use std::time::Duration;
 const HOP: Duration = Duration::from_micros(25);
 /// That of tokio's timers.
 const TICK: Duration = Duration::from_millis(1);
+/// A scene that lasts longer is stuck.
+const LIFE: Duration = Duration::from_secs(600);
 
 /// A proxy.
 pub trait Process {
@@ -89,6 +91,11 @@ pub fn now() -> Duration {
 
 pub fn sleep(time: Duration) {
     wait::<()>(Some(time), |_| Poll::Pending);
+}
+
+/// No two of a scene's writes have the same date.
+pub fn spend_a_moment() {
+    member().0.state().now += Duration::from_micros(2);
 }
 
 /// Each party that has something to do gets a turn.
@@ -170,6 +177,7 @@ impl World {
     }
 
     fn step(&self, end: Duration) {
+        assert!(now() < LIFE, "the scene is stuck");
         let processes = PROCESSES.with_borrow_mut(|all| {
             all.retain(|it| it.strong_count() > 0);
             Vec::from_iter(all.iter().filter_map(Weak::upgrade))
@@ -180,7 +188,7 @@ impl World {
             false => HOP,
         };
         let alarm = state.alarms.first().map_or(end, |it| it.0);
-        state.now = (state.now + pause).min(alarm).min(end);
+        state.now = (state.now + pause).min(alarm.min(end).max(state.now));
         while let Some(&(at, number)) = state.alarms.first()
             && at <= state.now
         {
