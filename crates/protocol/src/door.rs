@@ -3,7 +3,7 @@
 //!
 //! A door is a proxy, or a node for its direct clients. It never guesses why a client has closed.
 //!
-//! 1. It dates each write. No date lies after the client's close, and none falls on one connection.
+//! 1. It dates each write. No date falls on one connection, or lies after a close that the door can know of.
 //! 2. After `-LATE` it looks at the socket once, and repeats the write only for a sign of life.
 //! 3. Later writes wait for a closed client's writes to the same keys. For keys that are not known they wait
 //!    for [`GRACE`], and then go. That changes no date, so the master protects them.
@@ -50,7 +50,10 @@ pub struct Read {
 /// When some input came. It holds for the requests that end in that input.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Dates {
+    /// Behind a full socket, the input may be older. But its client may be there, and get an answer that must stand.
     pub date: Time,
+    /// The client had not closed by then. It is the date, unless a close may be stuck.
+    pub seen: Time,
     pub deadline: Time,
     /// The date is only that of the read, which may have come after a close. See [`Visitor::settle`].
     pub is_provisional: bool,
@@ -102,7 +105,7 @@ pub struct Visitor {
     held_back_until: Time,
     /// The same for those that the socket has dropped while the door left it full.
     resent_until: Time,
-    last_date: Time,
+    last: Dates,
     /// When the last reply left, and the last that was acknowledged although the socket showed nothing else.
     replied_at: Time,
     taken_at: Option<Time>,
@@ -119,7 +122,6 @@ impl Visitor {
             seen_at: connected_after,
             open_at: connected_after,
             empty_at: connected_after,
-            last_date: connected_after,
             ..Visitor::default()
         }
     }
@@ -142,20 +144,31 @@ impl Visitor {
         if read.arrived.is_some() {
             self.note_no_close(arrived);
         }
-        if !self.may_hide_close(arrived) || arrived <= self.seen_at + GRACE {
-            self.last_date = self.last_date.max(arrived);
-        }
-        let date = self.last_date.max(self.seen_at.min(arrived));
+        let seen = match self.may_hide_close(arrived) && self.seen_at + GRACE < arrived {
+            true => self.last.seen.max(self.seen_at),
+            false => self.last.seen.max(arrived),
+        };
+        let date = (self.last.date).max(if self.has_hung_up() { seen } else { arrived });
         (self.empty_at, self.read_at) = (empty_at, read.ended);
         if read.is_drained {
             self.empty_at = empty_at.max(read.began);
             self.note_room(read.ended);
         }
-        self.last_date = date;
-        Dates {
+        self.last = Dates {
             date,
-            deadline: date.min(empty_at) + GRACE,
+            seen,
+            deadline: seen.min(empty_at) + GRACE,
             is_provisional: read.arrived.is_none(),
+        };
+        self.last
+    }
+
+    /// The door has polled for closes at that time, and has had none for this client. Nor has it left input in the
+    /// socket for longer than [`GRACE`], without saying so by a read or a look.
+    #[inline]
+    pub fn note_poll(&mut self, at: Time) {
+        if !self.has_hung_up() {
+            self.note_no_close(at);
         }
     }
 
@@ -163,13 +176,14 @@ impl Visitor {
     /// the read, and have [looked](Self::observe) if there was one.
     #[inline]
     pub fn settle(&self, dates: Dates) -> Dates {
-        let date = match dates.is_provisional && self.may_have_closed() {
-            true => dates.date.min(self.open_at),
-            false => dates.date,
+        let latest = match dates.is_provisional && self.may_have_closed() {
+            true => self.open_at,
+            false => Time::NEVER,
         };
         Dates {
-            date,
-            deadline: dates.deadline.min(date + GRACE),
+            date: dates.date.min(latest),
+            seen: dates.seen.min(latest),
+            deadline: dates.deadline.min(dates.seen.min(latest) + GRACE),
             is_provisional: false,
         }
     }
@@ -228,7 +242,7 @@ impl Visitor {
     /// For the stamp of any attempt.
     #[inline]
     pub fn seen(&self, dates: Dates) -> Time {
-        self.seen_at.max(dates.date)
+        self.seen_at.max(dates.seen)
     }
 
     /// It must follow a look that was made after the refusal came. `seen` is what the refused attempt said.
@@ -266,7 +280,13 @@ impl Visitor {
         matches!(self.sighting.socket, Socket::HungUp | Socket::Reset)
     }
 
-    /// The same, unless the last look has shown that it still reads.
+    /// Whether no reply can reach it, so that no look could show anything new.
+    #[inline]
+    pub fn is_reset(&self) -> bool {
+        self.sighting.socket == Socket::Reset
+    }
+
+    /// The same as [`Self::has_hung_up`], unless the last look has shown that it still reads.
     #[inline]
     pub fn may_have_closed(&self) -> bool {
         self.has_hung_up() && !self.sighting.is_reading
@@ -275,7 +295,7 @@ impl Visitor {
     /// Whether its close, if any, has come only after the deadline of these writes. That never decides whether a
     /// write is late, but work that no master can date may be ended for it.
     pub fn has_outstayed(&self, dates: Dates) -> bool {
-        self.open_at.max(self.seen_at) >= dates.date + GRACE
+        self.open_at.max(self.seen_at) >= dates.seen + GRACE
     }
 
     /// Whether a close from before this time could have been stuck until then.

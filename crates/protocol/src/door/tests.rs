@@ -81,6 +81,18 @@ fn what_a_full_socket_has_held_back_or_dropped_is_as_old_as_the_last_sign_of_lif
     assert_eq!(date(2000, 2000, 30), at(2000));
 }
 
+/// It may be the retry of a write that another full socket still holds.
+#[test]
+fn it_counts_against_other_writes_from_its_arrival_unless_its_client_has_closed() {
+    for (socket, date_ms) in [(Socket::Full, 890), (Socket::HungUp, 100)] {
+        let mut visitor = Visitor::new(at(0));
+        look(&mut visitor, 900, socket);
+        let dates = visitor.note_read(read(Some(890), 900, 2 * FULL_BYTES));
+        assert!(dates.date <= at(date_ms) && visitor.seen(dates) <= at(100));
+        assert_eq!(dates.date == at(890), socket == Socket::Full);
+    }
+}
+
 #[test]
 fn a_socket_that_is_emptied_at_once_is_soon_trusted_again() {
     let mut visitor = Visitor::new(at(0));
