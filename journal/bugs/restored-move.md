@@ -7,7 +7,7 @@ A restore into the live cluster kept the list as it should, but seven elements a
 
 **Cause.** `restore` loaded [the notes and transit lists of moves](stranded-job.md) like any other keys, and a proxy then settled those moves. By putting an element back it created the list, which `restore` took for one that is to be kept.
 
-**Fix.** `restore` [reads those keys while it checks the files](../../crates/proxy/src/commands/unfinished.rs), and never loads them. Each element is loaded as a part of its source, unless the files say that it has arrived. So `--match` and `--replace` apply to it as to the rest of that list.
+**Fix.** `restore` [reads those keys while it checks the files](../../crates/scatterback/src/snapshots/unfinished.rs), and never loads them. Each element is loaded as a part of its source, unless the files say that it has arrived. So `--match` and `--replace` apply to it as to the rest of that list.
 
 **Test.** `an_element_that_was_between_two_lists_is_restored_with_its_source`, in [restoring.rs](../../crates/scatterback/tests/real/restoring.rs). With the fix, both runs on real nodes ended with exactly 150,000 elements.
 

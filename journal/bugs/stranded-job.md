@@ -6,7 +6,7 @@
 
 **Cause.** The move ran inside the client's session. A first fix made it a task that went on until it was done, but only that task knew where the element in its `-moving-` key belonged, and no other proxy could find the key.
 
-**Fix.** [The nodes now hold all that is known of a move](../../crates/proxy/src/commands/transit.rs), in one hash for each slot. The destination's hash first notes that an element is expected. A script takes the element, and notes its place in the source's hash. Another
+**Fix.** The nodes now hold all that is known of a move, in one hash for each slot. The destination's hash first notes that an element is expected. A script takes the element, and notes its place in the source's hash. Another
 pushes it only if it is still expected. So anybody can settle a move: delete the expectation, and then put the element back unless it has arrived. That needs no clock, and no proof that the first proxy is dead. One that was merely slow finds its push refused, and begins again.
 Every proxy with `--split-writes` reads all these hashes soon after it starts, and then once a minute. It settles its own failed moves in the same way, so requests no longer need to outlast their timeout.
 

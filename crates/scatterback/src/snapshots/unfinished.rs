@@ -4,10 +4,9 @@
 //! list* in its own slot, and the destination's ledger said whether it had arrived. Those keys are not restored.
 //! Each element that has not arrived is restored as a part of its source.
 
+use scatterback_protocol::Slot;
 use scatterback_rdb::file::KeyRecord;
 use scatterback_rdb::{Blob, Value};
-use scatterback_resp::slot::Slot;
-use scatterback_resp::words::parse_integer;
 use std::collections::{BTreeMap, BTreeSet};
 
 const MOVING: &str = "-moving-";
@@ -60,7 +59,9 @@ impl UnfinishedMoves {
         let place = Place {
             transit,
             is_left: words.next()? == b"LEFT",
-            life_ms: parse_integer(words.next()?).and_then(|ms| ms.try_into().ok()),
+            life_ms: str::from_utf8(words.next()?)
+                .ok()
+                .and_then(|ms| ms.parse().ok()),
         };
         let source = words.next()?.to_vec();
         self.places.entry(source).or_default().push(place);

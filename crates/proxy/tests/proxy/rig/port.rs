@@ -13,15 +13,18 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{Sender, channel};
 use std::time::{Duration, UNIX_EPOCH};
 
+/// A client, its input, the time, and who takes the replies.
+type Errand = (usize, Vec<u8>, Duration, Sender<Vec<String>>);
+
 pub struct Port {
-    requests: Sender<(usize, Vec<u8>, Duration, Sender<Vec<String>>)>,
+    requests: Sender<Errand>,
     clients: AtomicUsize,
     writes: AtomicUsize,
 }
 
 impl Port {
     pub fn start() -> Port {
-        let (port, requests) = channel::<(usize, Vec<u8>, Duration, Sender<_>)>();
+        let (port, requests) = channel::<Errand>();
         std::thread::spawn(move || {
             let (mut rig, mut open) = (None, HashSet::from([0]));
             for (client, bytes, now, answer) in requests {

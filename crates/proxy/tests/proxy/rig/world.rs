@@ -208,7 +208,9 @@ impl World {
             std::thread::park();
         }
         let panic = self.state().panic.take();
-        panic.into_iter().for_each(|it| resume_unwind(it));
+        if let Some(panic) = panic {
+            resume_unwind(panic);
+        }
     }
 
     fn hand_back(&self) {
