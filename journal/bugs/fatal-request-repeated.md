@@ -8,7 +8,7 @@
 
 **Fix.** Each request remembers the nodes that were sent it and never answered. After three such nodes it goes to no other, and ends in `-INDOUBT`, or `Error::Unknown`. The proxy tells incarnations apart, and the Rust client addresses. Pipelined reads that have seen two deaths go one at a time, so that only the fatal one is given up. A blocking command that a node had for 2 s starts its count again, since it was only waiting.
 
-**Test.** `a_request_rides_out_two_deaths_and_is_not_sent_again_after_a_third`, in [doubts.rs](../../crates/proxy/tests/doubts.rs) and in [the client's outcomes.rs](../../crates/client/tests/outcomes.rs), and `a_fatal_read_in_a_pipeline_is_given_up_alone`.
+**Test.** `a_request_rides_out_two_deaths_and_is_not_sent_again_after_a_third`, in [doubts.rs](../../crates/proxy/tests/proxy/doubts.rs) and in [the client's outcomes.rs](../../crates/client/tests/outcomes.rs), and `a_fatal_read_in_a_pipeline_is_given_up_alone`.
 
 **Cost.** An innocent request that meets three deaths in a row can now fail ([details](innocent-request-given-up.md)). A fatal one can still cost three nodes, since it cannot be told from an innocent one sooner, and more if the application sends it again. Only the node's own limit can prevent that.
 

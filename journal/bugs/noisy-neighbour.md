@@ -8,7 +8,7 @@
 
 **The fix.** Commands beyond a client's first 16 go on separate connections. Reads of one slot must stay on one connection, so a client whose replies keep others waiting is moved away as one with large replies is, and its window shrinks to 16.
 
-**The tests.** The tests named `a_pipeline_of_slow_...` in `crates/proxy/tests/safeguards`.
+**The tests.** The tests named `a_pipeline_of_slow_...` in `crates/proxy/tests/proxy`.
 
 **The cost.** Up to two more connections to each node, if clients pipeline deeply.
 

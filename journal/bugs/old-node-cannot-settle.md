@@ -8,7 +8,7 @@
 
 **Fix.** After that refusal, the proxy sends a script that returns a random word, under the write's own name and in its slot. If the word comes back, it has taken the write's receipt, so the write has not run and never will, and the error holds. Any other reply but an error is the write's saved one. So is the write's own error if it comes again, and is on the proxy's list of errors that only a command which has run can earn, such as `WRONGTYPE`. An error that nobody has listed therefore ends in `-INDOUBT`, and never in a wrong answer.
 
-**Test.** `an_old_node_settles_a_write_by_a_script_under_its_name`, `an_error_that_a_write_has_earned_is_found_in_its_receipt_at_an_old_node` and `an_old_nodes_refusal_is_no_receipt_although_it_comes_twice`, in [doubts.rs](../../crates/proxy/tests/doubts.rs).
+**Test.** `an_old_node_settles_a_write_by_a_script_under_its_name`, `an_error_that_a_write_has_earned_is_found_in_its_receipt_at_an_old_node` and `an_old_nodes_refusal_is_no_receipt_although_it_comes_twice`, in [doubts.rs](../../crates/proxy/tests/proxy/doubts.rs).
 
 **Cost.** One more round trip, only in that case.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A login, and the `PING` that finds a node for a script without keys, cost a node next to nothing. They may go to one more node each time that the wait doubles. So the sixth node is asked after 0.8 s, and at most eleven have the question within 30 s.
 
-**Test.** `a_login_or_a_script_without_keys_finds_the_one_node_of_six_that_answers` in `crates/proxy/tests/safeguards`.
+**Test.** `a_login_or_a_script_without_keys_finds_the_one_node_of_six_that_answers` in `crates/proxy/tests/proxy`.
 
 **Cost.** While logins are slow at every node, each is checked by more nodes. Other questions, such as `CONFIG GET`, keep the limit of three, as [the manual](../../docs/applications.md#through-the-proxy) now says. They go first to the node that answered last.
 

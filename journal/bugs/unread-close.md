@@ -13,7 +13,7 @@ If the outage ended within that time, the proxy also took more of its requests w
 **Fix.** All client sockets are in one `epoll` set that reports only closes (`closes.rs`). Before a write is queued, the proxy notes the closes that have arrived, so the write waits for what those clients have left in its slot.
 The runtime polls that set along with the sockets. So it already knows whether a close came before the first request of a read that had to wait, and only a pipeline needs a system call. A session that is waiting for replies judges its close at once, by the same rules as before.
 
-**Tests.** `no_write_overtakes_those_of_a_client_that_has_closed_while_it_was_not_being_read`, `no_write_overtakes_those_of_a_client_whose_close_a_busy_proxy_has_yet_to_read` and `no_more_is_taken_from_a_client_that_has_given_up_just_before_an_outage_ends`, in [giving_up.rs](../../crates/proxy/tests/safeguards/giving_up.rs). Each fails without the fix.
+**Tests.** `no_write_overtakes_those_of_a_client_that_has_closed_while_it_was_not_being_read`, `no_write_overtakes_those_of_a_client_whose_close_a_busy_proxy_has_yet_to_read` and `no_more_is_taken_from_a_client_that_has_given_up_just_before_an_outage_ends`, in [giving_up.rs](../../crates/proxy/tests/proxy/giving_up.rs). Each fails without the fix.
 On real processes, clients also closed or reset a TCP connection, or closed a Unix socket, behind four kinds of pipeline. When they left just before the master resumed, 63 of 96 newer values were replaced without the fix, and none with it.
 The audit's `gone-clients` passed in all of six runs, with seeds 7711 to 7713 and 7721 to 7723. That shows little, since it rarely meets this case.
 

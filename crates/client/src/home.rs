@@ -5,10 +5,11 @@
 
 use crate::Reply;
 use crate::access::denied;
+use crate::connect::{Network, Tcp};
 use scatterback_names::{Host, addresses};
 use scatterback_protocol::level::{FeatureLevel, FeatureLevels, OLDEST_PEER, UPGRADE_STEP};
 use std::net::SocketAddr;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fmt, io};
 
 /// How a node from before release 0.2.0 answers.
@@ -18,6 +19,7 @@ const OUTDATED: &str = "ERR unknown subcommand or wrong number of arguments for 
 #[derive(Debug)]
 pub struct Home {
     pub(crate) seeds: Vec<Host>,
+    pub(crate) network: Arc<dyn Network>,
     known: Mutex<Known>,
 }
 
@@ -69,8 +71,14 @@ impl Home {
     pub fn new(seeds: &[Host]) -> Home {
         Home {
             seeds: seeds.to_vec(),
+            network: Arc::new(Tcp),
             known: Mutex::default(),
         }
+    }
+
+    /// Its nodes are reached in this way.
+    pub fn over(self, network: Arc<dyn Network>) -> Home {
+        Home { network, ..self }
     }
 
     /// The present addresses of the hosts that were given at the start. There may be none.
@@ -78,19 +86,9 @@ impl Home {
         addresses(&self.seeds)
     }
 
-    /// Whether requests may have keys in several slots, as far as the connections so far have shown.
-    pub fn has_trades(&self) -> bool {
-        self.known().level >= FeatureLevel::RELEASE_0_4.0.into()
-    }
-
-    /// Whether its nodes know the stamps of writes that yield.
-    pub fn has_yielding_writes(&self) -> bool {
-        self.known().level >= FeatureLevel::RELEASE_0_5.0.into()
-    }
-
-    /// Whether all the nodes that it has met had no map yet, and so could not tell the level.
-    pub fn lacks_level(&self) -> bool {
-        self.is_scatterback() && self.known().level == 0
+    /// Whether some node may pop for a waiter for as long as its proxy vouches for it.
+    pub fn may_want_vouches(&self) -> bool {
+        self.known().level < FeatureLevel::RELEASE_0_6.0.into()
     }
 
     /// A node has shown that the cluster has reached this level.

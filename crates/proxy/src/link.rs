@@ -44,7 +44,6 @@ pub struct Dial {
     pub login: Option<Login>,
     pub resp3: bool,
     pub is_read_only: bool,
-    pub carries_parts: bool,
     pub maps: watch::Receiver<Arc<Map>>,
     /// The version of the last map that a node had left.
     pub last_loss: Rc<Cell<i64>>,
@@ -250,8 +249,7 @@ impl Dial {
             // A node then soon refuses a request for a key that is not back yet, where it would
             // otherwise hold it, and with it every other client's requests on this link.
             Command::keyless("CLIENT").arg("NO-HOLD").arg("ON"),
-            // Messages then keep their order, whichever nodes they are published through. An older
-            // node refuses this.
+            // Messages then keep their order, whichever nodes they are published through.
             ordered(),
         ];
         if let Some(Lane::Reads | Lane::BulkReads | Lane::Writes) = self.lane {
@@ -260,9 +258,6 @@ impl Dial {
         }
         if self.is_read_only {
             greetings.push(Command::keyless("CLIENT").arg("ROLE").arg("READ-ONLY"));
-        }
-        if self.carries_parts {
-            greetings.push(Command::keyless("CLIENT").arg("PARTS").arg("ON"));
         }
         greetings.extend(self.resp3.then(|| Command::keyless("HELLO").arg("3")));
         greetings

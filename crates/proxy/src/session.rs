@@ -12,7 +12,6 @@ use crate::commands::connection::{Identity, NOT_AUTHENTICATED};
 use crate::commands::once::Once;
 use crate::commands::plan::{Plan, Slots, blocks, needs_several_nodes, permit_across};
 use crate::commands::pubsub::{Family, Subscriptions};
-use crate::commands::split::Parts;
 use crate::commands::watch::Watch;
 use crate::commands::{functions, info, queues, slowlog, whole};
 use crate::foresight::changes_of;
@@ -32,7 +31,6 @@ use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
-use scatterback_runtime::unacknowledged_bytes;
 use smallvec::SmallVec;
 use std::pin::pin;
 use std::rc::Rc;
@@ -133,7 +131,7 @@ pub async fn serve(
     // The first look dates a close that has come. For the second, the connection has ended.
     let look = || (!seat.is_idle()).then(|| pipeline.look());
     look();
-    let tcp = seat.socket.take().filter(|_| seat.is_tcp());
+    let tcp = seat.socket.take().filter(|_| seat.is_tcp);
     look();
     seat.has_hung_up.set();
     client.kill();
@@ -143,7 +141,7 @@ pub async fn serve(
     // yet sent.
     if let (Some(hang_up), Some(socket)) = (hang_up, tcp) {
         let all_arrived = async {
-            while unacknowledged_bytes(socket) > 0 {
+            while socket.unacknowledged_bytes() > 0 {
                 sleep(LINGER_POLL).await;
             }
         };
@@ -486,21 +484,6 @@ impl Session {
             Slots::Several if blocks(entry, args) => {
                 return self.block_across(entry, args, origin).await;
             }
-            Slots::Several if is_cut && !cluster.home.has_trades() => {
-                let (parts, slots) = Parts::of(entry, args);
-                let request = (ask_of(origin), 2 * parts.bytes());
-                let in_parts = parts.run(cluster, self.client.clone(), origin);
-                let plan = Plan::of(entry, args, self.writes(entry));
-                let whole = plan.run(self.proxy.clone(), self.pipeline.clone(), origin);
-                let run = async move {
-                    match in_parts.await? {
-                        Some(reply) => Ok(reply),
-                        None => whole.await,
-                    }
-                };
-                self.pipeline.run_job(request, slots, false, run);
-                return Ok(None);
-            }
             // Cluster libraries cut the others themselves, so those are portable.
             Slots::Several if !is_cut => permit_across(&self.proxy, entry.writes)?,
             Slots::One(_) | Slots::Several => {}
@@ -698,7 +681,7 @@ impl Session {
         words[0] = match (is_by_name, self.writes(entry)) {
             (_, true) if is_function => b"FCALL",
             // Its link then forbids writes.
-            (_, false) if name == "fcall" && proxy.cluster.home.has_yielding_writes() => b"FCALL",
+            (_, false) if name == "fcall" => b"FCALL",
             (_, false) if is_function => b"FCALL_RO",
             (false, true) => b"EVAL",
             (false, false) => b"EVAL_RO",
@@ -741,27 +724,17 @@ impl Session {
         args: Args<'_>,
         origin: Origin,
     ) -> Result<Vec<u8>, Error> {
-        let (cluster, command) = (&self.proxy.cluster, Command::from_words(args));
+        let cluster = &self.proxy.cluster;
         let slot = self
             .watch
             .as_ref()
             .map_or(Slot::of(args[1]), |watch| watch.slot);
         let earlier = self.watch.replace(Watch::lost(slot));
-        if cluster.home.has_trades() {
-            let mut slots = Vec::from_iter(entry.keys_in(args).map(Slot::of));
-            slots.sort_unstable();
-            let watch = Watch::across(earlier, cluster, origin, &args[1..]);
-            let (failures, demand) = (&self.pipeline.failures, (Kind::Read, &slots[..], origin));
-            self.watch = Some(failures.in_turn(&**cluster, demand, watch).await?);
-            return Ok(OK.to_vec());
-        }
-        if entry.keys_in(args).any(|key| Slot::of(key) != slot) {
-            permit_across(&self.proxy, false)?;
-        }
-        self.watch = Some(match earlier {
-            Some(watch) => watch.extend(command).await,
-            None => Watch::begin(cluster, origin, slot, command).await?,
-        });
+        let mut slots = Vec::from_iter(entry.keys_in(args).map(Slot::of));
+        slots.sort_unstable();
+        let watch = Watch::extend(earlier, cluster, origin, &args[1..]);
+        let (failures, demand) = (&self.pipeline.failures, (Kind::Read, &slots[..], origin));
+        self.watch = Some(failures.in_turn(&**cluster, demand, watch).await?);
         Ok(OK.to_vec())
     }
 
