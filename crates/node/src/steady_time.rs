@@ -231,10 +231,15 @@ impl SteadyTime {
     }
 
     fn count(&mut self, now: Time, is_over: bool) {
-        let mut tally = self.panel.tally(now);
+        let (mut tally, tolerance) = (self.panel.tally(now), drift(self.timing.heartbeat()));
         tally.own = self.clock.map(SteadyClock::offset);
+        // A node without a time takes one from those that it hears, so as to have a vote. It stays in doubt.
+        if tally.own.is_none() && self.panel.round_age(now) >= self.timing.retry() {
+            tally.own = tally.middle_of_the_heard(tolerance).map(Bounds::middle);
+            self.clock = tally.own.map(SteadyClock::new);
+        }
         let middle = match is_over || Mutant::FirstClockDecides.is_on() {
-            true => tally.middle_of_the_heard(drift(self.timing.heartbeat())),
+            true => tally.middle_of_the_heard(tolerance),
             false => tally.middle(),
         };
         let Some(middle) = middle else {

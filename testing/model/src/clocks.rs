@@ -135,7 +135,7 @@ impl Clocks {
                 is_most(keepers.count(), ballot.asked)
             }),
             Some(Flaw::LetTheRestDecide) if are_given_up && ballot.votes.len() >= 3 => {
-                median(heard.map(|it| it.wall.into()).collect()).map(|it| it as i8)
+                median(heard.map(|it| it.wall.into())).map(|it| it as i8)
             }
             _ => None,
         };

@@ -20,6 +20,8 @@ pub type Tap = Box<dyn FnMut(&Message)>;
 pub struct Observer {
     /// The newest that any coordinator has sent.
     pub map: ClusterMap,
+    /// How often the steady time has been founded.
+    pub eras: u32,
     /// The logs that were declared dead, in order.
     pub deaths: Vec<LogId>,
     /// Each log's last head that was appended to, and those opened since.
@@ -75,6 +77,7 @@ impl Observer {
     pub fn new(processes: usize) -> Observer {
         Observer {
             map: ClusterMap::default(),
+            eras: 0,
             deaths: Vec::new(),
             tap: None,
             heads: BTreeMap::new(),
@@ -339,6 +342,9 @@ impl Observer {
             && !self.deaths.contains(&before.log)
         {
             self.deaths.push(before.log);
+        }
+        if matches!(change, MapChange::Era(it) if Some(*it) != self.map.era && it.number > 0) {
+            self.eras += 1;
         }
         self.map.apply(change.clone());
     }

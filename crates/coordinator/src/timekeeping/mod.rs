@@ -31,6 +31,8 @@ pub struct Timekeeper {
     /// How far the date that an operator vouches for is ahead of this process's clock, and until when.
     word: Option<(i64, Time)>,
     vacancy: Option<Vacancy>,
+    /// Since when only one node has had the time, while others wait for it.
+    lone_since: Option<Time>,
 }
 
 /// No node is known to have the time.
@@ -83,6 +85,9 @@ impl Timekeeper {
         self.standbys.retain(|_, it| now < it.heard_at + heartbeat);
         if map.up().any(|it| self.keeper(it, map).is_some()) {
             self.vacancy = None;
+            if let Some(founding) = self.relieve_lone_keeper(store, detector, turn) {
+                return self.begin_era(founding, store);
+            }
             if turn.is_due(Timing::retry) {
                 detector.set_pace(self.keep_calendar(store, turn));
             }
@@ -113,6 +118,36 @@ impl Timekeeper {
     fn keepers(&self, map: &ClusterMap) -> Vec<(&Witness, i64)> {
         let speakers = speakers(map).into_iter();
         speakers.filter_map(|it| self.keeper(it, map)).collect()
+    }
+
+    /// If the other nodes cannot hear the only one that has the time, one of them takes it over.
+    fn relieve_lone_keeper(
+        &mut self,
+        store: &Store,
+        detector: &mut Detector,
+        turn: &mut Turn,
+    ) -> Option<Founding> {
+        let (state, since) = (store.committed(), self.lone_since.take());
+        let map = &state.map;
+        let mut keepers = map.up().filter_map(|it| self.keeper(it, map));
+        let (keeper, offset) = keepers.next().filter(|_| keepers.next().is_none())?;
+        let has_era = |it: &&Member| detector.health(it.id).map(|it| it.map_version) >= map.era.map(|it| it.number);
+        let others = map.up().filter(has_era).filter_map(|it| Some((it.id, self.witness(it)?)));
+        let others = Vec::from_iter(others.filter(|(_, it)| it.node != keeper.node));
+        let heir = others.iter().map(|it| it.1).max_by_key(|it| it.heard_at)?;
+        let since = since.unwrap_or(turn.now);
+        if heir.heard_at >= since + turn.config.timing.heartbeat() / 2 {
+            return Some(Founding {
+                founder: heir.node?,
+                offset: heir.from_coordinator(keeper.for_coordinator(offset)),
+                basis: Basis::Carried,
+            });
+        }
+        if turn.is_due(Timing::silence) {
+            (others.iter()).for_each(|it| detector.ping(it.0, state, turn));
+        }
+        self.lone_since = Some(since);
+        None
     }
 
     /// Returns the pace.
@@ -267,8 +302,9 @@ impl Timekeeper {
             offset,
             basis,
         } = founding;
-        tracing::info!(%founder, ?basis, "no node has the time; beginning a new era");
+        tracing::info!(%founder, ?basis, "beginning a new era of the steady time");
         Mark::EraBegun.hit();
+        self.lone_since = None;
         let witness = self.nodes.values().find(|it| it.node == Some(founder));
         let anchor = anchor(witness.expect("the founder was heard"), offset);
         let (state, mut record) = (store.draft(), store.draft().time.clone());

@@ -10,14 +10,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 const SEATS: usize = 8;
+/// New seats cost connections, so a node that is sure of the time draws them only after so many bad rounds in a row.
+const BAD_ROUNDS_MAX: u32 = 3;
 
 pub struct Panel {
     timing: Timing,
     seats: BTreeMap<LogId, Seat>,
     /// The version of the map for which the seats were drawn, and the founder that had one.
     drawn_for: Option<(u64, Option<LogId>)>,
-    /// It changes after a round in which most seats gave no time, so that others are drawn.
+    /// It changes so that others are drawn.
     salt: u64,
+    bad_rounds: u32,
     /// None if a new round is due.
     round_began: Option<Time>,
     retry_at: Time,
@@ -45,6 +48,7 @@ impl Panel {
             seats: BTreeMap::new(),
             drawn_for: None,
             salt: 0,
+            bad_rounds: 0,
             round_began: None,
             retry_at: Time(0),
             has_news: false,
@@ -121,8 +125,16 @@ impl Panel {
     ) -> Time {
         let now = Time(question.asked_at);
         let is_over = self.is_round_over(now);
-        if is_over && self.tally(now).heard.len() * 2 < self.seats.len() {
-            (self.salt, self.drawn_for) = (self.salt + 1, None);
+        if is_over {
+            // With fixed seats, two groups could each outvote the other in their own panels, and drift apart for good.
+            let own = question.time.map(|it| it.offset_from(now));
+            let heard = self.tally(now).heard;
+            let is_bad = heard.len() * 2 < self.seats.len()
+                || own.is_some_and(|own| heard.iter().any(|it| !it.contains(own)));
+            self.bad_rounds = if is_bad { self.bad_rounds + 1 } else { 0 };
+            if self.bad_rounds >= BAD_ROUNDS_MAX || is_bad && is_in_doubt {
+                (self.salt, self.bad_rounds, self.drawn_for) = (self.salt + 1, 0, None);
+            }
         }
         let is_new = is_over || self.round_began.is_none();
         if is_new {
@@ -165,6 +177,11 @@ impl Panel {
             machines.entry(place).or_default().push(member);
         }
         let mut machines = Vec::from_iter(machines.into_values());
+        // All hear the same node of a machine, but one that seeks the time must be able to find it at any.
+        for members in machines.iter_mut().filter(|_| founder.is_none()) {
+            members.sort_by_key(|it| it.log);
+            members.truncate(1);
+        }
         let is_elsewhere = |it: &Vec<&Member>| it[0].profile.machine != me.profile.machine;
         if machines.iter().any(is_elsewhere) {
             machines.retain(is_elsewhere);

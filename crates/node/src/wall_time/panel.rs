@@ -594,17 +594,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the time stays behind")]
-    fn known_bug_a_long_step_back_leaves_the_time_behind() {
-        let mut cluster = five_nodes();
-        for wall in [-HOUR_MS, 0] {
-            cluster.votes.iter_mut().for_each(|it| it.wall = wall);
-            cluster.run(LASTING_STEP.as_secs() + 5, &[0, -HOUR_MS]);
-        }
-        assert_eq!(cluster.votes[0].kept, Some(0), "the time stays behind");
-    }
-
-    #[test]
     fn nodes_that_restart_with_fast_clocks_do_not_follow_them_once_no_other_has_a_time() {
         let mut cluster = five_nodes();
         let restart = |cluster: &mut Cluster, node: usize, wall| {

@@ -8,6 +8,24 @@ use std::time::Duration;
 /// Wall clocks show whole milliseconds.
 const ROUNDING: Duration = Duration::from_millis(1);
 
+/// What may shorten a lifetime, besides that.
+#[derive(Clone, Copy)]
+pub struct Allowance {
+    /// Wall clocks count at feature level 8, and for the length of an outage in which machines have rebooted.
+    pub counts_wall_clocks: bool,
+    /// The machines' own clocks gain at most one part in so many.
+    pub gain: u32,
+    /// For so long a node may have drifted from the others.
+    pub unchecked: Duration,
+}
+
+impl Allowance {
+    fn of(self, lifetime: Duration) -> Duration {
+        // The steady time is also paced and nudged, and nodes agree on it to within a round trip.
+        (lifetime + self.unchecked) / self.gain + lifetime / 1333 + 2 * ROUNDING
+    }
+}
+
 /// A key, and one of its fields.
 type Register = (usize, u8);
 
@@ -34,9 +52,15 @@ impl Lifetimes {
 
     /// A key that was found absent too early, with the write before that and the operation that
     /// found it so.
-    pub fn find_early_expiry(&self) -> Option<(Register, Operation, Operation)> {
+    pub fn find_early_expiry(
+        &self,
+        allowance: Allowance,
+    ) -> Option<(Register, Operation, Operation)> {
         let (least, greatest) = self.clock_errors_ms;
-        let slack = Duration::from_millis(greatest.abs_diff(least)) + ROUNDING;
+        let wall_error = Duration::from_millis(greatest.abs_diff(least));
+        let slack = |lifetime| {
+            allowance.of(lifetime) + wall_error * u32::from(allowance.counts_wall_clocks)
+        };
         self.operations.iter().find_map(|(&key, all)| {
             let found_absent = |(operation, _): &&(Operation, _)| {
                 matches!(
@@ -50,7 +74,7 @@ impl Lifetimes {
                     let removes_after = match (other.action, other.outcome) {
                         (Action::Delete, Outcome::Existed(false)) => None,
                         (Action::Delete, _) => Some(Duration::ZERO),
-                        _ => lifetime.map(|lifetime| lifetime.saturating_sub(slack)),
+                        _ => lifetime.map(|lifetime| lifetime.saturating_sub(slack(lifetime))),
                     };
                     let may_follow_write =
                         other.outcome == Outcome::Unknown || other.answered >= write.sent;

@@ -2,7 +2,7 @@
 
 mod client;
 mod collections;
-mod lifetimes;
+pub(crate) mod lifetimes;
 mod listener;
 pub(crate) mod resp;
 mod values;

@@ -1,7 +1,7 @@
 //! What clients ask for, and what each answer says about the keys.
 
 use super::collections::CollectionCommand;
-use super::lifetimes::Lifetimes;
+use super::lifetimes::{Allowance, Lifetimes};
 use super::resp::{Reply, encode};
 use super::values::{PATCHED_BYTES_MIN, Values};
 use crate::dice::Dice;
@@ -549,7 +549,7 @@ impl Workload {
         Some(total.unwrap_or(0))
     }
 
-    pub fn check_history(&self) {
+    pub(crate) fn check_history(&self, allowance: Allowance) {
         if let Err((&(key, field), violation)) = self.history.check() {
             let Key {
                 name, slot, kind, ..
@@ -558,7 +558,7 @@ impl Workload {
                 "{kind:?} key {name} (field {field}, slot {slot}): {violation}"
             ));
         }
-        if let Some(((key, _), write, absence)) = self.lifetimes.find_early_expiry() {
+        if let Some(((key, _), write, absence)) = self.lifetimes.find_early_expiry(allowance) {
             let name = &self.keys[key].name;
             Promise::RightAnswers.fail(format!("key {name} expired early:\n{write}\n{absence}"));
         }

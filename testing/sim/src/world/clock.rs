@@ -1,4 +1,4 @@
-//! A process's monotonic clock, which has an origin and a rate of its own.
+//! A machine's monotonic clock, which has an origin and a rate of its own until it reboots.
 
 use crate::dice::Dice;
 use fastrand::Rng;
@@ -14,9 +14,13 @@ pub(super) struct MonotonicClock {
     lost: u64,
 }
 
+pub(super) fn greatest_gain(may_drift_far: bool) -> u64 {
+    if may_drift_far { 64 } else { 1_000 }
+}
+
 impl MonotonicClock {
     pub fn random(rng: &mut Rng, may_drift_far: bool) -> MonotonicClock {
-        let fastest = if may_drift_far { 64 } else { 1_000 };
+        let fastest = greatest_gain(may_drift_far);
         MonotonicClock {
             origin: Time(rng.u64(..1 << 50) * u64::from(rng.bool())),
             gain: rng.pick(&[fastest, 10_000, 1_000_000_000]),
@@ -32,6 +36,10 @@ impl MonotonicClock {
     /// It has stood still for this long, during which nobody has read it.
     pub fn lose(&mut self, duration: Duration) {
         self.lost += duration.as_nanos() as u64;
+    }
+
+    pub fn leap(&mut self, by: Duration) {
+        self.origin = self.origin + by;
     }
 
     /// The world's time at which the clock has reached `reading`.

@@ -31,12 +31,29 @@ pub fn play(nodes: usize, script: impl Fn(&mut World)) {
 }
 
 pub fn play_with(setup: impl Fn(u64) -> Setup, script: impl Fn(&mut World)) {
-    stage::play_with(|seed| at_level_8(setup(seed)), &script);
-    stage::play_with(setup, &script);
+    stage::play_with(&setup, &script);
+    if let Err((seed, failure)) = stage::try_play_seeds(3, |it| at_level_8(setup(it)), script) {
+        panic!("at feature level 8, with seed {seed}: {failure}");
+    }
+}
+
+/// Ends these nodes so that nothing is left of their time. The steady time outlives processes, so there every machine
+/// that carries it loses power.
+pub fn lose_time(world: &mut World, nodes: impl Iterator<Item = Id>) {
+    if !is_steady(world) {
+        return nodes.for_each(|node| world.kill(node));
+    }
+    for id in nodes.chain(world.coordinators()) {
+        world.cut_power(world.processes[id].machine);
+    }
+    world.coordinators().for_each(|id| world.start(id));
 }
 
 pub fn asks_time(message: &Message) -> bool {
-    matches!(message, Node(ToNode::AskTime { .. } | ToNode::AskSteadyTime(_)))
+    matches!(
+        message,
+        Node(ToNode::AskTime { .. } | ToNode::AskSteadyTime(_))
+    )
 }
 
 /// Whether it is the question of a node that has a time.
@@ -49,7 +66,10 @@ pub fn shows_time(message: &Message) -> bool {
 }
 
 pub fn is_reading(message: &Message) -> bool {
-    matches!(message, Coordinator(ToCoordinator::Clock(_)) | Node(ToNode::SteadyTime(_)))
+    matches!(
+        message,
+        Coordinator(ToCoordinator::Clock(_)) | Node(ToNode::SteadyTime(_))
+    )
 }
 
 pub const HOUR_MS: i64 = 3_600_000;

@@ -1,11 +1,11 @@
-//! One time server sets most wall clocks wrong (rule: steps-need-a-word).
+//! One time server sets most wall clocks wrong (rule: steps-need-a-word) (rule: only-dates-follow-wall-clocks).
 
 use crate::clock_stage::*;
 use crate::races::setup;
-use crate::stage::{SECOND, Stage, Subject, try_play};
+use crate::stage::{self, SECOND, Stage, Subject};
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_sim::world::network::Packet;
-use scatterback_sim::{Promise, Setup, World};
+use scatterback_sim::{Promise, World};
 use std::time::Duration;
 
 /// Returns a key that has ten minutes to live. So many nodes keep their right clocks.
@@ -92,9 +92,9 @@ fn the_step_is_followed_once_an_operator_vouches_for_its_time() {
                 world.run_for(SECOND * 4);
                 assert_eq!(clock_status(world).may_need_word(), is_held);
             }
-            // This excuses the early expiry.
+            // At feature level 8 the step shortens lifetimes, which this excuses.
             world.set_wall_clock(world.processes[0].machine, HOUR_MS);
-            assert!(!exists(world, key), "it has not expired");
+            assert_eq!(exists(world, key), is_steady(world));
             assert_eq!(world.observer.map.clock_step_ms, None);
         });
     }
@@ -288,18 +288,15 @@ fn so_does_one_that_loses_the_takeover_to_a_restarted_coordinator() {
     play(5, standby_loses_the_takeover);
 }
 
-/// Until it speaks, it looks like a dead one.
 #[test]
-#[should_panic(expected = "expired early")]
-fn known_bug_fast_clocks_are_followed_if_the_last_standby_is_heard_too_late() {
-    play(5, |world| restart_fast_around_a_standby(world, SECOND * 5));
+fn fast_clocks_are_not_followed_however_late_the_last_standby_is_heard() {
+    stage::play(5, |world| restart_fast_around_a_standby(world, SECOND * 5));
 }
 
 /// All wall clocks are right. The standby's machine is suspended until the others have all restarted.
 #[test]
-#[should_panic(expected = "right clocks wait for an operator")]
-fn known_bug_a_standby_that_was_suspended_bars_right_clocks_after_a_restart_of_all_others() {
-    play(5, |world| {
+fn a_standby_that_was_suspended_bars_no_right_clocks_after_a_restart_of_all_others() {
+    stage::play(5, |world| {
         world.run_for(SECOND * 2);
         let active = world.active_coordinator();
         let standby = world.coordinators().find(|&it| it != active).unwrap();
@@ -397,11 +394,9 @@ fn a_slow_monotonic_clock_leaves_no_node_without_a_time() {
     play(5, coordinators_drift_while_all_nodes_are_down);
 }
 
-/// To each process, this is the same as a step of all clocks.
 #[test]
-#[should_panic(expected = "right clocks give no time")]
-fn known_bug_right_clocks_are_barred_if_coordinators_hide_a_pause_while_all_nodes_are_down() {
-    play(5, |world| {
+fn nor_do_coordinators_that_hide_a_pause_while_all_nodes_are_down() {
+    stage::play(5, |world| {
         world.run_for(SECOND * 2);
         world.nodes().for_each(|id| world.kill(id));
         world
@@ -418,20 +413,19 @@ fn known_bug_right_clocks_are_barred_if_coordinators_hide_a_pause_while_all_node
     });
 }
 
-/// To each process, this is the same as a stop of an hour.
-#[test]
-#[should_panic(expected = "expired early")]
-fn known_bug_fast_clocks_are_followed_if_every_process_restarts() {
-    play(5, |world| {
-        let key = restart_fast(world, 0, HOUR_MS, restart_coordinators);
-        mend_and_expect(world, key);
-    });
+pub fn every_process_restarts_with_a_fast_clock(world: &mut World) {
+    let key = restart_fast(world, 0, HOUR_MS, restart_coordinators);
+    mend_and_expect(world, key);
 }
 
 #[test]
-#[should_panic(expected = "expired early")]
-fn known_bug_clocks_that_creep_ahead_together_are_followed() {
-    play(5, |world| {
+fn fast_clocks_are_not_followed_if_every_process_restarts() {
+    stage::play(5, every_process_restarts_with_a_fast_clock);
+}
+
+#[test]
+fn clocks_that_creep_ahead_together_are_not_followed() {
+    stage::play(5, |world| {
         let key = expiring_subject(world).key;
         set_expiring(world, key, SECOND * 60);
         for second in 0..30 {
@@ -483,12 +477,10 @@ fn no_key_expires_early_under_random_steps_restarts_and_pauses() {
     }
 }
 
-/// Four fast clocks would look the same.
 #[test]
-#[should_panic(expected = "right clocks give no time")]
-fn known_bug_a_minority_of_right_clocks_gives_no_time() {
-    play_with(setup, |world| {
-        crate::clocks::only_wrong_clocks_are_left(world, 0);
+fn a_minority_of_the_machines_carries_the_time_through_a_restart() {
+    stage::play_with(setup, |world| {
+        crate::clocks::four_are_left(world, 0, |world, all| all.for_each(|it| world.kill(it)));
         world.run_for(SECOND * 150);
         assert!(
             clock_status(world).unsettled.is_empty(),
@@ -497,10 +489,8 @@ fn known_bug_a_minority_of_right_clocks_gives_no_time() {
     });
 }
 
-/// A node goes by its own clock if that is within 2 s of the cluster's time.
 #[test]
-#[should_panic(expected = "it has expired early")]
-fn known_bug_one_clock_that_is_a_little_slow_shortens_a_lifetime() {
+fn one_clock_that_is_a_little_slow_shortens_no_lifetime() {
     let outlives_its_master = |error_ms| {
         move |world: &mut World| {
             let Subject { key, master, .. } = expiring_subject(world);
@@ -512,7 +502,5 @@ fn known_bug_one_clock_that_is_a_little_slow_shortens_a_lifetime() {
             assert!(exists(world, key), "it has expired early");
         }
     };
-    let control = try_play(|seed| Setup::plain(seed, 6), outlives_its_master(0));
-    assert!(control.is_ok(), "it fails with right clocks too");
-    play(6, outlives_its_master(-1000));
+    stage::play(6, outlives_its_master(-1000));
 }

@@ -1,7 +1,7 @@
 //! Wall clocks that are hours from the rest (rule: clocks-are-outvoted).
 
 use crate::clock_stage::*;
-use crate::races::{expiring_key_on_three_machines, set_all_clocks, setup};
+use crate::races::{self, expiring_key_on_three_machines, set_all_clocks, setup};
 use crate::stage::{FOREVER, SECOND, Stage, Subject};
 use scatterback_protocol::Timing;
 use scatterback_protocol::clocks::ClockStatus;
@@ -12,6 +12,7 @@ use scatterback_sim::world::process::Step;
 use scatterback_sim::{Promise, Setup, World};
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -119,8 +120,7 @@ fn the_first_few_clocks_after_a_restart_do_not_let_one_wrong_machine_set_the_tim
                     stray(world, id, 2 * HOUR_MS);
                 }
                 world.obstruct(Fate::Lost, SECOND * 8, move |packet| {
-                    is_reading(&packet.message)
-                        && (packet.from + 7 - master) % 7 >= heard
+                    is_reading(&packet.message) && (packet.from + 7 - master) % 7 >= heard
                 });
                 world.everyone().for_each(|id| world.start(id));
                 world.run_for(SECOND * 9);
@@ -146,8 +146,7 @@ fn the_only_node_that_knows_the_time_does_not_pass_on_a_jump_of_its_clock() {
                 }
                 world.run_for(SECOND * 3);
                 world.obstruct(Fate::Lost, SECOND * 8, move |packet| {
-                    is_reading(&packet.message)
-                        && packet.from != master
+                    is_reading(&packet.message) && packet.from != master
                 });
                 others.iter().for_each(|&id| world.start(id));
                 world.run_for(SECOND * 9);
@@ -255,8 +254,7 @@ fn a_coordinator_that_was_paused_unawares_sets_no_clock_forward() {
             world.run_for(SECOND * 30);
             set_expiring(world, key, SECOND * 20);
             world.obstruct(Fate::Lost, SECOND * 3, move |packet| {
-                packet.from == master
-                    && is_reading(&packet.message)
+                packet.from == master && is_reading(&packet.message)
             });
             world.resume_unaware(active, SECOND * 30);
             expect_its_whole_life_and_no_more(world, key);
@@ -382,7 +380,9 @@ fn restart_and_expect_the_time(world: &mut World, wrong: usize, silent: usize) {
         if shows_time(&packet.message) {
             told.insert(packet.from);
         }
-        is_reading(&packet.message) && !answered.insert(packet.from) && packet.from >= nodes - silent
+        is_reading(&packet.message)
+            && !answered.insert(packet.from)
+            && packet.from >= nodes - silent
     });
     for node in world.nodes().rev() {
         world.start(node);
@@ -484,7 +484,7 @@ fn a_minority_of_clocks_that_returns_first_does_not_set_the_time() {
                 ..
             } = expiring_subject(world);
             set_expiring(world, key, SECOND * 600);
-            world.nodes().for_each(|node| world.kill(node));
+            lose_time(world, world.nodes());
             let first = Vec::from_iter(backups.into_iter().chain([master]));
             for &node in &first {
                 stray(world, node, error_ms);
@@ -523,7 +523,7 @@ fn machines_that_are_gone_for_good_do_not_stop_expiry() {
             }
             set_expiring(world, key, SECOND * 20);
             expect_its_whole_life_and_no_more(world, key);
-            (0..4).for_each(|node| world.kill(node));
+            lose_time(world, 0..4);
             (0..4).for_each(|node| world.start(node));
             world.run_for(SECOND * 10);
             assert_eq!(clock_status(world).unsettled.len(), 4);
@@ -574,8 +574,7 @@ fn write_as_the_master_wakes(
     let name = format!("{{{}}}other", name.split(['{', '}']).nth(1).unwrap_or(name));
     world.coordinators().for_each(|id| world.kill(id));
     let client = world.listen(master, "PING");
-    let asks =
-        |it: &Packet| it.from == master && asks_time(&it.message);
+    let asks = |it: &Packet| it.from == master && asks_time(&it.message);
     for round in 0.. {
         world.say(client, &before(world).replace("KEY", &name));
         if world.run_until_sent(SECOND / 30, asks).is_some() && round > 100 {
@@ -645,17 +644,19 @@ fn so_does_a_stamped_write_under_a_long_failure_timeout() {
 }
 
 /// Five of nine machines go one by one, and the clocks of the rest are wrong when those restart.
-pub fn only_wrong_clocks_are_left(world: &mut World, error_ms: i64) -> usize {
+fn only_wrong_clocks_are_left(world: &mut World, error_ms: i64) -> usize {
+    four_are_left(world, error_ms, lose_time)
+}
+
+pub fn four_are_left(world: &mut World, error_ms: i64, end: fn(&mut World, Range<Id>)) -> usize {
     let key = expiring_subject(world).key;
     set_expiring(world, key, SECOND * 1000);
     for node in world.nodes().skip(4) {
         world.kill(node);
         world.run_for(SECOND * 20);
     }
-    for node in 0..4 {
-        world.kill(node);
-        stray(world, node, error_ms);
-    }
+    end(world, 0..4);
+    (0..4).for_each(|node| stray(world, node, error_ms));
     (0..4).for_each(|node| world.start(node));
     key
 }
@@ -675,12 +676,19 @@ fn a_minority_of_clocks_expires_nothing_however_long_it_is_alone() {
         play_with(setup, |world| {
             let key = only_wrong_clocks_are_left(world, error_ms);
             world.run_for(SECOND * 300);
-            assert_eq!(clock_status(world).wrong, [], "a right clock is blamed");
+            let wrong = clock_status(world).wrong;
+            // By now the steady time goes on from where it was stored.
+            let has_time = is_steady(world);
+            assert!(has_time || wrong.is_empty(), "a right clock is blamed");
             let command = Command::SetExpiring(world.workload.values.issue(0), 1_000_000);
             let master = world.subject_of(key).master;
             world.try_get_at(master, key);
             let reply = world.try_at(master, Request { key, command });
-            assert!(matches!(reply, Some(Reply::Error(_))), "{reply:?}");
+            assert_eq!(
+                matches!(reply, Some(Reply::Error(_))),
+                !has_time,
+                "{reply:?}"
+            );
             world.nodes().for_each(|node| world.start(node));
             world.run_for(SECOND * 5);
             assert!(exists(world, key), "it has expired early");
@@ -821,7 +829,7 @@ fn lose_readings(world: &mut World, duration: Duration, of: impl Fn(Id) -> bool 
 
 #[test]
 fn keys_expire_again_after_the_watermark_has_run_into_the_future() {
-    play_with(setup, watermark_runs_into_the_future);
+    crate::stage::play_with(level_8, watermark_runs_into_the_future);
 }
 
 pub fn watermark_runs_into_the_future(world: &mut World) {
@@ -839,4 +847,16 @@ pub fn watermark_runs_into_the_future(world: &mut World) {
     assert!(!exists(world, key), "it has come back");
     set_expiring(world, key, SECOND * 20);
     expect_its_whole_life_and_no_more(world, key);
+}
+
+/// Wall clocks expire keys only at feature level 8. [`crate::steady_time`] has these scenes for the steady time.
+#[test]
+fn no_wall_clock_brings_an_expired_key_back() {
+    for script in [
+        races::key_expires_and_its_next_master_has_a_slower_clock,
+        races::key_expires_while_writes_are_refused_and_the_clocks_go_back,
+        races::all_clocks_but_one_run_ahead_while_writes_are_refused,
+    ] {
+        crate::stage::play_with(level_8, script);
+    }
 }

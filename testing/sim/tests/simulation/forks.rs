@@ -838,7 +838,7 @@ impl Move {
             copied_as_of: 0,
             heard_ms: None,
             postmark: None,
-pace_ppm: None,
+            pace_ppm: None,
             fence: None,
             inquiry: None,
             heard_inquiry: *news.message.heard_inquiry().expect("it is a map"),

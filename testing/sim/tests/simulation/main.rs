@@ -55,6 +55,7 @@ mod saturated;
 mod second_ends;
 mod slow_links;
 mod stage;
+mod steady_time;
 mod stranded;
 mod torn;
 mod trade_limits;

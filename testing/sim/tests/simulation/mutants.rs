@@ -5,7 +5,7 @@ use crate::stage::{threads, try_play, without_spares};
 use crate::{
     clocks, commits, cuts, ends, events, exits, functions, handovers, hidden_pauses, jobs, juries,
     late, limits, losses, messages, old_stores, on_demand, pulses, racks, room, salvage,
-    second_ends, stranded, torn, trades, woken,
+    second_ends, steady_time, stranded, torn, trades, woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -131,22 +131,14 @@ fn script(mutant: Mutant) -> Option<Script> {
         TombstoneDroppedWithSources => {
             races::recovery_master_deletes_a_key_and_dies_before_dropping_its_source
         }
-        ExpiryWithoutWrite => races::key_expires_and_its_next_master_has_a_slower_clock,
-        IgnoreExpiryWatermark => races::key_expires_while_writes_are_refused_and_the_clocks_go_back,
-        LowerExpiryWatermarkAtOnce => clocks::watermark_runs_into_the_future,
-        CountOnlyClocksThatAreUp => clocks::fast_clocks_are_alone_after_a_restart,
-        IgnoreLaterTime => clocks::master_is_paused_unawares_and_not_missed,
-        IgnoreSplitTime => clocks::fast_clocks_creep_while_right_machines_are_down,
-        DeadlineUnconfirmed => clocks::master_wakes_to_a_write_with_a_lifetime,
-        FollowAnyStep => crate::clock_steps::time_server_errs_while_nodes_restart_in_turn,
-        ForgetHeardTime => crate::clock_steps::most_nodes_restart_into_a_step,
-        CoordinatorsForgetTime => crate::clock_steps::nodes_restart_fast_while_the_last_is_paused,
-        TakeLateReportOfTime => crate::clock_steps::late_ping_meets_a_restart,
-        IgnoreTimeOfStandbys | AwaitNoStandby => crate::clock_steps::standby_loses_the_takeover,
-        HearsayIgnoresWallClock => crate::clock_steps::coordinators_drift_while_all_nodes_are_down,
-        ForgetTrialOfTime => crate::clock_steps::most_nodes_restart_again_after_a_fast_start,
-        FollowBriefStepBack => crate::clock_steps::clocks_step_back_and_return,
-        ForgetClockStep => crate::clock_steps::everything_restarts_after_a_step,
+        ExpiryWithoutWrite => steady_time::key_expires_unsaved_and_the_time_goes_back,
+        IgnoreExpiryWatermark => steady_time::key_expires_unwritten_and_the_time_goes_back,
+        DeadlineUnconfirmed | IgnoreJurors | KeepOwnTime => {
+            clocks::master_wakes_to_a_write_with_a_lifetime
+        }
+        FirstClockDecides => steady_time::two_clocks_leap_and_answer_first,
+        ForgetAnchors => crate::clock_steps::every_process_restarts_with_a_fast_clock,
+        CalendarStepsAhead => steady_time::dates_are_named_while_the_clocks_step,
         TrustOwnClock => clocks::master_jumps_either_way,
         ServeWithoutTime => clocks::all_restart_and_one_is_fast,
         WatchOutlivesAssignment => races::watched_slot_leaves_and_returns,
@@ -385,9 +377,29 @@ fn script(mutant: Mutant) -> Option<Script> {
         RemovalPassesWaiter => late::waiter_returns_from_a_paused_proxy,
         OvertakeRefused => late::pipeline_meets_a_slow_replay,
         TrustHeadAfterReboot => return Some((setup_in_memory, races::power_is_lost_everywhere)),
-        _ => return None,
+        _ => return Some((crate::clock_stage::level_8, script_at_level_8(mutant)?)),
     };
     Some((setup, script))
+}
+
+fn script_at_level_8(mutant: Mutant) -> Option<fn(&mut World)> {
+    use Mutant::*;
+    Some(match mutant {
+        LowerExpiryWatermarkAtOnce => clocks::watermark_runs_into_the_future,
+        CountOnlyClocksThatAreUp => clocks::fast_clocks_are_alone_after_a_restart,
+        IgnoreLaterTime => clocks::master_is_paused_unawares_and_not_missed,
+        IgnoreSplitTime => clocks::fast_clocks_creep_while_right_machines_are_down,
+        FollowAnyStep => crate::clock_steps::time_server_errs_while_nodes_restart_in_turn,
+        ForgetHeardTime => crate::clock_steps::most_nodes_restart_into_a_step,
+        CoordinatorsForgetTime => crate::clock_steps::nodes_restart_fast_while_the_last_is_paused,
+        TakeLateReportOfTime => crate::clock_steps::late_ping_meets_a_restart,
+        IgnoreTimeOfStandbys | AwaitNoStandby => crate::clock_steps::standby_loses_the_takeover,
+        HearsayIgnoresWallClock => crate::clock_steps::coordinators_drift_while_all_nodes_are_down,
+        ForgetTrialOfTime => crate::clock_steps::most_nodes_restart_again_after_a_fast_start,
+        FollowBriefStepBack => crate::clock_steps::clocks_step_back_and_return,
+        ForgetClockStep => crate::clock_steps::everything_restarts_after_a_step,
+        _ => return None,
+    })
 }
 
 fn hunt(mutant: Mutant) -> Option<(u64, Failure)> {
