@@ -131,8 +131,13 @@ impl Timekeeper {
         let map = &state.map;
         let mut keepers = map.up().filter_map(|it| self.keeper(it, map));
         let (keeper, offset) = keepers.next().filter(|_| keepers.next().is_none())?;
-        let has_era = |it: &&Member| detector.health(it.id).map(|it| it.map_version) >= map.era.map(|it| it.number);
-        let others = map.up().filter(has_era).filter_map(|it| Some((it.id, self.witness(it)?)));
+        let has_era = |it: &&Member| {
+            detector.health(it.id).map(|it| it.map_version) >= map.era.map(|it| it.number)
+        };
+        let others = map
+            .up()
+            .filter(has_era)
+            .filter_map(|it| Some((it.id, self.witness(it)?)));
         let others = Vec::from_iter(others.filter(|(_, it)| it.node != keeper.node));
         let heir = others.iter().map(|it| it.1).max_by_key(|it| it.heard_at)?;
         let since = since.unwrap_or(turn.now);

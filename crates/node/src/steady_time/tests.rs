@@ -215,7 +215,7 @@ fn no_two_clocks_differ_by_as_much_as_a_write_takes_on_those_links() {
                 errors.map(|it| it / US),
                 write / US
             );
-            //assert!(errors.iter().all(|&it| it < write));
+            assert!(errors.iter().all(|&it| it < write));
         }
     }
 }

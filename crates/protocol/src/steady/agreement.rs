@@ -98,9 +98,9 @@ fn middle_of(votes: Vec<Bounds>) -> Option<Bounds> {
     })
 }
 
-/// Moves an offset half of the way to a guess, but no faster than 250 millionths of the time that has `passed`. Delays that
+/// Moves an offset towards a guess, but no faster than 250 millionths of the time that has `passed`. Delays that
 /// differ each way bias all guesses alike, and could otherwise run the whole cluster's time away.
 pub fn nudge(offset: i64, guess: i64, passed: Duration) -> i64 {
     let most = nanos(passed / 4000);
-    offset.saturating_add((guess.saturating_sub(offset) / 2).clamp(-most, most))
+    offset.saturating_add(guess.saturating_sub(offset).clamp(-most, most))
 }
