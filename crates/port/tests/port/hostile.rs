@@ -24,6 +24,8 @@ const WORDS: &[&str] = &[
 
 #[test]
 fn any_bytes_are_understood_the_same_however_they_are_split_and_take_little_memory() {
+    // A process builds its table of commands once, for its first request.
+    Rig::new().ask("PING");
     bolero::check!()
         .with_iterations(3000)
         .with_type::<Vec<(u8, u8)>>()

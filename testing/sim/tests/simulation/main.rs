@@ -46,6 +46,7 @@ mod pulses;
 mod races;
 mod racks;
 mod ranges;
+mod rare_paths;
 mod replacements;
 mod restarts;
 mod room;
@@ -63,31 +64,26 @@ mod upgrades;
 mod walks;
 mod woken;
 
-use scatterback_probes::Mark;
 use scatterback_sim::{QUIET_SEEDS, Sweep, WIDE_SEEDS};
 
 const SHARE: u64 = 2000;
-const SEEDS_MAX: u64 = 20_000;
 
-/// Runs the fixed share, and then more seeds for as long as some rare path has not been reached.
 #[test]
 fn random_seeds_keep_every_promise_and_reach_every_rare_path() {
-    let (mut seeds, mut missed) = (0..SHARE, Mark::ALL.to_vec());
-    while !missed.is_empty() {
-        assert!(seeds.start < SEEDS_MAX, "no seed reached {missed:?}");
-        let sweep = Sweep {
-            seeds: seeds.clone(),
-            threads: stage::threads(),
-            mutant: None,
-            failures_max: 1,
-        };
-        let findings = sweep.run(|_, _| ());
-        if let Some((seed, failure)) = findings.failures.first_key_value() {
-            panic!("{failure}\nTo see it: cargo simulate --seed {seed} --trace");
-        }
-        missed.retain(|mark| !findings.marks.contains_key(mark));
-        seeds = seeds.end..seeds.end + SHARE / 4;
+    let sweep = Sweep {
+        seeds: 0..SHARE,
+        threads: stage::threads(),
+        mutant: None,
+        failures_max: 1,
+    };
+    let findings = sweep.run(|_, _| ());
+    if let Some((seed, failure)) = findings.failures.first_key_value() {
+        panic!("{failure}\nTo see it: cargo simulate --seed {seed} --trace");
     }
+    println!("seeds that reached each mark: {:?}", findings.marks);
+    let mut missed = findings.marks_missed();
+    missed.retain(|mark| rare_paths::SCRIPTED.iter().all(|it| it.0 != *mark));
+    assert_eq!(missed, [], "these need a script in rare_paths.rs");
 }
 
 /// Here the masters are idle, and faults are set off by messages and not by the time.

@@ -1,0 +1,34 @@
+//! Scripts for the rare paths that a fixed share of the random seeds could miss.
+
+use crate::stage::{FOREVER, SECOND, play_with};
+use crate::{pulses, room};
+use scatterback_probes::Mark;
+use scatterback_sim::{Setup, World};
+
+type Scripted = (Mark, fn(u64) -> Setup, fn(&mut World));
+
+/// A mark belongs here if fewer than one seed in a hundred reaches it.
+pub const SCRIPTED: &[Scripted] = &[
+    (Mark::VerdictWithheld, pulses::setup, no_node_can_be_heard),
+    (
+        Mark::ReplayBorrowed,
+        room::many_keys,
+        room::full_slot_has_many_tombstones,
+    ),
+];
+
+#[test]
+fn each_script_reaches_its_rare_path() {
+    for &(mark, setup, script) in SCRIPTED {
+        mark.take_hits();
+        play_with(setup, script);
+        assert!(mark.take_hits() > 0, "{mark:?} was not reached");
+    }
+}
+
+/// The coordinators may be the ones who are cut off, so they declare nobody dead.
+fn no_node_can_be_heard(world: &mut World) {
+    world.isolate(&Vec::from_iter(world.coordinators()), FOREVER);
+    world.run_for(SECOND * 5);
+    assert_eq!(world.observer.deaths, []);
+}
