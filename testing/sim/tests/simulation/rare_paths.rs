@@ -1,6 +1,6 @@
 //! Scripts for the rare paths that a fixed share of the random seeds could miss.
 
-use crate::stage::{FOREVER, SECOND, play_with};
+use crate::stage::{SECOND, play_with};
 use crate::{pulses, room};
 use scatterback_probes::Mark;
 use scatterback_sim::{Setup, World};
@@ -26,9 +26,9 @@ fn each_script_reaches_its_rare_path() {
     }
 }
 
-/// The coordinators may be the ones who are cut off, so they declare nobody dead.
+/// A coordinator that hears no node at all may be at fault itself, so it declares none dead.
 fn no_node_can_be_heard(world: &mut World) {
-    world.isolate(&Vec::from_iter(world.coordinators()), FOREVER);
+    world.nodes().for_each(|id| world.kill(id));
     world.run_for(SECOND * 5);
     assert_eq!(world.observer.deaths, []);
 }
