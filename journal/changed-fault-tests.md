@@ -713,3 +713,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## Found by a later check
 
 - [unrecorded.md](changed-fault-tests/unrecorded.md)
+
+## A rate that is now refused
+
+- [least-disk-rate.md](changed-fault-tests/least-disk-rate.md)

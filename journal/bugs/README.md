@@ -216,6 +216,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [message-order](message-order.md): One channel's messages changed places through the proxy
 - [message-passes-doubt](message-passes-doubt.md): A message went out behind a write that was in doubt
 - [minority-clocks](minority-clocks.md): A minority of wrong clocks deleted every key that had an expiry, once some right machines were down
+- [misread-settings](misread-settings.md): Settings were misread in silence
 - [misplaced-entries](misplaced-entries.md): One misplaced write on one disk could win over two sound replicas
 - [mute-node-stays-silent](mute-node-stays-silent.md): A standby named a running node as silent, and the operator waited for it
 - [needless-refusals](needless-refusals.md): Ordinary requests were refused as too large

@@ -147,6 +147,19 @@ def check_rendering():
     assert containers["node"]["readinessProbe"]["httpGet"]["path"] == "/copied", "the budget outruns the repair"
 
 
+def check_sizes() -> None:
+    for setting, cause in [
+        ("node.memory=64", "means bytes"),
+        ("node.memory=64gb", "ambiguous"),
+        ("node.flags={--disk-rate=100}", "means bytes"),
+        ("proxy.flags={--buffer-memory,1G}", "ambiguous"),
+        ("node.flags={--disk-rate=0,--job-memory=1Gi}", ""),
+    ]:
+        words = ["helm", "template", "kv", str(DEPLOY / "chart"), "--set", setting, "--set-json", APPLICATION]
+        done = subprocess.run(words, capture_output=True, text=True, check=False)
+        assert cause in done.stderr and bool(cause) == bool(done.returncode), f"{setting}: {done.stderr}"
+
+
 def check_names_of_secrets():
     """It works in a folder of its own, so that the cluster does not get these users."""
     make = ["env", "--chdir=names", DEPLOY / "chart/make-secrets", "kv", "games"]
@@ -232,6 +245,7 @@ def main():
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home:
         os.chdir(home)
         check_rendering()
+    check_sizes()
         check_names_of_secrets()
         check_order_of_roll()
         run("mount", "--mkdir", "-t", "tmpfs", "none", "memory")

@@ -30,6 +30,7 @@
 //! | `script_cache`, `stats` | compiled scripts, and the counters of `INFO` |
 //! | `watches`, `users`, `guesses` | what `WATCH` and `AUTH` check |
 //! | `arguments`, `decimal`, `score` | Redis's numbers |
+//! | `sizes` | the sizes and rates of settings |
 
 pub mod announcing;
 pub mod arguments;
@@ -53,6 +54,7 @@ pub mod score;
 mod script_cache;
 pub mod session;
 pub mod shared;
+pub mod sizes;
 pub mod snapshots;
 mod stats;
 pub mod sweeper;

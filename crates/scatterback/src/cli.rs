@@ -4,13 +4,14 @@
 mod flag_list;
 
 use crate::{
-    accept_loss, accept_time, certs, config, confirm_disks, drain, generate, local, logging,
+    accept_loss, accept_time, certs, config, confirm_disks, drain, flags, generate, local, logging,
     output, raise_level, server, snapshots, status, store_member, users,
 };
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use scatterback_metastore::{Sqlite, serve_parent};
 use scatterback_protocol::Build;
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use tracing::Level;
@@ -102,11 +103,7 @@ pub fn main() -> ExitCode {
             return ExitCode::from(2);
         }
     };
-    let cli = match program
-        .clone()
-        .try_get_matches_from(argv)
-        .and_then(|it| Cli::from_arg_matches(&it))
-    {
+    let cli = match parse(program.clone(), argv) {
         Ok(cli) => cli,
         Err(help) if !help.use_stderr() => help.exit(),
         Err(help) if help.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand => {
@@ -140,6 +137,18 @@ pub fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
+}
+
+fn parse(program: clap::Command, argv: Vec<OsString>) -> Result<Cli, clap::Error> {
+    let matches = program.try_get_matches_from(argv)?;
+    for given in std::iter::successors(Some(&matches), |it| Some(it.subcommand()?.1)) {
+        let paths = given
+            .ids()
+            .filter_map(|id| given.try_get_many::<PathBuf>(id.as_str()).ok()?);
+        (paths.flatten().try_for_each(|path| flags::check_path(path)))
+            .map_err(|why| clap::Error::raw(ErrorKind::InvalidValue, why))?;
+    }
+    Cli::from_arg_matches(&matches)
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
@@ -178,10 +187,12 @@ fn check_settings(command: &str, file: &Path) -> anyhow::Result<()> {
     // The file is a draft, so its path would tell the reader nothing.
     let argv = config::with_file(&program, argv.into());
     let argv = argv.map_err(|error| anyhow::anyhow!("{command}: {}", error.root_cause()))?;
-    let matches = program.try_get_matches_from(argv);
-    matches
-        .map(drop)
-        .map_err(|error| anyhow::anyhow!("{command}: {}", one_line(&error)))
+    let cli = parse(program, argv);
+    let cli = cli.map_err(|error| anyhow::anyhow!("{command}: {}", one_line(&error)))?;
+    match cli.command {
+        Command::Node(flags) => flags.check(),
+        _ => Ok(()),
+    }
 }
 
 /// The complaint and any tip, without the usage that follows them.

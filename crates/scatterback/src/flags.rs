@@ -7,14 +7,17 @@ use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueEnum};
 use scatterback_client::{Login, Options, Tls};
+use scatterback_commands::sizes;
 use scatterback_names::{Host, first_addresses};
 use scatterback_protocol::segment::SEGMENT_BYTES_MAX;
 use scatterback_protocol::{Addr, FeatureLevel, FeatureLevels};
 use scatterback_runtime::admin::Admin;
 use scatterback_runtime::tls::PeerTls;
 use serde::{Deserialize, Serialize};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
+
+pub use sizes::rate;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -161,22 +164,31 @@ pub fn on_or_off() -> impl TypedValueParser<Value = bool> {
 }
 
 pub fn size(text: &str) -> Result<u64, String> {
-    text.parse()
-        .map(|ByteSize(bytes)| bytes)
-        .map_err(|_| "expected a size, such as 256MiB or 100MB".into())
+    sizes::size(text, 4 << 10..=sizes::BYTES_MAX)
 }
 
 pub fn segment_size(text: &str) -> Result<u64, String> {
-    let fits = |bytes: &u64| (4 << 10..=SEGMENT_BYTES_MAX as u64).contains(bytes);
-    Some(size(text)?)
-        .filter(fits)
-        .ok_or_else(|| "a segment has from 4KiB to 16MiB".into())
+    sizes::size(text, 4 << 10..=SEGMENT_BYTES_MAX as u64)
 }
 
 pub fn job_memory(text: &str) -> Result<u64, String> {
-    Some(size(text)?)
-        .filter(|bytes| (16 << 20..=1 << 40).contains(bytes))
-        .ok_or_else(|| "it must be from 16MiB to 1024GiB".into())
+    sizes::size(text, 16 << 20..=1 << 40)
+}
+
+pub fn buffer_memory(text: &str) -> Result<u64, String> {
+    sizes::size(text, 1 << 20..=sizes::BYTES_MAX)
+}
+
+/// A shell expands `~` and variables only in some places, and a file of settings has no shell.
+pub fn check_path(path: &Path) -> Result<(), String> {
+    match path.as_os_str().as_encoded_bytes() {
+        [sign @ (b'~' | b'$'), ..] => Err(format!(
+            "the {} in {} would be taken as it stands: write the whole path",
+            *sign as char,
+            path.display()
+        )),
+        _ => Ok(()),
+    }
 }
 
 pub fn disk_seek(text: &str) -> anyhow::Result<Duration> {
@@ -210,7 +222,8 @@ pub fn check_memory(memory_bytes: u64, segment_bytes: u64) -> anyhow::Result<()>
     let needed = ByteSize(SEGMENTS_MIN * segment_bytes);
     anyhow::ensure!(
         memory_bytes >= needed.0,
-        "--memory must hold {SEGMENTS_MIN} segments: raise it to {needed}, or lower --segment-size"
+        "--memory must hold {SEGMENTS_MIN} segments, but is {}: raise it to {needed}, or lower --segment-size",
+        ByteSize(memory_bytes)
     );
     Ok(())
 }

@@ -143,9 +143,19 @@ pub fn load(path: &Path) -> Result<Vec<User>> {
     load().with_context(|| format!("cannot use {}", path.display()))
 }
 
-/// A final newline is not part of it.
+/// Spaces and line breaks at the end are not part of it. Others would be, unseen, so they are refused.
 pub fn read_password(path: &Path) -> Result<Vec<u8>> {
-    Ok(read_secret(path)?.trim_ascii_end().into())
+    let password = read_secret(path)?.trim_ascii_end().to_vec();
+    let (text, path) = (String::from_utf8_lossy(&password), path.display());
+    ensure!(
+        !text.contains(['\n', '\r']),
+        "{path} has several lines: leave only the password in it"
+    );
+    ensure!(
+        text.trim() == text,
+        "the password in {path} begins or ends with a space: take that out"
+    );
+    Ok(password)
 }
 
 fn parse(text: &str) -> Result<toml::Table> {

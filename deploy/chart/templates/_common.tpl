@@ -13,6 +13,28 @@
 {{/* It takes a value. Helm reads a number in a file as a float, and would print a large one with an exponent. */}}
 {{- define "scatterback.text" }}{{ if kindIs "float64" . }}{{ toJson . }}{{ else }}{{ . }}{{ end }}{{ end }}
 
+{{/*
+It takes the name of a setting and its size. A pod would refuse the same units, but only once it is rolled.
+*/}}
+{{- define "scatterback.checkSize" }}
+{{- $size := include "scatterback.text" (last .) | trim | trimSuffix "/s" }}
+{{- if regexMatch "^(1?[0-9]{1,4}|[0-9]*[.][0-9]*) *B?$" $size | and (ne $size "0") }}
+{{- fail (printf "%s: %s means bytes, which is too few: add a unit, such as MB or Gi" (first .) $size) }}
+{{- else if not (regexMatch "^[0-9.]+ *(B|[kKMGT]B|(?i:[kmgt]ib?))?$" $size) }}
+{{- fail (printf "%s: %s is ambiguous: write Gi or Mi for powers of 1024, or GB or MB for powers of 1000" (first .) $size) }}
+{{- end }}
+{{- end }}
+
+{{/* It takes a role's further flags, and lists them. */}}
+{{- define "scatterback.flags" }}
+{{- range regexFindAll "--(memory|disk-rate|job-memory|buffer-memory)[= ][^ ]*" (join " " .) -1 }}
+{{- include "scatterback.checkSize" (regexSplit "[= ]" . 2) }}
+{{- end }}
+{{- range . }}
+- {{ quote . }}
+{{- end }}
+{{- end }}
+
 {{/* A pod's host name. The list also has its number. */}}
 {{- define "scatterback.host" -}}
 {{ include "scatterback.name" (initial .) }}-{{ last . }}.{{ include "scatterback.domain" (initial .) }}

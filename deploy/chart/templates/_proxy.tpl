@@ -12,9 +12,7 @@ args:
   - {{ print "--password-file=/run/scatterback/" .Values.proxy.user | quote }}
   - --metrics-addr=[$(POD_IP)]:7302
   - --public-metrics
-  {{- range .Values.proxy.flags }}
-  - {{ quote . }}
-  {{- end }}
+  {{- include "scatterback.flags" .Values.proxy.flags | trim | nindent 2 }}
 resources: {requests: {cpu: 250m, memory: 256Mi}}
 volumeMounts: [{name: scatterback, mountPath: /run/scatterback, readOnly: true}]
 ports: [{name: proxy-metrics, containerPort: 7302}]

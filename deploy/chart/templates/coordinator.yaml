@@ -14,9 +14,7 @@
             {{- range until 5 }}
             - --etcd={{ include "scatterback.host" (list $ "store" .) }}:2379
             {{- end }}
-            {{- range .Values.coordinator.flags }}
-            - {{ quote . }}
-            {{- end }}
+            {{- include "scatterback.flags" .Values.coordinator.flags | trim | nindent 12 }}
           resources: {requests: {cpu: 500m, memory: 512Mi}}
           volumeMounts: [{name: secrets, mountPath: /run/scatterback, readOnly: true}]
           {{- include "scatterback.probes" 7301 | nindent 10 }}

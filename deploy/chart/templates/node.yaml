@@ -1,6 +1,7 @@
 {{- if lt (int .Values.node.count) 6 }}
 {{- fail "node.count must be at least 6, so that writes go on while one node is evicted and another fails" }}
-{{- end -}}
+{{- end }}
+{{- include "scatterback.checkSize" (list "node.memory" .Values.node.memory) -}}
 {{ include "scatterback.set" (list . "node") }}
         {{- if .Values.node.hostMemory }}
         - {name: notes, hostPath: {path: {{ quote .Values.node.hostMemory }}, type: Directory}}
@@ -28,9 +29,7 @@
             - --memory={{ include "scatterback.text" .Values.node.memory }}
             - --tls-dir=/run/scatterback
             - --users-file=/run/scatterback/users.toml
-            {{- range .Values.node.flags }}
-            - {{ quote . }}
-            {{- end }}
+            {{- include "scatterback.flags" .Values.node.flags | trim | nindent 12 }}
           resources:
             requests: {cpu: {{ quote .Values.node.cpu }}, memory: {{ include "scatterback.text" .Values.node.containerMemory | quote }}}
             limits: {memory: {{ include "scatterback.text" .Values.node.containerMemory | quote }}}

@@ -10,9 +10,7 @@
             {{- end }}
             - --data-dir=/var/lib/scatterback/store
             - --tls-dir=/run/scatterback
-            {{- range .Values.store.flags }}
-            - {{ quote . }}
-            {{- end }}
+            {{- include "scatterback.flags" .Values.store.flags | trim | nindent 12 }}
             - --
             # For etcd, this means the addresses of both families.
             - --listen-metrics-urls=http://0.0.0.0:2381

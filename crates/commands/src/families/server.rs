@@ -7,7 +7,6 @@ use crate::reply::Reply;
 use crate::request::{Call, Request};
 use crate::stats::Stats;
 use crate::table::{Command, Keys};
-use bytesize::ByteSize;
 use scatterback_keyspace::string;
 use scatterback_protocol::FeatureLevel;
 
@@ -79,11 +78,9 @@ pub fn config(request: &mut Request) -> Outcome {
             request.reply.ok();
         }
         ("set", [name, size]) if Keyword::new(name).as_str() == "disk-rate" => {
-            let size: Option<ByteSize> = excerpt(size).parse().ok();
-            let size = size.ok_or(error(
-                "ERR disk-rate must be a size such as 5MB or 64MiB, or 0 for no limit",
-            ))?;
-            request.host.set_disk_rate(size.as_u64());
+            let rate = crate::sizes::rate(&excerpt(size));
+            let rate = rate.map_err(|why| error_from(format!("ERR disk-rate: {why}")))?;
+            request.host.set_disk_rate(rate);
             request.reply.ok();
         }
         ("set", [name, us]) if name.eq_ignore_ascii_case(b"slowlog-log-slower-than") => {

@@ -106,7 +106,7 @@ fn the_disk_rate_takes_sizes() {
     let mut rig = Rig::new();
     for (size, bytes) in [
         ("5MB", 5_000_000),
-        ("3kB", 3000),
+        ("30kB", 30_000),
         ("2MiB", 2 << 20),
         ("1GiB", 1 << 30),
         ("0", 0),
@@ -117,7 +117,14 @@ fn the_disk_rate_takes_sizes() {
             "{reply}"
         );
     }
-    assert!(rig.ask("CONFIG SET disk-rate fast").starts_with("-ERR"));
+    rig.ask("CONFIG SET disk-rate 5MB");
+    for (size, cause) in [("fast", "a size"), ("100", "a unit"), ("5mb", "ambiguous")] {
+        let reply = rig.ask(&format!("CONFIG SET disk-rate {size}; CONFIG GET disk*"));
+        assert!(
+            reply.starts_with("-ERR") && reply.contains(cause) && reply.ends_with(" 5000000"),
+            "{reply}"
+        );
+    }
 }
 
 #[test]

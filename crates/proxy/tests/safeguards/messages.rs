@@ -9,7 +9,7 @@ use std::time::Duration;
 /// With the text by which a node knows each, and its reply after a lost attempt.
 const UNGUARDED: [(&str, &str, &str); 4] = [
     ("FLUSHALL", "FLUSHALL", "+OK"),
-    ("CONFIG SET disk-rate 1", "CONFIG SET", "+OK"),
+    ("CONFIG SET disk-rate 1MB", "CONFIG SET", "+OK"),
     ("SCRIPT FLUSH", "SCRIPT FLUSH", "+OK"),
     ("PUBLISH news 1", "PUBLISH", "-INDOUBT"),
 ];

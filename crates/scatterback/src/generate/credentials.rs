@@ -5,7 +5,7 @@ use super::settings::PROXY_USER;
 use super::tree::Tree;
 use crate::certs::{Authorities, DEFAULT_DAYS, Holder};
 use crate::private::make_private_dir;
-use crate::users;
+use crate::{flags, users};
 use anyhow::{Context, Result, ensure};
 use scatterback_commands::Role as UserRole;
 use scatterback_runtime::tls::Realm;
@@ -23,7 +23,10 @@ impl Credentials {
     pub fn open(home: &Path, description: &Description) -> Result<Credentials> {
         let signing = description.certificates.clone().unwrap_or("tls".into());
         let folders = [signing].into_iter().chain(description.also_trust.clone());
-        let authorities = folders.map(|dir| Authorities::open(&home.join(dir), DEFAULT_DAYS));
+        let authorities = folders.map(|dir| {
+            flags::check_path(&dir).map_err(anyhow::Error::msg)?;
+            Authorities::open(&home.join(dir), DEFAULT_DAYS)
+        });
         let mut roles = description.users.clone();
         let earlier = roles.insert(PROXY_USER.into(), UserRole::ReadOnly.name().into());
         ensure!(

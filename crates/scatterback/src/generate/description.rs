@@ -162,9 +162,16 @@ impl Description {
             }
         }
         for exception in &self.exceptions {
+            let mut unused = Vec::from(Role::ALL);
+            unused.retain(|role| exception.settings.contains_key(role.command()));
             for name in expand_all(&exception.hosts)? {
                 let host = find(&mut hosts, &name, "[[exceptions]]")?;
                 host.exceptions.push(exception.settings.clone());
+                unused.retain(|&role| !host.has(role));
+            }
+            if let Some(role) = unused.first().map(|it| it.command()) {
+                let hosts = &exception.hosts;
+                anyhow::bail!("[[exceptions]] has settings for a {role}, but {hosts:?} runs none");
             }
         }
         let hosts: Vec<Host> = hosts.into_values().collect();
@@ -184,9 +191,11 @@ impl Description {
                 counts.1
             );
             for (name, ip) in hosts.into_iter().zip(ips) {
-                all.insert(
-                    name,
-                    ip.parse().with_context(|| format!("cannot read {ip}"))?,
+                let ip = ip.parse().with_context(|| format!("cannot read {ip}"))?;
+                let other = all.insert(name.clone(), ip);
+                ensure!(
+                    other.is_none_or(|it| it == ip),
+                    "{name} is in [addresses] twice"
                 );
             }
         }

@@ -16,7 +16,7 @@ mod settings;
 mod tree;
 
 use crate::certs::Holder;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use credentials::Credentials;
 use description::{Description, Host, Role};
@@ -24,7 +24,7 @@ use scatterback_runtime::tls::Realm;
 use settings::{ETC, STATE, Settings};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use toml::{Table, toml};
+use toml::{Table, Value, toml};
 use tree::Tree;
 
 const OUTPUT: &str = "generated";
@@ -116,6 +116,15 @@ impl Generator<'_> {
                 "unknown table {table}: the tables are node, coordinator, store-member and proxy"
             );
         }
+        let mut folders = BTreeSet::new();
+        for &role in host.roles.iter().filter(|&&it| it != Role::Proxy) {
+            if let Some(Value::String(dir)) = self.settings.get(host, role, "data-dir") {
+                ensure!(
+                    folders.insert(PathBuf::from(&dir)),
+                    "two roles have the data-dir {dir}: set it for one, as in node.data-dir"
+                );
+            }
+        }
         let (etc, units) = (
             folder.folder(&ETC[1..])?,
             folder.folder("etc/systemd/system")?,
@@ -203,6 +212,7 @@ fn unit(role: Role, settings: &Table) -> Result<String> {
     let Some(dir) = data_dir.and_then(|dir| dir.as_str()).filter(is_unusual) else {
         return Ok(text.into());
     };
+    ensure!(dir.starts_with('/'), "the data-dir {dir} must begin with /");
     if dir.contains(|it: char| it.is_whitespace() || "%\"'\\".contains(it)) {
         bail!("systemd would misread the data-dir {dir}: use no spaces, quotes, \\ or % in it");
     }
@@ -235,7 +245,7 @@ mod tests {
             let settings = format!("[node]\ndata-dir = '{dir}'").parse().unwrap();
             unit(Role::Node, &settings).is_ok()
         };
-        let dirs = ["/mnt/nvme-1/kv", "/mnt/fast disk", "/mnt/50%full"];
-        assert_eq!(dirs.map(is_taken), [true, false, false]);
+        let dirs = ["/mnt/nvme-1/kv", "/mnt/fast disk", "/mnt/50%full", "kv"];
+        assert_eq!(dirs.map(is_taken), [true, false, false, false]);
     }
 }

@@ -17,35 +17,43 @@ pub struct Settings<'a> {
 }
 
 impl Settings<'_> {
-    /// One table for each of these roles. The description's own settings override what is made here.
+    /// One table for each of these roles. `[settings]` overrides what is made here, and each exception
+    /// overrides all before it. Within one of those, a role's own key overrides a general one.
     pub fn of(&self, host: &Host, roles: impl Iterator<Item = Role>) -> Table {
         let mut file = Table::new();
-        let layers = || {
-            [&self.description.settings]
-                .into_iter()
-                .chain(&host.exceptions)
-        };
-        for layer in layers() {
-            let general = layer.iter().filter(|(_, value)| !value.is_table());
-            file.extend(general.map(|(key, value)| (key.clone(), value.clone())));
-        }
         for role in roles {
             let mut table = self.made_for(host, role);
-            table.retain(|key, _| !file.contains_key(key));
-            for own in layers().filter_map(|layer| layer.get(role.command())?.as_table()) {
-                table.extend(own.clone());
+            for layer in self.layers(host) {
+                for (key, value) in layer.iter().filter(|(_, value)| !value.is_table()) {
+                    table.remove(key);
+                    file.insert(key.clone(), value.clone());
+                }
+                let own = layer.get(role.command()).and_then(Value::as_table);
+                table.extend(own.cloned().unwrap_or_default());
             }
             file.insert(role.command().into(), table.into());
         }
         file
     }
 
+    /// What the role's process on this host takes for the key, unless that is its default.
+    pub fn get(&self, host: &Host, role: Role, key: &str) -> Option<Value> {
+        let file = self.of(host, [role].into_iter());
+        file[role.command()].get(key).or(file.get(key)).cloned()
+    }
+
+    fn layers<'a>(&'a self, host: &'a Host) -> impl Iterator<Item = &'a Table> {
+        [&self.description.settings]
+            .into_iter()
+            .chain(&host.exceptions)
+    }
+
     /// Tables of the description's settings that no role would ever read.
     pub fn unknown_table<'a>(&'a self, host: &'a Host) -> Option<&'a String> {
-        let layers = [&self.description.settings]
-            .into_iter()
-            .chain(&host.exceptions);
-        let mut tables = layers.flatten().filter(|(_, value)| value.is_table());
+        let mut tables = self
+            .layers(host)
+            .flatten()
+            .filter(|(_, value)| value.is_table());
         let is_known = |key: &str| Role::ALL.iter().any(|role| role.command() == key);
         tables.find(|(key, _)| !is_known(key)).map(|(key, _)| key)
     }
@@ -113,11 +121,9 @@ impl Settings<'_> {
     }
 
     fn has_plain_clients(&self) -> bool {
-        self.with(Role::Node).all(|host| {
-            let file = self.of(host, [Role::Node].into_iter());
-            let own = file[Role::Node.command()].get("plain-clients");
-            own.or(file.get("plain-clients")) == Some(&Value::Boolean(true))
-        })
+        let setting = |host| self.get(host, Role::Node, "plain-clients");
+        self.with(Role::Node)
+            .all(|host| setting(host) == Some(true.into()))
     }
 
     fn with(&self, role: Role) -> impl Iterator<Item = &Host> {

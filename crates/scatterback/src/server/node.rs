@@ -76,7 +76,7 @@ pub struct Flags {
     segment_size: u64,
     /// The limit on a node's disk traffic, in bytes a second of reads and writes together; 0 is no
     /// limit
-    #[arg(long, value_name = "SIZE", default_value = "100MB", value_parser = flags::size)]
+    #[arg(long, value_name = "SIZE", default_value = "100MB", value_parser = flags::rate)]
     disk_rate: u64,
     /// For hard disks: the time of one seek, which counts against --disk-rate for each read or
     /// write that does not start where the last one ended
@@ -147,9 +147,16 @@ pub struct Flags {
     plain_clients: bool,
 }
 
+impl Flags {
+    /// Refuses settings that cannot work together on any machine.
+    pub fn check(&self) -> anyhow::Result<()> {
+        flags::check_memory(self.memory, self.segment_size)
+    }
+}
+
 pub fn run(flags: Flags) -> anyhow::Result<()> {
     let common = &flags.common;
-    flags::check_memory(flags.memory, flags.segment_size)?;
+    flags.check()?;
     let has_users = flags.users_file.is_some();
     flags::check_exposure(
         flags.client_addr,

@@ -51,7 +51,7 @@ pub struct Flags {
     max_clients: usize,
     /// The most memory for all clients' requests and replies. Beyond it, the client that holds most
     /// is disconnected
-    #[arg(long, value_name = "SIZE", default_value = "512MiB", value_parser = flags::size)]
+    #[arg(long, value_name = "SIZE", default_value = "512MiB", value_parser = flags::buffer_memory)]
     buffer_memory: u64,
     /// Always sleep between requests. By default, a busy proxy polls for them on a spare core
     #[arg(long)]

@@ -35,7 +35,7 @@ pub struct Flags {
     #[arg(long, default_value = "4", value_parser = clap::value_parser!(u8).range(1..=64))]
     pub(super) jobs: u8,
     /// Bytes a second for each job. 0 is no limit
-    #[arg(long, default_value = "50MB", value_name = "SIZE", value_parser = flags::size)]
+    #[arg(long, default_value = "50MB", value_name = "SIZE", value_parser = flags::rate)]
     pub(super) rate: u64,
 }
 

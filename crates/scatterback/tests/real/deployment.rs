@@ -69,6 +69,11 @@ fn the_example_gives_each_of_400_nodes_its_files() {
     for (right, wrong, complaint) in [
         ("memory =", "memroy =", "is it memory?"),
         ("64GiB", "lots", "--memory"),
+        ("\"64GiB\"", "64", "without a unit"),
+        ("64GiB", "1MiB", "must hold 8 segments"),
+        ("/mnt/nvme", "~", "the ~ in ~/scatterback"),
+        ("node.disk-rate", "proxy.timeout", "runs none"),
+        ("[settings]", "[settings]\ndata-dir = '/a'", "two roles"),
         ("settings.node", "settings.nodes", "unknown table nodes"),
         ("metrics = true", "metric = true", "unknown field `metric`"),
         ("kv[021-040]", "kv[022-040]", "kv021.example.com is in none"),
@@ -89,6 +94,30 @@ fn the_example_gives_each_of_400_nodes_its_files() {
         let error = generate(home.path(), &EXAMPLE.replace(right, wrong)).unwrap_err();
         assert!(error.contains(complaint), "{wrong}: {error}");
         assert_eq!(secrets(), before);
+    }
+}
+
+#[test]
+fn the_last_block_wins_whether_or_not_it_names_the_role() {
+    let home = TempDir::new().unwrap();
+    let start =
+        "nodes = ['127.0.0.[1-2]']\ncoordinators = ['127.0.0.1']\nstore-members = ['127.0.0.1']";
+    let exception = "[[exceptions]]\nhosts = ['127.0.0.2']";
+    for keys in 0..8 {
+        let key = |block: u8| ["memory", "node.memory"][keys >> block & 1];
+        let [first, second, third] = [0, 1, 2].map(|it| format!("{} = '{}GiB'", key(it), it + 1));
+        let text =
+            format!("{start}\n[settings]\n{first}\n{exception}\n{second}\n{exception}\n{third}");
+        generate(home.path(), &text).unwrap();
+        for (host, memory) in [(1, "1GiB"), (2, "3GiB")] {
+            let path = format!("generated/hosts/127.0.0.{host}/etc/scatterback/scatterback.toml");
+            let file: toml::Table = fs::read_to_string(home.path().join(path))
+                .unwrap()
+                .parse()
+                .unwrap();
+            let taken = file["node"].get("memory").or(file.get("memory"));
+            assert_eq!(taken.unwrap().as_str(), Some(memory), "{text}");
+        }
     }
 }
 

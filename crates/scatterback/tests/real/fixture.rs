@@ -44,10 +44,16 @@ impl Fixture {
     }
 
     pub fn start_keeping_timeout(settings: Settings) -> Fixture {
+        Fixture::start_as_given(Settings {
+            segment_bytes: 64 << 10,
+            ..settings
+        })
+    }
+
+    pub fn start_as_given(settings: Settings) -> Fixture {
         let home = Home::new();
         let settings = Settings {
             base_port: home.ports.first,
-            segment_bytes: 64 << 10,
             ..settings
         };
         let cluster = Cluster::start(PROGRAM.as_ref(), home.dir.path(), &settings).unwrap();

@@ -180,25 +180,26 @@ fn ten_thousand_connections_are_all_answered() {
 
 #[test]
 fn a_read_waits_neither_for_half_a_value_nor_for_an_unsaved_write() {
-    let (fixture, large) = start();
+    const UNSAVED_BYTES: usize = 1_000_000;
+    let (fixture, large) = start_with_segments_of(16 << 20);
     let (key, value) = fixture.key_on(MASTER);
     // Its backups are too slow to save this within the test, yet keep granting the lease.
     for node in fixture.cluster.nodes() {
         fixture
             .ask::<()>(
                 &node.name,
-                redis::cmd("CONFIG").arg(&["SET", "disk-rate", "100"]),
+                redis::cmd("CONFIG").arg(&["SET", "disk-rate", "20kB"]),
             )
             .unwrap();
     }
-    let write = Cmd::set(&large, "y".repeat(LARGE_BYTES)).get_packed_command();
+    let write = Cmd::set(&large, "y".repeat(UNSAVED_BYTES)).get_packed_command();
     let (mut unsaved, mut unfinished) = (dial(&fixture), dial(&fixture));
     let before = figure(&fixture, "used_memory");
     unsaved.write_all(&write).unwrap();
     unfinished.write_all(&write[..write.len() / 2]).unwrap();
     eventually("the write is in the log", || {
         Some(figure(&fixture, "used_memory"))
-            .filter(|&used| used >= before + LARGE_BYTES)
+            .filter(|&used| used >= before + UNSAVED_BYTES)
             .ok_or("not yet")
     });
 
@@ -215,8 +216,15 @@ fn a_read_waits_neither_for_half_a_value_nor_for_an_unsaved_write() {
 
 /// Also returns the key of a large value on the master.
 fn start() -> (Fixture, String) {
-    let fixture = Fixture::start_with_fixed_slots(Settings {
+    start_with_segments_of(64 << 10)
+}
+
+fn start_with_segments_of(segment_bytes: u64) -> (Fixture, String) {
+    let fixture = Fixture::start_as_given(Settings {
         nodes: 4,
+        segment_bytes,
+        rebalance: false,
+        failure_timeout: Duration::from_secs(1),
         ..Settings::default()
     });
     let large = format!("{{{}}}:large", fixture.key_on(MASTER).0);

@@ -69,6 +69,9 @@ fn mistakes_in_the_file_are_named() {
             "allow-flush must be true or false",
         ),
         ("", "memory = 'plenty'", "'plenty' for '--memory"),
+        ("", "disk-rate = 100", "without a unit, 100 means bytes"),
+        ("", "memory = '64gb'", "the unit gb is ambiguous"),
+        ("", "data-dir = '~/data'", "the ~ in ~/data would be taken"),
     ] {
         machine.configure(top, table);
         let said = machine.start("node", &[]);
@@ -198,6 +201,12 @@ fn a_password_file_is_read_as_an_editor_saves_it() {
         assert_eq!(read(bytes).unwrap(), b"secret");
     }
     assert!(read(b"\xff\xfes\0e\0").unwrap_err().contains("UTF-16"));
+    assert!(read(b" secret").unwrap_err().contains("a space"));
+    assert!(
+        read(b"secret\n# for game\n")
+            .unwrap_err()
+            .contains("several lines")
+    );
 }
 
 #[test]

@@ -42,7 +42,7 @@ pub struct Recovery {
     #[arg(long)]
     overwrite: bool,
     /// Bytes a second for each backup's disk; lifted while loading
-    #[arg(long, default_value = "100MB", value_parser = flags::size)]
+    #[arg(long, default_value = "100MB", value_parser = flags::rate)]
     disk_rate: u64,
     #[arg(long, default_value = "2MiB", value_parser = flags::segment_size)]
     segment_size: u64,
