@@ -1,6 +1,6 @@
 # A proxy or Rust client could confirm writes in another cluster
 
-**State:** fixed.
+**State:** fixed. The vote below has since been [replaced by a name](../cluster-names.md).
 
 **Found by** a review of the documented limits (K12, W14).
 
@@ -19,6 +19,6 @@ So a proxy still starts while two of its three seeds are dead, and a stranger ca
 
 **The cost.** A start beside dead seeds takes up to 0.2 s. If half of the seeds are not nodes at all, or are forwarded addresses of dead nodes, the proxy waits until they are taken out.
 
-**What is left.** If most seeds are a stranger's, no fix is possible. A client that is meant for that cluster, and has one dead seed, has the same settings and gets the same answers, and must join (`known_bug_a_cluster_that_has_most_of_a_clients_seeds_is_joined`). A node of 0.4.0 cannot answer the question, and is believed as before, so that proxies can start during an upgrade.
+**What is left.** If most seeds are a stranger's, no fix is possible. A client that is meant for that cluster, and has one dead seed, has the same settings and gets the same answers, and must join. A node of 0.4.0 cannot answer the question, and is believed as before, so that proxies can start during an upgrade.
 
 **The test** is `the_only_seed_that_answers_is_believed_only_if_it_knows_the_others`.

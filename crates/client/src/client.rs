@@ -39,6 +39,9 @@ pub struct Options {
     pub login: Option<Login>,
     /// For a cluster whose client ports speak TLS.
     pub tls: Option<Tls>,
+    /// Join only the cluster whose coordinators have this `cluster-name`. The seeds may then include
+    /// addresses that are no longer its own.
+    pub cluster_name: Option<String>,
 }
 
 /// A connection to a whole cluster. Its clones share their sockets, which close when the last is
@@ -60,13 +63,15 @@ impl Default for Options {
             outwait_unavailable: false,
             login: None,
             tls: None,
+            cluster_name: None,
         }
     }
 }
 
 impl Client {
     /// Reads the cluster's map from any of these nodes. A refused login or certificate is reported
-    /// at once, and so are nodes of more than one cluster. Some may be down, but most must be nodes of the cluster.
+    /// at once, and so are nodes of more than one cluster. Some may be down, but all must be nodes of the cluster,
+    /// unless [`Options::cluster_name`] says which that is.
     pub async fn connect(seeds: &[SocketAddr], options: Options) -> Result<Client, Error> {
         Client::connect_to(&Vec::from_iter(seeds.iter().map(|&it| it.into())), options).await
     }
@@ -94,6 +99,7 @@ impl Client {
         let map = Arc::new(Map::new(seeds, options.clone()));
         let survey = survey_seeds(
             &map.dialer.home,
+            options.cluster_name.as_deref(),
             options.tls.as_ref(),
             options.login.as_ref(),
         );

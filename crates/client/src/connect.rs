@@ -27,6 +27,14 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
+/// What a node says of its cluster.
+pub(crate) struct Greeting {
+    pub identity: Identity,
+    /// The feature level, or 0 if the node has no lease. It then gives no name either.
+    pub level: u64,
+    pub name: Option<String>,
+}
+
 /// Connects, logs in, and checks that the node is of our cluster. No request is sent before
 /// that, so a refusal leaves none in doubt.
 pub async fn dial(
@@ -36,9 +44,9 @@ pub async fn dial(
     login: Option<&Login>,
     handshake_timeout: Duration,
 ) -> io::Result<Box<dyn Stream>> {
-    let (stream, identity, level) = meet(node, tls, login, handshake_timeout).await?;
-    home.admit(node, identity)?;
-    home.note_level(level);
+    let (stream, greeting) = meet(node, tls, login, handshake_timeout).await?;
+    home.admit(node, greeting.identity)?;
+    home.note_level(greeting.level);
     Ok(stream)
 }
 
@@ -47,7 +55,7 @@ pub(crate) async fn meet(
     tls: Option<&Tls>,
     login: Option<&Login>,
     handshake_timeout: Duration,
-) -> io::Result<(Box<dyn Stream>, Identity, u64)> {
+) -> io::Result<(Box<dyn Stream>, Greeting)> {
     let socket = staggered(|| TcpStream::connect(node)).await?;
     socket.set_nodelay(true)?;
     // After a plain close, a node runs the requests that it has received. After a reset it drops
@@ -59,8 +67,8 @@ pub(crate) async fn meet(
             None => Box::new(socket),
             Some(tls) => Box::new(tls.connect(node, socket).await?),
         };
-        let (identity, level) = greet(&mut stream, login).await?;
-        Ok((stream, identity, level))
+        let greeting = greet(&mut stream, login).await?;
+        Ok((stream, greeting))
     };
     timeout(handshake_timeout, shake_hands).await?
 }
@@ -75,8 +83,8 @@ fn close_when_dead(socket: &TcpStream) -> io::Result<()> {
     socket.set_tcp_keepalive(&probes.with_interval(UNACKNOWLEDGED_MAX / 10))
 }
 
-/// The login and the question share one round trip. It also returns the feature level.
-async fn greet(stream: &mut impl Stream, login: Option<&Login>) -> io::Result<(Identity, u64)> {
+/// The login and the question share one round trip.
+async fn greet(stream: &mut impl Stream, login: Option<&Login>) -> io::Result<Greeting> {
     let mut wire = Vec::new();
     if let Some(login) = login {
         let auth = Command::keyless("AUTH").arg(&login.user);
@@ -85,11 +93,15 @@ async fn greet(stream: &mut impl Stream, login: Option<&Login>) -> io::Result<(I
     Command::keyless("CLIENT").arg("CLUSTER").encode(&mut wire);
     let mut replies = ask(stream, &wire, 1 + usize::from(login.is_some())).await?;
     let reply = replies.pop().expect("it has answered");
-    let level = match &reply {
-        Reply::Array(fields) => fields.get(1).and_then(Reply::as_integer),
-        _ => None,
+    let (level, name) = match &reply {
+        Reply::Array(fields) => (fields.get(1).and_then(Reply::as_integer), fields.get(2)),
+        _ => (None, None),
     };
-    Ok((Identity::of(reply)?, level.unwrap_or(0) as u64))
+    Ok(Greeting {
+        level: level.unwrap_or(0) as u64,
+        name: (name.cloned().and_then(Reply::into_bytes)).map(|it| it.escape_ascii().to_string()),
+        identity: Identity::of(reply)?,
+    })
 }
 
 /// Sends so many requests, and reads their replies. An error from any but the last is a refused

@@ -1,13 +1,15 @@
 //! Which cluster the seeds stand for.
 //!
-//! One of their addresses may have gone to another cluster, and be the only one that answers. So a cluster is
-//! chosen only if most seeds are its own: they answer for it, or it lists them among its nodes, dead or alive.
+//! Some of their addresses may have gone to another cluster, and be the only ones that answer. So a cluster is
+//! chosen only if it has the name that was asked for. Without a name, all seeds must be its own: they answer
+//! for it, or it lists them among its nodes, dead or alive.
 
 use crate::access::is_denial;
-use crate::connect::{Stream, ask, meet};
+use crate::connect::{Greeting, Stream, ask, meet};
 use crate::home::{Home, Identity};
-use crate::{Command, Login, Reply, Tls};
+use crate::{Command, Host, Login, Reply, Tls};
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use scatterback_protocol::FeatureLevel;
 use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
@@ -26,12 +28,15 @@ struct Survey<'a> {
     cluster: Option<(SocketAddr, Identity)>,
     /// The addresses that are known to be that cluster's.
     own: BTreeSet<SocketAddr>,
+    /// It has the name that was asked for.
+    has_name: bool,
 }
 
 /// Returns once `home` has its cluster. Fails if seeds answer for more than one, or if one is too old, or refuses
 /// the login or the certificate while no other answers.
 pub async fn survey_seeds(
     home: &Home,
+    name: Option<&str>,
     tls: Option<&Tls>,
     login: Option<&Login>,
 ) -> Result<(), String> {
@@ -39,6 +44,7 @@ pub async fn survey_seeds(
         home,
         cluster: None,
         own: BTreeSet::new(),
+        has_name: false,
     };
     let (mut calls, mut called, mut heard) =
         (FuturesUnordered::new(), BTreeSet::new(), BTreeSet::new());
@@ -50,12 +56,13 @@ pub async fn survey_seeds(
         }
         let others = if is_repeat { home.seeds() } else { Vec::new() };
         let answer = async {
-            let (mut stream, identity, ..) = meet(seed, tls, login, HANDSHAKE_TIMEOUT).await?;
+            let (mut stream, greeting) = meet(seed, tls, login, HANDSHAKE_TIMEOUT).await?;
+            let has_name = name.map_or(Ok(false), |it| has_name(&greeting, it))?;
             let mut own = vec![seed];
-            if others.len() > 1 && identity != Identity::OtherProduct {
+            if others.len() > 1 && !has_name && greeting.identity != Identity::OtherProduct {
                 own.extend(timeout(HANDSHAKE_TIMEOUT, nodes_among(&mut stream, others)).await??);
             }
-            io::Result::Ok((identity, own))
+            io::Result::Ok((greeting.identity, own, has_name))
         };
         (seed, answer.await)
     };
@@ -66,7 +73,10 @@ pub async fn survey_seeds(
             Some((seed, answer)) = calls.next() => {
                 heard.insert(seed);
                 match answer {
-                    Ok((identity, own)) => survey.hear(seed, identity, own)?,
+                    Ok((identity, own, has_name)) => {
+                        survey.hear(seed, identity, own)?;
+                        survey.has_name |= has_name;
+                    }
                     Err(why) if why.kind() == io::ErrorKind::Unsupported => {
                         return Err(format!("the node at {seed} was refused, because {why}"));
                     }
@@ -113,23 +123,43 @@ impl Survey<'_> {
         others.retain(|it| !self.own.contains(it));
         self.home.note_refusal(Some(format!(
             "{seed} belongs to {theirs}, which may be the wrong one, since it has no node at {others:?}: \
-             start those, or leave them out"
+             start those, leave them out, or give the cluster-name"
         )));
         Ok(())
     }
 
     fn choice(&self) -> Option<(SocketAddr, Identity)> {
-        let mut voters = BTreeSet::new();
-        for mut addrs in self.home.seeds.iter().map(|it| it.addresses()) {
+        let is_own = |seed: &Host| {
+            let mut addrs = seed.addresses();
             // A name such as `localhost` has an address of each family, and its node listens on one.
             if let Some(&own) = addrs.iter().find(|it| self.own.contains(it)) {
                 addrs.retain(|it| it.is_ipv4() == own.is_ipv4());
             }
-            voters.extend(addrs);
-        }
-        let is_most = voters.intersection(&self.own).count() * 2 > voters.len();
-        self.cluster.clone().filter(|_| is_most)
+            // One name may stand for all nodes, of which some have yet to join.
+            let own = addrs.iter().filter(|it| self.own.contains(it));
+            addrs.is_empty() || own.count() * 2 > addrs.len()
+        };
+        let is_sure = self.has_name || self.home.seeds.iter().all(is_own);
+        self.cluster.clone().filter(|_| is_sure)
     }
+}
+
+/// Fails unless the node may be of the cluster that is wanted. While one is being upgraded from release 0.5.0,
+/// it cannot tell its name yet, and its nodes count as they would if none had been asked for.
+fn has_name(greeting: &Greeting, wanted: &str) -> io::Result<bool> {
+    let theirs = &greeting.identity;
+    let why = match &greeting.name {
+        Some(name) if name == wanted => return Ok(true),
+        Some(name) => format!("its cluster-name is {name}, and not {wanted}"),
+        None if greeting.level == FeatureLevel::RELEASE_0_5.0.into() => return Ok(false),
+        None if greeting.level == 0 => {
+            format!("it belongs to {theirs}, and cannot show that this is {wanted}")
+        }
+        None => format!(
+            "its cluster is not {wanted}, or its coordinators were started without that cluster-name"
+        ),
+    };
+    Err(io::Error::other(why))
 }
 
 /// Those of the addresses that a node's map lists.
@@ -159,6 +189,26 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_node_without_the_name_counts_only_during_an_upgrade() {
+        for (name, level, expected) in [
+            (Some("ours"), 8, Some(true)),
+            (Some("ours"), 9, Some(true)),
+            (Some("theirs"), 8, None),
+            (None, 8, Some(false)),
+            (None, 9, None),
+            (None, 0, None),
+        ] {
+            let (identity, name) = (Identity::Named("a".into()), name.map(String::from));
+            let greeting = Greeting {
+                identity,
+                level,
+                name,
+            };
+            assert_eq!(has_name(&greeting, "ours").ok(), expected);
+        }
+    }
+
+    #[test]
     fn seeds_of_two_clusters_are_refused_in_either_order() {
         let named = |id: &str| Identity::Named(id.into());
         for (one, other, agree) in [
@@ -172,6 +222,7 @@ mod tests {
                 home,
                 cluster: None,
                 own: BTreeSet::new(),
+                has_name: false,
             };
             survey.hear(seed, one, Vec::new()).unwrap();
             assert_eq!(survey.hear(seed, other, Vec::new()).is_ok(), agree);

@@ -56,6 +56,7 @@ use std::time::Duration;
 pub struct Config {
     pub name: String,
     pub addr: Addr,
+    pub cluster_name: Option<String>,
     /// Slots are first assigned when this many nodes have joined.
     pub initial_nodes: usize,
     /// Data may grow only while the other nodes have room for this many of the largest

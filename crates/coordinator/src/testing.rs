@@ -34,6 +34,7 @@ impl Driver {
             absorb: 0,
             absorb_rack: false,
             absorb_zone: false,
+            cluster_name: None,
             host_racks: Default::default(),
             rebalance: true,
             confirm_disks: crate::ConfirmDisks::Never,

@@ -44,6 +44,9 @@ pub struct Leader {
     /// 0.2.0 has none.
     #[n(2)]
     pub hash_secret: Option<[u64; 2]>,
+    /// What proxies know the cluster by. A coordinator that was given none takes it from the last.
+    #[n(3)]
+    pub cluster_name: Option<String>,
 }
 
 /// What a node says about itself.
@@ -285,6 +288,10 @@ impl ClusterMap {
     /// See [`Leader::hash_secret`].
     pub fn hash_secret(&self) -> Option<[u64; 2]> {
         self.coordinator.as_ref()?.hash_secret
+    }
+
+    pub fn cluster_name(&self) -> Option<&str> {
+        self.coordinator.as_ref()?.cluster_name.as_deref()
     }
 
     /// In the order of their slots.

@@ -422,7 +422,8 @@ impl Cluster {
     /// Fails if the seeds are of more than one cluster.
     pub async fn survey_seeds(&self) -> Result<(), String> {
         let access = self.access.get();
-        survey_seeds(&self.home, access.tls.as_ref(), access.login.as_ref()).await
+        let name = access.cluster_name.as_deref();
+        survey_seeds(&self.home, name, access.tls.as_ref(), access.login.as_ref()).await
     }
 
     /// A new link under the proxy's own login. No client's request may go on it.

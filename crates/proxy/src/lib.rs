@@ -98,6 +98,8 @@ pub struct Access {
     /// never for a client's request.
     pub login: Option<Login>,
     pub tls: Option<Tls>,
+    /// It counts only at the start, when the proxy chooses its cluster.
+    pub cluster_name: Option<String>,
 }
 
 pub struct Proxy {

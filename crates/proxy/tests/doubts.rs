@@ -617,7 +617,10 @@ fn run_proxy(
         timeout,
         clients_max: 10,
         buffer_bytes_max: 16 << 20,
-        access: scatterback_runtime::Live::fixed(Access { login, tls: None }),
+        access: scatterback_runtime::Live::fixed(Access {
+            login,
+            ..Access::default()
+        }),
         client_tls: None,
     };
     listener.set_nonblocking(true).unwrap();

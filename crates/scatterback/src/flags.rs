@@ -52,6 +52,10 @@ pub struct Target {
 /// How a proxy or a benchmark gets into the client ports of a running cluster.
 #[derive(Args, Clone)]
 pub struct ClientAccess {
+    /// Join only the cluster whose coordinators have this --cluster-name. Without it, every address
+    /// of --cluster must be that of a node, dead or alive
+    #[arg(long, value_name = "NAME", requires = "cluster", value_parser = cluster_name)]
+    cluster_name: Option<String>,
     /// Use TLS with --cluster, and trust this authority, such as its client-ca.pem
     #[arg(long, value_name = "FILE", requires = "cluster")]
     ca_file: Option<PathBuf>,
@@ -73,7 +77,10 @@ impl ClientAccess {
     }
 
     pub fn options(&self) -> anyhow::Result<Options> {
-        let mut options = Options::default();
+        let mut options = Options {
+            cluster_name: self.cluster_name.clone(),
+            ..Options::default()
+        };
         if let Some(path) = &self.ca_file {
             let pem = scatterback_runtime::tls::read_text(path)?;
             options.tls = Some(Tls::trusting(&pem)?);
@@ -161,6 +168,13 @@ pub fn demand_word(is_given: bool, word: &str) -> anyhow::Result<()> {
 
 pub fn on_or_off() -> impl TypedValueParser<Value = bool> {
     PossibleValuesParser::new(["on", "off"]).map(|word| word == "on")
+}
+
+pub fn cluster_name(text: &str) -> Result<String, &'static str> {
+    let is_fit = |it: char| it.is_ascii_alphanumeric() || "-_.".contains(it);
+    ((1..=255).contains(&text.len()) && text.chars().all(is_fit))
+        .then(|| text.into())
+        .ok_or("a name has from 1 to 255 letters, digits, dots, - and _")
 }
 
 pub fn size(text: &str) -> Result<u64, String> {

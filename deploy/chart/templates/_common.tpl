@@ -126,6 +126,9 @@ securityContext:
 env:
   - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
   - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+{{- if has (last .) (list "coordinator" "proxy") }}
+  - {name: SCATTERBACK_CLUSTER_NAME, value: {{ printf "%s.%s" $root.Release.Name $root.Release.Namespace | quote }}}
+{{- end }}
 {{- end }}
 
 {{/* It takes the port for metrics. */}}

@@ -89,9 +89,12 @@ pub fn client(request: &mut Request) -> Outcome {
         // Addresses are reused, so proxies and our client ask this first on each connection.
         ("cluster", []) => {
             let cluster = request.shared.pubsub.cluster.ok_or(NO_MAP)?;
-            reply.array(2);
+            let map = request.host.map();
+            let name = map.and_then(|it| it.cluster_name());
+            reply.array(2 + usize::from(name.is_some()));
             reply.bulk(cluster.to_string());
-            reply.integer(request.host.map().map_or(0, |map| map.feature_level.0));
+            reply.integer(map.map_or(0, |map| map.feature_level.0));
+            name.inspect(|it| reply.bulk(it));
         }
         ("cluster", addrs) if addrs.len() <= ADDRESSES_MAX => {
             let members = request.host.map().ok_or(NO_MAP)?.members.values();

@@ -532,7 +532,9 @@ fn claim(state: State, has_followed: bool, unsure: &[LogId], turn: &mut Turn) ->
     }
     let hash_secret =
         (store.draft().map.hash_secret()).unwrap_or_else(|| [turn.rng.u64(..), turn.rng.u64(..)]);
+    let cluster_name = (turn.config.cluster_name.as_deref()).or(store.draft().map.cluster_name());
     store.propose(Change::Map(MapChange::Coordinator(Leader {
+        cluster_name: cluster_name.map(String::from),
         name: turn.config.name.clone(),
         addr: turn.config.addr,
         hash_secret: Some(hash_secret),
@@ -574,6 +576,7 @@ mod tests {
                 name,
                 addr,
                 hash_secret: None,
+                cluster_name: None,
             });
             standby.loaded(state, false, &mut driver.turn());
             if hears_leader {
@@ -604,6 +607,7 @@ mod tests {
                 name,
                 addr,
                 hash_secret,
+                cluster_name: None,
             });
             standby.loaded(state, false, &mut driver.turn());
             assert_eq!(standby.has_followed_store(driver.now), follows);
@@ -646,6 +650,7 @@ mod tests {
                 name,
                 addr,
                 hash_secret: None,
+                cluster_name: None,
             });
             standby.loaded(state.clone(), false, &mut driver.turn());
             let leading = ToCoordinator::Leading {

@@ -269,7 +269,10 @@ pub fn set_scene<T>(mut set: impl FnMut() -> Option<T>) -> T {
 pub fn with_users(config: &mut Config) {
     let (user, password) = ("proxy".into(), b"secret".to_vec());
     let login = Some(Login { user, password });
-    config.access = scatterback_runtime::Live::fixed(Access { login, tls: None });
+    config.access = scatterback_runtime::Live::fixed(Access {
+        login,
+        ..Access::default()
+    });
 }
 
 pub fn stay_silent() -> ! {

@@ -1,14 +1,14 @@
-//! The cluster's certificates and passwords. They are made once, and kept from run to run.
+//! The cluster's name, certificates and passwords. They are made once, and kept from run to run.
 
 use super::description::{Description, Host, Role};
 use super::settings::PROXY_USER;
 use super::tree::Tree;
 use crate::certs::{Authorities, DEFAULT_DAYS, Holder};
-use crate::private::make_private_dir;
+use crate::private::{make_private_dir, write_private};
 use crate::{flags, users};
 use anyhow::{Context, Result, ensure};
 use scatterback_commands::Role as UserRole;
-use scatterback_runtime::tls::Realm;
+use scatterback_runtime::tls::{Realm, read_text};
 use std::path::{Path, PathBuf};
 
 pub struct Credentials {
@@ -16,6 +16,15 @@ pub struct Credentials {
     authorities: Vec<Authorities>,
     passwords: PathBuf,
     users_file: String,
+}
+
+/// It is drawn, since two descriptions are often copies of one.
+pub fn cluster_name(home: &Path) -> Result<String> {
+    let path = home.join("cluster-name");
+    if !path.exists() {
+        write_private(&path, format!("{:016x}\n", getrandom::u64()?))?;
+    }
+    Ok(String::from_utf8_lossy(&read_text(&path)?).trim().into())
 }
 
 impl Credentials {

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! cluster.toml                  the description, beside which the rest is put
-//! tls/  passwords/              made once, and kept
+//! tls/ passwords/ cluster-name  made once, and kept
 //! generated/hosts/HOST/         what that host gets, and the script that installs it
 //! generated/lists/              the hosts of each role and of each rack, one a line
 //! generated/operators/NAME/     the certificate and the settings for `status` and the other tools
@@ -62,6 +62,7 @@ pub fn run(flags: &Flags, check: Check) -> Result<()> {
         settings: Settings {
             description: &description,
             hosts: &hosts,
+            cluster_name: credentials::cluster_name(home)?,
         },
         check,
         output: home.join(OUTPUT),
@@ -96,6 +97,11 @@ pub fn run(flags: &Flags, check: Check) -> Result<()> {
 
 impl Generator<'_> {
     fn write_all(&self, top: &Tree) -> Result<()> {
+        let names = self.settings.cluster_names();
+        ensure!(
+            names.len() == 1,
+            "all coordinators and proxies need one cluster-name, but have {names:?}: set it under [settings]"
+        );
         for host in self.settings.hosts {
             let folder = top.folder(format!("hosts/{}", host.name))?;
             let written = self.write_host(host, &folder);

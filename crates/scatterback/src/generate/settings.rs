@@ -2,6 +2,7 @@
 
 use super::description::{Description, Host, Role};
 use scatterback_protocol::Addr;
+use std::collections::BTreeSet;
 use toml::{Table, Value, toml};
 
 /// Where a host keeps its files. The units name this folder too.
@@ -14,6 +15,7 @@ const PROXY_SEEDS: usize = 8;
 pub struct Settings<'a> {
     pub description: &'a Description,
     pub hosts: &'a [Host],
+    pub cluster_name: String,
 }
 
 impl Settings<'_> {
@@ -40,6 +42,17 @@ impl Settings<'_> {
     pub fn get(&self, host: &Host, role: Role, key: &str) -> Option<Value> {
         let file = self.of(host, [role].into_iter());
         file[role.command()].get(key).or(file.get(key)).cloned()
+    }
+
+    pub fn cluster_names(&self) -> BTreeSet<String> {
+        let of = |role| {
+            self.with(role)
+                .filter_map(move |it| self.get(it, role, "cluster-name"))
+        };
+        let names = of(Role::Coordinator).chain(of(Role::Proxy));
+        names
+            .map(|it| it.as_str().map_or_else(|| it.to_string(), String::from))
+            .collect()
     }
 
     fn layers<'a>(&'a self, host: &'a Host) -> impl Iterator<Item = &'a Table> {
@@ -86,6 +99,7 @@ impl Settings<'_> {
             },
             Role::Coordinator => toml! {
                 name = name
+                cluster-name = (self.cluster_name.clone())
                 peer-addr = (addr(host, ports.coordinator))
                 etcd = (self.addrs(Role::StoreMember, ports.store_client))
                 initial-nodes = (self.with(Role::Node).count() as i64)
@@ -102,6 +116,7 @@ impl Settings<'_> {
             },
             Role::Proxy => toml! {
                 cluster = (self.seeds())
+                cluster-name = (self.cluster_name.clone())
                 ca-file = (format!("{ETC}/client-ca.pem"))
                 user = PROXY_USER
                 password-file = (format!("{ETC}/{PROXY_USER}.password"))

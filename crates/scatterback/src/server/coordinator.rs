@@ -23,6 +23,10 @@ const SURVEY_PAUSE: Duration = Duration::from_secs(1);
 pub struct Flags {
     #[command(flatten)]
     common: Common,
+    /// The name by which proxies can tell this cluster from others. Give every coordinator the same
+    /// [default: the name that it has, if any]
+    #[arg(long, value_name = "NAME", value_parser = flags::cluster_name)]
+    cluster_name: Option<String>,
     /// Keep the cluster's state in etcd, whose members listen for clients at these addresses
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...")]
     etcd: Vec<Host>,
@@ -86,6 +90,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let coordinator = Coordinator::new(Config {
         name: name.clone(),
         addr,
+        cluster_name: flags.cluster_name,
         initial_nodes: flags.initial_nodes.get(),
         absorb: flags.absorb,
         absorb_rack: flags.absorb_rack,

@@ -75,9 +75,18 @@ pub fn run(flags: Flags) -> Result<()> {
     scatterback_names::first_addresses(&flags.cluster);
     let (access, seeds) = (flags.access.clone(), flags.cluster.clone());
     let access = Live::of_files("the access to the cluster", access.files(), move || {
-        let Options { login, tls, .. } = access.options()?;
+        let Options {
+            login,
+            tls,
+            cluster_name,
+            ..
+        } = access.options()?;
         let tls = tls.map(|it| it.also_named(&seeds));
-        anyhow::Ok(Access { login, tls })
+        anyhow::Ok(Access {
+            login,
+            tls,
+            cluster_name,
+        })
     })?;
     let client_tls = flags
         .tls_dir

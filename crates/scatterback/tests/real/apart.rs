@@ -2,6 +2,7 @@
 
 use crate::fixture::Fixture;
 use crate::harness::{PROGRAM, eventually};
+use redis::Commands;
 use scatterback::local::{Role, Settings};
 use scatterback_client::{Client, Options};
 use std::io::copy;
@@ -114,16 +115,67 @@ async fn the_only_seed_that_answers_is_believed_only_if_it_knows_the_others() {
     connect(our_nodes[1], 60).await.unwrap();
 }
 
-/// A client that is meant for the other cluster, and has one stale seed, sees just the same.
 #[tokio::test]
-#[should_panic(expected = "it has joined another cluster")]
-async fn known_bug_a_cluster_that_has_most_of_a_clients_seeds_is_joined() {
+async fn a_cluster_that_has_most_of_a_clients_seeds_is_not_joined() {
     let (mut ours, theirs) = (start(), start());
     let mut seeds = theirs.cluster.client_addrs()[..2].to_vec();
     seeds.push(ours.cluster.client_addrs()[0]);
     ours.cluster.kill(&["node-0"]).unwrap();
     let client = Client::connect(&seeds, Options::default()).await;
     assert!(client.is_err(), "it has joined another cluster");
+}
+
+#[tokio::test]
+async fn a_client_that_names_its_cluster_joins_that_alone_whatever_its_seeds() {
+    let (mut ours, theirs) = (start(), start());
+    let coordinators = ours.names(Role::Coordinator);
+    ours.cluster.kill(&coordinators).unwrap();
+    let first = ours
+        .cluster
+        .processes()
+        .iter()
+        .find(|it| it.name == coordinators[0]);
+    let argv = [
+        first.unwrap().argv.clone(),
+        vec!["--cluster-name=ours".into()],
+    ]
+    .concat();
+    ours.cluster.restart_with(&coordinators[0], argv).unwrap();
+    let connect = async |seeds: &[SocketAddr], name: &str, seconds| {
+        let options = Options {
+            cluster_name: Some(name.into()),
+            timeout: Duration::from_secs(seconds),
+            ..Options::default()
+        };
+        Client::connect(seeds, options)
+            .await
+            .map_err(|it| it.to_string())
+    };
+    let strangers = theirs.cluster.client_addrs();
+    let nobody = ([127, 0, 0, 1], ours.home.ports.first - 1).into();
+    let seeds = [&strangers[..], &[nobody], &ours.cluster.client_addrs()[..1]].concat();
+    let client = connect(&seeds, "ours", 60).await.unwrap();
+    client.set("whose", "ours").await.unwrap();
+    let whose = |it: &Fixture| {
+        eventually("it is read", || {
+            it.hasty_client().get::<_, Option<String>>("whose")
+        })
+    };
+    assert_eq!([&ours, &theirs].map(whose), [Some("ours".into()), None]);
+
+    // The next coordinator is given no name, and keeps that of the first.
+    ours.cluster.kill(&coordinators[..1]).unwrap();
+    ours.cluster.restart(&coordinators[1]).unwrap();
+    eventually("the next is active", || ours.cluster.status());
+    connect(&seeds, "ours", 60).await.unwrap();
+    assert!(
+        connect(&strangers, "ours", 2).await.is_err(),
+        "it has joined another cluster"
+    );
+    assert!(
+        connect(&seeds, "theirs", 2).await.is_err(),
+        "it has joined another cluster"
+    );
 }
 
 #[test]

@@ -61,7 +61,17 @@ fn the_example_gives_each_of_400_nodes_its_files() {
     assert!(has("ctl4", "store/store.key") && !has("ctl4", "coordinator"));
     assert!(!has("kv001", "store") && !has("app01", "node") && !has("app01", "users.toml"));
 
-    let secrets = || ["scatterback/node/peer.key", "scatterback/users.toml"].map(of_last);
+    let name = fs::read_to_string(home.path().join("cluster-name")).unwrap();
+    let has_name = |path| read(path).contains(&format!("cluster-name = \"{}\"", name.trim()));
+    let secrets = || {
+        assert!(has_name(
+            "hosts/ctl1.example.com/etc/scatterback/scatterback.toml"
+        ));
+        assert!(has_name(
+            "hosts/app01.example.com/etc/scatterback/proxy.toml"
+        ));
+        ["scatterback/node/peer.key", "scatterback/users.toml"].map(of_last)
+    };
     let before = secrets();
     generate(home.path(), EXAMPLE).unwrap();
     assert_eq!(secrets(), before);
@@ -71,6 +81,7 @@ fn the_example_gives_each_of_400_nodes_its_files() {
         ("64GiB", "lots", "--memory"),
         ("\"64GiB\"", "64", "without a unit"),
         ("64GiB", "1MiB", "must hold 8 segments"),
+        ("absorb-rack =", "cluster-name =", "need one cluster-name"),
         ("/mnt/nvme", "~", "the ~ in ~/scatterback"),
         ("node.disk-rate", "proxy.timeout", "runs none"),
         ("[settings]", "[settings]\ndata-dir = '/a'", "two roles"),

@@ -584,6 +584,7 @@ fn coordinator(scenario: &Scenario, seed: u64) -> Coordinator {
         absorb: 2,
         absorb_rack: false,
         absorb_zone: false,
+        cluster_name: None,
         host_racks: Default::default(),
         rebalance: false,
         confirm_disks: scatterback_coordinator::ConfirmDisks::Never,
