@@ -717,3 +717,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## A rate that is now refused
 
 - [least-disk-rate.md](changed-fault-tests/least-disk-rate.md)
+
+## An image on another machine
+
+- [copied-disks.md](changed-fault-tests/copied-disks.md)

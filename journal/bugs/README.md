@@ -40,7 +40,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [loss-at-a-wrong-time](loss-at-a-wrong-time.md): A loss that is accepted under wrong clocks records their time
 - [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md): Four ways to lose a write that need more than two faults, or a setting
 - [master-hides-pause](master-hides-pause.md): After a master's hidden pause, an abandoned write replaces a direct one
-- [namesake-fences-nothing](namesake-fences-nothing.md): A replacement passed for proof that the earlier process had ended
 - [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
 - [one-slow-clock](one-slow-clock.md): One clock that is a little slow shortens a lifetime
 - [patches-lost-with-their-base](patches-lost-with-their-base.md): `accept-loss` dropped intact patches, and served the older value
@@ -219,6 +218,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [misread-settings](misread-settings.md): Settings were misread in silence
 - [misplaced-entries](misplaced-entries.md): One misplaced write on one disk could win over two sound replicas
 - [mute-node-stays-silent](mute-node-stays-silent.md): A standby named a running node as silent, and the operator waited for it
+- [namesake-fences-nothing](namesake-fences-nothing.md): A replacement passed for proof that the earlier process had ended
 - [needless-refusals](needless-refusals.md): Ordinary requests were refused as too large
 - [never-ready](never-ready.md): A proxy with a short timeout never said that it was ready
 - [new-writes-after-loss](new-writes-after-loss.md): After `accept-loss`, a new item was popped again and again, or never shown

@@ -1,6 +1,6 @@
 # A replacement passed for proof that the earlier process had ended
 
-**State:** fixed, unless a replacement starts from an image of the disk.
+**State:** fixed. An image of the disk is [told apart by a stamp](../copied-disks.md), so the last paragraph no longer holds.
 
 **Found by** an independent record of the core (`replaced_backup_fences_nothing`, 4 of 4 runs, and `replaced_master_passes_for_off`, 3 of 3). 6d0e8037 has both.
 

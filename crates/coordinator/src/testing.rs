@@ -96,6 +96,7 @@ pub fn member(node: u32) -> Member {
             client_addr: addr(node),
             memory_bytes: 0,
             boot_id: None,
+            stamp: None,
             starts_empty: false,
             feature_levels: FeatureLevels::OF_THIS_BUILD,
             rack: None,
@@ -109,6 +110,7 @@ pub fn member(node: u32) -> Member {
         trust: Default::default(),
         is_drained: false,
         load_time: None,
+        provenance: Default::default(),
     }
 }
 

@@ -18,6 +18,7 @@ pub fn member(number: u16) -> Member {
             client_addr: addr(number),
             memory_bytes: 0,
             boot_id: None,
+            stamp: None,
             starts_empty: false,
             feature_levels: FeatureLevels::OF_THIS_BUILD,
             rack: None,
@@ -31,6 +32,7 @@ pub fn member(number: u16) -> Member {
         trust: Default::default(),
         is_drained: false,
         load_time: None,
+        provenance: Default::default(),
     }
 }
 

@@ -210,6 +210,9 @@ pub struct StoreStatus {
     /// them. `unheard` then names those that have not.
     #[cbor(n(4), default)]
     pub newcomers: Vec<String>,
+    /// While an operator is awaited: the nodes whose files have been copied, moved or put back.
+    #[cbor(n(5), default)]
+    pub changed: Vec<String>,
 }
 
 impl StoreStatus {

@@ -1,6 +1,7 @@
 //! The cluster map: who is a member, and who owns which slots. Every node has a recent copy.
 
 pub mod copysets;
+pub mod provenance;
 pub mod site;
 pub mod spelling;
 
@@ -76,6 +77,9 @@ pub struct Profile {
     #[n(8)]
     #[serde(skip)]
     pub boot_id: Option<u64>,
+    #[n(9)]
+    #[serde(skip)]
+    pub stamp: Option<provenance::Stamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
@@ -109,6 +113,9 @@ pub struct Member {
     #[cbor(n(9), default)]
     #[serde(skip)]
     pub is_drained: bool,
+    #[cbor(n(10), default)]
+    #[serde(skip)]
+    pub provenance: provenance::Provenance,
     /// It is *lending* its slots while it restarts, or did before this incarnation, and its next process may
     /// need this long to read its memory. It is set only from feature level 7 on.
     #[n(20)]

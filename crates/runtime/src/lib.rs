@@ -14,6 +14,7 @@ mod direct;
 mod disk;
 mod driver;
 pub mod exit_helper;
+pub mod hardware;
 mod inspector;
 pub mod keeper;
 mod listener;

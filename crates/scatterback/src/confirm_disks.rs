@@ -30,7 +30,9 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     if shown.is_some() {
         await_logs(&mut admin);
     }
-    let mut waiting = admin.status(TIMEOUT)?.incomplete;
+    let status = admin.status(TIMEOUT)?;
+    let (mut waiting, mut changed) = (status.incomplete, status.store.changed);
+    changed.retain(|name| shown.as_ref().is_none_or(|it| !it.changed.contains(name)));
     waiting.retain(|log| log.awaits_confirmation);
     if waiting.is_empty() {
         println!("No log is waiting for a confirmation.");
@@ -51,8 +53,9 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
             Vec::from_iter(silent.iter().copied().cloned()).join(", ")
         );
     }
+    warn_of_changes(&changed);
     // A question about rebooted nodes has covered the disks of those that answer.
-    if shown.is_none_or(|it| it.doubtful.is_empty()) || !silent.is_empty() {
+    if shown.is_none_or(|it| it.doubtful.is_empty()) || !silent.is_empty() || !changed.is_empty() {
         ask_operator(flags)?;
     }
     let logs = waiting.iter().map(|log| log.log).collect();
@@ -97,8 +100,14 @@ fn doubts_of_all(admin: &Admin) -> anyhow::Result<StoreStatus> {
         all.unheard.extend(store.unheard);
         all.doubtful.extend(store.doubtful);
         all.newcomers.extend(store.newcomers);
+        all.changed.extend(store.changed);
     }
-    for names in [&mut all.unheard, &mut all.doubtful, &mut all.newcomers] {
+    for names in [
+        &mut all.unheard,
+        &mut all.doubtful,
+        &mut all.newcomers,
+        &mut all.changed,
+    ] {
         names.sort();
         names.dedup();
     }
@@ -111,6 +120,7 @@ fn covers(shown: &StoreStatus, now: &StoreStatus) -> bool {
     let was_named = |name| was_silent(name) || shown.doubtful.contains(name);
     now.unheard.iter().all(was_silent)
         && now.doubtful.iter().all(was_named)
+        && now.changed.iter().all(|it| shown.changed.contains(it))
         && (!now.awaits_confirmation() || now.newcomers.is_empty() == shown.newcomers.is_empty())
 }
 
@@ -137,6 +147,18 @@ fn describe(store: &StoreStatus) {
         "\nGo on if the machines merely stopped or lost power. If disks of the store or of the nodes were\n\
          restored from snapshots, or dropped writes that they had synced, saved writes may be lost unnoticed."
     );
+    warn_of_changes(&store.changed);
+}
+
+fn warn_of_changes(nodes: &[String]) {
+    if !nodes.is_empty() {
+        println!(
+            "\nWARNING: These nodes have not merely restarted: {}.\n\
+             Their folders are copies, are on other machines now, or had been replaced and are back.\n\
+             Go on only if those have all that the nodes last wrote, and the earlier machines are off.",
+            nodes.join(", ")
+        );
+    }
 }
 
 /// Waits until each slot is served, or its log has been found incomplete.

@@ -69,6 +69,8 @@ pub enum Flaw {
     IgnoreEmptyClose,
     /// An empty disk shows that its node has opened no later head.
     BlankDiskRemembers,
+    /// So does a disk that its node had before the one with which it was a juror, and which is older than the head.
+    ReturnedDiskRemembers,
     /// A spare speaks for its head although it has a later one, if that is open and empty.
     EmptyHeadIsPassedOver,
     /// A spare that still has its seat needs no disk, whatever it was told.
@@ -231,8 +233,8 @@ impl Juries {
         is_short && !has(state.write_in_digest, head) && believed & state.those(shows_more) == 0
     }
 
-    /// Every disk that would show the write, or that the log went on, is empty, damaged or away. All
-    /// others are there, and every spare has its seat, since less could only prove fewer ends.
+    /// Every disk that would show the write, or that the log went on, is empty, damaged, away, or has given
+    /// way to an earlier one. All others are there, and every spare has its seat, since less could only prove fewer ends.
     fn loses_write_beside_blanks(&self, state: &State, head: u8) -> bool {
         let shows_more = |it: &Node| it.closed >> head > 0 || it.has_write >> head > 0;
         let kept = !state.those(shows_more);
@@ -251,7 +253,10 @@ impl Juries {
         let by_seat = |it: &Node| {
             !has(it.backup_of, head) && (it.told <= head || self.has(Flaw::ToldSpareNeedsNoDisk))
         };
-        let by_blank = |it: &Node| !has(it.backup_of, head) && self.has(Flaw::BlankDiskRemembers);
+        let by_blank = |it: &Node| {
+            !has(it.backup_of, head) && self.has(Flaw::BlankDiskRemembers)
+                || self.has(Flaw::ReturnedDiskRemembers)
+        };
         let sure =
             state.those(by_disk) & kept | state.those(by_blank) & !kept | state.those(by_seat);
         (state.jury(head) & sure).count_ones() > self.spares[usize::from(head)]

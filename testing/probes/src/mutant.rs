@@ -304,6 +304,10 @@ listed_enum! {
         WriteWithFewBackups,
         /// A node with another disk shows that the earlier process at its address has ended (rule: lease-without-writes).
         NamesakeFences,
+        /// A copy of a disk shows that the process with the original has ended (rule: copies-are-not-originals).
+        ImageFences,
+        /// A disk that was replaced shows what its successor never opened (rule: copies-are-not-originals).
+        ReturnedDiskTestifies,
         /// A min open segment is confirmed before the store has it (rule: store-before-acting).
         ActBeforeRecording,
         /// A coordinator works from a store that is behind what nodes have seen

@@ -36,6 +36,12 @@ pub(crate) fn describe_store(store: &StoreStatus) -> Vec<String> {
             nodes[..nodes.len().min(3)].join(", ")
         ));
     }
+    if !store.changed.is_empty() {
+        lines.push(format!(
+            "CHANGED DISKS: the files of {} have been copied, moved or put back",
+            super::some_of(&store.changed)
+        ));
+    }
     if !store.newcomers.is_empty() {
         lines.push(format!(
             "These nodes cannot join meanwhile: {}",

@@ -282,6 +282,7 @@ pub mod tests {
                 client_addr: addr,
                 memory_bytes: 10 * GB,
                 boot_id: None,
+                stamp: None,
                 starts_empty: false,
                 rack: None,
             };
@@ -298,6 +299,7 @@ pub mod tests {
                 trust: Default::default(),
                 is_drained: false,
                 load_time: None,
+                provenance: Default::default(),
             };
             NodeStatus {
                 is_link_cut: false,

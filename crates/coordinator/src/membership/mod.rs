@@ -52,6 +52,7 @@ use durable_marks::DurableMarks;
 use exits::LateExits;
 use scatterback_probes::Mark;
 use scatterback_protocol::exit::ExitHash;
+use scatterback_protocol::map::provenance::Provenance;
 use scatterback_protocol::map::{Duty, Member};
 use scatterback_protocol::segment::DurableMark;
 use scatterback_protocol::{Addr, LogId, NodeId};
@@ -96,9 +97,17 @@ impl Membership {
         let duty = same.map_or(Duty::Full, |it| it.duty);
         let trust = same.map(|it| it.trust);
         let load_time = known.and_then(Member::lends_for);
+        let provenance = Provenance::after(known, log, profile.stamp, request.disk_since);
+        if provenance.changed_as == Some(log) {
+            tracing::warn!(
+                node = name,
+                "its files have been copied, moved or put back since it last ran"
+            );
+        }
         store.propose_member(Member {
             id,
             profile,
+            provenance,
             nonce: request.nonce,
             log,
             up: true,

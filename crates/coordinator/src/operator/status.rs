@@ -53,6 +53,13 @@ pub fn status(inputs: Inputs, turn: &Turn) -> Status {
         let loss = recovery.estimate_loss(&log, inputs.membership.timeline(log.log));
         Some(IncompleteLog { loss, ..log })
     });
+    let incomplete = Vec::from_iter(incomplete);
+    let oldest = incomplete.iter().map(|it| it.log).min();
+    let changed = map
+        .up()
+        .filter(|it| oldest.is_some() && it.provenance.changed_as > oldest);
+    let mut changed = Vec::from_iter(changed.map(|it| it.profile.name.clone()));
+    changed.sort();
     let running = || recoveries.reports();
     Status {
         history: inputs.event_log.with(running()),
@@ -68,10 +75,11 @@ pub fn status(inputs: Inputs, turn: &Turn) -> Status {
         failure_timeout: turn.config.timing.failure_timeout,
         coordinator: turn.config.name.clone(),
         slots_served: nodes.iter().map(|node| node.slots_served).sum(),
-        incomplete: incomplete.collect(),
+        incomplete,
         recoveries: recoveries.ended().cloned().chain(running()).collect(),
         store: Box::new(StoreStatus {
             members: turn.store_members.to_vec(),
+            changed,
             ..StoreStatus::default()
         }),
         dead_logs: recoveries.count_copies(),

@@ -1,7 +1,8 @@
 //! Whether a master can still get a lease, where no jury's votes settle that (rule: lease-without-writes).
 //!
 //! A name and an address do not tell a restart from a second machine, beside which the first may still
-//! run. A disk does, since only one process at a time can use it.
+//! run. A disk does, since only one process at a time can use it, unless it has been copied or given to
+//! another machine (rule: copies-are-not-originals).
 
 use super::replica_map::{Answer, ReplicaMap};
 use crate::store::{LogRecord, Process};
@@ -16,9 +17,10 @@ pub fn is_fenced(replica_map: &ReplicaMap, read_only: &ReadOnly, record: &LogRec
             read_only.disks.get(place),
         );
         let mut files = replica_map.replicas_of(record.min_open_segment);
+        let has_disk = disk.is_some_and(|&it| answer.disk_since == Some(it))
+            || files.any(|(holder, file)| holder.node == answer.node && file.may_have_been_head());
         named.is_some_and(|&it| answer.process_since.unwrap_or(answer.incarnation) <= it)
-            || disk.is_some_and(|&it| answer.disk_since == Some(it))
-            || files.any(|(holder, file)| holder.node == answer.node && file.may_have_been_head())
+            || has_disk && answer.has_stayed_since(|it| Some(&it) <= named)
     };
     let has_ended = is_succeeded(replica_map, record) || Mutant::NamesakeFences.is_on();
     let mut backups = read_only.backups.iter().enumerate();
@@ -30,9 +32,12 @@ pub fn is_fenced(replica_map: &ReplicaMap, read_only: &ReadOnly, record: &LogRec
         })
 }
 
-/// Whether the master's node has joined again at its address, and with its disk.
+/// Whether the master's node has joined again at its address, on its machine and with its disk.
 pub fn is_succeeded(replica_map: &ReplicaMap, record: &LogRecord) -> bool {
     let disk = record.disk_since.unwrap_or(replica_map.log());
     let successor = replica_map.answer(record.node);
-    record.has_successor && successor.is_some_and(|it| it.disk_since == Some(disk))
+    let is_restart = |it: &Answer| {
+        it.disk_since == Some(disk) && it.has_stayed_since(|since| since <= replica_map.log())
+    };
+    record.has_successor && successor.is_some_and(is_restart)
 }

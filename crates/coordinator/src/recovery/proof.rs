@@ -245,13 +245,15 @@ fn unbroken_replicas<'a>(
     (id, terms): (SegmentId, &'a OpenHead),
     restarted: Restarted,
 ) -> impl Iterator<Item = (&'a Answer, SegmentInfo)> {
-    // A head that takes no writes has nothing to lose, and only the min open segment ever passes
-    // it.
-    let any_will_do = terms.backups.len() < COPIES || Mutant::TrustRestartedReplica.is_on();
     open_replicas(replica_map, id).filter_map(move |(answer, segment, head)| {
+        // A head that takes no writes has nothing to lose, and only the min open segment ever passes
+        // it. But beside a copy of its file, the backup may still be granting leases.
+        let any_will_do = terms.backups.len() < COPIES
+            && answer.has_stayed_since(|it| began_before(replica_map, it, id));
         let is_unbroken = head.custody == Custody::Unbroken
             || head.is_whole && restarted >= Restarted::IfWhole
-            || any_will_do;
+            || any_will_do
+            || Mutant::TrustRestartedReplica.is_on();
         // A disk that was copied to another node must not vote twice.
         let is_juror = terms.spares.is_empty() || terms.backups.contains(&answer.node);
         (is_unbroken && is_juror).then_some((answer, segment))
@@ -404,7 +406,7 @@ fn jury_remembers(
             || never_got(replica_map, node, id)
     };
     let remembers = |spare: &&Spare| {
-        let since = replica_map.answer(spare.node).and_then(|it| it.disk_since);
+        let since = replica_map.answer(spare.node).and_then(in_use_since);
         since.is_some_and(|it| it <= spare.incarnation || Mutant::EmptySpareVotes.is_on())
             && may_have_helped.get(&spare.node) != Some(&true)
             // A spare that is sure needs no disk.
@@ -414,14 +416,20 @@ fn jury_remembers(
     backups + terms.spares.iter().filter(remembers).count() > terms.spares.len()
 }
 
-/// Whether this backup has no file that may have been this head, on a disk that is older than the head.
+/// The incarnation from which on its node has used this disk and no other.
+fn in_use_since(answer: &Answer) -> Option<LogId> {
+    (answer.disk_since).map(|first| answer.returned_as().map_or(first, |it| it.max(first)))
+}
+
+/// Whether this backup has no file that may have been this head, on a disk that it has used since before that.
 fn never_got(replica_map: &ReplicaMap, node: NodeId, id: SegmentId) -> bool {
-    let Some(since) = replica_map.answer(node).and_then(|it| it.disk_since) else {
+    let Some(since) = replica_map.answer(node).and_then(in_use_since) else {
         return false;
     };
     let dates_the_disk = |(answer, replica): (&Answer, &Replica)| {
         matches!(&replica.state, ReplicaState::Open(head) if head.custody != Custody::Rebooted)
             && answer.node == node
+            && answer.returned_as().is_none()
             && replica.segment.id <= id
     };
     (replica_map.replicas_of(id)).all(|(it, file)| it.node != node || !file.may_have_been_head())

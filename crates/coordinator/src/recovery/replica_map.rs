@@ -3,6 +3,7 @@
 use crate::Turn;
 use crate::view::View;
 use scatterback_probes::Mutant;
+use scatterback_protocol::map::provenance::Provenance;
 use scatterback_protocol::message::ToBackup;
 use scatterback_protocol::segment::{Inventory, Replica, ReplicaState, Seat, SegmentInfo};
 use scatterback_protocol::{Addr, LogId, NodeId, SegmentId, Time};
@@ -33,6 +34,8 @@ pub struct Answer {
     pub came: Time,
     pub seats: Vec<Seat>,
     pub disk_since: Option<LogId>,
+    /// Read it through [`Answer::has_stayed_since`] and [`Answer::returned_as`].
+    provenance: Provenance,
     pub lacks_notes: bool,
     pub process_since: Option<LogId>,
     /// Its replicas do not count as copies, and are read only if there is no other.
@@ -52,6 +55,18 @@ impl Answer {
         }
         let found = self.prefixes.iter().find(|(it, _)| *it == prefix);
         found.map(|&(_, matches)| matches)
+    }
+
+    /// Whether its node has been on this machine and in this folder since an incarnation that is old enough.
+    /// All later ones but this have then ended (rule: copies-are-not-originals).
+    pub fn has_stayed_since(&self, is_old: impl FnOnce(LogId) -> bool) -> bool {
+        self.provenance.moved_as.is_none_or(is_old) || Mutant::ImageFences.is_on()
+    }
+
+    /// If its disk had been replaced by another, the incarnation that brought it back. It cannot show what
+    /// was opened before that (rule: copies-are-not-originals).
+    pub fn returned_as(&self) -> Option<LogId> {
+        (self.provenance.returned_as).filter(|_| !Mutant::ReturnedDiskTestifies.is_on())
     }
 
     pub fn holds_any(&self) -> bool {
@@ -263,6 +278,7 @@ impl ReplicaMap {
                 came: turn.now,
                 seats,
                 disk_since,
+                provenance: member.provenance,
                 lacks_notes: lacks_notes == Some(true),
                 process_since,
                 is_disk_failed: member.is_disk_failed,

@@ -131,6 +131,7 @@ impl Standby {
             behind: self.behind,
             unheard: self.lacking.silent.clone(),
             doubtful: self.lacking.doubtful.clone(),
+            changed: self.lacking.changed.clone(),
             ..StoreStatus::default()
         }
     }

@@ -12,6 +12,7 @@ use crate::store::State;
 use crate::{Config, ConfirmDisks, Ticks, Turn};
 use scatterback_protocol::fence::InquiryId;
 use scatterback_protocol::map::Member;
+use scatterback_protocol::map::provenance::{Provenance, Stamp};
 use scatterback_protocol::message::{CounterDoubt, ToCoordinator};
 use scatterback_protocol::{Addr, LogId, Timing};
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +34,8 @@ pub struct StoreCheck {
     /// The names of those that have asked to join, perhaps from new addresses. Each has the nonces
     /// of its requests that had a doubt.
     joining: BTreeMap<String, BTreeMap<u64, CounterDoubt>>,
+    /// The stamp and the disk with which each of those last asked.
+    places: BTreeMap<String, (Option<Stamp>, Option<LogId>)>,
     /// When it pinged those that had only asked to join.
     pinged_joining_at: Option<Ticks>,
     /// An operator has vouched for the store.
@@ -51,6 +54,8 @@ pub struct StoreCheck {
 pub struct Lacking {
     pub silent: Vec<String>,
     pub doubtful: Vec<String>,
+    /// Those that ask to join with files which have been copied, moved or put back.
+    pub changed: Vec<String>,
 }
 
 impl Lacking {
@@ -107,8 +112,11 @@ impl StoreCheck {
                 nonce,
                 doubt,
                 replaces,
+                disk_since,
                 ..
             } => {
+                let place = (profile.stamp, disk_since.as_deref().copied());
+                self.places.insert(profile.name.clone(), place);
                 self.still_asking.insert(from);
                 // A node goes on as a backup between two incarnations.
                 if replaces.is_some() && doubt.is_none() {
@@ -147,6 +155,13 @@ impl StoreCheck {
         });
         let (mut lacking, mut machines) = (Lacking::default(), BTreeSet::new());
         for (name, machine, member, nonce) in up.chain(others) {
+            let (next, (stamp, disk)) = (
+                state.last_log.next(),
+                self.places.get(name).copied().unwrap_or_default(),
+            );
+            if Provenance::after(member, next, stamp, disk).changed_as == Some(next) {
+                lacking.changed.push(name.clone());
+            }
             match self.is_sure(name, member, nonce) {
                 Some(true) => continue,
                 Some(false) => lacking.doubtful.push(name.clone()),

@@ -635,6 +635,7 @@ mod tests {
                     client_addr: addr,
                     memory_bytes: 0,
                     boot_id: None,
+                    stamp: None,
                     starts_empty: false,
                     feature_levels: FeatureLevels::OF_THIS_BUILD,
                     rack: rack_of(id),
@@ -648,6 +649,7 @@ mod tests {
                 trust: Default::default(),
                 is_drained: false,
                 load_time: None,
+                provenance: Default::default(),
             };
             map.members.insert(member.id, member);
         }

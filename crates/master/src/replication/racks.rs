@@ -154,6 +154,7 @@ mod tests {
             client_addr: addr,
             memory_bytes: 0,
             boot_id: None,
+            stamp: None,
             starts_empty: false,
             feature_levels: FeatureLevels::OF_THIS_BUILD,
             rack: (rack != '-').then(|| rack.into()),

@@ -325,6 +325,7 @@ pub fn member(node: u32) -> Member {
         client_addr,
         memory_bytes: 0,
         boot_id: None,
+        stamp: None,
         starts_empty: false,
         rack: None,
     };
@@ -340,6 +341,7 @@ pub fn member(node: u32) -> Member {
         trust: Default::default(),
         is_drained: false,
         load_time: None,
+        provenance: Default::default(),
     }
 }
 

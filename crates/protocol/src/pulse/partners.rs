@@ -97,6 +97,7 @@ mod tests {
                 client_addr: ([10, 0, 0, 2], id as u16).into(),
                 memory_bytes: 0,
                 boot_id: None,
+                stamp: None,
                 starts_empty: false,
                 feature_levels: FeatureLevels::OF_THIS_BUILD,
                 rack: Some(rack(id).to_string()),
@@ -109,6 +110,7 @@ mod tests {
             is_disk_failed: false,
             is_drained: false,
             load_time: None,
+            provenance: Default::default(),
             trust: Default::default(),
         }));
         let (up, mut links) = (Vec::from_iter(&members), BTreeSet::new());

@@ -14,7 +14,8 @@ use scatterback_protocol::map::Profile;
 use scatterback_protocol::{Addr, Time, Timing, disk};
 use scatterback_runtime::tls::Acceptor;
 use scatterback_runtime::{
-    DataDir, Driver, Inspector, Live, Notes, ReplicationThread, Spinning, allocator, clock, keeper,
+    DataDir, Driver, Inspector, Live, Notes, ReplicationThread, Spinning, allocator, clock,
+    hardware, keeper,
 };
 use scatterback_workers::{self as workers, Limits, Pace};
 use std::path::{Path, PathBuf};
@@ -175,8 +176,9 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         common.peer_tls()?,
         client_tls.map(Acceptor::for_clients).transpose()?,
     );
-    let profile = Profile {
+    let mut profile = Profile {
         name: common.name(),
+        stamp: None,
         boot_id: boot_id().filter(|_| flags.machine.is_none()),
         machine: flags.machine.unwrap_or_else(hostname),
         peer_addr: common.public_peer_addr()?,
@@ -195,6 +197,9 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     }
     // First, since it waits for a predecessor that is still dying and has our ports.
     let folder = DataDir::lock(&flags.data_dir)?;
+    // Without it, every start counts as a reboot, which errs on the safe side.
+    let boot_id = boot_id().unwrap_or_else(random_seed);
+    profile.stamp = Some(hardware::stamp("/".as_ref(), &flags.data_dir, boot_id)?);
     let watch = if flags.no_watcher {
         Watch::default()
     } else {
@@ -226,8 +231,6 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         clock: clock::processor_time,
         per_request,
     });
-    // Without it, every start counts as a reboot, which errs on the safe side.
-    let boot_id = boot_id().unwrap_or_else(random_seed);
     let notes = Notes::open(&flags.data_dir, boot_id).inspect_err(|error| {
         tracing::warn!(%error, "no notes are kept, so a crash of all nodes will need `confirm-disks`");
     });

@@ -45,6 +45,8 @@ pub struct Answer {
     pub came_after_watched: bool,
     /// The protocol knows only whether it is wholly empty.
     pub disk: Disk,
+    /// Its stamp shows that it comes from another machine.
+    pub has_moved: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -67,8 +69,9 @@ pub enum BackupStep {
     /// A replica from an earlier incarnation is never written again, so what the disk did to it can
     /// be chosen as late as this, when it is reported.
     Seal(Replicas, Disk),
-    /// Another machine answers the seal in its name, with an empty disk. This one runs on, unsealed.
-    NamesakeAnswers,
+    /// Another machine answers the seal in its name, with an empty disk or with an image of this one's, which has
+    /// these replicas. This one runs on, unsealed.
+    NamesakeAnswers(Option<Replicas>),
 }
 
 /// What a backup reads to tell which messages may have been sent to it.
@@ -141,7 +144,10 @@ impl Backup {
             };
             self.seal_steps(peers, 0, std::array::from_fn(believed), Disk::Intact, offer);
             if may_restart && self.is_in_recorded_head(peers) {
-                offer(BackupStep::NamesakeAnswers);
+                offer(BackupStep::NamesakeAnswers(None));
+                offer(BackupStep::NamesakeAnswers(Some(std::array::from_fn(
+                    believed,
+                ))));
             }
         }
     }
@@ -208,18 +214,20 @@ impl Backup {
                     granted_since_watched,
                     came_after_watched,
                     disk,
+                    has_moved: false,
                 });
                 self.sealed = true;
                 self.granted_since_watched = false;
             }
-            BackupStep::NamesakeAnswers => {
+            BackupStep::NamesakeAnswers(image) => {
                 self.has_restarted = true;
                 self.answer = Some(Answer {
-                    replicas: Replicas::default(),
+                    replicas: image.unwrap_or_default(),
                     unbroken: [false; HEADS_MAX],
                     granted_since_watched: now,
                     came_after_watched: now,
-                    disk: Disk::Emptied,
+                    disk: image.map_or(Disk::Emptied, |_| Disk::Intact),
+                    has_moved: image.is_some(),
                 });
             }
         }

@@ -73,6 +73,10 @@ pub enum Flaw {
     ReadOnlyHeadNeedsBoth,
     /// A seal with an empty disk stops the lease of a head with two backups.
     NamesakeFences,
+    /// So does one with an image of the backup's disk.
+    ImageFences,
+    /// Such a head's file proves the end, although it is found in an image.
+    ImageProvesEnd,
     /// Two open replicas outvote a closed one.
     IgnoreClosed,
     /// Data in a later head is no objection.

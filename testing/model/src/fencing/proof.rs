@@ -77,7 +77,7 @@ impl<'a> Evidence<'a> {
 
     /// With a min open segment at a head that takes no writes, the store also records how far the
     /// log was saved. One seal stops that head's lease, and then a whole lease is waited out. But an
-    /// empty disk may be another machine's.
+    /// empty disk may be another machine's, and so may an image (rule: copies-are-not-originals).
     fn recorded_proof(self) -> Option<End> {
         let head = self
             .coordinator
@@ -87,6 +87,7 @@ impl<'a> Evidence<'a> {
         let outwaits_watched = self
             .answers(head)
             .filter(|answer| answer.disk != Disk::Emptied || self.model.has(Flaw::NamesakeFences))
+            .filter(|answer| !answer.has_moved || self.model.has(Flaw::ImageFences))
             .map(|answer| answer.came_after_watched)
             .min()?;
         (!self.model.has(Flaw::ReadOnlyHeadNeedsBoth)).then_some(End {
@@ -109,7 +110,8 @@ impl<'a> Evidence<'a> {
             Some(Flaw::OneOpenSuffices) => (3, 1),
             _ => (3, 2),
         };
-        let answers = self.answers(head);
+        let answers = (self.answers(head))
+            .filter(move |it| !it.has_moved || self.model.has(Flaw::ImageProvesEnd));
         let lengths = answers
             .clone()
             .filter_map(|answer| open_length(answer, head));

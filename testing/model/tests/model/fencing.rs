@@ -122,7 +122,13 @@ fn a_head_without_writes_is_safe_and_provable() {
         PROVABLE,
         writing(TO_READ_ONLY, 3),
     );
-    breaks(Flaw::NamesakeFences, ONE_OWNER, reading(TO_READ_ONLY, 1));
+    for flaw in [
+        Flaw::NamesakeFences,
+        Flaw::ImageFences,
+        Flaw::ImageProvesEnd,
+    ] {
+        breaks(flaw, ONE_OWNER, reading(TO_READ_ONLY, 1));
+    }
 }
 
 /// The backup answers that it has nothing, restarts, and only then becomes the head's one sound

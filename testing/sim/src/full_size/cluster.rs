@@ -310,6 +310,7 @@ impl<'a> Cluster<'a> {
                 client_addr: addr,
                 memory_bytes: self.scenario.live_bytes + self.scenario.free_bytes,
                 boot_id: None,
+                stamp: None,
                 starts_empty: false,
                 rack: None,
             },

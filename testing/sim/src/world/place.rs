@@ -18,6 +18,7 @@ use scatterback_protocol::disk::{
 };
 use scatterback_protocol::exit::{ExitSecret, Watch};
 use scatterback_protocol::machine::{Input, Outbox};
+use scatterback_protocol::map::provenance::Stamp;
 use scatterback_protocol::{FeatureLevels, Time};
 use std::time::Duration;
 
@@ -29,6 +30,8 @@ pub struct Place {
     pub name: String,
     pub machine: usize,
     pub disk: Disk,
+    /// A script changes it to put another machine in this place.
+    pub stamp: Stamp,
     pub process: Option<Process>,
     id: Id,
     /// The running process's jobs, at most one for each lane.
@@ -58,6 +61,7 @@ impl Place {
             name,
             machine,
             disk: Disk::default(),
+            stamp: Stamp::default(),
             process: None,
             id,
             jobs: Vec::new(),
@@ -128,6 +132,7 @@ impl Place {
             machine: self.machine,
             feature_levels,
             boot_id: self.boot_id,
+            stamp: Some(self.stamp).filter(|_| feature_levels == FeatureLevels::OF_THIS_BUILD),
             notes: self.notes.all(!cx.setup.notes),
             watch: Watch {
                 hash: self.watchers_secret(cx.setup).map(ExitSecret::hash),

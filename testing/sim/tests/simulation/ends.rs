@@ -2,9 +2,10 @@
 
 use crate::losses::{is_whole_or_unavailable, stays_unavailable};
 use crate::on_demand::{ask, expect, show};
-use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with, try_play};
 use scatterback_coordinator::ConfirmDisks;
 use scatterback_format::replica::{Block, Key, Watermark};
+use scatterback_probes::Mutant;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Consent, IncompleteLog};
 use scatterback_protocol::disk::{DiskLane, DiskOp, Durability, FileName};
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, decode};
@@ -654,15 +655,35 @@ fn nor_do_replacements_with_disks_that_were_replaced_before() {
 }
 
 #[test]
-#[should_panic(expected = "was not fenced")]
-fn known_bug_a_replacement_with_an_image_of_the_masters_disk_passes_for_its_restart() {
-    play_with(five_nodes, |world| {
-        let subject = world.subject();
-        let image = world.copy_disk(subject.master);
-        replace_backups_of_a_head_without_writes(world, (subject.master, subject.backups[0]));
-        world.replace_disk(subject.master, image);
-        stays_unfenced(world, subject);
-    });
+fn a_replacement_with_an_image_of_a_disk_does_not_pass_for_a_restart() {
+    play_with(five_nodes, master_is_replaced_by_its_image);
+    play_with(five_nodes, backups_are_replaced_by_their_images);
+    Mutant::activate(Some(Mutant::ImageFences));
+    let broken = try_play(five_nodes, backups_are_replaced_by_their_images);
+    Mutant::activate(None);
+    assert!(broken.is_err());
+}
+
+pub fn master_is_replaced_by_its_image(world: &mut World) {
+    let subject = world.subject();
+    let image = world.copy_disk(subject.master);
+    replace_backups_of_a_head_without_writes(world, (subject.master, subject.backups[0]));
+    world.replace_disk(subject.master, image);
+    world.processes[subject.master].stamp.machine += 1;
+    stays_unfenced(world, subject);
+}
+
+/// The images have the head's file, and all machines have been replaced.
+fn backups_are_replaced_by_their_images(world: &mut World) {
+    let subject = world.subject();
+    let others = Vec::from_iter((0..5).filter(|&it| it != subject.master));
+    others[2..].iter().for_each(|&it| world.kill(it));
+    world.run_for(SECOND * 10);
+    for node in [subject.master, others[0], others[1]] {
+        world.kill(node);
+        world.processes[node].stamp.machine += 1;
+    }
+    stays_unfenced(world, subject);
 }
 
 #[test]

@@ -114,6 +114,7 @@ fn rare_messages() -> Vec<Message> {
             unheard: vec!["n1".into()],
             doubtful: vec!["n2".into()],
             newcomers: vec!["n3".into()],
+            changed: vec!["n4".into()],
         })
         .into(),
         ToNode::JoinRefused("why".into()).into(),

@@ -133,6 +133,46 @@ pub fn all_backups_of_the_next_head_are_wiped(world: &mut World) {
 }
 
 #[test]
+fn nor_do_disks_that_return_after_they_were_replaced() {
+    play_with(with_rebalancing, replaced_machines_return);
+}
+
+pub fn with_rebalancing(seed: u64) -> Setup {
+    Setup {
+        rebalance: true,
+        ..setup(seed)
+    }
+}
+
+/// Their disks are older than the heads, and have no trace of the last, as if they had never been asked.
+pub fn replaced_machines_return(world: &mut World) {
+    let retired = Vec::from_iter(world.nodes().map(|it| world.copy_disk(it)));
+    for node in world.nodes() {
+        world.wipe(node);
+        world.start(node);
+        world.operator().demand_recovery(false);
+        world.run_for(SECOND * 5);
+    }
+    world.run_for(SECOND * 30);
+    let subject = world.subject();
+    cut(world, subject.master, &subject.backups[..2]);
+    let returning = write_and_die(world, subject, &[])[..3].to_vec();
+    for &node in &returning {
+        world.replace_disk(node, retired[node].clone());
+    }
+    world.end_faults();
+    world.run_for(SECOND * 10);
+    let status = world.operator().status().expect("one is active");
+    if status.incomplete.iter().all(|it| it.log != subject.log) {
+        Promise::RightAnswers.fail("an end was proven before a saved write");
+    }
+    let mut names = Vec::from_iter(returning.iter().map(|it| format!("n{it}")));
+    names.sort();
+    assert_eq!(status.store.changed, names);
+    world.operator().demand_recovery(true);
+}
+
+#[test]
 fn an_empty_head_on_a_spare_hides_no_later_one() {
     play_with(setup, head_after_an_empty_one_is_wiped);
 }

@@ -85,6 +85,10 @@ fn script(mutant: Mutant) -> Option<Script> {
                 ends::backups_of_a_head_without_writes_are_replaced,
             ));
         }
+        ImageFences => return Some((ends::five_nodes, ends::master_is_replaced_by_its_image)),
+        ReturnedDiskTestifies => {
+            return Some((juries::with_rebalancing, juries::replaced_machines_return));
+        }
         DamagedHeadIsFreed => |world: &mut World| juries::spares_head_is_damaged(world, false),
         RepairForgetsHead => |world: &mut World| juries::spares_head_is_damaged(world, true),
         NoDetours => crate::cut_links::master_crashes_while_three_jurors_lack_the_coordinator,
