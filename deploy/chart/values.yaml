@@ -20,6 +20,8 @@ node:
   # The pod's label that names its rack. From 1.35 on, Kubernetes copies this one from the pod's machine.
   # Empty is no racks.
   rackLabel: topology.kubernetes.io/zone
+  # Without racks this must be true. It says that no two of Kubernetes's machines are guests of one host.
+  separateMachines: false
   # A folder in the machine's memory that outlives the pod. Empty is for namespaces that forbid host paths,
   # where replacing all pods at once without a clean stop then counts as a power cut.
   hostMemory: /dev/shm

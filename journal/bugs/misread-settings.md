@@ -30,4 +30,4 @@ To expand `~` would give the home of the service's user, which has none. To trim
 
 **What is left.** `disk-rate = 100000` is 100 kB a second, whatever was meant.
 
-**The tests** are `a_rate_has_one_meaning_or_is_refused_with_the_cause`, `the_last_block_wins_whether_or_not_it_names_the_role`, `mistakes_in_the_file_are_named`, `the_disk_rate_takes_sizes` and `check_sizes` in the chart's test.
+**The tests** are `a_rate_has_one_meaning_or_is_refused_with_the_cause`, `the_last_block_wins_whether_or_not_it_names_the_role`, `mistakes_in_the_file_are_named`, `the_disk_rate_takes_sizes` and `check_refusals` in the chart's test.

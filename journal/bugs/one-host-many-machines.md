@@ -14,6 +14,19 @@ A given `machine` is believed, since tests and `local up` run whole clusters on 
 
 **The cost.** Once `kv2` has joined, `kv2.east` and `kv2.west` both count as that, which costs only choice. A test cluster of containers on one host now needs `machine`.
 
-**What is left.** Virtual machines and sandboxes have kernels of their own, so only the operator knows their host. No fix is possible: two guests see the same whether they share a host or not, and a migration changes that without a trace (`known_bug_virtual_machines_on_one_host_are_several_machines`).
+**Virtual machines and sandboxes** have kernels of their own, so only the operator knows their host. We first left that as a known issue, since two guests see the same whether they share a host or not.
+But a node can see that it is a guest, and ask. Beyond loopback, one that cannot show bare metal now refuses to start without `machine` or `rack`.
 
-**The tests** are `containers_that_share_a_kernel_are_one_machine`, `a_short_name_joins_a_full_one_but_two_full_ones_stay_apart` and `a_node_takes_the_spelling_that_its_machine_has`.
+| option | verdict |
+|---|---|
+| Count all unnamed guests as one machine. | Safe, but an upgrade would stop all writes halfway through. A refusal stops the roll at its first node. |
+| Demand `machine` of every node, with no detection. | Simplest, but it breaks clusters on bare metal for nothing. |
+| List the hypervisors' marks. | A list misses some. We look for the marks of bare metal instead, and ask whenever they are lacking, as on every ARM machine. |
+| Let `generate` refuse a description that states nothing. | It cannot see the hosts, so it would refuse those on bare metal too. It now leaves `machine` out, says so, and `install` stops on a guest before it replaces a file. |
+| Demand the host even where racks are named. | A cloud's customer knows only the zone, and would have to lie. A host is within one rack, so its loss is covered as the rack's. |
+
+`generate` used to set `machine` to each guest's own name, which was the false statement. The chart did the same with Kubernetes's machines, and now wants zones or `separateMachines`.
+
+**What is left.** A false statement, and a migration that makes it false.
+
+**The tests** are `virtual_machines_are_not_taken_for_separate_machines`, `a_host_is_a_machine_of_its_own_only_if_the_description_says_so`, `containers_that_share_a_kernel_are_one_machine`, `a_short_name_joins_a_full_one_but_two_full_ones_stay_apart` and `a_node_takes_the_spelling_that_its_machine_has`.

@@ -147,9 +147,11 @@ def check_rendering():
     assert containers["node"]["readinessProbe"]["httpGet"]["path"] == "/copied", "the budget outruns the repair"
 
 
-def check_sizes() -> None:
+def check_refusals() -> None:
     for setting, cause in [
         ("node.memory=64", "means bytes"),
+        ("node.rackLabel=", "separateMachines"),
+        ("node.rackLabel=,node.separateMachines=true", ""),
         ("node.memory=64gb", "ambiguous"),
         ("node.flags={--disk-rate=100}", "means bytes"),
         ("proxy.flags={--buffer-memory,1G}", "ambiguous"),
@@ -245,7 +247,7 @@ def main():
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home:
         os.chdir(home)
         check_rendering()
-    check_sizes()
+    check_refusals()
         check_names_of_secrets()
         check_order_of_roll()
         run("mount", "--mkdir", "-t", "tmpfs", "none", "memory")

@@ -1,6 +1,9 @@
 {{- if lt (int .Values.node.count) 6 }}
 {{- fail "node.count must be at least 6, so that writes go on while one node is evicted and another fails" }}
 {{- end }}
+{{- if not (or .Values.node.rackLabel (eq (toString .Values.node.separateMachines) "true")) }}
+{{- fail "without node.rackLabel, one host could get all copies of a write: set node.separateMachines=true if no two of your machines are guests of one" }}
+{{- end }}
 {{- include "scatterback.checkSize" (list "node.memory" .Values.node.memory) -}}
 {{ include "scatterback.set" (list . "node") }}
         {{- if .Values.node.hostMemory }}

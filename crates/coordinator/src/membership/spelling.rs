@@ -123,20 +123,6 @@ mod tests {
         }
     }
 
-    /// Each has a name and a kernel of its own, as it would on a host of its own.
-    #[test]
-    #[should_panic(expected = "one host counts twice")]
-    fn known_bug_virtual_machines_on_one_host_are_several_machines() {
-        let mut state = crate::testing::store(1).draft().clone();
-        state.map.feature_level = FeatureLevel::RELEASE_0_5;
-        let first = &mut state.map.members.values_mut().next().unwrap().profile;
-        first.boot_id = Some(7);
-        let (first, mut second) = (first.clone(), first.clone());
-        (second.name, second.machine, second.boot_id) = ("second".into(), "guest".into(), Some(8));
-        unify(&mut second, &state);
-        assert_eq!(second.machine, first.machine, "one host counts twice");
-    }
-
     #[test]
     fn the_spellings_in_an_old_store_become_one_in_any_order_of_restarts() {
         for order in [

@@ -26,6 +26,12 @@ pub struct Description {
     pub also_trust: Option<PathBuf>,
     #[serde(default)]
     racks: BTreeMap<String, Vec<String>>,
+    /// The hosts that are guests of each physical machine.
+    #[serde(default)]
+    machines: BTreeMap<String, Vec<String>>,
+    /// No two hosts are guests of one.
+    #[serde(default)]
+    separate_machines: bool,
     #[serde(default)]
     addresses: BTreeMap<String, String>,
     /// The role of each.
@@ -72,6 +78,8 @@ pub struct Host {
     pub name: String,
     pub ip: IpAddr,
     pub rack: Option<String>,
+    /// None if the description does not say which hosts may fail together.
+    pub machine: Option<String>,
     pub roles: BTreeSet<Role>,
     /// Later ones override earlier ones.
     pub exceptions: Vec<Table>,
@@ -161,6 +169,34 @@ impl Description {
                 ensure!(other.is_none(), "{name} is in [racks] twice");
             }
         }
+        for (machine, patterns) in &self.machines {
+            check_name(machine)?;
+            let (mut racks, mut members) = (BTreeSet::new(), 0);
+            for name in expand_all(patterns)? {
+                let host = find(&mut hosts, &name, "[machines]")?;
+                let other = host.machine.replace(machine.clone());
+                ensure!(other.is_none(), "{name} is in [machines] twice");
+                racks.extend(host.rack.clone());
+                members += usize::from(host.has(Role::StoreMember));
+            }
+            ensure!(
+                racks.len() < 2,
+                "the guests of {machine} are in several [racks]"
+            );
+            ensure!(
+                members < 2 || members * 2 < expand_all(&self.store_members)?.len(),
+                "most store-members are guests of {machine}, so the store would be lost with it"
+            );
+        }
+        let are_stated =
+            self.separate_machines || !self.machines.is_empty() || !self.racks.is_empty();
+        // A cluster on loopback is a trial on one computer.
+        for host in hosts
+            .values_mut()
+            .filter(|it| are_stated || it.ip.is_loopback())
+        {
+            host.machine.get_or_insert(host.name.clone());
+        }
         for exception in &self.exceptions {
             let mut unused = Vec::from(Role::ALL);
             unused.retain(|role| exception.settings.contains_key(role.command()));
@@ -217,7 +253,11 @@ impl Description {
             "store-members needs an odd number of hosts, usually five"
         );
         let host_names = Vec::from_iter(hosts.iter().map(|it| &it.name));
-        for names in [host_names, self.racks.keys().collect()] {
+        for names in [
+            host_names,
+            self.racks.keys().collect(),
+            self.machines.keys().collect(),
+        ] {
             let mut spellings = BTreeMap::new();
             for name in names {
                 if let Some(other) = spellings.insert(spelling::key(name), name) {
@@ -247,6 +287,7 @@ impl Host {
             name,
             ip,
             rack: None,
+            machine: None,
             roles: BTreeSet::new(),
             exceptions: Vec::new(),
         }

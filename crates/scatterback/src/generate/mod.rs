@@ -88,6 +88,15 @@ pub fn run(flags: &Flags, check: Check) -> Result<()> {
         hosts.len(),
         Role::ALL.map(count).join(", ")
     );
+    let is_unplaced = |host: &Host| {
+        let lacks = |key| generator.settings.get(host, Role::Node, key).is_none();
+        host.has(Role::Node) && lacks("machine") && lacks("rack")
+    };
+    if hosts.iter().any(is_unplaced) {
+        println!(
+            "The nodes need bare metal. For virtual machines, give [machines], [racks] or separate-machines = true."
+        );
+    }
     println!(
         "`{} push all` installs them.",
         generator.output.join("fleet").display()

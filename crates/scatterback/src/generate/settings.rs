@@ -88,8 +88,7 @@ impl Settings<'_> {
         let (tls_dir, data_dir) = (format!("{ETC}/{short}"), format!("{STATE}/{short}"));
         let mut table = match role {
             Role::Node => toml! {
-                name = (name.clone())
-                machine = name
+                name = name
                 client-addr = (addr(host, ports.client))
                 peer-addr = (addr(host, ports.peer))
                 coordinators = (self.addrs(Role::Coordinator, ports.coordinator))
@@ -125,8 +124,9 @@ impl Settings<'_> {
         if role == Role::Proxy && self.has_plain_clients() {
             table.remove("ca-file");
         }
-        if let Some(rack) = host.rack.clone().filter(|_| role == Role::Node) {
-            table.insert("rack".into(), rack.into());
+        for (key, name) in [("machine", &host.machine), ("rack", &host.rack)] {
+            let name = name.clone().filter(|_| role == Role::Node);
+            table.extend(name.map(|it| (key.into(), it.into())));
         }
         if let Some(addr) = self.metrics_addr(host, role) {
             table.insert("metrics-addr".into(), addr.into());

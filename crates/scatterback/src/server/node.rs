@@ -45,7 +45,8 @@ pub struct Flags {
     #[command(flatten)]
     common: Common,
     /// The name of this node's machine. Nodes on one machine may fail together, so they never back
-    /// each other up. Without this, containers that share a kernel are one machine [default: the hostname]
+    /// each other up. Without this, containers that share a kernel are one machine, and a virtual
+    /// machine needs --rack to serve beyond loopback [default: the hostname]
     #[arg(long, value_parser = NonEmptyStringValueParser::new())]
     machine: Option<String>,
     /// The name of this machine's rack, or ZONE/RACK if the racks are in zones. A master and its three
@@ -153,6 +154,21 @@ impl Flags {
     pub fn check(&self) -> anyhow::Result<()> {
         flags::check_memory(self.memory, self.segment_size)
     }
+
+    /// Two guests see the same whether they share a host or not, so only their operator can say which fail
+    /// together. Nodes on loopback share a kernel, and are one machine by that.
+    fn check_domains(&self, peer_addr: Addr, is_bare_metal: bool) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            self.machine.is_some()
+                || self.rack.is_some()
+                || is_bare_metal
+                || peer_addr.ip().is_loopback(),
+            "this may be a virtual machine, whose host could get all copies of a write: name that host with \
+             --machine, or its rack or zone with --rack; in a cluster's description, give [machines], [racks] \
+             or separate-machines = true"
+        );
+        Ok(())
+    }
 }
 
 pub fn run(flags: Flags) -> anyhow::Result<()> {
@@ -176,6 +192,10 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         common.peer_tls()?,
         client_tls.map(Acceptor::for_clients).transpose()?,
     );
+    flags.check_domains(
+        common.public_peer_addr()?,
+        hardware::is_bare_metal("/".as_ref()),
+    )?;
     let mut profile = Profile {
         name: common.name(),
         stamp: None,
@@ -398,4 +418,32 @@ fn boot_id() -> Option<u64> {
     let uuid = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
     let number = u128::from_str_radix(&uuid.trim().replace('-', ""), 16).ok()?;
     Some((number >> 64) as u64 ^ number as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use clap::Parser;
+
+    #[derive(Parser)]
+    struct Line {
+        #[command(flatten)]
+        flags: Flags,
+    }
+
+    #[test]
+    fn virtual_machines_are_not_taken_for_separate_machines() {
+        let needed = "node --peer-addr 127.0.0.1:1 --client-addr 127.0.0.1:2 --coordinators 127.0.0.1:3 --data-dir d";
+        for (more, ip, is_bare_metal, may_start) in [
+            ("", [10, 0, 0, 1], false, false),
+            ("--machine host-1", [10, 0, 0, 1], false, true),
+            ("--rack zone-a", [10, 0, 0, 1], false, true),
+            ("", [10, 0, 0, 1], true, true),
+            ("", [127, 0, 0, 1], false, true),
+        ] {
+            let flags = Line::parse_from(format!("{needed} {more}").split_whitespace()).flags;
+            let verdict = flags.check_domains((ip, 1).into(), is_bare_metal);
+            assert_eq!(verdict.is_ok(), may_start, "{more} at {ip:?}");
+        }
+    }
 }

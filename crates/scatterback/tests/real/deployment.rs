@@ -133,6 +133,48 @@ fn the_last_block_wins_whether_or_not_it_names_the_role() {
 }
 
 #[test]
+fn a_host_is_a_machine_of_its_own_only_if_the_description_says_so() {
+    let home = TempDir::new().unwrap();
+    let start = "nodes = ['kv[1-3]']\ncoordinators = ['kv1']\nstore-members = ['kv[1-3]']";
+    let machines = |more: &str| {
+        generate(
+            home.path(),
+            &format!("{start}\n{more}\n[addresses]\n'kv[1-4]' = '10.0.0.[1-4]'"),
+        )?;
+        let machine = |host: &str| {
+            let path = format!("generated/hosts/{host}/etc/scatterback/scatterback.toml");
+            let file: toml::Table = fs::read_to_string(home.path().join(path))
+                .unwrap()
+                .parse()
+                .unwrap();
+            file["node"]
+                .get("machine")
+                .map_or("none", |it| it.as_str().unwrap())
+                .to_owned()
+        };
+        Ok::<_, String>(["kv1", "kv2", "kv3"].map(machine).join(" "))
+    };
+    for (more, expected) in [
+        ("", "none none none"),
+        ("separate-machines = true", "kv1 kv2 kv3"),
+        ("racks = {a = ['kv1'], b = ['kv[2-3]']}", "kv1 kv2 kv3"),
+        ("machines.metal = ['kv2']", "kv1 metal kv3"),
+        (
+            "machines = {a = ['kv1'], b = ['kv1']}",
+            "in [machines] twice",
+        ),
+        ("machines.a = ['kv[1-2]']", "most store-members"),
+        (
+            "machines.a = ['kv[1-2]']\nracks = {a = ['kv1'], b = ['kv[2-3]']}",
+            "several [racks]",
+        ),
+    ] {
+        let said = machines(more).unwrap_or_else(|refusal| refusal);
+        assert!(said.contains(expected), "{more}: {said}");
+    }
+}
+
+#[test]
 fn a_generated_cluster_runs_and_takes_new_users_and_authorities_without_a_restart() {
     let mut site = Site::new();
     site.push("", "game = 'read-write'\nleaver = 'read-only'");
