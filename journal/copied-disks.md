@@ -35,7 +35,8 @@ A pod sees neither UUID nor card. Its stamp then has the boot id, so a restart s
 | Any file of a head without writes proves the end. | always | and no move since before that head |
 | A disk shows that it never got a head. | it is older than the head | it has been in use without a break since before the head |
 
-The third row was not in the plan. We found it when we gave the model an image that holds the head's file: with the fence mended, the proof took the same wrong turn by another way.
+The third row was not in the plan. We saw it while we gave the model an image that holds the head's file: with the fence mended, the proof took the same wrong turn by another way.
+The simulator's scene then showed a third way. With `confirm-disks = "off"`, two such images passed for restarted backups. They now need an operator's word.
 
 A stamp that has changed does not otherwise make a disk a worse witness. After a power cut that is the operator's decision, so `status` and `confirm-disks` name those nodes, and the word is asked for again if the list has grown.
 
@@ -43,7 +44,7 @@ A stamp that has changed does not otherwise make a disk a worse witness. After a
 
 - A clone with the same serial numbers and network addresses, which could not share a network with its original.
 - Older files that are put into the same folder on the same machine are not named. Their earlier process has ended, so the fence is right.
-- With `confirm-disks = "off"`, images are believed like any disk that has restarted.
+- With `confirm-disks = "off"`, images of a head that takes writes are believed like any disk that has restarted.
 - A node or a coordinator of release 0.5.0 keeps no stamp, so nothing is known of changes during an upgrade.
 
 ## The tests

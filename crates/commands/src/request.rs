@@ -2,7 +2,7 @@
 
 use crate::arguments::{Args, Keyword};
 use crate::blocking::{self, Attempt};
-use crate::claims::{is_removed_from, removal_by};
+use crate::claims::{Remover, is_removed_from, removal_by};
 use crate::failovers;
 use crate::families::{auth, channels, transactions};
 use crate::forgotten;
@@ -317,7 +317,7 @@ impl<'a> Request<'a> {
         self.shared.written.begin_request();
         let (log, in_slot) = (self.host.log(), slot.unwrap_or_default());
         let mut keys = View::new(log, in_slot, final_above, wall_ms, seed, self.arena);
-        // No cluster runs below that level. Tests do, to make the entries that old disks still hold.
+        // No cluster runs below these levels. Tests do, to make the entries that old disks still hold.
         keys.may_tie = self.shared.feature_level >= Some(FeatureLevel::SAFEGUARDS);
         keys.may_chunk = self.shared.feature_level >= Some(FeatureLevel::RELEASE_0_3);
         keys.level = self.shared.feature_level.unwrap_or_default();
@@ -542,18 +542,21 @@ impl<'a> Request<'a> {
         if self.session.wait.is_some() {
             return Ok(());
         }
-        self.await_turn(Some(slot))?;
+        if !(self.shared.waiters).has_offered_to(self.session.origin.client) {
+            self.await_turn(Some(slot))?;
+        }
         let (stamp, now) = (self.standing.stamp, self.clock.now);
         let written = &mut self.shared.written;
         let sent_by = || late::earlier(self.session.began.unwrap_or(now), stamp.waited);
         if written.is_kept(stamp.writer, sent_by, now) {
             return Err(Stop::Held(slot, Cause::Kept));
         }
-        // The waiter's own pop would wait for the write of a client that has hung up.
-        if !self.session.has_hung_up
-            && stamp.yields.is_none()
-            && (self.shared.waiters.claims).hold_up(written, self.host.log(), now)
-        {
+        let remover = Remover {
+            writes,
+            since: sent_by(),
+            has_departed: self.session.has_hung_up || stamp.yields.is_some(),
+        };
+        if (self.shared.waiters.claims).hold_up(written, &remover, self.host.log(), now) {
             return Err(Stop::Held(slot, Cause::Owed));
         }
         if self.standing.is_forwarded
@@ -653,8 +656,7 @@ impl<'a> Request<'a> {
         let log = self.host.log();
         let unsaved_before = log.unsaved_bytes();
         // A request that has read no key replaces values, and does not change them.
-        log.may_patch =
-            effects.hits > 0 && self.shared.feature_level >= Some(FeatureLevel::RELEASE_0_4);
+        log.may_patch = effects.hits > 0;
         log.are_sizes_checked = effects.are_sizes_checked;
         let appended = match first_sent_ms {
             Some(sent_ms) if effects.only_removes => {

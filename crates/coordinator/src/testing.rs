@@ -37,6 +37,7 @@ impl Driver {
             cluster_name: None,
             host_racks: Default::default(),
             rebalance: true,
+            raise_level_after: None,
             confirm_disks: crate::ConfirmDisks::Never,
             feature_levels: FeatureLevels::OF_THIS_BUILD,
             timing: Timing::default(),

@@ -33,7 +33,7 @@ use scatterback_protocol::message::{ToCoordinator, ToMaster};
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::takeover::Ticket;
 use scatterback_protocol::takeover::{Fetch, FetchId};
-use scatterback_protocol::{Addr, Clock, FeatureLevel, LogId, NodeId, Seq, Slot, Time, Timing};
+use scatterback_protocol::{Addr, Clock, LogId, NodeId, Seq, Slot, Time, Timing};
 use scatterback_workers::Lendable;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -185,6 +185,12 @@ impl Master {
             return Some(Service::Open);
         }
         self.takeovers.service(slot, now)
+    }
+
+    /// Whether it has the slot, and no earlier owner can answer for it any more.
+    pub fn answers_alone(&self, slot: Slot, now: Time) -> bool {
+        let service = self.service(slot, now);
+        matches!(service, Some(Service::Open | Service::Restoring { .. }))
     }
 
     /// A client is waiting for this key of a slot that is being restored. Fails if the key cannot be had.
@@ -389,7 +395,6 @@ impl Master {
 
     /// Called first, and then whenever the map has changed.
     pub fn follow_map(&mut self, turn: &mut Turn) {
-        self.migrating.hears_of_replays = turn.map.feature_level >= FeatureLevel::RELEASE_0_5;
         if woken::comes_too_late(self.me.log, &self.log, turn.map) {
             tracing::warn!("slots have returned after their keys were dropped; ending this log");
             self.is_sealed = true;

@@ -113,14 +113,14 @@ pub struct Member {
     #[cbor(n(9), default)]
     #[serde(skip)]
     pub is_drained: bool,
-    #[cbor(n(10), default)]
-    #[serde(skip)]
-    pub provenance: provenance::Provenance,
     /// It is *lending* its slots while it restarts, or did before this incarnation, and its next process may
     /// need this long to read its memory. It is set only from feature level 7 on.
     #[n(20)]
     #[serde(skip)]
     pub load_time: Option<std::time::Duration>,
+    #[cbor(n(21), default)]
+    #[serde(skip)]
+    pub provenance: provenance::Provenance,
 }
 
 /// How far the cluster relies on a member's process. A restart clears it.

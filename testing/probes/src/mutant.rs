@@ -428,10 +428,6 @@ listed_enum! {
         RunningCountsAsAborted,
         /// A reader takes a promised intent to be undecided (rule: trades-lock-first).
         ReadPastPromise,
-        /// A snapshot ends each slot where its first round has found it (rule: snapshots-cut-no-trade).
-        CutIgnoresTrades,
-        /// A snapshot makes no second round (rule: snapshots-cut-no-trade).
-        CutAfterOneRound,
         /// A snapshot keeps the copy of a slot that has had another owner since (rule: snapshots-cut-no-trade).
         CutIgnoresMoves,
         /// A snapshot takes every promise at its instant to be void (rule: snapshots-share-an-instant).
@@ -487,6 +483,8 @@ listed_enum! {
         FunctionsOverwritten,
         /// A change to the functions counts as made when nothing is left to change (rule: functions-change-once).
         FunctionsWithoutReceipts,
+        /// A change of the functions is answered while a dead master may still serve (rule: functions-reach-all).
+        FunctionsIgnoreTheDead,
         /// A write that is to yield replaces another sender's (rule: no-late-writes).
         NeverYield,
         /// It replaces a newer value that its master has forgotten or inherited (rule: no-late-writes).
@@ -495,8 +493,8 @@ listed_enum! {
         StampOutlivesPause,
         /// A proxy vouches for every write for ever (rule: no-late-writes).
         ProxyVouchesForEver,
-        /// A blocked request pops although its proxy no longer vouches for it (rule: waiters-are-vouched-for).
-        PopForUnvouchedWaiter,
+        /// A proxy's blocked request pops as soon as its key is written (rule: waiters-pop-after-a-look).
+        PopWithoutLook,
         /// A write removes an element that a proxy's waiter is coming back for (rule: waiters-come-before-removals).
         RemovalPassesWaiter,
         /// A proxy takes a full socket for an open one (rule: no-late-writes).

@@ -248,8 +248,7 @@ fn unbroken_replicas<'a>(
     open_replicas(replica_map, id).filter_map(move |(answer, segment, head)| {
         // A head that takes no writes has nothing to lose, and only the min open segment ever passes
         // it. But beside a copy of its file, the backup may still be granting leases.
-        let any_will_do = terms.backups.len() < COPIES
-            && answer.has_stayed_since(|it| began_before(replica_map, it, id));
+        let any_will_do = terms.backups.len() < COPIES && has_stayed(replica_map, answer, id);
         let is_unbroken = head.custody == Custody::Unbroken
             || head.is_whole && restarted >= Restarted::IfWhole
             || any_will_do
@@ -416,6 +415,11 @@ fn jury_remembers(
     backups + terms.spares.iter().filter(remembers).count() > terms.spares.len()
 }
 
+/// Whether this node has been on its machine and in its folder since before this head (rule: copies-are-not-originals).
+fn has_stayed(replica_map: &ReplicaMap, answer: &Answer, id: SegmentId) -> bool {
+    answer.has_stayed_since(|it| began_before(replica_map, it, id))
+}
+
 /// The incarnation from which on its node has used this disk and no other.
 fn in_use_since(answer: &Answer) -> Option<LogId> {
     (answer.disk_since).map(|first| answer.returned_as().map_or(first, |it| it.max(first)))
@@ -451,7 +455,7 @@ fn by_all_backups(
     }
     let unbroken = unbroken_replicas(replica_map, (id, terms), restarted).map(|(_, it)| it);
     let head = (unbroken.min_by_key(|it| it.length))
-        .or_else(|| longest_restarted(replica_map, (id, terms)))?;
+        .or_else(|| longest_restarted(replica_map, (id, terms), restarted))?;
     if DurableMark::from(head) < durable_mark && !Mutant::IgnoreDurableMark.is_on() {
         return None;
     }
@@ -492,10 +496,19 @@ fn jurors(terms: &OpenHead) -> impl Iterator<Item = NodeId> {
 fn longest_restarted(
     replica_map: &ReplicaMap,
     (id, terms): (SegmentId, &OpenHead),
+    restarted: Restarted,
 ) -> Option<SegmentInfo> {
+    // Only an operator can say that the backups whose files these are have ended.
+    let may_fence = |answer: &Answer| {
+        terms.backups.len() == COPIES
+            || restarted == Restarted::Confirmed
+            || has_stayed(replica_map, answer, id)
+    };
     let believed = || {
         open_replicas(replica_map, id).filter(|(answer, _, head)| {
-            head.custody != Custody::Rebooted && terms.backups.contains(&answer.node)
+            head.custody != Custody::Rebooted
+                && terms.backups.contains(&answer.node)
+                && may_fence(answer)
         })
     };
     if believed().count() < 2 {

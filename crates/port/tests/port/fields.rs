@@ -6,7 +6,6 @@ use crate::torn::is_found_sound;
 use fastrand::Rng;
 use scatterback_log::Kind;
 use scatterback_probes::Mutant;
-use scatterback_protocol::FeatureLevel;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -242,15 +241,19 @@ fn a_field_that_expires_fails_the_transaction_that_watches_its_hash() {
 }
 
 #[test]
-fn no_deadline_is_written_while_the_last_release_may_have_to_read_it() {
-    let mut rig = Rig::new();
-    rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::RELEASE_0_3;
-    assert_eq!(
-        rig.ask("HSETEX h FIELDS 1 f v; HTTL h FIELDS 1 f"),
-        ":1 *1 :-1"
-    );
-    for command in ["HEXPIRE h 1 FIELDS 1 f", "HSETEX h EX 1 FIELDS 1 f w"] {
-        assert!(rig.ask(command).contains("raise-feature-level"));
+fn setting_a_fields_deadline_to_what_it_is_breaks_a_watch() {
+    for fields in [1, 1000] {
+        let mut rig = Rig::new();
+        rig.ask(&(0..fields).fold("HSET h".to_owned(), |all, it| format!("{all} f{it} v")));
+        for (command, reply) in [
+            ("HPEXPIREAT h 4000000000000 FIELDS 1 f0", "*1 :1 +OK *-1"),
+            ("HPEXPIREAT h 4000000000000 FIELDS 1 f0", "*1 :1 +OK *-1"),
+            ("HGETEX h PXAT 4000000000000 FIELDS 1 f0", "*1 $1 v +OK *-1"),
+            ("HPEXPIREAT h 4000000000000 NX FIELDS 1 f0", "*1 :0 +OK *0"),
+            ("HPEXPIREAT h 4000000000000 FIELDS 1 none", "*1 :-2 +OK *0"),
+        ] {
+            let replies = rig.ask(&format!("WATCH h;{command};MULTI;EXEC"));
+            assert_eq!(replies, format!("+OK {reply}"), "{command}");
+        }
     }
-    assert_eq!(rig.ask("HGET h f"), "$1 v");
 }

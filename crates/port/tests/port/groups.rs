@@ -3,7 +3,6 @@
 
 use crate::rig::{Rig, START_MS};
 use scatterback_commands::Writes;
-use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 
 const WAIT: &str = "COUNT 1 BLOCK 0 STREAMS {t}s >";
@@ -191,18 +190,6 @@ fn workers_can_empty_a_queue_that_has_filled_the_memory_but_cannot_hoard_it() {
             ":1 :1"
         );
     }
-}
-
-#[test]
-fn no_group_is_made_until_the_last_release_can_no_longer_return() {
-    let mut rig = Rig::new();
-    rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::RELEASE_0_3;
-    let refusal = rig.ask("XGROUP CREATE s g 0 MKSTREAM");
-    assert!(refusal.contains("raise-feature-level"), "{refusal}");
-    assert_eq!(
-        rig.ask("EXISTS s; XADD s 1 f v; XACK s g 1; XINFO GROUPS s"),
-        ":0 $3 1-0 :0 *0"
-    );
 }
 
 #[test]

@@ -588,6 +588,7 @@ fn coordinator(scenario: &Scenario, seed: u64) -> Coordinator {
         cluster_name: None,
         host_racks: Default::default(),
         rebalance: false,
+        raise_level_after: None,
         confirm_disks: scatterback_coordinator::ConfirmDisks::Never,
         timing: Timing::default(),
         seed,

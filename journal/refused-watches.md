@@ -1,0 +1,32 @@
+# A refused `WATCH`
+
+**A node answers go-redis's `WATCH` with `-TRYAGAIN` where it would say `-MOVED`. For any client, a refused `WATCH` fails only a transaction that it could have guarded.**
+
+## Success for a transaction that never ran
+
+go-redis 9.24.1 overwrites the error of a redirected `WATCH` before its next attempt. If there is none, `Watch` returns nil. A node knows the library from `CLIENT SETINFO`.
+
+Eight workers each ran `Watch` on keys of their own, and nothing else. Six nodes were paused in turn for 0.3 s, twelve times in 16 s. Each row is one run of about 14,000 transactions for each setting.
+
+| the node says | false successes, the manual's settings | with the defaults | nils | errors |
+|---|---|---|---|---|
+| `-MOVED` (0.5.0) | 22 | 0 | 143 and 69 | 12 and 0 |
+| `-READONLY` (debcea59) | 73 | 31 | 30 and 41 | 20 and 0 |
+| `-TRYAGAIN` (62dc391e) | **0** | **0** | 36 and 29 | 75 and 2 |
+
+`-READONLY` was a wrong guess. It makes the library read the map again, which looked like the better retry. But that branch overwrites the error in the same way.
+
+**The cost.** Nothing that a node can say in `Watch` both keeps the error and renews the map. So a client with the defaults that sends nothing else gets errors for a moved slot until its map is 60 s old. Any other command for a moved slot ends that, and the manual's settings do within 0.2 s.
+We considered `-MOVED` for slots that moved long ago. A node cannot tell which attempt is the last, and with `MaxRedirects: -1` each is. A client that sets `DisableIdentity` is not recognised.
+
+## The needless nil
+
+A client may pipeline its transaction behind `WATCH`, so a refusal used to fail the connection's next `EXEC`. A pool gives that connection to its next user, who got nil.
+
+| option | what stands against it |
+|---|---|
+| Forget the refusal once its reply has left. | A transaction that is still on the network then runs unguarded. |
+| Forget it for libraries that wait for the reply. | It helps only those that we have read. We do it for go-redis, besides the next. |
+| **Remember the keys.** | Chosen. |
+
+A node's transaction must be in the slot of its watched keys. So a refused `WATCH` can have been meant only for one in its own slot, or without keys. It fails those, until the key is watched again. It also fails any that was sent before the refusal can have been seen.
