@@ -7,7 +7,7 @@
 | what was written | what happened | now |
 |---|---|---|
 | `memory = "16GiB"` in `[[exceptions]]` | It lost to `[settings.node]`, so a small machine got 64 GiB. | Each block overrides all before it. |
-| `disk-rate = 100` | 100 bytes a second. No slot was served, and `status` blamed the backups' room. | Refused, as is any rate below 20 kB. |
+| `disk-rate = 100` | 100 bytes a second. No slot was served, and `status` blamed the backups' room. | Refused, as is any rate below 100 kB, or 20 kB on a running node. |
 | `"64gb"`, `"64G"`, `"100Mb"` | Powers of 1000, in bytes. Redis, systemd and network cards mean otherwise. | Refused, with both spellings. |
 | `memory = 64` in a description | `generate` took it, and every node refused it. | `generate` runs the node's checks. |
 | `data-dir = "~/d"` | A folder named `~`. | Any path that begins with `~` or `$` is refused. |
@@ -25,6 +25,8 @@ Looking for more of the kind, we found four in `generate`. It took a host with t
 | Take small ones for megabytes. | It guesses, and 100 could be megabits. |
 | Warn. | Nobody reads the log of a node that has started. |
 | **Refuse those that are too small to be meant.** | Chosen. The fastest disks have 14,000 MB/s, and our slowest fault sets 50 kB/s, so the line is at 20,000. |
+
+We first took that line for all rates. But at 20 kB a new cluster was not ready within a minute. It took 42 s at 50 kB, 21 s at 100 kB and 2.4 s at 1 MB, so a node now starts only from 100 kB on.
 
 To expand `~` would give the home of the service's user, which has none. To trim a password's leading space would lock out the clients that send it today.
 

@@ -19,7 +19,10 @@ pub fn size(text: &str, range: RangeInclusive<u64>) -> Result<u64, String> {
         return Err("expected a size, such as 256MiB or 100MB".into());
     };
     let is_plain = ["", "B", "kB", "KB", "MB", "GB", "TB"].contains(&unit);
-    let (least, most) = (ByteSize(*range.start()), ByteSize(*range.end()));
+    let [least, most] = [*range.start(), *range.end()].map(|it| match it % 1024 {
+        0 => ByteSize(it).display().iec(),
+        _ => ByteSize(it).display().si(),
+    });
     if !is_plain && !unit.contains(['i', 'I']) {
         let letter = unit[..1].to_uppercase();
         Err(format!(
@@ -27,7 +30,7 @@ pub fn size(text: &str, range: RangeInclusive<u64>) -> Result<u64, String> {
         ))
     } else if range.contains(&bytes) {
         Ok(bytes)
-    } else if unit.is_empty() && bytes < least.0 {
+    } else if unit.is_empty() && bytes < *range.start() {
         Err(format!(
             "without a unit, {text} means bytes, and the least is {least}: add one, such as MB or GiB"
         ))
@@ -38,11 +41,15 @@ pub fn size(text: &str, range: RangeInclusive<u64>) -> Result<u64, String> {
 
 /// Bytes a second, or 0 for no limit.
 pub fn rate(text: &str) -> Result<u64, String> {
+    rate_from(text, RATE_MIN)
+}
+
+pub fn rate_from(text: &str, least: u64) -> Result<u64, String> {
     let text = text.trim();
     let text = text.strip_suffix("/s").unwrap_or(text);
     match text.trim_end_matches(char::is_alphabetic).trim().parse() {
         Ok(0_u64) => size(text, 0..=0),
-        _ => size(text, RATE_MIN..=BYTES_MAX),
+        _ => size(text, least..=BYTES_MAX),
     }
 }
 

@@ -187,6 +187,11 @@ pub fn segment_size(text: &str) -> Result<u64, String> {
     sizes::size(text, 4 << 10..=SEGMENT_BYTES_MAX as u64)
 }
 
+/// A node writes 2 MB before it serves, which takes 20 s at the least rate.
+pub fn disk_rate(text: &str) -> Result<u64, String> {
+    sizes::rate_from(text, 100_000)
+}
+
 pub fn job_memory(text: &str) -> Result<u64, String> {
     sizes::size(text, 16 << 20..=1 << 40)
 }

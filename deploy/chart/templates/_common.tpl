@@ -18,7 +18,7 @@ It takes the name of a setting and its size. A pod would refuse the same units, 
 */}}
 {{- define "scatterback.checkSize" }}
 {{- $size := include "scatterback.text" (last .) | trim | trimSuffix "/s" }}
-{{- if regexMatch "^(1?[0-9]{1,4}|[0-9]*[.][0-9]*) *B?$" $size | and (ne $size "0") }}
+{{- if regexMatch "^([0-9]{1,5}|[0-9]*[.][0-9]*) *B?$" $size | and (ne $size "0") }}
 {{- fail (printf "%s: %s means bytes, which is too few: add a unit, such as MB or Gi" (first .) $size) }}
 {{- else if not (regexMatch "^[0-9.]+ *(B|[kKMGT]B|(?i:[kmgt]ib?))?$" $size) }}
 {{- fail (printf "%s: %s is ambiguous: write Gi or Mi for powers of 1024, or GB or MB for powers of 1000" (first .) $size) }}

@@ -83,7 +83,7 @@ pub struct Up {
     segment_size: Option<u64>,
     /// The limit on a node's disk traffic, in bytes a second of reads and writes together; 0 is no
     /// limit [default: 100MB]
-    #[arg(long, value_name = "SIZE", value_parser = flags::rate)]
+    #[arg(long, value_name = "SIZE", value_parser = flags::disk_rate)]
     disk_rate: Option<u64>,
     /// For hard disks: the time of one seek, which counts against --disk-rate for each read or
     /// write that does not start where the last one ended [default: none]

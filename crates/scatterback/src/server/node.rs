@@ -78,7 +78,7 @@ pub struct Flags {
     segment_size: u64,
     /// The limit on a node's disk traffic, in bytes a second of reads and writes together; 0 is no
     /// limit
-    #[arg(long, value_name = "SIZE", default_value = "100MB", value_parser = flags::rate)]
+    #[arg(long, value_name = "SIZE", default_value = "100MB", value_parser = flags::disk_rate)]
     disk_rate: u64,
     /// For hard disks: the time of one seek, which counts against --disk-rate for each read or
     /// write that does not start where the last one ended
