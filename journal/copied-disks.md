@@ -36,7 +36,7 @@ A pod sees neither UUID nor card. Its stamp then has the boot id, so a restart s
 | A disk shows that it never got a head. | it is older than the head | it has been in use without a break since before the head |
 
 The third row was not in the plan. We saw it while we gave the model an image that holds the head's file: with the fence mended, the proof took the same wrong turn by another way.
-The simulator's scene then showed a third way. With `confirm-disks = "off"`, two such images passed for restarted backups. They now need an operator's word.
+The simulator's scene then showed a third way. With `confirm-disks = "off"`, two such images passed for restarted backups. They now need an operator's word, and `accept-loss` asks for `--master-is-off` if a log's holders have moved.
 
 A stamp that has changed does not otherwise make a disk a worse witness. After a power cut that is the operator's decision, so `status` and `confirm-disks` name those nodes, and the word is asked for again if the list has grown.
 

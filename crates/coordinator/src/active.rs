@@ -115,7 +115,7 @@ impl Active {
             } => {
                 crate::membership::spelling::unify(&mut profile, store.draft());
                 let request = JoinRequest {
-                    profile,
+                    profile: *profile,
                     nonce,
                     replaces,
                     watch: *watch,

@@ -502,7 +502,7 @@ pub enum ToCoordinator {
     #[n(0)]
     Join {
         #[n(0)]
-        profile: Profile,
+        profile: Box<Profile>,
         #[n(1)]
         nonce: u64,
         #[n(2)]

@@ -407,6 +407,10 @@ impl Recovery {
         }
         let silent = self.silent_backups(view);
         let awaits_confirmation = !end_proven && has_end(Restarted::Confirmed);
+        // Backups that have restarted grant no leases, but their images show nothing (rule: copies-are-not-originals).
+        let mut holders = self.replica_map.answers().filter(|it| it.holds_any());
+        let is_fenced =
+            awaits_confirmation && holders.all(|it| it.has_stayed_since(|since| since <= self.log));
         let end = record.valid_end();
         let salvaged = || end.into_iter().flat_map(|it| &it.salvaged);
         let unnamed = salvaged().chain(end.and_then(|it| it.head.as_ref()));
@@ -421,7 +425,7 @@ impl Recovery {
                 .collect(),
             end_proven,
             awaits_confirmation,
-            master_may_run: !end_proven && !awaits_confirmation && !self.is_gone(record, view),
+            master_may_run: !end_proven && !is_fenced && !self.is_gone(record, view),
             missing_segments: missing.iter().map(|segment| segment.id).collect(),
             missing_bytes: missing.iter().map(length).sum(),
             silent_backups: silent.map(|member| member.profile.name.clone()).collect(),

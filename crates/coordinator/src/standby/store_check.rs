@@ -355,7 +355,7 @@ mod tests {
         check.mute.insert(profile.peer_addr);
         let join = ToCoordinator::Join {
             disk_since: None,
-            profile: profile.clone(),
+            profile: profile.clone().into(),
             nonce: u64::MAX,
             replaces: None,
             counter: 0,

@@ -217,7 +217,7 @@ fn a_late_request_to_join_does_not_stand_for_an_answer_to_the_inquiry() {
         let member = member.expect("it is up");
         let join = ToCoordinator::Join {
             disk_since: None,
-            profile: member.profile.clone(),
+            profile: member.profile.clone().into(),
             nonce: member.nonce,
             replaces: None,
             counter: 0,
