@@ -13,7 +13,7 @@ It left those of a client with a shorter timeout. It also saw no close while a c
 **Fix.** A client that closes after waiting 20 ms has given up. So has one that closed sooner, once a command of it has been held up for 250 ms, unless it [may only have ended its input](urgent-byte.md). That stops a split `MSET`, `DEL` or `RENAME` too. Every command that runs alone watches for a close, on either kind of socket.
 From the moment that any client hangs up, later writes to a slot wait for as long as it may still write there. For a split transaction, that is until its part in that slot has run. A client that is known to have closed waits for nobody, since it gets no `OK`.
 
-**Tests.** `no_write_overtakes_those_of_a_client_that_has_closed_at_once`, `the_writes_of_a_client_that_is_known_to_have_closed_at_once_do_not_outlast_an_outage`, `a_write_waits_for_a_split_transactions_part_in_its_own_slot_and_for_no_other` and the others in [giving_up.rs](../../crates/proxy/tests/safeguards/giving_up.rs). A Unix socket was tried only on real processes, and only with the first fix.
+**Tests.** `no_write_overtakes_those_of_a_client_that_has_closed_at_once`, `the_writes_of_a_client_that_is_known_to_have_closed_at_once_do_not_outlast_an_outage`, `a_write_waits_for_a_split_transactions_part_in_its_own_slot_and_for_no_other` and the others in [giving_up.rs](../../crates/proxy/tests/proxy/giving_up.rs). A Unix socket was tried only on real processes, and only with the first fix.
 
 **Cost.** A client that sends writes and closes without waiting loses them in an outage if an earlier reply brings a reset, unless it has turned its replies off. A split `MSET` or `DEL` that was given up can stay applied in some slots, and a `RENAME` can leave both keys.
 A write may wait for a departed client's writes in its slot. If those are a watched transaction's or a script's, or are queued behind a split command, they may in turn wait for another master.

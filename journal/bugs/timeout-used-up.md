@@ -8,7 +8,7 @@
 
 **Fix.** It begins anew after a blocking command, and after a wait for the client to read its replies.
 
-**Test.** `a_command_behind_a_long_pop_has_its_whole_timeout`, in [doubts.rs](../../crates/proxy/tests/doubts.rs).
+**Test.** `a_command_behind_a_long_pop_has_its_whole_timeout`, in [doubts.rs](../../crates/proxy/tests/proxy/doubts.rs).
 
 **Cost.** None.
 

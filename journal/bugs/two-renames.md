@@ -11,7 +11,7 @@
 **Siblings.** A late `RENAMENX` brought back an old value if the newer one had been deleted meanwhile, and a second copy took a key that had changed and changed back for its own. The same watch stops both.
 `LMOVE` takes its element in one step, so it has no copy that could go stale. `COPY`, `SMOVE` and the commands that store a result are refused across slots.
 
-**Test.** `a_late_copy_of_a_renamed_key_undoes_no_later_renaming` in [moves.rs](../../crates/proxy/tests/doubts/moves.rs), which fails without the fix.
+**Test.** `a_late_copy_of_a_renamed_key_undoes_no_later_renaming` in [moves.rs](../../crates/proxy/tests/proxy/moves.rs), which fails without the fix.
 
 **Cost.** No more round trips, since both keys are watched at once, but a second private connection. A `RENAME` onto a key that others write without a break must try again, and may get `-UNAVAILABLE` at its timeout. A `RENAMENX` onto such a key answers 0.
 

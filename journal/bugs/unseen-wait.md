@@ -28,7 +28,7 @@ The judgement of waits is still there, since it decides who holds up others, who
 
 **The cost.** An unread write that is held up and contested is dropped, even if its client wanted it. So is an uncontested one whose proxy stood still while its slot moved or its master forgot. An idle proxy wakes 200 times a second. The stamp has two new modes, which need level 8.
 
-**The tests** are in [`yielding.rs`](../../crates/proxy/tests/safeguards/yielding.rs), with `a_node_without_the_memory_to_read_on_refuses_no_write_of_a_loader`, the mutant `NeverYield` and the model's flaw `TrustTicks`. [Two tests changed](../changed-fault-tests/yielding.md).
+**The tests** are in [`yielding.rs`](../../crates/proxy/tests/proxy/yielding.rs), with `a_node_without_the_memory_to_read_on_refuses_no_write_of_a_loader`, the mutant `NeverYield` and the model's flaw `TrustTicks`. [Two tests changed](../changed-fault-tests/yielding.md).
 
 ## K8 at nodes
 

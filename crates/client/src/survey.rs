@@ -56,7 +56,8 @@ pub async fn survey_seeds(
         }
         let others = if is_repeat { home.seeds() } else { Vec::new() };
         let answer = async {
-            let (mut stream, greeting) = meet(seed, tls, login, HANDSHAKE_TIMEOUT).await?;
+            let (mut stream, greeting) =
+                meet(&*home.network, seed, tls, login, HANDSHAKE_TIMEOUT).await?;
             let has_name = name.map_or(Ok(false), |it| has_name(&greeting, it))?;
             let mut own = vec![seed];
             if others.len() > 1 && !has_name && greeting.identity != Identity::OtherProduct {

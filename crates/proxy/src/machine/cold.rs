@@ -88,7 +88,6 @@ pub(super) fn announce<'a, H: Host>(
             pipeline.clone(),
         );
         link.send(foresee, encode, move |_, outcome| {
-            // A node of release 0.3 answers with an error.
             let coldness = match outcome {
                 Ok(b":1\r\n") => Coldness::Cold,
                 Ok(b":0\r\n") => Coldness::Warm,

@@ -34,6 +34,7 @@ mod shutter;
 mod slot_reader;
 mod stretches;
 pub mod take;
+mod unfinished;
 
 use crate::flags::{self, ClientAccess};
 use anyhow::{Context, anyhow};
