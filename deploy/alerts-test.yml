@@ -1,6 +1,33 @@
 # Run by `promtool test rules`. In each case an hour of health is followed by an hour of trouble.
 rule_files: [alerts.yml]
 tests:
+  # Nodes that have rebooted have no figures, and a standby has none of the cluster.
+  - interval: 1m
+    input_series:
+      - {series: 'scatterback_node_slots_served{job="scatterback",instance="a"}', values: 8192x60 stale}
+      - {series: 'scatterback_node_slots_served{job="scatterback",instance="b"}', values: 8192x90 stale}
+      - {series: 'scatterback_slots_served{job="scatterback",instance="c"}', values: 16384x30 stale}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: SlotsAwaitCoordinator}
+      - {eval_time: 90m, alertname: ClusterDown}
+      - eval_time: 90m
+        alertname: SlotsAwaitCoordinator
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "No node reports that it serves 8192 slots, and no coordinator is active to recover them"}
+      - eval_time: 110m
+        alertname: ClusterDown
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "The cluster is down: no node reports that it serves any key"}
+
+  # Only the nodes' metrics are out of reach.
+  - interval: 1m
+    input_series:
+      - {series: 'scatterback_slots_served{job="scatterback",instance="c"}', values: 16384x60}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: ClusterDown}
+
   - interval: 1m
     input_series:
       - {series: 'scatterback_slots_unavailable{job="scatterback",instance="a"}', values: 0x60 10x60}

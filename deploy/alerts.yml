@@ -3,6 +3,19 @@
 groups:
   - name: scatterback
     rules:
+      # These two rest on the nodes' own word, since after a power cut no coordinator is active.
+      - alert: ClusterDown
+        expr: (sum(scatterback_node_slots_served) or vector(0)) == 0 unless on () scatterback_slots_served > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The cluster is down: no node reports that it serves any key"}
+
+      - alert: SlotsAwaitCoordinator
+        expr: 16384 - (sum(scatterback_node_slots_served) > 0) > 0 unless on () scatterback_slots_served
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No node reports that it serves {{ $value }} slots, and no coordinator is active to recover them"}
+
       - alert: KeysUnavailable
         expr: scatterback_slots_unavailable > 0
         for: 30s

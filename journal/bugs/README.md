@@ -71,7 +71,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [standby-keeps-time](standby-keeps-time.md): Fast clocks deleted keys although a standby had kept running
 - [starved-request](starved-request.md): A costly request can get a node that is starved of a core declared dead
 - [state-outgrows-etcd](state-outgrows-etcd.md): The state outgrew etcd's limit on a request, and no coordinator could become active again
-- [status-misjudges-the-store](status-misjudges-the-store.md): `status` took a lost store for a new one, and calls waiting members silent
 - [status-overstates](status-overstates.md): `status` said more than the coordinator knew
 - [stop-behind-stuck-move](stop-behind-stuck-move.md): A large node did not stop while its move was stuck
 - [stop-cuts-at-blocking-command](stop-cuts-at-blocking-command.md): A proxy that stops cuts a pipeline at a command that could block
@@ -233,6 +232,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [once-answered-without-receipt](once-answered-without-receipt.md): The proxy answered a client's `ONCE` without its receipt
 - [once-stray-given-up](once-stray-given-up.md): The proxy gave up a client's `ONCE` after one broken link
 - [one-address-twice](one-address-twice.md): A node that advertised another's peer address had the sound node declared dead
+- [page-after-a-power-cut](page-after-a-power-cut.md): After a power cut, the page said that the nodes go on serving
+- [status-misjudges-the-store](status-misjudges-the-store.md): `status` took a lost store for a new one, and called waiting members silent
 - [one-host-many-machines](one-host-many-machines.md): One host could count as several machines
 - [one-node-in-transaction](one-node-in-transaction.md): In a transaction at the proxy, `SCRIPT` and `PUBSUB` spoke for one node only
 - [oom-with-room](oom-with-room.md): `-OOM` during a roll, and in a nearly empty cluster
@@ -492,7 +493,7 @@ We ran 59 of the 64 scripts with a folder again at b26302bf, in their default va
 | `chart_upgrade_never_ends` | fixed |  | [chart-rolls-nodes-first](chart-rolls-nodes-first.md) |
 | `generated_proxy_cannot_connect` | fixed | One's own authority needs a step that the manual lacked | [generated-proxy-cannot-connect](generated-proxy-cannot-connect.md) |
 | `lost_store_looks_new` | fixed |  | [status-misjudges-the-store](status-misjudges-the-store.md) |
-| `running_members_called_silent` | open |  | [status-misjudges-the-store](status-misjudges-the-store.md) |
+| `running_members_called_silent` | fixed |  | [status-misjudges-the-store](status-misjudges-the-store.md) |
 | `skipped_release_is_not_stopped` | fixed | In the manual only, since this build runs safely beside 0.3.0. The script still fails | [small-finds-in-the-tools](small-finds-in-the-tools.md) |
 | `silent_gap_at_cut_link` | open |  | [silent-gap-at-cut-link](silent-gap-at-cut-link.md) |
 | `watch_outlives_hello` | open |  | [small-finds-at-the-clients](small-finds-at-the-clients.md) |

@@ -12,6 +12,9 @@ use crate::tls::StoreTls;
 use scatterback_names::Host;
 use scatterback_protocol::admin::{StoreAlarm, StoreMember, StoreMemberState};
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -28,6 +31,8 @@ pub struct Addresses {
 pub struct Surveyor {
     addresses: Addresses,
     gateway: Gateway,
+    /// The members whose ports have been seen open, and which have neither answered nor refused since.
+    mute: Mutex<BTreeSet<Host>>,
 }
 
 impl Addresses {
@@ -70,20 +75,37 @@ impl Surveyor {
         Surveyor {
             addresses,
             gateway: Gateway::new(CALL_TIMEOUT, tls),
+            mute: Mutex::default(),
         }
     }
 
     /// Asks every member how it is. This takes a few seconds if some do not answer.
     pub fn survey(&self) -> Vec<StoreMember> {
         let hosts = self.addresses.get();
-        let members = gateway::at_once(&hosts, |&host| {
-            let status = self.call(host, "/v3/maintenance/status", json!({}));
+        let mut members = gateway::at_once(&hosts, |&host| {
+            let status = self
+                .gateway
+                .post(host, "/v3/maintenance/status", &json!({}));
+            let addr = *host.addresses().first().unwrap_or(&([0; 4], 0).into());
+            let has_timed_out = status.as_ref().is_err_and(|it| it.contains("timeout"));
+            let status = status.ok();
+            let (alarm, state) = (status.as_ref().and_then(alarm), self.state(host, status));
+            let is_mute = has_timed_out && state == StoreMemberState::Silent;
             StoreMember {
-                addr: *host.addresses().first().unwrap_or(&([0; 4], 0).into()),
-                alarm: status.as_ref().and_then(alarm),
-                state: self.state(host, status),
+                addr,
+                alarm,
+                state,
+                may_hang: self.is_open_and_mute(host, addr, is_mute),
             }
         });
+        // A member that works joins a quorum as soon as there is one.
+        let has_quorum = members.iter().any(|it| it.state.is_in_quorum());
+        for member in members.iter_mut().filter(|it| it.may_hang) {
+            match has_quorum {
+                true => member.may_hang = false,
+                false => member.state = StoreMemberState::Waiting,
+            }
+        }
         let states = || hosts.iter().zip(members.iter().map(|it| it.state));
         let leader = states().find(|it| it.1 == StoreMemberState::Leader);
         *self.addresses.leader.lock().unwrap() = leader.map(|it| *it.0);
@@ -95,6 +117,19 @@ impl Surveyor {
             self.addresses.follow(addrs.flatten().collect());
         }
         members
+    }
+
+    /// Until its first quorum etcd takes no connection from its port's queue. That fills up, and the port then
+    /// drops attempts as a machine that is off does.
+    fn is_open_and_mute(&self, member: Host, addr: SocketAddr, is_mute: bool) -> bool {
+        let was_open = self.mute.lock().unwrap().remove(&member);
+        let is_open = is_mute
+            && TcpStream::connect_timeout(&addr, CALL_TIMEOUT / 3).map_or_else(
+                |error| was_open && error.kind() == ErrorKind::TimedOut,
+                |_| true,
+            );
+        self.mute.lock().unwrap().extend(is_open.then_some(member));
+        is_open
     }
 
     fn state(&self, member: Host, status: Option<Value>) -> StoreMemberState {

@@ -234,6 +234,10 @@ pub struct StoreMember {
     pub state: StoreMemberState,
     #[n(2)]
     pub alarm: Option<StoreAlarm>,
+    /// It is taken to wait because its port is open. etcd answers nothing there before its first quorum, but
+    /// nor does one that hangs.
+    #[cbor(n(3), default)]
+    pub may_hang: bool,
 }
 
 /// While one is raised, etcd refuses every write.
@@ -311,6 +315,9 @@ pub struct NodeStatus {
     /// The coordinator hears it only through another node.
     #[cbor(n(4), default)]
     pub is_link_cut: bool,
+    /// It has not been declared dead, but its answer is overdue, so `health` may no longer be true.
+    #[cbor(n(5), default)]
+    pub is_overdue: bool,
 }
 
 /// What `status` and the metrics show of a node. The coordinator decides nothing by it.

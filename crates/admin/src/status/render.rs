@@ -164,6 +164,10 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
             "{} segments have three copies, but part of a dead master's log has not been found",
             summary.segments
         ),
+        0 if summary.nodes_unheard > 0 => format!(
+            "UNKNOWN, since {} nodes do not answer",
+            summary.nodes_unheard
+        ),
         0 => format!("all {} segments have three copies", summary.segments),
         short if summary.segments_lone > 0 => format!(
             "{short} of {} segments lack a copy; {} HAVE ONLY ONE, and are repaired first",
@@ -214,7 +218,7 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
             refusals.then(|| format!("REFUSED: {}", causes.join("; "))),
         ),
         ("Names", super::double_names(status)),
-        ("Nodes", Some(nodes_line(status))),
+        ("Nodes", Some(nodes_line(status, summary))),
         ("Copies", Some(copies)),
         (
             "Odds",
@@ -364,13 +368,19 @@ fn slots_line(status: &Status, summary: &Summary) -> String {
     }
 }
 
-fn nodes_line(status: &Status) -> String {
+fn nodes_line(status: &Status, summary: &Summary) -> String {
     let up: Vec<_> = status.nodes.iter().filter(|node| node.member.up).collect();
     let writing = up
         .iter()
-        .filter(|node| node.health.is_some_and(|health| health.takes_writes))
+        .filter(|node| !node.is_overdue && node.health.is_some_and(|health| health.takes_writes))
         .count();
-    let line = format!("{} up, {writing} taking writes", up.len());
+    let mut line = format!(
+        "{} up, {writing} taking writes",
+        up.len() - summary.nodes_unheard
+    );
+    if summary.nodes_unheard > 0 {
+        line += &format!(", {} SILENT", summary.nodes_unheard);
+    }
     let down: Vec<_> = status
         .nodes
         .iter()
@@ -451,6 +461,7 @@ impl State {
             _ if node.is_missing() => State::Down,
             _ if !node.member.up => State::Retired,
             None => State::Silent,
+            _ if node.is_overdue => State::Silent,
             Some(health) if health.is_disk_failed => State::DiskFailed,
             _ if let Some(fault) = node.member.trust.shunned_for => State::Shunned(fault),
             _ if node.is_link_cut => State::LinkCut,

@@ -79,7 +79,7 @@ pub(crate) fn describe_store(store: &StoreStatus) -> Vec<String> {
     if up == 0 {
         let has_log = |member: &&StoreMember| member.state == StoreMemberState::Waiting;
         lines.push(match store.members.iter().filter(has_log).count() {
-            count if count >= quorum => "Enough members have their logs. If they form no quorum \
+            count if count >= quorum => "Enough members have started. If they form no quorum \
                 within seconds, check port 2380 between them, and read their logs."
                 .into(),
             count => format!(
@@ -100,6 +100,7 @@ fn describe_member(member: &StoreMember) -> String {
     let state = match member.state {
         StoreMemberState::Leader => "leads",
         StoreMemberState::Follower => "follows",
+        StoreMemberState::Waiting if member.may_hang => "waits or hangs",
         StoreMemberState::Waiting => "waits",
         StoreMemberState::WaitingWithoutLog => "waits without a log",
         StoreMemberState::Silent => "is silent",

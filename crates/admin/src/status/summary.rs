@@ -29,6 +29,10 @@ pub struct Summary<'a> {
     /// The others that are not served.
     pub slots_recovering: usize,
     pub refusals: Refusals,
+    /// Nodes that count as up, and have not been heard lately. The figures have them as they were, or not at all.
+    pub nodes_unheard: usize,
+    /// No segment is known to lack a copy, and none can have been overlooked.
+    pub has_all_copies: bool,
     pub segments: u64,
     pub segments_short: u64,
     pub segments_delayed: u64,
@@ -116,12 +120,17 @@ impl Summary<'_> {
             .get(syncs.len().saturating_sub(1) / 2)
             .copied()
             .unwrap_or(0);
+        let is_unheard = |it: &&NodeStatus| it.member.up && (it.is_overdue || it.health.is_none());
+        let nodes_unheard = status.nodes.iter().filter(is_unheard).count();
+        let segments_short = sum(|it| it.segments_short) + status.dead_logs.segments_short;
         Summary {
+            nodes_unheard,
+            has_all_copies: segments_short == 0 && nodes_unheard == 0 && !status.has_log_in_doubt(),
             slots_unavailable,
             slots_recovering: unserved - slots_unavailable,
             refusals: Refusals::of(status),
             segments: sum(|it| it.segments) + status.dead_logs.segments,
-            segments_short: sum(|it| it.segments_short) + status.dead_logs.segments_short,
+            segments_short,
             segments_delayed: sum(|it| it.segments_delayed),
             segments_lone: sum(|it| it.segments_lone) + status.dead_logs.segments_lone,
             loss_odds: LossOdds::of(&heard),
@@ -303,6 +312,7 @@ pub mod tests {
             };
             NodeStatus {
                 is_link_cut: false,
+                is_overdue: false,
                 member,
                 slots,
                 slots_served: slots,

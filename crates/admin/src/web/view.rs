@@ -58,11 +58,18 @@ pub fn of(feed: &Feed) -> Value {
         });
     }
     if let Some(outage) = &feed.outage {
-        view["verdict"] = json!(remark(Tone::Bad, "No active coordinator answers"));
-        view["detail"] = json!(format!(
-            "The nodes go on serving, but no crash is recovered meanwhile. Asked {}.",
-            outage.why
-        ));
+        let (verdict, keys) = match outage.store.doubtful.len() {
+            0 => (
+                "No active coordinator answers".into(),
+                "It is not known which keys are served. No crash is recovered meanwhile, and no node that restarts serves any",
+            ),
+            count => (
+                format!("{count} nodes have rebooted, and serve no keys"),
+                "No coordinator takes over until more nodes or an operator vouch for the store",
+            ),
+        };
+        view["verdict"] = json!(remark(Tone::Bad, verdict));
+        view["detail"] = json!(format!("{keys}. Asked {}.", outage.why));
         view["remarks"] = json!(Vec::from_iter(store_remark(&outage.store)));
         view["is_stale"] = json!(true);
     }
@@ -83,11 +90,19 @@ fn verdict(status: &Status, summary: &Summary) -> (Remark, String) {
     };
     let (unavailable, waiting) = (summary.slots_unavailable, summary.slots_recovering);
     let (tone, text, detail) = if status.assignments == 0 {
-        let detail = "It does so once --initial-nodes have joined.".into();
-        (Tone::Warn, "The cluster has not formed yet".into(), detail)
+        let detail = "It forms once --initial-nodes have joined. If it has formed before, restart no node, \
+            and see \"The store has gone back\" in docs/runbook.md.";
+        (
+            Tone::Warn,
+            "The store has no cluster yet".into(),
+            detail.into(),
+        )
     } else if unavailable > 0 {
         let text = format!("{} of keys are unavailable", share(unavailable));
-        let detail = "Their logs are incomplete. Each recovers by itself when its backups return.";
+        let detail = match status.incomplete.iter().any(|it| it.awaits_confirmation) {
+            true => "They wait until an operator runs `scatterback confirm-disks`.",
+            false => "Their logs are incomplete. Each recovers by itself when its backups return.",
+        };
         (Tone::Bad, text, detail.into())
     } else if feed::is_catching_up(status) {
         let detail = format!("{} has yet to hear from most of them.", status.coordinator);
@@ -106,8 +121,9 @@ fn verdict(status: &Status, summary: &Summary) -> (Remark, String) {
             text,
             format!("{}.", summary.refusals.causes.join("; ")),
         )
-    } else if let Some(cause) = summary.refusals.causes.first() {
-        (Tone::Bad, "Memory is full".into(), format!("Some {cause}."))
+    } else if !summary.refusals.causes.is_empty() {
+        let detail = format!("The cause is that {}.", summary.refusals.causes.join("; "));
+        (Tone::Bad, "Some writes are refused".into(), detail)
     } else if let Some(why) = status.store.refusal() {
         let detail = format!("Every key is served, but {why}.");
         (Tone::Bad, "No crash can be recovered".into(), detail)
@@ -147,6 +163,7 @@ fn remarks(status: &Status, summary: &Summary) -> Vec<Remark> {
     let states: Vec<_> = states.collect();
     for (state, label) in [
         (NodeState::Down, "Down"),
+        (NodeState::Silent, "Silent"),
         (NodeState::ReadOnly, "Taking no writes"),
         (NodeState::DiskFailed, "Disk has failed"),
         (NodeState::DiskLow, "Disk nearly full"),
@@ -284,6 +301,7 @@ mod tests {
         alarmed.store.members.push(StoreMember {
             addr: ([10, 0, 0, 1], 2379).into(),
             state: StoreMemberState::Leader,
+            may_hang: false,
             alarm: Some(StoreAlarm::NoSpace),
         });
         for (status, cause) in [(read_only, "3 are up"), (alarmed, "NOSPACE")] {
@@ -294,14 +312,42 @@ mod tests {
     }
 
     #[test]
-    fn without_a_coordinator_nothing_is_claimed_about_the_keys() {
-        let view = view_of(|| {
-            Err(Outage {
-                why: "nobody".into(),
-                store: Box::default(),
-            })
-        });
-        assert_eq!(view["verdict"]["text"], "No active coordinator answers");
-        assert_eq!(view["is_stale"], true);
+    fn without_a_coordinator_nothing_is_said_to_be_served() {
+        for (rebooted, verdict) in [
+            (0, "No active coordinator answers"),
+            (6, "6 nodes have rebooted, and serve no keys"),
+        ] {
+            let view = view_of(move || {
+                let doubtful = vec!["a node".into(); rebooted];
+                Err(Outage {
+                    why: "nobody".into(),
+                    store: Box::new(StoreStatus {
+                        doubtful,
+                        ..StoreStatus::default()
+                    }),
+                })
+            });
+            assert_eq!(view["verdict"]["text"], verdict);
+            assert!(!view.to_string().contains("serving"), "{view}");
+            assert_eq!(
+                view["remarks"].to_string().contains("confirm-disks"),
+                rebooted > 0
+            );
+            assert_eq!(view["is_stale"], true);
+        }
+    }
+
+    #[test]
+    fn the_last_figures_of_silent_nodes_are_not_taken_for_the_present() {
+        let mut status = made_up(6);
+        status.nodes[1..]
+            .iter_mut()
+            .for_each(|it| it.is_overdue = true);
+        let text = crate::status::render(&status, false);
+        assert!(text.contains("1 up, 1 taking writes, 5 SILENT"), "{text}");
+        assert!(!text.contains("three copies"), "{text}");
+        let view = view_of(move || Ok(status.clone()));
+        assert_eq!(view["cluster"]["summary"]["has_all_copies"], false);
+        assert!(view["remarks"].to_string().contains("Silent: "), "{view}");
     }
 }

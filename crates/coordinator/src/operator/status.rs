@@ -113,6 +113,7 @@ fn nodes(View { state, detector }: View, turn: &Turn) -> Vec<NodeStatus> {
             slots,
             slots_served: trusted.map_or(0, |health| slots_served(health, slots, inherited)),
             health: detector.figures(member.id),
+            is_overdue: member.up && trusted.is_none(),
             is_link_cut: trusted.is_some() && turn.detours.leads_to(member.profile.peer_addr),
         }
     };

@@ -521,20 +521,16 @@ fn a_store_that_has_gone_back_is_restored_from_a_log_that_was_set_aside() {
 }
 
 #[test]
-#[should_panic(expected = "a member that runs is called silent")]
-fn known_bug_a_member_that_restarts_without_a_quorum_is_called_silent() {
+fn a_member_that_restarts_without_a_quorum_is_not_called_silent() {
     let mut members = Members::start();
     members.kill(&ALL);
     members.spawn(&[0, 1]);
     members.await_becoming_etcd(&[0, 1]);
     members.await_waiting(&[0, 1]);
-    let client = Etcd::new(members.addrs(&[0, 1]), Timing::default(), None);
-    for member in client.surveyor().survey() {
-        assert!(
-            member.state != StoreMemberState::Silent,
-            "a member that runs is called silent"
-        );
-    }
+    let client = Etcd::new(members.addrs(&[0, 1, 2]), Timing::default(), None);
+    let states = Vec::from_iter(client.surveyor().survey().iter().map(|it| it.state));
+    let (waiting, silent) = (StoreMemberState::Waiting, StoreMemberState::Silent);
+    assert_eq!(states, [waiting, waiting, silent]);
 }
 
 #[test]

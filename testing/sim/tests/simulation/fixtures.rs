@@ -44,6 +44,7 @@ fn rare_messages() -> Vec<Message> {
         highest_seq: Seq(4),
     };
     let member = StoreMember {
+        may_hang: true,
         addr: ([10, 0, 0, 1], 2379).into(),
         state: StoreMemberState::Follower,
         alarm: None,

@@ -27,14 +27,15 @@ export function drawOverview({ slots, nodes, summary, absorb }) {
 
   const expected = nodes.filter((node) => node.tone !== "gone");
   const down = expected.filter((node) => node.state === "down").length;
-  const { live_bytes, capacity_bytes, failures_absorbed, segments, segments_short, next_recovery } = summary;
+  const { live_bytes, capacity_bytes, failures_absorbed, segments, segments_short, nodes_unheard, next_recovery } = summary;
   show("figures",
-    figure("Nodes up", down && "bad", count(expected.length - down), `of ${count(expected.length)}`,
-      down ? `${count(down)} down` : "none down"),
+    figure("Nodes up", (down || nodes_unheard) && "bad", count(expected.length - down - nodes_unheard), `of ${count(expected.length)}`,
+      nodes_unheard ? `${count(down)} down, ${count(nodes_unheard)} silent` : down ? `${count(down)} down` : "none down"),
     figure("Memory", failures_absorbed < absorb && "warn", bytes(live_bytes), `of ${bytes(capacity_bytes)}`,
       `room for ${plural(failures_absorbed, "failure")}`),
     figure("Segments lacking a copy", segments_short && "busy", count(segments_short), `of ${count(segments)}`,
-      !segments_short ? "all have three" : summary.segments_delayed ? "their backup may return" : "being copied"),
+      summary.has_all_copies ? "all have three" : !segments_short ? "not all are accounted for"
+        : summary.segments_delayed ? "their backup may return" : "to be copied"),
     summary.racks && rackFigure(summary.racks),
     next_recovery && figure("Next replay", null, micros(next_recovery.seconds * 1e6), "",
       `forecast, for ${next_recovery.node}`));
@@ -88,6 +89,7 @@ const MEMBER_STATES = {
 };
 
 export function drawStore({ store }) {
-  const row = ({ addr, state }) => html("p.member", key(MEMBER_STATES[state][0], addr), MEMBER_STATES[state][1]);
+  const row = ({ addr, state, may_hang }) => html("p.member", key(MEMBER_STATES[state][0], addr),
+    may_hang ? "waits or hangs" : MEMBER_STATES[state][1]);
   show("store", store.length ? store.map(row) : nothing("It is one SQLite file, on the coordinators' machine."));
 }
