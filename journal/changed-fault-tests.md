@@ -721,3 +721,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## An image on another machine
 
 - [copied-disks.md](changed-fault-tests/copied-disks.md)
+
+## A right login behind many wrong ones
+
+- [shared-checks.md](changed-fault-tests/shared-checks.md)

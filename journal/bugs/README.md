@@ -85,7 +85,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
 - [waiter-gets-wrongtype](waiter-gets-wrongtype.md): A waiter across slots fails if one of its keys gets another type
-- [wrong-passwords](wrong-passwords.md): Wrong passwords were neither slowed nor logged
 - [yield-had-gaps](yield-had-gaps.md): Some unread requests did not yield to newer writes
 
 ## Shown not to occur
@@ -369,6 +368,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [wide-transaction-kills](wide-transaction-kills.md): One wide transaction got masters declared dead
 - [write-after-newer-flush](write-after-newer-flush.md): An abandoned write runs after a newer flush
 - [write-without-effect](write-without-effect.md): A write that found nothing to change overtook a closed client's
+- [wrong-passwords](wrong-passwords.md): Wrong passwords were neither slowed nor logged
 
 ## Every report against 0.4.0
 

@@ -1,6 +1,6 @@
 # Wrong passwords were neither slowed nor logged
 
-**State:** fixed, except for a user who poses as a proxy. This is K45, and part of W28. Files are still not encrypted, and hashes are still SHA-256.
+**State:** fixed. This is K45, and part of W28. Files are still not encrypted, and hashes are still SHA-256.
 
 **Who found it.** The manual admitted it. One connection to a node of ef12d6f9 tried 55,209 passwords in 2 s, and the log had no line. It now tries 18.
 
@@ -16,9 +16,21 @@ A held login whose client has hung up is refused, or all writes would wait behin
 
 **Cost.** Right passwords wait too, at a guesser's address or proxy.
 
-**What is left.** Many connections guess side by side. A proxy checks all its clients on one link, so the logins on a link with `CLIENT NO-HOLD ON` wait together. Otherwise a thousand guessers would hold up its others for minutes. Any user can send that command, and to prevent it would take a new kind of user.
+**A user who posed as a proxy** could still guess thousands a second. A proxy checks all its clients on one link, so the logins on a link with `CLIENT NO-HOLD ON` wait together, and any user can send that command.
+Now all connections of one user share 100 checks a second, as soon as their address has given ten wrong passwords.
 
-**Tests.** [guesses.rs](../../crates/port/tests/port/guesses.rs), with `known_bug_a_user_who_poses_as_a_proxy_has_many_guesses_checked_at_once`.
+| design | verdict |
+|---|---|
+| Let each user check 100 a second, right or wrong. | The first plan. All proxies are one user, so it would throttle them when their clients reconnect. |
+| Count only wrong ones, and queue what is beyond. | One application with an old password would put a thousand logins before each right one on its proxy's link. |
+| Let right ones pass the queue. | Silence is then an answer, and nothing is limited. |
+| **Refuse what is beyond, unchecked, unless that very login has been right from that user and address.** | Chosen. Nothing queues, and the proxy tries again by itself. A guesser learns only what it has sent rightly before. |
+
+A proxy applies the same rule to its own clients, since to a node they are all one user. The price is that the first login of a user at a proxy, while others guess there, competes with them for a check.
+
+**What is left.** Connections that have not logged in guess side by side, ten times a second each. To bound that would let a stranger lock users out.
+
+**Tests.** [guesses.rs](../../crates/port/tests/port/guesses.rs).
 
 **Attacked.** An independent test found three bugs in the wait, of which the first locked users out.
 

@@ -1,8 +1,8 @@
 //! `AUTH`, and the check that every request passes.
 
 use super::transactions;
-use crate::guesses::{Guesser, LoginWait};
-use crate::outcome::{Cause, Outcome, SYNTAX, Stop, error, refused};
+use crate::guesses::{Attempt, Guesser, LoginWait, NOT_CHECKED};
+use crate::outcome::{Cause, Outcome, SYNTAX, Stop, error, error_from, refused};
 use crate::request::Request;
 use crate::table::Command;
 use crate::users;
@@ -47,8 +47,23 @@ pub fn log_in(request: &mut Request, name: &[u8], password: &[u8]) -> Outcome {
         request.session.login_wait = role.map_or(LoginWait::Wrong, |_| LoginWait::Right);
         return Err(Stop::Held(Slot::default(), Cause::Guessing));
     }
-    if role.is_none() {
-        guesses.note(guesser, name, users, now);
+    let attempt = session
+        .user
+        .as_deref()
+        .filter(|_| guesser.is_logged_in)
+        .map(|by| Attempt {
+            from: guesser,
+            by,
+            name,
+            password,
+        });
+    if attempt.is_some_and(|it| !guesses.allow(it, now)) {
+        return Err(error_from(format!("TRYAGAIN {NOT_CHECKED}")));
+    }
+    match (role, attempt) {
+        (None, _) => guesses.note(guesser, name, users, now),
+        (Some(_), Some(attempt)) => guesses.note_right(attempt),
+        (Some(_), None) => {}
     }
     request.session.role = Some(role.ok_or(error("WRONGPASS invalid username-password pair"))?);
     request.session.user = Some(Box::new(name.into()));

@@ -7,13 +7,13 @@ use scatterback_protocol::machine::{ClientId, ClientPort};
 
 /// Client 0 has logged in. Clients 1 and 2 share another address, which has given ten wrong passwords.
 fn after_guesses() -> Rig {
-    let user = User {
-        name: "default".into(),
+    let user = |name: &str| User {
+        name: name.into(),
         role: Role::ReadWrite,
         password: PasswordHash::of(b"secret"),
     };
     let mut rig = Rig::with(Config {
-        users: vec![user],
+        users: vec![user("default"), user("other")],
         ..Config::default()
     });
     for (client, ip) in [(0, 1), (1, 2), (2, 2)] {
@@ -60,8 +60,7 @@ fn a_guesser_that_hangs_up_learns_nothing_and_holds_up_no_write() {
 }
 
 #[test]
-#[should_panic(expected = "guesses are checked at once")]
-fn known_bug_a_user_who_poses_as_a_proxy_has_many_guesses_checked_at_once() {
+fn a_user_who_poses_as_a_proxy_has_few_guesses_checked() {
     let mut rig = after_guesses();
     rig.send(
         0,
@@ -75,9 +74,35 @@ fn known_bug_a_user_who_poses_as_a_proxy_has_many_guesses_checked_at_once() {
 }
 
 #[test]
+fn all_links_of_a_user_share_its_checks_and_a_right_guess_beyond_them_shows_nothing() {
+    let mut rig = after_guesses();
+    let links = 10..30;
+    for link in links.clone() {
+        rig.clients
+            .set_address(ClientId(link), ([10, 0, 1, link as u8 % 2], 9).into());
+        rig.send(link, "AUTH secret;CLIENT NO-HOLD ON");
+        assert_eq!(rig.read(link), "+OK +OK");
+    }
+    let (guesses, mut replies) = (
+        "AUTH other wrong;".repeat(50) + "AUTH other secret",
+        String::new(),
+    );
+    for _ in 0..10 {
+        links.clone().for_each(|link| rig.send(link, &guesses));
+        rig.wait_ms(100);
+        links.clone().for_each(|link| replies += &rig.read(link));
+    }
+    assert!((50..=120).contains(&replies.matches("WRONGPASS").count()));
+    assert!(replies.matches("TRYAGAIN").count() > 9000 && !replies.contains("+OK"));
+    // Another proxy of that user has given no wrong password, and is not held up.
+    let rights = ["AUTH other secret;AUTH secret"; 500].join(";");
+    assert_eq!(rig.ask(&rights).matches("+OK").count(), 1000);
+}
+
+#[test]
 fn the_logins_that_a_proxy_checks_on_one_link_wait_together() {
     let mut rig = after_guesses();
-    rig.ask("CLIENT NO-HOLD ON");
+    rig.ask("CLIENT NO-HOLD ON;AUTH secret");
     rig.send(0, &("AUTH wrong;".repeat(100) + "AUTH secret"));
     assert_eq!(rig.read(0).matches("WRONGPASS").count(), 10);
     rig.wait_ms(100);

@@ -7,7 +7,7 @@ use crate::replies::{self, OK, mistake, unexpected, unless_error};
 use crate::request::Origin;
 use crate::{Proxy, any_node};
 use scatterback_client::{Command, Error, Login};
-use scatterback_commands::guesses::Guesser;
+use scatterback_commands::guesses::{Attempt, Guesser, NOT_CHECKED};
 use scatterback_commands::{REDIS_VERSION, Role};
 use scatterback_resp::frames;
 use scatterback_resp::words::{Args, Keyword, parse_integer};
@@ -192,21 +192,30 @@ impl Identity {
         user: &[u8],
         password: &[u8],
     ) -> Result<(), Error> {
+        let guesser = Guesser {
+            ip: self.client.addr.parse().ok().map(|it: SocketAddr| it.ip()),
+            is_logged_in: self.role.is_some(),
+        };
+        let by = self.client.user.borrow().clone();
+        let attempt = guesser.is_logged_in.then_some(Attempt {
+            from: guesser,
+            by: by.as_bytes(),
+            name: user,
+            password,
+        });
+        let guesses = || cluster.guesses.borrow_mut();
+        if attempt.is_some_and(|it| !guesses().allow(it, cluster.time())) {
+            return Err(mistake(&format!("ERR {NOT_CHECKED}")));
+        }
         self.client.is_logging_in.set(true);
         let role = role_of(cluster, origin, user, password).await;
         self.client.is_logging_in.set(false);
-        if role
-            .as_ref()
-            .is_err_and(|it| it.to_string().contains("WRONGPASS"))
-        {
-            let guesser = Guesser {
-                ip: self.client.addr.parse().ok().map(|it: SocketAddr| it.ip()),
-                is_logged_in: self.role.is_some(),
-            };
-            cluster
-                .guesses
-                .borrow_mut()
-                .note(guesser, user, &[], cluster.time());
+        match (&role, attempt) {
+            (Err(why), _) if why.to_string().contains("WRONGPASS") => {
+                guesses().note(guesser, user, &[], cluster.time())
+            }
+            (Ok(_), Some(attempt)) => guesses().note_right(attempt),
+            _ => {}
         }
         self.role = Some(role?);
         self.client.welcome();
