@@ -69,7 +69,7 @@ pub enum Flaw {
     IgnoreEmptyClose,
     /// An empty disk shows that its node has opened no later head.
     BlankDiskRemembers,
-    /// So does a disk that its node had before the one with which it was a juror, and which is older than the head.
+    /// A disk that a backup had before its present one returns, and shows that the backup never got the head.
     ReturnedDiskRemembers,
     /// A spare speaks for its head although it has a later one, if that is open and empty.
     EmptyHeadIsPassedOver,
@@ -253,9 +253,9 @@ impl Juries {
         let by_seat = |it: &Node| {
             !has(it.backup_of, head) && (it.told <= head || self.has(Flaw::ToldSpareNeedsNoDisk))
         };
-        let by_blank = |it: &Node| {
-            !has(it.backup_of, head) && self.has(Flaw::BlankDiskRemembers)
-                || self.has(Flaw::ReturnedDiskRemembers)
+        let by_blank = |it: &Node| match has(it.backup_of, head) {
+            true => self.has(Flaw::ReturnedDiskRemembers),
+            false => self.has(Flaw::BlankDiskRemembers),
         };
         let sure =
             state.those(by_disk) & kept | state.those(by_blank) & !kept | state.those(by_seat);

@@ -205,7 +205,7 @@ impl Identity {
         });
         let guesses = || cluster.guesses.borrow_mut();
         if attempt.is_some_and(|it| !guesses().allow(it, cluster.time())) {
-            return Err(mistake(&format!("ERR {NOT_CHECKED}")));
+            return Err(mistake(format!("ERR {NOT_CHECKED}")));
         }
         self.client.is_logging_in.set(true);
         let role = role_of(cluster, origin, user, password).await;

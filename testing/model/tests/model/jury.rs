@@ -58,7 +58,7 @@ fn each_flaw_of_a_jury_has_a_counterexample() {
         (IgnoreLaterJury, &[1, 1, 0], KEPT_ON_DISKS),
         (IgnoreEmptyClose, &[1, 0, 0], KEPT_ON_DISKS),
         (BlankDiskRemembers, &[2, 2], KEPT_BESIDE_BLANKS),
-        (ReturnedDiskRemembers, &[0, 0], KEPT_BESIDE_BLANKS),
+        (ReturnedDiskRemembers, &[2, 2], KEPT_BESIDE_BLANKS),
         (ToldSpareNeedsNoDisk, &[2, 2], KEPT_BESIDE_BLANKS),
         (EmptyHeadIsPassedOver, &[1, 1, 0], KEPT_BESIDE_BLANKS),
         (SealIsIgnored, &[2], FRESH),
