@@ -152,6 +152,7 @@ master's keys waited until its whole log had been replayed.
 - [web-page.md](web-page.md): the status page, its history of events, and cheap latency metrics
 - [cluster-names.md](cluster-names.md): how a proxy knows which cluster is meant
 - [copied-disks.md](copied-disks.md): telling a restart from an image on another machine, and a disk that returns after it was replaced
+- [revocation.md](revocation.md): how a removed host's certificates stop working
 - [telling-things-apart.md](telling-things-apart.md): another cluster's nodes, one machine under two names, a folder's other files, and the store's saved logs
 - [tagged-formats.md](tagged-formats.md): messages and files that can change, and feature levels
 - [changes-up-to-0.1.0.md](changes-up-to-0.1.0.md): every change and fix from before releases had numbers

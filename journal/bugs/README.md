@@ -53,7 +53,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [refused-across-slots](refused-across-slots.md): Three kinds of request that work within a slot were refused across slots
 - [resent-pipeline-reversed](resent-pipeline-reversed.md): A write that is sent again runs after the ones behind it
 - [restore-on-full-disks](restore-on-full-disks.md): `restore` on full disks waits two minutes, and leaves half-built keys
-- [roles-share-a-user](roles-share-a-user.md): A node could read the other roles' keys
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
 - [room-for-failures-missing](room-for-failures-missing.md): The room for two failures, or for a restart's copies, can be missing
 - [rust-transaction-unrouted](rust-transaction-unrouted.md): A Rust transaction whose commands share a first argument follows redirections until its timeout
@@ -233,6 +232,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [one-address-twice](one-address-twice.md): A node that advertised another's peer address had the sound node declared dead
 - [page-after-a-power-cut](page-after-a-power-cut.md): After a power cut, the page said that the nodes go on serving
 - [status-misjudges-the-store](status-misjudges-the-store.md): `status` took a lost store for a new one, and called waiting members silent
+- [roles-share-a-user](roles-share-a-user.md): A node could read the other roles' keys
 - [one-host-many-machines](one-host-many-machines.md): One host could count as several machines
 - [one-node-in-transaction](one-node-in-transaction.md): In a transaction at the proxy, `SCRIPT` and `PUBSUB` spoke for one node only
 - [oom-with-room](oom-with-room.md): `-OOM` during a roll, and in a nearly empty cluster

@@ -1,6 +1,6 @@
 # A node could read the other roles' keys
 
-**State:** partly fixed. This is K44, and part of W28.
+**State:** fixed. This is K44, and part of W28.
 
 **Who found it.** The manual admitted it.
 
@@ -9,12 +9,15 @@
 **Fix.** The coordinator, the store's member and the proxy have users of their own, who alone can read their secrets. The node keeps the old one, so its replicas need no new owner.
 etcd may read its key again at any time. So [`install`](../../deploy/install) leaves a key open to the group while its process still runs as the old user, says so, and closes it at the next push.
 
-**What failed.** c891c40a also had the store's unit take over a `data-dir` in an unusual place. By reading, a rollback's push would then take that folder from all five running members at once. Such a member now keeps the old user.
+**What failed.** c891c40a also had the store's unit take over a `data-dir` in an unusual place. By reading, a rollback's push would then take that folder from all five running members at once. Such a member kept the old user for one more release.
 `InaccessiblePaths` alone would not do, since one user's processes can reach each other's files through `/proc`.
 
 **Cost.** An upgrade needs a second push.
 
-**What is left.** That member's key. A node's own key still gives all data, since any node may have to recover any log. A removed host's certificates stay valid until the authorities are replaced: we did not try a list of revoked ones.
+**That member now has its own user too.** Its folder changes hands when it starts, by a `chown` to whichever user the unit then names. `install` puts that line in a drop-in, which a rollback's push leaves in place, so the folder also goes back one member at a time.
+That push gives only the top folder to the old user, and the group may still pass through it.
+
+**What is left.** A node's own key gives all data, since any node may have to recover any log. A removed host's certificates are [revoked](../revocation.md).
 
 **Test.** `each_role_runs_as_a_user_of_its_own`. We also ran `install` with a stand-in for `systemctl`, and each user could read only its own secrets. The units have not run under a real systemd.
 

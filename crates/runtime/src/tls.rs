@@ -1,7 +1,8 @@
 //! A process's certificates, and the TLS settings made of them.
 //!
 //! A cluster has an authority for each [`Realm`], so a key for one kind of port opens no other.
-//! The settings follow the files, so each new connection uses the latest certificates.
+//! The settings follow the files, so each new connection uses the latest certificates, and the latest list
+//! of those that are revoked.
 
 use crate::peers::datagrams::Keyring;
 use crate::{Error, Live};
@@ -13,10 +14,11 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{
-    ClientConfig, ClientConnection, Connection, DigitallySignedStruct, DistinguishedName,
-    RootCertStore, ServerConfig, ServerConnection, SignatureScheme,
+    CertificateError, ClientConfig, ClientConnection, Connection, DigitallySignedStruct,
+    DistinguishedName, RootCertStore, ServerConfig, ServerConnection, SignatureScheme,
 };
 use scatterback_protocol::Addr;
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::io;
 use std::os::unix::fs::PermissionsExt;
@@ -49,6 +51,7 @@ pub(crate) struct PeerSettings {
     acceptor: Arc<ServerConfig>,
     dialer: Arc<ClientConfig>,
     authorities: Vec<CertificateDer<'static>>,
+    revoked: Revoked,
     verifier: Arc<dyn ClientCertVerifier>,
 }
 
@@ -60,7 +63,12 @@ pub struct Acceptor(Live<Arc<ServerConfig>>);
 /// every certificate themselves, and to search a stranger's intermediates for a path can take
 /// seconds.
 #[derive(Debug)]
-struct SignedDirectly<V: ?Sized>(Arc<V>);
+struct SignedDirectly<V: ?Sized>(Arc<V>, Revoked);
+
+/// Serial numbers, whichever authority gave them. The list is believed as the authorities beside it are, since
+/// it comes from the same folder, and so does etcd.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Revoked(BTreeSet<Vec<u8>>);
 
 impl Realm {
     pub const ALL: [Realm; 3] = [Realm::Peer, Realm::Store, Realm::Client];
@@ -86,9 +94,47 @@ impl Realm {
         dir.join(format!("{}.key", self.name()))
     }
 
-    pub fn files(self, dir: &Path) -> Vec<PathBuf> {
-        vec![self.authority(dir), self.certificate(dir), self.key(dir)]
+    /// A list of revoked certificates, in DER. There need be none.
+    pub fn revocations(self, dir: &Path) -> PathBuf {
+        dir.join(format!("{}.crl", self.name()))
     }
+
+    pub fn files(self, dir: &Path) -> Vec<PathBuf> {
+        vec![
+            self.authority(dir),
+            self.certificate(dir),
+            self.key(dir),
+            self.revocations(dir),
+        ]
+    }
+}
+
+impl Revoked {
+    fn read(dir: &Path, realm: Realm) -> Result<Revoked, Error> {
+        let path = realm.revocations(dir);
+        let bytes = match std::fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Revoked::default()),
+            read => read.map_err(unusable(&path))?,
+        };
+        let (_, list) = x509_parser::parse_x509_crl(&bytes).map_err(unusable(&path))?;
+        let serials = list
+            .iter_revoked_certificates()
+            .map(|it| it.serial().to_bytes_be());
+        Ok(Revoked(serials.collect()))
+    }
+
+    fn check(&self, certificate: &CertificateDer) -> Result<(), rustls::Error> {
+        let serial = serial_number(certificate).ok_or(CertificateError::BadEncoding)?;
+        match self.0.contains(&serial) {
+            true => Err(CertificateError::Revoked.into()),
+            false => Ok(()),
+        }
+    }
+}
+
+pub fn serial_number(certificate: &CertificateDer) -> Option<Vec<u8>> {
+    let (_, parsed) = x509_parser::parse_x509_certificate(certificate).ok()?;
+    Some(parsed.serial.to_bytes_be())
 }
 
 impl PeerTls {
@@ -120,7 +166,8 @@ impl PeerTls {
 impl PeerSettings {
     fn load(dir: &Path) -> Result<PeerSettings, Error> {
         let realm = Realm::Peer;
-        let verifier = verifier(dir, realm)?;
+        let revoked = Revoked::read(dir, realm)?;
+        let verifier = verifier(dir, realm, revoked.clone())?;
         let (roots, (chain, key)) = (read_roots(dir, realm)?, read_identity(dir, realm)?);
         // Anybody may listen at the address of a peer that is down.
         let listeners = WebPkiServerVerifier::builder_with_provider(roots.into(), provider());
@@ -130,7 +177,10 @@ impl PeerSettings {
             .and_then(|builder| {
                 builder
                     .dangerous()
-                    .with_custom_certificate_verifier(Arc::new(SignedDirectly(listeners)))
+                    .with_custom_certificate_verifier(Arc::new(SignedDirectly(
+                        listeners,
+                        revoked.clone(),
+                    )))
                     .with_client_auth_cert(chain, key)
             })
             .map_err(unusable(&realm.key(dir)))?;
@@ -139,6 +189,7 @@ impl PeerSettings {
             acceptor: server_config(dir, realm, verifier.clone())?,
             dialer: Arc::new(dialer),
             authorities: read_certificates(&realm.authority(dir))?,
+            revoked,
             verifier,
         })
     }
@@ -155,7 +206,7 @@ impl PeerSettings {
     }
 
     /// Whether a session that began under `earlier` settings may go on under these. It may not if
-    /// the other end's authority has been withdrawn.
+    /// the other end's authority has been withdrawn, or its certificate revoked.
     pub fn still_trusts(&self, session: &Connection, earlier: &PeerSettings) -> bool {
         let is_valid = |chain: &[CertificateDer]| {
             let verify = |(own, others)| {
@@ -166,10 +217,8 @@ impl PeerSettings {
                 .split_first()
                 .is_some_and(|chain| verify(chain).is_ok())
         };
-        earlier
-            .authorities
-            .iter()
-            .all(|it| self.authorities.contains(it))
+        (earlier.authorities.iter()).all(|it| self.authorities.contains(it))
+            && earlier.revoked == self.revoked
             || session.peer_certificates().is_some_and(is_valid)
     }
 }
@@ -185,7 +234,11 @@ impl Acceptor {
 
     /// This one does not follow its files.
     pub fn mutual(dir: &Path, realm: Realm) -> Result<Acceptor, Error> {
-        let config = server_config(dir, realm, verifier(dir, realm)?)?;
+        let config = server_config(
+            dir,
+            realm,
+            verifier(dir, realm, Revoked::read(dir, realm)?)?,
+        )?;
         Ok(Acceptor(Live::fixed(config)))
     }
 
@@ -206,7 +259,8 @@ impl ClientCertVerifier for SignedDirectly<dyn ClientCertVerifier> {
         _intermediates: &[CertificateDer],
         now: UnixTime,
     ) -> Result<ClientCertVerified, rustls::Error> {
-        self.0.verify_client_cert(own, &[], now)
+        let verified = self.0.verify_client_cert(own, &[], now)?;
+        self.1.check(own).map(|()| verified)
     }
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
@@ -245,8 +299,8 @@ impl ServerCertVerifier for SignedDirectly<WebPkiServerVerifier> {
         ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
-        self.0
-            .verify_server_cert(own, &[], name, ocsp_response, now)
+        let verified = (self.0).verify_server_cert(own, &[], name, ocsp_response, now)?;
+        self.1.check(own).map(|()| verified)
     }
 
     fn verify_tls12_signature(
@@ -272,11 +326,15 @@ impl ServerCertVerifier for SignedDirectly<WebPkiServerVerifier> {
     }
 }
 
-fn verifier(dir: &Path, realm: Realm) -> Result<Arc<dyn ClientCertVerifier>, Error> {
+fn verifier(
+    dir: &Path,
+    realm: Realm,
+    revoked: Revoked,
+) -> Result<Arc<dyn ClientCertVerifier>, Error> {
     let verifier =
         WebPkiClientVerifier::builder_with_provider(read_roots(dir, realm)?.into(), provider());
     let verifier = verifier.build().map_err(unusable(&realm.authority(dir)))?;
-    let verifier = Arc::new(SignedDirectly(verifier));
+    let verifier = Arc::new(SignedDirectly(verifier, revoked));
     // Better one clear error now than a refusal from every peer.
     let chain = read_certificates(&realm.certificate(dir))?;
     let verdict = verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now());

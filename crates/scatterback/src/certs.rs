@@ -58,7 +58,7 @@ pub enum Holder {
 }
 
 pub struct Authorities {
-    dir: PathBuf,
+    pub dir: PathBuf,
     lifetime: Duration,
 }
 
@@ -103,7 +103,7 @@ impl Holder {
         dir.join(self.title(name))
     }
 
-    fn title(self, name: &str) -> String {
+    pub fn title(self, name: &str) -> String {
         match self {
             Holder::Node => format!("node-{name}"),
             Holder::Coordinator => format!("coordinator-{name}"),
@@ -202,9 +202,33 @@ impl Authorities {
         Ok(folder)
     }
 
-    fn sign(&self, realm: Realm, title: &str, names: Vec<String>, folder: &Path) -> Result<()> {
+    /// A list that revokes these serial numbers, in DER. Its dates are fixed, so that it changes only with them.
+    pub fn revoke(&self, realm: Realm, serials: &[Vec<u8>]) -> Result<Vec<u8>> {
+        let since = rcgen::date_time_ymd(2000, 1, 1);
+        let entry = |serial: &Vec<u8>| rcgen::RevokedCertParams {
+            serial_number: serial.clone().into(),
+            revocation_time: since,
+            reason_code: None,
+            invalidity_date: None,
+        };
+        let list = rcgen::CertificateRevocationListParams {
+            this_update: since,
+            next_update: rcgen::date_time_ymd(2200, 1, 1),
+            crl_number: (1 + serials.len() as u64).into(),
+            issuing_distribution_point: None,
+            revoked_certs: serials.iter().map(entry).collect(),
+            key_identifier_method: rcgen::KeyIdMethod::Sha256,
+        };
+        Ok(list.signed_by(&self.issuer(realm)?)?.der().to_vec())
+    }
+
+    fn issuer(&self, realm: Realm) -> Result<Issuer<'static, KeyPair>> {
         let signer = KeyPair::from_pem(&read(&realm.key(&self.home()))?)?;
-        let issuer = Issuer::new(authority(realm, &signer)?, signer);
+        Ok(Issuer::new(authority(realm, &signer)?, signer))
+    }
+
+    fn sign(&self, realm: Realm, title: &str, names: Vec<String>, folder: &Path) -> Result<()> {
+        let issuer = self.issuer(realm)?;
         let uses = match realm {
             Realm::Client => vec![ServerAuth],
             _ if names.is_empty() => vec![ClientAuth],
@@ -254,7 +278,7 @@ fn authority(realm: Realm, key: &KeyPair) -> Result<CertificateParams> {
         AUTHORITY_LIFE,
     )?;
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     Ok(params)
 }
 

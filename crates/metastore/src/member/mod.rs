@@ -561,6 +561,12 @@ impl Launcher {
                     .arg(format!("{side}key-file"))
                     .arg(Realm::Store.key(dir));
             }
+            // etcd reads it again for each new connection.
+            let revoked = Realm::Store.revocations(dir);
+            if revoked.exists() {
+                command.arg("--client-crl-file").arg(&revoked);
+                command.arg("--peer-crl-file").arg(&revoked);
+            }
         }
         command
     }

@@ -3,6 +3,7 @@
 //! ```text
 //! cluster.toml                  the description, beside which the rest is put
 //! tls/ passwords/ cluster-name  made once, and kept
+//! certificates.toml             every certificate so far, and whether it is revoked
 //! generated/hosts/HOST/         what that host gets, and the script that installs it
 //! generated/lists/              the hosts of each role and of each rack, one a line
 //! generated/operators/NAME/     the certificate and the settings for `status` and the other tools
@@ -12,6 +13,7 @@
 mod credentials;
 mod description;
 mod ranges;
+mod register;
 mod settings;
 mod tree;
 
@@ -24,7 +26,7 @@ use scatterback_runtime::tls::Realm;
 use settings::{ETC, STATE, Settings};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use toml::{Table, Value, toml};
+use toml::{Table, toml};
 use tree::Tree;
 
 const OUTPUT: &str = "generated";
@@ -57,8 +59,8 @@ pub fn run(flags: &Flags, check: Check) -> Result<()> {
     let (hosts, description) = read().with_context(|| format!("in {}", flags.file.display()))?;
     let file = std::path::absolute(&flags.file)?;
     let home = file.parent().expect("it is a file");
-    let generator = Generator {
-        credentials: Credentials::open(home, &description)?,
+    let mut generator = Generator {
+        credentials: Credentials::open(home, &description, &hosts)?,
         settings: Settings {
             description: &description,
             hosts: &hosts,
@@ -70,6 +72,7 @@ pub fn run(flags: &Flags, check: Check) -> Result<()> {
     // A mistake leaves the earlier files as they were.
     let draft = tempfile::TempDir::with_prefix_in(format!("{OUTPUT}.new"), home)?;
     generator.write_all(&Tree(draft.path().into()))?;
+    generator.credentials.save()?;
     if generator.output.join("hosts").exists() {
         std::fs::remove_dir_all(&generator.output)?;
     }
@@ -88,6 +91,9 @@ pub fn run(flags: &Flags, check: Check) -> Result<()> {
         hosts.len(),
         Role::ALL.map(count).join(", ")
     );
+    for holder in &generator.credentials.newly_revoked {
+        println!("Revoked the certificates of {holder}, which is no longer in the description.");
+    }
     let is_unplaced = |host: &Host| {
         let lacks = |key| generator.settings.get(host, Role::Node, key).is_none();
         host.has(Role::Node) && lacks("machine") && lacks("rack")
@@ -131,15 +137,19 @@ impl Generator<'_> {
                 "unknown table {table}: the tables are node, coordinator, store-member and proxy"
             );
         }
-        let mut folders = BTreeSet::new();
-        for &role in host.roles.iter().filter(|&&it| it != Role::Proxy) {
-            if let Some(Value::String(dir)) = self.settings.get(host, role, "data-dir") {
-                ensure!(
-                    folders.insert(PathBuf::from(&dir)),
-                    "two roles have the data-dir {dir}: set it for one, as in node.data-dir"
-                );
-            }
-        }
+        let folder_of = |role| {
+            let dir = self.settings.get(host, role, "data-dir")?;
+            Some(PathBuf::from(dir.as_str()?)).filter(|_| host.has(role))
+        };
+        let [node, coordinator, store] =
+            [Role::Node, Role::Coordinator, Role::StoreMember].map(folder_of);
+        // The store's user is given all that is in its folder.
+        let is_in_store = |dir: &PathBuf| store.as_ref().is_some_and(|it| dir.starts_with(it));
+        ensure!(
+            (node.is_none() || node != coordinator)
+                && !node.iter().chain(&coordinator).any(is_in_store),
+            "two roles share a data-dir: give each its own, as in node.data-dir"
+        );
         let (etc, units) = (
             folder.folder(&ETC[1..])?,
             folder.folder("etc/systemd/system")?,
@@ -228,11 +238,9 @@ fn unit(role: Role, settings: &Table) -> Result<String> {
         return Ok(text.into());
     };
     ensure!(dir.starts_with('/'), "the data-dir {dir} must begin with /");
-    if dir.contains(|it: char| it.is_whitespace() || "%\"'\\".contains(it)) {
-        bail!("systemd would misread the data-dir {dir}: use no spaces, quotes, \\ or % in it");
+    if dir.contains(|it: char| it.is_whitespace() || "%$\"'\\".contains(it)) {
+        bail!("systemd would misread the data-dir {dir}: use no spaces, quotes, \\, $ or % in it");
     }
-    // systemd changes the owner only of the usual folder. A rollback would lock all members out of another.
-    let text = text.replace("\nUser=scatterback-store\n", "\nUser=scatterback\n");
     Ok(text
         .replace("\nUMask=", &format!("\nReadWritePaths={dir}\nUMask="))
         .replacen("\nAfter=", &format!("\nRequiresMountsFor={dir}\nAfter="), 1))
@@ -244,14 +252,17 @@ mod tests {
 
     #[test]
     fn each_role_runs_as_a_user_of_its_own() {
-        let users = Role::ALL.map(|role| {
-            let text = unit(role, &format!("[{}]", role.command()).parse().unwrap()).unwrap();
-            text.lines()
-                .find(|it| it.starts_with("User="))
-                .unwrap()
-                .to_owned()
-        });
-        assert_eq!(BTreeSet::from(users).len(), Role::ALL.len());
+        for more in ["", "data-dir = '/mnt/kv'"] {
+            let users = Role::ALL.map(|role| {
+                let settings = format!("[{}]\n{more}", role.command()).parse().unwrap();
+                let text = unit(role, &settings).unwrap();
+                text.lines()
+                    .find(|it| it.starts_with("User="))
+                    .unwrap()
+                    .to_owned()
+            });
+            assert_eq!(BTreeSet::from(users).len(), Role::ALL.len());
+        }
     }
 
     #[test]

@@ -29,6 +29,8 @@ struct Site {
     processes: BTreeMap<(String, String), Child>,
     home: TempDir,
     ports: Ports,
+    /// The hosts of the coordinators and of the nodes, and the operators.
+    cast: [&'static str; 3],
 }
 
 #[test]
@@ -265,6 +267,63 @@ fn a_generated_cluster_runs_and_takes_new_users_and_authorities_without_a_restar
 }
 
 #[test]
+fn the_certificates_of_whatever_leaves_the_description_stop_working() {
+    let (mut site, users) = (Site::new(), "game = 'read-write'");
+    site.cast = ["'kv[1-3]'", "'kv[1-8]'", "'me', 'leaver'"];
+    site.push("", users);
+    site.start_all();
+    site.await_whole();
+    // They are renewed before they leave, which must not hide the earlier ones.
+    let held = [
+        "node-kv3@127.81.0.3",
+        "coordinator-kv3@127.81.0.3",
+        "operator-leaver",
+    ]
+    .map(|holder| {
+        fs::rename(site.path("tls").join(holder), site.path(holder)).unwrap();
+        site.path(holder)
+    });
+    let admitted = |site: &Site| {
+        let (node, coordinator) = (site.addr(1, 1), site.addr(1, 2));
+        let store = [site.addr(1, 3), site.addr(1, 4)];
+        [
+            site.admits(node, &held[0], Realm::Peer),
+            site.admits(coordinator, &held[0], Realm::Peer),
+            site.admits(coordinator, &held[2], Realm::Peer),
+            site.admits(store[0], &held[1], Realm::Store),
+            site.admits(store[1], &held[1], Realm::Store),
+        ]
+    };
+    site.push("", users);
+    assert_eq!(admitted(&site), [true; 5]);
+    let mut lingerer = site.call_coordinator(&held[2]);
+    assert!(is_answered(&mut lingerer));
+
+    ["node", "coordinator"].map(|unit| site.kill("kv3", unit));
+    site.cast = ["'kv[1-2]'", "'kv[1-2,4-8]'", "'me'"];
+    site.push("", users);
+    eventually("they are refused", || {
+        Some(admitted(&site))
+            .filter(|it| *it == [false; 5])
+            .ok_or(admitted(&site))
+    });
+    eventually("the open connection is closed", || {
+        Some(()).filter(|()| !is_answered(&mut lingerer)).ok_or(())
+    });
+    assert_eq!(site.through_proxy("game").ask("SET k v"), "+OK");
+
+    // The host returns with new certificates, and the old ones stay revoked.
+    site.cast[1] = "'kv[1-8]'";
+    site.push("", users);
+    assert!(site.admits(
+        site.addr(1, 2),
+        &site.path("kv3/etc/scatterback/node"),
+        Realm::Peer
+    ));
+    assert_eq!(admitted(&site), [false; 5]);
+}
+
+#[test]
 fn generated_proxies_follow_plain_clients() {
     let (home, example) = (
         TempDir::new().unwrap(),
@@ -305,6 +364,7 @@ impl Site {
             processes: BTreeMap::new(),
             home: TempDir::new().unwrap(),
             ports: Ports::claim(),
+            cast: ["'kv[1-2]'", "'kv[1-8]'", "'me'"],
         }
     }
 
@@ -327,12 +387,13 @@ impl Site {
             store_peer,
             page,
         ] = [0, 1, 2, 3, 4, 5, 6].map(|offset| self.ports.first - 1 + offset);
+        let [coordinators, nodes, operators] = self.cast;
         let description = format!(
-            "nodes = ['kv[1-8]']
-            coordinators = ['kv[1-2]']
+            "nodes = [{nodes}]
+            coordinators = [{coordinators}]
             store-members = ['kv[1-3]']
             proxies = ['app']
-            operators = ['me']
+            operators = [{operators}]
             {certificates}
             [users]
             {users}
@@ -448,6 +509,24 @@ impl Site {
         Call::over(stream, Lane::Urgent, self.addr(9, 2))
     }
 
+    /// Whether the port goes on after a handshake with these certificates. In TLS 1.3 a refusal comes only then.
+    fn admits(&self, addr: Addr, certificates: &Path, realm: Realm) -> bool {
+        let identity = Identity::Certificate(certificates.into(), realm);
+        let name = match realm {
+            Realm::Peer => format!("any.{MEMBER_DOMAIN}"),
+            _ => addr.ip().to_string(),
+        };
+        let Ok(mut stream) = connect(addr, &identity, &realm.authority(certificates), &name) else {
+            return false;
+        };
+        let ended =
+            write!(stream, "GET /version HTTP/1.0\r\n\r\n").and_then(|()| stream.read(&mut [0]));
+        match realm {
+            Realm::Peer => !ended.is_err_and(|it| it.to_string().contains("Revoked")),
+            _ => ended.is_ok_and(|count| count > 0),
+        }
+    }
+
     fn password(&self, user: &str) -> String {
         let password = fs::read_to_string(self.path("passwords").join(user));
         password.unwrap().trim().into()
@@ -509,6 +588,10 @@ fn install(from: &Path, to: &Path, root: &Path) {
     for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
         let (from, to) = (entry.path(), to.join(entry.file_name()));
         let mut text = match fs::read_to_string(&from) {
+            _ if from.extension().is_some_and(|it| it == "crl") => {
+                fs::rename(from, to).unwrap();
+                continue;
+            }
             Err(error) if error.kind() == ErrorKind::IsADirectory => {
                 install(&from, &to, root);
                 continue;
