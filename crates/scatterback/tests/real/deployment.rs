@@ -299,7 +299,8 @@ fn the_certificates_of_whatever_leaves_the_description_stop_working() {
     let mut lingerer = site.call_coordinator(&held[2]);
     assert!(is_answered(&mut lingerer));
 
-    ["node", "coordinator"].map(|unit| site.kill("kv3", unit));
+    site.kill("kv3", "node");
+    site.kill("kv3", "coordinator");
     site.cast = ["'kv[1-2]'", "'kv[1-2,4-8]'", "'me'"];
     site.push("", users);
     eventually("they are refused", || {

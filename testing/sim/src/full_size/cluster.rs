@@ -302,7 +302,7 @@ impl<'a> Cluster<'a> {
         let join = ToCoordinator::Join {
             disk_since: None,
             doubt: None,
-            profile: Profile {
+            profile: Box::new(Profile {
                 feature_levels: FeatureLevels::OF_THIS_BUILD,
                 machine: name.clone(),
                 name,
@@ -313,7 +313,7 @@ impl<'a> Cluster<'a> {
                 stamp: None,
                 starts_empty: false,
                 rack: None,
-            },
+            }),
             nonce,
             replaces: earlier.map(|member| member.log),
             counter: 0,
