@@ -76,8 +76,9 @@ fn a_user_who_poses_as_a_proxy_has_few_guesses_checked() {
 #[test]
 fn all_links_of_a_user_share_its_checks_and_a_right_guess_beyond_them_shows_nothing() {
     let mut rig = after_guesses();
-    let links = 10..30;
+    let links = 4..24;
     for link in links.clone() {
+        rig.clients.open(ClientId(link));
         rig.clients
             .set_address(ClientId(link), ([10, 0, 1, link as u8 % 2], 9).into());
         rig.send(link, "AUTH secret;CLIENT NO-HOLD ON");
