@@ -9,14 +9,17 @@ use clap::{Args, ValueEnum};
 use jiff::SpanRelativeTo;
 use jiff::fmt::friendly::SpanParser;
 use scatterback_client::{Login, Options, Tls};
+use scatterback_commands::sizes;
 use scatterback_names::{Host, first_addresses};
 use scatterback_protocol::segment::SEGMENT_BYTES_MAX;
 use scatterback_protocol::{Addr, FeatureLevel, FeatureLevels};
 use scatterback_runtime::admin::Admin;
 use scatterback_runtime::tls::PeerTls;
 use serde::{Deserialize, Serialize};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
+
+pub use sizes::rate;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -51,6 +54,10 @@ pub struct Target {
 /// How a proxy or a benchmark gets into the client ports of a running cluster.
 #[derive(Args, Clone)]
 pub struct ClientAccess {
+    /// Join only the cluster whose coordinators have this --cluster-name. Without it, every address
+    /// of --cluster must be that of a node, dead or alive
+    #[arg(long, value_name = "NAME", requires = "cluster", value_parser = cluster_name)]
+    cluster_name: Option<String>,
     /// Use TLS with --cluster, and trust this authority, such as its client-ca.pem
     #[arg(long, value_name = "FILE", requires = "cluster")]
     ca_file: Option<PathBuf>,
@@ -72,7 +79,10 @@ impl ClientAccess {
     }
 
     pub fn options(&self) -> anyhow::Result<Options> {
-        let mut options = Options::default();
+        let mut options = Options {
+            cluster_name: self.cluster_name.clone(),
+            ..Options::default()
+        };
         if let Some(path) = &self.ca_file {
             let pem = scatterback_runtime::tls::read_text(path)?;
             options.tls = Some(Tls::trusting(&pem)?);
@@ -162,23 +172,44 @@ pub fn on_or_off() -> impl TypedValueParser<Value = bool> {
     PossibleValuesParser::new(["on", "off"]).map(|word| word == "on")
 }
 
+pub fn cluster_name(text: &str) -> Result<String, &'static str> {
+    let is_fit = |it: char| it.is_ascii_alphanumeric() || "-_.".contains(it);
+    ((1..=255).contains(&text.len()) && text.chars().all(is_fit))
+        .then(|| text.into())
+        .ok_or("a name has from 1 to 255 letters, digits, dots, - and _")
+}
+
 pub fn size(text: &str) -> Result<u64, String> {
-    text.parse()
-        .map(|ByteSize(bytes)| bytes)
-        .map_err(|_| "expected a size, such as 256MiB or 100MB".into())
+    sizes::size(text, 4 << 10..=sizes::BYTES_MAX)
 }
 
 pub fn segment_size(text: &str) -> Result<u64, String> {
-    let fits = |bytes: &u64| (4 << 10..=SEGMENT_BYTES_MAX as u64).contains(bytes);
-    Some(size(text)?)
-        .filter(fits)
-        .ok_or_else(|| "a segment has from 4KiB to 16MiB".into())
+    sizes::size(text, 4 << 10..=SEGMENT_BYTES_MAX as u64)
+}
+
+/// A node writes 2 MB before it serves, which takes 20 s at the least rate.
+pub fn disk_rate(text: &str) -> Result<u64, String> {
+    sizes::rate_from(text, 100_000)
 }
 
 pub fn job_memory(text: &str) -> Result<u64, String> {
-    Some(size(text)?)
-        .filter(|bytes| (16 << 20..=1 << 40).contains(bytes))
-        .ok_or_else(|| "it must be from 16MiB to 1024GiB".into())
+    sizes::size(text, 16 << 20..=1 << 40)
+}
+
+pub fn buffer_memory(text: &str) -> Result<u64, String> {
+    sizes::size(text, 1 << 20..=sizes::BYTES_MAX)
+}
+
+/// A shell expands `~` and variables only in some places, and a file of settings has no shell.
+pub fn check_path(path: &Path) -> Result<(), String> {
+    match path.as_os_str().as_encoded_bytes() {
+        [sign @ (b'~' | b'$'), ..] => Err(format!(
+            "the {} in {} would be taken as it stands: write the whole path",
+            *sign as char,
+            path.display()
+        )),
+        _ => Ok(()),
+    }
 }
 
 /// A length of time. Months and years have no fixed length, and `10M` is more likely a slip for `10m`.
@@ -232,7 +263,8 @@ pub fn check_memory(memory_bytes: u64, segment_bytes: u64) -> anyhow::Result<()>
     let needed = ByteSize(SEGMENTS_MIN * segment_bytes);
     anyhow::ensure!(
         memory_bytes >= needed.0,
-        "--memory must hold {SEGMENTS_MIN} segments: raise it to {needed}, or lower --segment-size"
+        "--memory must hold {SEGMENTS_MIN} segments, but is {}: raise it to {needed}, or lower --segment-size",
+        ByteSize(memory_bytes)
     );
     Ok(())
 }

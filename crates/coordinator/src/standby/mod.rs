@@ -131,6 +131,7 @@ impl Standby {
             behind: self.behind,
             unheard: self.lacking.silent.clone(),
             doubtful: self.lacking.doubtful.clone(),
+            changed: self.lacking.changed.clone(),
             ..StoreStatus::default()
         }
     }
@@ -533,7 +534,9 @@ fn claim(state: State, has_followed: bool, unsure: &[LogId], turn: &mut Turn) ->
     }
     let hash_secret =
         (store.draft().map.hash_secret()).unwrap_or_else(|| [turn.rng.u64(..), turn.rng.u64(..)]);
+    let cluster_name = (turn.config.cluster_name.as_deref()).or(store.draft().map.cluster_name());
     store.propose(Change::Map(MapChange::Coordinator(Leader {
+        cluster_name: cluster_name.map(String::from),
         name: turn.config.name.clone(),
         addr: turn.config.addr,
         hash_secret: Some(hash_secret),
@@ -575,6 +578,7 @@ mod tests {
                 name,
                 addr,
                 hash_secret: None,
+                cluster_name: None,
             });
             standby.loaded(state, false, &mut driver.turn());
             if hears_leader {
@@ -605,6 +609,7 @@ mod tests {
                 name,
                 addr,
                 hash_secret,
+                cluster_name: None,
             });
             standby.loaded(state, false, &mut driver.turn());
             assert_eq!(standby.has_followed_store(driver.now), follows);
@@ -647,6 +652,7 @@ mod tests {
                 name,
                 addr,
                 hash_secret: None,
+                cluster_name: None,
             });
             standby.loaded(state.clone(), false, &mut driver.turn());
             let leading = ToCoordinator::Leading {
