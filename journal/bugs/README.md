@@ -40,7 +40,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [loss-at-a-wrong-time](loss-at-a-wrong-time.md): A loss that is accepted under wrong clocks records their time
 - [losses-beyond-the-fault-model](losses-beyond-the-fault-model.md): Four ways to lose a write that need more than two faults, or a setting
 - [master-hides-pause](master-hides-pause.md): After a master's hidden pause, an abandoned write replaces a direct one
-- [namesake-fences-nothing](namesake-fences-nothing.md): A replacement passed for proof that the earlier process had ended
 - [noisy-neighbour](noisy-neighbour.md): One client's pipeline of slow commands stalled the proxy's other clients
 - [one-slow-clock](one-slow-clock.md): One clock that is a little slow shortens a lifetime
 - [patches-lost-with-their-base](patches-lost-with-their-base.md): `accept-loss` dropped intact patches, and served the older value
@@ -54,7 +53,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [refused-across-slots](refused-across-slots.md): Three kinds of request that work within a slot were refused across slots
 - [resent-pipeline-reversed](resent-pipeline-reversed.md): A write that is sent again runs after the ones behind it
 - [restore-on-full-disks](restore-on-full-disks.md): `restore` on full disks waits two minutes, and leaves half-built keys
-- [roles-share-a-user](roles-share-a-user.md): A node could read the other roles' keys
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
 - [room-for-failures-missing](room-for-failures-missing.md): The room for two failures, or for a restart's copies, can be missing
 - [rust-transaction-unrouted](rust-transaction-unrouted.md): A Rust transaction whose commands share a first argument follows redirections until its timeout
@@ -72,7 +70,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [standby-keeps-time](standby-keeps-time.md): Fast clocks deleted keys although a standby had kept running
 - [starved-request](starved-request.md): A costly request can get a node that is starved of a core declared dead
 - [state-outgrows-etcd](state-outgrows-etcd.md): The state outgrew etcd's limit on a request, and no coordinator could become active again
-- [status-misjudges-the-store](status-misjudges-the-store.md): `status` took a lost store for a new one, and calls waiting members silent
 - [status-overstates](status-overstates.md): `status` said more than the coordinator knew
 - [stop-behind-stuck-move](stop-behind-stuck-move.md): A large node did not stop while its move was stuck
 - [stop-cuts-at-blocking-command](stop-cuts-at-blocking-command.md): A proxy that stops cuts a pipeline at a command that could block
@@ -87,7 +84,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
 - [waiter-gets-wrongtype](waiter-gets-wrongtype.md): A waiter across slots fails if one of its keys gets another type
-- [wrong-passwords](wrong-passwords.md): Wrong passwords were neither slowed nor logged
 - [yield-had-gaps](yield-had-gaps.md): Some unread requests did not yield to newer writes
 
 ## Shown not to occur
@@ -216,8 +212,10 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [message-order](message-order.md): One channel's messages changed places through the proxy
 - [message-passes-doubt](message-passes-doubt.md): A message went out behind a write that was in doubt
 - [minority-clocks](minority-clocks.md): A minority of wrong clocks deleted every key that had an expiry, once some right machines were down
+- [misread-settings](misread-settings.md): Settings were misread in silence
 - [misplaced-entries](misplaced-entries.md): One misplaced write on one disk could win over two sound replicas
 - [mute-node-stays-silent](mute-node-stays-silent.md): A standby named a running node as silent, and the operator waited for it
+- [namesake-fences-nothing](namesake-fences-nothing.md): A replacement passed for proof that the earlier process had ended
 - [needless-refusals](needless-refusals.md): Ordinary requests were refused as too large
 - [never-ready](never-ready.md): A proxy with a short timeout never said that it was ready
 - [new-writes-after-loss](new-writes-after-loss.md): After `accept-loss`, a new item was popped again and again, or never shown
@@ -232,6 +230,9 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [once-answered-without-receipt](once-answered-without-receipt.md): The proxy answered a client's `ONCE` without its receipt
 - [once-stray-given-up](once-stray-given-up.md): The proxy gave up a client's `ONCE` after one broken link
 - [one-address-twice](one-address-twice.md): A node that advertised another's peer address had the sound node declared dead
+- [page-after-a-power-cut](page-after-a-power-cut.md): After a power cut, the page said that the nodes go on serving
+- [status-misjudges-the-store](status-misjudges-the-store.md): `status` took a lost store for a new one, and called waiting members silent
+- [roles-share-a-user](roles-share-a-user.md): A node could read the other roles' keys
 - [one-host-many-machines](one-host-many-machines.md): One host could count as several machines
 - [one-node-in-transaction](one-node-in-transaction.md): In a transaction at the proxy, `SCRIPT` and `PUBSUB` spoke for one node only
 - [oom-with-room](oom-with-room.md): `-OOM` during a roll, and in a nearly empty cluster
@@ -367,6 +368,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [wide-transaction-kills](wide-transaction-kills.md): One wide transaction got masters declared dead
 - [write-after-newer-flush](write-after-newer-flush.md): An abandoned write runs after a newer flush
 - [write-without-effect](write-without-effect.md): A write that found nothing to change overtook a closed client's
+- [wrong-passwords](wrong-passwords.md): Wrong passwords were neither slowed nor logged
 
 ## Every report against 0.4.0
 
@@ -491,7 +493,7 @@ We ran 59 of the 64 scripts with a folder again at b26302bf, in their default va
 | `chart_upgrade_never_ends` | fixed |  | [chart-rolls-nodes-first](chart-rolls-nodes-first.md) |
 | `generated_proxy_cannot_connect` | fixed | One's own authority needs a step that the manual lacked | [generated-proxy-cannot-connect](generated-proxy-cannot-connect.md) |
 | `lost_store_looks_new` | fixed |  | [status-misjudges-the-store](status-misjudges-the-store.md) |
-| `running_members_called_silent` | open |  | [status-misjudges-the-store](status-misjudges-the-store.md) |
+| `running_members_called_silent` | fixed |  | [status-misjudges-the-store](status-misjudges-the-store.md) |
 | `skipped_release_is_not_stopped` | fixed | In the manual only, since this build runs safely beside 0.3.0. The script still fails | [small-finds-in-the-tools](small-finds-in-the-tools.md) |
 | `silent_gap_at_cut_link` | open |  | [silent-gap-at-cut-link](silent-gap-at-cut-link.md) |
 | `watch_outlives_hello` | open |  | [small-finds-at-the-clients](small-finds-at-the-clients.md) |

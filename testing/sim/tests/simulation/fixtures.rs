@@ -44,6 +44,7 @@ fn rare_messages() -> Vec<Message> {
         highest_seq: Seq(4),
     };
     let member = StoreMember {
+        may_hang: true,
         addr: ([10, 0, 0, 1], 2379).into(),
         state: StoreMemberState::Follower,
         alarm: None,
@@ -122,6 +123,7 @@ fn rare_messages() -> Vec<Message> {
             unheard: vec!["n1".into()],
             doubtful: vec!["n2".into()],
             newcomers: vec!["n3".into()],
+            changed: vec!["n4".into()],
         })
         .into(),
         ToNode::JoinRefused("why".into()).into(),
