@@ -3,7 +3,7 @@
 //! [`fencing`] shows that *every* end which a coordinator can prove is safe, whichever backups it
 //! hears from and whenever it does. [`recording`] takes that as given, and shows that racing
 //! coordinators settle on one of those ends. [`quorum`] shows that the store keeps what they
-//! record, and [`clocks`] that a minority of wall clocks does not set the time.
+//! record, and [`steady`] that no wrong clock shortens a lifetime. [`clocks`] is about the time of feature level 8.
 //! Each has a list of flaws that break one rule apiece, and the tests demand a
 //! counterexample for them.
 //!
@@ -23,6 +23,7 @@ pub mod late;
 pub mod leases;
 pub mod quorum;
 pub mod recording;
+pub mod steady;
 pub mod trades;
 pub mod waiters;
 pub mod woken;

@@ -52,12 +52,16 @@ impl Tally {
         middle_of(self.votes().chain(unknown).collect())
     }
 
-    /// The same once the silent are given up. Two clocks then settle nothing unless they are within `tolerance`.
+    /// The same once the silent are given up. Two clocks then settle nothing unless they are within `tolerance`, nor does
+    /// one unless most machines lack the time.
     pub fn middle_of_the_heard(&self, tolerance: Duration) -> Option<Bounds> {
         let votes = Vec::from_iter(self.votes());
         let is_disputed = matches!(votes[..], [one, other]
             if one.widened(tolerance).shared_with(other).is_none());
-        let are_enough = self.heard.len() + self.timeless >= 2 && !is_disputed;
+        let are_enough = match votes.len() {
+            1 => self.timeless >= self.silent,
+            _ => self.heard.len() + self.timeless >= 2 && !is_disputed,
+        };
         middle_of(votes).filter(|_| are_enough || self.silent == 0)
     }
 

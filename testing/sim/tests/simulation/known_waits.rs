@@ -2,7 +2,6 @@
 
 use crate::stage::{SECOND, Stage, play, play_with};
 use scatterback_coordinator::ConfirmDisks;
-use scatterback_probes::Mutant;
 use scatterback_protocol::Timing;
 use scatterback_protocol::message::{Message, ToNode};
 use scatterback_sim::clients::Reply;
@@ -59,10 +58,8 @@ fn known_bug_a_read_waits_when_all_three_backups_fall_silent() {
     });
 }
 
-/// Without its wait for the time of standbys, which the mutant leaves out, it is quick.
 #[test]
-#[should_panic = "the nodes have waited for a heartbeat"]
-fn known_bug_nothing_is_served_for_a_heartbeat_after_a_restart_of_everything() {
+fn keys_are_served_at_once_after_a_restart_of_everything() {
     let setup = |seed| Setup {
         timing: Timing {
             failure_timeout: SECOND,
@@ -70,31 +67,25 @@ fn known_bug_nothing_is_served_for_a_heartbeat_after_a_restart_of_everything() {
         watchers: true,
         ..Setup::plain(seed, 6)
     };
-    for (mutant, failure) in [
-        (Some(Mutant::AwaitNoStandby), "something else is slow"),
-        (None, "the nodes have waited for a heartbeat"),
-    ] {
-        Mutant::activate(mutant);
-        play_with(setup, |world| {
-            let key = world.subject().key;
-            world.everyone().for_each(|it| world.kill(it));
-            world.everyone().for_each(|it| world.start(it));
-            world.await_sent(|it| {
-                matches!(
-                    it.message,
-                    Message::Node(ToNode::Ping {
-                        map_version: 1..,
-                        ..
-                    })
-                )
-            });
-            let (began, client) = (
-                world.now,
-                world.begin_patiently(&[world.workload.read(key)]),
-            );
-            world.finish(client, SECOND * 20);
-            let waited = world.now - began;
-            assert!(waited < world.timeout() / 2, "{failure}: {waited:?}");
+    play_with(setup, |world| {
+        let key = world.subject().key;
+        world.everyone().for_each(|it| world.kill(it));
+        world.everyone().for_each(|it| world.start(it));
+        world.await_sent(|it| {
+            matches!(
+                it.message,
+                Message::Node(ToNode::Ping {
+                    map_version: 1..,
+                    ..
+                })
+            )
         });
-    }
+        let (began, client) = (
+            world.now,
+            world.begin_patiently(&[world.workload.read(key)]),
+        );
+        world.finish(client, SECOND * 20);
+        let waited = world.now - began;
+        assert!(waited < world.timeout() / 2, "{waited:?}");
+    });
 }

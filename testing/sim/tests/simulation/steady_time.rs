@@ -1,0 +1,301 @@
+//! The steady time, and what sets it apart from the wall clocks (rule: clocks-are-outvoted) (rule: time-is-carried)
+//! (rule: only-dates-follow-wall-clocks).
+
+use crate::clock_stage::{
+    HOUR_MS, asks_time, clock_status, exists, expect_its_whole_life_and_no_more, expiring_subject,
+    is_reading, is_steady, level_8, set_expiring, stray,
+};
+use crate::races::{expiring_key_on_three_machines, setup};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
+use scatterback_sim::clients::{Command, Reply, Request};
+use scatterback_sim::upgrade::Builds;
+use scatterback_sim::world::Id;
+use scatterback_sim::world::network::Fate;
+use scatterback_sim::{Promise, Setup, World};
+use std::time::Duration;
+
+const MS: Duration = Duration::from_millis(1);
+
+fn stray_all(world: &mut World, error_ms: i64) {
+    world.nodes().for_each(|it| stray(world, it, error_ms));
+}
+
+/// Sends a command about the key `KEY`, which the history does not know, to its master.
+fn call(world: &mut World, command: &str) -> Reply {
+    let Subject { key, master, .. } = expiring_subject(world);
+    let name = &world.workload.keys[key].name;
+    let name = format!("{{{}}}other", name.split(['{', '}']).nth(1).unwrap_or(name));
+    let client = world.listen(master, &command.replace("KEY", &name));
+    world.run_for(SECOND / 10);
+    world.heard(client).last().expect("an answer").clone()
+}
+
+fn number(world: &mut World, command: &str) -> i64 {
+    match call(world, command) {
+        Reply::Integer(number) => number,
+        other => panic!("{command}: {other:?}"),
+    }
+}
+
+/// By the coordinators' clocks, which stay right.
+fn date_ms(world: &World) -> i64 {
+    world.processes[world.active_coordinator()].wall_ms(world.now) as i64
+}
+
+/// How far the nodes' times are apart.
+fn spread(world: &mut World) -> Duration {
+    let times = Vec::from_iter(world.nodes().filter_map(|it| world.steady_time(it)));
+    assert_eq!(times.len(), world.nodes().len());
+    *times.iter().max().unwrap() - *times.iter().min().unwrap()
+}
+
+#[test]
+fn nodes_differ_by_no_more_than_a_round_of_drift_whatever_the_wall_clocks_do() {
+    for nodes in [4, 13] {
+        play(nodes, |world| {
+            for _ in 0..100 {
+                let (node, error_ms) = (world.rng.usize(..nodes), world.rng.i64(-3000..3000));
+                stray(world, node, error_ms);
+                world.run_for(SECOND / 11);
+                let spread = spread(world);
+                assert!(spread < 2 * MS, "{spread:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_long_step_back_and_its_return_change_no_lifetime_and_need_no_word() {
+    play(4, |world| {
+        let key = expiring_subject(world).key;
+        set_expiring(world, key, SECOND * 145);
+        stray_all(world, -HOUR_MS);
+        world.run_for(SECOND * 125);
+        stray_all(world, 0);
+        expect_its_whole_life_and_no_more(world, key);
+        assert_eq!(clock_status(world), Default::default());
+    });
+}
+
+/// A client's date is never taken for earlier than it meant, whether or not its clock has stepped too.
+pub fn dates_are_named_while_the_clocks_step(world: &mut World) {
+    for (error_ms, clients_error_ms) in [(HOUR_MS, 0), (-HOUR_MS, -HOUR_MS), (-700, -700), (0, 0)] {
+        stray_all(world, error_ms);
+        world.run_for(SECOND * 2);
+        let at_ms = date_ms(world) + clients_error_ms + 2000;
+        call(world, &format!("SET KEY 1 PXAT {at_ms}"));
+        world.run_for(SECOND * 17 / 10);
+        if number(world, "PEXPIRETIME KEY") != at_ms {
+            Promise::RightAnswers.fail("a key expired before its date");
+        }
+        world.run_for(SECOND / 5);
+        assert_eq!(number(world, "EXISTS KEY"), 0);
+    }
+}
+
+#[test]
+fn dates_follow_a_step_back_and_a_return_but_no_step_ahead() {
+    play(5, dates_are_named_while_the_clocks_step);
+}
+
+/// Every machine but these is off for half a minute.
+fn power_off(world: &mut World, spared: &[Id], error_ms: i64) {
+    world.run_for(SECOND * 2);
+    world.everyone().for_each(|id| world.kill(id));
+    for id in world.everyone().filter(|it| !spared.contains(it)) {
+        world.cut_power(world.processes[id].machine);
+    }
+    stray_all(world, error_ms);
+    world.run_for(SECOND * 30);
+    world.everyone().for_each(|id| world.start(id));
+    world.operator().await_service();
+}
+
+#[test]
+fn an_outage_counts_towards_lifetimes_and_moves_no_date() {
+    for spared in [&[][..], &[0], &[0, 1, 2], &[0, 1, 2, 3, 4]] {
+        play(5, |world| {
+            let (key, at_ms) = (expiring_subject(world).key, date_ms(world) + 50_000);
+            set_expiring(world, key, SECOND * 20);
+            call(world, &format!("SET KEY 1 PXAT {at_ms}"));
+            power_off(world, spared, 0);
+            assert!(!exists(world, key), "a session has outlived the outage");
+            assert_eq!(number(world, "PEXPIRETIME KEY"), at_ms);
+            let left_ms = at_ms - date_ms(world);
+            assert!(number(world, "PTTL KEY").abs_diff(left_ms) < 50);
+            assert_eq!(clock_status(world), Default::default());
+        });
+    }
+}
+
+/// The last of these is a coordinator's.
+#[test]
+fn one_machine_that_has_kept_running_shows_that_the_clocks_of_the_others_are_fast() {
+    for spared in [&[0][..], &[1, 3], &[0, 1, 2], &[5]] {
+        play(5, |world| {
+            let key = expiring_subject(world).key;
+            set_expiring(world, key, SECOND * 52);
+            power_off(world, spared, HOUR_MS);
+            expect_its_whole_life_and_no_more(world, key);
+        });
+    }
+}
+
+#[test]
+fn a_step_from_before_every_machine_reboots_is_no_part_of_the_outage() {
+    for (before_ms, after_ms) in [(HOUR_MS, HOUR_MS), (-HOUR_MS, 0)] {
+        play(5, |world| {
+            let key = expiring_subject(world).key;
+            set_expiring(world, key, SECOND * 54);
+            stray_all(world, before_ms);
+            world.run_for(SECOND * 2);
+            power_off(world, &[], after_ms);
+            expect_its_whole_life_and_no_more(world, key);
+        });
+    }
+}
+
+#[test]
+fn slow_clocks_after_every_machine_has_rebooted_only_prolong_lifetimes() {
+    play(5, |world| {
+        let key = expiring_subject(world).key;
+        set_expiring(world, key, SECOND * 20);
+        power_off(world, &[], -HOUR_MS);
+        assert!(exists(world, key));
+        world.run_for(SECOND * 30);
+        assert!(!exists(world, key), "it waits for the clocks to catch up");
+    });
+}
+
+#[test]
+fn deadlines_keep_their_meaning_when_the_level_rises() {
+    for error_ms in [0, HOUR_MS] {
+        play_with(level_8, |world| {
+            let (key, at_ms) = (expiring_subject(world).key, date_ms(world) + 600_000);
+            call(world, &format!("SET KEY 1 PXAT {at_ms}"));
+            world.builds = Builds::New;
+            world.everyone().for_each(|id| world.stop(id));
+            world.operator().demand_recovery(false);
+            stray_all(world, error_ms);
+            world.run_for(SECOND * 3);
+            set_expiring(world, key, SECOND * 20);
+            assert!(!is_steady(world));
+            world.operator().raise_feature_level();
+            expect_its_whole_life_and_no_more(world, key);
+            assert!(is_steady(world) && spread(world) < 2 * MS);
+            assert_eq!(number(world, "PEXPIRETIME KEY"), at_ms);
+            let left_ms = at_ms - date_ms(world);
+            assert!(number(world, "PTTL KEY").abs_diff(left_ms) < 100);
+        });
+    }
+}
+
+/// No coordinator misses the master, and its wall clock stands still too.
+#[test]
+fn a_hidden_pause_of_a_few_milliseconds_shortens_no_lifetime() {
+    for pause in [8 * MS, 20 * MS, 150 * MS, 1500 * MS] {
+        play(6, |world| {
+            let Subject { key, master, .. } = expiring_subject(world);
+            world.coordinators().for_each(|id| world.kill(id));
+            world.hide_pause(master, pause);
+            stray(world, master, -(pause.as_millis() as i64));
+            set_expiring(world, key, SECOND);
+            world.run_for(SECOND - 7 * MS);
+            assert!(exists(world, key));
+        });
+    }
+}
+
+#[test]
+fn a_master_whose_clock_leaps_expires_nothing() {
+    for by in [SECOND, FOREVER] {
+        play(6, |world| {
+            let Subject { key, master, .. } = expiring_subject(world);
+            set_expiring(world, key, SECOND);
+            world.leap_clock(master, by);
+            assert!(exists(world, key));
+            world.run_for(SECOND * 9 / 10);
+            assert!(exists(world, key) && spread(world) < 2 * MS);
+        });
+    }
+}
+
+pub fn two_clocks_leap_and_answer_first(world: &mut World) {
+    let Subject { key, master, .. } = expiring_subject(world);
+    set_expiring(world, key, SECOND * 20);
+    let wrong = Vec::from_iter(world.nodes().filter(|&it| it != master).take(2));
+    let (deaf, prompt) = (wrong.clone(), wrong.clone());
+    world.obstruct(Fate::Lost, SECOND * 4, move |it| {
+        is_reading(&it.message) && deaf.contains(&it.to)
+    });
+    world.obstruct(Fate::Delayed(SECOND / 10), SECOND * 4, move |it| {
+        is_reading(&it.message) && !prompt.contains(&it.from) && !prompt.contains(&it.to)
+    });
+    wrong.iter().for_each(|&it| world.leap_clock(it, FOREVER));
+    for _ in 0..3 {
+        world.await_sent(|it| it.from == master && asks_time(&it.message));
+        world.run_for(20 * MS);
+        world.try_get_at(master, key);
+    }
+    world.check_history();
+}
+
+#[test]
+fn a_minority_that_leaps_takes_no_node_with_it_however_quickly_it_answers() {
+    play_with(setup, two_clocks_leap_and_answer_first);
+}
+
+/// The master dies before the expiry is saved. Every machine then reboots with a slow clock, so the time goes back to
+/// where it was stored.
+pub fn key_expires_unsaved_and_the_time_goes_back(world: &mut World) {
+    let Subject { key, master, .. } = world.subject();
+    let command = Command::SetExpiring(world.workload.values.issue(0), 20_000);
+    world.try_at(master, Request { key, command });
+    world.run_for(SECOND * 20 - 30 * MS);
+    world.obstruct(Fate::Lost, SECOND, crate::races::is_data);
+    // The log's own sweep must not come to the key first.
+    world.freeze(master, 40 * MS);
+    let reader = world.begin_at(master, world.workload.read(key));
+    world.run_until(SECOND / 10, |world| world.is_done(reader));
+    reboot_into_the_past(world, key);
+}
+
+fn reboot_into_the_past(world: &mut World, key: usize) {
+    world.cut_all_power();
+    stray_all(world, -HOUR_MS);
+    world.everyone().for_each(|id| world.start(id));
+    world.operator().await_service();
+    exists(world, key);
+}
+
+pub fn key_expires_unwritten_and_the_time_goes_back(world: &mut World) {
+    let Subject { key, master, .. } = expiring_key_on_three_machines(world);
+    world.run_for(SECOND * 57);
+    let reply = world.try_get_at(master, key);
+    assert!(reply.is_some_and(|it| it.is_error("TRYAGAIN")));
+    world.run_for(SECOND / 2);
+    assert_eq!(world.try_get_at(master, key), Some(Reply::Nil));
+    reboot_into_the_past(world, key);
+}
+
+#[test]
+fn no_key_comes_back_when_the_steady_time_goes_back() {
+    play_with(setup, key_expires_unsaved_and_the_time_goes_back);
+    play_with(setup, key_expires_unwritten_and_the_time_goes_back);
+}
+
+#[test]
+fn the_nodes_of_one_machine_agree_too() {
+    let setup = |seed| Setup {
+        machines: 4,
+        ..Setup::plain(seed, 12)
+    };
+    play_with(setup, |world| {
+        for node in world.nodes() {
+            world.kill(node);
+            world.start(node);
+            world.run_for(SECOND);
+        }
+        assert!(spread(world) < 2 * MS);
+    });
+}
