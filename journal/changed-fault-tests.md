@@ -676,6 +676,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 - [late-writes-at-a-node.md](changed-fault-tests/late-writes-at-a-node.md) and [late-writes-at-the-proxy.md](changed-fault-tests/late-writes-at-the-proxy.md), which have changes that were **not approved**
 - [restarts.md](changed-fault-tests/restarts.md)
 - [leases.md](changed-fault-tests/leases.md)
+- [one-clock.md](changed-fault-tests/one-clock.md)
 - [audit.md](changed-fault-tests/audit.md)
 - [clocks.md](changed-fault-tests/clocks.md) and [time-in-doubt.md](changed-fault-tests/time-in-doubt.md)
 - [cold-keys.md](changed-fault-tests/cold-keys.md)

@@ -1,5 +1,7 @@
 # Nobody tells the time
 
+This design serves only feature level 8. [The steady time](one-clock.md) has replaced it.
+
 ## The problem
 
 In 72ec694d the coordinator read every node's wall clock, took the majority, and told it to the nodes. That failed in three ways.
@@ -12,7 +14,7 @@ In 72ec694d the coordinator read every node's wall clock, took the majority, and
 
 This is the first version. [The review](#what-a-review-changed) changed its last three points.
 
-Each node counts for itself ([`Ballot`](../crates/protocol/src/clocks.rs)). An answer has two values: the machine's wall clock, and the time that its node keeps.
+Each node counts for itself ([`Ballot`](../crates/protocol/src/clocks/ballots.rs)). An answer has two values: the machine's wall clock, and the time that its node keeps.
 
 1. Wall clocks set the time only as a majority of *all* machines. One that is down keeps its vote until it is drained.
 2. Otherwise a node goes by the time that most of those asked keep. Such a time stems from an earlier majority, and a wrong wall clock never gets into it. So expiry goes on however many machines are gone, and a joining node needs no majority.

@@ -525,8 +525,12 @@ impl Active {
             AdminRequest::Store => return AdminReply::Store(*self.status(turn).store),
             AdminRequest::FeatureLevels => return AdminReply::FeatureLevels(levels),
             AdminRequest::Drain { node, cancel } => duty::drain(&node, cancel, &mut self.store),
+            AdminRequest::AcceptElapsedTime(wall_ms) => {
+                self.timekeeper.accept(wall_ms, true, turn.now);
+                Ok(())
+            }
             AdminRequest::AcceptTime(wall_ms) => {
-                self.timekeeper.accept(wall_ms, turn.now);
+                self.timekeeper.accept(wall_ms, false, turn.now);
                 hearsay::accept(wall_ms, &self.store.committed().map, turn);
                 Ok(())
             }

@@ -38,9 +38,12 @@ pub enum AdminRequest {
     /// With no logs, it vouches for the store to a standby that has heard too few nodes.
     #[n(6)]
     ConfirmDisks(#[n(0)] Vec<LogId>),
-    /// The operator vouches that it is about this many milliseconds since 1970 (rule: steps-need-a-word).
+    /// The operator vouches that it is about this many milliseconds since 1970 (rule: only-dates-follow-wall-clocks).
     #[n(20)]
     AcceptTime(#[n(0)] u64),
+    /// The same, and that the time up to then has really passed. It needs feature level 9.
+    #[n(71)]
+    AcceptElapsedTime(#[n(0)] u64),
 }
 
 /// What an operator was shown of an incomplete log. Nothing else is given up.

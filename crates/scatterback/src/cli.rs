@@ -69,8 +69,7 @@ enum Command {
     /// Vouch for the disks after a power cut, so that recoveries which wait because of the
     /// coordinators' --confirm-disks go on
     ConfirmDisks(confirm_disks::Flags),
-    /// Let the cluster's time follow the machines' clocks, after most of them have stepped.
-    /// Keys expire that much sooner
+    /// Let the cluster's date follow the machines' clocks, after most of them have stepped ahead
     AcceptTime(accept_time::Flags),
     /// End an upgrade: let the cluster use newer formats, which older builds cannot read
     RaiseFeatureLevel(raise_level::Flags),

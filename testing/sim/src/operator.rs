@@ -55,6 +55,12 @@ impl<'a> Operator<'a> {
         ));
     }
 
+    /// Vouches for the true time, and that it has passed.
+    pub fn accept_elapsed_time(&mut self) {
+        let true_ms = WALL_ORIGIN_MS + self.world.now.0 / 1_000_000;
+        self.tell(AdminRequest::AcceptElapsedTime(true_ms));
+    }
+
     pub fn status(&mut self) -> Option<Status> {
         match self.ask(&AdminRequest::Status)? {
             AdminReply::Status(status) => Some(*status),

@@ -310,7 +310,7 @@ fn clocks_line(status: &Status) -> Option<String> {
         true => {
             "NO MAJORITY agrees, so the cluster keeps the time that it had: mend the clocks, or run `scatterback accept-time` if they are right"
         }
-        false => "keys expire by the other machines' time",
+        false => "the cluster goes by the other machines",
     };
     (!wrong.is_empty()).then(|| format!("WRONG on {}; {judge}", some_of(&wrong)))
 }
@@ -622,7 +622,7 @@ mod tests {
             name: "node-2".into(),
             ahead_ms: 7_200_000,
         });
-        let harmless = "WRONG on node-2 (7200 s ahead); keys expire by the other machines' time";
+        let harmless = "WRONG on node-2 (7200 s ahead); the cluster goes by the other machines";
         assert!(render(&status, false).contains(harmless));
 
         status.clocks.unsettled.push("node-3".into());

@@ -7,7 +7,9 @@ use crate::Turn;
 use crate::membership::Detector;
 use crate::store::{Change, Store};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::clocks::{Certainty, WORD_MS, machine_count, speakers};
+use scatterback_protocol::clocks::{
+    Certainty, TOLERANCE_MS, WORD_MS, agree, machine_count, speakers,
+};
 use scatterback_protocol::map::{ClusterMap, MapChange, Member};
 use scatterback_protocol::steady::{
     ANCHORS_RENEWED, Anchor, Basis, ClockId, Clocks, Era, Evidence, Founding, TimeRecord, Wait,
@@ -30,6 +32,8 @@ pub struct Timekeeper {
     standbys: BTreeMap<ClockId, Witness>,
     /// How far the date that an operator vouches for is ahead of this process's clock, and until when.
     word: Option<(i64, Time)>,
+    /// The operator also vouches that the time up to that date has passed.
+    has_elapsed: bool,
     vacancy: Option<Vacancy>,
     /// Since when only one node has had the time, while others wait for it.
     lone_since: Option<Time>,
@@ -70,7 +74,8 @@ impl Timekeeper {
         );
     }
 
-    pub fn accept(&mut self, wall_ms: u64, now: Time) {
+    pub fn accept(&mut self, wall_ms: u64, has_elapsed: bool, now: Time) {
+        self.has_elapsed = has_elapsed;
         let lead_ms = Steady::from_ms(wall_ms).offset_from(now) / MS;
         self.word = Some((lead_ms, now + Duration::from_millis(WORD_MS)));
     }
@@ -85,7 +90,10 @@ impl Timekeeper {
         self.standbys.retain(|_, it| now < it.heard_at + heartbeat);
         if map.up().any(|it| self.keeper(it, map).is_some()) {
             self.vacancy = None;
-            if let Some(founding) = self.relieve_lone_keeper(store, detector, turn) {
+            let by_word = self.found_by_word(map);
+            if let Some(founding) =
+                by_word.or_else(|| self.relieve_lone_keeper(store, detector, turn))
+            {
                 return self.begin_era(founding, store);
             }
             if turn.is_due(Timing::retry) {
@@ -118,6 +126,24 @@ impl Timekeeper {
     fn keepers(&self, map: &ClusterMap) -> Vec<(&Witness, i64)> {
         let speakers = speakers(map).into_iter();
         speakers.filter_map(|it| self.keeper(it, map)).collect()
+    }
+
+    /// An operator says that the steady time has stood still while the wall clocks went on.
+    fn found_by_word(&self, map: &ClusterMap) -> Option<Founding> {
+        let (word_ms, _) = self.word.filter(|_| self.has_elapsed)?;
+        let keepers = self.keepers(map);
+        let lead = walls(&keepers, map).vouched_for(Some(word_ms - own_offset(&keepers)? / MS))?;
+        let (witness, offset) = keepers
+            .iter()
+            .find(|(it, offset)| it.clocks.wall.saturating_sub(*offset) == lead)?;
+        let step = lead.saturating_sub(map.calendar.lead_ms.saturating_mul(MS));
+        (step / MS > TOLERANCE_MS as i64 && keepers.len() == speakers(map).len()).then_some(
+            Founding {
+                founder: witness.node?,
+                offset: offset.saturating_add(step),
+                basis: Basis::Estimated,
+            },
+        )
     }
 
     /// If the other nodes cannot hear the only one that has the time, one of them takes it over.
@@ -162,7 +188,7 @@ impl Timekeeper {
         let Some(own) = own_offset(&keepers) else {
             return 0;
         };
-        let mut word_ms = self.word.map(|it| it.0 - own / MS);
+        let mut word_ms = (self.word.filter(|_| !self.has_elapsed)).map(|it| it.0 - own / MS);
         let walls = walls(&keepers, map);
         if Mutant::CalendarStepsAhead.is_on() {
             word_ms = walls.majority().map(|it| it / MS);
@@ -196,7 +222,7 @@ impl Timekeeper {
         let wall_lead_ms = walls(&keepers, map).median().unwrap_or(0) / MS;
         if at < old.at + (ANCHORS_RENEWED - turn.config.timing.heartbeat().min(ANCHORS_RENEWED))
             && anchors.iter().all(is_stored)
-            && scatterback_protocol::clocks::agree(wall_lead_ms, old.wall_lead_ms)
+            && agree(wall_lead_ms, old.wall_lead_ms)
         {
             return;
         }

@@ -65,3 +65,100 @@ fn a_job_revives_nothing_that_has_expired_while_writes_were_refused() {
         }
     });
 }
+
+/// The dates are so far ahead of the time by which keys expire.
+fn set_lead(rig: &mut Rig, lead_ms: i64) {
+    rig.host.map.as_mut().unwrap().calendar.lead_ms = lead_ms;
+}
+
+#[test]
+fn every_date_is_converted_and_no_lifetime_is() {
+    for lead_ms in [-(HOUR_MS as i64), HOUR_MS as i64] {
+        for rig in [&mut Rig::new(), &mut Rig::with_brief_jobs()] {
+            set_lead(rig, lead_ms);
+            let now_ms = rig.clock.wall_ms.saturating_add_signed(lead_ms);
+            let (at, past) = (now_ms + 5000, now_ms - 1);
+            rig.ask(&format!("SET a 1 PXAT {at};SET b 1;PEXPIREAT b {at};SET c 1;GETEX c PXAT {at};SET d 1 PX 5000"));
+            for key in ["a", "b", "c", "d"] {
+                assert_eq!(
+                    rig.ask(&format!("PTTL {key};PEXPIRETIME {key}")),
+                    format!(":5000 :{at}")
+                );
+            }
+            rig.ask(&format!(
+                "HSETEX h PXAT {at} FIELDS 1 f 1;SET gone 1 PXAT {past}"
+            ));
+            let found = rig.ask("HPTTL h FIELDS 1 f;HPEXPIRETIME h FIELDS 1 f;EXISTS gone");
+            assert_eq!(found, format!("*1 :5000 *1 :{at} :0"));
+            assert!(rig.ask("TIME").contains(&(now_ms / 1000).to_string()));
+            assert!(rig.ask("XADD s * a b").ends_with(&format!("{now_ms}-0")));
+            rig.ask("XGROUP CREATE s g 0;XREADGROUP GROUP g me STREAMS s >");
+            rig.ask(&format!("XCLAIM s g me 0 {now_ms}-0 TIME {}", now_ms - 70));
+            assert!(rig.ask("XPENDING s g - + 1").ends_with(":70 :2"));
+            let report = rig.ask("XINFO STREAM s FULL");
+            assert!(
+                report.contains(&format!("seen-time :{now_ms}"))
+                    && report.contains(&format!(":{}", now_ms - 70))
+            );
+            assert_eq!(
+                rig.ask(&format!("PEXPIREAT a {0};PEXPIRETIME a", i64::MAX)),
+                format!(":1 :{}", i64::MAX)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_dump_holds_dates_and_so_fits_a_cluster_with_another_calendar() {
+    let (from, to) = (&mut Rig::new(), &mut Rig::new());
+    set_lead(from, HOUR_MS as i64);
+    to.clock.wall_ms += 3 * HOUR_MS;
+    set_lead(to, -2 * HOUR_MS as i64);
+    from.ask("HSETEX h PX 5000 FIELDS 1 f 1;XADD s 1 a b;XGROUP CREATE s g 0;XREADGROUP GROUP g me STREAMS s >");
+    let at = from.clock.wall_ms + HOUR_MS + 9000;
+    let copy = "return(redis.call('DUMP',KEYS[1]):gsub('.',function(c)return(string.format('%03d',c:byte()))end))";
+    for key in ["h", "s"] {
+        let digits = from.ask(&format!("EVAL {copy} 1 {key}"));
+        let digits = digits.split(' ').nth(1).unwrap().as_bytes().chunks(3);
+        let payload =
+            Vec::from_iter(digits.map(|it| str::from_utf8(it).unwrap().parse::<u8>().unwrap()));
+        let words: [&[u8]; 5] = [
+            b"RESTORE",
+            key.as_bytes(),
+            &at.to_string().into_bytes(),
+            &payload,
+            b"ABSTTL",
+        ];
+        to.send_bytes(1, &crate::rig::encode(&words));
+        to.serve();
+        to.save();
+        assert_eq!(
+            [to.read(1), to.ask(&format!("PTTL {key}"))],
+            ["+OK", ":9000"]
+        );
+    }
+    for read in [
+        "HPTTL h FIELDS 1 f",
+        "XPENDING s g - + 1",
+        "XINFO CONSUMERS s g",
+    ] {
+        assert_eq!(to.ask(read), from.ask(read));
+    }
+}
+
+#[test]
+fn once_goes_by_the_date() {
+    let rig = &mut Rig::new();
+    set_lead(rig, HOUR_MS as i64);
+    let now_ms = rig.clock.wall_ms + HOUR_MS;
+    let send = |rig: &mut Rig, seq, sent_ms| rig.ask(&format!("ONCE me {seq} 0 {sent_ms} INCR n"));
+    assert_eq!(send(rig, 1, now_ms), ":1");
+    assert!(send(rig, 2, now_ms + HOUR_MS).ends_with(&format!("shows {now_ms}")));
+    for (minutes, reply) in [(9, ":1"), (3, "-FORGOTTEN")] {
+        (0..minutes * 60).for_each(|_| {
+            rig.wait_ms(1000);
+            rig.save();
+        });
+        assert!(send(rig, 1, now_ms).starts_with(reply));
+    }
+}

@@ -168,6 +168,28 @@ fn slow_clocks_after_every_machine_has_rebooted_only_prolong_lifetimes() {
 }
 
 #[test]
+fn a_pause_that_every_machine_hides_counts_once_an_operator_says_that_it_has_elapsed() {
+    play(5, |world| {
+        let (key, at_ms) = (expiring_subject(world).key, date_ms(world) + 90_000);
+        set_expiring(world, key, SECOND * 20);
+        call(world, &format!("SET KEY 1 PXAT {at_ms}"));
+        world.everyone().for_each(|id| world.freeze(id, FOREVER));
+        world.run_for(SECOND * 30);
+        (world.everyone()).for_each(|id| world.resume_unaware(id, SECOND * 30));
+        world.run_for(SECOND * 3);
+        assert!(exists(world, key) && clock_status(world).may_need_word());
+        for _ in 0..4 {
+            world.operator().accept_elapsed_time();
+            world.run_for(SECOND / 2);
+        }
+        assert!(!exists(world, key) && !clock_status(world).may_need_word());
+        assert_eq!(number(world, "PEXPIRETIME KEY"), at_ms);
+        let left_ms = at_ms - date_ms(world);
+        assert!(number(world, "PTTL KEY").abs_diff(left_ms) < 50);
+    });
+}
+
+#[test]
 fn deadlines_keep_their_meaning_when_the_level_rises() {
     for error_ms in [0, HOUR_MS] {
         play_with(level_8, |world| {

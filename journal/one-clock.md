@@ -1,0 +1,3 @@
+# One clock
+
+## What stays impossible
