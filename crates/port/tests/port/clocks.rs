@@ -4,6 +4,7 @@ use crate::jobs::{self, eval, finish_jobs};
 use crate::rig::{Rig, START_MS};
 use scatterback_commands::Writes;
 use scatterback_probes::Mutant;
+use scatterback_protocol::machine::{ClientId, ClientPort};
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -116,17 +117,17 @@ fn a_dump_holds_dates_and_so_fits_a_cluster_with_another_calendar() {
     set_lead(to, -2 * HOUR_MS as i64);
     from.ask("HSETEX h PX 5000 FIELDS 1 f 1;XADD s 1 a b;XGROUP CREATE s g 0;XREADGROUP GROUP g me STREAMS s >");
     let at = from.clock.wall_ms + HOUR_MS + 9000;
-    let copy = "return(redis.call('DUMP',KEYS[1]):gsub('.',function(c)return(string.format('%03d',c:byte()))end))";
     for key in ["h", "s"] {
-        let digits = from.ask(&format!("EVAL {copy} 1 {key}"));
-        let digits = digits.split(' ').nth(1).unwrap().as_bytes().chunks(3);
-        let payload =
-            Vec::from_iter(digits.map(|it| str::from_utf8(it).unwrap().parse::<u8>().unwrap()));
+        from.send(1, &format!("DUMP {key}"));
+        from.save();
+        let bulk = from.clients.output(ClientId(1)).to_vec();
+        from.discard_output(1);
+        let payload = &bulk[bulk.iter().position(|&it| it == b'\n').unwrap() + 1..bulk.len() - 2];
         let words: [&[u8]; 5] = [
             b"RESTORE",
             key.as_bytes(),
             &at.to_string().into_bytes(),
-            &payload,
+            payload,
             b"ABSTTL",
         ];
         to.send_bytes(1, &crate::rig::encode(&words));

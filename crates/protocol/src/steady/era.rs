@@ -6,6 +6,7 @@
 use super::calendar::{Calendar, PACE_MAX_PPM, Walls};
 use super::{Steady, nanos};
 use crate::checksum::checksum;
+use crate::clocks::agree;
 use crate::{COPIES, LogId, Time};
 use minicbor::{Decode, Encode};
 use std::time::Duration;
@@ -14,6 +15,7 @@ use std::time::Duration;
 pub const ANCHORS_RENEWED: Duration = Duration::from_secs(60);
 /// A clock that shows so much less than when it was anchored is not the same clock.
 const BEFORE_ANCHOR_MAX: Duration = Duration::from_secs(1);
+const MS: i64 = 1_000_000;
 
 /// A stretch in which the steady time has passed from node to node. A time of an earlier one is void.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -153,9 +155,6 @@ impl Evidence<'_> {
         if times.len() >= COPIES {
             return founding(times, &nodes, Basis::Carried);
         }
-        if self.wait == Wait::Brief {
-            return None;
-        }
         let coordinators = self.witnesses.iter().filter(|it| it.node.is_none());
         times.extend(coordinators.filter_map(carried));
         // One or two carriers may have stood still, or leapt. The wall clocks can then hold them back, or settle between them.
@@ -164,6 +163,20 @@ impl Evidence<'_> {
         let is_over = self.wait == Wait::Over || nodes.len() >= self.machines;
         let wall = (tally.majority().or(tally.vouched_for(self.word_ms)))
             .or(tally.slowest_half().filter(|_| is_over));
+        let is_borne_out = |&(witness, offset): &(&Witness, i64)| {
+            let own = witness.for_coordinator(witness.clocks.wall);
+            agree(self.by_wall(witness) / MS, offset / MS)
+                && wall.is_some_and(|it| agree(it / MS, own / MS))
+        };
+        // A machine that has yet to speak may have kept running, and could show that the clocks are wrong.
+        if self.wait == Wait::Brief
+            && !times
+                .iter()
+                .filter(|it| it.0.node.is_some())
+                .any(is_borne_out)
+        {
+            return None;
+        }
         if let Some(wall) = wall.filter(|_| times.len() < COPIES) {
             let witness = nodes[walls.iter().position(|&it| it == wall)?];
             let least = self.record.at.offset_from(Time(witness.clocks.own));
@@ -190,10 +203,10 @@ impl Evidence<'_> {
 
     fn by_wall(&self, witness: &Witness) -> i64 {
         let mut lead_ms = self.calendar.lead_max_ms();
-        if !crate::clocks::agree(self.record.wall_lead_ms, lead_ms) {
+        if !agree(self.record.wall_lead_ms, lead_ms) {
             lead_ms = lead_ms.max(self.record.wall_lead_ms);
         }
-        (witness.clocks.wall).saturating_sub(lead_ms.saturating_mul(1_000_000))
+        (witness.clocks.wall).saturating_sub(lead_ms.saturating_mul(MS))
     }
 }
 

@@ -137,9 +137,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         ExpiryWithoutWrite => steady_time::key_expires_unsaved_and_the_time_goes_back,
         IgnoreExpiryWatermark => steady_time::key_expires_unwritten_and_the_time_goes_back,
-        DeadlineUnconfirmed | IgnoreJurors | KeepOwnTime => {
-            clocks::master_wakes_to_a_write_with_a_lifetime
-        }
+        DeadlineUnconfirmed | IgnoreJurors => clocks::master_wakes_to_a_write_with_a_lifetime,
+        KeepOwnTime => steady_time::clock_of_the_master_leaps,
         FirstClockDecides => steady_time::two_clocks_leap_and_answer_first,
         ForgetAnchors => crate::clock_steps::every_process_restarts_with_a_fast_clock,
         CalendarStepsAhead => steady_time::dates_are_named_while_the_clocks_step,

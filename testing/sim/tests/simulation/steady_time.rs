@@ -228,18 +228,20 @@ fn a_hidden_pause_of_a_few_milliseconds_shortens_no_lifetime() {
     }
 }
 
+pub fn clock_of_the_master_leaps(world: &mut World) {
+    for by in [SECOND, FOREVER] {
+        let Subject { key, master, .. } = expiring_subject(world);
+        set_expiring(world, key, SECOND);
+        world.leap_clock(master, by);
+        assert!(exists(world, key));
+        world.run_for(SECOND * 9 / 10);
+        assert!(exists(world, key) && spread(world) < 2 * MS);
+    }
+}
+
 #[test]
 fn a_master_whose_clock_leaps_expires_nothing() {
-    for by in [SECOND, FOREVER] {
-        play(6, |world| {
-            let Subject { key, master, .. } = expiring_subject(world);
-            set_expiring(world, key, SECOND);
-            world.leap_clock(master, by);
-            assert!(exists(world, key));
-            world.run_for(SECOND * 9 / 10);
-            assert!(exists(world, key) && spread(world) < 2 * MS);
-        });
-    }
+    play(6, clock_of_the_master_leaps);
 }
 
 pub fn two_clocks_leap_and_answer_first(world: &mut World) {
