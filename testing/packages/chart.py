@@ -247,7 +247,7 @@ def main():
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home:
         os.chdir(home)
         check_rendering()
-    check_refusals()
+        check_refusals()
         check_names_of_secrets()
         check_order_of_roll()
         run("mount", "--mkdir", "-t", "tmpfs", "none", "memory")

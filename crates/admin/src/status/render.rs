@@ -486,7 +486,7 @@ impl Display for State {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             State::Down => write!(f, "down"),
-            State::Silent => write!(f, "not heard from yet"),
+            State::Silent => write!(f, "silent"),
             State::Serves(slots) => write!(f, "serves {slots} of its slots"),
             State::DiskFailed => write!(f, "disk has failed"),
             State::LinkCut => write!(f, "no link to the coordinator"),
