@@ -47,7 +47,19 @@ A stamp that has changed does not otherwise make a disk a worse witness. After a
 - With `confirm-disks = "off"`, images of a head that takes writes are believed like any disk that has restarted.
 - A node or a coordinator of release 0.5.0 keeps no stamp, so nothing is known of changes during an upgrade.
 
+## On real processes
+
+We shrank a cluster of five to three nodes, killed those with their watchers, removed their notes, and started them again beside the other two.
+
+| build | their folders | after 12 s |
+|---|---|---|
+| 0.5.0 | copies | All slots were served. |
+| this | the originals | All slots were served. |
+| this | copies | No slot was served. `status` named the three, and said that the masters might still be running. |
+
+With the notes left in place, copies were served too. That is right, since a note shows that the earlier process has ended on this very machine.
+
 ## The tests
 
 The model of the fence has the flaws `ImageFences` and `ImageProvesEnd`, and that of the jury has `ReturnedDiskRemembers`. The simulator has the mutants `ImageFences` and `ReturnedDiskTestifies`, for
-`a_replacement_with_an_image_of_a_disk_does_not_pass_for_a_restart` and `nor_do_disks_that_return_after_they_were_replaced`. Random seeds bring back replaced disks, but never replace a machine.
+`a_replacement_with_an_image_of_a_disk_does_not_pass_for_a_restart` and `nor_do_disks_that_return_after_they_were_replaced`. `confirm_disks_names_a_folder_that_is_a_copy` uses real processes. Random seeds bring back replaced disks, but never replace a machine.

@@ -21,6 +21,11 @@ So there is one list for all authorities, and we compare as etcd does. Its signa
 
 A changed list makes nodes and coordinators check their open connections again, as a withdrawn authority did already. New settings have new keys for tickets, so no session is resumed across the change.
 
+## An upgrade
+
+We rolled a generated cluster of seven nodes from 0.5.0, partly back and forward again, with the real `fleet` and a stand-in for ssh and systemd. We then drained a node and took it out, but left it running.
+It was refused and declared dead within the 8 s that we waited. A client's 15,064 increments through the proxy met no error reply.
+
 ## What is left
 
 - etcd keeps its open connections, and a member learns of the file only if that was there at its start. The upgrade's roll sees to the second.

@@ -15,7 +15,7 @@ etcd may read its key again at any time. So [`install`](../../deploy/install) le
 **Cost.** An upgrade needs a second push.
 
 **That member now has its own user too.** Its folder changes hands when it starts, by a `chown` to whichever user the unit then names. `install` puts that line in a drop-in, which a rollback's push leaves in place, so the folder also goes back one member at a time.
-That push gives only the top folder to the old user, and the group may still pass through it.
+That push gives only the top folder to the old user, and the group may still pass through it. We ran both releases' `install` in turn, and the `chown` by hand. The running member could write throughout, and the node's user could not read its files.
 
 **What is left.** A node's own key gives all data, since any node may have to recover any log. A removed host's certificates are [revoked](../revocation.md).
 

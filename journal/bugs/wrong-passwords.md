@@ -28,6 +28,8 @@ Now all connections of one user share 100 checks a second, as soon as their addr
 
 A proxy applies the same rule to its own clients, since to a node they are all one user. The price is that the first login of a user at a proxy, while others guess there, competes with them for a check.
 
+On real processes, eight links of one user had 315 of 45,600 guesses checked in 3 s. At a proxy, 800 right logins at once took 0.19 s. Beside 100 clients that kept guessing, 300 right ones took 0.14 to 0.24 s, and another user's first took 1.0 s.
+
 **What is left.** Connections that have not logged in guess side by side, ten times a second each. To bound that would let a stranger lock users out.
 
 **Tests.** [guesses.rs](../../crates/port/tests/port/guesses.rs).

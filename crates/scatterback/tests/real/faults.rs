@@ -228,6 +228,32 @@ fn with_confirm_disks_a_restart_of_everything_waits_for_one_command() {
     fixture.check_data();
 }
 
+#[test]
+fn confirm_disks_names_a_folder_that_is_a_copy() {
+    let mut fixture = Fixture::start(Settings::default());
+    let everything = [Role::Coordinator, Role::Node].map(|role| fixture.names(role));
+    fixture.cluster.kill(&everything.concat()).unwrap();
+    for node in fixture.cluster.nodes() {
+        let notes = scatterback_runtime::Notes::path_for(&node.data_dir).unwrap();
+        std::fs::remove_file(notes).unwrap();
+    }
+    let folder = &fixture.cluster.nodes()[2].data_dir;
+    let original = folder.with_extension("original");
+    std::fs::rename(folder, &original).unwrap();
+    let copied = std::process::Command::new("cp")
+        .arg("-a")
+        .args([&original, folder])
+        .status();
+    assert!(copied.unwrap().success());
+    fixture.home.run("local up --detach", "");
+    eventually("the copy is named, and it alone", || {
+        let (_, said) = fixture.home.run("confirm-disks", "no\n");
+        said.contains("have not merely restarted: node-2.")
+            .then_some(())
+            .ok_or(said)
+    });
+}
+
 /// A reboot takes the nodes' notes, and with them the proof that their disks are whole.
 #[test]
 fn after_a_power_cut_local_up_names_the_command_that_ends_the_wait() {
