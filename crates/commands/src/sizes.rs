@@ -19,9 +19,14 @@ pub fn size(text: &str, range: RangeInclusive<u64>) -> Result<u64, String> {
         return Err("expected a size, such as 256MiB or 100MB".into());
     };
     let is_plain = ["", "B", "kB", "KB", "MB", "GB", "TB"].contains(&unit);
-    let [least, most] = [*range.start(), *range.end()].map(|it| match it % 1024 {
-        0 => ByteSize(it).display().iec(),
-        _ => ByteSize(it).display().si(),
+    let [least, most] = [*range.start(), *range.end()].map(|bytes| {
+        let shown = ByteSize(bytes).display();
+        let shown = if bytes % 1024 == 0 {
+            shown.iec()
+        } else {
+            shown.si()
+        };
+        shown.to_string().replace(".0 ", "")
     });
     if !is_plain && !unit.contains(['i', 'I']) {
         let letter = unit[..1].to_uppercase();

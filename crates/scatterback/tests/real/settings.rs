@@ -70,7 +70,7 @@ fn mistakes_in_the_file_are_named() {
         ),
         ("", "memory = 'plenty'", "'plenty' for '--memory"),
         ("", "disk-rate = 100", "without a unit, 100 means bytes"),
-        ("", "disk-rate = '50kB'", "must be from 100.0 kB"),
+        ("", "disk-rate = '50kB'", "must be from 100kB"),
         ("", "memory = '64gb'", "the unit gb is ambiguous"),
         ("", "data-dir = '~/data'", "the ~ in ~/data would be taken"),
     ] {
