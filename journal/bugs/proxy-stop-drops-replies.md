@@ -9,7 +9,7 @@
 **Fix.** Once a connection takes no more commands, the proxy reads and drops what the client sends. It closes the socket when the client's machine has acknowledged all replies, when the client has hung up, or after `--timeout`. The same holds after `QUIT`, a protocol error or a lapsed subscription.
 Twelve further stops under that load, two of them after a node was killed, lost no reply.
 
-**Test.** The two tests of a proxy that stops, in [stopping.rs](../../crates/proxy/tests/safeguards/stopping.rs).
+**Test.** The two tests of a proxy that stops, in [stopping.rs](../../crates/proxy/tests/proxy/stopping.rs).
 
 **Cost.** A client that reads nothing can delay the proxy's exit by `--timeout` with fewer unread replies than before.
 

@@ -328,7 +328,7 @@ impl Client {
                 .iter()
                 .chain([&command])
                 .any(Command::is_script_without_keys)
-            && self.map.dialer.home.has_trades()
+            && self.map.dialer.home.is_scatterback()
         {
             return Box::pin(self.run_across(before, &command, retries)).await;
         }

@@ -60,12 +60,7 @@ impl Request<'_> {
     }
 
     pub fn attempts<'c>(&self, cluster: &'c Cluster, origin: Origin) -> Attempts<'c> {
-        let mut attempts = self.kind.attempts(cluster, self.slot, origin);
-        if let (Kind::WriteAnywhere, Some(ticket)) = (self.kind, &mut attempts.retries.ticket) {
-            ticket.may_be_dropped = !cluster.home.has_trades()
-                && self.commands().iter().any(Command::is_script_without_keys);
-        }
-        attempts
+        self.kind.attempts(cluster, self.slot, origin)
     }
 
     /// Makes one attempt. Its error has yet to be [weighed](Kind::weigh).
@@ -129,9 +124,7 @@ impl<'c> Attempts<'c> {
         self.retries.note_size(request.commands());
         loop {
             let node = self.next_node().await?;
-            let mut caller = self.cluster.caller_for(request.slot, caller);
-            // A command that may have begun in parts has to end so.
-            caller.is_part &= !self.retries.in_doubt;
+            let caller = self.cluster.caller_for(request.slot, caller);
             let link = self.cluster.link(node, caller, self.lane(request.kind));
             let mut refusal = None;
             let mut outcome = match self.clear(node, &link).await? {

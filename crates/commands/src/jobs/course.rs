@@ -118,9 +118,6 @@ fn perform_on_either_thread<'a>(
     task: Task<'a, '_>,
 ) -> Outcome {
     // A trade could come between two parts, and the proxy may not know yet that there are any.
-    if request.session.sends_parts {
-        return Err(refused(crate::SEND_WHOLE));
-    }
     // The rest of a split write asks who else has written each key, which only this thread knows.
     let config = &request.shared.config.jobs;
     let must_stay = request.standing.stamp.finishes || config.limits.time.is_zero();
