@@ -25,6 +25,7 @@ master's keys waited until its whole log had been replayed.
 ## Recovery
 
 - [freeze.md](freeze.md): how long a crash makes keys wait, and what each step takes
+- [where-the-time-goes.md](where-the-time-goes.md): each phase of a recovery among 400 nodes on separate machines, beside the hardware's limit
 - [on-demand.md](on-demand.md): answering any key from the backups' disks while the replay goes on
 - [cold-keys.md](cold-keys.md): 15,000 look-ups a second in a long log, and the crash of a real master of 20 GB
 - [busy-collections.md](busy-collections.md): why a large, busy sorted set still waits after a crash, and what has shortened that
@@ -155,6 +156,7 @@ master's keys waited until its whole log had been replayed.
 - [changes-up-to-0.1.0.md](changes-up-to-0.1.0.md): every change and fix from before releases had numbers
 - [old-releases.md](old-releases.md): refusing the processes of old releases without a bridge, and showing versions
 - [releases.md](releases.md): the commits from which a cluster can be upgraded
+- [raising-the-level.md](raising-the-level.md): letting the feature level rise by itself, and running only at level 8 and above
 
 ## Checking
 

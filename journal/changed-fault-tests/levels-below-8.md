@@ -7,7 +7,8 @@ No cluster runs below level 8 any more, so these scenes cannot occur.
 | The model of a cut in two rounds, and the mutants `CutIgnoresTrades` and `CutAfterOneRound` | Removed with that cut. | The model of instants, and `InstantIgnoresVerdicts`. |
 | `one_order_explains_all_trades_and_no_snapshot_holds_half_of_one`, and its twin with instants | They are one test, with the same faults. Every seed's snapshots now end at an instant, as real ones have since level 8. | The same test. |
 | The port's tests of a capture amid a commit, and of a withheld key | They take a raw capture, and apply the snapshot's own `Patch` to it. | The same assertions. |
-| Six tests that a feature or an old snapshot is refused below its level | Removed. | `a_running_cluster_below_the_lowest_level_is_told_to_raise_it`. |
+| `a_capture_is_shown_only_once_its_instant_is_saved` | A raw capture does not wait, but leaves the unsaved write out. The test checks that, and no longer turns on `ReplyBeforeSaved`, which the other tests of its file catch. | `a_capture_shows_a_write_only_once_it_is_saved`. |
+| Seven tests that a feature or an old snapshot is refused below its level | Removed. | `a_running_cluster_below_the_lowest_level_is_told_to_raise_it`. |
 | The simulator's clients took "needs feature level" for a refusal in mixed seeds. | That is now a wrong answer. | |
 | The tests that release 0.2.0 is refused | They run 0.4.0. | |
 | `each_read_of_the_rust_client_is_confirmed` | It runs once, since the flag is gone. | The same count. |

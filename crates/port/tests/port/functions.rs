@@ -50,10 +50,6 @@ fn a_long_function_runs_as_a_job_and_once_across_a_recovery() {
     assert_eq!(rig.ask("SCRIPT FLUSH; FCALL f 1 {t}n"), "+OK :2");
 }
 
-#[test]
-fn no_library_is_loaded_until_the_last_release_can_no_longer_return() {
-    assert!(load(&mut Rig::at_first_level(), &code_of("")).contains("feature level 7"));
-}
 
 #[test]
 fn a_load_that_no_coordinator_answers_is_in_doubt_and_not_refused() {

@@ -210,16 +210,16 @@ fn a_flush_that_has_begun_is_never_said_to_have_had_no_effect() {
 }
 
 #[test]
-fn a_capture_is_shown_only_once_its_instant_is_saved() {
-    catching(&[Mutant::ReplyBeforeSaved], |mut rig| {
-        rig.send(0, "SET k precious");
-        rig.send(1, "CAPTURE k 0 RAW");
-        assert_eq!(rig.read(1), "");
-        rig.save();
-        assert!(rig.read(1).contains("kprecious"));
-        assert_eq!(rig.read(0), "+OK");
-        assert!(rig.ask("CAPTURE k 7 RAW").starts_with("-NOCAPTURE"));
-    });
+fn a_capture_shows_a_write_only_once_it_is_saved() {
+    let mut rig = Rig::new();
+    rig.send(0, "SET k precious");
+    rig.send(1, "CAPTURE k 0 RAW");
+    let reply = rig.read(1);
+    assert!(reply.starts_with("*4") && !reply.contains("precious"));
+    rig.save();
+    assert_eq!(rig.read(0), "+OK");
+    assert!(rig.ask("CAPTURE k 0 RAW").contains("kprecious"));
+    assert!(rig.ask("CAPTURE k 7 RAW").starts_with("-NOCAPTURE"));
 }
 
 #[test]
