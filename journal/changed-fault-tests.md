@@ -713,3 +713,15 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## Found by a later check
 
 - [unrecorded.md](changed-fault-tests/unrecorded.md)
+
+## A rate that is now refused
+
+- [least-disk-rate.md](changed-fault-tests/least-disk-rate.md)
+
+## An image on another machine
+
+- [copied-disks.md](changed-fault-tests/copied-disks.md)
+
+## A right login behind many wrong ones
+
+- [shared-checks.md](changed-fault-tests/shared-checks.md)
