@@ -50,7 +50,6 @@ fn a_long_function_runs_as_a_job_and_once_across_a_recovery() {
     assert_eq!(rig.ask("SCRIPT FLUSH; FCALL f 1 {t}n"), "+OK :2");
 }
 
-
 #[test]
 fn a_load_that_no_coordinator_answers_is_in_doubt_and_not_refused() {
     let mut rig = Rig::new();
