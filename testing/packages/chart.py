@@ -152,6 +152,8 @@ def check_refusals() -> None:
         ("node.memory=64", "means bytes"),
         ("node.rackLabel=", "separateMachines"),
         ("node.rackLabel=,node.separateMachines=true", ""),
+        ("node.disk=48", "means bytes"),
+        ("node.containerMemory=9000m", "thousandths"),
         ("node.memory=64gb", "ambiguous"),
         ("node.flags={--disk-rate=100}", "means bytes"),
         ("proxy.flags={--buffer-memory,1G}", "ambiguous"),

@@ -4,6 +4,11 @@
 {{- if not (or .Values.node.rackLabel (eq (toString .Values.node.separateMachines) "true")) }}
 {{- fail "without node.rackLabel, one host could get all copies of a write: set node.separateMachines=true if no two of your machines are guests of one" }}
 {{- end }}
+{{- range $name := list "containerMemory" "disk" }}
+{{- if regexMatch "^([0-9]{1,6}|[0-9.]+m)$" (include "scatterback.text" (get $.Values.node $name)) }}
+{{- fail (printf "node.%s: to Kubernetes this means bytes or their thousandths: give a unit such as Gi" $name) }}
+{{- end }}
+{{- end }}
 {{- include "scatterback.checkSize" (list "node.memory" .Values.node.memory) -}}
 {{ include "scatterback.set" (list . "node") }}
         {{- if .Values.node.hostMemory }}
