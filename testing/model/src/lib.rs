@@ -21,6 +21,7 @@ pub mod instants;
 pub mod jury;
 pub mod late;
 pub mod leases;
+pub mod messages;
 pub mod quorum;
 pub mod recording;
 pub mod trades;

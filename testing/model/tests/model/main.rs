@@ -7,6 +7,7 @@ mod functions;
 mod jury;
 mod late;
 mod leases;
+mod messages;
 mod quorum;
 mod recording;
 mod trades;
