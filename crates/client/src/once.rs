@@ -235,6 +235,7 @@ impl Ticket {
         name[..12].copy_from_slice(&self.senders.identity);
         name[12..16].copy_from_slice(&self.sender.to_le_bytes());
         name[16..].copy_from_slice(&u16::from(self.slot).to_le_bytes());
+        name[17] |= scatterback_protocol::pubsub::MADE_UP_NAME;
         name
     }
 

@@ -72,7 +72,7 @@ use scatterback_keyspace::{outcome, view};
 use scatterback_pubsub as pubsub;
 use scatterback_resp::{parser, reply};
 
-pub use families::channels::{NO_KEYSPACE_EVENTS, asks_for_keyspace_events};
+pub use families::channels::{HAS_MESSAGES, NO_KEYSPACE_EVENTS, asks_for_keyspace_events};
 pub use families::dump::{has_too_many_fields, to_rdb};
 pub use families::server::REDIS_VERSION;
 pub use families::transactions::{END_OF_BATCH, not_in_transaction};

@@ -20,8 +20,8 @@ use crate::outcome::{Cause, NO_MAP, Outcome, Stop};
 use crate::reply::Reply;
 use crate::request::Request;
 use scatterback_protocol::machine::ClientId;
-use scatterback_protocol::map::ClusterMap;
-use scatterback_protocol::{Slot, Time};
+use scatterback_protocol::map::{ClusterMap, Profile};
+use scatterback_protocol::{FeatureLevel, Slot, Time, Timing};
 use sha2::{Digest, Sha256};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -34,6 +34,8 @@ pub struct EncodedMap {
     version: Option<u64>,
     digest: u32,
     nodes_and_slots: Vec<u8>,
+    /// For each node, numbers that stand for its rack and its machine.
+    places: Vec<u8>,
 }
 
 /// The connections that wait for another map. They cost nothing while the map stays the same.
@@ -55,16 +57,7 @@ pub fn next_map(request: &mut Request, digest: &[u8]) -> Outcome {
         *encoded = EncodedMap::of(map);
     }
     if integer(digest)? != i64::from(encoded.digest) {
-        request.reply.array(6);
-        request.reply.integer(map.version);
-        request.reply.integer(encoded.digest);
-        request.reply.encoded(&encoded.nodes_and_slots);
-        let last_delivery = request.host.timing().last_delivery();
-        request.reply.integer(last_delivery.as_millis() as u64 + 1);
-        request.reply.array(map.up().count());
-        // A process counts up from a random nonce.
-        map.up()
-            .for_each(|it| request.reply.integer(it.nonce >> 32));
+        encoded.write(map, request.host.timing(), request.reply);
     } else if since.is_some_and(|since| since + HEARTBEAT <= now) {
         request.reply.null();
     } else {
@@ -75,7 +68,22 @@ pub fn next_map(request: &mut Request, digest: &[u8]) -> Outcome {
 }
 
 impl EncodedMap {
-    fn of(map: &ClusterMap) -> EncodedMap {
+    /// It must be of that map.
+    pub fn write(&self, map: &ClusterMap, timing: Timing, reply: &mut Reply) {
+        reply.array(8);
+        reply.integer(map.version);
+        reply.integer(self.digest);
+        reply.encoded(&self.nodes_and_slots);
+        let last_delivery = timing.last_delivery();
+        reply.integer(last_delivery.as_millis() as u64 + 1);
+        reply.array(map.up().count());
+        // A process counts up from a random nonce.
+        map.up().for_each(|it| reply.integer(it.nonce >> 32));
+        reply.integer(map.feature_level.0);
+        reply.encoded(&self.places);
+    }
+
+    pub fn of(map: &ClusterMap) -> EncodedMap {
         let mut reply = Reply::default();
         let positions: BTreeMap<_, _> = map.up().map(|member| member.id).zip(0..).collect();
         reply.array(2 * positions.len());
@@ -94,11 +102,24 @@ impl EncodedMap {
             reply.integer(last.index());
             reply.integer(owner);
         }
-        let hash = Sha256::digest(&reply.bytes);
+        let mut hash = Sha256::new_with_prefix(&reply.bytes);
+        // Nodes of release 0.5.0 must come to the same digest.
+        if map.feature_level >= FeatureLevel::RELEASE_0_6 {
+            hash.update(map.feature_level.0.to_le_bytes());
+        }
+        let (hash, mut places, mut numbers) = (hash.finalize(), Reply::default(), BTreeMap::new());
+        places.array(2 * positions.len());
+        for Profile { rack, machine, .. } in map.up().map(|it| &it.profile) {
+            for name in [rack.as_ref().unwrap_or(machine), machine] {
+                let next = numbers.len();
+                places.integer(*numbers.entry(name).or_insert(next));
+            }
+        }
         EncodedMap {
             version: Some(map.version),
             digest: u32::from_le_bytes([hash[0], hash[1], hash[2], hash[3]]),
             nodes_and_slots: reply.bytes,
+            places: places.bytes,
         }
     }
 }

@@ -14,14 +14,18 @@
 //! never whether a request runs twice. If all clocks have been fast, the dedup watermark may lie in
 //! the future. The refusal names it, so that a new request can be sent with a time just above it.
 
+use crate::families::channels::NO_ROOM;
 use crate::outcome::{CORRUPT, Cause, Outcome, Stop, refused};
+use crate::pubsub::Publication;
 use crate::request::Call;
 use crate::view::{REQUEST_WORK_MAX, View};
 use scatterback_log::Kind;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::Slot;
+use scatterback_protocol::pubsub::MADE_UP_NAME;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 const FORGOTTEN: Stop =
     refused("FORGOTTEN this request may have run before, and its reply is no longer kept");
@@ -37,6 +41,10 @@ const LATE_MS: u64 = 10_000;
 const IN_PARTS: u8 = 0;
 /// A duplicate is answered in one turn, and so many take about 10 ms.
 const PARTS_MAX: usize = 64;
+/// Nor with this. It is followed by a length in four bytes, so many bytes of the request's messages, and the reply.
+const WITH_MESSAGES: u8 = 1;
+/// Of longer messages only the channels are kept. The less room the receipts have left, the nearer it is to the least.
+const MESSAGE_BYTES: RangeInclusive<usize> = 512..=64 << 10;
 const WITHDRAWN_MAX: usize = 1 << 16;
 
 /// What the node keeps about `ONCE` outside its log.
@@ -140,14 +148,13 @@ pub fn run_once<'a, 'log>(
         .binary_search_by_key(&id.seq, |&(seq, _)| seq)
     {
         Ok(place) if id.is_settling => {
-            let saved = saved_reply(&mut call.keys, id, receipts.replies[place].1)?;
+            let saved = repeat(call, id, receipts.replies[place].1)?;
             answer_settling(call, saved);
             return Ok(());
         }
         Ok(place) if !Mutant::DuplicateRunsAgain.is_on() => {
             Mark::DuplicateAnswered.hit();
-            call.is_repeated = true;
-            let saved = saved_reply(&mut call.keys, id, receipts.replies[place].1)?;
+            let saved = repeat(call, id, receipts.replies[place].1)?;
             call.reply.encoded(saved);
             return Ok(());
         }
@@ -187,7 +194,14 @@ pub fn run_once<'a, 'log>(
         return Err(refused("TRYAGAIN this request was withdrawn"));
     } else {
         body(call)?;
-        call.reply.written()
+        // A client that has named its own request may ask twice, and must get the counts that the receipt has.
+        if id.client.last() < Some(&MADE_UP_NAME) {
+            (call.publications.iter_mut()).for_each(|it| it.tally = None);
+        }
+        match with_messages(call, &receipts)? {
+            Some(held) => held,
+            None => call.reply.written(),
+        }
     };
     receipts.replies.insert(place, (id.seq, reply));
     if call.keys.rough_ms() > id.sent_ms.saturating_add(LATE_MS) {
@@ -226,6 +240,59 @@ pub fn save_in_parts(
         keys.put(key, Kind::Page, None, part);
     }
     Ok(Some([IN_PARTS, count]))
+}
+
+/// What the receipt is to hold of a request that has published. Its master may die before the messages have gone
+/// out (rule: receipts-keep-messages).
+fn with_messages<'a>(call: &mut Call<'a, '_>, earlier: &Receipts) -> Outcome<Option<&'a [u8]>> {
+    if call.publications.is_empty() || Mutant::ReceiptLacksMessages.is_on() {
+        return Ok(None);
+    }
+    let Some(first) = call.pubsub.with(|it| it.next_origin())? else {
+        return Ok(None);
+    };
+    let replies = earlier.replies.iter().map(|it| it.1.len()).sum::<usize>();
+    let room =
+        (call.keys.value_bytes_max() / 2).saturating_sub(replies + call.reply.written().len());
+    let bytes_max = room.clamp(*MESSAGE_BYTES.start(), *MESSAGE_BYTES.end());
+    let messages = Publication::keep_all(&call.publications, first, bytes_max);
+    let length = (messages.len() as u32).to_le_bytes();
+    let parts = [
+        &[WITH_MESSAGES][..],
+        &length,
+        &messages,
+        call.reply.written(),
+    ];
+    Ok(Some(call.keys.join(&parts)))
+}
+
+/// The messages, and the rest.
+fn split_messages(held: &[u8]) -> (&[u8], &[u8]) {
+    let split = || {
+        let (length, rest) = held.strip_prefix(&[WITH_MESSAGES])?.split_first_chunk()?;
+        rest.split_at_checked(u32::from_le_bytes(*length) as usize)
+    };
+    split().unwrap_or((&[], held))
+}
+
+/// Returns the reply of a request that has run before. If that was at another master, its messages go out again.
+fn repeat<'r, 'log: 'r>(
+    call: &mut Call<'_, 'log>,
+    id: RequestId,
+    held: &'r [u8],
+) -> Outcome<&'r [u8]> {
+    call.is_repeated = true;
+    let (messages, held) = split_messages(held);
+    if !messages.is_empty() {
+        let (mine, has_room) = call.pubsub.with(|it| (it.next_origin(), it.has_room()))?;
+        let mine = (has_room.then_some(mine).ok_or(NO_ROOM)?).map(|it| it.incarnation);
+        let mut messages = bytes::Bytes::copy_from_slice(messages);
+        let all = std::iter::from_fn(|| Publication::split_off(&mut messages));
+        let is_foreign =
+            |it: &Publication| it.origin().is_some_and(|it| Some(it.incarnation) != mine);
+        call.publications.extend(all.filter(is_foreign));
+    }
+    saved_reply(&mut call.keys, id, held)
 }
 
 /// The reply for which a receipt holds this.
@@ -323,7 +390,7 @@ impl<'v> Receipts<'v> {
 
     fn drop_acknowledged(&mut self, keys: &mut View, client: &[u8]) {
         for (seq, held) in self.replies.extract_if(.., |it| it.0 <= self.acked) {
-            if let &[IN_PARTS, count] = held {
+            if let &[IN_PARTS, count] = split_messages(held).1 {
                 for number in 0..count {
                     let key = part_key(keys, client, seq, number);
                     keys.delete(key);

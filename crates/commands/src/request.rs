@@ -134,6 +134,8 @@ pub struct Call<'a: 'log, 'log> {
     pub is_repeated: bool,
     /// The client knows of a death that this node's map may not show.
     pub is_map_behind: bool,
+    /// Its client has sent `CLIENT ORDERED ON`, as the proxy does.
+    pub is_ordered: bool,
     /// For the commands that publish, or ask about subscribers.
     pub(crate) pubsub: Reach<'log, PubSub>,
     /// For scripts, which count the commands that they run.
@@ -269,7 +271,7 @@ impl<'a> Request<'a> {
         if !publications.is_empty() && self.host.myself().is_none() {
             return Err(refused("TRYAGAIN this node has not joined the cluster"));
         }
-        if self.shared.written.has_named() || !publications.is_empty() {
+        if self.shared.written.has_named() || !publications.is_empty() && !is_repeated {
             self.admit_write(slot, &effects.writes)?;
         }
         let needs_no_append = effects.writes.is_empty()
@@ -306,7 +308,8 @@ impl<'a> Request<'a> {
             self.shared.stats.misses += u64::from(effects.misses);
         }
         self.tally.may_have_published |= is_repeated || !publications.is_empty();
-        publications.into_iter().for_each(|it| self.publish(it));
+        let written = (!needs_no_append || is_repeated).then_some(slot);
+        (publications.into_iter()).for_each(|it| self.publish(it, written));
         Ok(result)
     }
 
@@ -349,15 +352,15 @@ impl<'a> Request<'a> {
             publications: Vec::new(),
             is_repeated: false,
             is_map_behind,
+            is_ordered: self.session.is_ordered,
             stamp: self.standing.stamp,
         }
     }
 
     /// A message waits as its publisher's reply does. Whoever gets it can then read what was
     /// written before it, in this request or an earlier one on the connection.
-    fn publish(&mut self, mut publication: Publication) {
-        let myself = self.host.myself().filter(|_| !publication.is_sharded());
-        publication.stamp = myself.map(|myself| Stamp {
+    fn publish(&mut self, mut publication: Publication, written: Option<Slot>) {
+        publication.stamp = self.host.myself().map(|myself| Stamp {
             node: myself.id,
             incarnation: myself.log,
             // It is numbered when it goes out.
@@ -368,7 +371,7 @@ impl<'a> Request<'a> {
         if !self.is_first_in_line {
             self.tally.shown = self.host.log().last_seq();
         }
-        self.shared.pubsub.publish(publication, self.tally.shown);
+        (self.shared.pubsub).publish(publication, self.tally.shown, written, self.clock.now);
         self.shared.pubsub.release_saved(self.host.log());
     }
 

@@ -9,7 +9,7 @@ use crate::families::functions::Pending;
 use crate::families::listing::Listing;
 use crate::families::transactions::Transaction;
 use crate::jobs::{Reruns, Ticket};
-use crate::pubsub::Subscribed;
+use crate::pubsub::{Publisher, Subscribed};
 use crate::shared::{Config, Shared};
 use crate::table::Command;
 use crate::users::Role;
@@ -54,8 +54,8 @@ pub struct Session {
     pub trade: Option<Arc<TradeId>>,
     pub watched: Watched,
     pub subscribed: Subscribed,
-    /// Since when a subscription has been waiting for other nodes to know of it.
-    pub subscribing_since: Option<Box<Time>>,
+    /// Its request is waiting for other nodes to know of a subscription.
+    pub subscribing: Option<Box<Subscribing>>,
     /// The last request, if the port has yet to answer it.
     pub inquiry: Option<Box<Inquiry>>,
     /// How far an unfinished `FLUSHALL` has come.
@@ -90,6 +90,13 @@ pub struct Origin {
 }
 
 impl Session {
+    pub fn publisher(&self) -> Publisher {
+        Publisher {
+            client: self.origin.client,
+            is_ordered: self.is_ordered,
+        }
+    }
+
     pub fn new(id: u64, origin: Origin, config: &Config) -> Session {
         Session {
             id,
@@ -118,4 +125,11 @@ impl Session {
             shared.ended_subscriptions.push(ended);
         }
     }
+}
+
+/// A request that waits for other nodes to hear of subscriptions.
+pub struct Subscribing {
+    pub until: Time,
+    /// Of `CLIENT CATCHUP`.
+    pub ticket: u64,
 }

@@ -344,7 +344,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         server(-2, channels::psubscribe, "PSUBSCRIBE pattern [pattern ...]").flagged(PUBSUB),
         write(3, Keys::None, channels::publish, "PUBLISH channel message").flagged(PUBSUB),
         read(-2, Keys::None, channels::pubsub,
-            "PUBSUB CHANNELS [pattern] | NUMSUB [channel ...] | NUMPAT | SHARDCHANNELS [pattern] | SHARDNUMSUB [channel ...] | WITHHOLD [ANYWHERE]")
+            "PUBSUB CHANNELS [pattern] | NUMSUB [channel ...] | NUMPAT | SHARDCHANNELS [pattern] | SHARDNUMSUB [channel ...] | PATTERNS | SHARES [channel ...] | SHARDSHARES [channel ...] | WITHHOLD [ANYWHERE | NONE]")
             .with(channels::SUBCOMMANDS),
         server(-1, channels::punsubscribe, "PUNSUBSCRIBE [pattern ...]").flagged(PUBSUB),
         write(3, First, channels::spublish, "SPUBLISH channel message").flagged(PUBSUB),
@@ -368,7 +368,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         read(1, Keys::None, session::accept, "ASKING"),
         server(-2, auth::auth, "AUTH [user] password").for_unauthenticated(),
         server(-2, client::client,
-            "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | STAMP boot-id now-us until-us | MAINT_NOTIFICATIONS ON|OFF | NO-HOLD ON|OFF | FORESEE command [arg ...] | SHARED ON|OFF | ORDERED ON|OFF [map-version] | FENCE name generation log-id | WITHDRAW client seq | WAITER name until-ns waited-ns | VOUCH until-ns [name ...] | CLAIM ON|OFF [key ...] | CLOCK | ROLE [READ-ONLY] | INFO | LIST [filter ...] | KILL filter [filter ...] | UNBLOCK id [TIMEOUT | ERROR]"),
+            "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | STAMP boot-id now-us until-us | MAINT_NOTIFICATIONS ON|OFF | NO-HOLD ON|OFF | FORESEE command [arg ...] | SHARED ON|OFF | ORDERED ON|OFF [map-version] | SHARE NEW|JOIN [scope name id clients is-first ...] | CATCHUP | FENCE name generation log-id | WITHDRAW client seq | WAITER name until-ns waited-ns | VOUCH until-ns [name ...] | CLAIM ON|OFF [key ...] | CLOCK | ROLE [READ-ONLY] | INFO | LIST [filter ...] | KILL filter [filter ...] | UNBLOCK id [TIMEOUT | ERROR]"),
         read(2, Keys::None, session::echo, "ECHO message"),
         server(-1, session::hello, "HELLO [2 | 3 [AUTH user password] [SETNAME name]]").for_unauthenticated(),
         read(-1, Keys::None, session::ping, "PING [message]"),

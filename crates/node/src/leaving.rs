@@ -29,6 +29,7 @@ enum Stage {
     /// The node serves on while its slots move away, for as long as their number keeps changing.
     HandingOver {
         slots_kept: usize,
+        began: Time,
         progressed: Time,
         /// When its moves last had all that they need to end, and did not stand still.
         could_move: Time,
@@ -76,6 +77,8 @@ pub struct Handover {
     pub live_bytes: u64,
     /// It lends its slots, and its memory cannot be passed on until the cleaner has finished.
     pub awaits_cleaner: bool,
+    /// Proxies have yet to subscribe elsewhere, or published messages to leave (rule: feeds-overlap).
+    pub awaits_subscribers: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -107,6 +110,7 @@ impl Leaving {
                 tracing::info!(slots = slots_kept, "stopping; handing over the slots first");
                 self.stage = Stage::HandingOver {
                     slots_kept,
+                    began: now,
                     progressed: now,
                     could_move: now,
                     progress: None,
@@ -139,6 +143,7 @@ impl Leaving {
             Stage::Staying => Next::WaitUntil(Time::NEVER),
             Stage::HandingOver {
                 slots_kept,
+                began,
                 progressed,
                 could_move,
                 progress,
@@ -168,6 +173,10 @@ impl Leaving {
                 let deadline = (waits_since + timeout(handover, self.timing))
                     .min(*progressed + longest_move(handover, self.timing))
                     .min((*could_move).max(*progressed) + self.timing.leaving_busy());
+                let deadline = match handover.awaits_subscribers {
+                    true => deadline.max(*began + self.timing.leaving_subscribers()),
+                    false => deadline,
+                };
                 if now >= deadline {
                     return self.stop_serving(now);
                 }
@@ -241,6 +250,7 @@ mod tests {
             can_move: true,
             live_bytes: 0,
             awaits_cleaner: false,
+            awaits_subscribers: false,
         }
     }
 

@@ -1,5 +1,7 @@
 //! All of a node's client connections, and the loop that serves them.
 
+mod messages;
+
 use crate::connection::{Connection, Context, Step};
 use crate::connections::{Connections, Visible};
 use crate::ended;
@@ -10,6 +12,7 @@ use crate::retries::Overtaken;
 use crate::scheduler::Scheduler;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
+use scatterback_commands::Host;
 use scatterback_commands::User;
 use scatterback_commands::announcing;
 use scatterback_commands::blocking;
@@ -22,16 +25,13 @@ use scatterback_commands::session::{Origin, Session};
 use scatterback_commands::shared::{Census, Config, Shared};
 use scatterback_commands::sweeper::{self, Sweeper};
 use scatterback_commands::trades;
-use scatterback_commands::{Access, Host};
-use scatterback_keyspace::view::LOOKUP_WORK;
-use scatterback_probes::Mark;
+use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::late::Sighting;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::message::Heirs;
-use scatterback_protocol::pubsub::PubSubMessage;
 use scatterback_protocol::trade::TradeMessage;
 use scatterback_protocol::{Addr, Clock, Seq, Slot, Time};
-use scatterback_pubsub::{Peers, Scope, Subscribed};
+use scatterback_pubsub::Publisher;
 use scatterback_resp::parser::Parser;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -214,12 +214,6 @@ impl Clients {
         jobs::lend(&mut self.shared);
     }
 
-    /// Takes in what another node says about subscribers and messages.
-    pub fn hear(&mut self, from: Addr, message: PubSubMessage, peers: &mut Peers) {
-        self.shared.pubsub.handle(from, message, peers);
-        self.wake_subscribing();
-    }
-
     /// It speaks for the requests that change the cluster's functions.
     pub fn functions(&mut self) -> &mut Messenger {
         &mut self.shared.functions
@@ -229,16 +223,6 @@ impl Clients {
     pub fn hear_of_trades(&mut self, messages: Vec<TradeMessage>, now: Time) {
         self.has_news = true;
         self.shared.trades.hear(messages, now);
-    }
-
-    /// Tells other nodes of this one's subscribers and messages. Returns when to be called again.
-    pub fn tell(&mut self, peers: &mut Peers) -> Time {
-        let wake = self.shared.pubsub.poll(peers);
-        if self.release_delivered() | self.wake_subscribing() | self.shared.trades.tell(peers) {
-            peers.now
-        } else {
-            wake
-        }
     }
 
     /// How long the answered requests took, by command.
@@ -303,7 +287,10 @@ impl Clients {
             if connection.is_in_doubt() {
                 Mark::ReplyAbandoned.hit();
             }
-            connection.is_in_doubt() || connection.session.fence.is_some()
+            // No node sends messages to a dead one.
+            let has_missed = !connection.session.subscribed.is_empty()
+                && !Mutant::DeadNodeKeepsSubscribers.is_on();
+            connection.is_in_doubt() || connection.session.fence.is_some() || has_missed
         });
         self.shared.pubsub.abandon_log();
         self.forget_unsaved();
@@ -355,110 +342,6 @@ impl Clients {
         self.shared.pubsub.release_saved(log);
     }
 
-    /// Releases the replies whose messages have been delivered. Returns whether there were any.
-    fn release_delivered(&mut self) -> bool {
-        let mut has_released = false;
-        while let Some((client, ticket)) = self.shared.pubsub.next_delivered() {
-            self.update(client, |it| it.output.release_delivered(ticket));
-            has_released = true;
-        }
-        has_released
-    }
-
-    /// Runs again the subscriptions that wait, if they may be confirmed now. Returns whether there
-    /// were any.
-    fn wake_subscribing(&mut self) -> bool {
-        if !self.shared.pubsub.take_progress() {
-            return false;
-        }
-        let is_subscribing = |client: &ClientId| {
-            self.connections
-                .get(*client)
-                .is_some_and(|it| it.session.subscribing_since.is_some())
-        };
-        let waiting: Vec<_> = self.scheduler.held().filter(is_subscribing).collect();
-        waiting.iter().for_each(|&client| self.schedule(client));
-        !waiting.is_empty()
-    }
-
-    fn deliver_messages(&mut self) {
-        let (mut work_left, cluster) = (SERVE_WORK, self.shared.pubsub.cluster);
-        while let Some(delivery) = self.shared.pubsub.next_delivery(&mut work_left, self.now) {
-            self.close_missed();
-            self.update(delivery.client, |connection| {
-                let is_too_late = delivery.is_too_late(&connection.session.subscribed);
-                if connection.output.is_flooded() || is_too_late && !connection.session.is_ordered {
-                    connection.abort();
-                } else if !connection.session.quitting {
-                    let (session, reply) = (&connection.session, &mut connection.output.reply);
-                    reply.begin();
-                    if is_too_late {
-                        return delivery.write_miss(reply);
-                    }
-                    let stamp_for = cluster.filter(|_| session.is_ordered);
-                    delivery.write(&session.subscribed, stamp_for, reply);
-                }
-            });
-        }
-        self.close_missed();
-    }
-
-    /// A closed connection is how a subscriber learns that it has missed a message.
-    fn close_missed(&mut self) {
-        if !self.shared.pubsub.has_missed() {
-            return;
-        }
-        let missed = self.shared.pubsub.take_missed();
-        let mut is_doomed = vec![false; self.connections.ids().len()];
-        for (client, scope, name) in self.shared.pubsub.subscriptions().to(&missed) {
-            // The subscription may be a closed connection's, which had the same id.
-            let has_it = |it: &Connection| it.session.subscribed.contains(scope, name);
-            is_doomed[client.0] =
-                is_doomed[client.0] || self.connections.get(client).is_some_and(has_it);
-        }
-        for client in self.connections.ids().filter(|it| is_doomed[it.0]) {
-            self.abort(client);
-        }
-    }
-
-    /// Ends the sharded subscriptions whose slots have left, and says so. Their clients then
-    /// subscribe at the new owner. Without a lease this node cannot know, and ends those that it
-    /// redirects.
-    fn end_moved_shards(&mut self, host: &dyn Host) {
-        let subscriptions = self.shared.pubsub.subscriptions();
-        let version = host.map().map(|map| map.version);
-        if version.is_none() || version != self.shards_checked {
-            self.shards_checked = version;
-            let has_left = |slot: &Slot| matches!(host.access(*slot), Access::Moved(_));
-            self.moved_shards
-                .extend(subscriptions.slots().filter(has_left));
-        }
-        let mut work = 0;
-        while work < SERVE_WORK
-            && let Some(&slot) = self.moved_shards.first()
-        {
-            let Some((client, name)) = self.shared.pubsub.subscriptions().first_in(slot) else {
-                self.moved_shards.pop_first();
-                continue;
-            };
-            work += LOOKUP_WORK + 16 * name.len();
-            let connection = self.connections.get_mut(client);
-            let subscribed = connection.map(|it| &mut it.session.subscribed);
-            let pubsub = &mut self.shared.pubsub;
-            let Some(subscribed) = subscribed.filter(|it| it.contains(Scope::Shard, &name)) else {
-                // It was a closed connection's, which may have had the same id.
-                pubsub.unsubscribe(&mut Subscribed::default(), client, Scope::Shard, &name);
-                continue;
-            };
-            pubsub.unsubscribe(subscribed, client, Scope::Shard, &name);
-            self.update(client, |connection| {
-                let (session, reply) = (&connection.session, &mut connection.output.reply);
-                reply.begin();
-                (session.subscribed).confirm("unsubscribe", Scope::Shard, Some(&name), reply);
-            });
-        }
-    }
-
     /// Answers `CLIENT LIST`, `INFO`, `KILL`, `FENCE` or `UNBLOCK`, and returns the work done.
     fn answer_inquiry(&mut self, asker: ClientId, inquiry: &Inquiry, host: &mut dyn Host) -> usize {
         let connections = self.connections.iter();
@@ -487,8 +370,12 @@ impl Clients {
         }
         // What the fenced connections have published must not be overtaken either.
         let pubsub = &mut *self.shared.pubsub;
+        let fence = Publisher {
+            client: asker,
+            is_ordered: true,
+        };
         let ticket = (inquiry.action == Action::Fence)
-            .then(|| pubsub.await_delivery(asker, pubsub.last_awaited(), host.log()));
+            .then(|| pubsub.await_delivery(fence, pubsub.last_awaited(), host.log()));
         self.update(asker, |it| {
             inquiry.answer(selected.len(), &lines, &mut it.output.reply);
             if let Some(ticket) = ticket.flatten() {

@@ -11,7 +11,6 @@ use scatterback_commands::arguments::{Args, Keyword};
 use scatterback_commands::families::auth::{
     UNAUTHENTICATED_BYTES_MAX, UNAUTHENTICATED_REQUESTS_MAX,
 };
-use scatterback_commands::families::channels::ANNOUNCING_MAX;
 use scatterback_commands::families::functions::Pending;
 use scatterback_commands::families::once::PREFIX_ARGS;
 use scatterback_commands::families::slowlog;
@@ -328,9 +327,12 @@ impl Connection {
             self.output
                 .gate(tally.shown, tally.appended_bytes, context.clock.now);
         }
-        if tally.may_have_published && self.session.is_ordered {
-            let (pubsub, client) = (&mut context.shared.pubsub, self.session.origin.client);
-            if let Some(ticket) = pubsub.await_delivery(client, tally.shown, context.host.log()) {
+        if tally.may_have_published
+            && (self.session.is_ordered || !Mutant::ConfirmBeforeDelivery.is_on())
+        {
+            let (pubsub, publisher) = (&mut context.shared.pubsub, self.session.publisher());
+            if let Some(ticket) = pubsub.await_delivery(publisher, tally.shown, context.host.log())
+            {
                 self.output.await_delivery(ticket);
             }
         }
@@ -736,9 +738,7 @@ impl Connection {
     /// When to run the front request again at the latest. None if it has been held for long enough.
     fn hold_until(&mut self, cause: Cause, now: Time) -> Option<Time> {
         if cause == Cause::Announcing {
-            return Some(
-                *self.session.subscribing_since.as_deref().unwrap_or(&now) + ANNOUNCING_MAX,
-            );
+            return self.session.subscribing.as_ref().map(|it| it.until);
         }
         // The logins on a proxy's link are those of many clients, and wait together.
         if cause == Cause::Guessing && !self.session.no_hold {

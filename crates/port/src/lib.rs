@@ -6,6 +6,7 @@
 //! | file | concept |
 //! |---|---|
 //! | `clients` | the loop that serves all connections: start here |
+//! | `clients/messages` | published messages, and the replies that wait for them |
 //! | `connections`, `ended` | the table of open ones, and tidying up after closed ones |
 //! | `scheduler`, `line`, `queue` | whose turn it is |
 //! | `connection`, `hold` | one of them, and how long its request may be held |

@@ -86,6 +86,31 @@ impl Output {
         });
     }
 
+    /// Puts another integer in the place of one, in the reply that waits for this ticket.
+    pub fn recount(&mut self, ticket: u64, position: usize, (old, new): (u64, u64)) {
+        let waiting = self.undelivered.as_mut().filter(|_| self.end.is_none());
+        let Some(Undelivered(waiting)) = waiting.map(Box::as_mut) else {
+            return;
+        };
+        let Ok(index) = waiting.binary_search_by_key(&ticket, |it| it.1) else {
+            return;
+        };
+        let (at, [old, new]) = (
+            waiting[index].0 + position,
+            [old, new].map(|it| format!(":{it}\r\n")),
+        );
+        let place = at - self.offset..at - self.offset + old.len();
+        if self.reply.bytes.get(place.clone()) != Some(old.as_bytes()) {
+            return;
+        }
+        self.reply.bytes.splice(place, new.bytes());
+        if old.len() != new.len() {
+            let gates = self.gates.iter_mut().map(|it| &mut it.offset);
+            let offsets = gates.chain(waiting.iter_mut().map(|it| &mut it.0));
+            (offsets.filter(|it| **it > at)).for_each(|it| *it = *it + new.len() - old.len());
+        }
+    }
+
     pub fn awaits_delivery(&self) -> bool {
         self.undelivered.is_some()
     }

@@ -1,10 +1,13 @@
 //! What nodes tell each other so that a published message finds its subscribers.
 //!
-//! The scheme is described in the `pubsub` module of the `commands` crate.
+//! The scheme is described in the crate `pubsub`.
 
-use crate::{LogId, NodeId, Slot, blob};
+use crate::{Addr, LogId, NodeId, Slot, blob};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
+
+/// These bits are set in the last byte of each name for `ONCE` that the proxy or the Rust client makes up. No text ends so.
+pub const MADE_UP_NAME: u8 = 0xc0;
 
 /// Stands for a channel between nodes. If two channels have the same, some messages travel in vain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -23,6 +26,52 @@ pub enum Topic {
     Pattern(#[cbor(n(0), with = "blob")] Bytes),
 }
 
+/// One incarnation of a node, with all that another needs whose map lacks it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Party {
+    #[n(0)]
+    pub node: NodeId,
+    #[n(1)]
+    pub log: LogId,
+    #[n(2)]
+    pub addr: Addr,
+}
+
+/// Some subscribers. A proxy holds each of its subscriptions at two nodes, so counts cannot simply be added.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Count {
+    /// Those that are connected to a node.
+    #[n(0)]
+    pub direct: u64,
+    /// The id of each subscription of a proxy's, and how many clients share it. An id may be here twice.
+    #[n(1)]
+    pub shared: Vec<(u64, u32)>,
+}
+
+/// The publisher has confirmed messages to its clients, of which the receiver may lack some.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Debt {
+    #[n(0)]
+    pub publisher: Party,
+    #[n(1)]
+    pub receiver: Party,
+    /// They are in this batch and those before it.
+    #[n(2)]
+    pub number: u64,
+}
+
+/// What a node must have done before it answers a roll call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Demand {
+    /// It has a map of this version, and has told the caller of its subscribers as that requires.
+    #[n(0)]
+    Subscribers(#[n(0)] u64),
+    /// The caller has all the messages for it that the node has had until now, or been a witness of.
+    #[n(1)]
+    Messages,
+}
+
+/// The variants from `Relay` on need [`RELEASE_0_6`](crate::FeatureLevel::RELEASE_0_6).
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum PubSubMessage {
     /// The sender has subscribers to these topics. That lapses unless it is said again.
@@ -34,6 +83,9 @@ pub enum PubSubMessage {
         round: u64,
         #[n(2)]
         topics: Vec<Topic>,
+        /// Release 0.5.0 leaves it out.
+        #[n(3)]
+        sender: Option<Party>,
     },
     #[n(1)]
     Announced {
@@ -41,6 +93,9 @@ pub enum PubSubMessage {
         by: LogId,
         #[n(1)]
         round: u64,
+        /// Some publisher may still take another node for the home of one of the channels.
+        #[cbor(n(2), default)]
+        is_unsettled: bool,
     },
     /// Asks which nodes have subscribers to these channels. Each comes with the number of the
     /// message that waits for the answer.
@@ -60,7 +115,7 @@ pub enum PubSubMessage {
         audiences: Vec<(u64, Option<Vec<NodeId>>)>,
     },
     /// Published messages. The number rises, so that a repeated or late batch can be dropped.
-    /// Number 0 has no messages, and only asks for the receiver's clock.
+    /// Number 0 has no messages, and only asks for a confirmation.
     #[n(4)]
     Deliver {
         #[n(0)]
@@ -70,7 +125,7 @@ pub enum PubSubMessage {
         #[n(2)]
         number: u64,
         /// For each, the lengths of its channel and its payload as two little-endian `u32`s, and
-        /// then those two.
+        /// then those two. From feature level 9 on, the first length has flags in its top byte.
         #[cbor(n(3), with = "blob")]
         messages: Bytes,
         /// Each message's number among all that the publisher's incarnation has sent, which is the
@@ -88,6 +143,13 @@ pub enum PubSubMessage {
         /// are dead. Their last batches may be on their way still, and nobody waits for those.
         #[cbor(n(7), default)]
         dead: Vec<(NodeId, LogId)>,
+        /// The incarnation that it is for, which takes it only if it has taken the batch with that number.
+        /// None below feature level 9, where nothing is sent again.
+        #[n(8)]
+        after: Option<(LogId, u64)>,
+        /// It stands for batches that the sender had no room to keep.
+        #[cbor(n(9), default)]
+        is_gap: bool,
     },
     /// No later message can overtake the batch with this number at the node `by`, or any before it.
     #[n(5)]
@@ -103,5 +165,90 @@ pub enum PubSubMessage {
         clock: Option<(LogId, u64)>,
         #[cbor(n(4), default)]
         map_version: u64,
+        /// It was asked for a confirmation, and lacks a batch that had been sent by then.
+        #[cbor(n(5), default)]
+        lacks_batch: bool,
+        /// Who gets the messages of an ordered batch there, by their numbers.
+        #[cbor(n(6), default)]
+        counts: Vec<(u64, Count)>,
     },
+    /// Any other message, on its way through a third node.
+    #[n(6)]
+    Relay {
+        #[n(0)]
+        from: Addr,
+        #[n(1)]
+        to: Addr,
+        #[cbor(n(2), with = "blob")]
+        letter: Bytes,
+    },
+    /// Asks a third node to tell the receiver of the debt, if the publisher dies.
+    #[n(7)]
+    Witness(#[n(0)] Debt),
+    #[n(8)]
+    Witnessed {
+        #[n(0)]
+        debt: Debt,
+        #[n(1)]
+        by: Party,
+    },
+    /// From a witness to the receiver.
+    #[n(9)]
+    Owed {
+        #[n(0)]
+        debt: Debt,
+        #[n(1)]
+        is_publisher_dead: bool,
+    },
+    /// The receiver has those batches, or has closed its subscribers.
+    #[n(10)]
+    Paid(#[n(0)] Debt),
+    /// It is repeated until it is answered.
+    #[n(11)]
+    RollCall {
+        #[n(0)]
+        caller: Party,
+        #[n(1)]
+        round: u64,
+        #[n(2)]
+        demand: Demand,
+    },
+    #[n(12)]
+    Present {
+        #[n(0)]
+        caller: LogId,
+        #[n(1)]
+        round: u64,
+        #[n(2)]
+        by: LogId,
+        #[n(3)]
+        map_version: u64,
+    },
+}
+
+impl PubSubMessage {
+    /// What a [`Relay`](Self::Relay) carries.
+    pub fn to_letter(&self) -> Bytes {
+        (minicbor::to_vec(self).expect("writing to memory cannot fail")).into()
+    }
+
+    pub fn from_letter(letter: &[u8]) -> Option<PubSubMessage> {
+        let message = minicbor::decode(letter).ok();
+        message.filter(|it| !matches!(it, PubSubMessage::Relay { .. }))
+    }
+}
+
+impl Count {
+    pub fn add(&mut self, other: Count) {
+        self.direct = self.direct.saturating_add(other.direct);
+        self.shared.extend(other.shared);
+    }
+
+    /// Each subscriber counts once.
+    pub fn total(mut self) -> u64 {
+        self.shared.sort_unstable_by(|a, b| b.cmp(a));
+        self.shared.dedup_by_key(|it| it.0);
+        let shared = self.shared.iter().map(|it| u64::from(it.1));
+        shared.fold(self.direct, u64::saturating_add)
+    }
 }

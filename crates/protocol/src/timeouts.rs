@@ -97,17 +97,25 @@ impl Timing {
 
     // Publish and subscribe.
     timeouts! {
-        /// Before an unconfirmed announcement of subscribers is sent again.
-        announcement = 2..=16;
+        /// Before a question to another node is asked again, and through a third too. That time then doubles.
+        resend = 2 / 5;
+        /// How long a direct publisher waits for a node to confirm a message, before witnesses stand in for that.
+        direct_delivery = 1;
+        /// How long a subscription waits for the nodes that have to know of it.
+        announcing = 21;
+        /// How long an heir keeps back the first messages from a dead master's slots.
+        inherited_messages = 2;
+        /// How long a node that is asked to stop waits for proxies to subscribe elsewhere.
+        leaving_subscribers = 40;
         /// Between the announcements of one channel or pattern.
         subscription_renewal = 400;
         /// How long an announcement is believed.
         subscription = 1200;
-        /// How long subscribers' nodes may take to follow a new map.
+        /// Below feature level 9, how long subscribers' nodes may take to follow a new map.
         resubscription = 60;
         /// How long a message waits to learn who wants it, before it is sent to every node.
         audience = 2;
-        /// How long a publisher waits for a node to confirm a message.
+        /// The same as `direct_delivery`, for a proxy.
         delivery = 12;
         /// How long a node that has let that time pass is not waited for, unless it confirms one.
         delivery_pause = 100;

@@ -13,7 +13,7 @@ pub const OTHER_SLOT: &str =
 /// Another attempt at this script could choose another slot, where it would not find this one's receipt. It has
 /// had no effect, and may be sent again as a trade, whose home is fixed.
 pub const UNREPEATABLE: &str = "ERR within ONCE, a script must declare a key if its first key may depend on the time or on subscribers";
-/// Only a trade's home can deliver a sharded message.
+/// Below feature level 9, only a trade's home can deliver a sharded message.
 pub const FOREIGN_CHANNEL: &str =
     "ERR across slots, SPUBLISH needs a channel in the slot of the first key";
 /// The refusal of a trade below its feature level.

@@ -2,17 +2,19 @@
 //!
 //! It may name too many nodes. Where it may name too few, it says so.
 
-use super::Peers;
+use super::peers::{Members, Peers};
+use super::publication::{Publication, channel_id};
+use super::roll_call::RollCall;
 use super::subscriptions::MATCHING_WORK_MAX;
 use bytes::Bytes;
 use scatterback_keyspace::glob::Budget;
 use scatterback_probes::Mutant;
-use scatterback_protocol::pubsub::{ChannelId, Topic};
-use scatterback_protocol::{LogId, NodeId, SlotRange, Time};
+use scatterback_protocol::pubsub::{ChannelId, Demand, Topic};
+use scatterback_protocol::{AssignmentId, LogId, NodeId, Slot, Time};
 use std::collections::{BTreeMap, VecDeque};
 
 /// Beyond so many entries, or bytes of patterns, announcements are dropped.
-const ENTRIES_MAX: usize = 500_000;
+const ENTRIES_MAX: usize = 1_000_000;
 const PATTERN_BYTES_MAX: usize = 1 << 20;
 /// One call forgets so many entries at most.
 const LAPSES_MAX: usize = 2048;
@@ -24,13 +26,18 @@ pub struct Directory {
     /// Has each entry once, with a time that is no later than its own.
     lapses: VecDeque<(Time, (Topic, NodeId))>,
     pattern_bytes: usize,
-    /// Until then, announcements may be missing because this node is new, or has dropped some.
-    incomplete_until: Time,
-    /// The slots that this node owns, in order.
-    slots: Vec<SlotRange>,
-    /// Those that it owned a short while ago, each with the time when subscribers will have caught
-    /// up with the map that came next.
-    earlier_slots: VecDeque<(Time, Vec<SlotRange>)>,
+    /// Until then, announcements may be missing because this node has dropped some.
+    overflowed_until: Time,
+    /// From when it is *settled* as the home of its slots, by their epochs, and under None as a node that knows
+    /// all patterns. Every node has then told it of its subscribers, and asks no earlier home.
+    settled_at: BTreeMap<Option<AssignmentId>, Time>,
+    /// The roll call that will settle those.
+    settling: Option<(RollCall, Vec<Option<AssignmentId>>)>,
+    roll_calls: u64,
+    /// Somebody has published or subscribed since the last poll. Only then is a roll call worth its cost.
+    pub is_in_use: bool,
+    /// A roll call has ended since this node's own announcements last looked.
+    pub has_settled: bool,
     followed: Option<(u64, LogId)>,
 }
 
@@ -40,34 +47,62 @@ impl Directory {
         let version = (peers.map.version, peers.myself.log);
         let before = self.followed.replace(version);
         if before != Some(version) {
-            let caught_up_at = peers.now + peers.timing.resubscription();
             if before.is_none_or(|(_, log)| log != peers.myself.log) {
-                self.incomplete_until = self.incomplete_until.max(caught_up_at);
+                (self.settled_at, self.settling) = Default::default();
             }
-            let mine = peers
-                .map
-                .assignments()
-                .filter(|it| it.log == peers.myself.log);
-            let slots: Vec<_> = mine.map(|assignment| assignment.slots).collect();
-            if slots != self.slots {
-                let earlier = std::mem::replace(&mut self.slots, slots);
-                self.earlier_slots.push_back((caught_up_at, earlier));
-            }
+            let fresh = match peers.is_reliable() {
+                true => Time::NEVER,
+                false => peers.now + peers.timing.resubscription(),
+            };
+            let mine = (peers.map.assignments()).filter(|it| it.log == peers.myself.log);
+            let duties = mine.map(|it| Some(it.epoch)).chain([None]);
+            let since = |duty| (duty, self.settled_at.get(&duty).copied().unwrap_or(fresh));
+            self.settled_at = duties.map(since).collect();
         }
-        while self
-            .earlier_slots
-            .pop_front_if(|(at, _)| *at <= peers.now)
-            .is_some()
-        {}
         self.forget_lapsed(peers);
     }
 
-    pub fn note(
-        &mut self,
-        subscriber: NodeId,
-        topics: impl IntoIterator<Item = Topic>,
-        peers: &Peers,
-    ) {
+    /// Calls the roll if that is needed (rule: homes-call-the-roll). Returns when to be called again.
+    pub fn settle(&mut self, members: &Members, peers: &mut Peers) -> Time {
+        if std::mem::take(&mut self.is_in_use) && self.settling.is_none() {
+            let unsettled = self.settled_at.iter().filter(|it| *it.1 == Time::NEVER);
+            let duties = Vec::from_iter(unsettled.map(|it| *it.0));
+            if !duties.is_empty() {
+                self.roll_calls += 1;
+                let demand = Demand::Subscribers(peers.map.version);
+                let call = RollCall::new(self.roll_calls, demand, members, peers);
+                self.settling = Some((call, duties));
+            }
+        }
+        let Some((call, duties)) = &mut self.settling else {
+            return Time::NEVER;
+        };
+        if let Some(wake) = call.poll(members, peers) {
+            return wake;
+        }
+        // A dead node has not answered, and may take itself for the home while it has a lease.
+        if peers.now < members.fenced_at() {
+            return members.fenced_at();
+        }
+        for &duty in &*duties {
+            (self.settled_at.entry(duty)).and_modify(|it| *it = peers.now);
+        }
+        (self.settling, self.has_settled) = (None, true);
+        peers.now
+    }
+
+    pub fn roll_call(&mut self) -> Option<&mut RollCall> {
+        self.settling.as_mut().map(|it| &mut it.0)
+    }
+
+    /// Whether this node is the settled home of all the channels among them.
+    pub fn is_home_of_all(&mut self, topics: &[Topic], peers: &Peers) -> bool {
+        self.is_in_use = true;
+        (topics.iter())
+            .all(|it| !matches!(it, Topic::Channel(id) if !self.is_home_of(id.slot, peers)))
+    }
+
+    pub fn note(&mut self, subscriber: NodeId, topics: Vec<Topic>, peers: &Peers) {
         let lapse_at = peers.now + peers.timing.subscription();
         for key in topics.into_iter().map(|topic| (topic, subscriber)) {
             let bytes = pattern_bytes(&key.0);
@@ -76,7 +111,7 @@ impl Directory {
             } else if self.entries.len() >= ENTRIES_MAX
                 || self.pattern_bytes + bytes > PATTERN_BYTES_MAX
             {
-                self.incomplete_until = lapse_at;
+                self.overflowed_until = lapse_at;
             } else {
                 self.pattern_bytes += bytes;
                 self.lapses.push_back((lapse_at, key.clone()));
@@ -85,39 +120,50 @@ impl Directory {
         }
     }
 
-    /// The nodes with subscribers to a channel. None unless this node has been its home for a
-    /// while.
+    fn is_settled(&self, duty: Option<AssignmentId>, now: Time) -> bool {
+        (self.settled_at.get(&duty)).is_some_and(|&at| at <= now || Mutant::NewHomeKnowsAll.is_on())
+    }
+
+    fn is_home_of(&self, slot: Slot, peers: &Peers) -> bool {
+        let assignment = peers.map.assignment_of(slot);
+        assignment.is_some_and(|it| {
+            it.log == peers.myself.log && self.is_settled(Some(it.epoch), peers.now)
+        })
+    }
+
+    fn is_believed(&self, peers: &Peers) -> bool {
+        self.overflowed_until <= peers.now && peers.has_lease()
+    }
+
+    /// The other nodes with subscribers to a channel. None unless this node is its settled home.
     pub fn audience(&self, channel: ChannelId, peers: &Peers) -> Option<Vec<NodeId>> {
-        let has_slot = |ranges: &Vec<SlotRange>| {
-            let after = ranges.partition_point(|range| range.last < channel.slot);
-            ranges
-                .get(after)
-                .is_some_and(|range| range.first <= channel.slot)
-        };
-        let is_settled = self.incomplete_until <= peers.now
-            && self.earlier_slots.iter().all(|(_, slots)| has_slot(slots));
-        (has_slot(&self.slots) && (is_settled || Mutant::NewHomeKnowsAll.is_on()))
+        (self.is_home_of(channel.slot, peers) && self.is_believed(peers))
             .then(|| self.announced(channel).collect())
     }
 
-    /// The nodes that have told this one of a channel. Unless it is the home, they could not reach that.
-    pub fn announced(&self, channel: ChannelId) -> impl Iterator<Item = NodeId> {
+    fn announced(&self, channel: ChannelId) -> impl Iterator<Item = NodeId> {
         let key = |node| (Topic::Channel(channel), NodeId(node));
         let entries = self.entries.range(key(0)..=key(u32::MAX));
         entries.map(|((_, node), _)| *node)
     }
 
-    /// The nodes with a pattern that may match a channel, if they are known. Adds to `work`.
-    pub fn pattern_audience(
+    /// The nodes that have told all others that they may want this message, if they are known. They have a
+    /// pattern, or could not rely on the channel's home. Adds to `work`.
+    pub fn told_of(
         &self,
-        channel: &[u8],
-        now: Time,
+        publication: &Publication,
+        peers: &Peers,
         work: &mut usize,
     ) -> Option<Vec<NodeId>> {
-        if now < self.incomplete_until {
+        if !self.is_settled(None, peers.now) || !self.is_believed(peers) {
             return None;
         }
-        let (mut budget, mut nodes) = (Budget::new(MATCHING_WORK_MAX), Vec::new());
+        let channel = publication.channel();
+        let mut nodes = Vec::from_iter(self.announced(channel_id(channel)));
+        if publication.is_sharded() {
+            return Some(nodes);
+        }
+        let mut budget = Budget::new(MATCHING_WORK_MAX);
         for (topic, node) in self
             .entries
             .range((Topic::Pattern(Bytes::new()), NodeId(0))..)

@@ -1,4 +1,4 @@
-//! Publish and subscribe. Messages are not saved, and each is delivered at most once.
+//! Publish and subscribe. A subscriber gets every confirmed message, once and in order, or is closed.
 //!
 //! A client may subscribe or publish on any node. The owner of a channel's slot is that channel's
 //! *home*, and knows which nodes have subscribers to it. Patterns are known to every node.
@@ -9,126 +9,82 @@
 //!         +------------------------- Deliver, Delivered --------------------+
 //! ```
 //!
-//! So a `PUBLISH` costs two small messages, and one for each node that wants it. A node delivers
+//! So a `PUBLISH` costs two small messages, and two for each node that wants it. A node delivers
 //! its messages in the order of their publication, whatever their channels. If a home is silent, or
-//! too new to have heard from all subscribers, the message goes to every node. A crash therefore
-//! costs the surviving nodes' clients no messages. What a node sends after it was declared dead is
-//! dropped, since its clients may have published later messages elsewhere.
+//! too new to have heard from all subscribers, the message goes to every node.
 //!
-//! A proxy publishes on one channel through several nodes, and moves a subscription from one node
-//! to another. So after `CLIENT ORDERED ON`, a request that publishes is answered only when the
-//! receiving nodes have confirmed its messages, and each message comes with its [`Stamp`].
+//! A publisher is answered when those nodes have confirmed its messages. A silent one keeps being sent them, and two
+//! *witnesses* stand in for it, which have it close its subscribers if the publisher's node dies first. What a
+//! node sends after it was declared dead is dropped, since its clients may have published later messages elsewhere.
 //!
-//! A node never skips a subscriber. One that cannot be given a message, or not in order, has its connection closed.
-//! Only an ordered connection, which carries many clients' channels, is told instead which of them has missed an overtaken message.
-//!
-//! A sharded channel is used only at its home, and needs none of this.
+//! A proxy publishes on one channel through several nodes, and holds each subscription at two. So after
+//! `CLIENT ORDERED ON`, a publisher waits longer before witnesses stand in, and each message comes with its [`Stamp`].
+//! Such a connection is also not closed for a missed message, but told which subscription has missed it.
 //!
 //! | file | concept |
 //! |---|---|
-//! | `subscriptions` | this node's subscribers |
-//! | `announcer` | telling other nodes of them |
-//! | `directory` | what other nodes have told this one |
-//! | `forwarder` | sending what is published here to other nodes |
+//! | `subscriptions`, `inbox` | this node's subscribers, and the messages for them |
 //! | `order` | finding the messages that may have been overtaken |
+//! | `announcer` | telling other nodes of the subscribers |
+//! | `directory` | what other nodes have told this one |
+//! | `outbox` | what is published here, and the replies that wait for it |
+//! | `forwarder`, `stream` | sending that to other nodes, until they have it |
+//! | `witness` | standing in for a silent receiver |
+//! | `peers`, `roll_call` | the other nodes, and asking all of them |
+//! | `hearing` | what to do with each message from another node |
 
 mod announcer;
 mod directory;
 mod forwarder;
+mod hearing;
+mod inbox;
 mod order;
+mod outbox;
+mod peers;
 mod publication;
+mod roll_call;
+mod stream;
 mod subscriptions;
+mod witness;
 
-pub use publication::{Publication, Stamp};
-pub use subscriptions::{Delivery, Scope, Subscribed, Subscriptions};
+pub use announcer::Known;
+pub use outbox::{Delivered, Publisher};
+pub use peers::Peers;
+pub use publication::{Publication, Stamp, Tally};
+pub use subscriptions::{Delivery, Scope, Share, Subscribed, Subscriptions};
 
 use announcer::Announcer;
-use bytes::Bytes;
 use directory::Directory;
 use forwarder::Forwarder;
-use order::Deliveries;
+use inbox::Inbox;
+use outbox::Outbox;
+use peers::Members;
 use scatterback_log::Log;
-use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::machine::{ClientId, Outbox};
-use scatterback_protocol::map::{ClusterMap, Member};
-use scatterback_protocol::pubsub::PubSubMessage;
-use scatterback_protocol::{Addr, ClusterId, LogId, NodeId, Seq, Slot, Time, Timing};
-use std::collections::{BTreeMap, VecDeque};
-use subscriptions::{Addressing, Missed};
+use scatterback_protocol::machine::ClientId;
+use scatterback_protocol::{ClusterId, LogId, Seq, Slot, Time};
+use std::collections::BTreeMap;
+use subscriptions::Missed;
+use witness::Witness;
 
 /// For all messages that wait on this node. Beyond it, publishing is refused.
 const QUEUED_BYTES_MAX: usize = 64 << 20;
-/// Beyond this, a message from another node is dropped, and its subscribers are closed. It is
-/// higher, so that this node's own publishers cannot cause that.
-const RECEIVED_BYTES_MAX: usize = QUEUED_BYTES_MAX + (16 << 20);
-
-/// A new map makes a node look at all of its plain or sharded channels in one turn.
-const NAMES_MAX: usize = 200_000;
 
 #[derive(Default)]
 pub struct PubSub {
     /// As of the last poll.
     pub cluster: Option<ClusterId>,
+    /// The node has been asked to stop, and takes no further subscriptions of proxies.
+    pub is_leaving: bool,
     subscriptions: Subscriptions,
+    inbox: Inbox,
     announcer: Announcer,
     directory: Directory,
+    outbox: Outbox,
     forwarder: Forwarder,
-    /// Messages that may go out once the log has saved so much, in the order of their publication.
-    unsaved: BTreeMap<(Seq, u64), Publication>,
-    published: u64,
-    /// Messages for this node's subscribers.
-    inbox: VecDeque<Publication>,
-    /// For the first of those, whether each may have been overtaken. That is judged when it arrives,
-    /// since a wait in the inbox changes no order.
-    are_overtaken: VecDeque<bool>,
-    /// The message that was last taken from the inbox, while it has patterns left to match.
-    addressing: Option<Addressing>,
-    /// Who has yet to get the message that was last taken from the inbox.
-    deliveries: VecDeque<Delivery>,
-    delivered: Deliveries,
-    /// Of `unsaved` and `inbox`.
-    queued_bytes: usize,
-    /// The last batch from each node.
-    received: BTreeMap<NodeId, (LogId, u64)>,
-    /// For each node, the last incarnation that another has said is dead.
-    said_dead: BTreeMap<NodeId, LogId>,
-    /// Their connections must be closed before they are given another message.
-    missed: Missed,
-    /// Replies that wait for the messages before them, while those wait for the log. The key is as
-    /// in `unsaved`, and its second half is the reply's ticket.
-    unsaved_replies: BTreeMap<(Seq, u64), ClientId>,
-    /// Then they wait until all messages below a number are delivered.
-    undelivered_replies: VecDeque<(u64, ClientId, u64)>,
-}
-
-/// This node's place in the cluster, at one instant.
-pub struct Peers<'a> {
-    /// The time of this poll.
-    pub now: Time,
-    /// The cluster's timeouts, which say when a message is sent again.
-    pub timing: Timing,
-    /// The cluster that this node belongs to.
-    pub cluster: ClusterId,
-    /// It gives the other nodes' addresses, and the owner of each channel's slot.
-    pub map: &'a ClusterMap,
-    /// This node's entry in the map.
-    pub myself: &'a Member,
-    /// Until then, no other node answers for this one's slots.
-    pub lease_until: Time,
-    /// Takes the messages for other nodes.
-    pub out: &'a mut Outbox,
-}
-
-impl<'a> Peers<'a> {
-    fn home(&self, slot: Slot) -> Option<&'a Member> {
-        self.map.owner(self.map.assignment_of(slot)?)
-    }
-
-    /// An incarnation that is newer than the map is alive.
-    fn knows_dead(&self, node: NodeId, incarnation: LogId) -> bool {
-        let member = self.map.members.get(&node);
-        member.is_some_and(|it| incarnation < it.log || incarnation == it.log && !it.up)
-    }
+    witness: Witness,
+    members: Members,
+    /// For each caller of the roll for messages: its round, and the number of the first message after its call.
+    callers: BTreeMap<LogId, (u64, u64)>,
 }
 
 impl PubSub {
@@ -136,26 +92,27 @@ impl PubSub {
         &self.subscriptions
     }
 
-    /// Has the cluster told of a subscription that is about to be made. Returns whether it knows
-    /// already, or None if this node has too many.
-    pub fn prepare(&mut self, scope: Scope, name: &[u8]) -> Option<bool> {
-        match scope.topic(name) {
-            Some(topic) => self.announcer.announce(topic),
-            None => (self.subscriptions.names(scope).len() < NAMES_MAX).then_some(true),
-        }
+    /// Has the cluster told of a subscription that is about to be made. None if this node has too many.
+    pub fn prepare(&mut self, scope: Scope, name: &[u8]) -> Option<Known> {
+        self.announcer.announce(scope.topic(name))
     }
 
+    /// Returns whether the cluster knows of it. If not, the name's subscribers are closed when it does.
     pub fn subscribe(
         &mut self,
         subscribed: &mut Subscribed,
-        client: ClientId,
+        subscriber: (ClientId, Option<Share>),
         scope: Scope,
         name: &[u8],
-    ) {
-        let is_first = self.subscriptions.add(subscribed, client, scope, name);
-        if let Some(topic) = scope.topic(name).filter(|_| is_first) {
-            self.announcer.retain(&topic);
+    ) -> bool {
+        let topic = scope.topic(name);
+        let is_known = self.announcer.announce(topic.clone()) > Some(Known::NotYet);
+        if !is_known {
+            self.announcer.doubt(topic.clone());
         }
+        let first = self.subscriptions.add(subscribed, subscriber, scope, name);
+        self.announcer.retain(&topic, first.map(|it| (scope, it)));
+        is_known
     }
 
     pub fn unsubscribe(
@@ -165,9 +122,8 @@ impl PubSub {
         scope: Scope,
         name: &[u8],
     ) {
-        let was_last = self.subscriptions.remove(subscribed, client, scope, name);
-        if let Some(topic) = scope.topic(name).filter(|_| was_last) {
-            self.announcer.release(&topic);
+        if self.subscriptions.remove(subscribed, client, scope, name) {
+            self.announcer.release(&scope.topic(name), scope, name);
         }
     }
 
@@ -181,240 +137,129 @@ impl PubSub {
     }
 
     pub fn has_room(&self) -> bool {
-        self.queued_bytes + self.forwarder.queued_bytes() < QUEUED_BYTES_MAX
+        self.outbox.bytes + self.inbox.bytes + self.forwarder.queued_bytes() < QUEUED_BYTES_MAX
     }
 
-    /// Queues a message, which goes out once `after` is saved.
-    pub fn publish(&mut self, publication: Publication, after: Seq) {
-        let after = if Mutant::MessageBeforeSaved.is_on() {
-            Seq(0)
-        } else {
-            after
-        };
-        self.published += 1;
-        self.queued_bytes += publication.footprint();
-        self.unsaved.insert((after, self.published), publication);
+    /// The [origin](Publication::origin) that the next message gets whose request has written.
+    pub fn next_origin(&self) -> Option<Stamp> {
+        self.outbox.next_origin
+    }
+
+    /// Queues a message, which goes out once `after` is saved. `written` is the slot in which its request has
+    /// written, if any. The request must then call [`Self::await_delivery`].
+    pub fn publish(&mut self, message: Publication, after: Seq, written: Option<Slot>, now: Time) {
+        self.outbox.publish(message, (after, written), now);
     }
 
     pub fn release_saved(&mut self, log: &Log) {
-        while let Some(first) = self.unsaved.first_entry()
-            && log.is_saved(first.key().0)
-        {
-            let mut publication = first.remove();
-            if let Some(stamp) = &mut publication.stamp {
-                stamp.number = self.forwarder.next_number();
-            }
-            if !publication.is_sharded() {
-                self.forwarder.push(publication.clone());
-            }
-            self.inbox.push_back(publication);
-        }
-        while let Some(first) = self.unsaved_replies.first_entry()
-            && log.is_saved(first.key().0)
-        {
-            let ((_, ticket), client) = first.remove_entry();
-            let below = self.forwarder.next_number();
-            self.undelivered_replies.push_back((below, client, ticket));
-        }
+        (self.outbox).release_saved(log, &mut self.forwarder, &mut self.inbox);
     }
 
     /// Returns a ticket, which [`Self::next_delivered`] hands back once `after` is saved and the
     /// messages that have gone out by then are delivered. None if that is so already.
-    pub fn await_delivery(&mut self, client: ClientId, after: Seq, log: &Log) -> Option<u64> {
-        self.release_saved(log);
-        if log.is_saved(after) && self.forwarder.delivered_below() == self.forwarder.next_number() {
+    pub fn await_delivery(&mut self, publisher: Publisher, after: Seq, log: &Log) -> Option<u64> {
+        let is_idle = self.forwarder.delivered_below == self.forwarder.next_number();
+        if is_idle && self.outbox.is_empty() && log.is_saved(after) {
             return None;
         }
-        self.published += 1;
-        self.unsaved_replies.insert((after, self.published), client);
+        let ticket = self.outbox.await_delivery(publisher, after);
         self.release_saved(log);
-        Some(self.published)
+        Some(ticket)
     }
 
     /// What the log must have saved before all messages so far have gone out.
     pub fn last_awaited(&self) -> Seq {
-        (self.unsaved.last_key_value()).map_or(Seq(0), |((after, _), _)| *after)
+        self.outbox.last_awaited()
     }
 
-    /// A client whose reply may be sent now, with the reply's ticket.
-    pub fn next_delivered(&mut self) -> Option<(ClientId, u64)> {
-        let delivered_below = self.forwarder.delivered_below();
-        let is_due = |(below, ..): &mut (u64, ClientId, u64)| *below <= delivered_below;
-        let (_, client, ticket) = self.undelivered_replies.pop_front_if(is_due)?;
-        Some((client, ticket))
+    pub fn next_delivered(&mut self) -> Option<Delivered> {
+        self.outbox.next_delivered(&self.forwarder)
     }
 
     pub fn has_missed(&self) -> bool {
-        self.missed.has_all_patterns || !self.missed.names.is_empty()
+        let missed = &self.inbox.missed;
+        missed.has_all || missed.has_all_patterns || !missed.names.is_empty()
     }
 
     /// What has missed a message since the last call.
     pub fn take_missed(&mut self) -> Missed {
-        std::mem::take(&mut self.missed)
+        std::mem::take(&mut self.inbox.missed)
     }
 
-    /// This node has been declared dead. The writes that unsaved messages tell of may never have
-    /// happened, and the others could arrive after those that their publishers sent elsewhere
-    /// since.
+    /// Whether this node's subscribers have been given, or told that they have missed, all that any node had
+    /// published when this `ticket` was first passed. It begins as 0.
+    pub fn has_caught_up(&mut self, ticket: &mut u64) -> bool {
+        self.inbox.has_caught_up(ticket) && !self.has_missed()
+    }
+
+    /// This node has been declared dead, so nobody sends it messages, and its subscribers must be closed. The writes
+    /// that unsaved messages tell of may never have happened, and the others could arrive after those that their
+    /// publishers sent elsewhere since.
     pub fn abandon_log(&mut self) {
         self.forwarder = Forwarder::default();
-        self.undelivered_replies.clear();
-        self.drop_unsaved_from(Seq(0));
+        self.callers.clear();
+        self.outbox.begin_again();
+        self.inbox.begin_again();
+        self.announcer.begin_again();
     }
 
     /// Drops the messages and replies that wait for this record or a later one.
     pub fn drop_unsaved_from(&mut self, first: Seq) {
-        self.unsaved_replies.split_off(&(first, 0));
-        let abandoned = self.unsaved.split_off(&(first, 0)).into_values();
-        self.queued_bytes -= abandoned.map(|it| it.footprint()).sum::<usize>();
+        self.outbox.drop_unsaved_from(first);
     }
 
     /// The next message for one of this node's subscribers, if it can be found within `work_left`.
     pub fn next_delivery(&mut self, work_left: &mut usize, now: Time) -> Option<Delivery> {
-        for arrived in self.inbox.range(self.are_overtaken.len()..) {
-            (self.are_overtaken).push_back(!self.delivered.admit(arrived, now));
-        }
-        while self.deliveries.is_empty() && *work_left > 0 {
-            let addressing = self.addressing.take().or_else(|| {
-                let publication = self.inbox.pop_front()?;
-                self.queued_bytes -= publication.footprint();
-                let is_overtaken = self.are_overtaken.pop_front()?;
-                Some(Addressing::new(publication, is_overtaken))
-            })?;
-            let (deliveries, missed) = (&mut self.deliveries, &mut self.missed);
-            self.addressing =
-                (self.subscriptions).address(addressing, work_left, deliveries, missed);
-        }
-        let delivery = self.deliveries.pop_front_if(|_| *work_left > 0)?;
-        *work_left = work_left.saturating_sub(delivery.work());
-        Some(delivery)
+        let known = (&self.subscriptions, &self.members);
+        self.inbox.next_delivery(known, work_left, now)
     }
 
     pub fn has_deliveries(&self) -> bool {
-        !self.inbox.is_empty() || self.addressing.is_some() || !self.deliveries.is_empty()
+        self.inbox.has_deliveries() || self.has_missed()
     }
 
-    /// Whether more subscriptions have become known to the cluster since the last call.
+    /// Whether a proxy would lose a feed, or a receiver a message, if this node stopped now.
+    pub fn is_relied_on(&self) -> bool {
+        self.subscriptions.sharers().len() > 0
+            || self.forwarder.queued_bytes() > 0
+            || !self.outbox.is_empty()
+    }
+
+    /// Whether a subscription that waits may have become ready since the last call.
     pub fn take_progress(&mut self) -> bool {
-        self.announcer.take_progress()
+        self.announcer.take_progress() | self.inbox.take_progress()
     }
 
     /// Sends what is due, and returns when to be called again.
     pub fn poll(&mut self, peers: &mut Peers) -> Time {
         self.cluster = Some(peers.cluster);
-        self.directory.follow(peers);
-        let announcing = self.announcer.poll(peers, &mut self.directory);
-        announcing.min(self.forwarder.poll(peers, &self.directory))
-    }
-
-    pub fn handle(&mut self, from: Addr, message: PubSubMessage, peers: &mut Peers) {
-        self.directory.follow(peers);
-        match message {
-            PubSubMessage::Announce {
-                subscriber,
-                round,
-                topics,
-            } => {
-                self.directory.note(subscriber, topics, peers);
-                let by = peers.myself.log;
-                peers.out.send(from, PubSubMessage::Announced { by, round });
-            }
-            PubSubMessage::Announced { by, round } => self.announcer.confirm(by, round),
-            PubSubMessage::Ask {
-                publisher,
-                channels,
-            } => {
-                let audiences = channels
-                    .into_iter()
-                    .map(|(number, channel)| (number, self.directory.audience(channel, peers)))
-                    .collect();
-                peers.out.send(
-                    from,
-                    PubSubMessage::Answer {
-                        publisher,
-                        audiences,
-                    },
-                );
-            }
-            PubSubMessage::Answer {
-                publisher,
-                audiences,
-            } if publisher == peers.myself.log => self.forwarder.learn(audiences),
-            PubSubMessage::Answer { .. } => {}
-            PubSubMessage::Deliver {
-                node,
-                publisher,
-                number,
-                messages,
-                numbers,
-                awaited_until,
-                dead,
-                ..
-            } => {
-                for (node, incarnation) in dead {
-                    let last = self.said_dead.entry(node).or_default();
-                    *last = incarnation.max(*last);
-                }
-                if peers.knows_dead(node, publisher)
-                    || self.said_dead.get(&node) >= Some(&publisher)
-                {
-                    return;
-                }
-                let confirmation = PubSubMessage::Delivered {
-                    by: peers.myself.id,
-                    publisher,
-                    number,
-                    clock: Some((peers.myself.log, peers.now.0)),
-                    map_version: peers.map.version,
-                };
-                peers.out.send(from, confirmation);
-                if messages.is_empty() {
-                    return;
-                }
-                let last = self.received.entry(node).or_insert((LogId(0), 0));
-                if (publisher, number) <= *last && !Mutant::DeliverRepeats.is_on() {
-                    return Mark::RepeatedMessageDropped.hit();
-                }
-                *last = (publisher, number);
-                let stamps = numbers.into_iter().map(|number| Stamp {
-                    node,
-                    incarnation: publisher,
-                    number,
-                });
-                let by_this_clock = |(log, at)| Time(if log == peers.myself.log { at } else { 0 });
-                self.receive(messages, stamps, awaited_until.map(by_this_clock));
-            }
-            PubSubMessage::Delivered {
-                by,
-                publisher,
-                number,
-                clock,
-                map_version,
-            } if publisher == peers.myself.log => {
-                self.forwarder.confirm(by, number, clock, map_version)
-            }
-            PubSubMessage::Delivered { .. } => {}
+        self.follow(peers);
+        let (members, directory) = (&self.members, &mut self.directory);
+        let is_hasty = self.outbox.has_direct_publisher();
+        let wakes = [
+            self.outbox.poll(members, peers),
+            (self.announcer).poll((members, directory), peers, &mut self.inbox.missed),
+            self.forwarder.poll(is_hasty, (members, directory), peers),
+            directory.settle(members, peers),
+            self.witness.poll(members, peers),
+            self.inbox.poll(members, peers),
+        ];
+        match self.has_missed() {
+            true => peers.now,
+            false => wakes.into_iter().fold(Time::NEVER, Time::min),
         }
     }
 
-    /// With no room for a message there is no time to match it either, so every subscriber to a
-    /// pattern may have missed it.
-    fn receive(
-        &mut self,
-        mut messages: Bytes,
-        mut stamps: impl Iterator<Item = Stamp>,
-        awaited_until: Option<Time>,
-    ) {
-        while let Some(mut publication) = Publication::split_off(&mut messages) {
-            (publication.stamp, publication.awaited_until) = (stamps.next(), awaited_until);
-            if self.queued_bytes < RECEIVED_BYTES_MAX {
-                self.queued_bytes += publication.footprint();
-                self.inbox.push_back(publication);
-            } else {
-                let channel = Bytes::copy_from_slice(publication.channel());
-                self.missed.names.insert((Scope::Channel, channel));
-                self.missed.has_all_patterns = true;
-            }
+    /// Catches up with the map, and with the deaths that others have told of.
+    fn follow(&mut self, peers: &Peers) {
+        self.members.follow(peers);
+        self.directory.follow(peers);
+        for incarnation in std::mem::take(&mut self.members.deaths) {
+            self.inbox.note_death(incarnation, peers.now);
+            self.callers.remove(&incarnation);
+            self.witness.hurry(peers.now);
+            let calls = [self.inbox.roll_call(), self.directory.roll_call()];
+            (calls.into_iter().flatten()).for_each(|it| it.hurry(peers.now));
         }
     }
 }

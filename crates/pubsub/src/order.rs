@@ -17,7 +17,6 @@ const READING_KEPT: Duration = Duration::from_secs(4);
 /// Another node's clock had reached `theirs` when this node's showed `ours`.
 #[derive(Clone, Copy)]
 pub struct Reading {
-    pub of: LogId,
     pub theirs: Time,
     pub ours: Time,
 }

@@ -5,9 +5,10 @@ use bytes::Bytes;
 use scatterback_keyspace::glob::Budget;
 use scatterback_keyspace::view::STEP_WORK;
 use scatterback_protocol::machine::ClientId;
-use scatterback_protocol::pubsub::Topic;
+use scatterback_protocol::pubsub::{Count, Topic};
 use scatterback_protocol::{ClusterId, Slot};
 use scatterback_resp::reply::Reply;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 
@@ -17,7 +18,7 @@ const OVERHEAD_BYTES: usize = 256;
 pub const MATCHING_WORK_MAX: usize = 8 << 20;
 
 /// The three kinds of subscription, whose names are apart from each other's.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Scope {
     Channel,
     Pattern,
@@ -28,14 +29,28 @@ pub enum Scope {
 pub struct Subscriptions {
     /// By scope and name.
     by_name: [BTreeMap<Bytes, Subscribers>; 3],
-    /// The sharded channels, so that a new map costs the same whatever their names and number.
+    /// The sharded channels with direct subscribers, so that a new map costs the same whatever their names and number.
     by_slot: BTreeMap<Slot, BTreeSet<Bytes>>,
+    /// How many shares each proxy's connection has.
+    sharers: BTreeMap<ClientId, usize>,
 }
 
+#[derive(Default)]
 struct Subscribers {
-    clients: BTreeSet<ClientId>,
+    direct: BTreeSet<ClientId>,
+    shares: BTreeMap<ClientId, Share>,
     /// Only for a sharded channel.
     slot: Option<Slot>,
+}
+
+/// A proxy's subscription, which stands for some of its clients. Unlike a direct one, it may be at any node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Share {
+    /// The same at each node where the proxy holds it.
+    pub id: u64,
+    pub clients: u32,
+    /// This is the one node that counts them when it is asked for its own subscribers.
+    pub is_first: bool,
 }
 
 /// The names whose subscribers have missed a message. There may be a million of those subscribers, so
@@ -44,6 +59,8 @@ struct Subscribers {
 pub struct Missed {
     pub(super) names: BTreeSet<(Scope, Bytes)>,
     pub(super) has_all_patterns: bool,
+    /// Nobody knows the names.
+    pub has_all: bool,
 }
 
 /// A message whose subscribers are being looked for, which may take many turns.
@@ -80,7 +97,21 @@ impl Scope {
         ["", "p", "s"][self as usize]
     }
 
-    fn of(publication: &Publication) -> Scope {
+    /// Its name in `CLIENT SHARE`.
+    pub fn word(self) -> &'static str {
+        ["channel", "pattern", "shard"][self as usize]
+    }
+
+    /// Tells a proxy that one of its subscriptions has missed a message.
+    /// With the message's origin, it can see whether it has had that from elsewhere.
+    pub fn write_miss(self, name: &[u8], origin: Option<&[u8]>, reply: &mut Reply) {
+        reply.push(2 + usize::from(origin.is_some()));
+        reply.bulk([self.prefix(), "missed"].concat());
+        reply.bulk(name);
+        origin.into_iter().for_each(|it| reply.bulk(it));
+    }
+
+    pub(super) fn of(publication: &Publication) -> Scope {
         match publication.is_sharded() {
             true => Scope::Shard,
             false => Scope::Channel,
@@ -88,12 +119,29 @@ impl Scope {
     }
 
     /// What other nodes need to know of such a subscription.
-    pub(super) fn topic(self, name: &[u8]) -> Option<Topic> {
+    pub(super) fn topic(self, name: &[u8]) -> Topic {
         match self {
-            Scope::Channel => Some(Topic::Channel(channel_id(name))),
-            Scope::Pattern => Some(Topic::Pattern(Bytes::copy_from_slice(name))),
-            Scope::Shard => None,
+            Scope::Channel | Scope::Shard => Topic::Channel(channel_id(name)),
+            Scope::Pattern => Topic::Pattern(Bytes::copy_from_slice(name)),
         }
+    }
+}
+
+impl Subscribers {
+    fn all(&self) -> impl Iterator<Item = ClientId> {
+        self.direct.iter().chain(self.shares.keys()).copied()
+    }
+
+    fn len(&self) -> usize {
+        self.direct.len() + self.shares.len()
+    }
+
+    /// Adds them to `count`, and returns how many of them are this node's own.
+    fn count(&self, count: &mut Count) -> u64 {
+        count.direct += self.direct.len() as u64;
+        (count.shared).extend(self.shares.values().map(|it| (it.id, it.clients)));
+        let first = self.shares.values().filter(|it| it.is_first);
+        self.direct.len() as u64 + first.map(|it| u64::from(it.clients)).sum::<u64>()
     }
 }
 
@@ -102,13 +150,23 @@ impl Subscriptions {
         self.by_name[scope as usize].keys()
     }
 
-    pub fn subscribers(
-        &self,
-        scope: Scope,
-        name: &[u8],
-    ) -> impl ExactSizeIterator<Item = ClientId> {
-        let clients = self.by_name[scope as usize].get(name).map(|it| &it.clients);
-        clients.map(BTreeSet::iter).unwrap_or_default().copied()
+    /// Without those that a proxy has only prepared for a client, which may not get a message yet.
+    pub fn names_in_use(&self, scope: Scope) -> impl Iterator<Item = &Bytes> {
+        let is_in_use =
+            |it: &Subscribers| !it.direct.is_empty() || it.shares.values().any(|it| it.clients > 0);
+        let names = self.by_name[scope as usize].iter();
+        names.filter_map(move |(name, it)| is_in_use(it).then_some(name))
+    }
+
+    /// Adds a name's subscribers to `count`, and returns how many of them are this node's own.
+    pub fn count(&self, scope: Scope, name: &[u8], count: &mut Count) -> u64 {
+        let subscribers = self.by_name[scope as usize].get(name);
+        subscribers.map_or(0, |it| it.count(count))
+    }
+
+    /// The connections with shares.
+    pub fn sharers(&self) -> impl ExactSizeIterator<Item = ClientId> {
+        self.sharers.keys().copied()
     }
 
     /// The slots that have sharded channels with subscribers.
@@ -116,10 +174,11 @@ impl Subscriptions {
         self.by_slot.keys().copied()
     }
 
-    /// One of the sharded subscriptions in a slot.
+    /// One of the direct sharded subscriptions in a slot.
     pub fn first_in(&self, slot: Slot) -> Option<(ClientId, Bytes)> {
         let name = self.by_slot.get(&slot)?.first()?;
-        Some((self.subscribers(Scope::Shard, name).next()?, name.clone()))
+        let subscribers = self.by_name[Scope::Shard as usize].get(name)?;
+        Some((*subscribers.direct.first()?, name.clone()))
     }
 
     /// Every subscription to these names.
@@ -131,20 +190,22 @@ impl Subscriptions {
         let names = missed.names.iter().map(|(scope, name)| (*scope, name));
         let names = names.chain(patterns.map(|name| (Scope::Pattern, name)));
         names.flat_map(|(scope, name)| {
-            (self.subscribers(scope, name)).map(move |client| (client, scope, name))
+            let subscribers = self.by_name[scope as usize].get(name).into_iter();
+            (subscribers.flat_map(Subscribers::all)).map(move |client| (client, scope, name))
         })
     }
 
-    /// Counts the subscriptions that a message is for, and returns the work too. While there are patterns left
-    /// for another call, it leaves the last that it has matched in `after`.
+    /// The same as [`Self::count`] for the subscriptions that a message is for, and returns the work too. While there
+    /// are patterns left for another call, it leaves the last that it has matched in `after`.
     pub fn count_some(
         &self,
         publication: &Publication,
         after: &mut Option<Bytes>,
-    ) -> (usize, usize) {
+        all: &mut Count,
+    ) -> (u64, usize) {
         let (channel, scope) = (publication.channel(), Scope::of(publication));
         let (mut count, start) = match after.take() {
-            None => (self.subscribers(scope, channel).len(), Bound::Unbounded),
+            None => (self.count(scope, channel, all), Bound::Unbounded),
             Some(pattern) => (0, Bound::Excluded(pattern)),
         };
         let patterns = self.by_name[Scope::Pattern as usize].range((start, Bound::Unbounded));
@@ -152,7 +213,8 @@ impl Subscriptions {
         for (pattern, subscribers) in patterns.take_while(|_| scope == Scope::Channel) {
             let mut budget = Budget::new(MATCHING_WORK_MAX);
             if budget.matches(pattern, channel) == Some(true) {
-                count += subscribers.clients.len();
+                count += subscribers.count(all);
+                work += subscribers.shares.len() * STEP_WORK;
             }
             work += budget.spent();
             if work > MATCHING_WORK_MAX {
@@ -176,7 +238,7 @@ impl Subscriptions {
         let publication = &addressing.publication;
         let (channel, scope) = (publication.channel(), Scope::of(publication));
         let mut deliver = |scope, name: &Bytes, subscribers: &Subscribers| {
-            deliveries.extend(subscribers.clients.iter().map(|&client| Delivery {
+            deliveries.extend(subscribers.all().map(|client| Delivery {
                 client,
                 is_overtaken: addressing.is_overtaken,
                 scope,
@@ -201,7 +263,7 @@ impl Subscriptions {
             match budget.matches(pattern, channel) {
                 Some(true) => {
                     deliver(Scope::Pattern, pattern, subscribers);
-                    work += subscribers.clients.len() * STEP_WORK;
+                    work += subscribers.len() * STEP_WORK;
                 }
                 Some(false) => {}
                 None => drop(missed.names.insert((Scope::Pattern, pattern.clone()))),
@@ -215,28 +277,30 @@ impl Subscriptions {
         None
     }
 
-    /// Returns whether the name had no subscriber before.
+    /// Returns the name, if it had no subscriber before.
     pub(super) fn add(
         &mut self,
         subscribed: &mut Subscribed,
-        client: ClientId,
+        (client, share): (ClientId, Option<Share>),
         scope: Scope,
         name: &[u8],
-    ) -> bool {
+    ) -> Option<Bytes> {
+        // It may be here already, with another share.
+        let was_alone = self.remove(subscribed, client, scope, name);
         let name = Bytes::copy_from_slice(name);
-        if subscribed.names.get_or_insert_default()[scope as usize].insert(name.clone()) {
-            subscribed.bytes += name.len() + OVERHEAD_BYTES;
+        subscribed.names.get_or_insert_default()[scope as usize].insert(name.clone());
+        subscribed.bytes += name.len() + OVERHEAD_BYTES;
+        let subscribers = self.by_name[scope as usize]
+            .entry(name.clone())
+            .or_default();
+        if let Some(share) = share {
+            subscribers.shares.insert(client, share);
+            *self.sharers.entry(client).or_default() += 1;
+        } else if subscribers.direct.insert(client) && scope == Scope::Shard {
+            let slot = *subscribers.slot.get_or_insert_with(|| Slot::of(&name));
+            self.by_slot.entry(slot).or_default().insert(name.clone());
         }
-        let entry = self.by_name[scope as usize].entry(name);
-        let Subscribers { clients, .. } = entry.or_insert_with_key(|name| {
-            let slot = (scope == Scope::Shard).then(|| Slot::of(name));
-            if let Some(slot) = slot {
-                self.by_slot.entry(slot).or_default().insert(name.clone());
-            }
-            let clients = BTreeSet::new();
-            Subscribers { clients, slot }
-        });
-        clients.insert(client) && clients.len() == 1
+        (subscribers.len() == 1 && !was_alone).then_some(name)
     }
 
     /// Returns whether this was the name's last subscriber.
@@ -249,18 +313,26 @@ impl Subscriptions {
     ) -> bool {
         subscribed.disown(scope, name);
         let by_name = &mut self.by_name[scope as usize];
-        let was_last = by_name
-            .get_mut(name)
-            .is_some_and(|it| it.clients.remove(&client) && it.clients.is_empty());
-        if was_last
-            && let Some(slot) = by_name.remove(name).and_then(|it| it.slot)
+        let Some(subscribers) = by_name.get_mut(name) else {
+            return false;
+        };
+        if subscribers.shares.remove(&client).is_some()
+            && let Entry::Occupied(mut shares) = self.sharers.entry(client)
+        {
+            *shares.get_mut() -= 1;
+            if *shares.get() == 0 {
+                shares.remove();
+            }
+        }
+        if subscribers.direct.remove(&client)
+            && let Some(slot) = subscribers.slot.filter(|_| subscribers.direct.is_empty())
             && let Some(names) = self.by_slot.get_mut(&slot)
             && names.remove(name)
             && names.is_empty()
         {
             self.by_slot.remove(&slot);
         }
-        was_last
+        subscribers.len() == 0 && by_name.remove(name).is_some()
     }
 }
 
@@ -333,10 +405,10 @@ impl Delivery {
     }
 
     /// Names the subscription that has missed the message.
-    pub fn write_miss(&self, reply: &mut Reply) {
-        reply.push(2);
-        reply.bulk([self.scope.prefix(), "missed"].concat());
-        reply.bulk(&self.name);
+    pub fn write_miss(&self, cluster: Option<ClusterId>, reply: &mut Reply) {
+        let origin = self.publication.origin().zip(cluster);
+        let origin = origin.map(|(it, cluster)| it.to_bytes(cluster));
+        (self.scope).write_miss(&self.name, origin.as_ref().map(|it| &it[..]), reply);
     }
 
     /// Writes the message, unless the client has unsubscribed since it was addressed.
@@ -353,7 +425,10 @@ impl Delivery {
         reply.bulk(self.publication.channel());
         reply.bulk(self.publication.payload());
         if let Some((stamp, cluster)) = stamp {
-            reply.bulk(stamp.to_bytes(cluster));
+            match self.publication.origin() {
+                Some(origin) => reply.bulk([stamp, origin].map(|it| it.to_bytes(cluster)).concat()),
+                None => reply.bulk(stamp.to_bytes(cluster)),
+            }
         }
     }
 }

@@ -113,6 +113,32 @@ listed_enum! {
         AwaitsBeyondLease,
         /// A channel's new home takes the subscribers that it has heard of for all that there are.
         NewHomeKnowsAll,
+        /// A subscription is confirmed although some node may not have heard of its node (rule: homes-call-the-roll).
+        NoIntroduction,
+        /// A roll call ends at once (rule: homes-call-the-roll).
+        RollCallAsksNobody,
+        /// A direct publisher is answered before its message has left (rule: messages-outlive-their-node).
+        ConfirmBeforeDelivery,
+        /// A lost batch of messages is not sent again (rule: messages-outlive-their-node).
+        BatchesAreSentOnce,
+        /// A batch of messages is taken although the one before it is missing (rule: messages-outlive-their-node).
+        BatchesSkipGaps,
+        /// A silent receiver is given up without witnesses (rule: messages-outlive-their-node).
+        NoWitnesses,
+        /// A node that was declared dead keeps its subscribers (rule: messages-outlive-their-node).
+        DeadNodeKeepsSubscribers,
+        /// A receipt has no messages (rule: receipts-keep-messages).
+        ReceiptLacksMessages,
+        /// A message from a receipt is delivered although it has been before (rule: receipts-keep-messages).
+        ResentMessagesRepeat,
+        /// It is delivered after one that tells of a later write (rule: receipts-keep-messages).
+        ResentMessagesComeLate,
+        /// A proxy holds each subscription at one node (rule: feeds-overlap).
+        OneFeed,
+        /// A new feed counts before the old one's node has caught up (rule: feeds-overlap).
+        NewFeedCountsAtOnce,
+        /// Its messages are passed on before that (rule: feeds-overlap).
+        NewFeedPassesOld,
         /// `ONCE` runs a request again although it has a receipt.
         DuplicateRunsAgain,
         /// Receipts are dropped without raising the slot's expiry watermark.

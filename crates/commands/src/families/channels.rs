@@ -2,15 +2,16 @@
 
 use super::server::help;
 use super::session;
-use crate::arguments::{Args, Keyword};
+use crate::arguments::{Args, Keyword, integer};
 use crate::glob::Budget;
-use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error_from, refused, wrong_arity};
-use crate::pubsub::{Publication, Scope};
+use crate::outcome::{Cause, Outcome, SYNTAX, Stop, TOO_MUCH, error_from, refused, wrong_arity};
+use crate::pubsub::{Known, Publication, Scope, Share, Tally};
 use crate::request::{Call, Request};
+use crate::session::Subscribing;
 use crate::table::{Command, common_slot};
-use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX};
-use scatterback_protocol::Slot;
-use std::time::Duration;
+use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, STEP_WORK};
+use scatterback_protocol::pubsub::Count;
+use scatterback_protocol::{FeatureLevel, Slot};
 
 /// Those of `PUBSUB`.
 pub const SUBCOMMANDS: &[(&str, i8)] = &[
@@ -18,14 +19,15 @@ pub const SUBCOMMANDS: &[(&str, i8)] = &[
     ("help", 2),
     ("numpat", 2),
     ("numsub", -2),
+    ("patterns", 2),
     ("shardchannels", -2),
     ("shardnumsub", -2),
+    ("shardshares", -2),
+    ("shares", -2),
     ("withhold", -2),
 ];
 
-/// A subscription is confirmed after this long, even if a node that should know of it is silent.
-pub const ANNOUNCING_MAX: Duration = Duration::from_secs(1);
-const CHANNEL_BYTES_MAX: usize = 4096;
+pub const CHANNEL_BYTES_MAX: usize = 4096;
 /// Of one connection's subscriptions, which one request can end: about 50,000.
 const SUBSCRIBED_BYTES_MAX: usize = 16 << 20;
 const NAMES_PER_REQUEST_MAX: usize = 10_000;
@@ -33,7 +35,10 @@ const NAMES_PER_REQUEST_MAX: usize = 10_000;
 /// The error for a subscription that [`asks_for_keyspace_events`].
 pub const NO_KEYSPACE_EVENTS: &str =
     "ERR keyspace notifications are not supported, so this subscription would get no events";
-const NAME_TOO_LONG: Stop = refused("ERR a channel or pattern may have 4096 bytes");
+/// The refusal of a transaction that has published before its `PUBSUB WITHHOLD NONE`.
+pub const HAS_MESSAGES: &str = "ERR the transaction would publish, and has had no effect";
+pub(crate) const NO_ROOM: Stop = refused("TRYAGAIN too many messages are waiting to be delivered");
+pub const NAME_TOO_LONG: &str = "ERR a channel or pattern may have 4096 bytes";
 const TOO_MANY: Stop = refused("ERR there are too many subscriptions");
 
 pub fn publish(call: &mut Call) -> Outcome {
@@ -54,7 +59,8 @@ pub fn psubscribe(request: &mut Request) -> Outcome {
 
 pub fn ssubscribe(request: &mut Request) -> Outcome {
     let slot = common_slot(request.args[1..].iter().map(|name| Slot::of(name)))?;
-    request.admit(slot.unwrap_or_default())?;
+    let admitted = request.admit(slot.unwrap_or_default());
+    admitted.inspect_err(|_| request.session.subscribing = None)?;
     add(request, Scope::Shard)
 }
 
@@ -75,6 +81,12 @@ pub fn pubsub(call: &mut Call) -> Outcome {
     if call.args[1].eq_ignore_ascii_case(b"withhold") && !call.is_scripted {
         match call.args[2..] {
             [] => return withhold(call),
+            [word] if word.eq_ignore_ascii_case(b"none") => {
+                return match call.publications.is_empty() {
+                    true => withhold(call),
+                    false => Err(refused(HAS_MESSAGES)),
+                };
+            }
             // A proxy of release 0.1.0 asks whether every node can withhold.
             [word] if word.eq_ignore_ascii_case(b"anywhere") => return session::accept(call),
             _ => {}
@@ -92,7 +104,7 @@ pub fn pubsub(call: &mut Call) -> Outcome {
             let mut budget = Budget::new(call.keys.work_left().min(REQUEST_WORK_MAX));
             call.pubsub.with(|it| {
                 let mut names = Vec::new();
-                for name in it.subscriptions().names(scope) {
+                for name in it.subscriptions().names_in_use(scope) {
                     let is_match = budget.matches(pattern, name).ok_or(TOO_MUCH)?;
                     names.extend(is_match.then_some(name));
                 }
@@ -106,11 +118,30 @@ pub fn pubsub(call: &mut Call) -> Outcome {
             call.reply.array(2 * names.len());
             for name in names {
                 call.reply.bulk(name);
-                let count =
-                    (call.pubsub).with(|it| it.subscriptions().subscribers(scope, name).len());
-                call.reply.integer(count?);
+                let all = &mut Count::default();
+                let own = (call.pubsub).with(|it| it.subscriptions().count(scope, name, all))?;
+                call.keys.charge(all.shared.len() * STEP_WORK)?;
+                call.reply.integer(own);
             }
         }
+        ("shares", names) => {
+            call.reply.array(names.len());
+            for name in names {
+                let mut all = Count::default();
+                (call.pubsub).with(|it| it.subscriptions().count(scope, name, &mut all))?;
+                (call.keys).charge(LOOKUP_WORK + all.shared.len() * STEP_WORK)?;
+                call.reply.array(1 + 2 * all.shared.len());
+                call.reply.integer(all.direct);
+                for (id, clients) in all.shared {
+                    call.reply.integer(id as i64);
+                    call.reply.integer(clients);
+                }
+            }
+        }
+        ("patterns", []) if scope == Scope::Channel => call.pubsub.with(|it| {
+            let patterns = it.subscriptions().names_in_use(Scope::Pattern);
+            call.reply.bulks(&Vec::from_iter(patterns))
+        })?,
         ("numpat", []) if scope == Scope::Channel => call.reply.integer(
             call.pubsub
                 .with(|it| it.subscriptions().names(Scope::Pattern).len())?,
@@ -169,67 +200,155 @@ pub fn intercept(request: &mut Request, command: &Command) -> Option<Outcome> {
 fn publish_message(call: &mut Call, is_sharded: bool) -> Outcome {
     let (channel, payload) = (call.args[1], call.args[2]);
     if channel.len() > CHANNEL_BYTES_MAX {
-        return Err(NAME_TOO_LONG);
+        return Err(refused(NAME_TOO_LONG));
     }
     if !call.pubsub.with(|it| it.has_room())? {
-        return Err(refused(
-            "TRYAGAIN too many messages are waiting to be delivered",
-        ));
+        return Err(NO_ROOM);
     }
     // The dead node's last message could arrive after this one, at a node that has not heard either.
-    if call.is_map_behind && !is_sharded {
+    if call.is_map_behind {
         return Err(refused("TRYAGAIN this node does not have that map yet"));
     }
-    let publication = Publication::new(channel, payload, is_sharded);
+    let mut publication = Publication::new(channel, payload, is_sharded);
     call.keys.charge(4 * publication.footprint())?;
-    let (mut receivers, mut after) = (0, None);
+    let (mut receivers, mut count, mut after) = (0, Count::default(), None);
     // Costly patterns make it a job, which lets the node go on between these steps.
     loop {
-        let (more, work) =
-            (call.pubsub).with(|it| it.subscriptions().count_some(&publication, &mut after))?;
+        let (more, work) = (call.pubsub).with(|it| {
+            it.subscriptions()
+                .count_some(&publication, &mut after, &mut count)
+        })?;
         call.keys.charge(work)?;
         receivers += more;
         if after.is_none() {
             break;
         }
     }
+    // A proxy's client is told of all subscribers, which is known only once their nodes have confirmed.
+    if call.is_ordered && !call.is_scripted && call.keys.level >= FeatureLevel::RELEASE_0_6 {
+        publication.tally = Some(Box::new(Tally {
+            position: call.reply.written().len(),
+            written: receivers,
+            count,
+        }));
+    }
     call.publications.push(publication);
     call.reply.integer(receivers);
     Ok(())
 }
 
-/// Waits until the cluster knows of the subscriptions, so that whatever is published after they are
-/// confirmed reaches them.
 fn add(request: &mut Request, scope: Scope) -> Outcome {
-    let (names, session) = (&request.args[1..], &mut *request.session);
-    let (pubsub, now) = (&mut request.shared.pubsub, request.clock.now);
-    let since = session.subscribing_since.take().map_or(now, |it| *it);
-    if names.iter().any(|name| name.len() > CHANNEL_BYTES_MAX) {
-        return Err(NAME_TOO_LONG);
-    }
+    let names = &request.args[1..];
     if scope != Scope::Shard && asks_for_keyspace_events(names, scope == Scope::Pattern) {
         return Err(refused(NO_KEYSPACE_EVENTS));
     }
-    if names.len() > NAMES_PER_REQUEST_MAX || session.subscribed.footprint() > SUBSCRIBED_BYTES_MAX
-    {
+    await_known(request, names.iter().map(|&it| (scope, it)), Known::ToAll)?;
+    let (pubsub, session) = (&mut request.shared.pubsub, &mut *request.session);
+    for name in names {
+        let subscriber = (session.origin.client, None);
+        pubsub.subscribe(&mut session.subscribed, subscriber, scope, name);
+        (session.subscribed).confirm("subscribe", scope, Some(name), request.reply);
+    }
+    Ok(())
+}
+
+/// `CLIENT SHARE NEW|JOIN [scope name id clients is-first ...]`, by which a proxy subscribes for some of its clients,
+/// or says how many they now are. `JOIN` is for subscriptions that it already has at another node.
+pub fn share(request: &mut Request, is_joining: bool, args: Args) -> Outcome {
+    let (shares, []) = args.as_chunks() else {
+        return Err(SYNTAX);
+    };
+    let shares = Outcome::<Vec<_>>::from_iter(shares.iter().map(parse_share))?;
+    let mut new = Vec::from_iter(shares.iter().map(|it| (it.0, it.1)));
+    new.retain(|it| !request.session.subscribed.contains(it.0, it.1));
+    if !new.is_empty() && request.shared.pubsub.is_leaving {
+        request.session.subscribing = None;
+        return Err(refused("TRYAGAIN this node is stopping"));
+    }
+    // A dead node's messages are dropped by the node that the proxy has had, so none of them is confirmed.
+    let needed = [Known::ToAll, Known::ToTheLiving][usize::from(is_joining)];
+    let is_known = await_known(request, new.into_iter(), needed)?;
+    if is_joining && !is_known {
+        return Err(refused("TRYAGAIN a node is silent"));
+    }
+    request.tally.work += shares.len() * LOOKUP_WORK;
+    let (pubsub, session) = (&mut request.shared.pubsub, &mut *request.session);
+    for (scope, name, share) in shares {
+        let subscriber = (session.origin.client, Some(share));
+        if !pubsub.subscribe(&mut session.subscribed, subscriber, scope, name) && !is_known {
+            request.reply.push(2);
+            (request.reply).bulk([scope.prefix(), "doubted"].concat());
+            request.reply.bulk(name);
+        }
+    }
+    request.reply.integer(1);
+    Ok(())
+}
+
+fn parse_share<'a>(words: &[&'a [u8]; 5]) -> Outcome<(Scope, &'a [u8], Share)> {
+    let &[scope, name, id, clients, is_first] = words;
+    let share = Share {
+        id: integer(id)? as u64,
+        clients: integer(clients)?.try_into().map_err(|_| SYNTAX)?,
+        is_first: integer(is_first)? != 0,
+    };
+    let is_named = |it: &Scope| scope.eq_ignore_ascii_case(it.word().as_bytes());
+    Ok((
+        Scope::ALL.into_iter().find(is_named).ok_or(SYNTAX)?,
+        name,
+        share,
+    ))
+}
+
+/// `CLIENT CATCHUP`, whose reply comes after all messages that any node has had for this one (rule: feeds-overlap).
+pub fn catch_up(request: &mut Request) -> Outcome {
+    let mut wait = begin_waiting(request);
+    if request.shared.feature_level < Some(FeatureLevel::RELEASE_0_6) {
+        Err(refused("TRYAGAIN that needs feature level 9"))
+    } else if request.shared.pubsub.has_caught_up(&mut wait.ticket) {
+        request.reply.integer(1);
+        Ok(())
+    } else if request.clock.now < wait.until {
+        request.session.subscribing = Some(wait);
+        Err(Stop::Held(Slot::default(), Cause::Announcing))
+    } else {
+        Err(refused("TRYAGAIN a node is silent"))
+    }
+}
+
+fn begin_waiting(request: &mut Request) -> Box<Subscribing> {
+    let until = request.clock.now + request.host.timing().announcing();
+    let wait = request.session.subscribing.take();
+    wait.unwrap_or_else(|| Box::new(Subscribing { until, ticket: 0 }))
+}
+
+/// Waits until the cluster knows of the subscriptions, so that whatever is published after they are
+/// confirmed reaches them. Returns false if a node that has to know is still silent after a long time.
+fn await_known<'n>(
+    request: &mut Request,
+    names: impl ExactSizeIterator<Item = (Scope, &'n [u8])> + Clone,
+    needed: Known,
+) -> Outcome<bool> {
+    let wait = begin_waiting(request);
+    if names.clone().any(|it| it.1.len() > CHANNEL_BYTES_MAX) {
+        return Err(refused(NAME_TOO_LONG));
+    }
+    // A proxy's connections have each name twice.
+    let bytes_max = SUBSCRIBED_BYTES_MAX << u8::from(request.session.is_ordered);
+    let is_full = names.len() > 0 && request.session.subscribed.footprint() > bytes_max;
+    if names.len() > NAMES_PER_REQUEST_MAX || is_full {
         return Err(TOO_MANY);
     }
     request.tally.work += names.len() * LOOKUP_WORK;
-    let mut is_known = true;
-    for name in names {
-        is_known &= pubsub.prepare(scope, name).ok_or(TOO_MANY)?;
+    let mut known = Known::ToAll;
+    for (scope, name) in names {
+        known = known.min(request.shared.pubsub.prepare(scope, name).ok_or(TOO_MANY)?);
     }
-    if !is_known && now < since + ANNOUNCING_MAX {
-        session.subscribing_since = Some(since.into());
-        return Err(Stop::Held(Slot::of(names[0]), Cause::Announcing));
+    if known < needed && request.clock.now < wait.until {
+        request.session.subscribing = Some(wait);
+        return Err(Stop::Held(Slot::default(), Cause::Announcing));
     }
-    for name in names {
-        pubsub.subscribe(&mut session.subscribed, session.origin.client, scope, name);
-        session
-            .subscribed
-            .confirm("subscribe", scope, Some(name), request.reply);
-    }
-    Ok(())
+    Ok(known > Known::NotYet)
 }
 
 fn remove(request: &mut Request, scope: Scope) -> Outcome {

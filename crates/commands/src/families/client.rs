@@ -149,6 +149,10 @@ pub fn client(request: &mut Request) -> Outcome {
             session.map_version_min = version.max(0) as u64;
             reply.ok();
         }
+        ("share", [mode, shares @ ..]) => {
+            super::channels::share(request, mode.eq_ignore_ascii_case(b"join"), shares)?
+        }
+        ("catchup", []) => super::channels::catch_up(request)?,
         ("fence", [name, generation, log]) => {
             let (name, generation) = (checked_name(name)?, integer(generation)?);
             // The caller takes the end of this incarnation for the end of this connection.

@@ -157,7 +157,9 @@ impl Run {
             Ok(()) => {}
         }
         let is_foreign = |it: &Publication| it.is_sharded() && Slot::of(it.channel()) != order.home;
-        if let Some(foreign) = call.publications.iter().find(|it| is_foreign(it)) {
+        if let Some(foreign) = call.publications.iter().find(|it| is_foreign(it))
+            && call.keys.level < scatterback_protocol::FeatureLevel::RELEASE_0_6
+        {
             return Err(match order.keys().next() {
                 Some(_) => refused(FOREIGN_CHANNEL),
                 None => Stop::Refused(asking_for_home(Slot::of(foreign.channel())).into()),

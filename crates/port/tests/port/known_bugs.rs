@@ -22,14 +22,6 @@ fn known_bug_a_healthy_key_waits_behind_one_that_is_being_recovered() {
 }
 
 #[test]
-#[should_panic(expected = "SPUBLISH needs a channel in the slot of the first key")]
-fn known_bug_a_script_across_slots_cannot_publish_in_the_shard_of_its_second_key() {
-    let script = "return redis.call('SPUBLISH', KEYS[2], 'changed')";
-    let reply = Rig::new().ask(&format!("ACROSS 15495 CALL EVAL \"{script}\" 2 a b"));
-    assert_eq!(reply, ":0");
-}
-
-#[test]
 #[should_panic(expected = "the write stays")]
 fn known_bug_a_write_during_a_replay_cannot_be_dropped() {
     let (mut rig, slots) = (Rig::new(), scatterback_protocol::SlotRange::ALL);
@@ -131,25 +123,4 @@ fn known_bug_two_of_the_largest_members_cannot_share_a_score_and_all_but_one_byt
     let reply = add("a", "0", 'y');
     assert!(reply == ":1" || reply.contains("too large"), "{reply}");
     assert_eq!(reply, ":1", "a member within the limit is refused");
-}
-
-/// The proxy sends it like this. The subscriber stands for one at a node that survives.
-#[test]
-#[should_panic(expected = "the subscriber was neither given the message nor closed")]
-fn known_bug_a_script_that_is_answered_from_its_receipt_has_lost_its_message() {
-    let script = "redis.call('PUBLISH', 'news', 'hello') return redis.call('INCR', 'n')";
-    let request = format!("ONCE proxy 1 0 {START_MS} EVAL \"{script}\" 1 n");
-    let mut rig = Rig::new();
-    rig.send(1, "SUBSCRIBE news");
-    rig.send(2, &request);
-    // The backups have the record, and their answers do not reach the master.
-    let log = &mut rig.host.log;
-    let appended = log.take_appended(usize::MAX).unwrap();
-    (rig.saved).extend_from_slice(log.bytes(appended.buffer, appended.range).unwrap());
-    rig.recover();
-    assert_eq!(rig.ask(&request), ":1");
-    assert!(
-        rig.read(1).ends_with("hello") || rig.is_closed(1),
-        "the subscriber was neither given the message nor closed"
-    );
 }

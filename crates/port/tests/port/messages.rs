@@ -1,6 +1,6 @@
 //! No subscriber is skipped, and a connection that has been replaced has no further effect.
 
-use crate::rig::{Rig, addr, encode, member};
+use crate::rig::{Rig, START_MS, addr, encode, member};
 use scatterback_commands::Access;
 use scatterback_protocol::Timing;
 use scatterback_protocol::machine::{ClientId, ClientPort, Outbox};
@@ -126,6 +126,8 @@ fn hear_from(
         wants_confirmation: false,
         awaited_until: awaited_until.map(|it| (member(1).log, it.0)),
         dead: Vec::new(),
+        after: None,
+        is_gap: false,
     };
     let mut peers = Peers {
         now: rig.clock.now,
@@ -283,4 +285,31 @@ fn a_proxy_is_told_of_an_overtaken_message_and_keeps_its_connection() {
     let heard = rig.read(2);
     assert_eq!(heard.matches("message").count(), 1);
     assert!(heard.ends_with("*2 $6 missed $4 news"), "{heard}");
+}
+
+#[test]
+fn a_script_across_slots_can_publish_in_the_shard_of_its_second_key() {
+    let script = "return redis.call('SPUBLISH', KEYS[2], 'changed')";
+    let reply = Rig::new().ask(&format!("ACROSS 15495 CALL EVAL \"{script}\" 2 a b"));
+    assert_eq!(reply, ":0");
+}
+
+#[test]
+fn a_script_that_is_answered_from_its_receipt_sends_its_message_again() {
+    let script = "redis.call('PUBLISH', 'news', 'hello') return redis.call('INCR', 'n')";
+    let request = format!("ONCE proxy 1 0 {START_MS} EVAL \"{script}\" 1 n");
+    let mut rig = Rig::new();
+    rig.send(1, "SUBSCRIBE news");
+    rig.send(2, &request);
+    // The backups have the record, and their answers do not reach the master.
+    let log = &mut rig.host.log;
+    let appended = log.take_appended(usize::MAX).unwrap();
+    (rig.saved).extend_from_slice(log.bytes(appended.buffer, appended.range).unwrap());
+    rig.recover_as(2);
+    assert!(rig.is_closed(1));
+    rig.send(3, "SUBSCRIBE news");
+    rig.wait_ms(300);
+    assert_eq!(rig.ask_patiently(&request), ":1");
+    rig.wait_ms(300);
+    assert!(rig.read(3).ends_with("hello"));
 }

@@ -263,6 +263,17 @@ impl Rig {
         self.recover_with_segments_of(SEGMENT_BYTES);
     }
 
+    /// The same, and the node is then another incarnation.
+    pub fn recover_as(&mut self, log: u64) {
+        self.recover();
+        self.host.myself.log = LogId(log);
+        let map = self.host.map.as_mut().unwrap();
+        map.apply(MapChange::Member(self.host.myself.clone()));
+        let mut all = map.assignment_of(Slot::at(0)).unwrap().clone();
+        (all.log, map.version) = (LogId(log), map.version + 1);
+        map.apply(MapChange::Assignment(all));
+    }
+
     pub fn recover_with_segments_of(&mut self, bytes: usize) {
         self.clients.abandon_log();
         self.host.log = new_log(self.host.log.assignment(Slot::at(0)).unwrap().next(), bytes);

@@ -4,6 +4,7 @@ use crate::rig::{Rig, START_MS, catching, encode};
 use scatterback_commands::{Access, Config, PasswordHash, Role, User, Writes};
 use scatterback_probes::Mutant;
 use scatterback_protocol::Seq;
+use scatterback_protocol::machine::{ClientId, ClientPort};
 
 /// The words before and after the script are separated by spaces.
 fn send(rig: &mut Rig, before: &str, script: &str, after: &str) {
@@ -119,15 +120,25 @@ fn a_script_in_once_runs_and_publishes_once_and_a_missing_one_leaves_no_receipt(
     let once = |seq: u32, rest: &str| format!("ONCE client {seq} 0 {START_MS} {rest}");
     let unknown = once(1, &format!("EVALSHA {} 1 k", "0".repeat(40)));
     assert!(rig.ask(&unknown).starts_with("-NOSCRIPT"));
-    for _ in 0..2 {
+    let mut heard = String::new();
+    for log in 2..4 {
         let script = "redis.call('PUBLISH', 'news', 'a') return redis.call('INCR', 'k')";
         send(&mut rig, &once(1, "EVAL"), script, "0");
-        assert_eq!(rig.ask(&once(2, "PUBLISH news b")), ":1 :1");
-        rig.recover();
+        let replies = rig.ask(&once(2, "PUBLISH news b"));
+        // A new master keeps its first messages back for a moment.
+        rig.wait_ms(100);
+        assert_eq!(replies + &rig.read(0), ":1 :1");
+        heard += &rig.read(1);
+        rig.recover_as(log);
+        assert!(rig.is_closed(1));
+        rig.clients.open(ClientId(1));
+        rig.send(1, "SUBSCRIBE news");
+        rig.wait_ms(300);
+        assert!(rig.read(1).ends_with("news :1"));
     }
-    assert_eq!(rig.ask(&unknown), ":1");
+    assert_eq!(rig.ask_patiently(&unknown), ":1");
     assert_eq!(
-        rig.read(1),
+        heard + &rig.read(1),
         "*3 $7 message $4 news $1 a *3 $7 message $4 news $1 b"
     );
 }

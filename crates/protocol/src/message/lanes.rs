@@ -42,7 +42,7 @@ impl Message {
 
     pub fn lane(&self) -> Lane {
         match self {
-            Message::PubSub(PubSubMessage::Deliver { .. })
+            Message::PubSub(PubSubMessage::Deliver { .. } | PubSubMessage::Relay { .. })
             | Message::Backup(ToBackup::Fetched { .. } | ToBackup::KeepDirectory(_)) => Lane::Bulk,
             Message::Master(it) => it.lane(),
             Message::Node(it) => it.lane(),

@@ -231,6 +231,7 @@ fn payload_of(message: &mut Message) -> Option<&mut Bytes> {
         Message::Master(ToMaster::Manifest { manifest, .. }) => Some(manifest),
         Message::Master(ToMaster::MigrationChunk(migrated)) => Some(&mut migrated.entries),
         Message::PubSub(PubSubMessage::Deliver { messages, .. }) => Some(messages),
+        Message::PubSub(PubSubMessage::Relay { letter, .. }) => Some(letter),
         Message::Backup(ToBackup::Append(append)) => Some(&mut append.records),
         Message::Backup(ToBackup::Fetched { bytes, .. }) => bytes.as_mut(),
         _ => None,

@@ -1,0 +1,269 @@
+//! What a node does with each message from another.
+
+use super::peers::{Peers, Route};
+use super::publication::{Publication, Stamp};
+use super::subscriptions::MATCHING_WORK_MAX;
+use super::{PubSub, QUEUED_BYTES_MAX};
+use bytes::Bytes;
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::pubsub::{Count, Debt, Demand, Party, PubSubMessage, Topic};
+use scatterback_protocol::{Addr, LogId, Time};
+
+/// Beyond this, a message from another node is dropped, and its subscribers are closed. It is
+/// higher, so that this node's own publishers cannot cause that.
+const RECEIVED_BYTES_MAX: usize = QUEUED_BYTES_MAX + (16 << 20);
+
+impl PubSub {
+    pub fn handle(&mut self, sender: Addr, message: PubSubMessage, peers: &mut Peers) {
+        self.follow(peers);
+        let (addr, via, message) = match message {
+            PubSubMessage::Relay { from, to, letter } if to == peers.me().addr => {
+                (from, Some(sender), PubSubMessage::from_letter(&letter))
+            }
+            PubSubMessage::Relay { from, to, .. } => {
+                if from == sender && self.members.all().any(|it| it.addr == to) {
+                    peers.out.send(to, message);
+                }
+                return;
+            }
+            message => (sender, None, Some(message)),
+        };
+        if let Some(answer) = message.and_then(|it| self.answer(it, via, peers)) {
+            peers.send(Route { addr, via }, answer);
+        }
+    }
+
+    fn answer(
+        &mut self,
+        message: PubSubMessage,
+        via: Option<Addr>,
+        peers: &Peers,
+    ) -> Option<PubSubMessage> {
+        let me = peers.me();
+        match message {
+            PubSubMessage::Announce {
+                subscriber,
+                round,
+                topics,
+                sender,
+            } => {
+                sender.into_iter().for_each(|it| self.members.meet(it));
+                let is_unsettled = !self.directory.is_home_of_all(&topics, peers);
+                self.directory.note(subscriber, topics, peers);
+                return Some(PubSubMessage::Announced {
+                    by: me.log,
+                    round,
+                    is_unsettled,
+                });
+            }
+            PubSubMessage::Announced {
+                by,
+                round,
+                is_unsettled,
+            } => {
+                (self.announcer).confirm((round, by), !is_unsettled, peers, &mut self.inbox.missed)
+            }
+            PubSubMessage::Ask {
+                publisher,
+                channels,
+            } => {
+                self.directory.is_in_use = true;
+                // A dead node is told of no pattern. It has to send to all, and so find that none confirms.
+                let is_believed = !self.inbox.knows_dead(publisher);
+                let audience = |it| {
+                    let mut nodes = self.directory.audience(it, peers).filter(|_| is_believed)?;
+                    nodes.extend(self.announcer.has(&Topic::Channel(it)).then_some(me.node));
+                    Some(nodes)
+                };
+                let audiences = channels.into_iter().map(|(at, it)| (at, audience(it)));
+                return Some(PubSubMessage::Answer {
+                    publisher,
+                    audiences: audiences.collect(),
+                });
+            }
+            PubSubMessage::Answer {
+                publisher,
+                audiences,
+            } if publisher == me.log => self.forwarder.learn(audiences),
+            PubSubMessage::Deliver { .. } => return self.take_batch(message, peers),
+            PubSubMessage::Delivered {
+                by,
+                publisher,
+                number,
+                clock: Some((log, clock)),
+                map_version,
+                lacks_batch,
+                counts,
+            } if publisher == me.log => {
+                self.members.bury(by, LogId(log.0.saturating_sub(1)));
+                self.forwarder.with_stream(by, log, |stream| {
+                    let state = (Time(clock), map_version);
+                    stream.confirm((number, lacks_batch), state, via, peers)
+                });
+                for (number, count) in counts {
+                    self.outbox.add_count(number, count);
+                }
+            }
+            PubSubMessage::Witness(debt) if !self.members.has_lost(debt.publisher) => {
+                self.witness.note(debt);
+                return Some(PubSubMessage::Witnessed { debt, by: me });
+            }
+            PubSubMessage::Witnessed { debt, by } if debt.publisher == me => {
+                let Party { node, log, .. } = debt.receiver;
+                self.forwarder.with_stream(node, log, |stream| {
+                    stream.note_witness(by, debt.number);
+                    0
+                });
+            }
+            PubSubMessage::Owed {
+                debt,
+                is_publisher_dead,
+            } => {
+                let is_paid = debt.receiver != me || self.collect(debt, is_publisher_dead);
+                return is_paid.then_some(PubSubMessage::Paid(debt));
+            }
+            PubSubMessage::Paid(debt) => self.witness.forget(debt),
+            PubSubMessage::RollCall {
+                caller,
+                round,
+                demand,
+            } if self.meets(caller, round, demand, peers) => {
+                return Some(PubSubMessage::Present {
+                    caller: caller.log,
+                    round,
+                    by: me.log,
+                    map_version: peers.map.version,
+                });
+            }
+            PubSubMessage::Present {
+                caller,
+                round,
+                by,
+                map_version,
+            } if caller == me.log => {
+                let calls = [self.inbox.roll_call(), self.directory.roll_call()];
+                (calls.into_iter().flatten()).for_each(|it| it.hear(round, by, map_version));
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Returns whether this node has the batches, or has given them up.
+    fn collect(&mut self, debt: Debt, is_publisher_dead: bool) -> bool {
+        if is_publisher_dead {
+            self.members.bury(debt.publisher.node, debt.publisher.log);
+        }
+        let last = self.inbox.last_batch(debt.publisher.log);
+        let is_owed = *last < debt.number;
+        if is_owed && self.members.has_lost(debt.publisher) {
+            *last = debt.number;
+            self.inbox.missed.has_all = true;
+            return true;
+        }
+        !is_owed
+    }
+
+    fn meets(&mut self, caller: Party, round: u64, demand: Demand, peers: &Peers) -> bool {
+        match demand {
+            // Nothing is kept for a dead node, so it would learn nothing true.
+            _ if self.members.has_lost(caller) => false,
+            Demand::Subscribers(version) => {
+                version <= peers.map.version && self.announcer.has_told(caller.log, peers)
+            }
+            Demand::Messages => {
+                let called = (round, self.forwarder.next_number());
+                let first = self.callers.entry(caller.log).or_insert(called);
+                if first.0 < round {
+                    *first = called;
+                }
+                self.forwarder.has_reached(caller.node, first.1)
+                    && !self.witness.knows_debt_to(caller.log)
+            }
+        }
+    }
+
+    fn take_batch(&mut self, batch: PubSubMessage, peers: &Peers) -> Option<PubSubMessage> {
+        let PubSubMessage::Deliver {
+            node,
+            publisher,
+            number,
+            messages,
+            numbers,
+            awaited_until,
+            dead,
+            after,
+            is_gap,
+            ..
+        } = batch
+        else {
+            return None;
+        };
+        for (node, incarnation) in dead {
+            self.members.bury(node, incarnation);
+        }
+        self.follow(peers);
+        if self.members.is_dead(node, publisher) {
+            return None;
+        }
+        let (me, last) = (peers.myself.log, self.inbox.last_batch(publisher));
+        let (to, previous) = after.unwrap_or((me, 0));
+        let lacks_previous = *last < previous && !Mutant::BatchesSkipGaps.is_on();
+        let is_new = *last < number || number > 0 && Mutant::DeliverRepeats.is_on();
+        let is_taken = to == me && is_new && !lacks_previous;
+        if is_taken {
+            *last = number.max(*last);
+        } else if number > 0 && !is_new {
+            Mark::RepeatedMessageDropped.hit();
+        }
+        let (confirmed, mut counts) = (*last, Vec::new());
+        if is_taken {
+            self.inbox.missed.has_all |= is_gap;
+            let stamps = numbers.into_iter().map(|number| Stamp {
+                node,
+                incarnation: publisher,
+                number,
+            });
+            let by_this_clock = |(log, at)| Time(if log == me { at } else { 0 });
+            counts = self.receive(messages, stamps, awaited_until.map(by_this_clock));
+        }
+        Some(PubSubMessage::Delivered {
+            by: peers.myself.id,
+            publisher,
+            number: confirmed,
+            clock: Some((me, peers.now.0)),
+            map_version: peers.map.version,
+            lacks_batch: number == 0 && lacks_previous,
+            counts,
+        })
+    }
+
+    /// Returns the counts of an ordered batch. They leave out the patterns that there is no time to match.
+    fn receive(
+        &mut self,
+        mut messages: Bytes,
+        mut stamps: impl Iterator<Item = Stamp>,
+        awaited_until: Option<Time>,
+    ) -> Vec<(u64, Count)> {
+        let (mut counts, mut work) = (Vec::new(), 0);
+        while let Some(mut publication) = Publication::split_off(&mut messages) {
+            (publication.stamp, publication.awaited_until) = (stamps.next(), awaited_until);
+            if self.outbox.bytes + self.inbox.bytes >= RECEIVED_BYTES_MAX {
+                self.inbox.miss(&publication);
+                continue;
+            }
+            if let Some(stamp) = publication.stamp.filter(|_| awaited_until.is_some()) {
+                let (subscriptions, mut count) = (&self.subscriptions, Count::default());
+                if work < MATCHING_WORK_MAX {
+                    work += (subscriptions.count_some(&publication, &mut None, &mut count)).1;
+                } else {
+                    let scope = super::Scope::of(&publication);
+                    subscriptions.count(scope, publication.channel(), &mut count);
+                }
+                counts.extend((count != Count::default()).then_some((stamp.number, count)));
+            }
+            self.inbox.push(publication);
+        }
+        counts
+    }
+}

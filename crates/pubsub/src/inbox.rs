@@ -1,0 +1,242 @@
+//! The messages for this node's subscribers: which of them to take, and whether they are in order.
+
+use super::order::Deliveries;
+use super::peers::{Members, Peers};
+use super::publication::{Publication, Stamp};
+use super::roll_call::RollCall;
+use super::subscriptions::{Addressing, Delivery, Missed, Scope, Subscriptions};
+use bytes::Bytes;
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::pubsub::Demand;
+use scatterback_protocol::{LogId, Slot, Time};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// What has been heard from so many dead incarnations is remembered.
+const DEATHS_MAX: usize = 1024;
+/// Of one of them. A further repeat counts as overtaken.
+const RESENT_MAX: usize = 1 << 14;
+
+#[derive(Default)]
+pub struct Inbox {
+    messages: VecDeque<Publication>,
+    pub bytes: usize,
+    /// For the first of those, what is to become of each. That is judged when it arrives,
+    /// since a wait here changes no order.
+    verdicts: VecDeque<Verdict>,
+    /// The message that was last taken, while it has patterns left to match.
+    addressing: Option<Addressing>,
+    /// Who has yet to get the message that was last taken.
+    deliveries: VecDeque<Delivery>,
+    delivered: Deliveries,
+    /// The last message with an origin in each slot of channels, and when it came.
+    last_written: BTreeMap<Slot, (Time, Stamp)>,
+    heard: BTreeMap<LogId, Heard>,
+    /// Those of them that are dead, in the order of the news.
+    deaths: VecDeque<LogId>,
+    /// Their connections must be closed before they are given another message.
+    pub missed: Missed,
+    catch_up: CatchUp,
+}
+
+/// From one incarnation.
+#[derive(Default)]
+struct Heard {
+    /// The last batch, and the last origin.
+    batch: u64,
+    origin: u64,
+    /// When this node learnt of its death, unless it never knew it alive.
+    died_at: Option<Time>,
+    /// Later origins, that its heirs have sent.
+    resent: BTreeSet<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    InOrder,
+    Overtaken,
+    Repeat,
+}
+
+/// The roll calls by which proxies learn that this node has given them all earlier messages (rule: feeds-overlap).
+#[derive(Default)]
+struct CatchUp {
+    /// Each is a number of such roll calls.
+    wanted: u64,
+    begun: u64,
+    done: u64,
+    call: Option<RollCall>,
+    next_at: Time,
+    /// Once all have answered, how many messages of the inbox came before that.
+    left: Option<usize>,
+    has_progress: bool,
+}
+
+impl Inbox {
+    pub fn push(&mut self, publication: Publication) {
+        self.bytes += publication.footprint();
+        self.messages.push_back(publication);
+    }
+
+    /// With no room for a message there is no time to match it either, so every subscriber to a
+    /// pattern may have missed it.
+    pub fn miss(&mut self, publication: &Publication) {
+        let channel = Bytes::copy_from_slice(publication.channel());
+        self.missed.names.insert((Scope::of(publication), channel));
+        self.missed.has_all_patterns |= !publication.is_sharded();
+        self.missed.has_all |= publication.is_for_everybody();
+    }
+
+    /// The number of the last batch that has been taken from this incarnation.
+    pub fn last_batch(&mut self, publisher: LogId) -> &mut u64 {
+        &mut self.heard.entry(publisher).or_default().batch
+    }
+
+    pub fn note_death(&mut self, incarnation: LogId, now: Time) {
+        self.heard.entry(incarnation).or_default().died_at = Some(now);
+        self.deaths.push_back(incarnation);
+        if self.deaths.len() > DEATHS_MAX
+            && let Some(oldest) = self.deaths.pop_front()
+        {
+            self.heard.remove(&oldest);
+        }
+    }
+
+    pub fn knows_dead(&self, incarnation: LogId) -> bool {
+        (self.heard.get(&incarnation)).is_some_and(|it| it.died_at.is_some())
+    }
+
+    pub fn has_deliveries(&self) -> bool {
+        !self.messages.is_empty() || self.addressing.is_some() || !self.deliveries.is_empty()
+    }
+
+    /// The next message for one of this node's subscribers, if it can be found within `work_left`.
+    pub fn next_delivery(
+        &mut self,
+        (subscriptions, members): (&Subscriptions, &Members),
+        work_left: &mut usize,
+        now: Time,
+    ) -> Option<Delivery> {
+        while self.verdicts.len() < self.messages.len() {
+            let verdict = self.judge(self.verdicts.len(), members, now);
+            self.verdicts.push_back(verdict);
+        }
+        while self.deliveries.is_empty() && *work_left > 0 {
+            let Some(addressing) = self.addressing.take().or_else(|| self.take_next()) else {
+                break;
+            };
+            let (deliveries, missed) = (&mut self.deliveries, &mut self.missed);
+            self.addressing = subscriptions.address(addressing, work_left, deliveries, missed);
+        }
+        let delivery = self.deliveries.pop_front_if(|_| *work_left > 0)?;
+        *work_left = work_left.saturating_sub(delivery.work());
+        Some(delivery)
+    }
+
+    /// All earlier messages have been delivered.
+    fn take_next(&mut self) -> Option<Addressing> {
+        loop {
+            self.catch_up.note_turn_of_next();
+            let publication = self.messages.pop_front()?;
+            self.bytes -= publication.footprint();
+            match self.verdicts.pop_front()? {
+                Verdict::Repeat => {}
+                _ if publication.is_for_everybody() => self.missed.has_all = true,
+                it => return Some(Addressing::new(publication, it == Verdict::Overtaken)),
+            }
+        }
+    }
+
+    /// A message that an heir has sent again from a receipt is delivered if this node never had it, and no later
+    /// write has been told of on its channel (rule: receipts-keep-messages).
+    fn judge(&mut self, position: usize, members: &Members, now: Time) -> Verdict {
+        let publication = &self.messages[position];
+        let mut is_in_order = true;
+        if let Some((stamp, origin)) = publication.stamp.zip(publication.origin()) {
+            let heard = self.heard.entry(origin.incarnation).or_default();
+            let slot = Slot::of(publication.channel());
+            if stamp.incarnation == origin.incarnation {
+                heard.origin = origin.number;
+            } else if (origin.number <= heard.origin || heard.resent.contains(&origin.number))
+                && !Mutant::ResentMessagesRepeat.is_on()
+            {
+                return Verdict::Repeat;
+            } else {
+                Mark::MessageSentFromReceipt.hit();
+                if heard.resent.len() < RESENT_MAX {
+                    heard.resent.insert(origin.number);
+                }
+                let is_earlier = |&(at, last): &(Time, Stamp)| match last.incarnation {
+                    same if same == origin.incarnation => last.number < origin.number,
+                    _ => Some(at) < heard.died_at,
+                };
+                is_in_order = members.is_dead(origin.node, origin.incarnation)
+                    && self.last_written.get(&slot).is_none_or(is_earlier)
+                    && !publication.is_notice()
+                    || Mutant::ResentMessagesComeLate.is_on();
+            }
+            if is_in_order {
+                self.last_written.insert(slot, (now, origin));
+            }
+        }
+        match is_in_order && self.delivered.admit(publication, now) {
+            true => Verdict::InOrder,
+            false => Verdict::Overtaken,
+        }
+    }
+
+    /// Whether this node's subscribers have been given all that any node had published when `ticket` was first
+    /// passed here.
+    pub fn has_caught_up(&mut self, ticket: &mut u64) -> bool {
+        if *ticket == 0 {
+            *ticket = self.catch_up.begun + 1;
+            self.catch_up.wanted = *ticket;
+        }
+        *ticket <= self.catch_up.done
+    }
+
+    pub fn take_progress(&mut self) -> bool {
+        std::mem::take(&mut self.catch_up.has_progress)
+    }
+
+    pub fn roll_call(&mut self) -> Option<&mut RollCall> {
+        self.catch_up.call.as_mut()
+    }
+
+    /// Its subscribers are closed, and its next incarnation is another caller.
+    pub fn begin_again(&mut self) {
+        self.catch_up.call = None;
+    }
+
+    pub fn poll(&mut self, members: &Members, peers: &mut Peers) -> Time {
+        let has_deliveries = self.has_deliveries();
+        let it = &mut self.catch_up;
+        if it.left.is_some() && !has_deliveries {
+            it.note_turn_of_next();
+        }
+        if it.wanted <= it.done || it.left.is_some() {
+            return Time::NEVER;
+        } else if it.call.is_none() && peers.now < it.next_at {
+            return it.next_at;
+        }
+        let call = it.call.get_or_insert_with(|| {
+            (it.begun, it.next_at) = (it.begun + 1, peers.now + peers.timing.resend());
+            RollCall::new(it.begun, Demand::Messages, members, peers)
+        });
+        if let Some(wake) = call.poll(members, peers) {
+            return wake;
+        }
+        // It may have made witnesses of nodes that had answered already.
+        it.left = (!call.has_casualty).then_some(self.messages.len());
+        it.call = None;
+        peers.now
+    }
+}
+
+impl CatchUp {
+    fn note_turn_of_next(&mut self) {
+        if self.left == Some(0) {
+            (self.done, self.has_progress) = (self.begun, true);
+        }
+        self.left = self.left.and_then(|it| it.checked_sub(1));
+    }
+}
