@@ -9,7 +9,7 @@ use std::time::Duration;
 const LAST_DELIVERY_DEFAULT: Duration = Duration::from_millis(864);
 
 /// One incarnation of a node. A node that is declared dead and comes back is another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Node {
     /// Where clients reach it.
     pub addr: SocketAddr,
@@ -26,8 +26,12 @@ pub struct Map {
     pub digest: i64,
     /// So long after a node's death, a message of its that a later one has passed is no longer delivered.
     pub last_delivery: Duration,
+    /// The cluster's feature level, or 0 if a node of release 0.5.0 has answered.
+    pub level: u16,
     nodes: Vec<Node>,
     processes: Vec<u32>,
+    /// For each node, numbers that stand for its rack and its machine.
+    places: Vec<[i64; 2]>,
     /// By slot, a position in `nodes`.
     owners: Vec<Option<u16>>,
 }
@@ -40,7 +44,9 @@ impl Map {
             digest: -1,
             last_delivery: LAST_DELIVERY_DEFAULT,
             nodes: Vec::new(),
+            level: 0,
             processes: Vec::new(),
+            places: Vec::new(),
             owners: vec![None; SLOT_COUNT],
         }
     }
@@ -69,12 +75,17 @@ impl Map {
         let processes = processes
             .map_while(|it| frames::integer(it)?.try_into().ok())
             .collect();
+        let level = fields.next().and_then(frames::integer);
+        let places = fields.next().and_then(frames::items).into_iter().flatten();
+        let places = Vec::from_iter(places.map_while(frames::integer));
         (owners.len() == SLOT_COUNT).then_some(Map {
             version,
             digest,
             last_delivery: ms.map_or(LAST_DELIVERY_DEFAULT, |it| Duration::from_millis(it.into())),
             nodes,
+            level: level.and_then(|it| it.try_into().ok()).unwrap_or(0),
             processes,
+            places: places.as_chunks().0.to_vec(),
             owners,
         })
     }
@@ -93,6 +104,15 @@ impl Map {
     pub fn process_at(&self, addr: SocketAddr) -> Option<u32> {
         let position = self.nodes.iter().position(|node| node.addr == addr)?;
         self.processes.get(position).copied()
+    }
+
+    /// For two positions among the nodes: 2 if they share a machine, 1 if only a rack, and otherwise 0.
+    pub fn nearness(&self, one: usize, other: usize) -> usize {
+        match (self.places.get(one), self.places.get(other)) {
+            (Some([_, one]), Some([_, other])) if one == other => 2,
+            (Some([one, _]), Some([other, _])) => usize::from(one == other),
+            _ => 0,
+        }
     }
 
     /// The live node with this address.

@@ -15,6 +15,7 @@
 //! | `output` | the order of one client's replies |
 //! | `commands` | whatever cannot simply be passed on |
 //! | `request` | one request's attempts, for the commands that run in a task |
+//! | [`feeds`] | its subscriptions at the nodes, also without I/O |
 //! | `outages` | how long a missing part of a log is waited for |
 //! | `last_message` | keeping a dead node's last message from coming after later ones |
 //! | `fence`, `any_node` | requests that `ONCE` cannot guard, and those that need no particular node |
@@ -26,6 +27,7 @@ mod clients;
 mod cluster;
 mod commands;
 mod ending;
+pub mod feeds;
 mod fence;
 mod foresight;
 mod hang_ups;

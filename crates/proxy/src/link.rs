@@ -132,8 +132,10 @@ impl Link {
         self.0.has_unsent.notify_one();
     }
 
-    pub async fn closed(&self) {
-        self.0.closed.wait().await
+    /// It does not keep the link open.
+    pub fn closed(&self) -> impl Future<Output = ()> + use<> {
+        let shared = self.0.clone();
+        async move { shared.closed.wait().await }
     }
 
     /// Whether it has owed a reply ever since the last call, and nothing has arrived.

@@ -607,7 +607,8 @@ impl Session {
             }
             "unsubscribe" | "punsubscribe" | "sunsubscribe" => {
                 self.subscriptions
-                    .unsubscribe(origin.caller, family, &args[1..]);
+                    .unsubscribe(&proxy.hub, origin.caller, family, &args[1..])
+                    .await;
                 Ok(Vec::new())
             }
             "publish" | "spublish" => {
@@ -855,7 +856,7 @@ impl Session {
         self.output().until(Output::is_all_answered).await;
         self.unwatch();
         self.transaction = None;
-        self.subscriptions = Subscriptions::new(&self.client, &self.pipeline);
+        self.subscriptions.reset(&self.proxy.hub).await;
         self.identity = Identity::new(&self.proxy.cluster, &self.client);
         self.requests_as_unauthenticated = 0;
         self.authenticate_by = Instant::now() + UNAUTHENTICATED_TIMEOUT;

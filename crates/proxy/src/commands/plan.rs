@@ -5,6 +5,7 @@ use super::once::{Once, Receipt};
 use super::pubsub::{Family, may_publish};
 use super::watch::Watch;
 use crate::cluster::Cluster;
+use crate::feeds::has_shares;
 use crate::machine::{Keys, Place};
 use crate::output::Output;
 use crate::pipeline::Pipeline;
@@ -12,7 +13,7 @@ use crate::replies::{self, mistake, unexpected};
 use crate::request::{Attempts, Body, Kind, Origin, Request};
 use crate::{Proxy, any_node};
 use scatterback_client::{Command, Error};
-use scatterback_commands::{Command as Entry, SETTLED_UNRUN};
+use scatterback_commands::{Command as Entry, HAS_MESSAGES, SETTLED_UNRUN};
 use scatterback_protocol::trade::{OTHER_SLOT, UNREPEATABLE, home_asked_for};
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
@@ -51,6 +52,8 @@ pub struct Plan {
     channels: Vec<(usize, Family, Vec<u8>)>,
     /// Its place in a pipeline whose earlier commands its scripts' messages must wait for.
     behind: Option<Place>,
+    /// Any node can publish on any sharded channel, and receipts keep messages. That is so from feature level 9 on.
+    has_bus: bool,
     watch: Option<Watch>,
     once: Option<Once>,
     bytes: usize,
@@ -131,7 +134,7 @@ impl Plan {
         if publishes && !command.is_script() {
             let mut family = Family::Channel;
             if args[0].eq_ignore_ascii_case(b"spublish") {
-                // Only the owner of its slot can deliver it.
+                // Below feature level 9, only the owner of its slot can deliver it.
                 (family, self.home) = (Family::Shard, Some(Slot::of(args[1])));
             }
             (self.channels).push((self.commands.len(), family, args[1].to_vec()));
@@ -165,8 +168,8 @@ impl Plan {
         self.home.map(drop).ok_or_else(keyless)
     }
 
-    /// It begins before the earlier commands have ended. If a script publishes after all, its messages wait for
-    /// those.
+    /// It begins before the earlier commands have ended. If a script publishes after all, it is refused, and
+    /// runs again after those. Below feature level 9, or behind a write in doubt, only its messages wait.
     pub fn run_behind(&mut self, place: Place) {
         self.behind = self.has_script.then_some(place);
     }
@@ -192,7 +195,8 @@ impl Plan {
     /// Whether its home hands its messages back. Once it has run, it must then not be stopped.
     pub fn withholds(&self) -> bool {
         let mut sharded = self.channels.iter().filter(|it| it.1 == Family::Shard);
-        self.behind.is_some() || sharded.any(|it| Some(Slot::of(&it.2)) != self.home)
+        self.behind.is_some()
+            || !self.has_bus && sharded.any(|it| Some(Slot::of(&it.2)) != self.home)
     }
 
     pub fn changes_keys(&self) -> bool {
@@ -217,6 +221,7 @@ impl Plan {
         origin: Origin,
     ) -> Result<Vec<u8>, Error> {
         let (cluster, failures) = (&*proxy.cluster, &pipeline.failures);
+        self.has_bus = has_shares(&cluster.map());
         let slots = Vec::from_iter(self.slots.keys().copied());
         let kind = Kind::of(self.has_effect || self.once.is_some());
         let request = Box::pin(async {
@@ -247,18 +252,35 @@ impl Plan {
         &mut self,
         proxy: &Proxy,
         pipeline: &Rc<Pipeline>,
-        origin: Origin,
+        mut origin: Origin,
     ) -> Result<Vec<u8>, Error> {
         let (cluster, output) = (&*proxy.cluster, &pipeline.host.output);
-        let withholds = self.withholds();
-        (self.commands).extend(withholds.then(|| Command::keyless("PUBSUB").arg("WITHHOLD")));
         let first_channel = self.channels.first().map(|it| Slot::of(&it.2));
         let slot = match self.home.or(first_channel) {
             Some(slot) => slot,
             None => any_node::slot(cluster, origin).await?,
         };
-        let reply = self.send(proxy, pipeline, slot, origin);
+        let withhold = || Command::keyless("PUBSUB").arg("WITHHOLD");
+        let reply = async {
+            if let Some(place) = self.behind.filter(|_| self.has_bus) {
+                // An attempt would use up the watch.
+                if self.watch.is_none() {
+                    self.commands.push(withhold().arg("NONE"));
+                    let reply = self.send(proxy, pipeline, slot, origin).await?;
+                    if reply.as_deref().and_then(frames::error).as_deref() != Some(HAS_MESSAGES) {
+                        return Ok(reply);
+                    }
+                    self.commands.pop();
+                    origin.caller.may_publish = true;
+                }
+                output.await_earlier(place).await;
+                self.behind.take_if(|_| !output.has_unseen_doubt());
+            }
+            self.commands.extend(self.withholds().then(withhold));
+            self.send(proxy, pipeline, slot, origin).await
+        };
         let reply = output.client().unless_dismissed(reply).await?;
+        let withholds = self.withholds();
         let reply = replies::unless_error(reply.unwrap_or_else(|| nil(origin)))?;
         if !withholds && (self.channels.is_empty() || self.is_single) || frames::is_nil(&reply) {
             return Ok(reply);

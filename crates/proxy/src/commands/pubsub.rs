@@ -1,72 +1,63 @@
 //! Publish and subscribe.
 //!
-//! The proxy subscribes once for all its clients of one user that want a channel or a pattern, at
-//! the owner of the name's slot. Whenever a subscription lapses, its clients' connections are closed, so that
-//! they know of the gap. A `PUBLISH` that may have gone out is never repeated.
+//! The proxy subscribes once for all its clients of one user that want a channel or a pattern. [`crate::feeds`] decides
+//! where, and this drives it. A `PUBLISH` that may have gone out is never repeated.
 
 use super::whole;
 use crate::any_node;
 use crate::clients::{Charge, Client};
 use crate::cluster::{Caller, Cluster, UserId};
+use crate::feeds::{FeedId, Feeds, Key, News, Outside, has_shares};
 use crate::fence;
 use crate::last_message::await_all_told;
 use crate::link::{Dial, Link, encode_all};
-use crate::machine::Link as _;
+use crate::machine::{Link as _, Routes};
 use crate::map::Node;
 use crate::pipeline::Pipeline;
 use crate::replies::{self, unless_error};
-use crate::request::{Attempts, Kind, Origin, unless_refused};
-use foldhash::HashMap;
-use scatterback_client::routing::SILENCE_MAX;
+use crate::request::{Attempts, Origin};
+use futures_util::future::join_all;
 use scatterback_client::{Command, Error};
+use scatterback_commands::families::channels::{CHANNEL_BYTES_MAX, NAME_TOO_LONG};
 use scatterback_commands::{NO_KEYSPACE_EVENTS, asks_for_keyspace_events, glob};
+use scatterback_protocol::Time;
+use scatterback_protocol::pubsub::Count;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
-use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{oneshot, watch};
-use tokio::task::{AbortHandle, spawn_local};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::sync::{Notify, watch};
+use tokio::task::{spawn_local, yield_now};
+use tokio::time::{sleep, timeout, timeout_at};
+
+pub use scatterback_pubsub::Scope as Family;
 
 pub const MESSAGE_LOST: &str =
     "its node did not answer, so the message has gone out once or never will";
 /// What a subscription costs besides its name.
 const SUBSCRIPTION_BYTES: usize = 2 << 10;
-/// After a node has refused a subscription for a reason that retrying will not soon cure.
-const REFUSED_PAUSE: Duration = Duration::from_secs(1);
-/// How long a topic that has lapsed remembers its messages. No node passes one on so late.
-const HEARD_KEPT: Duration = Duration::from_secs(60);
-/// How long `PUBSUB` waits for each node.
+/// How long `PUBSUB` waits for each node, and a client until the nodes count it.
 const NODE_TIMEOUT: Duration = Duration::from_millis(500);
 /// The most pairs of bytes that are compared to count the patterns that one request matches.
 const MATCH_WORK_MAX: usize = 64 << 10;
-/// A message's stamp is the id of the node where it was published, and then a number that rises.
-const STAMP_NODE_BYTES: usize = 4;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Family {
-    Channel,
-    Pattern,
-    Shard,
-}
 
 /// All subscriptions of all clients.
 pub struct Hub {
     cluster: Rc<Cluster>,
     topics: RefCell<BTreeMap<TopicKey, Weak<Topic>>>,
-    feeds: RefCell<HashMap<(Node, Caller), Weak<Feed>>>,
-    /// What the topics that have lately lapsed had heard, for the clients that come back.
-    lapsed: RefCell<BTreeMap<TopicKey, (Instant, Rc<Heard>)>>,
+    /// Those that have come or gone, or whose listeners have, since `feeds` was last told.
+    changed: RefCell<BTreeSet<TopicKey>>,
+    feeds: RefCell<Feeds<Option<UserId>>>,
+    links: RefCell<BTreeMap<FeedId, Link>>,
+    is_running: Cell<bool>,
+    has_news: Notify,
 }
 
-/// The stamp of the last message from each node. After a change of feed, the new node may yet
-/// receive and deliver messages that the old one has delivered.
-type Heard = RefCell<BTreeMap<[u8; STAMP_NODE_BYTES], u128>>;
-
-type TopicKey = (Family, Vec<u8>, Option<UserId>);
+type TopicKey = Key<Option<UserId>>;
 
 /// One subscription of the proxy's. It ends when the last client lets go of it.
 struct Topic {
@@ -74,27 +65,15 @@ struct Topic {
     key: TopicKey,
     /// By client id.
     listeners: RefCell<BTreeMap<u64, Listener>>,
-    /// Only this feed's messages count, so a subscription that lingers elsewhere repeats none.
-    feed: RefCell<Option<Rc<Feed>>>,
-    heard: Rc<Heard>,
     /// None while it is being made.
     state: watch::Sender<Option<Result<(), Error>>>,
-    /// The node has ended the subscription, because the channel's slot has left it.
-    has_ended: watch::Sender<bool>,
-    keeper: OnceCell<AbortHandle>,
 }
 
 struct Listener {
     pipeline: Rc<Pipeline>,
     resp3: bool,
-}
-
-/// A link in RESP3 that carries only subscriptions.
-struct Feed {
-    node: Node,
-    link: Link,
-    /// The error that the latest command got, if any.
-    error: Rc<Cell<Option<Vec<u8>>>>,
+    /// Until its subscription is confirmed, the messages that are to follow that.
+    early: Option<Vec<Rc<[u8]>>>,
 }
 
 /// One client's subscriptions.
@@ -119,24 +98,16 @@ pub fn may_publish(args: Args) -> bool {
     }
 }
 
-impl Family {
-    /// The prefix of its commands and messages.
-    fn letter(self) -> &'static str {
-        match self {
-            Family::Channel => "",
-            Family::Pattern => "p",
-            Family::Shard => "s",
-        }
-    }
-}
-
 impl Hub {
     pub fn new(cluster: Rc<Cluster>) -> Rc<Hub> {
         Rc::new(Hub {
             cluster,
             topics: RefCell::default(),
+            changed: RefCell::default(),
             feeds: RefCell::default(),
-            lapsed: RefCell::default(),
+            links: RefCell::default(),
+            is_running: Cell::new(false),
+            has_news: Notify::new(),
         })
     }
 
@@ -155,7 +126,7 @@ impl Hub {
             match fence::send(&self.cluster, &attempts, (node, origin.caller), &command).await {
                 Ok(Some(reply)) => break (reply, node),
                 Ok(None) => {
-                    if family != Family::Shard {
+                    if family != Family::Shard || has_shares(&self.cluster.map()) {
                         let told = await_all_told(&self.cluster, origin.arrived, None);
                         attempts.in_time(Box::pin(told)).await?;
                     }
@@ -167,9 +138,9 @@ impl Hub {
         Ok(self.complete_count(reply, family, channel, Some(node), &mut 0))
     }
 
-    /// Adds to a node's reply to `PUBLISH` those of our clients that it has not counted. If the node
-    /// is unknown, it is taken to have counted each of our subscriptions. All messages of a
-    /// transaction share one `work`.
+    /// Below feature level 9, adds to a node's reply to `PUBLISH` those of our clients that it has not counted. If the
+    /// node is unknown, it is taken to have counted each of our subscriptions. All messages of a transaction
+    /// share one `work`.
     pub fn complete_count(
         &self,
         reply: Vec<u8>,
@@ -178,6 +149,9 @@ impl Hub {
         node: Option<Node>,
         work: &mut usize,
     ) -> Vec<u8> {
+        if has_shares(&self.cluster.map()) {
+            return reply;
+        }
         let mut more = self.uncounted(family, channel, node);
         if family == Family::Channel {
             more += self.uncounted_patterns(channel, node, work);
@@ -194,38 +168,47 @@ impl Hub {
             resp3: false,
             ..origin.caller
         };
-        let all = whole::ask_all(cluster, Origin { caller, ..origin }, args, NODE_TIMEOUT).await;
-        let lists = || all.iter().filter_map(|reply| frames::items(reply));
+        let (has_shares, mut question) = (has_shares(&cluster.map()), args.to_vec());
         let family = match subcommand.as_str() {
-            "channels" | "shardchannels" => {
-                let names: BTreeSet<_> = lists().flatten().collect();
-                return Ok(replies::array(&Vec::from_iter(names)));
-            }
-            "numpat" => {
-                return Ok(replies::integer(
-                    all.iter().filter_map(|it| frames::integer(it)).sum(),
-                ));
-            }
-            "numsub" => Family::Channel,
-            "shardnumsub" => Family::Shard,
+            "channels" | "shardchannels" | "numpat" => None,
+            "numsub" => Some(Family::Channel),
+            "shardnumsub" => Some(Family::Shard),
             _ => return Ok(first),
         };
-        let mut counts: Vec<_> = args[2..]
-            .iter()
-            .map(|name| self.uncounted(family, name, None))
-            .collect();
+        match subcommand.as_str() {
+            "numpat" if has_shares => question[1] = b"PATTERNS",
+            "numsub" if has_shares => question[1] = b"SHARES",
+            "shardnumsub" if has_shares => question[1] = b"SHARDSHARES",
+            _ => {}
+        }
+        let origin = Origin { caller, ..origin };
+        let all = whole::ask_all(cluster, origin, &question, NODE_TIMEOUT).await;
+        let lists = || all.iter().filter_map(|reply| frames::items(reply));
+        let Some(family) = family else {
+            let names = Vec::from_iter(BTreeSet::from_iter(lists().flatten()));
+            let counted: i64 = all.iter().filter_map(|it| frames::integer(it)).sum();
+            return Ok(match subcommand.as_str() {
+                "numpat" => replies::integer(names.len() as i64 + counted),
+                _ => replies::array(&names),
+            });
+        };
+        let uncounted = |name: &&[u8]| Count {
+            direct: match has_shares {
+                true => 0,
+                false => self.uncounted(family, name, None) as u64,
+            },
+            shared: Vec::new(),
+        };
+        let mut counts = Vec::from_iter(args[2..].iter().map(uncounted));
         for list in lists() {
-            let theirs = list.filter_map(frames::integer);
-            counts
-                .iter_mut()
-                .zip(theirs)
-                .for_each(|(count, more)| *count += more);
+            let theirs = counts.iter_mut().zip(list.filter_map(count_of));
+            theirs.for_each(|(count, more)| count.add(more));
         }
         Ok(replies::build(false, |reply| {
             reply.array(2 * counts.len());
             for (name, count) in args[2..].iter().zip(counts) {
                 reply.bulk(name);
-                reply.integer(count);
+                reply.integer(count.total());
             }
         }))
     }
@@ -258,256 +241,210 @@ impl Hub {
     }
 
     fn topic(self: &Rc<Hub>, key: TopicKey) -> Rc<Topic> {
+        if !self.is_running.replace(true) {
+            spawn_local(self.clone().run());
+        }
         self.find(&key).unwrap_or_else(|| {
+            // The last one of that name may be gone without `feeds` having heard.
+            self.drive(|feeds, driver, _| feeds.remove(&key, driver));
             let topic = Rc::new(Topic {
                 hub: self.clone(),
                 key: key.clone(),
                 listeners: RefCell::default(),
-                feed: RefCell::default(),
-                heard: (self.lapsed.borrow().get(&key)).map_or_else(Rc::default, |it| it.1.clone()),
                 state: watch::Sender::new(None),
-                has_ended: watch::Sender::new(false),
-                keeper: OnceCell::new(),
             });
-            self.topics
-                .borrow_mut()
-                .insert(key.clone(), Rc::downgrade(&topic));
-            let keeper = spawn_local(self.clone().keep_subscribed(key, topic.has_ended.clone()));
-            topic.keeper.get_or_init(|| keeper.abort_handle());
+            (self.topics.borrow_mut()).insert(key, Rc::downgrade(&topic));
+            topic.note_change();
             topic
         })
     }
 
-    /// Runs until the topic is dropped. It never holds the topic while it waits.
-    async fn keep_subscribed(self: Rc<Hub>, key: TopicKey, has_ended: watch::Sender<bool>) {
-        let report = |state| self.find(&key).map(|topic| topic.state.send_replace(state));
+    async fn run(self: Rc<Hub>) {
+        let mut map = None;
         loop {
-            has_ended.send_replace(false);
-            match self.subscribe(&key).await {
-                Ok(feed) => {
-                    report(Some(Ok(())));
-                    let mut has_ended = has_ended.subscribe();
-                    tokio::select! {
-                        () = feed.link.closed() => {}
-                        _ = has_ended.wait_for(|&it| it) => {}
-                    }
-                    report(None);
-                    self.remember_heard(&key);
-                    self.dismiss_listeners(&key);
-                }
-                Err(error) => {
-                    report(Some(Err(error)));
-                    sleep(REFUSED_PAUSE).await;
-                    report(None);
-                }
+            let newest = self.cluster.map();
+            if !map.as_ref().is_some_and(|it| Arc::ptr_eq(it, &newest)) {
+                self.drive(|feeds, driver, now| feeds.follow(newest.clone(), now, driver));
+            }
+            let digest = map.insert(newest).digest;
+            let wait = self.poll();
+            if wait.is_zero() {
+                yield_now().await;
+                continue;
+            }
+            tokio::select! {
+                () = self.has_news.notified() => {}
+                () = self.cluster.await_map(|it| it.digest != digest) => {}
+                () = sleep(wait) => {}
             }
         }
     }
 
-    fn remember_heard(self: &Rc<Hub>, key: &TopicKey) {
-        let (hub, key, now) = (self.clone(), key.clone(), Instant::now());
-        let entry = self
-            .find(&key)
-            .map(|it| (key.clone(), (now, it.heard.clone())));
-        self.lapsed.borrow_mut().extend(entry);
-        spawn_local(async move {
-            sleep(HEARD_KEPT).await;
-            let mut lapsed = hub.lapsed.borrow_mut();
-            if lapsed.get(&key).is_some_and(|it| it.0 == now) {
-                lapsed.remove(&key);
+    /// Returns how soon to be called again.
+    fn poll(self: &Rc<Hub>) -> Duration {
+        self.drive(|feeds, driver, now| {
+            for key in self.changed.take() {
+                let Some(topic) = self.find(&key) else {
+                    feeds.remove(&key, driver);
+                    continue;
+                };
+                feeds.add(&key, fastrand::u64(..));
+                feeds.set_clients(&key, topic.listeners.borrow().len() as u32);
             }
-        });
+            feeds.poll(now, driver) - now
+        })
     }
 
-    fn dismiss_listeners(&self, key: &TopicKey) {
-        self.find(key).inspect(|topic| topic.dismiss_listeners());
+    fn drive<T>(
+        self: &Rc<Hub>,
+        act: impl FnOnce(&mut Feeds<Option<UserId>>, &mut Driver, Time) -> T,
+    ) -> T {
+        let (feeds, now) = (&mut *self.feeds.borrow_mut(), self.cluster.time());
+        let result = act(feeds, &mut Driver(self), now);
+        if feeds.has_news() {
+            self.has_news.notify_one();
+        }
+        result
     }
 
-    async fn subscribe(self: &Rc<Hub>, key: &TopicKey) -> Result<Rc<Feed>, Error> {
-        let (family, name, user) = key;
-        let caller = Feed::caller(*user);
-        let origin = Origin {
-            caller,
-            arrived: Instant::now(),
-            client: None,
-        };
-        let mut attempts = Attempts::new(&self.cluster, Slot::of(name), origin);
-        loop {
-            let feed = self.feed(attempts.next_node().await?, caller);
-            if let Some(topic) = self.find(key) {
-                topic.feed.replace(Some(feed.clone()));
-            }
-            let confirmed = feed.command(&format!("{}subscribe", family.letter()), name);
-            match attempts.in_time(confirmed).await {
-                Ok(()) => return Ok(feed),
-                Err(error) => {
-                    attempts
-                        .pause_after(Kind::Question.weigh(error), feed.node)
-                        .await?
-                }
-            }
+    /// Returns when the nodes of these topics count their present listeners, unless they are silent.
+    async fn await_counted(self: &Rc<Hub>, keys: impl Iterator<Item = TopicKey>) {
+        if !has_shares(&self.cluster.map()) {
+            return;
         }
-    }
-
-    fn feed(self: &Rc<Hub>, node: Node, caller: Caller) -> Rc<Feed> {
-        let is_open = |feed: &Rc<Feed>| !feed.link.is_closed();
-        let mut feeds = self.feeds.borrow_mut();
-        if let Some(feed) = feeds
-            .get(&(node, caller))
-            .and_then(Weak::upgrade)
-            .filter(is_open)
-        {
-            return feed;
+        let mut asked = BTreeSet::new();
+        for key in keys {
+            asked.extend(self.feeds.borrow().feeds_of(&key).map(|it| it.0));
         }
-        let error = Rc::new(Cell::new(None));
-        let (hub, latest_error) = (self.clone(), error.clone());
-        let take_unasked = move |frame: &[u8]| {
-            match frame.first() {
-                Some(b'>') => drop(hub.deliver(frame, node, caller.user)),
-                Some(b'-') => latest_error.set(Some(frame.to_vec())),
-                _ => return false,
-            }
-            true
-        };
-        let link = Link::open(Dial {
-            take_unasked: Some(Box::new(take_unasked)),
-            ..self.cluster.dial(node, caller)
-        });
-        let feed = Rc::new(Feed { node, link, error });
-        feeds.retain(|_, feed| feed.strong_count() > 0);
-        feeds.insert((node, caller), Rc::downgrade(&feed));
-        spawn_local(Feed::keep_pinging(Rc::downgrade(&feed)));
-        feed
-    }
-
-    fn deliver(&self, push: &[u8], node: Node, user: Option<UserId>) -> Option<()> {
-        let mut items = frames::items(push)?.map(frames::string);
-        let (kind, name) = (items.next()??, items.next()??);
-        let family = match kind {
-            b"message" | b"missed" => Family::Channel,
-            b"pmessage" | b"pmissed" => Family::Pattern,
-            b"smessage" | b"ssubscribe" | b"sunsubscribe" => Family::Shard,
-            _ => return None,
-        };
-        let topic = self.find(&(family, name.to_vec(), user))?;
-        topic
-            .feed
-            .borrow()
-            .as_ref()
-            .filter(|feed| feed.node == node)?;
-        // The end of an earlier subscription may come before this one's confirmation.
-        if kind.ends_with(b"subscribe") {
-            topic.has_ended.send_replace(kind == b"sunsubscribe");
-            return None;
+        while self.poll().is_zero() {
+            yield_now().await;
         }
-        if kind.ends_with(b"missed") {
-            self.dismiss_listeners(&topic.key);
-            return None;
-        }
-        let count = 3 + usize::from(family == Family::Pattern);
-        let stamp = frames::items(push)?.nth(count);
-        if let Some(stamp) = stamp
-            && !topic.is_news(frames::string(stamp)?)
-        {
-            return None;
-        }
-        // Both counts have one digit.
-        let body = &push[2..push.len() - stamp.map_or(0, <[u8]>::len)];
-        let [as_array, as_push] = [b'*', b'>'].map(|it| [&[it, b'0' + count as u8], body].concat());
-        for listener in topic.listeners.borrow().values() {
-            let message = if listener.resp3 { &as_push } else { &as_array };
-            listener.pipeline.host.output.interject(message);
-        }
-        Some(())
+        self.has_news.notify_one();
+        let ping = |id| Some((self.links.borrow().get(id)?).ask(&[Command::keyless("PING")]));
+        _ = timeout(NODE_TIMEOUT, join_all(asked.iter().filter_map(ping))).await;
     }
 }
 
-impl Feed {
-    fn caller(user: Option<UserId>) -> Caller {
-        Caller {
+/// One item of the reply to `PUBSUB NUMSUB` or `SHARES`.
+fn count_of(item: &[u8]) -> Option<Count> {
+    let numbers = frames::items(item).into_iter().flatten().chain([item]);
+    let numbers = Vec::from_iter(numbers.filter_map(frames::integer));
+    let (&direct, shared) = numbers.split_first()?;
+    let shared = shared.as_chunks().0.iter();
+    Some(Count {
+        direct: direct as u64,
+        shared: (shared.map(|&[id, clients]| (id as u64, clients as u32))).collect(),
+    })
+}
+
+struct Driver<'a>(&'a Rc<Hub>);
+
+impl Outside<Option<UserId>> for Driver<'_> {
+    fn open(&mut self, id: FeedId, node: Node, user: Option<UserId>) {
+        let (hub, cluster) = (self.0.clone(), &self.0.cluster);
+        let take_unasked = move |frame: &[u8]| {
+            let is_taken = matches!(frame.first(), Some(b'>' | b'-' | b':'));
+            if is_taken {
+                hub.drive(|feeds, driver, now| feeds.receive(id, frame, now, driver));
+            }
+            is_taken
+        };
+        let caller = Caller {
             user,
             resp3: true,
             ..Caller::default()
+        };
+        let dial = Dial {
+            take_unasked: Some(Box::new(take_unasked)),
+            ..cluster.dial(node, caller)
+        };
+        // A node may hold a subscription for three failure timeouts, which is less than this.
+        let grace = (2 * cluster.map().last_delivery).saturating_sub(dial.silence_max);
+        let link = Link::open(dial);
+        link.allow_silence(grace);
+        let (hub, closed) = (self.0.clone(), link.closed());
+        spawn_local(async move {
+            closed.await;
+            hub.drive(|feeds, driver, now| feeds.lose(id, None, now, driver));
+        });
+        self.0.links.borrow_mut().insert(id, link);
+    }
+
+    fn send(&mut self, id: FeedId, commands: &[Command]) {
+        let encode = |_: &_, wire: &mut Vec<u8>| encode_all(commands, wire).min(1);
+        self.0.links.borrow()[&id].send(self.0.clone(), encode, move |hub, outcome| {
+            hub.drive(|feeds, driver, now| match outcome {
+                Ok(_) => feeds.complete(id, now, driver),
+                Err(error) => feeds.lose(id, Some(&error), now, driver),
+            })
+        });
+    }
+
+    fn close(&mut self, id: FeedId) {
+        self.0.links.borrow_mut().remove(&id);
+    }
+
+    fn pass_on(&mut self, key: &TopicKey, items: &[u8]) {
+        let Some(topic) = self.0.find(key) else {
+            return;
+        };
+        let count = b'3' + u8::from(key.0 == Family::Pattern);
+        let messages = [b'*', b'>'].map(|it| [&[it, count, b'\r', b'\n'], items].concat());
+        let mut shared: [Option<Rc<[u8]>>; 2] = [None, None];
+        for listener in topic.listeners.borrow_mut().values_mut() {
+            let form = usize::from(listener.resp3);
+            match &mut listener.early {
+                None => listener.pipeline.host.output.interject(&messages[form]),
+                Some(early) => early.push(
+                    shared[form]
+                        .get_or_insert_with(|| messages[form][..].into())
+                        .clone(),
+                ),
+            }
         }
     }
 
-    /// The command's own reply is a push, which looks like one that nobody asked for. So a `PING`
-    /// follows it, whose reply says that the command is done.
-    fn command(
-        &self,
-        name: &str,
-        argument: &[u8],
-    ) -> impl Future<Output = Result<(), Error>> + use<> {
-        let commands = [
-            Command::keyless(name).arg(argument),
-            Command::keyless("PING"),
-        ];
-        let (sender, receiver) = oneshot::channel();
-        let encode = |_: &_, wire: &mut Vec<u8>| encode_all(&commands, wire) - 1;
-        self.link
-            .send(self.error.clone(), encode, |error, outcome| {
-                let reply = outcome.map(|_| error.take().unwrap_or_default());
-                let _ = sender.send(
-                    reply
-                        .and_then(unless_refused)
-                        .and_then(unless_error)
-                        .map(drop),
-                );
-            });
-        async {
-            receiver
-                .await
-                .unwrap_or_else(|_| Err(replies::unexpected()))
-        }
-    }
-
-    /// A connection that has died silently is noticed only when it owes a reply.
-    async fn keep_pinging(feed: Weak<Feed>) {
-        while let Some(alive) = feed.upgrade().filter(|feed| !feed.link.is_closed()) {
-            drop(alive.link.ask(&[Command::keyless("PING")]));
-            drop(alive);
-            sleep(SILENCE_MAX).await;
-        }
+    fn report(&mut self, key: &TopicKey, news: News) {
+        let Some(topic) = self.0.find(key) else {
+            return;
+        };
+        topic.state.send_replace(match news {
+            News::Live => Some(Ok(())),
+            News::Refused(error) => Some(Err(error)),
+            // As at a node, a closed connection tells a subscriber that it may have missed messages.
+            News::Lapsed => {
+                for listener in topic.listeners.take().into_values() {
+                    listener.pipeline.host.output.client().ending.set();
+                }
+                None
+            }
+        });
     }
 }
 
 impl Topic {
     /// Its own node counts it as one subscriber, however many clients share it, and others as none.
     fn uncounted_by(&self, node: Option<Node>) -> i64 {
-        let own = self.feed.borrow().as_ref().map(|feed| feed.node);
-        let is_counted = node.is_none() || node == own;
+        let own = self.hub.feeds.borrow().feeds_of(&self.key).next();
+        let is_counted = node.is_none() || node == own.map(|it| it.1);
         (self.listeners.borrow().len()).saturating_sub(is_counted.into()) as i64
     }
 
-    /// As at a node, a closed connection tells a subscriber that it may have missed messages.
-    fn dismiss_listeners(&self) {
-        for listener in self.listeners.take().into_values() {
-            listener.pipeline.host.output.client().ending.set();
-        }
+    fn note_change(&self) {
+        self.hub.changed.borrow_mut().insert(self.key.clone());
+        self.hub.has_news.notify_one();
     }
 
-    /// Notes a message's stamp, and returns whether it is later than all from its node so far.
-    fn is_news(&self, stamp: &[u8]) -> bool {
-        let parts = stamp.split_first_chunk::<STAMP_NODE_BYTES>();
-        let Some((&node, Ok(number))) = parts.map(|(node, rest)| (node, rest.try_into())) else {
-            return true;
-        };
-        let (number, mut heard) = (u128::from_be_bytes(number), self.heard.borrow_mut());
-        let is_news = heard.get(&node).is_none_or(|&last| last < number);
-        if is_news {
-            heard.insert(node, number);
-        }
-        is_news
+    fn remove_listener(&self, client: u64) {
+        self.listeners.borrow_mut().remove(&client);
+        self.note_change();
     }
 }
 
 impl Drop for Topic {
     fn drop(&mut self) {
-        self.keeper.get().inspect(|keeper| keeper.abort());
         self.hub.topics.borrow_mut().remove(&self.key);
-        if let Some(feed) = self.feed.take() {
-            drop(feed.command(&format!("{}unsubscribe", self.key.0.letter()), &self.key.1));
-        }
+        self.note_change();
     }
 }
 
@@ -537,13 +474,16 @@ impl Subscriptions {
         if family != Family::Shard && asks_for_keyspace_events(names, family == Family::Pattern) {
             return Err(replies::mistake(NO_KEYSPACE_EVENTS));
         }
-        let (caller, mut wanted) = (origin.caller, Vec::new());
+        if names.iter().any(|it| it.len() > CHANNEL_BYTES_MAX) {
+            return Err(replies::mistake(NAME_TOO_LONG));
+        }
+        let (caller, mut wanted) = (origin.caller, VecDeque::new());
         for name in names.iter().take_while(|_| !self.client.killed.is_set()) {
             let charge = Charge::new(&self.client, 3 * name.len() + SUBSCRIPTION_BYTES);
-            wanted.push((hub.topic((family, name.to_vec(), caller.user)), charge));
+            wanted.push_back((hub.topic((family, name.to_vec(), caller.user)), charge));
         }
-        for (name, (topic, charge)) in names.iter().zip(wanted) {
-            let mut state = topic.state.subscribe();
+        while let Some((first, _)) = wanted.front() {
+            let mut state = first.state.subscribe();
             let made = timeout_at(
                 origin.arrived + hub.cluster.timeout,
                 state.wait_for(Option::is_some),
@@ -551,37 +491,101 @@ impl Subscriptions {
             .await;
             let made = made.ok().and_then(|state| state.ok()?.clone());
             made.unwrap_or_else(|| Err(Error::NoEffect("no node took the subscription".into())))?;
-            let was_subscribed = self.topics.contains_key(&(family, name.to_vec()));
-            // It has been dismissed, and must hear no more before its connection closes.
-            if self.remove(family, name).is_none() && was_subscribed {
+            let is_live = |it: &mut (Rc<Topic>, _)| matches!(*it.0.state.borrow(), Some(Ok(())));
+            let live = std::iter::from_fn(|| wanted.pop_front_if(is_live));
+            if !self.join(hub, caller, live.collect()).await {
                 break;
             }
-            let listener = Listener {
-                pipeline: self.pipeline.clone(),
-                resp3: caller.resp3,
-            };
-            (topic.listeners.borrow_mut()).insert(self.client.id, listener);
-            self.topics.insert((family, name.to_vec()), (topic, charge));
-            self.shard_count += usize::from(family == Family::Shard);
-            self.confirm(caller, family, "subscribe", Some(name));
         }
         Ok(())
     }
 
+    /// A client gets messages from when any node counts it, and is told so once all do. Returns false if it has been
+    /// dismissed, and must hear no more before its connection closes.
+    async fn join(
+        &mut self,
+        hub: &Rc<Hub>,
+        caller: Caller,
+        topics: Vec<(Rc<Topic>, Charge)>,
+    ) -> bool {
+        let (mut joined, count) = (Vec::new(), topics.len());
+        for (topic, charge) in topics {
+            let name = (topic.key.0, topic.key.1.clone());
+            let listener = Listener {
+                pipeline: self.pipeline.clone(),
+                resp3: caller.resp3,
+                early: Some(Vec::new()),
+            };
+            let had_it = self.topics.get(&name).map(|it| it.0.clone());
+            if (had_it.iter()).any(|it| !it.listeners.borrow().contains_key(&self.client.id)) {
+                break;
+            }
+            self.shard_count += usize::from(name.0 == Family::Shard && had_it.is_none());
+            // It may have logged in as another user since.
+            let other = had_it.filter(|it| !Rc::ptr_eq(it, &topic));
+            other.inspect(|it| it.remove_listener(self.client.id));
+            (topic.listeners.borrow_mut().entry(self.client.id)).or_insert(listener);
+            topic.note_change();
+            self.topics.insert(name, (topic.clone(), charge));
+            joined.push((self.count(topic.key.0), topic));
+        }
+        hub.await_counted(joined.iter().map(|it| it.1.key.clone()))
+            .await;
+        let has_all = joined.len() == count;
+        for (count, topic) in joined {
+            let mut listeners = topic.listeners.borrow_mut();
+            let Some(listener) = listeners.get_mut(&self.client.id) else {
+                return false;
+            };
+            self.confirm(
+                caller,
+                (topic.key.0, "subscribe"),
+                Some(&topic.key.1),
+                count,
+            );
+            for message in listener.early.take().into_iter().flatten() {
+                self.pipeline.host.output.interject(&message);
+            }
+        }
+        has_all
+    }
+
     /// Without names, it ends all subscriptions of the family.
-    pub fn unsubscribe(&mut self, caller: Caller, family: Family, names: Args) {
+    pub async fn unsubscribe(
+        &mut self,
+        hub: &Rc<Hub>,
+        caller: Caller,
+        family: Family,
+        names: Args<'_>,
+    ) {
         let mut names: Vec<_> = names.iter().map(|name| name.to_vec()).collect();
         if names.is_empty() {
             let own = self.topics.keys().filter(|(its, _)| *its == family);
             names.extend(own.map(|(_, name)| name.clone()));
         }
         if names.is_empty() {
-            self.confirm(caller, family, "unsubscribe", None);
+            self.confirm(caller, (family, "unsubscribe"), None, self.count(family));
         }
-        for name in names {
-            self.remove(family, &name);
-            self.confirm(caller, family, "unsubscribe", Some(&name));
+        let (mut left, mut counts) = (Vec::new(), Vec::new());
+        for name in &names {
+            if let Some((topic, _)) = self.topics.remove(&(family, name.clone())) {
+                self.shard_count -= usize::from(family == Family::Shard);
+                topic.remove_listener(self.client.id);
+                left.push(topic.key.clone());
+            }
+            counts.push(self.count(family));
         }
+        hub.await_counted(left.into_iter()).await;
+        for (name, count) in names.iter().zip(counts) {
+            self.confirm(caller, (family, "unsubscribe"), Some(name), count);
+        }
+    }
+
+    /// Ends them all, with no confirmations.
+    pub async fn reset(&mut self, hub: &Rc<Hub>) {
+        let keys = Vec::from_iter(self.topics.values().map(|it| it.0.key.clone()));
+        *self = Subscriptions::new(&self.client, &self.pipeline);
+        hub.await_counted(keys.into_iter()).await;
     }
 
     /// For a client that has changed its protocol.
@@ -593,25 +597,29 @@ impl Subscriptions {
         }
     }
 
-    fn remove(&mut self, family: Family, name: &[u8]) -> Option<Listener> {
-        let (topic, _) = self.topics.remove(&(family, name.to_vec()))?;
-        self.shard_count -= usize::from(family == Family::Shard);
-        topic.listeners.borrow_mut().remove(&self.client.id)
+    fn count(&self, family: Family) -> usize {
+        match family {
+            Family::Shard => self.shard_count,
+            _ => self.topics.len() - self.shard_count,
+        }
     }
 
     /// Like a message, it is sent even to a client whose replies are off.
-    fn confirm(&self, caller: Caller, family: Family, verb: &str, name: Option<&[u8]>) {
+    fn confirm(
+        &self,
+        caller: Caller,
+        (family, verb): (Family, &str),
+        name: Option<&[u8]>,
+        count: usize,
+    ) {
         self.pipeline
             .host
             .output
             .interject(&replies::build(caller.resp3, |reply| {
                 reply.encoded(if caller.resp3 { b">3\r\n" } else { b"*3\r\n" });
-                reply.bulk(format!("{}{verb}", family.letter()));
+                reply.bulk(format!("{}{verb}", family.prefix()));
                 reply.optional(name);
-                reply.integer(match family {
-                    Family::Shard => self.shard_count,
-                    _ => self.topics.len() - self.shard_count,
-                });
+                reply.integer(count);
             }));
     }
 }
@@ -619,7 +627,7 @@ impl Subscriptions {
 impl Drop for Subscriptions {
     fn drop(&mut self) {
         for (topic, _) in self.topics.values() {
-            topic.listeners.borrow_mut().remove(&self.client.id);
+            topic.remove_listener(self.client.id);
         }
     }
 }

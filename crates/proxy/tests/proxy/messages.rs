@@ -460,7 +460,7 @@ fn a_pipelined_function_publishes_within_its_own_step() {
     assert!(!is_overtaken("SET KEY2 slow;FCALL news 1 KEY0", 2));
 }
 
-/// If its master dies once the script is saved, only the receipt is left of the message.
+/// If its master dies once the script is saved, only the receipt is left of the message. A node puts it there.
 #[test]
 fn a_pipelined_script_that_hides_its_message_keeps_it_in_its_receipt() {
     let hidden = "EVAL \"return redis.call('PUB' .. 'LISH', 'news', 1)\" 1 b";
@@ -469,14 +469,13 @@ fn a_pipelined_script_that_hides_its_message_keeps_it_in_its_receipt() {
     client.ask("GET b", 1);
     rig.while_paused(|| drop(client.ask(&format!("SET a 1;{hidden}"), 0)));
     assert_eq!(client.read(2), "+OK :0");
-    let attempts = rig.seen("EVAL");
-    assert!((attempts.iter()).all(|it| it.command.ends_with(",PUBSUB WITHHOLD,EXEC")));
-    assert_eq!(rig.seen("PUBLISH news 1").len(), 1);
+    let last = rig.seen("EVAL").pop().unwrap();
+    assert!(last.once.is_some() && !last.command.contains("WITHHOLD"));
+    assert!(rig.seen("PUBLISH news 1").is_empty());
 }
 
 #[test]
-#[should_panic(expected = "its messages go out in a later step")]
-fn known_bug_a_pipelined_script_that_hides_its_messages_publishes_outside_its_step() {
+fn a_pipelined_script_that_hides_its_messages_publishes_within_its_step() {
     let hidden = "EVAL \"return redis.call('PUB' .. 'LISH', 'news', redis.call('INCR', 'b'))\" 1 b";
     for pipeline in [
         format!("SET a slow;{hidden}"),
@@ -507,8 +506,7 @@ fn known_bug_a_pipelined_script_that_hides_its_messages_publishes_outside_its_st
 }
 
 #[test]
-#[should_panic(expected = "its messages go out in a later step")]
-fn known_bug_a_transaction_publishes_in_two_shards_outside_its_step() {
+fn a_transaction_publishes_in_two_shards_within_its_step() {
     let rig = Rig::real(|_| {}, |_| None);
     let mut client = rig.connect();
     client.ask("GET b", 1);

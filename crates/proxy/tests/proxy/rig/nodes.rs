@@ -208,7 +208,11 @@ impl Nodes {
     fn encode(&self, map: &Map) -> String {
         let (count, version) = (self.layout.masters, map.version());
         let living = Vec::from_iter((0..self.addrs().count()).filter(|it| !map.dead.contains(it)));
-        let mut text = format!("*4\r\n:{version}\r\n:{version}\r\n*{}", 2 * living.len());
+        let fields = if self.layout.is_real { 7 } else { 4 };
+        let mut text = format!(
+            "*{fields}\r\n:{version}\r\n:{version}\r\n*{}",
+            2 * living.len()
+        );
         for &node in &living {
             let restarts = map.restarts.iter().filter(|it| it.contains(&node)).count();
             text += &format!("\r\n+{}\r\n:{}", addr_of(node), node + 1 + 100 * restarts);
@@ -219,7 +223,12 @@ impl Nodes {
             let owner = living.iter().position(|&it| it >= node).unwrap_or(0);
             text += &format!("\r\n:{last}\r\n:{owner}");
         }
-        text
+        // Scripted nodes name no feature level, like those of release 0.5.0.
+        text + if self.layout.is_real {
+            "\r\n:864\r\n*0\r\n:9"
+        } else {
+            ""
+        }
     }
 }
 

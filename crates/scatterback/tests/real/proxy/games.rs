@@ -181,8 +181,41 @@ fn a_recovery_causes_no_noscript() {
     );
 }
 
+/// Socket.IO waits for as many answers as `NUMSUB` says.
 #[test]
-fn subscribers_are_closed_when_their_node_dies_and_can_subscribe_again() {
+fn every_subscriber_behind_every_proxy_is_counted_once() {
+    let fixture = Fixture::start_with_fixed_slots(Settings::default());
+    let ports = [fixture.home.ports.first - 1, fixture.home.ports.first + 10];
+    let proxies = ports.map(|port| Proxy::in_front_of(&fixture.cluster, port, ""));
+    let subscribe = |at: usize| {
+        let mut line = proxies[at % 2].connect();
+        line.ask("SUBSCRIBE news;PSUBSCRIBE n*;SSUBSCRIBE news");
+        line
+    };
+    let mut subscribers = Vec::from_iter((0..13).map(subscribe));
+    let expect = |count: usize| {
+        for mut line in proxies.iter().map(Proxy::connect) {
+            let counts = "PUBSUB NUMSUB news;PUBSUB SHARDNUMSUB news;PUBSUB NUMPAT;PUBSUB CHANNELS";
+            assert_eq!(
+                line.ask(counts),
+                format!("*2 news :{count} *2 news :13 :1 *1 news")
+            );
+            let replies =
+                line.ask("PUBLISH news 1;MULTI;SET a 1;PUBLISH no 2;SPUBLISH news 3;EXEC");
+            assert_eq!(
+                replies,
+                format!(":{} +OK +QUEUED +QUEUED +QUEUED *3 +OK :13 :13", count + 13)
+            );
+        }
+    };
+    subscribers[0].ask("UNSUBSCRIBE");
+    expect(12);
+    proxies[1].connect().ask("SUBSCRIBE news;RESET");
+    expect(12);
+}
+
+#[test]
+fn subscribers_stay_when_their_node_dies_and_are_counted_once() {
     let mut fixture = Fixture::start_with_fixed_slots(Settings::default());
     let proxy = Proxy::start(&fixture, "");
     let (mut line, (name, _)) = (proxy.connect(), fixture.key_on("node-1"));
@@ -199,8 +232,8 @@ fn subscribers_are_closed_when_their_node_dies_and_can_subscribe_again() {
             }
         })
     };
+    let [mut plain, mut sharded, mut by_pattern] = [(); 3].map(|()| proxy.connect());
     let mut subscribe_and_hear = |text: &str| {
-        let [mut plain, mut sharded, mut by_pattern] = [(); 3].map(|()| proxy.connect());
         assert_eq!(
             plain.ask(&format!("SUBSCRIBE {name};PING")),
             format!("*3 subscribe {name} :1 *2 pong ")
@@ -228,12 +261,10 @@ fn subscribers_are_closed_when_their_node_dies_and_can_subscribe_again() {
             by_pattern.read(1),
             format!("*4 pmessage {{{name}}}* {{{name}}}2 {text}")
         );
-        [plain, sharded, by_pattern]
     };
-    let subscribers = subscribe_and_hear("before");
+    subscribe_and_hear("before");
     fixture.cluster.kill(&["node-1"]).unwrap();
-    assert_eq!(subscribers.map(|mut it| it.await_close()), [0; 3]);
-    let [mut plain, sharded, by_pattern] = subscribe_and_hear("after");
+    subscribe_and_hear("after");
     assert_eq!(
         plain.ask("UNSUBSCRIBE;PING"),
         format!("*3 unsubscribe {name} :0 +PONG")

@@ -83,10 +83,9 @@ fn local_restart_gives_the_proxy_the_new_program_too() {
     assert_eq!(line.await_close(), 0);
 }
 
-/// Celery's worker takes that for the loss of its broker, and queues its unacknowledged tasks again.
+/// Celery's worker would take a close for the loss of its broker, and queue its unacknowledged tasks again.
 #[test]
-#[should_panic(expected = "the subscriber was closed")]
-fn known_bug_a_subscriber_is_closed_when_its_node_restarts_cleanly() {
+fn a_subscriber_stays_while_every_node_restarts() {
     let mut fixture = Fixture::start_with_fixed_slots(Settings::default());
     let proxy = Proxy::start(&fixture, "");
     let mut subscriber = proxy.connect();
