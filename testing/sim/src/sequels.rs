@@ -2,6 +2,7 @@
 //! victim is restarted before recovery is demanded, and at most one master is full. That would hide
 //! a recovery that waits for the dead, or one that needs more memory than a real cluster has.
 
+use crate::chatter::{one_fault_after_another, storm_of_messages};
 use crate::clients::{Command, Key, KeyKind, Request};
 use crate::dice::Dice;
 use crate::failure::Promise;
@@ -73,6 +74,16 @@ pub fn of(seed: u64) -> Option<Sequel> {
                 ..Setup::with_spare_machines(seed).with_long_requests()
             },
             storm_through_proxies,
+        )),
+        15 | 23 => Some((
+            "with messages",
+            Setup::for_messages(seed),
+            storm_of_messages,
+        )),
+        24 => Some((
+            "with messages and one fault at a time",
+            Setup::for_single_faults(seed),
+            one_fault_after_another,
         )),
         _ => None,
     }

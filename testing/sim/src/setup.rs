@@ -141,6 +141,27 @@ impl Setup {
         }
     }
 
+    /// A random cluster at the newest feature level, whose receipts last.
+    pub fn for_messages(seed: u64) -> Setup {
+        Setup {
+            forgetful: false,
+            mixed_builds: false,
+            ..Setup::with_spare_machines(seed)
+        }
+    }
+
+    /// The same with a machine for each node, and a network that is quick beside the failure timeout.
+    pub fn for_single_faults(seed: u64) -> Setup {
+        let setup = Setup::for_messages(seed);
+        Setup {
+            machines: setup.nodes,
+            network_latency: setup
+                .network_latency
+                .min(setup.timing.failure_timeout / 200),
+            ..setup
+        }
+    }
+
     /// The same cluster, in which most requests become jobs.
     pub fn with_long_requests(self) -> Setup {
         Setup {

@@ -29,6 +29,7 @@ pub(crate) enum Event {
     Socket(usize, SocketEvent),
     Client(usize),
     Trader(usize),
+    Chatter,
     Proxies(ProxyEvent),
 }
 

@@ -42,6 +42,7 @@ pub(crate) enum Caller {
     Listener(usize),
     Proxy(usize),
     Trader(usize),
+    Chatter,
 }
 
 pub(crate) enum SocketEvent {

@@ -35,6 +35,7 @@ mod late;
 mod limits;
 mod losses;
 mod messages;
+mod messages_kept;
 mod mutants;
 mod old_stores;
 mod on_demand;

@@ -61,81 +61,8 @@ fn a_confirmed_subscription_misses_nothing_although_its_announcement_was_lost() 
 }
 
 #[test]
-#[should_panic(expected = "the subscriber was neither given it nor closed")]
-fn known_bug_a_cut_link_leaves_a_silent_gap_in_a_subscribers_messages() {
-    play_with(
-        |seed| Setup::plain(seed, 6),
-        |world| {
-            world.run_for(world.setup.timing.resubscription());
-            let [_, subscriber, other] = cast(world);
-            let listener = subscribe(world, subscriber, "SUBSCRIBE news");
-            world.obstruct(Fate::Lost, SECOND * 3, move |it| {
-                (it.from, it.to) == (other, subscriber) && matches!(it.message, Message::PubSub(_))
-            });
-            for number in [1, 2] {
-                subscribe(world, other, &format!("PUBLISH news {number}"));
-                world.run_for(SECOND * 10);
-            }
-            if world.heard(listener).len() == 2 && !world.was_hung_up_on(listener) {
-                Promise::RightAnswers.fail("the subscriber was neither given it nor closed");
-            }
-        },
-    );
-}
-
-#[test]
 fn no_message_is_lost_with_the_home_of_its_channel() {
     play_with(setup, home_dies_while_messages_flow);
-}
-
-#[test]
-#[should_panic(expected = "the confirmed message is lost")]
-fn known_bug_a_confirmed_message_is_lost_with_its_publishers_node() {
-    play_with(
-        |seed| Setup::plain(seed, 6),
-        |world| {
-            world.run_for(world.setup.timing.resubscription());
-            let [_, subscriber, other] = cast(world);
-            let listener = subscribe(world, subscriber, "SUBSCRIBE news");
-            world.obstruct(Fate::Held, SECOND / 20, |it| {
-                matches!(it.message, Message::PubSub(PubSubMessage::Answer { .. }))
-            });
-            let before = world.heard(listener).len();
-            subscribe(world, other, "PUBLISH news 1");
-            world.kill(other);
-            world.run_for(SECOND);
-            assert!(
-                world.heard(listener).len() > before,
-                "the confirmed message is lost"
-            );
-        },
-    );
-}
-
-#[test]
-#[should_panic(expected = "the subscriber was neither given it nor closed")]
-fn known_bug_a_message_is_lost_if_its_node_has_yet_to_hear_of_the_subscribers() {
-    play_with(
-        |seed| Setup::plain(seed, 6),
-        |world| {
-            world.run_for(world.setup.timing.resubscription());
-            let [_, subscriber, other] = cast(world);
-            world.kill(subscriber);
-            world.run_for(SECOND * 5);
-            world.obstruct(Fate::Lost, SECOND * 5, move |it| {
-                it.to == other && matches!(it.message, Message::Node(ToNode::Map { .. }))
-            });
-            world.start(subscriber);
-            world.run_for(SECOND);
-            let listener = subscribe(world, subscriber, "SUBSCRIBE news");
-            let publisher = subscribe(world, other, "PUBLISH news 1");
-            assert_eq!(world.heard(publisher), [Reply::Integer(0)]);
-            world.run_for(SECOND * 10);
-            if world.heard(listener).len() < 2 && !world.was_hung_up_on(listener) {
-                Promise::RightAnswers.fail("the subscriber was neither given it nor closed");
-            }
-        },
-    );
 }
 
 /// Its publisher has given it up by then, and has gone on at another node.
@@ -465,7 +392,7 @@ fn publish_through_two_nodes(world: &mut World, delay: Duration, is_fenced: bool
 }
 
 /// Returns when the publisher has its answer.
-fn publish(world: &mut World, publisher: usize, words: &str) {
+pub fn publish(world: &mut World, publisher: usize, words: &str) {
     let before = world.heard(publisher).len();
     world.say(publisher, &format!("PUBLISH {words}"));
     assert!(world.run_until(SECOND, |world| world.heard(publisher).len() > before));
@@ -565,7 +492,7 @@ pub fn script_publishes_and_its_master_dies(world: &mut World) {
 }
 
 /// The home of the channel "news", and two other nodes.
-fn cast(world: &World) -> [Id; 3] {
+pub fn cast(world: &World) -> [Id; 3] {
     let home = world
         .observer
         .owner(Slot::of(b"news"))
@@ -573,28 +500,31 @@ fn cast(world: &World) -> [Id; 3] {
     [0, 1, 2].map(|offset| (home + offset) % world.setup.nodes)
 }
 
-fn is_delivery(packet: &Packet) -> bool {
-    matches!(
-        packet.message,
-        Message::PubSub(PubSubMessage::Deliver { .. })
-    )
+/// Also if it goes through a third node.
+pub fn content(packet: &Packet) -> Option<PubSubMessage> {
+    match &packet.message {
+        Message::PubSub(PubSubMessage::Relay { letter, .. }) => PubSubMessage::from_letter(letter),
+        Message::PubSub(message) => Some(message.clone()),
+        _ => None,
+    }
 }
 
-fn is_announcement(packet: &Packet) -> bool {
-    matches!(
-        packet.message,
-        Message::PubSub(PubSubMessage::Announce { .. })
-    )
+pub fn is_delivery(packet: &Packet) -> bool {
+    matches!(content(packet), Some(PubSubMessage::Deliver { .. }))
+}
+
+pub fn is_announcement(packet: &Packet) -> bool {
+    matches!(content(packet), Some(PubSubMessage::Announce { .. }))
 }
 
 /// Returns as soon as the subscription is confirmed.
-fn subscribe(world: &mut World, node: Id, command: &str) -> usize {
+pub fn subscribe(world: &mut World, node: Id, command: &str) -> usize {
     let listener = world.listen(node, command);
     assert!(world.run_until(SECOND * 2, |world| !world.heard(listener).is_empty()));
     listener
 }
 
-fn expect_messages(world: &mut World, listener: usize, numbers: impl IntoIterator<Item = u32>) {
+pub fn expect_messages(world: &mut World, listener: usize, numbers: impl IntoIterator<Item = u32>) {
     world.run_for(SECOND);
     let messages = world.heard(listener).iter().filter_map(Reply::message);
     let heard: Vec<_> = messages.map(|(_, payload)| payload).collect();

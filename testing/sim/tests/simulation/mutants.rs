@@ -240,7 +240,24 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         MessageBeforeSaved => messages::script_publishes_and_its_master_dies,
         AwaitsBeyondLease => messages::dead_node_sends_after_a_pause,
-        NewHomeKnowsAll => messages::home_dies_while_messages_flow,
+        NewHomeKnowsAll | RollCallAsksNobody => messages::home_dies_while_messages_flow,
+        NoIntroduction
+        | ConfirmBeforeDelivery
+        | BatchesAreSentOnce
+        | BatchesSkipGaps
+        | NoWitnesses
+        | DeadNodeKeepsSubscribers
+        | ReceiptLacksMessages
+        | ResentMessagesRepeat
+        | ResentMessagesComeLate
+        | OneFeed
+        | NewFeedCountsAtOnce
+        | NewFeedPassesOld => {
+            return Some((
+                crate::messages_kept::setup,
+                crate::messages_kept::script_for(mutant),
+            ));
+        }
         MigrateBeforeSaved => races::slot_is_migrated_with_an_unsaved_write_and_both_sides_die,
         ForgetRenaming => races::power_is_lost_while_only_the_journal_names_the_head,
         ReuseDirtyJournal => races::power_is_lost_while_only_the_journal_is_synced,

@@ -1,0 +1,163 @@
+//! A proxy with one client for each topic.
+
+use super::record::Record;
+use super::{Lines, say, topics};
+use crate::clients::Surroundings;
+use crate::world::sockets::SocketEvent;
+use scatterback_client::Command;
+use scatterback_client::routing::map::{Map, Node};
+use scatterback_commands::next_map::EncodedMap;
+use scatterback_proxy::feeds::{FeedId, Feeds, Key, News, Outside};
+use scatterback_resp::frames;
+use scatterback_resp::reply::Reply;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub struct Hub {
+    feeds: Feeds<()>,
+    state: State,
+    map_version: u64,
+}
+
+#[derive(Default)]
+struct State {
+    /// Each with its socket, and the replies to its greetings that are still to come.
+    links: BTreeMap<FeedId, (usize, usize)>,
+    ears: BTreeMap<Key<()>, usize>,
+    lapsed: Option<String>,
+}
+
+struct Driver<'a, 'w> {
+    around: &'a mut Surroundings<'w>,
+    lines: &'a mut Lines,
+    record: &'a mut Record,
+    state: &'a mut State,
+}
+
+fn keys() -> impl Iterator<Item = Key<()>> {
+    topics().map(|(scope, name)| (scope, name.into(), ()))
+}
+
+impl Hub {
+    pub fn new(around: &mut Surroundings) -> Hub {
+        let mut feeds = Feeds::default();
+        keys().for_each(|key| feeds.add(&key, around.cx.rng.u64(..)));
+        Hub {
+            feeds,
+            state: State::default(),
+            map_version: 0,
+        }
+    }
+
+    pub fn has_spares(&self) -> bool {
+        keys().all(|key| self.feeds.spares(&key) > 0)
+    }
+
+    /// The first topic whose clients it has closed.
+    pub fn lapsed(&self) -> Option<&String> {
+        self.state.lapsed.as_ref()
+    }
+
+    pub fn act(&mut self, around: &mut Surroundings, lines: &mut Lines, record: &mut Record) {
+        let (cx, mut reply) = (&around.cx, Reply::default());
+        let map = &cx.observer.map;
+        if std::mem::replace(&mut self.map_version, map.version) != map.version {
+            EncodedMap::of(map).write(map, cx.setup.timing, &mut reply);
+        }
+        self.drive(around, (lines, record), |feeds, driver| {
+            if let Some(map) = Map::parse(&reply.bytes) {
+                feeds.follow(Arc::new(map), driver.around.cx.now, driver);
+            }
+        });
+    }
+
+    pub fn receive(
+        &mut self,
+        around: &mut Surroundings,
+        parts: (&mut Lines, &mut Record),
+        socket: usize,
+        frame: Option<&[u8]>,
+    ) {
+        let Some((&id, (_, greetings))) = self.state.links.iter_mut().find(|it| it.1.0 == socket)
+        else {
+            return;
+        };
+        if frame.is_some() && *greetings > 0 {
+            return *greetings -= 1;
+        }
+        let now = around.cx.now;
+        self.drive(around, parts, |feeds, driver| match frame {
+            None => feeds.lose(id, None, now, driver),
+            Some(b"+PONG\r\n") => feeds.complete(id, now, driver),
+            Some(frame) => feeds.receive(id, frame, now, driver),
+        });
+    }
+
+    fn drive(
+        &mut self,
+        around: &mut Surroundings,
+        (lines, record): (&mut Lines, &mut Record),
+        act: impl FnOnce(&mut Feeds<()>, &mut Driver),
+    ) {
+        let (now, state) = (around.cx.now, &mut self.state);
+        let mut driver = Driver {
+            around,
+            lines,
+            record,
+            state,
+        };
+        act(&mut self.feeds, &mut driver);
+        (driver.state.ears.keys()).for_each(|key| self.feeds.set_clients(key, 1));
+        self.feeds.poll(now, &mut driver);
+    }
+}
+
+impl Outside<()> for Driver<'_, '_> {
+    fn open(&mut self, feed: FeedId, node: Node, (): ()) {
+        let id = crate::world::network::id_of(node.addr);
+        tracing::debug!("feed {feed} is at n{id}");
+        let socket = self.lines.open(self.around, id);
+        say(self.around, socket, &["CLIENT", "ORDERED", "ON"]);
+        say(self.around, socket, &["HELLO", "3"]);
+        self.state.links.insert(feed, (socket, 2));
+    }
+
+    fn send(&mut self, feed: FeedId, commands: &[Command]) {
+        let mut bytes = Vec::new();
+        commands.iter().for_each(|it| it.encode(&mut bytes));
+        (self.around).send(self.state.links[&feed].0, SocketEvent::ToNode(bytes));
+    }
+
+    fn close(&mut self, feed: FeedId) {
+        let link = self.state.links.remove(&feed);
+        link.inspect(|it| self.lines.close(self.around, it.0));
+    }
+
+    fn pass_on(&mut self, topic: &Key<()>, items: &[u8]) {
+        if let Some(&ear) = self.state.ears.get(topic) {
+            self.record.hear(ear, frames::replies(items));
+        }
+    }
+
+    fn report(&mut self, key: &Key<()>, news: News) {
+        let topic = topics()
+            .find(|it| it.1.as_bytes() == key.1)
+            .expect("a topic");
+        match news {
+            News::Live => {
+                let ear = (self.record).subscribe(
+                    "a proxy's subscriber".into(),
+                    topic,
+                    self.around.cx.now,
+                );
+                self.state.ears.insert(key.clone(), ear);
+            }
+            News::Lapsed => {
+                self.record
+                    .close(self.state.ears.remove(key).expect("it was live"));
+                self.state.lapsed.get_or_insert(topic.1.into());
+            }
+            News::Refused(error) => panic!("{} was refused: {error}", topic.1),
+        }
+    }
+}
