@@ -113,6 +113,8 @@ master's keys waited until its whole log had been replayed.
 - [scripts.md](scripts.md): why Lua scripts run in an interpreter of our own
 - [functions.md](functions.md): keeping libraries in the map, and running a library's body for each call
 - [publishing.md](publishing.md): how a message finds its subscribers without going to every node
+- [kept-messages.md](kept-messages.md): how a confirmed message outlives its node, a cut link and a change of master
+- [two-feeds.md](two-feeds.md): how a proxy's subscribers outlive a node, and are counted once
 - [snapshots.md](snapshots.md): reading a slot at one instant while it is written, and moving in from Redis
 - [trades.md](trades.md): atomic requests across slots, and an `MGET` in one round trip
 - [instants.md](instants.md): one instant for a whole snapshot, and how its parts agree on it

@@ -1,6 +1,6 @@
 # Celery runs a task twice when a node restarts
 
-**State:** open.
+**State:** fixed in 0.6.0 ([how](../two-feeds.md)). The rest of this page is about 0.5.0, where it was: open.
 
 **Found by** an independent test of the clients (`celery_runs_twice`), with Celery 5.7 and its defaults.
 

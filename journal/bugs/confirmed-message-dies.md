@@ -1,6 +1,6 @@
 # A confirmed message died with its publisher's node
 
-**State:** open. We undid the fix below, 96363ae8. Its wait outlasted the timeouts that the manual gives direct clients, which would then publish twice. It also came with a changed limit of a fault test, which nobody had checked.
+**State:** fixed in 0.6.0 ([how](../kept-messages.md)). The rest of this page is about 0.5.0, where it was: open. We undid the fix below, 96363ae8. Its wait outlasted the timeouts that the manual gives direct clients, which would then publish twice. It also came with a changed limit of a fault test, which nobody had checked.
 
 **Found by** a reading of the manual (W25).
 

@@ -1,6 +1,6 @@
 # A pipelined function's messages arrived out of order
 
-**State:** fixed for functions. It is open for an `EVAL` that hides the name `PUBLISH`, and for `SPUBLISH` in two slots.
+**State:** fixed in 0.6.0 ([how](../kept-messages.md)). The rest of this page is about 0.5.0, where it was: fixed for functions. It is open for an `EVAL` that hides the name `PUBLISH`, and for `SPUBLISH` in two slots.
 
 **Found by** an independent test of the clients, with the script `function_messages_reordered`. It needs no fault, and 0.4.0 has it too.
 

@@ -1,6 +1,6 @@
 # A script got its result, and its message had died with its master
 
-**State:** open. It is fixed only for a pipelined script that hides the name `PUBLISH`.
+**State:** fixed in 0.6.0 ([how](../kept-messages.md)). The rest of this page is about 0.5.0, where it was: open. It is fixed only for a pipelined script that hides the name `PUBLISH`.
 
 **Found by** an independent test of [the fix 91ed6057](function-messages-reordered.md), with the script `confirmed_script_loses_message`.
 

@@ -1,6 +1,6 @@
 # A cut link leaves a silent gap in a subscriber's messages
 
-**State:** open
+**State:** fixed in 0.6.0 ([how](../kept-messages.md)). The rest of this page is about 0.5.0, where it was: open
 
 **Found by** an independent test of the clients, with the script `silent_gap_at_cut_link`.
 

@@ -1,0 +1,13 @@
+# Tests of published messages
+
+Messages are now kept until they have arrived ([why](../kept-messages.md)), and a proxy subscribes at two nodes ([why](../two-feeds.md)). No limit or seed changed.
+
+| test | change | why |
+|---|---|---|
+| the simulator's `messages.rs` | `is_delivery` and `is_announcement` also match what goes through a third node. | The scenes would otherwise no longer delay or lose those, and test nothing. |
+| its three `known_bug_` tests | They are in `messages_kept.rs` as `messages_go_round_a_cut_link`, `a_confirmed_message_outlives_its_publishers_node` and `a_subscriber_at_a_node_that_has_just_joined_misses_nothing`. Each demands the message, where a close was allowed, and an answer within 250 ms. The last also subscribes and publishes once before the restart. | Without that, the publisher's node would still be sending to all. |
+| `subscribers_are_closed_when_their_node_dies_and_can_subscribe_again` | It is now `subscribers_stay_when_their_node_dies_and_are_counted_once`. The same connections must hear the second messages. | The close was the bug. Three tests of the proxy with scripted nodes still demand it below level 9. |
+| `a_script_in_once_runs_and_publishes_once_and_a_missing_one_leaves_no_receipt` | The node gets a new log at each recovery. Its subscriber must be closed then, and subscribes again. All of them together must still hear each message once. It waits for the replies. | A node that was declared dead closes its subscribers, and keeps its first messages back for 100 ms. |
+| `known_bug_a_script_that_is_answered_from_its_receipt_has_lost_its_message` | It is now `..._sends_its_message_again`, and a new subscriber must get the message. | The old one is closed with its node, which would have passed the test by itself. |
+| `a_pipelined_script_that_hides_its_message_keeps_it_in_its_receipt` | The last attempt must be under `ONCE` and withhold nothing. | The node now keeps messages in receipts, which `scripts_that_are_answered_from_their_receipts_publish_once_and_in_order` tests. |
+| the proxy's rig | Real nodes name feature level 9 in their maps. | The proxy goes by that. |

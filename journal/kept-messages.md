@@ -1,0 +1,1 @@
+# Keeping a message until it has arrived

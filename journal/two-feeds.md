@@ -1,0 +1,1 @@
+# Two feeds for each subscription
