@@ -20,7 +20,6 @@ use crate::score::parse_double;
 use crate::session::Session;
 use crate::table::Command;
 use crate::view::LOOKUP_WORK;
-use crate::written::Overwrites;
 use scatterback_keyspace::collection::{Collection, Type};
 use scatterback_keyspace::stream::{self, StreamId};
 use scatterback_log::{Kind, Log, Write};
@@ -215,7 +214,7 @@ pub fn run<'a>(
             (request.shared.waiters.claims).add(request.session.origin.client, key, since);
         }
         return Err(Stop::Refused(
-            late(request.shared.written.reading(now)).into(),
+            late(request.shared.written.clocks.reading(now)).into(),
         ));
     }
     let attempt = Attempt {
@@ -490,8 +489,7 @@ impl Waiters {
         now: Time,
     ) -> bool {
         let removes_claimed = |(command, args): (&'static Command, Args<'a>)| {
-            (removal_by(command, args).is_some()
-                || Overwrites::of(command, args).is_some_and(|it| !it.of_members))
+            (removal_by(command, args).is_some() || command.effect.discards())
                 && command.keys_in(args).any(|key| self.claims.has(key, now))
         };
         if !self.claims.is_empty() && commands.clone().any(removes_claimed) {

@@ -7,6 +7,7 @@ use crate::announcing::announce;
 use crate::host::{Access, Host, Writes};
 use crate::outcome::{Cause, OUT_OF_MEMORY, Outcome, Stop, too_large};
 use crate::shared::Shared;
+use crate::written::dating;
 use scatterback_keyspace::borrowed::awaits_check;
 use scatterback_keyspace::plan::Plan;
 use scatterback_keyspace::survey;
@@ -164,7 +165,10 @@ pub(crate) fn stage(
         match current(log, slot, write.key, final_above) {
             Err(obstacle) => awaited.push(obstacle),
             Ok(_) if !awaited.is_empty() => {}
-            Ok(before) => running.stage(before.map(Write::from), write, &mut intents),
+            Ok(before) => {
+                let write = dating::carry_from(before, write, slot, log);
+                running.stage(before.map(Write::from), write, &mut intents)
+            }
         }
         if intents.bytes() >= log.part_bytes() {
             break;

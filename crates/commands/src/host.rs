@@ -48,6 +48,12 @@ pub trait Host {
         Time(0)
     }
 
+    /// Raises the log's date watermark, and says whether a recovery would find that yet.
+    fn save_date_watermark(&mut self, dates: scatterback_log::Dates) -> bool {
+        scatterback_log::dates::raise_watermark(self.log(), dates);
+        true
+    }
+
     /// Whether a write may be appended now.
     fn writes(&self) -> Writes;
 

@@ -40,7 +40,6 @@ mod decimal;
 mod departed;
 mod failovers;
 pub mod families;
-mod forgotten;
 pub mod guesses;
 mod host;
 pub mod jobs;

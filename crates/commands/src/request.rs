@@ -5,7 +5,6 @@ use crate::blocking::{self, Attempt};
 use crate::claims::{is_removed_from, removal_by};
 use crate::failovers;
 use crate::families::{auth, channels, transactions};
-use crate::forgotten;
 use crate::host::{Access, Host, Writes};
 use crate::jobs::{self, Jobs, Reach, Task};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused, too_large};
@@ -21,11 +20,12 @@ use crate::table::{Command, Run};
 use crate::trades::Trades;
 use crate::users::Role;
 use crate::view::{Effects, FRESH_BYTE_WORK, STEP_WORK, View};
-use crate::written::{Overwrites, Written};
+pub use crate::written::admission::late;
+use crate::written::{Named, Timed, admission, dating, effect};
 use bumpalo::Bump;
-use scatterback_log::{AppendError, Kind, Rank, Write};
+use scatterback_log::{AppendError, Kind, Log, Rank, Write};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::late;
+use scatterback_protocol::stamp;
 use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, SlotRange, Time};
 use std::time::Duration;
@@ -54,8 +54,13 @@ pub struct Request<'a> {
 /// What decides whether a request may run after those that have run before it.
 #[derive(Clone, Copy)]
 pub struct Standing<'a> {
-    pub stamp: late::Stamp,
-    /// That has come with the request, so its sender is to be told if it is late.
+    /// The node's own is on its own clock.
+    pub stamp: stamp::Stamp,
+    /// The node has seen its client close before the deadline, or read on. That matters only below feature level 9.
+    pub is_hasty: bool,
+    /// It has waited for its keys since then, and makes no later request late.
+    pub sent_by: Option<Time>,
+    /// The stamp has come with the request, so its sender is to be told if it is late.
     pub is_forwarded: bool,
     /// When the last reply was sent that its client has acknowledged since it hung up.
     pub taken_at: Time,
@@ -68,12 +73,10 @@ pub struct Standing<'a> {
 impl Default for Standing<'_> {
     /// For the node's own work, which nothing is ahead of.
     fn default() -> Self {
-        let stamp = late::Stamp {
-            until: Time::NEVER,
-            ..late::Stamp::default()
-        };
         Standing {
-            stamp,
+            stamp: stamp::Stamp::NEVER_LATE,
+            is_hasty: false,
+            sent_by: None,
             is_forwarded: false,
             taken_at: Time(0),
             number: 0,
@@ -145,8 +148,7 @@ pub struct Call<'a: 'log, 'log> {
     /// For `ONCE`.
     pub(crate) ledger: &'log mut Ledger,
     pub(crate) receipts_kept: Duration,
-    pub(crate) written: &'log mut Written,
-    pub(crate) stamp: late::Stamp,
+    pub(crate) named: &'log mut Named,
 }
 
 impl<'a> Request<'a> {
@@ -245,7 +247,7 @@ impl<'a> Request<'a> {
         });
         let (first_sent_ms, is_repeated) = (call.first_sent_ms, call.is_repeated);
         let has_used_time = call.keys.has_used_time();
-        let (effects, publications) = (call.keys.into_effects(), call.publications);
+        let (mut effects, publications) = (call.keys.into_effects(), call.publications);
         self.tally.work += effects.work;
         self.tally.has_used_time |= has_used_time;
         if has_used_time && !self.host.knows_time() {
@@ -269,14 +271,28 @@ impl<'a> Request<'a> {
         if !publications.is_empty() && self.host.myself().is_none() {
             return Err(refused("TRYAGAIN this node has not joined the cluster"));
         }
-        if self.shared.written.has_named() || !publications.is_empty() {
-            self.admit_write(slot, &effects.writes)?;
+        let is_write = !self.shared.written.named.is_empty() || !publications.is_empty();
+        let timed = (is_write || !effects.writes.is_empty()).then(|| admission::timed(self));
+        if let Some(timed) = timed.as_ref().filter(|_| is_write) {
+            self.shared.written.named.tidy();
+            self.admit_write(timed, slot, &effects.writes)?;
         }
         let needs_no_append = effects.writes.is_empty()
             || effects
                 .only_expiries
                 .is_some_and(|at_ms| self.may_expire_unwritten(at_ms));
-        if needs_no_append {
+        let traced = timed.as_ref().and_then(|timed| {
+            admission::date(
+                self,
+                timed,
+                (slot, final_above),
+                &mut effects,
+                needs_no_append,
+            )
+        });
+        if traced.is_some() {
+            self.session.freshness.note_write();
+        } else if needs_no_append {
             (self.session.freshness).note_read(self.tally.command, effects.work);
             self.confirm(slot_if_any)?;
         } else if has_used_time
@@ -288,11 +304,15 @@ impl<'a> Request<'a> {
             return Err(Stop::Held(slot, Cause::Unconfirmed));
         }
         let appended = if needs_no_append {
-            Seq(0)
+            traced.unwrap_or_default()
         } else {
-            self.append(slot, &effects, first_sent_ms)?
+            self.append(slot, &mut effects, first_sent_ms)?
         };
-        (self.shared.written).end_request(self.standing.stamp.writer, self.clock.now);
+        if let Some(timed) = timed.as_ref().filter(|_| is_write) {
+            self.shared
+                .written
+                .end_request(timed, self.standing.sent_by, self.clock.now);
+        }
         self.tally.shown = self.tally.shown.max(effects.newest_seen).max(appended);
         if let Some(at_ms) = effects.first_expiry_ms
             && !(self.is_first_in_line && self.host.log().is_saved(self.tally.shown))
@@ -337,7 +357,7 @@ impl<'a> Request<'a> {
             stats: &mut self.shared.stats,
             ledger: &mut self.shared.ledger,
             receipts_kept: self.shared.config.receipts_kept,
-            written: &mut self.shared.written,
+            named: &mut self.shared.written.named,
             slot,
             names_no_key: slot.is_none() || self.tally.found_slot.is_some(),
             script_seed: None,
@@ -349,7 +369,6 @@ impl<'a> Request<'a> {
             publications: Vec::new(),
             is_repeated: false,
             is_map_behind,
-            stamp: self.standing.stamp,
         }
     }
 
@@ -471,7 +490,7 @@ impl<'a> Request<'a> {
     }
 
     /// Has these keys fetched. Fails if one of them may be in a segment that is lost.
-    fn fetch(&mut self, slot: Slot, keys: &[&[u8]]) -> Outcome {
+    pub(crate) fn fetch(&mut self, slot: Slot, keys: &[&[u8]]) -> Outcome {
         let (mut outcome, mut first) = (Ok(()), Fetch::Ended);
         for key in keys {
             match crate::commit::fetch(self.host, slot, key) {
@@ -537,64 +556,25 @@ impl<'a> Request<'a> {
     /// Whether the write that has just run on a view may take effect. That is asked even if it has changed
     /// nothing, since it might have after the older ones.
     #[inline]
-    fn admit_write(&mut self, slot: Slot, writes: &[Write]) -> Outcome {
+    fn admit_write(&mut self, timed: &Timed, slot: Slot, writes: &[Write]) -> Outcome {
         // A blocked request keeps the place that it had when it first ran, and a hang-up ends it.
         if self.session.wait.is_some() {
             return Ok(());
         }
         self.await_turn(Some(slot))?;
-        let (stamp, now) = (self.standing.stamp, self.clock.now);
+        let (stamp, now) = (&timed.stamp, self.clock.now);
         let written = &mut self.shared.written;
-        let sent_by = || late::earlier(self.session.began.unwrap_or(now), stamp.waited);
-        if written.is_kept(stamp.writer, sent_by, now) {
+        if written.is_kept(stamp.writer, timed.sent_by(), now) {
             return Err(Stop::Held(slot, Cause::Kept));
         }
         // The waiter's own pop would wait for the write of a client that has hung up.
         if !self.session.has_hung_up
-            && stamp.yields.is_none()
+            && !stamp.may_have_left()
             && (self.shared.waiters.claims).hold_up(written, self.host.log(), now)
         {
             return Err(Stop::Held(slot, Cause::Owed));
         }
-        if self.standing.is_forwarded
-            && written.may_follow_hidden_pause(stamp, self.host.confirmed_at())
-            && !Mutant::StampOutlivesPause.is_on()
-            && !self.session.freshness.confirm_beforehand(self.host)
-        {
-            return Err(Stop::Held(slot, Cause::Unconfirmed));
-        }
-        if stamp.until > now || stamp.finishes || !written.has_named() {
-            return Ok(());
-        }
-        if written.conflicts(stamp) && !Mutant::RunLateWrites.is_on() {
-            written.keep_for_repeat(stamp, now);
-        } else if (!stamp.is_from_before(self.host.inherited_until())
-            || Mutant::IgnoreEarlierOwner.is_on())
-            && (stamp.yields.is_none() || !self.replaces_forgotten(writes))
-        {
-            return Ok(());
-        }
-        Err(match self.standing.is_forwarded {
-            true => Stop::Refused(late(self.shared.written.reading(now)).into()),
-            false => Stop::Held(slot, Cause::Late),
-        })
-    }
-
-    /// For a write that yields. Hidden entries, such as its receipt, do not count.
-    #[cold]
-    fn replaces_forgotten(&mut self, writes: &[Write]) -> bool {
-        (self.shared.written.replaced_of(writes).into_iter())
-            .any(|key| forgotten::is_newer(key, self.standing.stamp, self.host, self.shared))
-    }
-
-    /// Whether a flush may begin, which writes every key.
-    pub fn admit_flush(&mut self) -> Outcome {
-        self.await_turn(None)?;
-        let late::Stamp { until, yields, .. } = self.standing.stamp;
-        match self.shared.written.has_any_since(until) || until < self.host.inherited_until() {
-            true if yields.is_none() => Err(Stop::Held(Slot::default(), Cause::Late)),
-            _ => Ok(()),
-        }
+        admission::judge(self, timed, slot)
     }
 
     #[inline]
@@ -633,7 +613,7 @@ impl<'a> Request<'a> {
     fn append(
         &mut self,
         slot: Slot,
-        effects: &Effects,
+        effects: &mut Effects,
         first_sent_ms: Option<u64>,
     ) -> Outcome<Seq> {
         let writes = &effects.writes[..];
@@ -651,19 +631,24 @@ impl<'a> Request<'a> {
             self.await_jobs(slot, writes)?;
         }
         let log = self.host.log();
-        let unsaved_before = log.unsaved_bytes();
+        let (unsaved_before, only_removes) = (log.unsaved_bytes(), effects.only_removes);
         // A request that has read no key replaces values, and does not change them.
         log.may_patch =
             effects.hits > 0 && self.shared.feature_level >= Some(FeatureLevel::RELEASE_0_4);
         log.are_sizes_checked = effects.are_sizes_checked;
-        let appended = match first_sent_ms {
-            Some(sent_ms) if effects.only_removes => {
-                log.append_removal_sent_at(slot, writes, sent_ms)
-            }
+        let append = |log: &mut Log, writes: &[Write]| match first_sent_ms {
+            Some(sent_ms) if only_removes => log.append_removal_sent_at(slot, writes, sent_ms),
             Some(sent_ms) => log.append_sent_at(slot, writes, sent_ms),
-            None if effects.only_removes => log.append_removal(slot, writes),
+            None if only_removes => log.append_removal(slot, writes),
             None => log.append(slot, writes),
         };
+        let mut appended = append(log, writes);
+        if appended == Err(AppendError::OutOfMemory)
+            && dating::squeeze(&mut effects.writes, slot, log)
+        {
+            appended = append(log, &effects.writes);
+        }
+        let writes = &effects.writes[..];
         (log.may_patch, log.are_sizes_checked) = (false, false);
         let seq = appended.map_err(|error| match error {
             AppendError::OutOfMemory => self.refuse_growth(slot, writes),
@@ -691,58 +676,40 @@ impl<'a> Call<'a, '_> {
         self.args = args;
         let is_write = command.writes && self.role != Role::ReadOnly;
         let before = self.reply.written().len();
-        let mut overwrites = is_write.then(|| Overwrites::of(command, args)).flatten();
-        if is_write && self.stamp.finishes && !self.is_scripted && !self.spare_newer(command)? {
-            return Ok(());
-        }
-        let (args, puts) = (self.args, self.keys.puts());
-        match run(self) {
+        let puts = self.keys.puts();
+        let has_failed = match run(self) {
             Err(Stop::Error(text)) => {
                 self.reply.rewind(before);
                 self.reply.error(&text);
-                overwrites = None;
+                true
             }
-            outcome => outcome?,
-        }
+            outcome => outcome.map(|()| false)?,
+        };
+        let has_put = self.keys.puts() > puts;
         if let Some(to) = command.destination(args) {
             // (rule: no-torn-transactions)
             (command.keys_in(args)).for_each(|from| self.keys.pass_ties(from, to));
         }
         if is_write {
-            self.written.name_all(command, args, overwrites);
+            effect::note(
+                self.named,
+                (command, args),
+                (has_put, has_failed),
+                &self.keys,
+            );
         }
         if is_write
-            && overwrites.is_none_or(|it| it.of_members)
-            && self.keys.puts() > puts
+            && has_put
+            && !command.effect.discards()
             && let Some(removal) = removal_by(command, args)
         {
             (command.keys_in(args))
                 .filter(|key| is_removed_from(command, args, removal, key))
-                .for_each(|key| self.written.note_removal(key, removal));
+                .for_each(|key| self.named.note_removal(key, removal));
         }
         let replied = self.reply.written().len() - before;
         self.keys.charge(replied * FRESH_BYTE_WORK)
     }
-
-    /// Drops the arguments that would undo others' overwrites. If nothing is left to run, it gives the reply.
-    #[cold]
-    fn spare_newer(&mut self, command: &Command) -> Outcome<bool> {
-        let left = self.written.spare(command, self.args, self.stamp);
-        let is_plain = Overwrites::of(command, self.args).is_some();
-        match (&left, command.name().as_str()) {
-            (Some(args), _) => self.args = self.keys.keep_all(args)?,
-            (None, "set" | "setex" | "psetex" | "mset" | "hmset") if is_plain => self.reply.ok(),
-            (None, _) if is_plain => self.reply.integer(0),
-            (None, _) => self.reply.error(&late(self.stamp.sent)),
-        }
-        Ok(left.is_some())
-    }
-}
-
-/// The error for a late write. It has a reading of the clock that stamps go by.
-pub fn late(now: Time) -> String {
-    let why = "another client has written this key since this one gave up waiting";
-    format!("{} {} {why}", late::LATE, now.0)
 }
 
 fn try_again(why: &str) -> Stop {

@@ -74,6 +74,8 @@ pub struct Session {
     pub requests: u64,
     /// When the front request was first run, if that was in an earlier turn.
     pub began: Option<Time>,
+    /// That of its last write, on the cluster's clock, if this node is its door.
+    pub(crate) last_date: Time,
     pub freshness: Freshness,
     /// What the front request is blocked for.
     pub wait: Option<Box<Wait>>,

@@ -6,6 +6,7 @@ use crate::failovers::Failovers;
 use crate::families::cluster::MapReplies;
 use crate::families::functions::Messenger;
 use crate::families::slowlog::Slowlog;
+use crate::host::Host;
 use crate::jobs::{self, Jobs};
 use crate::new_keys::NewKeys;
 use crate::next_map::EncodedMap;
@@ -79,7 +80,6 @@ pub struct Shared {
     pub(crate) guesses: crate::guesses::Guesses,
     pub(crate) ledger: Ledger,
     pub(crate) written: Written,
-    pub marks: crate::forgotten::Marks,
     pub(crate) new_keys: NewKeys,
     /// How many pages of collections were written since the sweeper last looked.
     pub(crate) pages_written: usize,
@@ -108,11 +108,13 @@ impl Shared {
         }
     }
 
-    /// To be called before requests are run, with the map if this node may serve by one.
+    /// To be called before requests are run, after [`Self::follow_map`].
     #[inline]
-    /// This node's clock has stood still for so long.
-    pub fn note_hidden_pauses(&mut self, length: Duration) {
-        self.written.note_pause(length);
+    pub fn follow_clocks(&mut self, now: Time, host: &mut dyn Host) {
+        self.written.clocks.follow(host, self.feature_level);
+        if let Some(time) = self.written.clocks.steady_time(now) {
+            scatterback_log::dates::set_time(host.log(), time);
+        }
     }
 
     /// The log has dropped its records after this one (rule: stranded-writes-are-dropped).
@@ -122,6 +124,7 @@ impl Shared {
         self.new_keys.lose_track();
     }
 
+    /// To be called before requests are run, with the map if this node may serve by one.
     pub fn follow_map(&mut self, map: Option<&ClusterMap>) {
         self.feature_level = map.map(|it| it.feature_level).or(self.feature_level);
         let revision = map.map(|it| it.functions.revision);

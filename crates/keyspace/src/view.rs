@@ -471,10 +471,10 @@ impl<'a, 'log> View<'a, 'log> {
         Ok(())
     }
 
-    /// Whether it has written this key.
+    /// The kind of what it has written to this key, if anything.
     #[inline]
-    pub fn has_written(&self, key: &[u8]) -> bool {
-        self.position(key).is_some()
+    pub fn written(&self, key: &[u8]) -> Option<Kind> {
+        Some(self.effects.writes[self.position(key)?].kind)
     }
 
     /// It rises with each write, also of a key that has one already.

@@ -124,6 +124,10 @@ impl Host for NodeHost<'_> {
         (self.master.as_deref_mut()).map_or(Duration::ZERO, Master::take_hidden_pauses)
     }
 
+    fn save_date_watermark(&mut self, dates: scatterback_log::Dates) -> bool {
+        scatterback_log::dates::save_watermark(self.log(), dates)
+    }
+
     fn inherited_until(&self) -> Time {
         (self.master.as_deref()).map_or(self.now, Master::inherited_until)
     }

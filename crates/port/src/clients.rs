@@ -130,7 +130,7 @@ impl Clients {
         (self.now, self.has_news) = (clock.now, false);
         self.shared.census.started_at.get_or_insert(clock.now);
         self.shared.follow_map(host.map());
-        self.shared.note_hidden_pauses(host.take_hidden_pauses());
+        self.shared.follow_clocks(clock.now, host);
         (self.shared.walks).follow(host, self.shared.census.connections_ever, clock.now);
         ended::forget(&mut self.shared, &self.connections, SERVE_WORK);
         self.shared.snapshots.hold.poll(clock.now, host.log());
@@ -185,7 +185,6 @@ impl Clients {
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
         self.deliver_messages();
         let log = host.log();
-        self.shared.marks.end_turn(clock.now, log.last_seq());
         self.latencies.end_turn(clock.now, |seq| log.is_saved(seq));
         if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
             self.arena = Bump::new();

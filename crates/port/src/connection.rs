@@ -26,7 +26,8 @@ use scatterback_commands::{Access, Command, Conditions, Host, Role};
 use scatterback_keyspace::outcome::{Cause, Outcome, Stop, refused};
 use scatterback_keyspace::read_ahead::read_ahead;
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::late::{FULL_BYTES, Sighting, Socket, Stamp};
+use scatterback_protocol::late::{FULL_BYTES, Sighting, Socket};
+use scatterback_protocol::stamp::{Stamp, Undated};
 use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Clock, Slot, Time};
 use scatterback_resp::parser::{Parsed, Parser};
@@ -597,6 +598,8 @@ impl Connection {
             is_first_in_line,
             standing: Standing {
                 stamp,
+                is_hasty: false,
+                sent_by: None,
                 is_forwarded: false,
                 taken_at: self.sender.presence.taken_at(),
                 number,
@@ -623,7 +626,10 @@ impl Connection {
             until = Time::NEVER;
         }
         Stamp {
-            until,
+            date: context.clock.now,
+            seen: until,
+            deadline: until,
+            undated: Some(Undated::Open),
             sent: context.clock.now,
             writer: self.session.id,
             ..Stamp::default()

@@ -167,6 +167,9 @@ pub struct Prepare {
     /// For each key in `named`, how much of its value the commands may have replaced. Older builds send none.
     #[n(8)]
     pub marks: Option<Vec<u8>>,
+    /// The hashes of the fields that the commands name in those keys, each after its key's. It needs feature level 9.
+    #[n(9)]
+    pub fields: Option<Vec<(u64, u64)>>,
     /// The worst that its commands do to the elements of one of the `named` keys.
     #[n(20)]
     pub removal: Option<Removal>,
@@ -184,7 +187,7 @@ pub enum Removal {
     Discard,
 }
 
-/// What a participant needs of a request's [stamp](crate::late::Stamp) (rule: no-late-writes).
+/// What a participant needs of a request's [stamp](crate::stamp::Stamp) (rule: no-late-writes).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Claim {
     #[n(0)]
@@ -198,12 +201,25 @@ pub struct Claim {
     /// It has been late before, so its keys are kept for it if it is late again.
     #[n(3)]
     pub is_repeat: bool,
-    /// As in the stamp. It is set only from feature level 8 on.
+    /// As in an undated stamp, unless its client is there.
     #[n(4)]
-    pub yields: Option<crate::late::Yield>,
+    pub yields: Option<crate::stamp::Undated>,
     /// Its commands have run, and only add to what their keys hold.
     #[cbor(n(5), default)]
     pub only_adds: bool,
+    /// From feature level 9 on, this takes the place of `overdue_ns`, `yields` and `only_adds`.
+    #[n(6)]
+    pub dated: Option<DatedClaim>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct DatedClaim {
+    /// The stamp's `date`, `seen`, `deadline` and `sent`, on its door's clock.
+    #[n(0)]
+    pub times: [u64; 4],
+    /// Adding this to them gives the cluster's time.
+    #[n(1)]
+    pub to_steady: i64,
 }
 
 impl TradeMessage {

@@ -104,6 +104,8 @@ listed_enum! {
         EndProvenAfterRestart,
         EndBeforeReadOnlyHead,
         OldStoreRefused,
+        JudgedByDates,
+        WriteWasLate,
         ProxyRefusedLateWrite,
         ProxyRepeatedLateWrite,
         ProxyHeldWriteInOrder,

@@ -483,10 +483,30 @@ listed_enum! {
         FunctionsOverwritten,
         /// A change to the functions counts as made when nothing is left to change (rule: functions-change-once).
         FunctionsWithoutReceipts,
-        /// A write that is to yield replaces another sender's (rule: no-late-writes).
-        NeverYield,
-        /// It replaces a newer value that its master has forgotten or inherited (rule: no-late-writes).
-        YieldOnlyToRemembered,
+        /// An overwrite undoes an addition even after its deadline (rule: no-late-writes).
+        NoDeadline,
+        /// A write undoes a newer overwrite before its deadline (rule: no-late-writes).
+        OverwriteHasGrace,
+        /// A write of a field runs if the master has forgotten which fields were written (rule: no-late-writes).
+        ForgottenFieldsRun,
+        /// Any change of a key makes any write late (rule: no-late-writes).
+        OneDateForAll,
+        /// A write is late if the master has forgotten the writes since its stamp (rule: no-late-writes).
+        RefuseWhatIsForgotten,
+        /// A write counts from when it runs (rule: no-late-writes).
+        RecordRunTime,
+        /// A write counts from its date against other doors too (rule: no-late-writes).
+        TrustDoorsClock,
+        /// No key is kept for the repeat of a late write (rule: no-late-writes).
+        NoKeeping,
+        /// A write that changes nothing leaves no trace (rule: no-late-writes).
+        NoOpLeavesNoDate,
+        /// An entry has only the dates of the write that made it (rule: no-late-writes).
+        DropEarlierDates,
+        /// A key that is not settled counts as never written (rule: no-late-writes).
+        JudgeUnsettled,
+        /// A flush does not raise the date watermark (rule: no-late-writes).
+        FlushLeavesNoDate,
         /// A stamp is believed before the jurors can have shown a hidden pause (rule: no-late-writes).
         StampOutlivesPause,
         /// A proxy vouches for every write for ever (rule: no-late-writes).

@@ -84,7 +84,7 @@ pub fn client(request: &mut Request) -> Outcome {
     match (Keyword::new(request.args[1]).as_str(), &request.args[2..]) {
         ("id", []) => reply.integer(session.id),
         ("clock", version) if version.is_empty() || version == [STAMP_VERSION.as_bytes()] => {
-            reply.integer(request.shared.written.reading(request.clock.now).0)
+            reply.integer(request.shared.written.clocks.reading(request.clock.now).0)
         }
         ("clock", [which]) if which.eq_ignore_ascii_case(b"steady") => {
             match request.host.steady_clock() {
@@ -183,14 +183,14 @@ pub fn client(request: &mut Request) -> Outcome {
                 Proxied {
                     request: (session.id, session.requests + 1),
                     name: integer(name)?,
-                    vouched_until: request.shared.written.time_of(nanoseconds(until)?),
+                    vouched_until: request.shared.written.clocks.time_of(nanoseconds(until)?),
                     waited: nanoseconds(waited)? - Time(0),
                 },
             );
             reply.ok();
         }
         ("vouch", [until, names @ ..]) if names.len() <= VOUCHED_MAX => {
-            let until = request.shared.written.time_of(nanoseconds(until)?);
+            let until = request.shared.written.clocks.time_of(nanoseconds(until)?);
             request.tally.work += names.len() * LOOKUP_WORK;
             for name in names {
                 request.shared.waiters.vouch(integer(name)?, until);

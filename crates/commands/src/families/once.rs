@@ -8,7 +8,8 @@ use crate::outcome::{Outcome, Stop, refused};
 use crate::receipts::RequestId;
 use crate::request::Request;
 use crate::table::Command;
-use scatterback_protocol::late::Stamp;
+use crate::written::admission;
+use scatterback_protocol::stamp::Stamp;
 
 /// How many arguments come before the wrapped command.
 pub const PREFIX_ARGS: usize = scatterback_resp::shape::ONCE_PREFIX_ARGS;
@@ -19,7 +20,8 @@ const OUT_OF_TURN: Stop = refused("TRYAGAIN a write that this one follows may ha
 
 pub fn once(request: &mut Request) -> Outcome {
     run(request).inspect_err(|_| {
-        (request.shared.written).note_refusal(request.session.id, request.clock.now)
+        let stamp = Some(&request.standing.stamp).filter(|_| request.standing.is_forwarded);
+        (request.shared.written).note_refusal(request.session.id, stamp, request.clock.now)
     })
 }
 
@@ -63,9 +65,9 @@ fn parse_id<'a>(request: &mut Request<'a>) -> Outcome<RequestId<'a>> {
     };
     let (sent_ms, stamp) = Stamp::split(request.args[4]).ok_or(NOT_NUMBERS)?;
     if let Some(stamp) = stamp {
-        let stamp = request.shared.written.adopt(stamp, request.clock.now);
-        (request.standing.stamp, request.standing.is_forwarded) = (stamp, true);
-        if (request.shared.written).is_out_of_turn(request.session.id, stamp) {
+        admission::adopt(request, stamp);
+        let (stamp, written) = (&request.standing.stamp, &request.shared.written);
+        if written.is_out_of_turn(request.session.id, stamp) {
             return Err(OUT_OF_TURN);
         }
     }

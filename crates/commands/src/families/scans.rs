@@ -7,15 +7,16 @@
 
 use super::cluster::my_slots;
 use crate::arguments::{Args, Keyword, excerpt, integer};
+use crate::glob;
 use crate::outcome::{Cause, NO_MAP, Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from, refused};
 use crate::request::Request;
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, check_work};
-use crate::{forgotten, glob};
+use crate::written::{admission, flush};
 use bumpalo::Bump;
 use scatterback_keyspace::collection::Type;
 use scatterback_log::{Entry, Kind, PLACE_STEP};
-use scatterback_protocol::late::{GRACE, Stamp};
-use scatterback_protocol::{Slot, SlotRange, Time};
+use scatterback_protocol::stamp::Stamp;
+use scatterback_protocol::{Slot, SlotRange};
 
 /// `COUNT` is a hint, and no more than this is taken.
 const COUNT_MAX: usize = 10_000;
@@ -92,8 +93,7 @@ pub fn inslots(request: &mut Request) -> Outcome {
         && !rest.is_empty()
     {
         let stamp = Stamp::split(stamp).and_then(|it| it.1);
-        let stamp = stamp.filter(|it| it.yields.is_some()).ok_or(SYNTAX)?;
-        request.standing.stamp = request.shared.written.adopt(stamp, request.clock.now);
+        admission::adopt(request, stamp.ok_or(SYNTAX)?);
         command = rest;
     }
     let name = Keyword::new(command[0]);
@@ -275,16 +275,11 @@ pub fn flushall(request: &mut Request) -> Outcome {
             "ERR flushing is disabled: start the node with --allow-flush",
         ));
     }
-    if request.session.flush_cursor.is_none() {
-        request.admit_flush()?;
-        request.session.is_flush_partial = false;
-    }
-    let proxy = request.session.fence.as_ref().and_then(|it| it.writer());
-    (request.shared.written).note_flush(proxy.unwrap_or(request.session.id), request.clock.now);
+    let spares = flush::admit_step(request)?;
     let cursor = begin_step(request, request.session.flush_cursor.unwrap_or(0))?;
     let cursor = match request.session.flush_cursor {
         // It would delete what the client goes on to write over another connection.
-        Some(_) if request.session.has_hung_up => Err(FLUSH_GIVEN_UP),
+        Some(_) if request.session.has_hung_up && spares.is_none() => Err(FLUSH_GIVEN_UP),
         _ => cursor.ok_or(FLUSH_OUTRUN),
     };
     let cursor = cursor.inspect_err(|_| {
@@ -294,12 +289,9 @@ pub fn flushall(request: &mut Request) -> Outcome {
     let (found, next) = walk(request, cursor, FLUSH_ENTRIES_PER_STEP, None)?;
     let next = next.map(|next| give_out(request, next)).transpose()?;
     let this = request.session.flush_cursor.unwrap_or(0);
-    let stamp = request.standing.stamp;
-    if stamp.yields.is_some() {
-        request.standing.stamp.until = Time::NEVER;
-    }
     for Found { slot, key, .. } in found {
-        if stamp.yields.is_some() && outlives_flush(request, key, stamp) {
+        if spares.is_some_and(|it| flush::is_late_for(request, &it, slot, key)) {
+            request.session.is_flush_partial = true;
             continue;
         }
         request.on_slot(Some(slot), |call| {
@@ -319,21 +311,6 @@ pub fn flushall(request: &mut Request) -> Outcome {
     }
     request.reply.ok();
     Ok(())
-}
-
-/// The flush of a client that has hung up leaves what others have written since (rule: no-late-writes). Like any
-/// write, it is not checked for its first moments.
-fn outlives_flush(request: &mut Request, key: &[u8], stamp: Stamp) -> bool {
-    let written = &mut request.shared.written;
-    if request.clock.now - stamp.until < GRACE {
-        return false;
-    }
-    written.begin_request();
-    written.name(key, true);
-    let is_late = written.is_late(stamp, request.host.inherited_until())
-        || forgotten::is_newer(key, stamp, request.host, request.shared);
-    request.session.is_flush_partial |= is_late;
-    is_late
 }
 
 impl<'a> Scan<'a> {

@@ -13,7 +13,7 @@ use crate::table::Command;
 use crate::trades::check_name;
 use crate::users::Role;
 use crate::view::STEP_WORK;
-use crate::written::Overwrites;
+use crate::written::effect;
 use scatterback_lua::{Answer, Invocation, Script, Server};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::trade::{OTHER_SLOT, UNREPEATABLE};
@@ -320,7 +320,7 @@ impl Gateway<'_, '_, '_> {
                 // The keys that are only replaced are borrowed together at the end.
                 let is_blind =
                     matches!(command.name().as_str(), "set" | "setex" | "psetex" | "mset")
-                        && Overwrites::of(command, args).is_some();
+                        && effect::is_blind(command, args);
                 if !is_blind {
                     self.call.keys.borrow(command.keys_in(args))?;
                 }

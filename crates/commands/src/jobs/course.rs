@@ -11,14 +11,15 @@ use crate::request::{Call, Request};
 use crate::shared::Shared;
 use crate::view::FRESH_BYTE_WORK;
 use crate::waits::{BACKED_UP, BACKLOG_MAX, HOLD_MAX, WAITED_IN_VAIN};
+use crate::written::admission;
 use bytesize::ByteSize;
 use scatterback_keyspace::loan::{CALLED_IN, Loan, Terms};
 use scatterback_keyspace::plan::Sizes;
 use scatterback_log::{Log, Rank};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::ALONE;
-use scatterback_protocol::late::LATE;
 use scatterback_protocol::machine::ClientId;
+use scatterback_protocol::stamp::LATE;
 use scatterback_protocol::{FeatureLevel, Seq, Slot, Time};
 use scatterback_workers::{Halt, Place, Status, Worker};
 use std::sync::{Arc, Weak};
@@ -118,9 +119,8 @@ fn perform_on_either_thread<'a>(
     {
         return Err(refused(crate::SEND_WHOLE));
     }
-    // The rest of a split write asks who else has written each key, which only this thread knows.
     let config = &request.shared.config.jobs;
-    let must_stay = request.standing.stamp.finishes || config.limits.time.is_zero();
+    let must_stay = config.limits.time.is_zero();
     let short_work = config.short_work;
     if let Some(id) = id.filter(|_| request.session.job.is_none()) {
         request.session.job = take_over(&mut request.shared.jobs, slot, id);
@@ -343,6 +343,7 @@ impl Job {
             unreachable!("it has a place")
         };
         let replay = self.slot.and_then(|slot| replay_of(slot, request.host));
+        let date = admission::timed(request).steady_date(request.clock.now);
         let (seed, knew_time) = (request.seed(), request.host.knows_time());
         let not_joined = refused("TRYAGAIN this node has not joined the cluster");
         let (log, shared) = (
@@ -359,6 +360,7 @@ impl Job {
             final_above: replay.map(|it| it.0),
             wall_ms: request.clock.wall_ms,
             seed,
+            date,
             sizes: Sizes::of(log, may_stage, shared.config.jobs.short_work),
             bytes_max: shared.config.jobs.limits.bytes_of_one(),
             // A longer one could get its connection closed.
@@ -504,7 +506,7 @@ impl Finished {
         let writes = self.commit.iter().flat_map(Commit::last_record);
         call.keys.adopt(&output.summary, writes);
         self.commit.as_ref().map_err(Stop::clone)?;
-        call.written.adopt_named(&output.named);
+        call.named.clone_from(&output.named);
         call.publications.clone_from(&output.publications);
         if call.first_sent_ms.is_some() && call.slot.is_some() {
             let held = output

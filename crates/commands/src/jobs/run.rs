@@ -6,12 +6,12 @@ use crate::outcome::{Outcome, TOO_MUCH};
 use crate::pubsub::{PubSub, Publication};
 use crate::receipts::{self, Ledger};
 use crate::reply::Reply;
-use crate::request::{Call, Standing};
+use crate::request::Call;
 use crate::script_cache::ScriptCache;
 use crate::stats::Stats;
 use crate::users::Role;
 use crate::view::{Summary, View};
-use crate::written::{Named, Written};
+use crate::written::{Named, dating};
 use bumpalo::Bump;
 use scatterback_keyspace::loan::{CALLED_IN, Loan};
 use scatterback_keyspace::plan::{Plan, Sizes};
@@ -35,6 +35,8 @@ pub struct Brief {
     pub final_above: Option<Seq>,
     pub wall_ms: u64,
     pub seed: u64,
+    /// For the entries that it writes, if they get any.
+    pub date: Option<scatterback_protocol::Time>,
     pub sizes: Sizes,
     pub bytes_max: usize,
     pub reply_bytes_max: usize,
@@ -118,7 +120,7 @@ impl Brief {
         (keys.may_chunk, keys.level) = (setting.may_chunk, setting.level);
         let mut reply = Reply::of_at_most(self.reply_bytes_max);
         reply.resp3 = setting.resp3;
-        let (mut stats, mut written) = (Stats::default(), Written::default());
+        let (mut stats, mut named) = (Stats::default(), Named::default());
         let (mut sandbox, mut ledger) = (None, Ledger::default());
         let mut call = Call {
             args: &[],
@@ -144,8 +146,7 @@ impl Brief {
             // The serving thread sees to the receipt and the stamp.
             ledger: &mut ledger,
             receipts_kept: Duration::ZERO,
-            written: &mut written,
-            stamp: Standing::default().stamp,
+            named: &mut named,
         };
         let mut in_receipt = None;
         let plan = (self.task.borrow(&arena).run(&mut call))
@@ -154,6 +155,10 @@ impl Brief {
                 if let Some((client, seq)) = self.receipt.filter(|_| setting.slot.is_some()) {
                     let reply = call.reply.written();
                     in_receipt = receipts::save_in_parts(&mut call.keys, (&client, seq), reply)?;
+                }
+                call.named.shrink();
+                if let Some(date) = self.date {
+                    dating::date(call.keys.writes_mut(), call.named, date);
                 }
                 call.keys.plan(self.sizes)
             });
@@ -164,7 +169,7 @@ impl Brief {
             in_receipt,
             summary,
             publications,
-            named: written.take_named(),
+            named,
             stats,
         };
         Report {

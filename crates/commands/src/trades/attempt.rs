@@ -4,14 +4,14 @@ use super::order::Needs;
 use super::run::{Ran, Run};
 use super::{BATCH_BYTES, FREED_A_TURN, KEY_WORK, MESSAGE_WORK, PATIENCE, PATIENCE_MAX, TURN_WORK};
 use crate::jobs::KILLED;
-use crate::written::Written;
+use crate::written::{Timed, Written};
 use scatterback_keyspace::borrowed::Borrowed;
 use scatterback_log::{Write, WriteList};
-use scatterback_protocol::late::{LATE, Stamp, Yield};
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::stamp::{LATE, Undated};
 use scatterback_protocol::trade::{
-    Borrow, Claim, LoanId, Prepare, TradeId, TradeMessage, TradeStep,
+    Borrow, Claim, DatedClaim, LoanId, Prepare, TradeId, TradeMessage, TradeStep,
 };
 use scatterback_protocol::{LogId, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -19,6 +19,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 const KEYS_AT_ONCE: usize = 256;
+/// A participant is told of so many fields in one message. With more, any change of their keys counts.
+const FIELDS_MAX: usize = 1 << 14;
 /// A message that has writes tells for so many keys whether commands have named them.
 pub const NAMED_AT_ONCE: usize = TURN_WORK / KEY_WORK;
 /// A wide attempt locks nothing while the older ones of its home wait for so many slots.
@@ -49,7 +51,7 @@ pub struct Attempt {
     pub ticket: Weak<TradeId>,
     /// Its place among the clients that have hung up.
     pub number: u64,
-    pub stamp: Stamp,
+    pub stamp: Timed,
     /// Its client had sent it by then.
     pub sent_by: Time,
     pub terms: Terms,
@@ -227,8 +229,9 @@ impl Attempts {
                 it.progress.is_queued = ahead >= AWAITED_MAX;
                 // It would turn out to be late only after most of its work.
                 let is_late = it.terms.needs.may_write
-                    && it.stamp.yields != Some(Yield::ToKnown)
-                    && written.has_forgotten(it.stamp.until);
+                    && it.stamp.steady_seen().is_none()
+                    && !it.stamp.is_hasty
+                    && written.has_forgotten(it.stamp.since);
                 if is_late && !it.progress.is_queued {
                     it.progress.failure = Some(Some(LATE.into()));
                     woken.push(it.client);
@@ -460,6 +463,9 @@ impl Attempt {
                     count += 1;
                 }
                 drop(keys);
+                let fields = || named.iter().flat_map(|it| ran.named.fields_of(it.key));
+                let are_few = claim.dated.is_some() && fields().nth(FIELDS_MAX).is_none();
+                let fields = are_few.then(|| fields().copied().collect());
                 party.keys.drop_first(count);
                 // The last of the writes bring the promise, and so wait for the last of the names.
                 let is_last = is_at_end && party.keys.bytes() == 0;
@@ -477,6 +483,7 @@ impl Attempt {
                         .max(),
                     named: named.into_bytes().into(),
                     marks: Some(marks),
+                    fields,
                     only_removes: ran.summary.only_removes,
                     only_expiries: self
                         .progress
@@ -492,23 +499,33 @@ impl Attempt {
         MESSAGE_WORK / 4 + message.bytes() + count * KEY_WORK
     }
 
-    /// For a run that takes long. An empty round has the participants judge the stamp while they still remember
+    /// For a run that takes long, if its stamp is undated. An empty round has the participants judge the stamp while they still remember
     /// the writes of its time.
     pub fn have_judged(&mut self) {
         let parties = self.progress.parties.iter();
-        let open = parties.filter(|(_, it)| it.is_unjudged && it.heard_at >= self.stamp.until);
+        let since = self
+            .stamp
+            .steady_seen()
+            .map_or(self.stamp.since, |_| Time::NEVER);
+        let open = parties.filter(|(_, it)| it.is_unjudged && it.heard_at >= since);
         self.progress.unasked = open.map(|it| *it.0).collect();
     }
 
     /// The request's stamp, in a form that needs no other node's clock.
     pub fn claim(&self, slot: Slot, now: Time) -> Claim {
-        let (stamp, heard_at) = (self.stamp, self.progress.parties[&slot].heard_at);
+        let (timed, heard_at) = (&self.stamp, self.progress.parties[&slot].heard_at);
+        let stamp = &timed.stamp;
+        let dated = timed.to_steady.filter(|_| stamp.undated.is_none());
         Claim {
             writer: stamp.writer,
-            overdue_ns: heard_at.0.checked_sub(stamp.until.0),
+            overdue_ns: heard_at.0.checked_sub(timed.since.0),
             age_ns: now.0 - self.sent_by.0,
-            is_repeat: stamp.until >= stamp.sent && !stamp.waited.is_zero(),
-            yields: stamp.yields,
+            is_repeat: stamp.is_repeat,
+            yields: stamp.undated.filter(|&it| it != Undated::Open),
+            dated: dated.map(|to_steady| DatedClaim {
+                times: [stamp.date, stamp.seen, stamp.deadline, stamp.sent].map(|it| it.0),
+                to_steady,
+            }),
             only_adds: (self.progress.result.as_ref()).is_some_and(|it| it.0.named.only_adds()),
         }
     }

@@ -15,10 +15,11 @@ use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::receipts::{self, RequestId};
 use crate::request::{self, Request};
 use crate::waits::{BACKLOG_MAX, OWED, WAITED_IN_VAIN};
+use crate::written::{Timed, Verdict, admission};
 use scatterback_keyspace::borrowed::{Borrowed, tie_share};
 use scatterback_log::{Kind, Write, WriteList};
-use scatterback_protocol::late::{self, GRACE, LATE, Stamp, Yield};
 use scatterback_protocol::message::encode;
+use scatterback_protocol::stamp::{GRACE, LATE, Undated};
 use scatterback_protocol::trade::{NEEDS_LEVEL, TradeId};
 use scatterback_protocol::{ALONE, FeatureLevel, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -111,35 +112,37 @@ fn check_level(request: &Request) -> Outcome {
 }
 
 /// A request that is sent again keeps its age, and so in the end is the oldest.
-fn sent_by(request: &Request) -> Time {
-    late::earlier(
-        request.session.began.unwrap_or(request.clock.now),
-        request.standing.stamp.waited,
-    )
+fn sent_by(request: &mut Request) -> Time {
+    let began = request.session.began.unwrap_or(request.clock.now);
+    admission::timed(request).sent_by().min(began)
 }
 
-/// The line of departed clients keeps the order only at this node. So once the trade of a direct client that has
-/// hung up is held up, it yields like a proxy's (rule: no-late-writes). Its number is the date of its close.
-fn stamp_of(request: &Request) -> Stamp {
-    let (standing, session) = (&request.standing, &*request.session);
+/// Below feature level 9, other masters take only an undated stamp (rule: no-late-writes).
+fn stamp_of(request: &mut Request) -> Timed {
+    let mut timed = admission::timed(request);
+    let (standing, now) = (&request.standing, request.clock.now);
     let until = Time(standing.number).max(standing.taken_at);
-    let yields = standing.stamp.until == Time::NEVER
-        && session.has_hung_up
+    if timed.stamp.undated.is_some()
+        && timed.since == Time::NEVER
+        && request.session.has_hung_up
         && !standing.is_forwarded
-        && request.clock.now - until >= GRACE
-        && request.shared.feature_level >= Some(FeatureLevel::RELEASE_0_5);
-    match yields {
-        true => Stamp {
-            until,
-            yields: Some(Yield::ToKnown),
-            ..standing.stamp
-        },
-        false => standing.stamp,
+        && now - until >= GRACE
+    {
+        (timed.since, timed.is_hasty, timed.stamp.undated) =
+            (until, true, Some(Undated::ClosedAtOnce));
     }
+    if timed.to_steady.is_none() && timed.stamp.undated.is_none() {
+        timed.stamp.undated =
+            Some([Undated::Open, Undated::ClosedAtOnce][usize::from(timed.is_hasty)]);
+        if now < timed.deadline {
+            timed.since = timed.since.max(timed.deadline);
+        }
+    }
+    timed
 }
 
 fn too_late(request: &Request) -> Stop {
-    Stop::Refused(request::late(request.shared.written.reading(request.clock.now)).into())
+    Stop::Refused(request::late(request.shared.written.clocks.reading(request.clock.now)).into())
 }
 
 impl Attempt {
@@ -170,14 +173,15 @@ impl Attempt {
         let (now, mut progress) = (request.clock.now, Progress::default());
         progress.borrowed = Some(Borrowed::new(home, terms.naming, request.host.log()).into());
         (request.session.job, request.session.reruns) = Default::default();
+        let (stamp, sent_by) = (stamp_of(request), sent_by(request));
         Attempt {
             id,
             client: request.session.origin.client,
             request: request.session.requests,
             ticket: Arc::downgrade(request.session.trade.insert(id.into())),
             number: request.standing.number,
-            stamp: request.standing.stamp,
-            sent_by: sent_by(request),
+            stamp,
+            sent_by,
             terms,
             began: now,
             alive_at: now,
@@ -206,11 +210,13 @@ impl Attempt {
             }
             match progress.failure.take() {
                 Some(Some(refusal)) if refusal == LATE && request.standing.is_forwarded => {
-                    return Err(too_late(request));
+                    return Err(admission::stop_as_late(request, self.id.home));
                 }
                 // This node is its sender, and looks whether the client is still there.
                 Some(Some(refusal)) if refusal == LATE => {
-                    let since = self.stamp.yields.map(|_| self.stamp.until);
+                    let since = Some(self.stamp.since).filter(|_| {
+                        self.stamp.is_hasty && request.standing.stamp.undated.is_some()
+                    });
                     if since.is_some()
                         && std::mem::replace(&mut self.terms.yielded_since, since) == since
                     {
@@ -307,6 +313,7 @@ impl Attempt {
             request.session.reruns.note_write_at(progress.written_until);
             progress.last_run_began = request.clock.now;
             Arc::new(Run {
+                date: self.stamp.steady_date(request.clock.now),
                 guesses: guesses && progress.bytes < limits.bytes / 2,
                 borrowed: progress.borrowed.clone().expect("it has begun"),
                 marks: progress.marks.clone(),
@@ -407,30 +414,33 @@ impl Attempt {
         {
             progress.failure = Some(None);
             return None;
-        } else if lender::is_late(
-            (trade, home),
-            claim,
-            |it| ran.named.has(it),
-            now,
-            host,
-            shared,
-        ) {
-            progress.failure = Some(Some(LATE.into()));
-            return None;
+        }
+        let named = ran.named.only(|it| Slot::of(it) == home);
+        // A home that has promised its writes was judged then.
+        if !progress.written.contains(&home) {
+            shared.written.named.clone_from(&named);
+            match lender::judge((trade, home), claim, now, host, shared) {
+                Verdict::InTime => {}
+                Verdict::Unsettled(_) => return Some(Err(Stop::Held(home, Cause::NotReady))),
+                Verdict::Late => {
+                    progress.failure = Some(Some(LATE.into()));
+                    return None;
+                }
+            }
         }
         if ran.summary.only_removes && !progress.written.is_empty() && awaits_disk_room(host) {
             return Some(Err(Stop::Held(home, Cause::Backlog)));
         }
         // Each key has met the rule on late writes as of when it was locked.
-        (request.standing.stamp.until, request.standing.number) = (Time::NEVER, 0);
+        (request.standing.stamp.seen, request.standing.number) = (Time::NEVER, 0);
         let (writes, mut is_adopted) = (tie_share(writes.clone(), true, host.log(), home), false);
         request.host.log().locks.running = Some(trade);
+        request.standing.sent_by = Some(self.sent_by);
         let outcome = request.on_slot(Some(home), |call| {
             receipts::run_once(call, id, |call| {
                 is_adopted = true;
                 call.keys.adopt(&ran.summary, writes.iter());
-                call.written.note_sent_by(self.sent_by);
-                call.written.adopt_named(&ran.named);
+                call.named.clone_from(&named);
                 call.publications.clone_from(&ran.publications);
                 if id.is_some() {
                     (call.reply).encoded(ran.in_receipt.as_ref().map_or(&ran.reply[..], |it| it));

@@ -2,20 +2,20 @@
 
 use super::{BATCH_BYTES, FREED_A_TURN, Heard, own_log};
 use crate::commit::{Obstacle, awaits_disk_room, current, fetch, stage, takes_writes};
-use crate::forgotten;
 use crate::host::{Host, Writes};
 use crate::outcome::{OUT_OF_MEMORY, Outcome, Stop, refused, too_large};
 use crate::shared::Shared;
 use crate::waits::OWED;
-use crate::written::hash;
+use crate::written::dating::{self, Place};
+use crate::written::{Class, Named, Timed, Verdict, hash};
 use scatterback_keyspace::borrowed::tie_share;
 use scatterback_keyspace::survey;
 use scatterback_log::{
     AppendError, Gap, Grip, Kind, Log, RunningCommit, Write, WriteList, decision_key,
 };
 use scatterback_probes::Mutant;
-use scatterback_protocol::late::{self, LATE, Stamp};
 use scatterback_protocol::message::encode;
+use scatterback_protocol::stamp::{self, LATE, Stamp, Undated};
 use scatterback_protocol::trade::{
     Borrow, Claim, LoanId, Prepare, TradeId, TradeMessage, TradeStep,
 };
@@ -23,9 +23,6 @@ use scatterback_protocol::{AssignmentId, FeatureLevel, Seq, Slot, Time};
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::time::Duration;
-
-/// So many of a slot's keys are kept for the repeat of a trade that is late.
-const KEPT_MAX: usize = 4096;
 
 #[derive(Default)]
 pub struct Loans {
@@ -48,7 +45,8 @@ struct Loan {
     shown: Seq,
     /// That of the last message that it has answered.
     round: u32,
-    /// The keys of the last round, and when they were lent.
+    lent_at: Time,
+    /// For an undated stamp: the keys of the last round, and when they were lent.
     unjudged: (WriteList, Time),
     /// Those that others have written since the trade's stamp.
     late: WriteList,
@@ -153,76 +151,114 @@ pub fn mark_of(key: &[u8], host: &mut dyn Host, shared: &Shared) -> u64 {
     })
 }
 
-/// Notes which keys were written by another between the trade's stamp and their loan (rule: no-late-writes). Each
-/// message of the home tells that for the keys that were lent before it, so it is known before the writes of that
-/// time are forgotten, however long the trade takes. Returns the stamp, unless the loan has ended.
-fn judge(
+/// The trade's stamp on this node's clock. An undated one is known only as of when keys were `lent_at`.
+fn timed(
+    trade: TradeId,
+    claim: Claim,
+    (lent_at, now): (Time, Time),
+    host: &dyn Host,
+    shared: &Shared,
+) -> Timed {
+    let (age, clocks) = (Duration::from_nanos(claim.age_ns), &shared.written.clocks);
+    let overdue = claim.overdue_ns.map(Duration::from_nanos);
+    let until = overdue.map_or(Time::NEVER, |it| lent_at.back_by_up_to(it));
+    let [date, seen, deadline, sent] = (claim.dated)
+        .map_or([now.back_by(age), until, until, now], |it| {
+            it.times.map(Time)
+        });
+    let stamp = Stamp {
+        date,
+        seen,
+        deadline,
+        sent,
+        writer: writer_of(trade, claim, host),
+        is_repeat: claim.is_repeat,
+        follows: None,
+        undated: (claim.dated.is_none()).then(|| claim.yields.unwrap_or(Undated::Open)),
+    };
+    clocks.time(stamp, claim.dated.map_or(0, |it| it.to_steady), now, now)
+}
+
+/// For an undated stamp: notes which keys were written by another between that and their loan. Each message of the
+/// home tells that for the keys that were lent before it, so it is known before the writes of that time are
+/// forgotten, however long the trade takes.
+fn judge_early(
     (trade, slot): (TradeId, Slot),
     claim: Claim,
     host: &mut dyn Host,
     shared: &mut Shared,
-) -> Option<Stamp> {
+) -> Option<()> {
     let (keys, lent_at) = std::mem::take(&mut shared.trades.loans.get(trade, slot)?.unjudged);
-    let stamp = Stamp {
-        until: lent_at.back_by_up_to(Duration::from_nanos(claim.overdue_ns.unwrap_or(0))),
-        writer: writer_of(trade, claim, host),
-        waited: Duration::from_nanos(claim.age_ns) * claim.is_repeat.into(),
-        yields: claim.yields,
-        ..Stamp::default()
-    };
-    for Write { key, .. } in keys.iter().take_while(|_| claim.overdue_ns.is_some()) {
-        let is_newer = stamp.yields.is_some() && forgotten::is_newer(key, stamp, host, shared);
-        let (loan, written) = (shared.trades.loans.get(trade, slot)?, &mut shared.written);
-        written.begin_request();
-        written.name(key, false);
-        if is_newer || written.is_late(stamp, host.inherited_until()) {
-            loan.late.push(Write::tombstone(key));
-            if written.is_addition_late(stamp, host.inherited_until()) {
-                loan.late_to_add.push(Write::tombstone(key));
+    let timed = timed(trade, claim, (lent_at, lent_at), host, shared);
+    let (loan, written) = (shared.trades.loans.get(trade, slot)?, &mut shared.written);
+    let running = std::mem::take(&mut written.named);
+    for key in keys.iter().take_while(|_| claim.overdue_ns.is_some()) {
+        for (class, late) in [
+            (Class::Changes, &mut loan.late),
+            (Class::Adds, &mut loan.late_to_add),
+        ] {
+            written.named.clear();
+            written.named.add(key.key, class, true);
+            if written.judge(&timed, (slot, lent_at), host) != Verdict::InTime {
+                late.push(key);
             }
         }
     }
-    shared.written.begin_request();
-    Some(stamp)
+    written.named = running;
+    Some(())
 }
 
 /// Each node numbers its own direct clients.
 fn writer_of(trade: TradeId, claim: Claim, host: &dyn Host) -> u64 {
     match host.myself().is_some_and(|it| it.log == trade.log) {
         true => claim.writer,
-        false => late::abroad(claim.writer, trade.log),
+        false => stamp::abroad(claim.writer, trade.log),
     }
 }
 
-/// Whether one of the keys that are `is_named` is [judged](judge) to be late.
-pub fn is_late(
+/// Judges what the running request has named, as of when its keys were locked (rule: no-late-writes). It has any
+/// that are not settled fetched.
+pub fn judge(
     (trade, slot): (TradeId, Slot),
     claim: Claim,
-    is_named: impl Fn(&[u8]) -> bool,
     now: Time,
     host: &mut dyn Host,
     shared: &mut Shared,
-) -> bool {
-    let Some(stamp) = judge((trade, slot), claim, host, shared) else {
-        return false;
-    };
-    let loan = shared
-        .trades
-        .loans
-        .get(trade, slot)
-        .expect("it was just judged");
-    let late = if claim.only_adds {
-        &loan.late_to_add
-    } else {
-        &loan.late
-    };
-    let is_late = late.iter().any(|it| is_named(it.key)) && !Mutant::RunLateWrites.is_on();
-    if is_late {
-        let named = loan.keys.iter().filter(|it| is_named(it.key));
-        (named.take(KEPT_MAX)).for_each(|it| shared.written.name(it.key, false));
-        shared.written.keep_for_repeat(stamp, now);
+) -> Verdict {
+    if claim.dated.is_none() {
+        judge_early((trade, slot), claim, host, shared);
     }
-    is_late
+    let Some(lent_at) = shared.trades.loans.get(trade, slot).map(|it| it.lent_at) else {
+        return Verdict::InTime;
+    };
+    let timed = timed(trade, claim, (lent_at, now), host, shared);
+    let written = &mut shared.written;
+    let verdict = match shared.trades.loans.get(trade, slot) {
+        Some(loan) if claim.dated.is_none() => {
+            let late = [&loan.late, &loan.late_to_add][usize::from(claim.only_adds)];
+            let is_counted = |key| {
+                written
+                    .named
+                    .find(key)
+                    .is_some_and(|it| it.class != Class::Reads)
+            };
+            match late.iter().any(|it| is_counted(it.key)) {
+                true => Verdict::Late,
+                false => Verdict::InTime,
+            }
+        }
+        _ => written.judge(&timed, (slot, lent_at), host),
+    };
+    match verdict {
+        Verdict::InTime => verdict,
+        Verdict::Unsettled(ref keys) if keys.iter().all(|it| fetch(host, slot, it).is_ok()) => {
+            verdict
+        }
+        _ => {
+            written.keep_for_repeat(&timed.stamp, now);
+            Verdict::Late
+        }
+    }
 }
 
 /// Locks the first of the keys, as many as fill a message. An older trade takes them from a younger one, so none
@@ -273,7 +309,9 @@ pub fn lend(
     {
         return Ok(false);
     }
-    judge((trade, slot), claim, host, shared);
+    if claim.dated.is_none() {
+        judge_early((trade, slot), claim, host, shared);
+    }
     let began_refused = matches!(host.writes(), Writes::Refused(_));
     let (log, loans) = (host.log(), &mut shared.trades.loans);
     rivals.into_iter().for_each(|it| loans.end(it, slot));
@@ -293,14 +331,16 @@ pub fn lend(
         began_refused,
         ..Loan::default()
     });
-    (loan.round, loan.unjudged.1) = (round, now);
+    (loan.round, loan.lent_at, loan.unjudged.1) = (round, now, now);
     if shows_unsaved {
         loan.shown = log.last_seq();
     }
     for entry in visible() {
         if log.locks.add(entry.key, trade, may_write, &loan.grip) {
             loan.keys.push(Write::tombstone(entry.key));
-            loan.unjudged.0.push(Write::tombstone(entry.key));
+            if claim.dated.is_none() {
+                loan.unjudged.0.push(Write::tombstone(entry.key));
+            }
         }
     }
     let written_ago_ns = borrow.looks_back_ns.and_then(|span_ns| {
@@ -339,7 +379,7 @@ fn must_give_way<'k>(
 ) -> bool {
     let (written, TradeMessage { trade, slot, .. }) = (&mut shared.written, &heard.message);
     written.begin_request();
-    keys.for_each(|it| written.name(it.key, false));
+    keys.for_each(|it| written.named.add(it.key, Class::Reads, false));
     // At its home, its own client may be in that line.
     let number = shared
         .trades
@@ -347,9 +387,9 @@ fn must_give_way<'k>(
         .number_of(*trade)
         .unwrap_or(heard.number);
     let mut is_behind = || shared.departed.ahead_of(number, Some(*slot)).is_some();
-    written.has_named()
+    !written.named.is_empty()
         && (is_behind() && !Mutant::OvertakeDeparted.is_on()
-            || written.is_kept(claim.writer, || sent_by(heard, claim), now))
+            || written.is_kept(claim.writer, sent_by(heard, claim), now))
 }
 
 /// Appends some of the trade's writes as intents, and with the last of all their promise. Returns false if it has
@@ -384,16 +424,19 @@ pub fn prepare(
         .flatten()
         .copied()
         .chain(std::iter::repeat(0));
-    let mut named = Vec::from_iter(named.iter().map(|it| it.key).zip(marks));
-    named.sort_unstable();
-    let is_named = |key: &[u8]| named.binary_search_by_key(&key, |it| it.0).is_ok();
-    if is_late((trade, slot), part.claim, is_named, now, host, shared) {
-        return Err(refused(LATE));
+    let marked = named.iter().map(|it| it.key).zip(marks);
+    shared.written.begin_request();
+    shared.written.named = Named::of_marks(marked, part.fields.as_deref());
+    match judge((trade, slot), part.claim, now, host, shared) {
+        Verdict::InTime => {}
+        Verdict::Late => return Err(refused(LATE)),
+        Verdict::Unsettled(_) => return Ok(false),
     }
+    let timed = timed(trade, part.claim, (now, now), host, shared);
     // It cannot wait here, since the pop needs its locks (rule: waiters-come-before-removals).
-    if let Some(removal) = part.removal.filter(|_| part.claim.yields.is_none())
+    if let Some(removal) = part.removal.filter(|_| !timed.stamp.may_have_left())
         && (named.iter())
-            .any(|it| (shared.waiters.claims).bar(hash(it.0), removal, host.log(), now))
+            .any(|it| (shared.waiters.claims).bar(hash(it.key), removal, host.log(), now))
     {
         return Err(refused(OWED));
     }
@@ -416,10 +459,19 @@ pub fn prepare(
     }
     loan.round = part.round;
     let written = &mut shared.written;
-    written.begin_request();
-    written.note_sent_by(sent_by(heard, part.claim));
-    named.iter().for_each(|it| written.name_as(it.0, it.1));
-    written.end_request(writer_of(trade, part.claim, host), now);
+    written.end_request(&timed, Some(sent_by(heard, part.claim)), now);
+    if let Some(date) = timed.steady_date(now) {
+        let inherited_until = host.inherited_until();
+        let place = Place {
+            slot,
+            final_above,
+            inherited_until,
+        };
+        let traces = dating::traces(&written.named, date, &timed, place, host.log());
+        loan.shown = loan
+            .shown
+            .max(dating::append_traces(&traces, slot, host).unwrap_or_default());
+    }
     let vote = answer(TradeStep::Yes(part.round));
     if !part.is_last {
         trades.outbox.push(vote);

@@ -8,7 +8,7 @@ use crate::outcome::{Outcome, SYNTAX, Stop, refused};
 use crate::request::Call;
 use crate::table::Command;
 use crate::users::Role;
-use crate::written::Overwrites;
+use crate::written::effect;
 use bumpalo::Bump;
 use scatterback_protocol::Slot;
 use scatterback_resp::frames;
@@ -107,7 +107,7 @@ impl<'a> Order<'a> {
 
     pub fn needs(&self) -> Needs {
         let is_blind = |&(command, args): &(&Command, Args)| {
-            Overwrites::of(command, args).is_some() || command.name().as_str() == "exists"
+            effect::is_blind(command, args) || command.name().as_str() == "exists"
         };
         Needs {
             may_write: self.commands.iter().any(|it| it.0.writes),

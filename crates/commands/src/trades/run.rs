@@ -8,7 +8,7 @@ use crate::pubsub::Publication;
 use crate::receipts;
 use crate::request::Call;
 use crate::view::{LOOKUP_WORK, Summary, View};
-use crate::written::Named;
+use crate::written::{Named, dating};
 use scatterback_keyspace::borrowed::Borrowed;
 use scatterback_keyspace::supply::Supply;
 use scatterback_log::{KEY_BYTES_MAX, Kind, Write, WriteList};
@@ -32,6 +32,8 @@ pub struct Run {
     pub(super) receipt: Option<(Vec<u8>, u64)>,
     /// It has been run so often that it also asks for the neighbours of a page that it lacks.
     pub(super) guesses: bool,
+    /// For the entries that it writes, if they get any.
+    pub(super) date: Option<scatterback_protocol::Time>,
     /// As far as earlier runs have shown. The first runs no command.
     pub has_script: bool,
     /// A script that has lacked keys so often runs as a job, and waits for each that it lacks.
@@ -171,6 +173,10 @@ impl Run {
                 .sum::<usize>(),
         )?;
         keys.tie_writes();
+        call.named.shrink();
+        if let Some(date) = self.date {
+            dating::date(keys.writes_mut(), call.named, date);
+        }
         let mut left = BTreeMap::new();
         let new_id = |slot| {
             left.entry(slot)
@@ -193,7 +199,7 @@ impl Run {
             in_receipt,
             summary: keys.into_summary(),
             publications: std::mem::take(&mut call.publications),
-            named: call.written.take_named(),
+            named: std::mem::take(call.named),
         };
         let part_bytes = BATCH_BYTES.min(most);
         let shares = shares

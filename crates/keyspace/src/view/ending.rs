@@ -9,7 +9,12 @@ use scatterback_log::{Gap, KEY_BYTES_MAX, Log, Ties, Write, hidden_tag};
 use scatterback_protocol::Seq;
 use std::collections::BTreeMap;
 
-impl View<'_, '_> {
+impl<'a> View<'a, '_> {
+    /// For giving the writes their dates.
+    pub fn writes_mut(&mut self) -> &mut [Write<'a>] {
+        &mut self.effects.writes
+    }
+
     /// Gives the writes their ties, once the request has run (rule: no-torn-transactions).
     #[inline]
     pub fn tie_writes(&mut self) {

@@ -1,25 +1,33 @@
 //! What the log knows of when its keys were written (rule: no-late-writes).
 
 use super::Log;
-use crate::disk_log::RevisionId;
 use scatterback_format::entry::Kind;
 use scatterback_protocol::stamp::Dates;
 use scatterback_protocol::{Slot, Time};
+
+const JITTER_US: u64 = 100;
 
 /// Tells the log the cluster's time, by which tombstones grow old.
 pub fn set_time(log: &mut Log, now: Time) {
     log.sweeper.young.now = now;
 }
 
-/// The dates in the key's newest entry, unless that is an intent. Its checksum is not looked at, since a wrong
+/// What it was last told.
+#[inline]
+pub fn time(log: &Log) -> Time {
+    log.sweeper.young.now
+}
+
+/// The kind and the dates of the key's newest entry, unless that is an intent. A key without any counts as a
+/// tombstone. Its checksum is not looked at, since a wrong
 /// date can misplace only a write that gets no answer.
 #[inline]
-pub fn of_key(log: &Log, slot: Slot, key: &[u8]) -> Option<Dates> {
+pub fn of_key(log: &Log, slot: Slot, key: &[u8]) -> Option<(Kind, Dates)> {
     let Some(location) = log.store.locate(slot, key) else {
-        return Some(Dates::NONE);
+        return Some((Kind::Tombstone, Dates::NONE));
     };
     let entry = log.store.entry(location);
-    (entry.kind() != Kind::Intent).then(|| entry.dates())
+    (entry.kind() != Kind::Intent).then(|| (entry.kind(), entry.dates()))
 }
 
 /// A key that has no dates of its own was not written after these.
@@ -43,7 +51,13 @@ pub fn inherit_watermark(log: &mut Log, dates: Option<Dates>) {
     }
 }
 
-/// Whether a recovery would find the digest of [`Log::renew_digest`].
-pub fn is_digest_saved(log: &Log, revision: RevisionId) -> bool {
-    !log.disk_log.is_pending(revision)
+/// Raises the watermark, and returns whether a recovery would find that yet. It may be called again and again
+/// with dates that differ by the jitter of a clock.
+pub fn save_watermark(log: &mut Log, dates: Dates) -> bool {
+    raise_watermark(log, dates);
+    let is_covered = |it: &(Dates, _)| dates.replaced_us <= it.0.replaced_us + JITTER_US;
+    let saving = log.sweeper.young.saving.filter(is_covered);
+    let saving = saving.unwrap_or_else(|| (dates, log.renew_digest()));
+    log.sweeper.young.saving = Some(saving);
+    !log.disk_log.is_pending(saving.1)
 }

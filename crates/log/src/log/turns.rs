@@ -108,7 +108,9 @@ pub fn sweep_turn(log: &mut Log, wall_ms: u64, may_append: bool, write_waits: bo
             turn.append();
         }
         let tombstone = Write {
-            dates: super::dates::of_key(log, slot, &key).unwrap_or_default(),
+            dates: super::dates::of_key(log, slot, &key)
+                .map(|it| it.1)
+                .unwrap_or_default(),
             ..Write::tombstone(&key)
         };
         if may_append && log.append(slot, &[tombstone]).is_ok() {

@@ -16,6 +16,8 @@ pub(crate) struct Young {
     /// The cluster's time.
     pub now: Time,
     pub watermark: Dates,
+    /// The last watermark that was wanted on disk at once, and the revision whose digest has it.
+    pub saving: Option<(Dates, crate::RevisionId)>,
     /// The most memory that these tombstones may take.
     allowed_bytes: usize,
     /// Those from before this are to go, since they were too many.

@@ -9,7 +9,7 @@ pub mod old;
 
 pub use dates::Dates;
 
-use crate::Time;
+use crate::{LogId, Time};
 use std::time::Duration;
 
 /// For so long a write is late only for a newer overwrite, and waits for earlier ones whose keys are unknown.
@@ -47,14 +47,18 @@ pub struct Stamp {
 
 /// Below feature level 9, entries have no dates and nodes share no clock. A master knows only the writes that it
 /// remembers, and is told how careful to be. The stamp has the format of release 0.5.0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+#[cbor(index_only)]
 pub enum Undated {
     /// The client is not known to have closed. Any other writer of the key makes the write late, and so does one
     /// that the master may have forgotten.
+    #[n(2)]
     Open,
     /// Only other doors' writes count, and only if both cannot stand. Forgotten ones still do.
+    #[n(1)]
     Closed,
     /// The door saw the close before the deadline, so the client wants no reply. Forgotten writes do not count.
+    #[n(0)]
     ClosedAtOnce,
 }
 
@@ -68,6 +72,14 @@ pub fn door_of(writer: u64) -> u32 {
 /// as another door's.
 pub fn passed(writer: u64) -> u64 {
     writer ^ (1 + writer % 0xfff) << 32
+}
+
+/// The number by which other masters know a direct client of this log's node. They count that node as its door.
+pub fn abroad(writer: u64, home: LogId) -> u64 {
+    match door_of(writer) {
+        0 => writer | (1 << 30 | (home.0 % (1 << 18)) << 12) << 32,
+        _ => writer,
+    }
 }
 
 impl Stamp {
@@ -93,6 +105,11 @@ impl Stamp {
             writer,
             ..Stamp::default()
         }
+    }
+
+    /// Whether its door knows that its client has closed, or has had no sign of that for a while.
+    pub fn may_have_left(&self) -> bool {
+        (self.undated).map_or(self.sent - self.seen >= GRACE, |it| it != Undated::Open)
     }
 
     #[inline]

@@ -262,7 +262,9 @@ impl Pending {
             messenger.met = (revision, request.clock.now);
         }
         // Its client may have given up, and made this revision since (rule: no-late-writes).
-        let is_late = request.standing.stamp.until < messenger.met.1;
+        let stamp = &request.standing.stamp;
+        let is_late =
+            stamp.seen.max(stamp.deadline) < messenger.met.1 && !request.standing.is_hasty;
         if has_receipts && is_late && self.proposed_at != Some(revision) {
             return Err(Stop::Held(Slot::default(), Cause::Late));
         }

@@ -1,0 +1,219 @@
+//! Puts stamps on this node's own clock, by which it remembers writes, and on the cluster's, which entries go by.
+
+use super::ring::Deed;
+use crate::host::Host;
+use scatterback_log::DATES_KEPT;
+use scatterback_probes::Mutant;
+use scatterback_protocol::late::earlier;
+use scatterback_protocol::stamp::{GRACE, Stamp, Undated};
+use scatterback_protocol::{FeatureLevel, SteadyClock, Time};
+
+/// Whatever a door claims, a reading of the clock still fits a reply.
+const LOST_NS_MAX: u64 = 1 << 60;
+
+#[derive(Default)]
+pub struct Clocks {
+    /// None below feature level 9, where entries get no dates.
+    steady: Option<SteadyClock>,
+    /// A stamp from the future has shown this offset. It holds until then, when the clock will know better.
+    shown: (i64, Time),
+    /// For how long undated stamps and jurors have shown this node's clock to have stood still.
+    lost_ns: u64,
+}
+
+/// A stamp with its times on this node's clock.
+#[derive(Clone, Copy)]
+pub struct Timed {
+    pub stamp: Stamp,
+    pub date: Time,
+    /// The stamp's `seen`.
+    pub since: Time,
+    pub deadline: Time,
+    /// The attempt was here by then.
+    pub arrived: Time,
+    /// Adding this to one of the stamp's times gives the cluster's. None if entries get no dates.
+    pub to_steady: Option<i64>,
+    /// The same for this node's own times.
+    pub offset: i64,
+    /// Its client has closed at once, and so wants no reply. That matters only without dates.
+    pub is_hasty: bool,
+}
+
+fn shifted(time: Time, by: i64) -> Time {
+    match time {
+        Time::NEVER => time,
+        _ => Time(time.0.saturating_add_signed(by)),
+    }
+}
+
+impl Timed {
+    /// For a stamp that is on this node's clock, and leaves no dates.
+    pub fn local(stamp: Stamp) -> Timed {
+        Timed {
+            stamp,
+            date: stamp.date,
+            since: stamp.seen,
+            deadline: stamp.deadline,
+            arrived: stamp.sent,
+            to_steady: None,
+            offset: 0,
+            is_hasty: stamp.undated == Some(Undated::ClosedAtOnce),
+        }
+    }
+
+    /// Its client had sent it by then, whatever its door's clock shows. A repeat keeps its age.
+    #[inline]
+    pub fn sent_by(&self) -> Time {
+        earlier(self.arrived, self.stamp.sent - self.stamp.date)
+    }
+
+    /// The date for its entries. An undated write gets the time at which it runs.
+    #[inline]
+    pub fn steady_date(&self, now: Time) -> Option<Time> {
+        let is_dated = self.stamp.undated.is_none() && !Mutant::RecordRunTime.is_on();
+        Some(match (self.to_steady?, is_dated) {
+            (by, true) => shifted(self.stamp.date, by),
+            (_, false) => self.steady(now),
+        })
+    }
+
+    /// None if the dates of entries cannot be held against it.
+    #[inline]
+    pub fn steady_seen(&self) -> Option<Time> {
+        let by = self.to_steady.filter(|_| self.stamp.undated.is_none())?;
+        Some(shifted(self.stamp.seen, by))
+    }
+
+    /// The cluster's time at one of this node's.
+    #[inline]
+    pub fn steady(&self, own: Time) -> Time {
+        shifted(own, self.offset)
+    }
+
+    /// A write whose client has left is confirmed to nobody, so it counts from that client's last sign of life.
+    #[inline]
+    pub(super) fn deed(&self, now: Time) -> Deed {
+        let (stamp, writer) = (&self.stamp, self.stamp.writer);
+        let (at, date) = match stamp.undated {
+            None if Mutant::RecordRunTime.is_on() => (now, Time::NEVER),
+            None if Mutant::TrustDoorsClock.is_on() => (self.date.min(now), stamp.date),
+            None => (earlier(self.arrived, stamp.sent - stamp.seen), stamp.date),
+            Some(_) => (now, Time::NEVER),
+        };
+        Deed { writer, at, date }
+    }
+}
+
+impl Clocks {
+    #[inline]
+    pub fn follow(&mut self, host: &mut dyn Host, level: Option<FeatureLevel>) {
+        // Until it has learnt the cluster's time, the node goes by the doors.
+        let is_shown = level >= Some(FeatureLevel::RELEASE_0_6) && self.shown.1 > Time(0);
+        self.steady = (host.steady_clock()).or(is_shown.then_some(SteadyClock::new(self.shown.0)));
+        let hidden_pauses = host.take_hidden_pauses();
+        self.lost_ns +=
+            (hidden_pauses.as_nanos() as u64).min(LOST_NS_MAX.saturating_sub(self.lost_ns));
+    }
+
+    /// The cluster's time, if entries get dates.
+    pub fn steady_time(&self, now: Time) -> Option<Time> {
+        self.steady.map(|_| shifted(now, self.offset(now)))
+    }
+
+    /// The clock of undated stamps. It makes up for the pauses that are known.
+    pub fn reading(&self, now: Time) -> Time {
+        Time(now.0 + self.lost_ns)
+    }
+
+    /// The reverse.
+    pub fn time_of(&self, reading: Time) -> Time {
+        shifted(reading, -(self.lost_ns as i64))
+    }
+
+    /// What it shows now on the clock of another door's stamp.
+    pub fn reading_for(&self, stamp: &Stamp, now: Time) -> Time {
+        match stamp.undated {
+            None => shifted(now, self.offset(now)),
+            Some(_) => self.reading(now),
+        }
+    }
+
+    #[inline]
+    fn offset(&self, now: Time) -> i64 {
+        match self.steady {
+            Some(it) if self.shown.1 <= now => it.offset(),
+            Some(it) => it.offset().max(self.shown.0),
+            None => self.shown.0,
+        }
+    }
+
+    /// Takes another door's stamp. One that was sent in the future shows a pause, in which earlier stamps have
+    /// grown old. An undated one is put on this node's own clock.
+    #[inline]
+    pub fn adopt(&mut self, mut stamp: Stamp, now: Time) -> Stamp {
+        if stamp.undated.is_none() {
+            self.note_sending(stamp.sent, now);
+            return stamp;
+        }
+        let ahead_ns = stamp.sent.0.saturating_sub(now.0);
+        if ahead_ns > self.lost_ns {
+            // The pause was longer by the write's time on the way. Too long a one costs only round trips.
+            self.lost_ns = ahead_ns.min(LOST_NS_MAX) + GRACE.as_nanos() as u64;
+        }
+        let Stamp {
+            date,
+            seen,
+            deadline,
+            sent,
+            follows,
+            ..
+        } = &mut stamp;
+        for time in [date, seen, deadline, sent].into_iter().chain(follows) {
+            *time = self.time_of(*time);
+        }
+        stamp
+    }
+
+    #[inline]
+    fn note_sending(&mut self, sent: Time, now: Time) {
+        let shown = sent.0.wrapping_sub(now.0) as i64;
+        let is_credible =
+            |it: SteadyClock| shown.saturating_sub(it.offset()) <= DATES_KEPT.as_nanos() as i64;
+        if shown > self.offset(now) && self.steady.is_none_or(is_credible) {
+            self.shown = (shown, now + GRACE);
+        }
+    }
+
+    /// For a stamp that is adopted. Adding `to_steady` to its times gives the cluster's, unless it is undated.
+    #[inline]
+    pub fn time(&self, stamp: Stamp, to_steady: i64, arrived: Time, now: Time) -> Timed {
+        let offset = self.offset(now);
+        let by = stamp
+            .undated
+            .map_or(to_steady.saturating_sub(offset), |_| 0);
+        Timed {
+            date: shifted(stamp.date, by),
+            since: shifted(stamp.seen, by),
+            deadline: shifted(stamp.deadline, by),
+            arrived,
+            to_steady: self.steady.map(|_| to_steady),
+            offset,
+            ..Timed::local(stamp)
+        }
+    }
+
+    /// For a stamp of this node's own. `last_date` keeps the dates of one connection from falling with the offset.
+    #[inline]
+    pub fn time_own(&self, stamp: Stamp, last_date: &mut Time, now: Time) -> Timed {
+        let to_steady = self.steady.map(|clock| {
+            *last_date = Time(clock.at(stamp.date).0).max(*last_date);
+            last_date.0.wrapping_sub(stamp.date.0) as i64
+        });
+        Timed {
+            arrived: now,
+            to_steady,
+            offset: self.offset(now),
+            ..Timed::local(stamp)
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! Keeps the dates of writes in the log, so that they follow their keys through moves and failovers.
+//!
+//! A key's entry has its own. A write that changes nothing leaves a *trace*, which is a hidden tombstone:
+//!
+//! ```text
+//! hidden 'd' 0|1 checksum of the key -> Tombstone: the date of the last such write. 1 is for a deletion.
+//! ```
+//!
+//! The log's date watermark stands for what has no dates, or has them no more.
+
+use super::named::{Class, Name, Named};
+use super::{Timed, Verdict, Written};
+use crate::commit::{self, Obstacle};
+use crate::host::{Access, Host, Writes};
+use scatterback_log::{DATES_KEPT, Dates, Entry, Intent, Kind, Log, Write, dates, hidden_tag};
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::{Seq, Slot, Time};
+
+type TraceKey = [u8; 9];
+/// What a trace takes in the log.
+const TRACE_BYTES: usize = 39;
+
+/// Looking up the dates of so many keys takes about 10 ms. A request with more is late if the ring cannot tell.
+const JUDGED_MAX: usize = 1 << 15;
+
+/// Where a request's keys are.
+#[derive(Clone, Copy)]
+pub struct Place {
+    pub slot: Slot,
+    pub final_above: Option<Seq>,
+    pub inherited_until: Time,
+}
+
+fn trace_key(slot: Slot, key: &[u8], replaces: bool) -> TraceKey {
+    let ([open, tag, close], [a, b, c, d]) = (hidden_tag(slot), checksum(key).to_le_bytes());
+    [open, tag, close, b'd', replaces.into(), a, b, c, d]
+}
+
+/// Gives the writes of named keys their request's date.
+#[inline]
+pub fn date(writes: &mut [Write], named: &Named, date: Time) {
+    for write in writes
+        .iter_mut()
+        .filter(|it| it.kind.is_key() || it.kind == Kind::Tombstone)
+    {
+        if let Some(name) = named.find(write.key).filter(|it| it.class != Class::Reads) {
+            write.dates = Dates::of(date, name.class == Class::Replaces);
+        }
+    }
+}
+
+/// Adds the dates that their keys have now.
+#[inline]
+pub fn carry(writes: &mut [Write], written: &Written, timed: &Timed, place: Place, log: &Log) {
+    let tag = hidden_tag(place.slot);
+    for write in writes.iter_mut().filter(|it| !it.key.starts_with(&tag)) {
+        let is_quiet = |name| written.is_quiet(name, timed, place.inherited_until);
+        // Most overwrites need no look-up.
+        if write.dates.replaced_us == 0 || !written.named.find(write.key).is_some_and(is_quiet) {
+            write.dates = joined(
+                write.dates,
+                earlier_dates(write.key, timed, place, log),
+                log,
+            );
+        }
+    }
+}
+
+/// The same for a write that is staged.
+pub fn carry_from<'w>(before: Option<Entry>, write: Write<'w>, slot: Slot, log: &Log) -> Write<'w> {
+    if write.key.starts_with(&hidden_tag(slot)) {
+        return write;
+    }
+    let before = before.map_or((Kind::Tombstone, Dates::NONE), |it| (it.kind, it.dates));
+    let dates = joined(write.dates, before, log);
+    Write { dates, ..write }
+}
+
+/// A key that is not settled was last written by the earlier owner, if at all.
+#[inline]
+fn earlier_dates(key: &[u8], timed: &Timed, place: Place, log: &Log) -> (Kind, Dates) {
+    stored(log, place.slot, key, place.final_above).unwrap_or_else(|| {
+        let may_be_later = timed.date < place.inherited_until;
+        let bound = may_be_later.then(|| Dates::of(timed.steady(place.inherited_until), true));
+        (Kind::Tombstone, bound.unwrap_or_default())
+    })
+}
+
+/// An old watermark is left out, since it would lengthen the entry of every new key.
+#[inline]
+fn joined(own: Dates, (kind, earlier): (Kind, Dates), log: &Log) -> Dates {
+    let (now, watermark) = (dates::time(log), dates::watermark(log));
+    let is_covered = kind == Kind::Tombstone || earlier == Dates::NONE;
+    let dates = match is_covered && now < watermark.changed() + DATES_KEPT {
+        true => own.and(watermark),
+        false => own,
+    };
+    // A date from a clock that was wrong would stay for as long as it lies ahead.
+    match earlier.changed() > now + DATES_KEPT || Mutant::DropEarlierDates.is_on() {
+        true => dates,
+        false => dates.and(earlier),
+    }
+}
+
+/// None if the key is not settled. One that has no entry counts as a tombstone.
+#[inline]
+fn stored(log: &Log, slot: Slot, key: &[u8], final_above: Option<Seq>) -> Option<(Kind, Dates)> {
+    if final_above.is_none()
+        && let Some(found) = dates::of_key(log, slot, key)
+    {
+        return Some(found);
+    }
+    match commit::current(log, slot, key, final_above) {
+        Ok(entry) => Some(entry.map_or((Kind::Tombstone, Dates::NONE), |it| (it.kind, it.dates))),
+        Err(Obstacle::Unsettled(lacking)) if lacking == key => None,
+        // Either version may turn out to count.
+        Err(_) => {
+            let entry = commit::settled(log, slot, key, final_above)
+                .ok()
+                .flatten()?;
+            let versions = Intent::of(&entry).map_or([entry; 2], |it| it.versions);
+            Some((Kind::Tombstone, versions[0].dates.and(versions[1].dates)))
+        }
+    }
+}
+
+/// The traces of the running request. For more than a small record holds, the watermark rises instead.
+pub fn traces(
+    named: &Named,
+    date: Time,
+    timed: &Timed,
+    place: Place,
+    log: &mut Log,
+) -> Vec<(TraceKey, Dates)> {
+    let mut traces = Vec::new();
+    for name in named.counted().filter(|it| !it.is_written) {
+        let replaces = name.class == Class::Replaces;
+        let (key, own) = (
+            trace_key(place.slot, named.key(name), replaces),
+            Dates::of(date, replaces),
+        );
+        if traces.len() * TRACE_BYTES >= log.part_bytes() {
+            dates::raise_watermark(log, own);
+        } else if !Mutant::NoOpLeavesNoDate.is_on() {
+            let earlier = earlier_dates(&key, timed, place, log).1.changed();
+            let is_credible = earlier <= dates::time(log) + DATES_KEPT;
+            traces.push((
+                key,
+                own.and(Dates::of(
+                    if is_credible { earlier } else { date },
+                    replaces,
+                )),
+            ));
+        }
+    }
+    traces.sort_unstable_by_key(|it| it.0);
+    traces.dedup_by_key(|it| it.0);
+    traces
+}
+
+pub fn trace(key: &[u8], dates: Dates) -> Write<'_> {
+    Write {
+        dates,
+        ..Write::tombstone(key)
+    }
+}
+
+/// Appends traces as a record of their own. A write that changes nothing does not wait or fail for them.
+pub fn append_traces(traces: &[(TraceKey, Dates)], slot: Slot, host: &mut dyn Host) -> Option<Seq> {
+    let record = Vec::from_iter(traces.iter().map(|it| trace(&it.0, it.1)));
+    let may_append = !record.is_empty() && host.writes() == Writes::Open;
+    may_append.then(|| host.log().append_removal(slot, &record).ok())?
+}
+
+/// Keeps dates from making a write larger than the entry that it replaces, so that full memory refuses no more
+/// than it would without them. Returns whether any has changed.
+#[cold]
+pub fn squeeze(writes: &mut [Write], slot: Slot, log: &mut Log) -> bool {
+    let mut has_changed = false;
+    for write in writes.iter_mut().filter(|it| it.dates != Dates::NONE) {
+        let full = write.dates;
+        match dates::of_key(log, slot, write.key) {
+            Some((Kind::Tombstone, _)) | None => {}
+            Some((_, Dates::NONE)) => {
+                dates::raise_watermark(log, full);
+                write.dates = Dates::NONE;
+            }
+            Some(_) if full.replaced_us != 0 => write.dates.replaced_us = full.changed_us,
+            Some(_) => {}
+        }
+        has_changed |= write.dates != full;
+    }
+    has_changed
+}
+
+/// Judges a request by the dates of its keys and of their traces. `is_touchy` says that any change counts.
+#[cold]
+pub(super) fn judge(
+    named: &Named,
+    is_touchy: impl Fn(&Name) -> bool,
+    (slot, seen): (Slot, Time),
+    host: &mut dyn Host,
+) -> Verdict {
+    Mark::JudgedByDates.hit();
+    if named.hashes().len() > JUDGED_MAX {
+        return Verdict::Late;
+    }
+    let final_above = match host.access(slot) {
+        Access::Restoring { final_above, .. } => Some(final_above),
+        _ => None,
+    };
+    let (log, mut unsettled) = (&*host.log(), Vec::new());
+    let horizon = dates::time(log).max(seen) + DATES_KEPT;
+    for name in named.counted() {
+        let key = named.key(name);
+        let [changes, deletions] = [false, true].map(|it| trace_key(slot, key, it));
+        let sources = [key, &deletions, &changes];
+        for &source in &sources[..2 + usize::from(is_touchy(name))] {
+            let Some((kind, mut dates)) = stored(log, slot, source, final_above) else {
+                unsettled.push(source.to_vec());
+                continue;
+            };
+            if source == key && (kind == Kind::Tombstone || dates == Dates::NONE) {
+                dates = dates.and(dates::watermark(log));
+            }
+            let date = if is_touchy(name) {
+                dates.changed()
+            } else {
+                dates.replaced()
+            };
+            if seen < date && date <= horizon {
+                return Verdict::Late;
+            }
+        }
+    }
+    match unsettled.is_empty() || Mutant::JudgeUnsettled.is_on() {
+        true => Verdict::InTime,
+        false => Verdict::Unsettled(unsettled),
+    }
+}

@@ -1,0 +1,337 @@
+//! Decides whether a write is late: whether it would undo one that came after its client's last sign of life
+//! (rule: no-late-writes).
+//!
+//! | the write | is late if since then |
+//! |---|---|
+//! | only adds | the key was replaced |
+//! | names fields | that, or one of those fields was set or removed, or after its deadline, counted up |
+//! | does anything else | the key was replaced, or after its deadline, changed at all |
+//!
+//! A [ring] knows the latest writes. For a stamp from before those, or from before the slot came here, the
+//! key's entry has its [dates](dating). Fields have none, so any change of their key then counts.
+//!
+//! On a hot key, every repeat of a late write would be late again. So its keys are then kept for it, and
+//! the writes that are sent later wait. Earlier ones need not, since its client was still there after them.
+
+pub mod admission;
+mod clocks;
+pub mod dating;
+pub mod effect;
+pub mod flush;
+mod named;
+mod ring;
+
+pub use clocks::Timed;
+pub use named::{Class, Named, hash};
+
+use crate::host::Host;
+use clocks::Clocks;
+use named::{ANY_FIELD, Fields, MARKS, Name, REPLACED};
+use ring::{Deed, ENTRIES_MAX, Ring};
+use scatterback_probes::Mutant;
+use scatterback_protocol::stamp::{GRACE, Stamp, Undated, door_of};
+use scatterback_protocol::trade::Removal;
+use scatterback_protocol::{Slot, Time};
+use std::collections::VecDeque;
+use std::ops::Range;
+
+/// So many of a request's keys are kept for its repeat.
+const KEPT_MAX: usize = 1 << 16;
+/// The flushes of so many doors are told apart.
+const FLUSHES_MAX: usize = 64;
+
+#[derive(Default)]
+pub struct Written {
+    /// Of the running request.
+    pub named: Named,
+    pub clocks: Clocks,
+    keys: Ring,
+    fields: Ring,
+    /// The last of each door, the latest last.
+    flushes: VecDeque<Deed>,
+    flushed_at: Option<Time>,
+    /// For each key, the late writes for whose repeats it is kept, the oldest first.
+    kept: foldhash::HashMap<u64, VecDeque<Keeper>>,
+    swept_at: Time,
+    /// The running request had been sent by then, and has passed a keeper for that reason.
+    sent_by: Option<Time>,
+    /// When a request within `ONCE` last failed to run on the connections that share each of these, by this node's
+    /// clock and by the cluster's. To share one costs only a round trip.
+    refused_at: [[Option<Time>; 2]; 32],
+    /// When a write last ran that came by no other door.
+    last_direct_at: Option<Time>,
+}
+
+struct Keeper {
+    writer: u64,
+    during: Range<Time>,
+}
+
+#[derive(PartialEq, Eq)]
+pub enum Verdict {
+    InTime,
+    Late,
+    /// These entries must be fetched first.
+    Unsettled(Vec<Vec<u8>>),
+}
+
+impl Written {
+    #[inline]
+    pub fn begin_request(&mut self) {
+        self.named.clear();
+        self.sent_by = None;
+    }
+
+    /// The keys whose elements the running request may remove, and how.
+    pub fn removals(&self) -> impl Iterator<Item = (u64, Removal)> {
+        self.named.removals()
+    }
+
+    /// Judges the running request, whose keys are in this slot and have not changed since `now`.
+    #[inline]
+    pub fn judge(&self, timed: &Timed, (slot, now): (Slot, Time), host: &mut dyn Host) -> Verdict {
+        let undated = timed.stamp.undated;
+        if timed.since == Time::NEVER
+            || undated.is_some() && now < timed.since
+            || Mutant::RunLateWrites.is_on()
+        {
+            return Verdict::InTime;
+        }
+        let is_overdue = timed.deadline <= now && !Mutant::NoDeadline.is_on();
+        if !is_overdue && Mutant::OverwriteHasGrace.is_on() {
+            return Verdict::InTime;
+        }
+        let inherited_until = match Mutant::IgnoreEarlierOwner.is_on() {
+            true => Time(0),
+            false => host.inherited_until(),
+        };
+        let are_fields_lost = timed.since < self.fields.known_since.max(inherited_until)
+            && undated.is_none()
+            && !Mutant::ForgottenFieldsRun.is_on();
+        // Whether any change of the key makes it late.
+        let is_touchy = |name: &Name| match name.fields {
+            _ if undated == Some(Undated::Open) || Mutant::OneDateForAll.is_on() => true,
+            Fields::Listed | Fields::Unknown if are_fields_lost => true,
+            Fields::Unknown => is_overdue,
+            Fields::Listed | Fields::None => is_overdue && name.class >= Class::Changes,
+        };
+        let of_keys = self.keys.rivals(timed, self.named.hashes().len());
+        let of_fields = self.fields.rivals(timed, self.named.fields().len());
+        let has_rival = |name: &Name| {
+            let has = |mark| of_keys(name.hash | mark);
+            has(REPLACED)
+                || is_touchy(name) && has(0)
+                || (is_touchy(name) || name.fields != Fields::None) && has(ANY_FIELD)
+        };
+        let has_rival_field = |field: u64| {
+            of_fields(field | REPLACED)
+                || is_overdue && field & REPLACED != 0 && of_fields(field & !MARKS)
+        };
+        if self.named.counted().any(has_rival)
+            || self.named.fields().any(has_rival_field)
+            || self.flushed_at >= Some(timed.since) && self.meets_flush(timed)
+        {
+            return Verdict::Late;
+        }
+        let known_since = match Mutant::ForgetOldWrites.is_on() {
+            true => Time(0),
+            false => self.keys.known_since,
+        };
+        match timed.steady_seen() {
+            _ if known_since
+                .max(self.fields.known_since)
+                .max(inherited_until)
+                <= timed.since =>
+            {
+                Verdict::InTime
+            }
+            _ if Mutant::RefuseWhatIsForgotten.is_on() => Verdict::Late,
+            Some(_) if known_since.max(inherited_until) <= timed.since => Verdict::InTime,
+            Some(seen) => dating::judge(&self.named, is_touchy, (slot, seen), host),
+            None if self.may_be_late_without_dates(timed, (slot, inherited_until), host) => {
+                Verdict::Late
+            }
+            None => Verdict::InTime,
+        }
+    }
+
+    #[cold]
+    fn meets_flush(&self, timed: &Timed) -> bool {
+        // A door that passes a closed client changes only these bits of its number.
+        let is_own = |it: &Deed| (door_of(it.writer) ^ door_of(timed.stamp.writer)) <= 0xfff;
+        self.named.counted().next().is_some()
+            && self.flushes.iter().any(|it| match timed.stamp.undated {
+                None => it.follows(timed),
+                Some(Undated::Open) => it.at >= timed.since,
+                Some(_) => it.at >= timed.since && !is_own(it),
+            })
+    }
+
+    /// Below feature level 9, and for a proxy of release 0.5.0, what is not known counts against a write. If its
+    /// client wants no reply, that holds only where this master has an entry that it could undo.
+    #[cold]
+    fn may_be_late_without_dates(
+        &self,
+        timed: &Timed,
+        (slot, inherited_until): (Slot, Time),
+        host: &mut dyn Host,
+    ) -> bool {
+        let is_lost = |name: &&Name| {
+            self.keys.may_have_lost_rival(timed) && !Mutant::ForgetOldWrites.is_on()
+                || name.fields != Fields::None && self.fields.may_have_lost_rival(timed)
+        };
+        let mut names = self.named.counted();
+        match timed.is_hasty {
+            true => names.filter(is_lost).any(|it| {
+                (it.class > Class::Adds || it.fields != Fields::None)
+                    && host.log().seq_of(slot, self.named.key(it)).is_some()
+            }),
+            false => names.any(|it| timed.since < inherited_until || is_lost(&it)),
+        }
+    }
+
+    /// Whether it is known that no write with a later date has named this key.
+    #[inline]
+    fn is_quiet(&self, name: &Name, timed: &Timed, inherited_until: Time) -> bool {
+        let is_quiet = |mark| (self.keys.since(name.hash | mark, timed.date).next()).is_none();
+        self.keys.known_since.max(inherited_until) <= timed.date
+            && [0, REPLACED, ANY_FIELD].into_iter().all(is_quiet)
+    }
+
+    /// The running request has taken effect. If it has waited for its keys, it counts from when it was `sent_by`.
+    #[inline]
+    pub fn end_request(&mut self, timed: &Timed, sent_by: Option<Time>, now: Time) {
+        let mut deed = timed.deed(now);
+        deed.at = sent_by
+            .or(self.sent_by)
+            .map_or(deed.at, |it| it.min(deed.at));
+        let named = &self.named;
+        // More would only pass through the ring.
+        let fields = named.fields().rev().take(ENTRIES_MAX + 1);
+        fields.for_each(|it| self.fields.add(it, deed, now));
+        for name in named.counted().rev().take(ENTRIES_MAX + 1) {
+            let mark = match (name.class, name.fields) {
+                (Class::Replaces, _) => REPLACED,
+                (_, Fields::Unknown) => ANY_FIELD,
+                _ => 0,
+            };
+            self.keys.add(name.hash | mark, deed, now);
+        }
+        if door_of(deed.writer) == 0 {
+            self.last_direct_at = Some(now);
+        }
+        if !self.kept.is_empty() {
+            self.release(deed.writer, now);
+        }
+    }
+
+    pub fn note_flush(&mut self, timed: &Timed, now: Time) {
+        let mut deed = timed.deed(now);
+        let mut all = self.flushes.iter();
+        let same = all.position(|it| door_of(it.writer) == door_of(deed.writer));
+        let oldest = (self.flushes.len() == FLUSHES_MAX).then_some(0);
+        if let Some(earlier) = same.or(oldest).and_then(|it| self.flushes.remove(it)) {
+            deed.at = deed.at.max(earlier.at);
+            if same.is_some() && earlier.date != Time::NEVER {
+                deed.date = deed.date.max(earlier.date);
+            }
+        }
+        self.flushes.push_back(deed);
+        self.flushed_at = Some(now);
+    }
+
+    /// Whether anyone may have written any key since that time.
+    pub fn has_any_since(&self, time: Time) -> bool {
+        self.flushed_at.max(self.keys.last_write()) >= Some(time)
+    }
+
+    pub fn has_forgotten(&self, time: Time) -> bool {
+        time < self.keys.known_since
+    }
+
+    /// When one of these keys may last have been written, unless that was before `since`. The slot's earlier owner
+    /// may have written any.
+    pub fn last_write<'k>(
+        &self,
+        keys: impl Iterator<Item = &'k [u8]>,
+        since: Time,
+        inherited_until: Time,
+    ) -> Option<Time> {
+        let last_of = |key: &[u8]| {
+            let names = [0, REPLACED, ANY_FIELD].map(|mark| hash(key) | mark);
+            let known = names.map(|it| self.keys.since(it, since).next().map(|it| it.1));
+            (known.into_iter().flatten())
+                .fold(self.keys.known_since.max(inherited_until), Time::max)
+        };
+        keys.map(last_of).max().filter(|&at| at >= since)
+    }
+
+    /// Whether the running request meets a direct client's write since the jurors last answered. This node has
+    /// dated that itself, so only the next answers can show whether a pause came before it.
+    #[inline]
+    pub fn may_follow_hidden_pause(&self, confirmed_at: Time) -> bool {
+        let is_met =
+            |name| (self.keys.since(name, confirmed_at)).any(|it| door_of(it.0.writer) == 0);
+        self.last_direct_at >= Some(confirmed_at)
+            && (self.named.counted()).any(|it| is_met(it.hash) || is_met(it.hash | REPLACED))
+    }
+
+    /// `stamp` is that of the refused request, if it has brought one.
+    pub fn note_refusal(&mut self, session: u64, stamp: Option<&Stamp>, now: Time) {
+        let [own, steady] = &mut self.refused_at[session as usize % self.refused_at.len()];
+        let sent = stamp.filter(|it| it.undated.is_none()).map(|it| it.sent);
+        (*own, *steady) = (
+            Some(now),
+            sent.max(self.clocks.steady_time(now)).max(*steady),
+        );
+    }
+
+    /// Whether a write that this one follows on its connection may have been refused.
+    #[inline]
+    pub fn is_out_of_turn(&self, session: u64, stamp: &Stamp) -> bool {
+        let refused_at = &self.refused_at[session as usize % self.refused_at.len()];
+        stamp.follows.is_some() && stamp.follows <= refused_at[usize::from(stamp.undated.is_none())]
+    }
+
+    /// The running request is late. If it is a repeat that became so on its way, its keys are kept for the
+    /// next. That lasts longer the longer it has waited, so a slow door gets its turn too.
+    pub fn keep_for_repeat(&mut self, stamp: &Stamp, now: Time) {
+        self.release(stamp.writer, now);
+        if !stamp.is_repeat || Mutant::NoKeeping.is_on() {
+            return;
+        }
+        let end = now + GRACE + ((stamp.sent - stamp.date) / 8).min(GRACE * 50);
+        for key in self.named.hashes().take(KEPT_MAX) {
+            let (writer, during) = (stamp.writer, now..end);
+            (self.kept.entry(key).or_default()).push_back(Keeper { writer, during });
+        }
+    }
+
+    /// Whether the running request must wait for another's repeat. It had been `sent_by` that time.
+    #[inline]
+    pub fn is_kept(&mut self, writer: u64, sent_by: Time, now: Time) -> bool {
+        !self.kept.is_empty()
+            && self.named.hashes().any(|key| {
+                let keepers = self.kept.get(&key).into_iter().flatten();
+                let mut others = keepers.filter(|it| it.writer != writer);
+                others.find(|it| now < it.during.end).is_some_and(|first| {
+                    self.sent_by = Some(sent_by);
+                    sent_by >= first.during.start
+                })
+            })
+    }
+
+    /// Ends this writer's hold on the keys of the running request, and forgets the keys that nobody holds.
+    #[cold]
+    fn release(&mut self, writer: u64, now: Time) {
+        for key in self.named.hashes() {
+            if let Some(keepers) = self.kept.get_mut(&key) {
+                keepers.retain(|it| it.writer != writer && now < it.during.end);
+            }
+        }
+        if self.swept_at + GRACE <= now {
+            self.swept_at = now;
+            (self.kept).retain(|_, keepers| keepers.iter().any(|it| now < it.during.end));
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! The latest writes of this master, by the hashes of what they have named.
+//!
+//! Each is linked to the one before it in its bucket, so a search meets only the writes since its stamp.
+
+use super::Timed;
+use scatterback_protocol::Time;
+use scatterback_protocol::stamp::{Undated, door_of};
+use std::collections::VecDeque;
+
+/// So many take 6 MB.
+pub const ENTRIES_MAX: usize = 1 << 17;
+/// So many stay in the cache.
+const BUCKETS: usize = 1 << 12;
+/// So many of the latest entries do too. A write that repeats one of them takes its place in the bucket.
+const NEAR_ENTRIES: u64 = 1024;
+
+pub struct Ring {
+    entries: VecDeque<Entry>,
+    /// How many have left it, all of them from before `known_since`.
+    dropped: u64,
+    pub known_since: Time,
+    forgotten: Forgotten,
+    /// The last of each, with the time at which it ran.
+    buckets: Box<[(Link, Time); BUCKETS]>,
+}
+
+/// What is remembered of a write.
+#[derive(Clone, Copy)]
+pub struct Deed {
+    pub writer: u64,
+    /// Its client had sent it by then, on this node's clock. That counts against other doors, whose clocks may differ.
+    pub at: Time,
+    /// On its door's clock. That counts against the door's other writes. `NEVER` if it has none.
+    pub date: Time,
+}
+
+/// One more than the number of all earlier entries, or zero for none.
+type Link = u64;
+
+struct Entry {
+    name: u64,
+    deed: Deed,
+    ran_at: Time,
+    previous: Link,
+}
+
+/// Who made the last entry that has left, and when the last by another writer and by another door ran.
+#[derive(Default)]
+struct Forgotten {
+    writer: u64,
+    other_writer_at: Time,
+    other_door_at: Time,
+}
+
+impl Deed {
+    /// Whether it is a later write than that of the stamp.
+    #[inline]
+    pub fn follows(&self, timed: &Timed) -> bool {
+        let (stamp, since) = (&timed.stamp, timed.since);
+        let is_same_door = door_of(self.writer) == door_of(stamp.writer);
+        match stamp.undated {
+            None if is_same_door && self.date != Time::NEVER => self.date > stamp.seen,
+            None => self.writer != stamp.writer && self.at > since,
+            Some(Undated::Open) => self.writer != stamp.writer && self.at >= since,
+            Some(_) => !is_same_door && self.at >= since,
+        }
+    }
+}
+
+impl Default for Ring {
+    fn default() -> Ring {
+        Ring {
+            // Its pages are taken from the system only as they are used.
+            entries: VecDeque::with_capacity(ENTRIES_MAX),
+            dropped: 0,
+            known_since: Time(0),
+            forgotten: Forgotten::default(),
+            buckets: Box::new([(0, Time(0)); BUCKETS]),
+        }
+    }
+}
+
+impl Ring {
+    #[inline]
+    pub fn add(&mut self, name: u64, mut deed: Deed, ran_at: Time) {
+        if self.entries.len() == ENTRIES_MAX {
+            self.forget_oldest();
+        }
+        let link = self.dropped + self.entries.len() as u64 + 1;
+        let bucket = &mut self.buckets[name as usize % BUCKETS];
+        let mut previous = std::mem::replace(bucket, (link, ran_at)).0;
+        if link - previous <= NEAR_ENTRIES
+            && let Some(last) = self.entry(previous)
+            && last.name == name
+            && (last.deed.writer == deed.writer
+                || door_of(last.deed.writer) == door_of(deed.writer)
+                    && last.deed.date.max(deed.date) != Time::NEVER)
+        {
+            (deed.at, deed.date) = (deed.at.max(last.deed.at), deed.date.max(last.deed.date));
+            previous = last.previous;
+        }
+        self.entries.push_back(Entry {
+            name,
+            deed,
+            ran_at,
+            previous,
+        });
+    }
+
+    #[inline]
+    fn forget_oldest(&mut self) {
+        let oldest = self.entries.pop_front().expect("it is full");
+        let (writer, forgotten) = (oldest.deed.writer, &mut self.forgotten);
+        if writer != forgotten.writer {
+            forgotten.other_writer_at = self.known_since;
+        }
+        if door_of(writer) != door_of(forgotten.writer) {
+            forgotten.other_door_at = self.known_since;
+        }
+        forgotten.writer = writer;
+        (self.dropped, self.known_since) = (self.dropped + 1, Time(oldest.ran_at.0 + 1));
+    }
+
+    #[inline]
+    fn entry(&self, link: Link) -> Option<&Entry> {
+        self.entries
+            .get(link.checked_sub(self.dropped + 1)? as usize)
+    }
+
+    /// The writes of this name that have run since then, the latest first, with their times.
+    #[inline]
+    pub fn since(&self, name: u64, time: Time) -> impl Iterator<Item = (&Deed, Time)> {
+        let (last, ran_at) = self.buckets[name as usize % BUCKETS];
+        let last = (ran_at >= time).then(|| self.entry(last)).flatten();
+        std::iter::successors(last, |it| self.entry(it.previous))
+            .take_while(move |it| it.ran_at >= time)
+            .filter(move |it| it.name == name)
+            .map(|it| (&it.deed, it.ran_at))
+    }
+
+    /// Tells which names a later write than the stamp's has had. It is to be asked about so many.
+    #[inline]
+    pub fn rivals(&self, timed: &Timed, count: usize) -> impl Fn(u64) -> bool {
+        let listed = (count > BUCKETS / 4).then(|| {
+            let latest = self.entries.iter().rev();
+            let rivals = latest.take_while(|it| it.ran_at >= timed.since);
+            foldhash::HashSet::from_iter(
+                rivals.filter(|it| it.deed.follows(timed)).map(|it| it.name),
+            )
+        });
+        move |name| match &listed {
+            None => (self.since(name, timed.since)).any(|it| it.0.follows(timed)),
+            Some(all) => all.contains(&name),
+        }
+    }
+
+    pub fn last_write(&self) -> Option<Time> {
+        self.entries.back().map(|it| it.ran_at)
+    }
+
+    /// Whether it has forgotten a write that could be a rival of the stamp's.
+    pub fn may_have_lost_rival(&self, timed: &Timed) -> bool {
+        let (writer, forgotten) = (timed.stamp.writer, &self.forgotten);
+        let until = match timed.stamp.undated {
+            None if writer == forgotten.writer => forgotten.other_writer_at,
+            None | Some(Undated::Open) => self.known_since,
+            Some(_) if door_of(writer) == door_of(forgotten.writer) => forgotten.other_door_at,
+            Some(_) => self.known_since,
+        };
+        timed.since < until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use scatterback_protocol::stamp::Stamp;
+
+    fn timed(writer: u64, seen: u64, undated: Option<Undated>) -> Timed {
+        let stamp = Stamp {
+            undated,
+            ..Stamp::fresh(Time(seen), writer)
+        };
+        Timed::local(stamp)
+    }
+
+    #[test]
+    fn the_buckets_agree_with_a_search_of_all_writes() {
+        for undated in [None, Some(Undated::Open), Some(Undated::Closed)] {
+            let (mut rng, mut ring) = (fastrand::Rng::with_seed(1), Ring::default());
+            let mut all = Vec::<(u64, Deed)>::new();
+            for now in (0..6000u64).map(|step| 12 + step / 3) {
+                let name = rng.u64(..4) + rng.u64(..2) * BUCKETS as u64;
+                let writer = rng.u64(..3) << 32 | rng.u64(..2);
+                let timed = timed(writer, now - rng.u64(..12), undated);
+                let is_rival = |it: &(u64, Deed)| it.0 == name && it.1.follows(&timed);
+                let expected = all.iter().rev().take(60).any(is_rival);
+                assert_eq!(
+                    [1, BUCKETS].map(|it| ring.rivals(&timed, it)(name)),
+                    [expected; 2]
+                );
+                let date = undated.map_or(timed.stamp.date, |_| Time::NEVER);
+                let at = Time(now - rng.u64(..3));
+                all.push((name, Deed { writer, at, date }));
+                ring.add(name, Deed { writer, at, date }, Time(now));
+            }
+        }
+    }
+
+    #[test]
+    fn it_knows_whose_writes_it_has_forgotten() {
+        let (mut ring, writer, date) = (Ring::default(), 1 << 32, Time::NEVER);
+        for at in (0..=ENTRIES_MAX as u64).map(Time) {
+            ring.add(at.0, Deed { writer, at, date }, at);
+        }
+        for (asker, seen, undated, is_lost) in [
+            (writer, 0, None, false),
+            (writer + 1, 0, None, true),
+            (writer + 1, 1, None, false),
+            (writer + 1, 0, Some(Undated::Closed), false),
+            (2 * writer, 0, Some(Undated::Closed), true),
+        ] {
+            assert_eq!(
+                ring.may_have_lost_rival(&timed(asker, seen, undated)),
+                is_lost
+            );
+        }
+    }
+}
