@@ -23,9 +23,6 @@ pub struct Flags {
     /// members
     #[arg(long, value_name = "HOST:PORT")]
     replaces: Option<Host>,
-    /// Ignored. Members once needed the coordinators' addresses, and scripts still give them
-    #[arg(long = "coordinators", hide = true, value_delimiter = ',')]
-    _coordinators: Vec<String>,
     /// etcd's folder. It is emptied whenever the other members can fill it again
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
@@ -34,7 +31,7 @@ pub struct Flags {
     election_timeout: Duration,
     /// When there is no quorum, how long the members that answer wait for those that do not, before
     /// they form one without them
-    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = flags::time)]
     wait_for_members: Duration,
     /// This member's folder of certificates, from `scatterback certs`. With it, only members and
     /// coordinators can connect
@@ -53,7 +50,6 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         name,
         members,
         replaces,
-        _coordinators,
         data_dir,
         election_timeout,
         wait_for_members,

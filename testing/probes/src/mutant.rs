@@ -424,10 +424,6 @@ listed_enum! {
         RunningCountsAsAborted,
         /// A reader takes a promised intent to be undecided (rule: trades-lock-first).
         ReadPastPromise,
-        /// A snapshot ends each slot where its first round has found it (rule: snapshots-cut-no-trade).
-        CutIgnoresTrades,
-        /// A snapshot makes no second round (rule: snapshots-cut-no-trade).
-        CutAfterOneRound,
         /// A snapshot keeps the copy of a slot that has had another owner since (rule: snapshots-cut-no-trade).
         CutIgnoresMoves,
         /// A snapshot takes every promise at its instant to be void (rule: snapshots-share-an-instant).
@@ -507,6 +503,8 @@ listed_enum! {
         JudgeUnsettled,
         /// A flush does not raise the date watermark (rule: no-late-writes).
         FlushLeavesNoDate,
+        /// A change of the functions is answered while a dead master may still serve (rule: functions-reach-all).
+        FunctionsIgnoreTheDead,
         /// A stamp is believed before the jurors can have shown a hidden pause (rule: no-late-writes).
         StampOutlivesPause,
         /// A proxy vouches for every write for ever (rule: no-late-writes).

@@ -12,7 +12,7 @@ use scatterback_protocol::copies::{BackupId, KeepDirectory};
 use scatterback_protocol::map::Member;
 use scatterback_protocol::message::{CopyOutcome, CopyReport, ToBackup};
 use scatterback_protocol::segment::{Inventory, ReplicaState};
-use scatterback_protocol::{Addr, FeatureLevel, LogId, SegmentId, Time, Timing};
+use scatterback_protocol::{Addr, LogId, SegmentId, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// So many directories are on their way at a time.
@@ -64,8 +64,7 @@ impl Keepers {
         turn: &mut Turn,
     ) {
         let (asked, until) = &mut self.asked;
-        let are_used = placement.has_homes() && turn.map.feature_level >= FeatureLevel::RELEASE_0_4;
-        if !are_used || !asked.is_empty() && turn.now < *until {
+        if !placement.has_homes() || !asked.is_empty() && turn.now < *until {
             return;
         }
         let in_turn = self

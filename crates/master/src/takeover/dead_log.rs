@@ -22,7 +22,7 @@ use scatterback_protocol::message::{Message, ToBackup};
 use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::takeover::{Chunk, DirectoryRuns, Manifest, Read, ReadPart, Ticket};
 use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Seq, Slot, SlotRange};
-use scatterback_protocol::{FeatureLevel, Time, Timing};
+use scatterback_protocol::{Time, Timing};
 use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -622,7 +622,7 @@ impl DeadLog {
 
     /// Asks the holders of a segment that does not come whether they can be heard at all.
     pub fn test_links(&mut self, timing: Timing, turn: &mut Turn) {
-        if turn.map.feature_level < FeatureLevel::RELEASE_0_5 || Mutant::HeirTestsNoLink.is_on() {
+        if Mutant::HeirTestsNoLink.is_on() {
             return;
         }
         let overdue = self.overdue.get().map(|it| &self.segments[it]);

@@ -6,7 +6,7 @@ use scatterback_commands::Access;
 use scatterback_format::entry::Encoded;
 use scatterback_keyspace::captured::CapturedPages;
 use scatterback_log::{Kind, entries};
-use scatterback_protocol::{FeatureLevel, Seq, Slot, SlotRange};
+use scatterback_protocol::{Seq, Slot, SlotRange};
 use std::collections::BTreeMap;
 
 /// A part then has 4 kB.
@@ -27,7 +27,6 @@ fn slot() -> Slot {
 /// A node that has these records.
 fn rig_from(saved: &[u8]) -> Rig {
     let mut rig = Rig::new();
-    rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::RELEASE_0_3;
     rig.saved = saved.into();
     rig.recover_with_segments_of(SEGMENT_BYTES);
     rig
@@ -82,7 +81,7 @@ fn everything(rig: &mut Rig) -> String {
     let mut names = Vec::from_iter(rig.ask("KEYS *").split(' ').map(String::from));
     names.sort();
     let replies = rig.ask(&(reads().join(";") + ";DBSIZE;GET {t}runs;EXPIRETIME {t}1"));
-    let first = rig.host.log.begin_capture(slot(), false, START_MS);
+    let first = rig.host.log.begin_capture(slot(), START_MS);
     format!(
         "{replies} {names:?} {:?}",
         finish_capture(rig, first.unwrap().0)
@@ -98,7 +97,10 @@ fn finish_capture(
         step = (rig.host.log.continue_capture(slot(), cursor, START_MS)).unwrap();
         bytes.extend(&step.entries);
     }
-    let all = entries(&bytes).map(|it| Encoded::checked(it.unwrap().bytes).unwrap().decode());
+    assert!(entries(&bytes).all(|it| Encoded::checked(it.unwrap().bytes).is_ok()));
+    let cut = scatterback_log::Cut::default();
+    let mut patch = cut.patch(slot());
+    let all = patch.apply(&bytes).flatten();
     let (keys, hidden): (Vec<_>, Vec<_>) = all.partition(|it| it.kind.is_key());
     let mut pages = CapturedPages::default();
     hidden.into_iter().for_each(|it| pages.add(it));
@@ -160,24 +162,14 @@ fn a_crash_after_any_record_leaves_the_request_whole_or_undone_and_no_garbage() 
 #[test]
 fn a_capture_that_begins_amid_a_commit_shows_none_of_it() {
     let rig = &mut filled();
-    let first = rig
-        .host
-        .log
-        .begin_capture(slot(), false, START_MS)
-        .unwrap()
-        .0;
+    let first = rig.host.log.begin_capture(slot(), START_MS).unwrap().0;
     let before = finish_capture(rig, first);
     begin(rig);
     while rig.count(Kind::Intent) < 500 {
         assert!(rig.save_one_record());
     }
     assert_eq!(rig.count(Kind::Decision), 0);
-    let first = rig
-        .host
-        .log
-        .begin_capture(slot(), false, START_MS)
-        .unwrap()
-        .0;
+    let first = rig.host.log.begin_capture(slot(), START_MS).unwrap().0;
     settle(rig);
     assert_eq!(rig.read(1), ":1");
     assert!(finish_capture(rig, first) == before);
@@ -285,18 +277,4 @@ fn no_accepted_loss_lets_keys_from_before_and_after_a_commit_be_served_together(
         withheld += usize::from(found.iter().any(|it| it.starts_with("-TORN")));
     }
     assert!(withheld > 20);
-}
-
-#[test]
-fn below_level_6_nothing_is_staged_but_a_new_collection_may_be_of_any_size() {
-    let rig = &mut filled();
-    rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::RELEASE_0_2;
-    let script = "for i = 1, 9999 do redis.call('SET', '{t}new' .. i, i) end";
-    rig.send_bytes(0, &encode(&["EVAL", script, "1", "{t}"]));
-    let replies = rig.ask("EXISTS {t}new1;COPY {t}board {t}copy;ZCARD {t}copy");
-    assert!(
-        replies.contains("too large") && replies.ends_with(":0 :1 :2000"),
-        "{replies}"
-    );
-    assert_eq!(hidden_entries(rig)[2..], [0, 0]);
 }

@@ -9,6 +9,7 @@ use crate::{
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
+use std::sync::Mutex;
 
 /// Random seeds catch the other mutants within a few hundred.
 const SEEDS_MAX: u64 = 10_000;
@@ -186,6 +187,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         IgnoreAuthor => woken::inherited_segments_are_searched_on_demand,
         WriteIgnoresReservation => return Some((jobs::setup, jobs::write_meets_a_job)),
         FunctionsAnsweredEarly => functions::one_node_gets_its_maps_late,
+        FunctionsIgnoreTheDead => functions::a_master_is_cut_off_with_its_backups,
         FunctionsWithoutReceipts => functions::a_change_in_doubt_is_taken_back,
         FunctionsOverwritten => functions::all_nodes_load_at_once,
         ExpireLent => return Some((jobs::setup, trades::list_expires_under_a_trade)),
@@ -217,11 +219,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         | ReadPastPromise => {
             return Some((trades::setup, trades::players_pay_each_other_amid_faults));
         }
-        CutIgnoresTrades | CutAfterOneRound | CutIgnoresMoves => {
+        CutIgnoresMoves | InstantIgnoresVerdicts => {
             return Some((trades::setup, cuts::masters_leave_amid_trades_and_snapshots));
-        }
-        InstantIgnoresVerdicts => {
-            return Some((trades::setup, cuts::masters_leave_amid_trades_and_instants));
         }
         ServeTornTrades => cuts::half_of_a_finished_trade_is_lost,
         KeepTornCollections => torn::collection_is_torn,
@@ -428,13 +427,16 @@ fn every_mutant_is_caught() {
         let name = format!("{mutant:?}");
         (chosen.as_ref()).is_none_or(|names| names.split(',').any(|it| it == name))
     };
-    assert_eq!(
-        Mutant::ALL
-            .iter()
-            .copied()
-            .filter(is_chosen)
-            .filter(escapes)
-            .collect::<Vec<_>>(),
-        []
-    );
+    let chosen = Mutant::ALL.iter().copied().filter(is_chosen);
+    let (scripted, swept): (Vec<_>, Vec<_>) = chosen.partition(|&it| script(it).is_some());
+    // A sweep has threads of its own.
+    let escaped = Mutex::new(Vec::from_iter(swept.into_iter().filter(escapes)));
+    let queue = Mutex::new(scripted);
+    let work = || {
+        let next = || queue.lock().unwrap().pop();
+        let found: Vec<_> = std::iter::from_fn(next).filter(escapes).collect();
+        escaped.lock().unwrap().extend(found);
+    };
+    std::thread::scope(|scope| (0..threads()).for_each(|_| drop(scope.spawn(work))));
+    assert_eq!(escaped.into_inner().unwrap(), []);
 }
