@@ -556,7 +556,7 @@ impl<'a> Request<'a> {
     /// Whether the write that has just run on a view may take effect. That is asked even if it has changed
     /// nothing, since it might have after the older ones.
     #[inline]
-    fn admit_write(&mut self, timed: &Timed, slot: Slot, writes: &[Write]) -> Outcome {
+    fn admit_write(&mut self, timed: &Timed, slot: Slot, _writes: &[Write]) -> Outcome {
         // A blocked request keeps the place that it had when it first ran, and a hang-up ends it.
         if self.session.wait.is_some() {
             return Ok(());

@@ -367,8 +367,8 @@ impl Job {
             final_above: replay.map(|it| it.0),
             wall_ms: request.clock.wall_ms,
             seed,
-date,
-sizes: Sizes::of(log, shared.config.jobs.short_work),
+            date,
+            sizes: Sizes::of(log, shared.config.jobs.short_work),
             bytes_max: shared.config.jobs.limits.bytes_of_one(),
             // A longer one could get its connection closed.
             reply_bytes_max: shared.config.buffer_bytes_max / 4 * 3,

@@ -4,7 +4,6 @@ use super::ring::Deed;
 use crate::host::Host;
 use scatterback_log::DATES_KEPT;
 use scatterback_probes::Mutant;
-use scatterback_protocol::late::earlier;
 use scatterback_protocol::stamp::{GRACE, Stamp, Undated};
 use scatterback_protocol::{FeatureLevel, SteadyClock, Time};
 
@@ -64,7 +63,7 @@ impl Timed {
     /// Its client had sent it by then, whatever its door's clock shows. A repeat keeps its age.
     #[inline]
     pub fn sent_by(&self) -> Time {
-        earlier(self.arrived, self.stamp.sent - self.stamp.date)
+        self.arrived.back_by(self.stamp.sent - self.stamp.date)
     }
 
     /// The date for its entries. An undated write gets the time at which it runs.
@@ -97,7 +96,7 @@ impl Timed {
         let (at, date) = match stamp.undated {
             None if Mutant::RecordRunTime.is_on() => (now, Time::NEVER),
             None if Mutant::TrustDoorsClock.is_on() => (self.date.min(now), stamp.date),
-            None => (earlier(self.arrived, stamp.sent - stamp.seen), stamp.date),
+            None => (self.arrived.back_by(stamp.sent - stamp.seen), stamp.date),
             Some(_) => (now, Time::NEVER),
         };
         Deed { writer, at, date }

@@ -141,23 +141,6 @@ fn a_blocked_pop_is_not_late_for_the_push_that_it_has_waited_for() {
 }
 
 #[test]
-fn the_rest_of_a_transaction_skips_only_its_overwrites_of_overwritten_keys() {
-    let mut rig = rig();
-    let stamp = Stamp {
-        finishes: true,
-        ..expiring_stamp(&mut rig)
-    };
-    rig.ask("MSET {t}a new {t}b new {t}c new;DEL {t}d;INCR {t}n;APPEND {t}e x");
-    let part = "MULTI;MSET {t}a old {t}e old {t}f old;SET {t}d old EX 9;DEL {t}b;INCR {t}n;EXEC";
-    assert!(forward(&mut rig, 1, stamp, part).ends_with("*4 +OK +OK :0 :2"));
-    assert_eq!(forward(&mut rig, 2, stamp, "DEL {t}c {t}f"), ":1");
-    assert_eq!(
-        rig.ask("MGET {t}a {t}b {t}c {t}d {t}e {t}f"),
-        "*6 $3 new $3 new $3 new $-1 $3 old $-1"
-    );
-}
-
-#[test]
 fn a_client_that_has_given_up_undoes_no_later_change_and_its_other_writes_run() {
     for (newer, older) in CHANGES {
         let mut rig = rig();

@@ -1,5 +1,5 @@
-//! What a master does for the stamped writes of a proxy that are repeated, that follow others, or that finish
-//! a transaction (rule: no-late-writes). The tests play the proxy, whose clock is the node's.
+//! What a master does for the stamped writes of a proxy that are repeated, or that follow others
+//! (rule: no-late-writes). The tests play the proxy, whose clock is the node's.
 
 use crate::late::{expiring_stamp, forward, rig};
 use crate::rig::Rig;
@@ -116,68 +116,4 @@ fn a_write_that_follows_a_refused_one_is_refused_too() {
     rig.wait_ms(1);
     let stamp = following(&rig);
     assert_eq!(forward(&mut rig, 3, stamp, "INCR k"), ":2");
-}
-
-/// A part in another slot has run, so a proxy of release 0.3 finishes this one for a client that has given up, and has
-/// written `newer` since. Returns the part's reply, and that of the `read`.
-fn finish_after(newer: &str, part: &str, read: &str) -> String {
-    let mut rig = rig();
-    let (stamp, part) = (expiring_stamp(&mut rig), format!("MULTI;{part};EXEC"));
-    rig.ask(newer);
-    assert!(forward(&mut rig, 1, stamp, &part).contains("-LATE"));
-    let reply = forward(
-        &mut rig,
-        1,
-        Stamp {
-            finishes: true,
-            ..stamp
-        },
-        &part,
-    );
-    let reply = reply.strip_prefix("+OK +QUEUED *1 ").unwrap();
-    format!("{} {}", reply.split(' ').next().unwrap(), rig.ask(read))
-}
-
-#[test]
-fn the_rest_of_a_split_transaction_spares_newer_fields_and_members_and_writes_the_others() {
-    for (newer, part, read, expected) in [
-        ("HSET h f new", "HSET h f old", "HGET h f", ":0 $3 new"),
-        (
-            "HSET h f new",
-            "HMSET h f old g old",
-            "HMGET h f g",
-            "+OK *2 $3 new $3 old",
-        ),
-        ("HSET h f new", "HDEL h f", "HGET h f", ":0 $3 new"),
-        ("HDEL h f", "HSET h f old", "HGET h f", ":0 $-1"),
-        ("SREM s a", "SADD s a b", "SMEMBERS s", ":1 *1 $1 b"),
-        (
-            "ZADD z 2 a",
-            "ZADD z 1 a 2 b",
-            "ZMSCORE z a b",
-            ":1 *2 $1 2 $1 2",
-        ),
-        ("ZADD z NX CH 2 a", "ZADD z 1 a", "ZSCORE z a", ":0 $1 1"),
-        ("HINCRBY h f 1", "HINCRBY h f 2", "HGET h f", ":3 $1 3"),
-    ] {
-        assert_eq!(finish_after(newer, part, read), expected, "{part}");
-    }
-}
-
-#[test]
-fn nor_does_it_change_a_key_that_has_been_overwritten() {
-    for (newer, part, read, expected) in [
-        ("DEL k", "HSET k f old", "EXISTS k", ":0 :0"),
-        (
-            "DEL k;LPUSH k new",
-            "LPUSH k old",
-            "LRANGE k 0 -1",
-            "-LATE *1 $3 new",
-        ),
-        ("SET k 5", "INCR k", "GET k", "-LATE $1 5"),
-        ("SET k new", "SET k old XX", "GET k", "-LATE $3 new"),
-        ("SET k new", "EXPIRE k 1", "TTL k", "-LATE :-1"),
-    ] {
-        assert_eq!(finish_after(newer, part, read), expected, "{part}");
-    }
 }

@@ -332,6 +332,7 @@ pub fn lend(rig: &mut Rig, key: &[u8], life_ms: u32) {
             new_ids: 0,
             life_ms,
             claim: Claim {
+                dated: None,
                 writer: 1,
                 overdue_ns: None,
                 age_ns: 0,

@@ -148,6 +148,7 @@ fn trade_messages() -> impl Iterator<Item = Message> {
         (log, 4),
     );
     let claim = Claim {
+        dated: None,
         writer: 1,
         overdue_ns: Some(2),
         age_ns: 3,
@@ -174,6 +175,7 @@ fn trade_messages() -> impl Iterator<Item = Message> {
             written_ago_ns: Some(3),
         },
         Prepare(trade::Prepare {
+            fields: None,
             round: 2,
             loan,
             writes: bytes(),

@@ -368,9 +368,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         MergeOvertakesFold => crate::patches::first_merge_never_gets_its_copies,
         LookupSkipsPatches => crate::patches::patches_in_many_segments_are_read_on_demand,
         ServeBeforePatched => crate::patches::recent_segments_are_replayed_and_an_old_one_is_not,
-        RunLateWrites | NeverYield => late::write_is_overtaken_at_its_master,
+        RunLateWrites => late::write_is_overtaken_at_its_master,
         IgnoreEarlierOwner => late::write_is_overtaken_before_a_crash,
-        YieldOnlyToRemembered => late::yielding_write_is_overtaken_long_ago,
         ForgetOldWrites => late::write_is_overtaken_long_ago,
         StampOutlivesPause => {
             return Some((
