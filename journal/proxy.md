@@ -103,7 +103,7 @@ it is busy, and on a machine without spare cores the row with `--no-spin` applie
   transactions and scripts. Shared counters are checked for linearizability, watched commits for their sum, and queues
   for each item being popped once. Seeds 11 to 16 with `--partitions` were clean, at a minute each and two of them under
   TLS. They had 1.4 million predicted replies, 45,000 pops, and no error of any kind.
-- [Scripted answers](../crates/proxy/tests/outcomes.rs) cover what random faults seldom reach, such as `-OOM` after a
+- [Scripted answers](../crates/proxy/tests/proxy/outcomes.rs) cover what random faults seldom reach, such as `-OOM` after a
   lost attempt.
 - The simulator does not run the proxy, which does real I/O.
 

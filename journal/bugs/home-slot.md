@@ -8,7 +8,7 @@
 
 **The fix.** Such a question goes to the node that answered last, and to one more after each 100 ms without an answer. A script or a transaction without keys goes to a node that has just answered a `PING` in that way.
 
-**The tests.** `logins_and_questions_do_not_wait_for_a_silent_node` and `a_script_without_keys_does_not_wait_for_a_silent_node` in `crates/proxy/tests/safeguards`.
+**The tests.** `logins_and_questions_do_not_wait_for_a_silent_node` and `a_script_without_keys_does_not_wait_for_a_silent_node` in `crates/proxy/tests/proxy`.
 
 **The cost.** One more round trip for a script or a transaction without keys.
 

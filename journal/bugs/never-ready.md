@@ -8,7 +8,7 @@
 
 **The fix.** Those links may be silent for as long as a node may hold the request.
 
-**The tests.** `a_proxy_with_a_short_timeout_stays_ready` in `crates/proxy/tests/safeguards`.
+**The tests.** `a_proxy_with_a_short_timeout_stays_ready` in `crates/proxy/tests/proxy`.
 
 **The cost.** None.
 

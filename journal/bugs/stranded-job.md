@@ -6,13 +6,13 @@
 
 **Cause.** The move ran inside the client's session. A first fix made it a task that went on until it was done, but only that task knew where the element in its `-moving-` key belonged, and no other proxy could find the key.
 
-**Fix.** [The nodes now hold all that is known of a move](../../crates/proxy/src/commands/transit.rs), in one hash for each slot. The destination's hash first notes that an element is expected. A script takes the element, and notes its place in the source's hash. Another
+**Fix.** The nodes now hold all that is known of a move, in one hash for each slot. The destination's hash first notes that an element is expected. A script takes the element, and notes its place in the source's hash. Another
 pushes it only if it is still expected. So anybody can settle a move: delete the expectation, and then put the element back unless it has arrived. That needs no clock, and no proof that the first proxy is dead. One that was merely slow finds its push refused, and begins again.
 Every proxy with `--split-writes` reads all these hashes soon after it starts, and then once a minute. It settles its own failed moves in the same way, so requests no longer need to outlast their timeout.
 
 **Siblings.** A `RENAME` deletes the old key last, so a death leaves the value under one name or both. `MSET`, `DEL` and transactions may be applied in part, as the manual says, and hold no data in between. A `BLPOP` on several slots has one write. `SMOVE`, `COPY` and the commands that store a result are refused across slots.
 
-**Tests.** [moves.rs](../../crates/proxy/tests/doubts/moves.rs) has a real client port behind its scripted node. `an_element_ends_in_one_list_wherever_its_proxy_dies_during_the_move` ends the proxy before and after each write, and
+**Tests.** [moves.rs](../../crates/proxy/tests/proxy/moves.rs) has a real client port behind its scripted node. `an_element_ends_in_one_list_wherever_its_proxy_dies_during_the_move` ends the proxy before and after each write, and
 `a_slow_move_that_another_proxy_has_settled_moves_one_element` lets each step arrive late.
 
 On real nodes, twelve workers moved 300 elements while proxies were killed 21 times and paused three times, and two nodes were killed. Before the fix, 43 elements were lost. With it none was lost or doubled, on nodes of this build or of `8b5a952`. Nor was any while some 700 connections were cut.

@@ -18,7 +18,7 @@ The first version looked only at the connections. With `--buffer-memory 32MiB`, 
 
 **Found on the way.** A client whose full window had waited over a second for a departed client hung for ever. The proxy held back its writes until a reply showed that it was still there, and none could come. The oldest write now goes (`a_full_window_goes_on_after_a_long_wait_for_a_departed_client`).
 
-**Tests.** `a_write_that_the_proxy_has_not_taken_replaces_none_through_the_same_proxy` and the others in [left_behind.rs](../../crates/proxy/tests/safeguards/left_behind.rs). The three tests of other keys in [giving_up.rs](../../crates/proxy/tests/safeguards/giving_up.rs) were expected to fail, and now pass.
+**Tests.** `a_write_that_the_proxy_has_not_taken_replaces_none_through_the_same_proxy` and the others in [left_behind.rs](../../crates/proxy/tests/proxy/left_behind.rs). The three tests of other keys in [giving_up.rs](../../crates/proxy/tests/proxy/giving_up.rs) were expected to fail, and now pass.
 
 **Cost.** A write waits until a departed client's input has run up to its last write of that key. Departed clients with the same keys therefore go one after another. These are single runs, or the range of a few, on real processes, on a very busy machine.
 

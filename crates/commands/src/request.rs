@@ -2,7 +2,7 @@
 
 use crate::arguments::{Args, Keyword};
 use crate::blocking::{self, Attempt};
-use crate::claims::{is_removed_from, removal_by};
+use crate::claims::{Remover, is_removed_from, removal_by};
 use crate::failovers;
 use crate::families::{auth, channels, transactions};
 use crate::host::{Access, Host, Writes};
@@ -556,22 +556,25 @@ impl<'a> Request<'a> {
     /// Whether the write that has just run on a view may take effect. That is asked even if it has changed
     /// nothing, since it might have after the older ones.
     #[inline]
-    fn admit_write(&mut self, timed: &Timed, slot: Slot, _writes: &[Write]) -> Outcome {
+    fn admit_write(&mut self, timed: &Timed, slot: Slot, writes: &[Write]) -> Outcome {
         // A blocked request keeps the place that it had when it first ran, and a hang-up ends it.
         if self.session.wait.is_some() {
             return Ok(());
         }
-        self.await_turn(Some(slot))?;
+        if !(self.shared.waiters).has_offered_to(self.session.origin.client) {
+            self.await_turn(Some(slot))?;
+        }
         let (stamp, now) = (&timed.stamp, self.clock.now);
         let written = &mut self.shared.written;
         if written.is_kept(stamp.writer, timed.sent_by(), now) {
             return Err(Stop::Held(slot, Cause::Kept));
         }
-        // The waiter's own pop would wait for the write of a client that has hung up.
-        if !self.session.has_hung_up
-            && !stamp.may_have_left()
-            && (self.shared.waiters.claims).hold_up(written, self.host.log(), now)
-        {
+        let remover = Remover {
+            writes,
+            since: timed.sent_by(),
+            has_departed: self.session.has_hung_up || stamp.may_have_left(),
+        };
+        if (self.shared.waiters.claims).hold_up(written, &remover, self.host.log(), now) {
             return Err(Stop::Held(slot, Cause::Owed));
         }
         admission::judge(self, timed, slot)

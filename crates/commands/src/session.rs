@@ -40,8 +40,6 @@ pub struct Session {
     pub no_hold: bool,
     /// It has sent `CLIENT SHARED ON`, since it carries many clients' requests.
     pub is_shared: bool,
-    /// It has sent `CLIENT PARTS ON`: each of its commands is one slot's part of a command across slots.
-    pub sends_parts: bool,
     /// It has sent `CLIENT ORDERED ON`.
     pub is_ordered: bool,
     /// The version that it gave with that. A node with an older map does not publish for it.
@@ -61,7 +59,7 @@ pub struct Session {
     /// The last request, if the port has yet to answer it.
     pub inquiry: Option<Box<Inquiry>>,
     /// How far an unfinished `FLUSHALL` has come.
-    pub flush_cursor: Option<u64>,
+    pub flush_cursor: Option<Box<u64>>,
     /// That has left a key which may still hold some of what it was to delete.
     pub is_flush_partial: bool,
     pub listing: Option<Box<Listing>>,
@@ -109,10 +107,14 @@ impl Session {
         self.user.as_deref().map_or(&[], |name| name)
     }
 
+    pub fn is_go_redis(&self) -> bool {
+        (self.library.as_deref()).is_some_and(|[name, _]| name.starts_with(b"go-redis"))
+    }
+
     /// Ends its watches and subscriptions. They leave the node's tables over the next turns.
     pub fn unregister(&mut self, shared: &mut Shared) {
         self.watched.clear(&mut shared.watches);
-        shared.waiters.claims.end_all(self.origin.client);
+        shared.waiters.release(self.origin.client);
         if !self.subscribed.is_empty() {
             let ended = (self.origin.client, std::mem::take(&mut self.subscribed));
             shared.ended_subscriptions.push(ended);

@@ -276,7 +276,13 @@ pub fn flushall(request: &mut Request) -> Outcome {
         ));
     }
     let spares = flush::admit_step(request)?;
-    let cursor = begin_step(request, request.session.flush_cursor.unwrap_or(0))?;
+    let this = request
+        .session
+        .flush_cursor
+        .as_deref()
+        .copied()
+        .unwrap_or(0);
+    let cursor = begin_step(request, this)?;
     let cursor = match request.session.flush_cursor {
         // It would delete what the client goes on to write over another connection.
         Some(_) if request.session.has_hung_up && spares.is_none() => Err(FLUSH_GIVEN_UP),
@@ -288,7 +294,6 @@ pub fn flushall(request: &mut Request) -> Outcome {
     })?;
     let (found, next) = walk(request, cursor, FLUSH_ENTRIES_PER_STEP, None)?;
     let next = next.map(|next| give_out(request, next)).transpose()?;
-    let this = request.session.flush_cursor.unwrap_or(0);
     for Found { slot, key, .. } in found {
         if spares.is_some_and(|it| flush::is_late_for(request, &it, slot, key)) {
             request.session.is_flush_partial = true;
@@ -298,9 +303,12 @@ pub fn flushall(request: &mut Request) -> Outcome {
             call.keys.delete(key);
             Ok(())
         })?;
-        request.session.flush_cursor = Some(this);
+        request
+            .session
+            .flush_cursor
+            .get_or_insert_with(|| this.into());
     }
-    request.session.flush_cursor = next;
+    request.session.flush_cursor = next.map(Box::new);
     if next.is_some() {
         return Err(Stop::Unfinished);
     }

@@ -118,10 +118,6 @@ fn perform_on_either_thread<'a>(
     id: Option<RequestId>,
     task: Task<'a, '_>,
 ) -> Outcome {
-    // A trade could come between two parts, and the proxy may not know yet that there are any.
-    if request.session.sends_parts {
-        return Err(refused(crate::SEND_WHOLE));
-    }
     let config = &request.shared.config.jobs;
     let must_stay = config.limits.time.is_zero();
     let short_work = config.short_work;

@@ -93,7 +93,7 @@ pub fn date<'a>(
     let (written, log) = (&request.shared.written, request.host.log());
     dating::date(&mut effects.writes, &written.named, date);
     dating::carry(&mut effects.writes, written, timed, place, log);
-    if written.named.counted().all(|it| it.is_written) {
+    if !written.named.counted().any(|it| it.needs_trace()) {
         return None;
     }
     let traces = dating::traces(&written.named, date, timed, place, log);

@@ -96,10 +96,20 @@ impl Timed {
         let (at, date) = match stamp.undated {
             None if Mutant::RecordRunTime.is_on() => (now, Time::NEVER),
             None if Mutant::TrustDoorsClock.is_on() => (self.date.min(now), stamp.date),
-            None => (self.arrived.back_by(stamp.sent - stamp.seen), stamp.date),
+            None => (
+                self.arrived
+                    .back_by(stamp.sent - stamp.seen.max(stamp.date)),
+                stamp.date,
+            ),
             Some(_) => (now, Time::NEVER),
         };
-        Deed { writer, at, date }
+        let is_vague = stamp.date > stamp.seen;
+        Deed {
+            writer,
+            at,
+            date,
+            is_vague,
+        }
     }
 }
 
@@ -125,7 +135,7 @@ impl Clocks {
     }
 
     /// The reverse.
-    pub fn time_of(&self, reading: Time) -> Time {
+    fn time_of(&self, reading: Time) -> Time {
         shifted(reading, -(self.lost_ns as i64))
     }
 

@@ -134,7 +134,7 @@ pub fn traces(
     log: &mut Log,
 ) -> Vec<(TraceKey, Dates)> {
     let mut traces = Vec::new();
-    for name in named.counted().filter(|it| !it.is_written) {
+    for name in named.counted().filter(|it| it.needs_trace()) {
         let replaces = name.class == Class::Replaces;
         let (key, own) = (
             trace_key(place.slot, named.key(name), replaces),

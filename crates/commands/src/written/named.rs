@@ -73,6 +73,14 @@ mod mark {
     pub const HAS_FIELDS: u8 = 32;
 }
 
+impl Name {
+    /// Whether it was to overwrite or remove something, and has found nothing to do.
+    #[inline]
+    pub fn needs_trace(&self) -> bool {
+        !self.is_written && (self.class > Class::Adds || self.fields != Fields::None)
+    }
+}
+
 impl Named {
     #[inline]
     pub fn clear(&mut self) {

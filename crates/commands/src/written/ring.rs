@@ -7,7 +7,7 @@ use scatterback_protocol::Time;
 use scatterback_protocol::stamp::{Undated, door_of};
 use std::collections::VecDeque;
 
-/// So many take 6 MB.
+/// So many take 7 MB.
 pub const ENTRIES_MAX: usize = 1 << 17;
 /// So many stay in the cache.
 const BUCKETS: usize = 1 << 12;
@@ -32,6 +32,8 @@ pub struct Deed {
     pub at: Time,
     /// On its door's clock. That counts against the door's other writes. `NEVER` if it has none.
     pub date: Time,
+    /// Its client may have closed before that date.
+    pub is_vague: bool,
 }
 
 /// One more than the number of all earlier entries, or zero for none.
@@ -59,9 +61,10 @@ impl Deed {
         let (stamp, since) = (&timed.stamp, timed.since);
         let is_same_door = door_of(self.writer) == door_of(stamp.writer);
         match stamp.undated {
+            _ if self.writer == stamp.writer => false,
             None if is_same_door && self.date != Time::NEVER => self.date > stamp.seen,
-            None => self.writer != stamp.writer && self.at > since,
-            Some(Undated::Open) => self.writer != stamp.writer && self.at >= since,
+            None => self.at > since,
+            Some(Undated::Open) => self.at >= since,
             Some(_) => !is_same_door && self.at >= since,
         }
     }
@@ -94,7 +97,8 @@ impl Ring {
             && last.name == name
             && (last.deed.writer == deed.writer
                 || door_of(last.deed.writer) == door_of(deed.writer)
-                    && last.deed.date.max(deed.date) != Time::NEVER)
+                    && (last.deed.date..Time::NEVER).contains(&deed.date)
+                    && !deed.is_vague)
         {
             (deed.at, deed.date) = (deed.at.max(last.deed.at), deed.date.max(last.deed.date));
             previous = last.previous;
@@ -189,10 +193,13 @@ mod tests {
         for undated in [None, Some(Undated::Open), Some(Undated::Closed)] {
             let (mut rng, mut ring) = (fastrand::Rng::with_seed(1), Ring::default());
             let mut all = Vec::<(u64, Deed)>::new();
+            let mut last_seen = std::collections::BTreeMap::new();
             for now in (0..6000u64).map(|step| 12 + step / 3) {
                 let name = rng.u64(..4) + rng.u64(..2) * BUCKETS as u64;
                 let writer = rng.u64(..3) << 32 | rng.u64(..2);
-                let timed = timed(writer, now - rng.u64(..12), undated);
+                let seen = last_seen.entry(writer).or_insert(0);
+                *seen = (now - rng.u64(..12)).max(*seen);
+                let timed = timed(writer, *seen, undated);
                 let is_rival = |it: &(u64, Deed)| it.0 == name && it.1.follows(&timed);
                 let expected = all.iter().rev().take(60).any(is_rival);
                 assert_eq!(
@@ -201,8 +208,16 @@ mod tests {
                 );
                 let date = undated.map_or(timed.stamp.date, |_| Time::NEVER);
                 let at = Time(now - rng.u64(..3));
-                all.push((name, Deed { writer, at, date }));
-                ring.add(name, Deed { writer, at, date }, Time(now));
+                let is_vague = rng.u8(..8) == 0;
+                let date = date + std::time::Duration::from_nanos(3 * u64::from(is_vague));
+                let deed = Deed {
+                    writer,
+                    at,
+                    date,
+                    is_vague,
+                };
+                all.push((name, deed));
+                ring.add(name, deed, Time(now));
             }
         }
     }
@@ -211,7 +226,17 @@ mod tests {
     fn it_knows_whose_writes_it_has_forgotten() {
         let (mut ring, writer, date) = (Ring::default(), 1 << 32, Time::NEVER);
         for at in (0..=ENTRIES_MAX as u64).map(Time) {
-            ring.add(at.0, Deed { writer, at, date }, at);
+            let is_vague = false;
+            ring.add(
+                at.0,
+                Deed {
+                    writer,
+                    at,
+                    date,
+                    is_vague,
+                },
+                at,
+            );
         }
         for (asker, seen, undated, is_lost) in [
             (writer, 0, None, false),

@@ -79,8 +79,12 @@ impl Rig {
 
     /// It writes the entries that old disks still hold.
     pub fn at_first_level() -> Rig {
+        Rig::at_level(Default::default())
+    }
+
+    pub fn at_level(level: scatterback_protocol::FeatureLevel) -> Rig {
         let mut rig = Rig::new();
-        rig.host.map.as_mut().unwrap().feature_level = Default::default();
+        rig.host.map.as_mut().unwrap().feature_level = level;
         rig
     }
 

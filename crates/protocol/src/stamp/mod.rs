@@ -26,9 +26,9 @@ const REPEAT: u8 = 5;
 /// It follows the digits of `ONCE`'s `sent-ms`, in the same word. Its times are on the cluster's clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stamp {
-    /// When the write reached its door, and never after its client's close. It is the same in every attempt.
+    /// When the write reached its door, and never after a close that is known. It is the same in every attempt.
     pub date: Time,
-    /// Its client had not closed by then. It is `date` or later.
+    /// Its client had not closed by then. It is before `date` only if a full socket may hide the close.
     pub seen: Time,
     /// [`GRACE`] after the door's last poll before `date`. From then on, any change can make an overwrite late.
     pub deadline: Time,
@@ -155,7 +155,7 @@ impl Stamp {
         let stamp = match (*mode, numbers.len()) {
             (FIRST | REPEAT, 5 | 6) => Stamp {
                 date: time(0)?,
-                seen: time(1)?.max(time(0)?),
+                seen: time(1)?,
                 deadline: time(2)?,
                 sent: time(3)?,
                 writer: time(4)?.0,

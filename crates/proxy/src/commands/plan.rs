@@ -20,7 +20,7 @@ use scatterback_resp::words::{Args, Keyword};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot: give them the same hash tag, as in {user1}coins and {user1}items";
+const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot: give them the same hash tag, as in {user1}coins and {user1}items, or start the proxy without --split-writes=off";
 
 pub const MESSAGES_DROPPED: &str = "it has run, but its messages were not sent, since an earlier command of this connection is in doubt";
 
@@ -88,14 +88,10 @@ fn keys_changed(name: &[u8], key: &[u8]) -> Keys {
 
 /// Fails unless a request may span slots.
 pub fn permit_across(proxy: &Proxy, changes_keys: bool) -> Result<(), Error> {
-    let step = if changes_keys && proxy.config.splits_writes == Some(false) {
-        "start the proxy without --split-writes=off"
-    } else if !proxy.cluster.home.has_trades() {
-        "upgrade the cluster to feature level 7 with `scatterback raise-feature-level`"
-    } else {
-        return Ok(());
-    };
-    Err(mistake(format!("{CROSS_SLOT}, or {step}")))
+    match changes_keys && !proxy.config.splits_writes {
+        true => Err(mistake(CROSS_SLOT)),
+        false => Ok(()),
+    }
 }
 
 /// Those of a request that has been wrapped by [`Command::across`]. It waits for other masters, and so has a
@@ -381,7 +377,7 @@ impl Plan {
         let kind = Kind::of(self.has_effect || self.once.is_some());
         let needs_trade = |reply: &[u8]| match frames::error(reply).as_deref() {
             Some(OTHER_SLOT) => permit_across(proxy, self.has_effect).is_ok(),
-            Some(UNREPEATABLE) => cluster.home.has_trades(),
+            Some(UNREPEATABLE) => true,
             _ => false,
         };
         let mut in_doubt = false;

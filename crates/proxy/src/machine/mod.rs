@@ -71,8 +71,6 @@ pub trait Routes {
     fn counters(&self) -> &Counters;
     fn ticket(&self, slot: Slot) -> Ticket;
     fn cold(&self) -> &ColdSlots;
-    /// Whether the nodes know the stamps of writes that yield.
-    fn has_yielding_writes(&self) -> bool;
 
     /// Whether a request that has just got this `-UNAVAILABLE` is to be sent again.
     fn outwaits(&self, _refusal: &str) -> bool {

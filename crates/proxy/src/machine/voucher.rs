@@ -198,7 +198,7 @@ impl Voucher {
             }
             None => None,
         };
-        let Some((since, yields)) = doubt.filter(|_| host.routes().has_yielding_writes()) else {
+        let Some((since, yields)) = doubt else {
             let seen_at = presence.seen_at();
             // A hidden pause may lie between any two times, so a grace is counted from its start.
             let until = match until {

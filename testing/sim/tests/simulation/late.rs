@@ -86,7 +86,7 @@ fn forward(world: &mut World, subject: Subject, key: &str, stamps: &[Time]) {
     }
 }
 
-/// A proxy falls silent behind a blocked pop, and keeps its link open (rule: waiters-are-vouched-for).
+/// A proxy falls silent behind a blocked pop, and keeps its link open (rule: waiters-pop-after-a-look).
 pub fn waiter_is_left_by_a_silent_proxy(world: &mut World) {
     let subject @ Subject { master, .. } = settled_subject(world);
     let key = key_beside(world, subject);
@@ -240,8 +240,12 @@ pub fn write_is_overtaken_before_a_crash(world: &mut World) {
 }
 
 fn write_much(world: &mut World, subject: Subject) {
-    let others = format!(" {}x", key_beside(world, subject)).repeat(1000);
-    (0..140).for_each(|_| drop(ask(world, subject, &format!("DEL{others}"))));
+    let (key, push) = (
+        key_beside(world, subject),
+        "redis.call('lpushx',KEYS[1]..i,1)",
+    );
+    let script = format!("EVAL for/**/i=1,1000 {push} 1 {key}x");
+    (0..140).for_each(|_| drop(ask(world, subject, &script)));
 }
 
 pub fn write_is_overtaken_long_ago(world: &mut World) {
