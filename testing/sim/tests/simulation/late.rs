@@ -16,19 +16,19 @@ use std::time::Duration;
 const MS: Duration = Duration::from_millis(1);
 
 /// A key outside the workload, in the subject's slot.
-fn key_beside(world: &World, subject: Subject) -> String {
+pub fn key_beside(world: &World, subject: Subject) -> String {
     let slot = world.workload.keys[subject.key].slot;
     let mut tags = (0..).map(|number| format!("{{{number}}}"));
     tags.find(|it| Slot::of(it.as_bytes()) == slot).unwrap()
 }
 
-fn await_replies(world: &mut World, listener: usize, count: usize) -> Option<Reply> {
+pub fn await_replies(world: &mut World, listener: usize, count: usize) -> Option<Reply> {
     world.run_until(SECOND * 3, |world| world.heard(listener).len() >= count);
     world.heard(listener).get(count - 1).cloned()
 }
 
 /// Asks the subject's owner, whoever that is, until it answers.
-fn ask(world: &mut World, subject: Subject, command: &str) -> Reply {
+pub fn ask(world: &mut World, subject: Subject, command: &str) -> Reply {
     for _ in 0..100 {
         if let Some(owner) = world.observer.owner(world.workload.keys[subject.key].slot) {
             let listener = world.listen(owner, command);
@@ -239,13 +239,10 @@ pub fn write_is_overtaken_before_a_crash(world: &mut World) {
     });
 }
 
-fn write_much(world: &mut World, subject: Subject) {
-    let (key, push) = (
-        key_beside(world, subject),
-        "redis.call('lpushx',KEYS[1]..i,1)",
-    );
-    let script = format!("EVAL for/**/i=1,1000 {push} 1 {key}x");
-    (0..140).for_each(|_| drop(ask(world, subject, &script)));
+pub fn write_much(world: &mut World, subject: Subject) {
+    let key = key_beside(world, subject);
+    let pairs = String::from_iter((0..1000).map(|it| format!(" {key}x{it} 1")));
+    (0..140).for_each(|_| drop(ask(world, subject, &format!("MSET{pairs}"))));
 }
 
 pub fn write_is_overtaken_long_ago(world: &mut World) {

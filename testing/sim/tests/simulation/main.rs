@@ -10,6 +10,7 @@ mod coordinators_away;
 mod copysets;
 mod cut_links;
 mod cuts;
+mod dates;
 mod drains;
 mod dropped_writes;
 mod ends;

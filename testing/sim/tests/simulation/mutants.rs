@@ -3,8 +3,8 @@
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play, without_spares};
 use crate::{
-    clocks, commits, cuts, ends, events, exits, functions, handovers, hidden_pauses, jobs, juries,
-    late, limits, losses, messages, old_stores, on_demand, pulses, racks, room, salvage,
+    clocks, commits, cuts, dates, ends, events, exits, functions, handovers, hidden_pauses, jobs,
+    juries, late, limits, losses, messages, old_stores, on_demand, pulses, racks, room, salvage,
     second_ends, stranded, torn, trades, woken,
 };
 use scatterback_probes::Mutant;
@@ -369,6 +369,14 @@ fn script(mutant: Mutant) -> Option<Script> {
         LookupSkipsPatches => crate::patches::patches_in_many_segments_are_read_on_demand,
         ServeBeforePatched => crate::patches::recent_segments_are_replayed_and_an_old_one_is_not,
         RunLateWrites => late::write_is_overtaken_at_its_master,
+        NoDeadline | OneDateForAll | RecordRunTime => dates::abandoned_writes_meet_no_fault,
+        RefuseWhatIsForgotten | NoOpLeavesNoDate | DropEarlierDates | JudgeUnsettled => {
+            dates::abandoned_writes_meet_crashes
+        }
+        FlushLeavesNoDate => dates::flush_is_followed_by_crashes,
+        ForgottenFieldsRun => dates::field_is_written_again_before_a_crash,
+        OverwriteHasGrace | TrustDoorsClock => dates::client_goes_on_at_once_at_a_door_that_lags,
+        NoKeeping => dates::repeat_meets_a_hot_key,
         IgnoreEarlierOwner => late::write_is_overtaken_before_a_crash,
         ForgetOldWrites => late::write_is_overtaken_long_ago,
         StampOutlivesPause => {

@@ -1,0 +1,417 @@
+//! Which later writes make a dated one late, wherever the master has to find their dates (rule: no-late-writes).
+
+use crate::forgotten::write_much;
+use crate::rig::{Rig, START_MS, catching, encode};
+use scatterback_commands::{Access, Config, Writes};
+use scatterback_log::{Dates, Kind, dates};
+use scatterback_probes::Mutant;
+use scatterback_protocol::stamp::{Stamp, reading_in};
+use scatterback_protocol::{FeatureLevel, Seq, Slot, Time};
+use std::time::Duration;
+
+/// What each case begins with.
+const START: &str = "SET s 1;RPUSH l a b c;HSET h f 1 g 1;SADD m x;ZADD z 1 x;SET {s}2 2";
+
+/// An abandoned write, a later one, and whether the first is late for that after its deadline, and before.
+#[rustfmt::skip]
+const CASES: &[(&str, &str, bool, bool)] = &[
+    ("SET s old", "SET s new", true, true),
+    ("SET s old", "INCR s", true, false),
+    ("SET s old", "SET s new NX", false, false),
+    ("SET s old", "LPUSH s wrong-type", false, false),
+    ("SET s old", "PERSIST s", true, false),
+    ("SET s old", "COPY s {s}3", false, false),
+    ("SET s old", "SET {s}2 new", false, false),
+    ("SET s old NX", "SET s new", false, false),
+    ("SET s old NX", "DEL s", true, true),
+    ("SET absent old", "DEL absent", true, true),
+    ("SET absent old", "FLUSHALL", true, true),
+    ("SET absent old", "LPOP absent", false, false),
+    ("SET absent old", "SET absent new PX 1", true, true),
+    ("INCR s", "INCR s", false, false),
+    ("INCR s", "EXPIRE s 1000", false, false),
+    ("INCR s", "EXPIRE s 0", true, true),
+    ("INCR s", "SET s 5", true, true),
+    ("INCR s", "SET s 5;INCR s", true, true),
+    ("INCR s", "RENAME {s}2 s", true, true),
+    ("INCR s", "DEL s;INCR s", true, true),
+    ("INCR s", "FLUSHALL;INCR s", true, true),
+    ("INCR absent", "DEL absent;INCR absent", true, true),
+    ("RPUSH l old", "LTRIM l 0 99", false, false),
+    ("RPUSH l old", "LPOP l 3", false, false),
+    ("LTRIM l 0 0", "RPUSH l new", true, false),
+    ("LPOP l", "RPUSH l new", true, false),
+    ("HSET h f old", "HSET h f new", true, true),
+    ("HSET h f old", "HINCRBY h f 1", true, false),
+    ("HSET h e old", "HDEL h e", true, true),
+    ("HINCRBY h f 1", "HSET h f 5", true, true),
+    ("DEL h", "HSET h g new", true, false),
+    ("SREM m x", "SADD m x", true, true),
+    ("SADD m y", "SINTERSTORE m {m}none", true, true),
+    ("ZADD z 2 x", "ZADD z GT CH 3 x", true, true),
+    ("SET s old", "ACROSS 0 CALL MSET s new far new", true, true),
+    ("SET absent old", "ACROSS 0 CALL DEL absent far", true, true),
+    ("HSET h f old", "ACROSS 0 EXEC 4 HSET h f new 2 INCR far", true, true),
+    ("INCR s", "ACROSS 0 EXEC 2 INCR s 2 INCR far", false, false),
+];
+
+/// Both can stand. That shows only while the master remembers the fields.
+const OTHER_FIELDS: &[(&str, &str)] = &[
+    ("HSET h f old", "HSET h g new"),
+    ("HINCRBY h f 1", "HINCRBY h f 1"),
+    ("ZADD z 2 x", "ZADD z 2 y"),
+    ("HSET h f old", "ACROSS 0 EXEC 4 HSET h g new 2 INCR far"),
+];
+
+const DOOR: u64 = 1 << 63;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Meanwhile {
+    NoTime,
+    Time,
+    /// A new master has only the log.
+    Failover,
+}
+
+fn fail_over(rig: &mut Rig) {
+    let watermark = dates::watermark(&rig.host.log);
+    rig.save();
+    rig.recover();
+    dates::raise_watermark(&mut rig.host.log, watermark);
+    rig.clients = Rig::new().clients;
+    rig.host.inherited_until = rig.clock.now;
+}
+
+fn begin(rig: &mut Rig) -> Stamp {
+    rig.wait_ms(1000);
+    rig.ask(START);
+    rig.wait_ms(1);
+    let stamp = Stamp::fresh(rig.clock.now, DOOR);
+    rig.wait_ms(1);
+    stamp
+}
+
+fn words_of(command: &str) -> Vec<Vec<u8>> {
+    command.split(' ').map(Vec::from).collect()
+}
+
+/// Sends these words as a proxy would, which has held them until now.
+fn forward_words(rig: &mut Rig, stamp: Stamp, words: Vec<Vec<u8>>) -> String {
+    let (mut sent_ms, sent) = (START_MS.to_string().into_bytes(), rig.clock.now);
+    Stamp { sent, ..stamp }.encode(|bytes| sent_ms.extend(bytes));
+    let prefix = words_of(&format!("ONCE proxy-{} 1 0", rig.host.log.last_seq().0));
+    rig.send_bytes(1, &encode(&[prefix, vec![sent_ms], words].concat()));
+    rig.save();
+    rig.read(1)
+}
+
+fn forward(rig: &mut Rig, stamp: Stamp, command: &str) -> String {
+    forward_words(rig, stamp, words_of(command))
+}
+
+/// The command by itself, in a script, and as one part of a trade.
+fn forms_of(command: &str) -> [Vec<Vec<u8>>; 3] {
+    let script = ["EVAL", "return redis.call(unpack(ARGV))", "0"].map(Vec::from);
+    let trade = format!(
+        "ACROSS 1 EXEC {} {command} 2 INCR other",
+        words_of(command).len()
+    );
+    let words = words_of(command);
+    [
+        words.clone(),
+        [&script[..], &words].concat(),
+        words_of(&trade),
+    ]
+}
+
+fn is_late(form: Vec<Vec<u8>>, newer: &str, meanwhile: Meanwhile) -> bool {
+    let rig = &mut Rig::new();
+    let stamp = begin(rig);
+    rig.ask(newer);
+    if meanwhile != Meanwhile::NoTime {
+        rig.wait_ms(30);
+        rig.ask("GET absent");
+    }
+    if meanwhile == Meanwhile::Failover {
+        fail_over(rig);
+    }
+    let reply = forward_words(rig, stamp, form);
+    assert!(!reply.is_empty() && !reply.starts_with("-ERR"), "{reply}");
+    reply.starts_with("-LATE")
+}
+
+fn check_table(meanwhile: Meanwhile) {
+    let has_failed = meanwhile == Meanwhile::Failover;
+    let fields = OTHER_FIELDS
+        .iter()
+        .map(|it| (it.0, it.1, has_failed, false));
+    for (older, newer, after, before) in CASES.iter().copied().chain(fields) {
+        let expected = if meanwhile == Meanwhile::NoTime {
+            before
+        } else {
+            after
+        };
+        for (number, form) in forms_of(older).into_iter().enumerate() {
+            let found = is_late(form, newer, meanwhile);
+            assert_eq!(found, expected, "{older} in form {number}, for {newer}");
+        }
+    }
+}
+
+#[test]
+fn before_its_deadline_a_write_is_late_only_for_an_overwrite() {
+    catching(&[Mutant::OverwriteHasGrace], |_| {
+        check_table(Meanwhile::NoTime)
+    });
+}
+
+#[test]
+fn after_it_for_whatever_it_would_undo() {
+    catching(&[Mutant::NoDeadline, Mutant::OneDateForAll], |_| {
+        check_table(Meanwhile::Time)
+    });
+}
+
+#[test]
+fn a_new_master_finds_the_same_in_the_log() {
+    use Mutant::*;
+    let mutants = [
+        IgnoreEarlierOwner,
+        RefuseWhatIsForgotten,
+        NoOpLeavesNoDate,
+        DropEarlierDates,
+        FlushLeavesNoDate,
+        ForgottenFieldsRun,
+    ];
+    catching(&mutants, |_| check_table(Meanwhile::Failover));
+}
+
+#[test]
+fn so_does_one_that_has_forgotten_them() {
+    catching(&[Mutant::ForgetOldWrites], |mut rig| {
+        let stamp = begin(&mut rig);
+        rig.ask("SET s new;DEL absent;RPUSH l new");
+        write_much(&mut rig);
+        rig.wait_ms(30);
+        for late in ["APPEND s old", "SET absent old", "DEL l"] {
+            assert!(
+                forward(&mut rig, stamp, late).starts_with("-LATE"),
+                "{late}"
+            );
+        }
+        for uncontested in ["RPUSH l old", "SET {s}2 a", "SET {s}2 b", "SET {x}none a"] {
+            assert!(!forward(&mut rig, stamp, uncontested).starts_with('-'));
+        }
+    });
+}
+
+#[test]
+fn the_keys_of_a_job_get_its_date_and_keep_their_own() {
+    let mut config = Config::default();
+    config.jobs.short_work = 64 << 10;
+    let rig = &mut Rig::with(config);
+    let stamp = begin(rig);
+    rig.ask("SET {j}0 5");
+    let script = "for i=0,999 do redis.call('incr','{j}'..i) end redis.call('del','{j}none')";
+    rig.ask_patiently(&format!("EVAL \"{script}\" 1 {{j}}"));
+    assert!(rig.count(Kind::Intent) > 500);
+    rig.wait_ms(30);
+    fail_over(rig);
+    for (older, is_late) in [
+        ("INCR {j}0", true),
+        ("INCR {j}1", false),
+        ("SET {j}2 old", true),
+        ("SET {j}999 old", true),
+        ("SET {j}none old", true),
+        ("SET {j}1000 old", false),
+    ] {
+        assert_eq!(
+            forward(rig, stamp, older).starts_with("-LATE"),
+            is_late,
+            "{older}"
+        );
+    }
+}
+
+#[test]
+fn held_writes_of_one_door_or_of_two_all_run_in_the_order_of_their_dates() {
+    catching(&[Mutant::RecordRunTime], |mut rig| {
+        let writers = [DOOR, DOOR + 1, DOOR / 2, DOOR + 2, DOOR + 2];
+        let stamps = writers.map(|writer| Stamp {
+            writer,
+            ..begin(&mut rig)
+        });
+        rig.wait_ms(100);
+        for (number, stamp) in stamps.into_iter().enumerate() {
+            (number == 3).then(|| fail_over(&mut rig));
+            assert_eq!(forward(&mut rig, stamp, &format!("SET k {number}")), "+OK");
+        }
+        assert!(forward(&mut rig, stamps[1], "SET k 1").starts_with("-LATE"));
+    });
+}
+
+#[test]
+fn a_write_is_safe_although_its_doors_clock_lags_or_the_masters_has_stood_still() {
+    catching(&[Mutant::TrustDoorsClock], |_| {
+        for error_ms in [-500, 500] {
+            let rig = &mut Rig::new();
+            let off = |time: Time| Time(time.0.saturating_add_signed(error_ms * 1_000_000));
+            // The master's own clock is the one that is wrong if both doors are ahead.
+            let older = Stamp::fresh(off(begin(rig).date).max(rig.clock.now), DOOR);
+            rig.wait_ms(1);
+            for (stamp, command, reply) in [
+                (
+                    Stamp::fresh(off(rig.clock.now), DOOR / 2),
+                    "SET k new",
+                    "+OK",
+                ),
+                (older, "SET k old", "-LATE"),
+            ] {
+                let mut sent_ms = START_MS.to_string().into_bytes();
+                stamp.encode(|bytes| sent_ms.extend(bytes));
+                let prefix = words_of(&format!("ONCE {} 1 0", stamp.writer));
+                rig.send_bytes(
+                    1,
+                    &encode(&[prefix, vec![sent_ms], words_of(command)].concat()),
+                );
+                rig.save();
+                assert!(rig.read(1).starts_with(reply), "{error_ms} ms");
+            }
+        }
+    });
+}
+
+/// Both sockets were full, so either client may have closed before its write's date.
+#[test]
+fn a_write_from_a_full_socket_bars_another_from_one_and_not_its_own_next() {
+    let rig = &mut Rig::new();
+    let first = begin(rig);
+    let vague = |rig: &Rig, writer| Stamp {
+        date: rig.clock.now,
+        writer,
+        ..first
+    };
+    let (older, newer) = (vague(rig, DOOR), vague(rig, DOOR + 1));
+    assert_eq!(forward(rig, newer, "SET k new"), "+OK");
+    assert_eq!(forward(rig, newer, "SET k newer"), "+OK");
+    assert!(forward(rig, older, "SET k old").starts_with("-LATE"));
+}
+
+#[test]
+fn a_repeat_on_a_hot_key_runs_the_second_time() {
+    catching(&[Mutant::NoKeeping], |mut rig| {
+        let mut stamp = begin(&mut rig);
+        for attempt in 0..3 {
+            rig.send(2, "SET k other");
+            rig.wait_ms(1);
+            let reply = forward(&mut rig, stamp, "SET k mine");
+            assert_eq!(reply == "+OK", attempt == 2, "{reply}");
+            (stamp.seen, stamp.is_repeat) = (reading_in(&reply[1..]).unwrap_or_default(), true);
+            rig.wait_ms(1);
+        }
+        assert_eq!(rig.ask("GET k"), "$5 other");
+    });
+}
+
+#[test]
+fn during_a_replay_only_a_write_from_before_the_failover_waits_for_its_keys_dates() {
+    catching(&[Mutant::JudgeUnsettled], |mut rig| {
+        let stamp = begin(&mut rig);
+        fail_over(&mut rig);
+        rig.host.are_fetches_stuck = true;
+        rig.host.access = Access::Restoring {
+            final_above: rig.host.log.last_seq(),
+            progress: 0,
+            blocked: None,
+        };
+        rig.send(0, "SET s fresh");
+        assert_eq!((rig.save(), rig.read(0)), (1, "+OK".into()));
+        // Its receipt is settled.
+        let slot = Slot::of(b"k");
+        let tag = scatterback_log::hidden_tag(slot);
+        let Seq(client) = rig.host.log.last_seq();
+        for rest in ["h".into(), format!("rproxy-{client}")] {
+            rig.host
+                .log
+                .settle(slot, &[&tag, rest.as_bytes()].concat(), None);
+        }
+        assert_eq!(forward(&mut rig, stamp, "SET k old"), "");
+        rig.host.access = Access::Open;
+        rig.wait_ms(1);
+        rig.save();
+        assert_eq!(rig.read(1), "+OK");
+    });
+}
+
+fn sweep(rig: &mut Rig) {
+    for step in 0..20 {
+        rig.save();
+        while rig.host.log.maintain(rig.clock.wall_ms + 100 * step, true) {}
+    }
+}
+
+#[test]
+fn a_tombstone_stays_for_a_minute_and_then_the_watermark_speaks_for_it() {
+    let rig = &mut Rig::new();
+    let stamp = begin(rig);
+    rig.ask("DEL absent");
+    rig.wait_ms(59_000);
+    sweep(rig);
+    assert_eq!(
+        (rig.count(Kind::Tombstone), dates::watermark(&rig.host.log)),
+        (1, Dates::NONE)
+    );
+    rig.wait_ms(1000);
+    sweep(rig);
+    assert_eq!(rig.count(Kind::Tombstone), 0);
+    rig.saved.clear();
+    fail_over(rig);
+    assert!(forward(rig, stamp, "SET absent old").starts_with("-LATE"));
+    let later = Stamp::fresh(stamp.date + Duration::from_millis(2), DOOR);
+    assert_eq!(forward(rig, later, "SET absent later"), "+OK");
+}
+
+#[test]
+fn a_flush_that_has_been_left_spares_what_is_newer() {
+    let rig = &mut Rig::new();
+    let stamp = begin(rig);
+    rig.ask("SET s new;RPUSH l new");
+    rig.wait_ms(30);
+    fail_over(rig);
+    let mut words = words_of("INSLOTS 0 16383 YIELD  FLUSHALL");
+    stamp.encode(|bytes| words[4].extend(bytes));
+    rig.send_bytes(1, &encode(&words));
+    rig.save();
+    assert!(rig.read(1).contains("some keys are left"));
+    assert_eq!(rig.ask("DBSIZE;GET s;LLEN l"), ":2 $3 new :4");
+    assert_eq!(forward(rig, stamp, "SET next 1"), "+OK");
+}
+
+#[test]
+fn a_write_that_changes_nothing_neither_fails_for_its_trace_nor_breaks_a_watch() {
+    let rig = &mut Rig::new();
+    rig.send(1, "WATCH absent");
+    assert_eq!(rig.ask("DEL absent;DBSIZE;KEYS *"), ":0 :0 *0");
+    rig.send(1, "MULTI;PING;EXEC");
+    assert!(rig.read(1).ends_with("*1 +PONG"));
+    for writes in [Writes::Backlogged, Writes::Refused("no backups")] {
+        rig.host.writes = writes;
+        assert_eq!(rig.ask("DEL absent;SREM absent x"), ":0 :0");
+    }
+}
+
+#[test]
+fn full_memory_refuses_no_write_for_its_dates() {
+    let rig = &mut Rig::at_level(FeatureLevel::RELEASE_0_5);
+    rig.ask("SET undated 1");
+    let key = |rig: &Rig, key: &[u8]| rig.host.log.get(Slot::of(key), key).unwrap().dates;
+    assert_eq!(key(rig, b"undated"), Dates::NONE);
+    rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::RELEASE_0_6;
+    begin(rig);
+    let grown = rig.host.log.grown_bytes();
+    rig.host.log.set_grown_bytes_max(grown);
+    assert!(rig.ask("SET new 1").starts_with("-OOM"));
+    assert_eq!(rig.ask("INCR s;SET undated 2"), ":2 +OK");
+    assert_eq!(key(rig, b"s").changed(), rig.clock.now);
+    assert_eq!(dates::watermark(&rig.host.log).changed(), rig.clock.now);
+}

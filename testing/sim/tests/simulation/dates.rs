@@ -1,0 +1,299 @@
+//! Abandoned writes reach their master in any order, before and after faults (rule: no-late-writes).
+//!
+//! The script plays three doors, and makes two checks. No write that has run is undone by an older one. And each
+//! write that is left out has a later one that has really run, and that it would undo.
+
+use crate::hidden_pauses::settled_subject;
+use crate::late::await_replies;
+use crate::stage::{SECOND, play};
+use scatterback_protocol::stamp::{GRACE, Stamp};
+use scatterback_protocol::{Slot, Time};
+use scatterback_sim::clients::Reply;
+use scatterback_sim::world::process::Step;
+use scatterback_sim::{Promise, World};
+use std::time::Duration;
+
+/// The writes are so far apart. That is more than the clocks' error, and than what their drift may add while a
+/// door holds a write for several seconds.
+const APART: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Op {
+    Set,
+    Delete,
+    Add,
+    /// It is no overwrite, and often changes nothing.
+    Persist,
+    SetField,
+    Flush,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Write {
+    op: Op,
+    key: usize,
+    stamp: Stamp,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    None,
+    Crash,
+    /// The slot moves, and comes back to the node's next process.
+    Restart,
+    /// The master is wrongly declared dead.
+    Pause,
+    /// The master forgets its latest writes.
+    Flood,
+}
+
+/// The script's keys are in a slot without any of the workload's, which a flush would delete.
+struct Scene<'w> {
+    world: &'w mut World,
+    tag: String,
+    slot: Slot,
+    writes: u64,
+}
+
+impl Write {
+    fn would_undo(&self, other: &Write) -> bool {
+        self.key == other.key
+            && self.stamp.date < other.stamp.date
+            && (self.op != Op::Add || matches!(other.op, Op::Set | Op::Delete))
+    }
+}
+
+impl Scene<'_> {
+    fn new(world: &mut World) -> Scene<'_> {
+        settled_subject(world);
+        let is_free = |slot| world.workload.keys.iter().all(|it| it.slot != slot);
+        let mut tags = (0..).map(|number| format!("{{{number}}}"));
+        let tag = tags.find(|it| is_free(Slot::of(it.as_bytes()))).unwrap();
+        let slot = Slot::of(tag.as_bytes());
+        Scene {
+            world,
+            tag,
+            slot,
+            writes: 0,
+        }
+    }
+
+    /// None if the slot's owner is not there, or refuses for now. A stamp takes the place of `@`.
+    fn try_once(&mut self, command: &str, stamp: Stamp) -> Option<Reply> {
+        let mut words = Vec::from_iter(command.split(' ').map(Vec::from));
+        if let Some(word) = words.iter_mut().find(|it| it.ends_with(b"@")) {
+            word.pop();
+            stamp.encode(|bytes| word.extend(bytes));
+        }
+        let link = (self.world).listen(self.world.observer.owner(self.slot)?, "CLIENT NO-HOLD ON");
+        (self.world).say_words(link, &Vec::from_iter(words.iter().map(Vec::as_slice)));
+        await_replies(self.world, link, 2).filter(|it| it.is_error("LATE") || !it.is_refusal())
+    }
+
+    fn until<T>(&mut self, mut attempt: impl FnMut(&mut Self) -> Option<T>) -> T {
+        for _ in 0..1000 {
+            if let Some(result) = attempt(self) {
+                return result;
+            }
+            self.world.run_for(GRACE / 4);
+        }
+        Promise::Recovery.fail(format!("slot {} is never served", self.slot))
+    }
+
+    fn time(&mut self) -> Time {
+        self.until(
+            |it| match it.try_once("CLIENT CLOCK STEADY", Stamp::NEVER_LATE)? {
+                Reply::Integer(time) => Some(Time(time as u64)),
+                _ => None,
+            },
+        )
+    }
+
+    /// A write of a new client that reaches this door now.
+    fn write(&mut self, op: Op, key: usize, door: u64) -> Write {
+        self.writes += 1;
+        let stamp = Stamp::fresh(self.time(), 1 << 63 | door << 48 | self.writes);
+        Write { op, key, stamp }
+    }
+
+    /// Its door's clock is behind by `lag`.
+    fn attempt(&mut self, write: Write, lag: Duration) -> Option<bool> {
+        let (key, slot, now) = (format!("{}{}", self.tag, write.key), self.slot, self.time());
+        let once = format!("ONCE {} 1 0 {}@", write.stamp.writer, now.0 / 1_000_000);
+        let command = match write.op {
+            Op::Set => format!("{once} SET {key} 1 EX 9999"),
+            Op::Delete => format!("{once} DEL {key}"),
+            Op::Add => format!("{once} INCR {key}"),
+            Op::Persist => format!("{once} PERSIST {key}"),
+            Op::SetField => format!("{once} HSET {key} field 1"),
+            Op::Flush => format!("INSLOTS {slot} {slot} YIELD @ FLUSHALL"),
+        };
+        let sent = Time(now.0 - lag.as_nanos() as u64);
+        let reply = self.try_once(
+            &command,
+            Stamp {
+                sent,
+                ..write.stamp
+            },
+        )?;
+        let has_run = matches!(reply, Reply::Status(_) | Reply::Integer(_));
+        assert!(has_run || reply.is_error("LATE"), "{reply:?}");
+        Some(has_run)
+    }
+
+    /// Sends it until it has run or is late. Returns whether it has run.
+    fn deliver(&mut self, write: Write) -> bool {
+        self.until(|it| it.attempt(write, Duration::ZERO))
+    }
+
+    fn expect(&mut self, write: Write, rival: Option<Write>) {
+        match (self.deliver(write), rival) {
+            (true, Some(rival)) => {
+                Promise::RightAnswers.fail(format!("{write:?} has undone {rival:?}"))
+            }
+            (false, None) => {
+                Promise::RightAnswers.fail(format!("{write:?} is dropped for no rival"))
+            }
+            _ => {}
+        }
+    }
+
+    fn inflict(&mut self, fault: Fault) {
+        let (slot, master) = (self.slot, self.until(|it| it.world.observer.owner(it.slot)));
+        match fault {
+            Fault::None => return,
+            Fault::Flood => {
+                let pairs = String::from_iter((0..1000).map(|it| format!(" {}x{it} 1", self.tag)));
+                let flood = |it: &mut Self| it.try_once(&format!("MSET{pairs}"), Stamp::NEVER_LATE);
+                return (0..140).for_each(|_| drop(self.until(flood)));
+            }
+            Fault::Crash => self.world.kill(master),
+            Fault::Restart => self.world.stop(master),
+            Fault::Pause => self.world.pause(master, Step::Receive, SECOND),
+        }
+        let has_moved = |world: &World| world.observer.owner(slot) != Some(master);
+        self.world.run_until(SECOND * 2, has_moved);
+        if self.world.rng.bool() {
+            self.world.run_for(SECOND * 2);
+        }
+    }
+
+    /// Writes that come one after another.
+    fn apart<const N: usize>(&mut self, ops: [Op; N]) -> [Write; N] {
+        ops.map(|op| {
+            self.world.run_for(APART);
+            self.write(op, 0, 0)
+        })
+    }
+}
+
+fn writes_arrive_in_any_order(world: &mut World, faults: [Fault; 2]) {
+    let ops = [Op::Set, Op::Delete, Op::Add, Op::Add, Op::Add, Op::Persist];
+    let mut scene = Scene::new(world);
+    let mut writes = Vec::from_iter((0..24).map(|_| {
+        scene.world.run_for(APART);
+        let rng = &mut scene.world.rng;
+        let (op, key, door) = (ops[rng.usize(..ops.len())], rng.usize(..5), rng.u64(..3));
+        scene.write(op, key, door)
+    }));
+    scene.world.run_for(APART);
+    scene.world.rng.shuffle(&mut writes);
+    let mut done = Vec::new();
+    for (number, write) in writes.into_iter().enumerate() {
+        if number % 8 == 0 && number > 0 {
+            scene.inflict(faults[number / 8 - 1]);
+        }
+        let rival = done.iter().find(|it| write.would_undo(it)).copied();
+        scene.expect(write, rival);
+        done.extend(rival.is_none().then_some(write));
+    }
+}
+
+pub fn abandoned_writes_meet_no_fault(world: &mut World) {
+    writes_arrive_in_any_order(world, [Fault::None; 2]);
+}
+
+pub fn abandoned_writes_meet_crashes(world: &mut World) {
+    writes_arrive_in_any_order(world, [Fault::Crash; 2]);
+}
+
+#[test]
+fn no_write_is_undone_and_none_is_dropped_without_a_later_rival() {
+    play(7, abandoned_writes_meet_no_fault);
+    play(7, abandoned_writes_meet_crashes);
+    for faults in [
+        [Fault::Restart, Fault::Pause],
+        [Fault::Flood, Fault::Restart],
+    ] {
+        play(7, |world| writes_arrive_in_any_order(world, faults));
+    }
+}
+
+/// The key is absent throughout, so only the watermark shows the flush.
+fn flush_is_followed_by(world: &mut World, faults: [Fault; 2]) {
+    let mut scene = Scene::new(world);
+    let [older, flush, newer] = scene.apart([Op::Set, Op::Flush, Op::Set]);
+    scene.expect(flush, None);
+    faults.into_iter().for_each(|it| scene.inflict(it));
+    scene.expect(older, Some(flush));
+    scene.expect(newer, None);
+}
+
+pub fn flush_is_followed_by_crashes(world: &mut World) {
+    flush_is_followed_by(world, [Fault::Crash; 2]);
+}
+
+#[test]
+fn the_date_of_a_flush_follows_its_slots() {
+    play(7, flush_is_followed_by_crashes);
+    play(7, |world| {
+        flush_is_followed_by(world, [Fault::Restart, Fault::Crash])
+    });
+}
+
+pub fn field_is_written_again_before_a_crash(world: &mut World) {
+    let mut scene = Scene::new(world);
+    let [older, newer] = scene.apart([Op::SetField; 2]);
+    scene.expect(newer, None);
+    scene.inflict(Fault::Crash);
+    scene.expect(older, Some(newer));
+}
+
+#[test]
+fn a_field_is_safe_although_it_has_no_date_of_its_own() {
+    play(7, field_is_written_again_before_a_crash);
+}
+
+pub fn client_goes_on_at_once_at_a_door_that_lags(world: &mut World) {
+    let mut scene = Scene::new(world);
+    let [older, mut newer] = [0, 1].map(|door| scene.write(Op::Set, 0, door));
+    let lagging = Time(newer.stamp.date.0 - SECOND.as_nanos() as u64);
+    newer.stamp = Stamp::fresh(lagging, newer.stamp.writer);
+    assert_eq!(scene.attempt(newer, SECOND), Some(true));
+    scene.expect(older, Some(newer));
+}
+
+#[test]
+fn a_newer_overwrite_counts_at_once_whatever_its_doors_clock_shows() {
+    play(7, client_goes_on_at_once_at_a_door_that_lags);
+}
+
+/// Another client writes the key while each attempt is on its way.
+pub fn repeat_meets_a_hot_key(world: &mut World) {
+    let mut scene = Scene::new(world);
+    let mut write = scene.write(Op::Set, 0, 0);
+    for _ in 0..3 {
+        let other = scene.write(Op::Set, 0, 1);
+        scene.attempt(other, Duration::ZERO);
+        if scene.deliver(write) {
+            return;
+        }
+        (write.stamp.seen, write.stamp.is_repeat) = (scene.time(), true);
+    }
+    Promise::Recovery.fail("a connected client's write is late again and again")
+}
+
+#[test]
+fn a_hot_key_starves_no_client_that_is_there() {
+    play(7, repeat_meets_a_hot_key);
+}
