@@ -30,12 +30,12 @@ pub struct Failovers {
 
 /// From now on, the connection is told of each failover, or of none.
 pub fn subscribe(request: &mut Request, is_on: bool) {
-    request.session.last_failover = is_on.then(|| refresh(request));
+    request.session.last_failover = is_on.then(|| refresh(request).into());
 }
 
 /// Puts any news ahead of the reply that has just been written.
 pub fn announce(request: &mut Request) {
-    if let Some(told) = request.session.last_failover
+    if let Some(&told) = request.session.last_failover.as_deref()
         && request.reply.resp3
         && refresh(request) != told
         && let Some((heir, slots)) = request.shared.failovers.heir
@@ -54,7 +54,7 @@ pub fn announce(request: &mut Request) {
         push.array(1);
         let slots = format!("{}-{}", slots.first.index(), slots.last.index());
         push.bulks(&[old.to_string(), heir.to_string(), slots]);
-        request.session.last_failover = Some(id);
+        request.session.last_failover = Some(id.into());
         request.reply.prepend(&push.bytes);
     }
 }

@@ -90,17 +90,17 @@ impl Timed {
     }
 
     /// A write whose client has left is confirmed to nobody, so it counts from that client's last sign of life.
+    /// Of the cluster's clock and the door's own, the one that makes that later is believed.
     #[inline]
     pub(super) fn deed(&self, now: Time) -> Deed {
         let (stamp, writer) = (&self.stamp, self.stamp.writer);
+        let by_cluster = self.since.max(self.date).min(self.arrived);
+        let ago = stamp.sent - stamp.seen.max(stamp.date);
+        let by_door = Time(self.arrived.0.saturating_sub(ago.as_nanos() as u64));
         let (at, date) = match stamp.undated {
             None if Mutant::RecordRunTime.is_on() => (now, Time::NEVER),
-            None if Mutant::TrustDoorsClock.is_on() => (self.date.min(now), stamp.date),
-            None => (
-                self.arrived
-                    .back_by(stamp.sent - stamp.seen.max(stamp.date)),
-                stamp.date,
-            ),
+            None if Mutant::TrustDoorsClock.is_on() => (by_cluster, stamp.date),
+            None => (by_cluster.max(by_door), stamp.date),
             Some(_) => (now, Time::NEVER),
         };
         let is_vague = stamp.date > stamp.seen;

@@ -127,7 +127,10 @@ fn forms_of(command: &str) -> [Vec<Vec<u8>>; 3] {
 fn is_late(form: Vec<Vec<u8>>, newer: &str, meanwhile: Meanwhile) -> bool {
     let rig = &mut Rig::new();
     let stamp = begin(rig);
-    rig.ask(newer);
+    match newer.starts_with("ACROSS") {
+        true => forward(rig, Stamp::fresh(rig.clock.now, DOOR / 2), newer),
+        false => rig.ask(newer),
+    };
     if meanwhile != Meanwhile::NoTime {
         rig.wait_ms(30);
         rig.ask("GET absent");
@@ -309,6 +312,8 @@ fn a_repeat_on_a_hot_key_runs_the_second_time() {
             (stamp.seen, stamp.is_repeat) = (reading_in(&reply[1..]).unwrap_or_default(), true);
             rig.wait_ms(1);
         }
+        rig.wait_ms(1);
+        rig.save();
         assert_eq!(rig.ask("GET k"), "$5 other");
     });
 }
@@ -325,7 +330,8 @@ fn during_a_replay_only_a_write_from_before_the_failover_waits_for_its_keys_date
             blocked: None,
         };
         rig.send(0, "SET s fresh");
-        assert_eq!((rig.save(), rig.read(0)), (1, "+OK".into()));
+        rig.save();
+        assert_eq!(rig.read(0), "+OK");
         // Its receipt is settled.
         let slot = Slot::of(b"k");
         let tag = scatterback_log::hidden_tag(slot);
@@ -344,6 +350,7 @@ fn during_a_replay_only_a_write_from_before_the_failover_waits_for_its_keys_date
 }
 
 fn sweep(rig: &mut Rig) {
+    rig.serve();
     for step in 0..20 {
         rig.save();
         while rig.host.log.maintain(rig.clock.wall_ms + 100 * step, true) {}

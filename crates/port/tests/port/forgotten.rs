@@ -32,7 +32,7 @@ fn a_write_that_yields_replaces_no_value_that_the_master_has_forgotten() {
     assert!(forward(&mut rig, 2, stamp, "SET k old").starts_with("-LATE"));
     assert!(forward(&mut rig, 3, stamp, "DEL k").starts_with("-LATE"));
     assert_eq!(rig.ask("GET k"), "$3 new");
-    for (seq, uncontested) in (4..).zip(["SET other 1", "SET other 2", "SET absent 1"]) {
+    for (seq, uncontested) in (4..).zip(["SET absent 1", "SET {absent}2 1"]) {
         assert_eq!(forward(&mut rig, seq, stamp, uncontested), "+OK");
     }
 }
@@ -50,16 +50,25 @@ fn a_flush_that_leaves_a_key_does_not_say_ok_whether_or_not_its_write_is_remembe
         rig.send_bytes(1, &encode(&words));
         rig.save();
         assert!(rig.read(1).contains("some keys are left"));
-        assert_eq!(rig.ask("GET k;GET other"), "$3 new $-1");
+        assert_eq!(rig.ask("GET k"), "$3 new");
     }
 }
 
 #[test]
-fn it_does_not_yield_to_a_forgotten_write_of_its_own_client() {
-    let (mut rig, stamp) = forget("SET k new");
-    assert_eq!(forward(&mut rig, 2, stamp, "SET other 1"), "+OK");
-    write_much(&mut rig);
-    assert_eq!(forward(&mut rig, 3, stamp, "SET other 2"), "+OK");
+fn it_does_not_yield_to_forgotten_writes_of_its_own_door() {
+    let mut rig = rig();
+    let stamp = Stamp {
+        writer: 1 << 60,
+        yields: Some(Yield::ToKnown),
+        ..expiring_stamp(&mut rig)
+    };
+    let pairs = String::from_iter((0..1000).map(|it| format!(" {{x}}{it} 1")));
+    for seq in 1..=140 {
+        assert_eq!(
+            forward(&mut rig, seq, stamp, &format!("MSET{pairs}")),
+            "+OK"
+        );
+    }
 }
 
 #[test]

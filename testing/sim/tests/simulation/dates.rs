@@ -4,7 +4,7 @@
 //! write that is left out has a later one that has really run, and that it would undo.
 
 use crate::hidden_pauses::settled_subject;
-use crate::late::await_replies;
+use crate::late::{await_replies, flood};
 use crate::stage::{SECOND, play};
 use scatterback_protocol::stamp::{GRACE, Stamp};
 use scatterback_protocol::{Slot, Time};
@@ -163,9 +163,10 @@ impl Scene<'_> {
         match fault {
             Fault::None => return,
             Fault::Flood => {
-                let pairs = String::from_iter((0..1000).map(|it| format!(" {}x{it} 1", self.tag)));
-                let flood = |it: &mut Self| it.try_once(&format!("MSET{pairs}"), Stamp::NEVER_LATE);
-                return (0..140).for_each(|_| drop(self.until(flood)));
+                let tag = self.tag.clone();
+                return flood(&tag).for_each(|command| {
+                    self.until(|it| it.try_once(&command, Stamp::NEVER_LATE));
+                });
             }
             Fault::Crash => self.world.kill(master),
             Fault::Restart => self.world.stop(master),

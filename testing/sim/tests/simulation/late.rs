@@ -16,7 +16,7 @@ use std::time::Duration;
 const MS: Duration = Duration::from_millis(1);
 
 /// A key outside the workload, in the subject's slot.
-pub fn key_beside(world: &World, subject: Subject) -> String {
+fn key_beside(world: &World, subject: Subject) -> String {
     let slot = world.workload.keys[subject.key].slot;
     let mut tags = (0..).map(|number| format!("{{{number}}}"));
     tags.find(|it| Slot::of(it.as_bytes()) == slot).unwrap()
@@ -28,7 +28,7 @@ pub fn await_replies(world: &mut World, listener: usize, count: usize) -> Option
 }
 
 /// Asks the subject's owner, whoever that is, until it answers.
-pub fn ask(world: &mut World, subject: Subject, command: &str) -> Reply {
+fn ask(world: &mut World, subject: Subject, command: &str) -> Reply {
     for _ in 0..100 {
         if let Some(owner) = world.observer.owner(world.workload.keys[subject.key].slot) {
             let listener = world.listen(owner, command);
@@ -239,10 +239,16 @@ pub fn write_is_overtaken_before_a_crash(world: &mut World) {
     });
 }
 
-pub fn write_much(world: &mut World, subject: Subject) {
-    let key = key_beside(world, subject);
-    let pairs = String::from_iter((0..1000).map(|it| format!(" {key}x{it} 1")));
-    (0..140).for_each(|_| drop(ask(world, subject, &format!("MSET{pairs}"))));
+/// So many of these are more writes than a master remembers. They change nothing, which makes them cheap.
+pub fn flood(tag: &str) -> impl Iterator<Item = String> {
+    let script = "for\ti=1,1000\tdo\tredis.call('lpushx',KEYS[1]..i,1)end";
+    std::iter::repeat_n(format!("EVAL {script} 1 {tag}x"), 140)
+}
+
+fn write_much(world: &mut World, subject: Subject) {
+    for command in flood(&key_beside(world, subject)) {
+        assert!(!ask(world, subject, &command).is_error("ERR"));
+    }
 }
 
 pub fn write_is_overtaken_long_ago(world: &mut World) {
