@@ -566,12 +566,13 @@ impl<'a> Request<'a> {
         }
         let (stamp, now) = (&timed.stamp, self.clock.now);
         let written = &mut self.shared.written;
-        if written.is_kept(stamp.writer, timed.sent_by(), now) {
+        let sent_by = timed.sent_by().min(self.session.began.unwrap_or(now));
+        if written.is_kept(stamp.writer, sent_by, now) {
             return Err(Stop::Held(slot, Cause::Kept));
         }
         let remover = Remover {
             writes,
-            since: timed.sent_by(),
+            since: sent_by,
             has_departed: self.session.has_hung_up || stamp.may_have_left(),
         };
         if (self.shared.waiters.claims).hold_up(written, &remover, self.host.log(), now) {

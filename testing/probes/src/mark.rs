@@ -105,7 +105,6 @@ listed_enum! {
         EndBeforeReadOnlyHead,
         OldStoreRefused,
         JudgedByDates,
-        WriteWasLate,
         ProxyRefusedLateWrite,
         ProxyRepeatedLateWrite,
         ProxyHeldWriteInOrder,

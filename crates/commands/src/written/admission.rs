@@ -6,7 +6,7 @@ use crate::outcome::{Cause, Outcome, Stop};
 use crate::request::Request;
 use crate::view::Effects;
 use scatterback_log::Write;
-use scatterback_probes::{Mark, Mutant};
+use scatterback_probes::Mutant;
 use scatterback_protocol::stamp::{LATE, Stamp};
 use scatterback_protocol::{Seq, Slot, Time};
 
@@ -69,7 +69,6 @@ pub fn judge(request: &mut Request, timed: &Timed, slot: Slot) -> Outcome {
             }
         }
     }
-    Mark::WriteWasLate.hit();
     request.shared.written.keep_for_repeat(&timed.stamp, now);
     Err(stop_as_late(request, slot))
 }

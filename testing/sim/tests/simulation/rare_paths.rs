@@ -1,7 +1,7 @@
 //! Scripts for the rare paths that a fixed share of the random seeds could miss.
 
 use crate::stage::{SECOND, play_with};
-use crate::{pulses, room};
+use crate::{dates, pulses, room};
 use scatterback_probes::Mark;
 use scatterback_sim::{Setup, World};
 
@@ -9,6 +9,11 @@ type Scripted = (Mark, fn(u64) -> Setup, fn(&mut World));
 
 /// A mark belongs here if fewer than one seed in a hundred reaches it.
 pub const SCRIPTED: &[Scripted] = &[
+    (
+        Mark::JudgedByDates,
+        crate::races::setup,
+        dates::field_is_written_again_before_a_crash,
+    ),
     (Mark::VerdictWithheld, pulses::setup, no_node_can_be_heard),
     (
         Mark::ReplayBorrowed,
