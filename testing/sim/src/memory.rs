@@ -2,7 +2,7 @@
 
 use crate::clients::Key;
 use crate::world::{Id, World};
-use scatterback_log::{Entry, FieldTimes, Kind, Log};
+use scatterback_log::{FieldTimes, Kind, Log, Write};
 use scatterback_protocol::Slot;
 use std::collections::BTreeSet;
 
@@ -63,7 +63,10 @@ impl MemoryAudit {
                 return Err(format!("n{node} keeps a {:?} {fault}: {key}", entry.kind));
             }
             key_count += entries.iter().filter(|it| it.kind.is_key()).count() as u64;
-            entry_bytes += entries.iter().map(encoded_bytes).sum::<usize>() as u64;
+            entry_bytes += entries
+                .iter()
+                .map(|&it| Write::from(it).encoded_bytes())
+                .sum::<usize>() as u64;
         }
         let usage = log.usage();
         if (usage.keys, usage.live_entry_bytes) != (key_count, entry_bytes)
@@ -75,25 +78,4 @@ impl MemoryAudit {
         }
         Ok(())
     }
-}
-
-fn encoded_bytes(
-    &Entry {
-        kind,
-        expires_at_ms,
-        key,
-        value,
-        ties,
-        ..
-    }: &Entry,
-) -> usize {
-    scatterback_log::Write {
-        kind,
-        expires_at_ms,
-        key,
-        value,
-        ties,
-        dates: Default::default(),
-    }
-    .encoded_bytes()
 }
