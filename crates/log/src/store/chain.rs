@@ -95,12 +95,13 @@ impl Chain {
     }
 
     /// The most that another patch may take, in place of an entry of this size. A patch that saves less
-    /// is not worth a further read in a recovery. See `journal/patches.md`.
-    pub fn room(&self, entry_bytes: usize) -> usize {
-        let left = (entry_bytes / 2)
+    /// is not worth a further read in a recovery. See `journal/patches.md`. Each has dates too, which do not count.
+    pub fn room(&self, entry_bytes: usize, date_bytes: usize) -> usize {
+        let entry_bytes = entry_bytes - date_bytes;
+        let left = (entry_bytes / 2 + (usize::from(self.patches) + 1) * date_bytes)
             .min(u16::MAX.into())
             .saturating_sub(self.patch_bytes());
-        usize::from(usize::from(self.patches) < CHAIN_MAX) * left.min(entry_bytes / 4)
+        usize::from(usize::from(self.patches) < CHAIN_MAX) * left.min(entry_bytes / 4 + date_bytes)
     }
 
     /// Adds a patch for which there is room. Returns whether it is the first in that buffer.

@@ -2,7 +2,7 @@
 
 use super::damage::Verify;
 use super::{Buffers, Handle, KeyHash, Location, Stage};
-use scatterback_format::entry::{Kind, Write};
+use scatterback_format::entry::{Kind, Write, date_bytes};
 use scatterback_format::patch;
 use scatterback_probes::Mark;
 use scatterback_protocol::{AssignmentId, Seq};
@@ -53,7 +53,9 @@ impl Patcher {
         let (base, (holder, _)) = (buffers.entry(old), buffers.unpack(old));
         let mut chain = buffers.holders(old);
         let bytes = write.encoded_bytes();
-        let room = chain.room(bytes).checked_sub(bytes - write.value.len())?;
+        let room = chain
+            .room(bytes, date_bytes(write.dates))
+            .checked_sub(bytes - write.value.len())?;
         // A merge folds only saved composites, and must not wait for one after another.
         let is_being_merged = chain
             .handles()
