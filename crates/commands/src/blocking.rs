@@ -20,7 +20,6 @@ use crate::score::parse_double;
 use crate::session::Session;
 use crate::table::Command;
 use crate::view::LOOKUP_WORK;
-use crate::written::Overwrites;
 use scatterback_keyspace::collection::{Collection, Type};
 use scatterback_keyspace::stream::{self, StreamId};
 use scatterback_log::{Kind, Log, Write};
@@ -289,7 +288,7 @@ fn is_all_set_aside<'a>(
                 let owed = stocks.iter().find(|it| it.key == key).map(|it| it.owed);
                 (waiters.claims).add(client, key, since, owed.unwrap_or(Owed::Element));
             }
-            let reading = request.shared.written.reading(now);
+            let reading = request.shared.written.clocks.reading(now);
             Err(Stop::Refused(late(reading).into()))
         }
         (Some(_), None) => Ok(false),
@@ -554,8 +553,7 @@ impl Waiters {
         now: Time,
     ) -> bool {
         let removes_claimed = |(command, args): (&'static Command, Args<'a>)| {
-            (removal_by(command, args).is_some()
-                || Overwrites::of(command, args).is_some_and(|it| !it.of_members))
+            (removal_by(command, args).is_some() || command.effect.discards())
                 && command.keys_in(args).any(|key| self.claims.has(key, now))
         };
         if !self.claims.is_empty() && commands.clone().any(removes_claimed) {

@@ -107,6 +107,7 @@ listed_enum! {
         EndProvenAfterRestart,
         EndBeforeReadOnlyHead,
         OldStoreRefused,
+        JudgedByDates,
         ProxyRefusedLateWrite,
         ProxyRepeatedLateWrite,
         ProxyHeldWriteInOrder,
