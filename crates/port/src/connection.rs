@@ -11,7 +11,6 @@ use scatterback_commands::arguments::{Args, Keyword};
 use scatterback_commands::families::auth::{
     UNAUTHENTICATED_BYTES_MAX, UNAUTHENTICATED_REQUESTS_MAX,
 };
-use scatterback_commands::families::channels::ANNOUNCING_MAX;
 use scatterback_commands::families::functions::Pending;
 use scatterback_commands::families::once::PREFIX_ARGS;
 use scatterback_commands::families::slowlog;
@@ -26,7 +25,8 @@ use scatterback_commands::{Access, Command, Conditions, Host, Role};
 use scatterback_keyspace::outcome::{Cause, Outcome, Stop, refused};
 use scatterback_keyspace::read_ahead::read_ahead;
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::late::{FULL_BYTES, Sighting, Socket, Stamp};
+use scatterback_protocol::late::{FULL_BYTES, Sighting, Socket};
+use scatterback_protocol::stamp::{Stamp, Undated};
 use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Clock, Slot, Time};
 use scatterback_resp::parser::{Parsed, Parser};
@@ -328,9 +328,12 @@ impl Connection {
             self.output
                 .gate(tally.shown, tally.appended_bytes, context.clock.now);
         }
-        if tally.may_have_published && self.session.is_ordered {
-            let (pubsub, client) = (&mut context.shared.pubsub, self.session.origin.client);
-            if let Some(ticket) = pubsub.await_delivery(client, tally.shown, context.host.log()) {
+        if tally.may_have_published
+            && (self.session.is_ordered || !Mutant::ConfirmBeforeDelivery.is_on())
+        {
+            let (pubsub, publisher) = (&mut context.shared.pubsub, self.session.publisher());
+            if let Some(ticket) = pubsub.await_delivery(publisher, tally.shown, context.host.log())
+            {
                 self.output.await_delivery(ticket);
             }
         }
@@ -612,6 +615,8 @@ impl Connection {
             is_first_in_line,
             standing: Standing {
                 stamp,
+                is_hasty: false,
+                sent_by: None,
                 is_forwarded: false,
                 taken_at: self.sender.presence.taken_at(),
                 number,
@@ -636,7 +641,10 @@ impl Connection {
             until = Time::NEVER;
         }
         Stamp {
-            until,
+            date: context.clock.now,
+            seen: until,
+            deadline: until,
+            undated: Some(Undated::Open),
             sent: context.clock.now,
             writer: self.session.id,
             ..Stamp::default()
@@ -736,9 +744,7 @@ impl Connection {
     /// When to run the front request again at the latest. None if it has been held for long enough.
     fn hold_until(&mut self, cause: Cause, now: Time) -> Option<Time> {
         if cause == Cause::Announcing {
-            return Some(
-                *self.session.subscribing_since.as_deref().unwrap_or(&now) + ANNOUNCING_MAX,
-            );
+            return self.session.subscribing.as_ref().map(|it| it.until);
         }
         // The logins on a proxy's link are those of many clients, and wait together.
         if cause == Cause::Guessing && !self.session.no_hold {

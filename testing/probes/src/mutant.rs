@@ -113,6 +113,32 @@ listed_enum! {
         AwaitsBeyondLease,
         /// A channel's new home takes the subscribers that it has heard of for all that there are.
         NewHomeKnowsAll,
+        /// A subscription is confirmed although some node may not have heard of its node (rule: homes-call-the-roll).
+        NoIntroduction,
+        /// A roll call ends at once (rule: homes-call-the-roll).
+        RollCallAsksNobody,
+        /// A direct publisher is answered before its message has left (rule: messages-outlive-their-node).
+        ConfirmBeforeDelivery,
+        /// A lost batch of messages is not sent again (rule: messages-outlive-their-node).
+        BatchesAreSentOnce,
+        /// A batch of messages is taken although the one before it is missing (rule: messages-outlive-their-node).
+        BatchesSkipGaps,
+        /// A silent receiver is given up without witnesses (rule: messages-outlive-their-node).
+        NoWitnesses,
+        /// A node that was declared dead keeps its subscribers (rule: messages-outlive-their-node).
+        DeadNodeKeepsSubscribers,
+        /// A receipt has no messages (rule: receipts-keep-messages).
+        ReceiptLacksMessages,
+        /// A message from a receipt is delivered although it has been before (rule: receipts-keep-messages).
+        ResentMessagesRepeat,
+        /// It is delivered after one that tells of a later write (rule: receipts-keep-messages).
+        ResentMessagesComeLate,
+        /// A proxy holds each subscription at one node (rule: feeds-overlap).
+        OneFeed,
+        /// A new feed counts before the old one's node has caught up (rule: feeds-overlap).
+        NewFeedCountsAtOnce,
+        /// Its messages are passed on before that (rule: feeds-overlap).
+        NewFeedPassesOld,
         /// `ONCE` runs a request again although it has a receipt.
         DuplicateRunsAgain,
         /// Receipts are dropped without raising the slot's expiry watermark.
@@ -483,12 +509,32 @@ listed_enum! {
         FunctionsOverwritten,
         /// A change to the functions counts as made when nothing is left to change (rule: functions-change-once).
         FunctionsWithoutReceipts,
+        /// An overwrite undoes an addition even after its deadline (rule: no-late-writes).
+        NoDeadline,
+        /// A write undoes a newer overwrite before its deadline (rule: no-late-writes).
+        OverwriteHasGrace,
+        /// A write of a field runs if the master has forgotten which fields were written (rule: no-late-writes).
+        ForgottenFieldsRun,
+        /// Any change of a key makes any write late (rule: no-late-writes).
+        OneDateForAll,
+        /// A write is late if the master has forgotten the writes since its stamp (rule: no-late-writes).
+        RefuseWhatIsForgotten,
+        /// A write counts from when it runs (rule: no-late-writes).
+        RecordRunTime,
+        /// A write counts from its date against other doors too (rule: no-late-writes).
+        TrustDoorsClock,
+        /// No key is kept for the repeat of a late write (rule: no-late-writes).
+        NoKeeping,
+        /// A write that changes nothing leaves no trace (rule: no-late-writes).
+        NoOpLeavesNoDate,
+        /// An entry has only the dates of the write that made it (rule: no-late-writes).
+        DropEarlierDates,
+        /// A key that is not settled counts as never written (rule: no-late-writes).
+        JudgeUnsettled,
+        /// A flush does not raise the date watermark (rule: no-late-writes).
+        FlushLeavesNoDate,
         /// A change of the functions is answered while a dead master may still serve (rule: functions-reach-all).
         FunctionsIgnoreTheDead,
-        /// A write that is to yield replaces another sender's (rule: no-late-writes).
-        NeverYield,
-        /// It replaces a newer value that its master has forgotten or inherited (rule: no-late-writes).
-        YieldOnlyToRemembered,
         /// A stamp is believed before the jurors can have shown a hidden pause (rule: no-late-writes).
         StampOutlivesPause,
         /// A proxy vouches for every write for ever (rule: no-late-writes).
