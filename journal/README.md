@@ -25,6 +25,7 @@ master's keys waited until its whole log had been replayed.
 ## Recovery
 
 - [freeze.md](freeze.md): how long a crash makes keys wait, and what each step takes
+- [where-the-time-goes.md](where-the-time-goes.md): each phase of a recovery among 400 nodes on separate machines, beside the hardware's limit
 - [on-demand.md](on-demand.md): answering any key from the backups' disks while the replay goes on
 - [cold-keys.md](cold-keys.md): 15,000 look-ups a second in a long log, and the crash of a real master of 20 GB
 - [busy-collections.md](busy-collections.md): why a large, busy sorted set still waits after a crash, and what has shortened that
@@ -112,6 +113,8 @@ master's keys waited until its whole log had been replayed.
 - [scripts.md](scripts.md): why Lua scripts run in an interpreter of our own
 - [functions.md](functions.md): keeping libraries in the map, and running a library's body for each call
 - [publishing.md](publishing.md): how a message finds its subscribers without going to every node
+- [kept-messages.md](kept-messages.md): how a confirmed message outlives its node, a cut link and a change of master
+- [two-feeds.md](two-feeds.md): how a proxy's subscribers outlive a node, and are counted once
 - [snapshots.md](snapshots.md): reading a slot at one instant while it is written, and moving in from Redis
 - [trades.md](trades.md): atomic requests across slots, and an `MGET` in one round trip
 - [instants.md](instants.md): one instant for a whole snapshot, and how its parts agree on it
@@ -159,6 +162,7 @@ master's keys waited until its whole log had been replayed.
 - [changes-up-to-0.1.0.md](changes-up-to-0.1.0.md): every change and fix from before releases had numbers
 - [old-releases.md](old-releases.md): refusing the processes of old releases without a bridge, and showing versions
 - [releases.md](releases.md): the commits from which a cluster can be upgraded
+- [raising-the-level.md](raising-the-level.md): letting the feature level rise by itself, and running only at level 8 and above
 
 ## Checking
 

@@ -85,7 +85,7 @@ pub fn client(request: &mut Request) -> Outcome {
     match (Keyword::new(request.args[1]).as_str(), &request.args[2..]) {
         ("id", []) => reply.integer(session.id),
         ("clock", version) if version.is_empty() || version == [STAMP_VERSION.as_bytes()] => {
-            reply.integer(request.shared.written.reading(request.clock.now).0)
+            reply.integer(request.shared.written.clocks.reading(request.clock.now).0)
         }
         ("clock", [which]) if which.eq_ignore_ascii_case(b"steady") => {
             match request.host.steady_clock() {
@@ -149,6 +149,10 @@ pub fn client(request: &mut Request) -> Outcome {
             session.map_version_min = version.max(0) as u64;
             reply.ok();
         }
+        ("share", [mode, shares @ ..]) => {
+            super::channels::share(request, mode.eq_ignore_ascii_case(b"join"), shares)?
+        }
+        ("catchup", []) => super::channels::catch_up(request)?,
         ("fence", [name, generation, log]) => {
             let (name, generation) = (checked_name(name)?, integer(generation)?);
             // The caller takes the end of this incarnation for the end of this connection.

@@ -272,8 +272,9 @@ fn a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_o
     let (together, apart) = ("MSET {t}x 1 {t}y 2", "SET {t}x 1;SET {t}y 2");
     let plain = copies(Rig::at_first_level(), apart);
     assert_eq!(copies(Rig::at_first_level(), together), plain);
-    assert_eq!(copies(Rig::new(), apart), plain);
-    assert_ne!(copies(Rig::new(), together), plain);
+    let at_level_8 = || Rig::at_level(scatterback_protocol::FeatureLevel::RELEASE_0_5);
+    assert_eq!(copies(at_level_8(), apart), plain);
+    assert_ne!(copies(at_level_8(), together), plain);
 }
 
 /// Recovers from copies of the entries that are in use, as a move or the cleaner leaves them,

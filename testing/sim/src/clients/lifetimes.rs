@@ -13,8 +13,8 @@ const ROUNDING: Duration = Duration::from_millis(1);
 pub struct Allowance {
     /// Wall clocks count at feature level 8, and for the length of an outage in which machines have rebooted.
     pub counts_wall_clocks: bool,
-    /// The machines' own clocks gain at most one part in so many.
-    pub gain: u32,
+    /// The machines' own clocks gain at most one part in so many. None while lifetimes do not run by them.
+    pub gain: Option<u32>,
     /// For so long a node may have drifted from the others.
     pub unchecked: Duration,
 }
@@ -22,7 +22,8 @@ pub struct Allowance {
 impl Allowance {
     fn of(self, lifetime: Duration) -> Duration {
         // The steady time is also paced and nudged, and nodes agree on it to within a round trip.
-        (lifetime + self.unchecked) / self.gain + lifetime / 1333 + 2 * ROUNDING
+        let drift = |gain| (lifetime + self.unchecked) / gain + lifetime / 1333 + ROUNDING;
+        ROUNDING + self.gain.map_or(Duration::ZERO, drift)
     }
 }
 

@@ -3,8 +3,8 @@
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play, without_spares};
 use crate::{
-    clocks, commits, cuts, ends, events, exits, functions, handovers, hidden_pauses, jobs, juries,
-    late, limits, losses, messages, old_stores, on_demand, pulses, racks, room, salvage,
+    clocks, commits, cuts, dates, ends, events, exits, functions, handovers, hidden_pauses, jobs,
+    juries, late, limits, losses, messages, old_stores, on_demand, pulses, racks, room, salvage,
     second_ends, steady_time, stranded, torn, trades, woken,
 };
 use scatterback_probes::Mutant;
@@ -231,7 +231,24 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         MessageBeforeSaved => messages::script_publishes_and_its_master_dies,
         AwaitsBeyondLease => messages::dead_node_sends_after_a_pause,
-        NewHomeKnowsAll => messages::home_dies_while_messages_flow,
+        NewHomeKnowsAll | RollCallAsksNobody => messages::home_dies_while_messages_flow,
+        NoIntroduction
+        | ConfirmBeforeDelivery
+        | BatchesAreSentOnce
+        | BatchesSkipGaps
+        | NoWitnesses
+        | DeadNodeKeepsSubscribers
+        | ReceiptLacksMessages
+        | ResentMessagesRepeat
+        | ResentMessagesComeLate
+        | OneFeed
+        | NewFeedCountsAtOnce
+        | NewFeedPassesOld => {
+            return Some((
+                crate::messages_kept::setup,
+                crate::messages_kept::script_for(mutant),
+            ));
+        }
         MigrateBeforeSaved => races::slot_is_migrated_with_an_unsaved_write_and_both_sides_die,
         ForgetRenaming => races::power_is_lost_while_only_the_journal_names_the_head,
         ReuseDirtyJournal => races::power_is_lost_while_only_the_journal_is_synced,
@@ -363,9 +380,16 @@ fn script(mutant: Mutant) -> Option<Script> {
         MergeOvertakesFold => crate::patches::first_merge_never_gets_its_copies,
         LookupSkipsPatches => crate::patches::patches_in_many_segments_are_read_on_demand,
         ServeBeforePatched => crate::patches::recent_segments_are_replayed_and_an_old_one_is_not,
-        RunLateWrites | NeverYield => late::write_is_overtaken_at_its_master,
+        RunLateWrites => late::write_is_overtaken_at_its_master,
+        NoDeadline | OneDateForAll | RecordRunTime => dates::abandoned_writes_meet_no_fault,
+        RefuseWhatIsForgotten | NoOpLeavesNoDate | DropEarlierDates | JudgeUnsettled => {
+            dates::abandoned_writes_meet_crashes
+        }
+        FlushLeavesNoDate => dates::flush_is_followed_by_crashes,
+        ForgottenFieldsRun => dates::field_is_written_again_before_a_crash,
+        OverwriteHasGrace | TrustDoorsClock => dates::client_goes_on_at_once_at_a_door_that_lags,
+        NoKeeping => dates::repeat_meets_a_hot_key,
         IgnoreEarlierOwner => late::write_is_overtaken_before_a_crash,
-        YieldOnlyToRemembered => late::yielding_write_is_overtaken_long_ago,
         ForgetOldWrites => late::write_is_overtaken_long_ago,
         StampOutlivesPause => {
             return Some((
