@@ -94,7 +94,8 @@ master's keys waited until its whole log had been replayed.
 - [exactly-once.md](exactly-once.md): how a server may forget the replies that it has saved
 - [news-of-a-death.md](news-of-a-death.md): how proxies, the Rust client and stock clients hear of a new owner
 - [stock-clients.md](stock-clients.md): what stock Redis clients need to ride out a failure
-- [late-writes.md](late-writes.md): one rule for the writes of a client that has given up, and what no server can do
+- [abandoned-writes.md](abandoned-writes.md): dating each write at its door, and keeping the dates with the keys
+- [late-writes.md](late-writes.md) (replaced): one rule for the writes of a client that has given up, and what no server can do
 - [refused-pipelines.md](refused-pipelines.md): why a node holds a pipeline, and refuses its rest with the first
 - [order-of-closes.md](order-of-closes.md): connections that wait to be accepted, departed clients with much left to do, and writes that the Rust client gives up
 - [late-writes-at-the-proxy.md](late-writes-at-the-proxy.md): vouching for a client in place of judging its close, and the order that is kept

@@ -725,3 +725,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## A right login behind many wrong ones
 
 - [shared-checks.md](changed-fault-tests/shared-checks.md)
+
+## The dates of writes
+
+- [dated-writes.md](changed-fault-tests/dated-writes.md)

@@ -1,5 +1,7 @@
 # Late writes: one rule at the master
 
+*[abandoned-writes.md](abandoned-writes.md) has replaced this design, and its model.*
+
 ## The problem
 
 A client sends a write, gives up, closes, and writes the key again. The first write must not run last. An audit saw that happen at the end of a failover, and a script then replaced 121 of 576 newer values.

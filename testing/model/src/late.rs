@@ -1,108 +1,277 @@
-//! One write goes from a client through its sender to a master, while that client may give up and write the
-//! key again by another way (rule: no-late-writes).
+//! Three writes of one key go through two doors to a master, and their clients may close at any time
+//! (rule: no-late-writes).
 //!
-//! The sender may stand still at any point, its attempts take any time, and a close may be stuck behind a
-//! full socket. The master remembers one write, and the slot may change its owner. A stranger may write
-//! the key once. The network does not delay the client's own packets, since no server could tell.
-//!
-//! The sender's clock may stand still too, and it may take the close for one that came without a wait.
+//! A pause, a cut or an outage is a step that is not taken yet. The master may fail once, and then keeps only the
+//! key's dates. The doors share one exact clock, unless one's stands still. Full sockets, half-closes, trades and
+//! flushes are left out, and so is a network that delays a client's own packets, which no server could tell.
 
+use Op::{Add, Delete, FieldA, FieldB, Pop, Set, Trim};
 use stateright::{Model, Property};
 
-pub const NEWER_STAYS: &str = "a write that was given up does not replace a newer one";
-pub const NONE_DROPPED: &str = "a write is dropped only if its client has given up";
-pub const UNCONTESTED_RUNS: &str = "a write that was given up can still run on an untouched key";
+pub const NEWER_STAYS: &str = "an abandoned write undoes no newer one";
+pub const RIVAL_IS_REAL: &str = "a write is dropped only for a later one that has met it";
+pub const CONNECTED_RUNS: &str = "no connected client's write is dropped";
+pub const REPEAT_RUNS: &str = "no repeat is overtaken again, so a hot key starves none";
 
-const TICKS: u8 = 4;
-/// No client gives up sooner.
-const GRACE: u8 = 1;
+/// Later than every rank.
+const NOW: u8 = 100;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Late {
+    pub scene: Scene,
     pub flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Scene {
+    pub ops: [Op; 3],
+    pub doors: [usize; 3],
+    pub twist: Twist,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Op {
+    Set,
+    Delete,
+    Add,
+    Trim,
+    FieldA,
+    FieldB,
+    /// One that blocks.
+    Pop,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Twist {
+    None,
+    /// The door cannot know the first write's key.
+    HiddenKey,
+    /// The second write is on the first one's connection.
+    Pipeline,
+    /// This door's kernel dates nothing.
+    Undated(usize),
+    /// This door's clock may stand still.
+    ClockStops(usize),
+    /// Attempts take no time on their way, so the master can tell the earliest time from which each counts.
+    QuickLinks,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flaw {
-    /// A stamp has the time of its sending, although the sender may have stood still since its last look.
-    StampAtSending,
-    /// A socket that shows no close counts as open, although it is full.
-    TrustFullSocket,
-    /// A reading of the master's clock is taken to be from when it was asked for.
-    ClockFromAsking,
-    /// What the master has forgotten makes no write late.
-    ForgetOldWrites,
-    /// Nor does what the slot's earlier owner has written.
-    IgnoreEarlierOwner,
-    /// Only a write that changes the key is remembered.
-    OnlyChangesCount,
-    /// A write in the very tick of the stamp is no conflict.
-    OnlyLaterTicks,
-    /// The sender drops a late write without a look at its client.
+    /// A write is dated when its door reads it.
+    DateByRead,
+    /// The key remembers when a write ran.
+    RecordRunTime,
+    /// A failover loses the key's dates, and what is not known makes no write late.
+    ForgetAndRun,
+    /// Or it makes every write late.
+    ForgetAndRefuse,
+    NoOpLeavesNoDate,
+    AdditionsAlwaysRun,
+    /// Any change makes any write late.
+    OneDateForAll,
+    /// A write of a field runs if the fields' dates are lost.
+    ForgottenFieldsRun,
+    RepeatHasGrace,
+    /// A door lets later writes pass those of a closed client.
+    NoOrderAtDoor,
+    /// It does so at once if it cannot know their keys.
+    PassAtOnce,
+    /// A write that has been passed gets a new `seen`.
+    PassingRedates,
+    /// The master goes only by the doors' clocks.
+    TrustDoorsClock,
+    NoKeeping,
     DropWithoutLook,
-    /// An expired stamp is refused whatever has been written.
-    DeadlineAlone,
-    /// A repeat gets a grace of its own.
-    GraceForRepeat,
-    /// A time is translated by a reading of the master's clock from after a pause that the sender's has hidden.
-    LaterReading,
-    /// A write whose client seems to have closed at once yields to nothing.
-    TrustTicks,
+    WaiterHasGrace,
+    OverwriteHasGrace,
+    // The rest are no flaws. Each takes one stated limit out of the promises, which must then fail.
+    NoLimitOfGrace,
+    NoLimitOfUndated,
+    NoLimitOfFields,
+    NoLimitOfStoppedClock,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Hash)]
-pub struct State {
-    now: u8,
-    has_given_up: bool,
-    is_socket_full: bool,
-    /// When the client wrote again.
-    rewritten_at: Option<u8>,
-    has_stranger_written: bool,
-    /// The sender's last look that found the client there.
-    seen_at: u8,
-    /// How far its idea of the master's clock is ahead of that.
-    lead: i8,
-    /// For how long its clock has stood still since that look.
-    hidden: u8,
-    /// It has found the close, and no wait before it.
-    seems_hasty: bool,
-    write: Write,
-    /// The master's memory: the key's last write, and the time before which it knows nothing.
-    remembered: Option<u8>,
-    known_since: u8,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Send(usize),
+    Close(usize),
+    /// The door sends this write to the master.
+    Attempt(usize),
+    /// The master runs it, or finds it late.
+    Judge(usize),
+    /// The door looks at its client after that.
+    Look(usize),
+    /// This door reads all that has come, and looks for closes.
+    Poll(usize),
+    /// 20 ms pass.
+    Tick,
+    Failover,
+    StopClock,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
-enum Write {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum At {
     #[default]
-    AtSender,
-    Stamped(u8),
+    Client,
+    Socket,
+    Door,
+    Wire,
     Refused,
-    Ran {
-        is_late: bool,
-        was_expired: bool,
-    },
+    Ran,
     Dropped,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Step {
-    Tick,
-    /// The sender's clock misses it.
-    HiddenTick,
-    MisjudgeClose,
-    GiveUp,
-    /// The flag says whether that changes the key.
-    Rewrite(bool),
-    StrangerWrites,
-    ReadOn,
-    Look,
-    Send,
-    Arrive,
-    Judge,
-    /// A write of another key pushes this one's out of the ring.
-    Forget,
-    ChangeOwner,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Write {
+    at: At,
+    date: u8,
+    seen: u8,
+    /// Its deadline has not passed.
+    has_grace: bool,
+    /// The door's last poll before it came.
+    polled: u8,
+    is_repeat: bool,
+    /// The master keeps the key for it.
+    keeps: bool,
+    // Only the checks know the rest.
+    sent: u8,
+    /// That was under 20 ms ago.
+    is_young: bool,
+    /// One bit for each write whose client had closed when this one was sent.
+    follows: u8,
+    /// The same for those that had been refused by then.
+    behind: u8,
+    /// The same for those that were under way when it ran.
+    ran_during: u8,
+    /// Its date is from before it was sent.
+    is_early: bool,
+    is_postdated: bool,
+    has_stopped_date: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    writes: [Write; 3],
+    // By connection.
+    is_closed: [bool; 3],
+    is_close_known: [bool; 3],
+    /// The close of the first, if its key is hidden.
+    is_close_young: bool,
+    polled: [u8; 2],
+    /// Zero while all clocks run.
+    stopped_at: u8,
+    has_stopped: bool,
+    // These are saved with the key.
+    changed: u8,
+    replaced: u8,
+    exists: bool,
+    // These are lost with the master.
+    fields: [u8; 2],
+    /// From when each write counts against the other door's.
+    ring: [u8; 3],
+    known_since: u8,
+    has_failed: bool,
+    has_keeping_lapsed: bool,
+    broken: Option<&'static str>,
+}
+
+impl Op {
+    fn overwrites(self) -> bool {
+        matches!(self, Set | Delete)
+    }
+
+    /// A blocked pop would take the newer one's element.
+    fn would_undo(self, newer: Op) -> bool {
+        newer.overwrites()
+            || matches!(self, Set | Delete | Trim | Pop)
+            || self == newer && self != Add
+    }
+
+    fn field(self) -> Option<usize> {
+        [FieldA, FieldB].iter().position(|&it| it == self)
+    }
+}
+
+impl Scene {
+    pub fn all() -> Vec<Scene> {
+        use Twist::{ClockStops, HiddenKey, Pipeline, QuickLinks, Undated};
+        let mut all = Vec::new();
+        let twists = [Twist::None, HiddenKey, Pipeline, QuickLinks];
+        for twist in twists.into_iter().chain(
+            [0, 1]
+                .into_iter()
+                .flat_map(|it| [Undated(it), ClockStops(it)]),
+        ) {
+            for doors in [[0, 0, 0], [0, 0, 1], [0, 1, 0], [0, 1, 1]] {
+                for ops in [
+                    [Set, Set, Set],
+                    [Set, Delete, Add],
+                    [Add, Set, Add],
+                    [Add, Add, Trim],
+                    [Trim, Add, Set],
+                    [Delete, FieldA, Set],
+                    [FieldA, FieldB, FieldA],
+                    [FieldA, Delete, FieldB],
+                    [Pop, Add, Add],
+                ] {
+                    let is_possible = match twist {
+                        Pipeline => doors[1] == 0 && ops[0] != Pop,
+                        Undated(door) | ClockStops(door) => doors.contains(&door),
+                        _ => true,
+                    };
+                    all.extend(is_possible.then_some(Scene { ops, doors, twist }));
+                }
+            }
+        }
+        all
+    }
+
+    fn connection(&self, write: usize) -> usize {
+        match (self.twist, write) {
+            (Twist::Pipeline, 1) => 0,
+            _ => write,
+        }
+    }
+
+    fn are_apart(&self, one: usize, other: usize) -> bool {
+        self.doors[one] != self.doors[other]
+    }
+
+    fn is_hidden(&self, write: usize) -> bool {
+        self.twist == Twist::HiddenKey && write == 0
+    }
+}
+
+fn bits(is_set: impl Fn(usize) -> bool) -> u8 {
+    (0..3).filter(|&it| is_set(it)).map(|it| 1 << it).sum()
+}
+
+fn has(bits: u8, write: usize) -> bool {
+    bits >> write & 1 == 1
+}
+
+impl State {
+    /// Only the order of times matters.
+    fn ranked(mut self) -> State {
+        let mut all = vec![
+            &mut self.changed,
+            &mut self.replaced,
+            &mut self.known_since,
+            &mut self.stopped_at,
+        ];
+        all.extend((self.polled.iter_mut().chain(&mut self.fields)).chain(&mut self.ring));
+        for it in &mut self.writes {
+            all.extend([&mut it.sent, &mut it.date, &mut it.seen, &mut it.polled]);
+        }
+        let used = all.iter().fold(1u128, |used, it| used | 1 << **it);
+        (all.into_iter()).for_each(|it| *it = (used & ((1 << *it) - 1)).count_ones() as u8);
+        self
+    }
+
+    fn require(&mut self, holds: bool, promise: &'static str) {
+        self.broken = self.broken.or((!holds).then_some(promise));
+    }
 }
 
 impl Late {
@@ -110,146 +279,321 @@ impl Late {
         self.flaw == Some(flaw)
     }
 
-    fn seems_there(&self, state: &State) -> bool {
-        match state.is_socket_full {
-            true => self.has(Flaw::TrustFullSocket),
-            false => !state.has_given_up,
+    fn poll(&self, state: &mut State, door: usize) {
+        let scene = &self.scene;
+        let is_undated = scene.twist == Twist::Undated(door);
+        let is_stopped = scene.twist == Twist::ClockStops(door) && state.stopped_at > 0;
+        for number in (0..3).filter(|&it| scene.doors[it] == door) {
+            let connection = scene.connection(number);
+            let is_closed = state.is_closed[connection];
+            state.is_close_known[connection] = is_closed;
+            let floor = state.writes[connection].date;
+            let it = &mut state.writes[number];
+            if it.at != At::Socket {
+                continue;
+            }
+            let date = match (is_undated, is_closed) {
+                _ if self.has(Flaw::DateByRead) => NOW,
+                (true, true) => it.polled,
+                (true, false) => NOW,
+                (false, _) => it.sent,
+            };
+            it.date = date
+                .min(if is_stopped { state.stopped_at } else { NOW })
+                .max(floor);
+            (it.is_early, it.is_postdated) = (it.date < it.sent, it.date > it.sent);
+            it.has_stopped_date = is_stopped && it.is_early;
+            let may_have_grace = scene.ops[number] != Pop || self.has(Flaw::WaiterHasGrace);
+            it.has_grace = it.is_young && !it.has_stopped_date && may_have_grace;
+            (it.at, it.seen, it.polled, it.sent) = (At::Door, it.date, 0, 0);
+        }
+        if is_undated {
+            state.polled[door] = NOW;
         }
     }
 
-    fn is_late(&self, state: &State, until: u8) -> bool {
-        let is_since = |at| at > until || at == until && !self.has(Flaw::OnlyLaterTicks);
-        until <= state.now
-            && (until < state.known_since
-                || state.remembered.is_some_and(is_since)
-                || self.has(Flaw::DeadlineAlone))
+    /// What a closed client has left goes before the writes that came after it. For hidden keys that lasts 20 ms.
+    fn must_wait(&self, state: &State, number: usize) -> bool {
+        let scene = &self.scene;
+        let is_ahead = |&earlier: &usize| {
+            let has_lapsed =
+                scene.is_hidden(earlier) && (!state.is_close_young || self.has(Flaw::PassAtOnce));
+            scene.connection(number) == scene.connection(earlier)
+                || !scene.are_apart(number, earlier)
+                    && state.is_close_known[scene.connection(earlier)]
+                    && scene.ops[earlier] != Pop
+                    && !has_lapsed
+                    && !self.has(Flaw::NoOrderAtDoor)
+        };
+        let mut earlier = (0..number).filter(is_ahead);
+        earlier.any(|it| matches!(state.writes[it].at, At::Door | At::Wire | At::Refused))
+    }
+
+    fn is_late(&self, state: &State, number: usize) -> bool {
+        let (
+            scene,
+            Write {
+                seen, has_grace, ..
+            },
+        ) = (&self.scene, state.writes[number]);
+        let (op, is_forgotten) = (scene.ops[number], seen < state.known_since);
+        let minds_only_overwrites = has_grace && op != Add && op.field().is_none();
+        let latest = match op.field() {
+            _ if has_grace && self.has(Flaw::OverwriteHasGrace) => return false,
+            _ if minds_only_overwrites => state.replaced,
+            _ if is_forgotten && self.has(Flaw::ForgetAndRefuse) => NOW,
+            _ if self.has(Flaw::OneDateForAll) => state.changed,
+            None if op == Add && self.has(Flaw::AdditionsAlwaysRun) => 0,
+            None if op == Add => state.replaced,
+            Some(field) if !is_forgotten || self.has(Flaw::ForgottenFieldsRun) => {
+                state.replaced.max(state.fields[field])
+            }
+            _ => state.changed,
+        };
+        let is_rival = |other: usize| match minds_only_overwrites {
+            true => scene.ops[other].overwrites(),
+            false => op.would_undo(scene.ops[other]),
+        };
+        latest > seen
+            || (0..3).any(|it| state.ring[it] > seen && scene.are_apart(number, it) && is_rival(it))
+    }
+
+    fn refuse(&self, state: &mut State, number: usize) {
+        let it = state.writes[number];
+        let is_overtaken =
+            (state.writes.iter()).any(|it| it.at == At::Ran && has(it.behind, number));
+        let is_excused = state.has_keeping_lapsed || state.has_failed;
+        state.require(!it.is_repeat || !is_overtaken || is_excused, REPEAT_RUNS);
+        // The refusal has the master's time, which the repeat names if its client is still there.
+        state.writes[number] = Write {
+            at: At::Refused,
+            seen: NOW,
+            keeps: !self.has(Flaw::NoKeeping),
+            is_repeat: true,
+            ..it
+        };
+    }
+
+    /// Whether a stated limit lets this write run after a newer one that it undoes.
+    fn may_undo(&self, state: &State, number: usize, newer: usize) -> bool {
+        let (scene, other) = (&self.scene, state.writes[newer]);
+        let is_within_grace = state.writes[number].is_young
+            && scene.are_apart(number, newer)
+            && matches!(scene.ops[number], Set | Delete | Trim)
+            && !scene.ops[newer].overwrites();
+        // Its client has closed too, so it is confirmed to nobody.
+        let is_unconfirmed = other.is_early && !other.has_stopped_date;
+        let is_misdated =
+            other.has_stopped_date && (state.has_failed || !scene.are_apart(number, newer));
+        is_unconfirmed
+            || is_within_grace && !self.has(Flaw::NoLimitOfGrace)
+            || is_misdated && !self.has(Flaw::NoLimitOfStoppedClock)
+    }
+
+    fn run(&self, state: &mut State, number: usize) {
+        let (scene, it) = (&self.scene, state.writes[number]);
+        let op = scene.ops[number];
+        for newer in (0..3).filter(|&it| op.would_undo(scene.ops[it])) {
+            let is_undone =
+                state.writes[newer].at == At::Ran && has(state.writes[newer].follows, number);
+            state.require(
+                !is_undone || self.may_undo(state, number, newer),
+                NEWER_STAYS,
+            );
+        }
+        let date = if self.has(Flaw::RecordRunTime) {
+            NOW
+        } else {
+            it.date
+        };
+        if op != Delete || state.exists || !self.has(Flaw::NoOpLeavesNoDate) {
+            state.changed = state.changed.max(date);
+            if op.overwrites() {
+                state.replaced = state.replaced.max(date);
+            } else if let Some(field) = op.field() {
+                state.fields[field] = state.fields[field].max(date);
+            }
+        }
+        if !self.has(Flaw::TrustDoorsClock) {
+            let counts_from_seen = it.keeps || scene.twist == Twist::QuickLinks;
+            state.ring[number] = if counts_from_seen { it.seen } else { NOW };
+        }
+        state.exists = !matches!(op, Delete | Pop);
+        let is_under_way =
+            |other: usize| !matches!(state.writes[other].at, At::Client | At::Ran | At::Dropped);
+        state.writes[number] = Write {
+            at: At::Ran,
+            // The next on its connection is no earlier.
+            date: it.date * u8::from(scene.twist == Twist::Pipeline && number == 0),
+            ran_during: bits(|other| other != number && is_under_way(other)),
+            follows: it.follows,
+            behind: it.behind,
+            is_early: it.is_early,
+            is_postdated: it.is_postdated,
+            has_stopped_date: it.has_stopped_date,
+            ..Write::default()
+        };
+    }
+
+    /// Whether the other write justifies dropping this one.
+    fn is_real_rival(&self, state: &State, number: usize, rival: usize) -> bool {
+        let (scene, other) = (&self.scene, state.writes[rival]);
+        let (op, are_apart) = (scene.ops[number], scene.are_apart(number, rival));
+        let are_fields_lost =
+            op.field().is_some() && state.has_failed && !self.has(Flaw::NoLimitOfFields);
+        let is_later = rival > number
+            || (are_apart || other.is_postdated) && has(other.ran_during, number)
+            || state.writes[number].is_early && !self.has(Flaw::NoLimitOfUndated);
+        let was_owed_first =
+            !are_apart && has(other.follows, number) && !scene.is_hidden(number) && op != Pop;
+        other.at == At::Ran
+            && scene.connection(number) != scene.connection(rival)
+            && (op.would_undo(scene.ops[rival]) || are_fields_lost)
+            && is_later
+            && !was_owed_first
+    }
+
+    fn look(&self, state: &mut State, number: usize) {
+        let door = self.scene.doors[number];
+        if self.scene.twist == Twist::ClockStops(door) {
+            state.stopped_at = 0;
+        }
+        self.poll(state, door);
+        let is_closed = state.is_closed[self.scene.connection(number)];
+        if is_closed || self.has(Flaw::DropWithoutLook) {
+            state.require(is_closed, CONNECTED_RUNS);
+            let has_rival = (0..3).any(|it| self.is_real_rival(state, number, it));
+            state.require(has_rival, RIVAL_IS_REAL);
+            state.writes[number] = Write {
+                at: At::Dropped,
+                keeps: state.writes[number].keeps,
+                ..Write::default()
+            };
+        } else {
+            let it = &mut state.writes[number];
+            (it.at, it.has_grace) = (At::Door, self.has(Flaw::RepeatHasGrace));
+        }
+    }
+
+    fn fail_over(&self, state: &mut State) {
+        let matters = self.scene.ops.contains(&FieldA) || self.has(Flaw::ForgetAndRefuse);
+        (state.has_failed, state.known_since) = (true, NOW * u8::from(matters));
+        (state.fields, state.ring) = Default::default();
+        if self.has(Flaw::ForgetAndRun) || self.has(Flaw::ForgetAndRefuse) {
+            (state.changed, state.replaced) = (0, 0);
+        }
+        for it in &mut state.writes {
+            it.keeps = false;
+            if it.at == At::Wire {
+                it.at = At::Door;
+            }
+        }
+    }
+
+    fn may_judge(&self, state: &State, number: usize) -> bool {
+        let it = state.writes[number];
+        let keepers = bits(|other| state.writes[other].keeps);
+        (self.scene.ops[number] != Pop || state.exists)
+            && keepers & it.behind == 0
+            && (keepers == 0 || it.keeps || self.is_late(state, number))
+    }
+
+    /// Only the first two clients close, and only while they wait.
+    fn may_close(&self, state: &State, connection: usize) -> bool {
+        let mut own = (0..3).filter(|&it| self.scene.connection(it) == connection);
+        !state.is_closed[connection]
+            && own.clone().all(|it| state.writes[it].at != At::Client)
+            && own.any(|it| state.writes[it].at != At::Ran)
     }
 }
 
 impl Model for Late {
     type State = State;
-    type Action = Step;
+    type Action = Action;
 
-    /// The write arrives at time 0. The reading of the master's clock has taken no time, or a tick.
     fn init_states(&self) -> Vec<State> {
-        let error = if self.has(Flaw::ClockFromAsking) {
-            1
-        } else {
-            -1
-        };
-        let state = |(is_socket_full, lead)| State {
-            is_socket_full,
-            lead,
-            ..State::default()
-        };
-        [(false, 0), (true, 0), (false, error), (true, error)]
-            .map(state)
-            .into()
+        vec![State::default()]
     }
 
-    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        let mut add = |step, is_possible: bool| steps.extend(is_possible.then_some(step));
-        let may_rewrite = state.has_given_up && state.rewritten_at.is_none();
-        add(Step::Tick, state.now < TICKS);
-        add(Step::HiddenTick, state.now < TICKS);
-        add(
-            Step::MisjudgeClose,
-            state.has_given_up && !state.is_socket_full,
-        );
-        add(Step::GiveUp, state.now >= GRACE);
-        add(Step::Rewrite(true), may_rewrite);
-        add(Step::Rewrite(false), may_rewrite);
-        add(Step::StrangerWrites, !state.has_stranger_written);
-        add(Step::ReadOn, state.is_socket_full);
-        add(Step::Look, self.seems_there(state));
-        add(Step::Send, state.write == Write::AtSender);
-        add(Step::Arrive, matches!(state.write, Write::Stamped(_)));
-        add(
-            Step::Judge,
-            state.write == Write::Refused && !state.is_socket_full,
-        );
-        add(Step::Forget, state.remembered.is_some());
-        add(Step::ChangeOwner, true);
-    }
-
-    fn next_state(&self, state: &State, step: Step) -> Option<State> {
-        let (mut next, now) = (state.clone(), state.now);
-        match (step, state.write) {
-            (Step::Tick, _) => next.now += 1,
-            (Step::HiddenTick, _) => (next.now, next.hidden) = (now + 1, state.hidden + 1),
-            (Step::MisjudgeClose, _) => next.seems_hasty = true,
-            (Step::GiveUp, _) => next.has_given_up = true,
-            (Step::Rewrite(changes), _) => {
-                next.rewritten_at = Some(now);
-                if changes || !self.has(Flaw::OnlyChangesCount) {
-                    next.remembered = Some(now);
-                }
-            }
-            (Step::StrangerWrites, _) => {
-                (next.has_stranger_written, next.remembered) = (true, Some(now))
-            }
-            (Step::ReadOn, _) => next.is_socket_full = false,
-            (Step::Look, _) => (next.seen_at, next.hidden) = (now, 0),
-            (Step::Send, _) if state.seems_hasty && self.has(Flaw::TrustTicks) => {
-                next.write = Write::Stamped(u8::MAX)
-            }
-            (Step::Send, _) => {
-                let seen_at = if self.has(Flaw::StampAtSending) {
-                    now
-                } else {
-                    state.seen_at
-                };
-                let until =
-                    seen_at.max(GRACE) + state.hidden * u8::from(self.has(Flaw::LaterReading));
-                next.write = Write::Stamped(until.saturating_add_signed(state.lead));
-            }
-            (Step::Arrive, Write::Stamped(until)) if self.is_late(state, until) => {
-                next.write = Write::Refused
-            }
-            (Step::Arrive, Write::Stamped(until)) => {
-                next.write = Write::Ran {
-                    is_late: state.rewritten_at.is_some(),
-                    was_expired: until < now && state.has_given_up,
-                }
-            }
-            (Step::Arrive, _) => return None,
-            (Step::Judge, _) if state.has_given_up || self.has(Flaw::DropWithoutLook) => {
-                next.write = Write::Dropped
-            }
-            (Step::Judge, _) => {
-                let grace = GRACE * u8::from(self.has(Flaw::GraceForRepeat));
-                (next.write, next.seen_at) = (Write::AtSender, now + grace)
-            }
-            (Step::Forget | Step::ChangeOwner, _) => {
-                let flaw = match step {
-                    Step::Forget => Flaw::ForgetOldWrites,
-                    _ => Flaw::IgnoreEarlierOwner,
-                };
-                if let Some(at) = next.remembered.take().filter(|_| !self.has(flaw)) {
-                    next.known_since = at + 1;
-                }
-            }
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let is_over = (state.writes.iter()).all(|it| matches!(it.at, At::Ran | At::Dropped));
+        if is_over || state.broken.is_some() {
+            return;
         }
-        Some(next)
+        for number in 0..3 {
+            let is_next = number == 0 || state.writes[number - 1].at != At::Client;
+            actions.extend(match state.writes[number].at {
+                At::Client if is_next => Some(Action::Send(number)),
+                At::Door if !self.must_wait(state, number) => Some(Action::Attempt(number)),
+                At::Wire if self.may_judge(state, number) => Some(Action::Judge(number)),
+                At::Refused => Some(Action::Look(number)),
+                _ => None,
+            });
+        }
+        actions.extend(
+            (0..2)
+                .filter(|&it| self.may_close(state, it))
+                .map(Action::Close),
+        );
+        actions.extend([Action::Poll(0), Action::Poll(1), Action::Tick]);
+        actions.extend((!state.has_failed).then_some(Action::Failover));
+        let may_stop = matches!(self.scene.twist, Twist::ClockStops(_)) && !state.has_stopped;
+        actions.extend(may_stop.then_some(Action::StopClock));
+    }
+
+    fn next_state(&self, last: &State, action: Action) -> Option<State> {
+        let (scene, mut state) = (&self.scene, last.clone());
+        match action {
+            Action::Send(number) => {
+                state.writes[number] = Write {
+                    at: At::Socket,
+                    sent: NOW,
+                    is_young: true,
+                    follows: bits(|it| it < number && last.is_closed[scene.connection(it)]),
+                    behind: bits(|it| last.writes[it].is_repeat),
+                    polled: last.polled[scene.doors[number]],
+                    ..Write::default()
+                }
+            }
+            Action::Close(connection) => {
+                state.is_closed[connection] = true;
+                state.is_close_young |= scene.is_hidden(connection);
+            }
+            Action::Attempt(number) => {
+                let is_passed =
+                    scene.is_hidden(number) && last.is_close_known[0] && !last.is_close_young;
+                if is_passed && self.has(Flaw::PassingRedates) {
+                    state.writes[number].seen = NOW;
+                }
+                state.writes[number].at = At::Wire;
+            }
+            Action::Judge(number) if self.is_late(last, number) => self.refuse(&mut state, number),
+            Action::Judge(number) => self.run(&mut state, number),
+            Action::Look(number) => self.look(&mut state, number),
+            Action::Poll(door) => self.poll(&mut state, door),
+            Action::Tick => {
+                state.is_close_young = false;
+                for it in &mut state.writes {
+                    state.has_keeping_lapsed |= it.keeps;
+                    (it.is_young, it.has_grace, it.keeps) = (false, false, false);
+                }
+            }
+            Action::Failover => self.fail_over(&mut state),
+            Action::StopClock => (state.stopped_at, state.has_stopped) = (NOW, true),
+        }
+        Some(state.ranked())
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(NEWER_STAYS, |_, state: &State| {
-                !matches!(state.write, Write::Ran { is_late: true, .. })
+            Property::always(NEWER_STAYS, |_, it: &State| it.broken != Some(NEWER_STAYS)),
+            Property::always(RIVAL_IS_REAL, |_, it: &State| {
+                it.broken != Some(RIVAL_IS_REAL)
             }),
-            Property::always(NONE_DROPPED, |_, state: &State| {
-                state.write != Write::Dropped || state.has_given_up
+            Property::always(CONNECTED_RUNS, |_, it: &State| {
+                it.broken != Some(CONNECTED_RUNS)
             }),
-            Property::sometimes(UNCONTESTED_RUNS, |_, state: &State| {
-                matches!(
-                    state.write,
-                    Write::Ran {
-                        was_expired: true,
-                        ..
-                    }
-                )
-            }),
+            Property::always(REPEAT_RUNS, |_, it: &State| it.broken != Some(REPEAT_RUNS)),
         ]
     }
 }

@@ -10,7 +10,7 @@
 //! [`leases`] shows in the same way that no read is stale although a master's clock stands still.
 //! [`jury`] adds a head's spares to both, and has leases of two lengths.
 //!
-//! [`late`] does the same for the write of a client that has given up, and [`commits`] for a request
+//! [`late`] does the same for the writes of clients that have closed, and [`commits`] for a request
 //! whose writes take several records. [`instants`] shows that a snapshot is of one instant.
 
 pub mod clocks;

@@ -1,37 +1,59 @@
-use scatterback_model::late::{Flaw, Late, NEWER_STAYS, NONE_DROPPED, UNCONTESTED_RUNS};
-use stateright::{Checker, Model};
+use scatterback_model::late::Op::{Add, Delete, FieldA, FieldB, Pop, Set, Trim};
+use scatterback_model::late::{
+    CONNECTED_RUNS, Flaw, Late, NEWER_STAYS, REPEAT_RUNS, RIVAL_IS_REAL, Scene, Twist,
+};
+use stateright::{Checker, HasDiscoveries, Model};
 
+/// It searches every eleventh scene, or with `ALL_SCENES=1` each.
 #[test]
-fn no_write_that_was_given_up_replaces_a_newer_one_and_no_other_is_dropped() {
-    let search = Late { flaw: None }.checker().spawn_bfs().join();
-    println!("{} states", search.unique_state_count());
-    search.assert_properties();
-}
-
-#[test]
-fn each_flaw_has_a_counterexample() {
-    for (flaw, property) in [
-        (Flaw::StampAtSending, NEWER_STAYS),
-        (Flaw::TrustFullSocket, NEWER_STAYS),
-        (Flaw::ClockFromAsking, NEWER_STAYS),
-        (Flaw::ForgetOldWrites, NEWER_STAYS),
-        (Flaw::IgnoreEarlierOwner, NEWER_STAYS),
-        (Flaw::OnlyChangesCount, NEWER_STAYS),
-        (Flaw::OnlyLaterTicks, NEWER_STAYS),
-        (Flaw::GraceForRepeat, NEWER_STAYS),
-        (Flaw::LaterReading, NEWER_STAYS),
-        (Flaw::TrustTicks, NEWER_STAYS),
-        (Flaw::DropWithoutLook, NONE_DROPPED),
-    ] {
-        let search = Late { flaw: Some(flaw) }.checker().spawn_bfs().join();
-        let steps = search.assert_any_discovery(property).into_actions();
-        println!("{flaw:?}: {steps:?}");
+fn no_abandoned_write_undoes_a_newer_one_and_none_is_dropped_without_a_rival() {
+    let step = std::env::var_os("ALL_SCENES").map_or(11, |_| 1);
+    let mut states = 0;
+    for scene in Scene::all().into_iter().step_by(step) {
+        println!("{scene:?}");
+        let search = Late { scene, flaw: None }.checker().spawn_dfs().join();
+        states += search.unique_state_count();
+        search.assert_properties();
     }
+    println!("{states} states");
 }
 
 #[test]
-fn a_deadline_alone_drops_writes_that_nobody_contests() {
-    let flaw = Some(Flaw::DeadlineAlone);
-    let search = Late { flaw }.checker().spawn_bfs().join();
-    search.assert_no_discovery(UNCONTESTED_RUNS);
+fn each_flaw_has_a_counterexample_and_so_has_each_stated_limit() {
+    use Flaw::*;
+    let (sets, pops, fields) = ([Set; 3], [Pop, Add, Add], [FieldA, FieldB, FieldA]);
+    let (mixed, plain) = ([Set, Delete, Add], Twist::None);
+    let (one_door, last_apart, second_apart) = ([0; 3], [0, 0, 1], [0, 1, 0]);
+    #[rustfmt::skip]
+    let cases = [
+        (DateByRead, pops, one_door, plain, NEWER_STAYS),
+        (RecordRunTime, sets, one_door, plain, RIVAL_IS_REAL),
+        (ForgetAndRun, sets, last_apart, plain, NEWER_STAYS),
+        (ForgetAndRefuse, sets, one_door, plain, RIVAL_IS_REAL),
+        (NoOpLeavesNoDate, mixed, second_apart, plain, NEWER_STAYS),
+        (AdditionsAlwaysRun, [Trim, Add, Set], last_apart, plain, NEWER_STAYS),
+        (OneDateForAll, [Add, Set, Add], one_door, plain, RIVAL_IS_REAL),
+        (ForgottenFieldsRun, fields, last_apart, plain, NEWER_STAYS),
+        (RepeatHasGrace, pops, one_door, plain, NEWER_STAYS),
+        (NoOrderAtDoor, sets, one_door, plain, RIVAL_IS_REAL),
+        (PassAtOnce, mixed, one_door, Twist::HiddenKey, NEWER_STAYS),
+        (PassingRedates, sets, one_door, Twist::HiddenKey, NEWER_STAYS),
+        (TrustDoorsClock, sets, last_apart, Twist::ClockStops(1), NEWER_STAYS),
+        (NoKeeping, sets, one_door, plain, REPEAT_RUNS),
+        (DropWithoutLook, sets, one_door, plain, CONNECTED_RUNS),
+        (WaiterHasGrace, pops, one_door, plain, NEWER_STAYS),
+        (OverwriteHasGrace, sets, last_apart, plain, NEWER_STAYS),
+        (NoLimitOfGrace, mixed, last_apart, plain, NEWER_STAYS),
+        (NoLimitOfUndated, sets, second_apart, Twist::Undated(1), RIVAL_IS_REAL),
+        (NoLimitOfFields, fields, one_door, plain, RIVAL_IS_REAL),
+        (NoLimitOfStoppedClock, sets, last_apart, Twist::ClockStops(1), NEWER_STAYS),
+    ];
+    for (flaw, ops, doors, twist, property) in cases {
+        let (scene, flaw) = (Scene { ops, doors, twist }, Some(flaw));
+        let wanted = HasDiscoveries::AnyOf([property].into());
+        let search = Late { scene, flaw }.checker().finish_when(wanted);
+        println!("{flaw:?}");
+        let steps = search.spawn_bfs().join().assert_any_discovery(property);
+        println!("{:?}", steps.into_actions());
+    }
 }
