@@ -14,7 +14,7 @@ which of them come last?** The answer decides what to speed up first.
 
 ## The set-up
 
-**This is not the full size.** The largest machines that we could rent hold a third of the customer's 24 TB in all, and beyond
+**This is not the full size.** The largest cluster that we could have rented holds a third of the customer's 24 TB, and beyond
 256 machines their network adds delays of its own. We kept the number of nodes and of a master's segments, and scaled the bytes.
 
 | | the customer | this run |
