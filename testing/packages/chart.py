@@ -1,6 +1,6 @@
 """Runs the chart's rendered command lines as pods, each in namespaces of its own.
 
-usage: testing/isolate.py 4 python3 chart.py PROGRAM
+usage: unshare --map-root-user --net --pid --fork --mount-proc python3 chart.py PROGRAM
 
 As in Kubernetes, a pod gets a new address at each start, and has no name while it is down.
 /etc/hosts stands in for DNS. The outer namespaces have no way out, and end all pods with this script.
