@@ -22,7 +22,7 @@ fn key_beside(world: &World, subject: Subject) -> String {
     tags.find(|it| Slot::of(it.as_bytes()) == slot).unwrap()
 }
 
-fn await_replies(world: &mut World, listener: usize, count: usize) -> Option<Reply> {
+pub fn await_replies(world: &mut World, listener: usize, count: usize) -> Option<Reply> {
     world.run_until(SECOND * 3, |world| world.heard(listener).len() >= count);
     world.heard(listener).get(count - 1).cloned()
 }
@@ -239,9 +239,16 @@ pub fn write_is_overtaken_before_a_crash(world: &mut World) {
     });
 }
 
+/// So many of these are more writes than a master remembers. They change nothing, which makes them cheap.
+pub fn flood(tag: &str) -> impl Iterator<Item = String> {
+    let script = "for\ti=1,1000\tdo\tredis.call('lpushx',KEYS[1]..i,1)end";
+    std::iter::repeat_n(format!("EVAL {script} 1 {tag}x"), 140)
+}
+
 fn write_much(world: &mut World, subject: Subject) {
-    let others = format!(" {}x", key_beside(world, subject)).repeat(1000);
-    (0..140).for_each(|_| drop(ask(world, subject, &format!("DEL{others}"))));
+    for command in flood(&key_beside(world, subject)) {
+        assert!(!ask(world, subject, &command).is_error("ERR"));
+    }
 }
 
 pub fn write_is_overtaken_long_ago(world: &mut World) {
