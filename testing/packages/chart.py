@@ -1,6 +1,6 @@
 """Runs the chart's rendered command lines as pods, each in namespaces of its own.
 
-usage: testing/isolate.py 4 python3 chart.py PROGRAM
+usage: unshare --map-root-user --net --pid --fork --mount-proc python3 chart.py PROGRAM
 
 As in Kubernetes, a pod gets a new address at each start, and has no name while it is down.
 /etc/hosts stands in for DNS. The outer namespaces have no way out, and end all pods with this script.
@@ -152,6 +152,8 @@ def check_refusals() -> None:
         ("node.memory=64", "means bytes"),
         ("node.rackLabel=", "separateMachines"),
         ("node.rackLabel=,node.separateMachines=true", ""),
+        ("node.disk=48", "means bytes"),
+        ("node.containerMemory=9000m", "thousandths"),
         ("node.memory=64gb", "ambiguous"),
         ("node.flags={--disk-rate=100}", "means bytes"),
         ("proxy.flags={--buffer-memory,1G}", "ambiguous"),
@@ -247,7 +249,7 @@ def main():
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home:
         os.chdir(home)
         check_rendering()
-    check_refusals()
+        check_refusals()
         check_names_of_secrets()
         check_order_of_roll()
         run("mount", "--mkdir", "-t", "tmpfs", "none", "memory")

@@ -9,7 +9,7 @@ use crate::families::functions::Pending;
 use crate::families::listing::Listing;
 use crate::families::transactions::Transaction;
 use crate::jobs::{Reruns, Ticket};
-use crate::pubsub::Subscribed;
+use crate::pubsub::{Publisher, Subscribed};
 use crate::shared::{Config, Shared};
 use crate::table::Command;
 use crate::users::Role;
@@ -54,12 +54,12 @@ pub struct Session {
     pub trade: Option<Arc<TradeId>>,
     pub watched: Watched,
     pub subscribed: Subscribed,
-    /// Since when a subscription has been waiting for other nodes to know of it.
-    pub subscribing_since: Option<Box<Time>>,
+    /// Its request is waiting for other nodes to know of a subscription.
+    pub subscribing: Option<Box<Subscribing>>,
     /// The last request, if the port has yet to answer it.
     pub inquiry: Option<Box<Inquiry>>,
     /// How far an unfinished `FLUSHALL` has come.
-    pub flush_cursor: Option<u64>,
+    pub flush_cursor: Option<Box<u64>>,
     /// That has left a key which may still hold some of what it was to delete.
     pub is_flush_partial: bool,
     pub listing: Option<Box<Listing>>,
@@ -67,11 +67,13 @@ pub struct Session {
     /// Since when `CLUSTER NEXTMAP` has been waiting.
     pub awaits_map_since: Option<Box<Time>>,
     /// The last that it was told of, if it wants to be told.
-    pub last_failover: Option<u64>,
+    pub last_failover: Option<Box<u64>>,
     /// How many requests it has finished.
     pub requests: u64,
     /// When the front request was first run, if that was in an earlier turn.
     pub began: Option<Time>,
+    /// That of its last write, on the cluster's clock, if this node is its door.
+    pub(crate) last_date: Time,
     pub freshness: Freshness,
     /// What the front request is blocked for.
     pub wait: Option<Box<Wait>>,
@@ -90,6 +92,13 @@ pub struct Origin {
 }
 
 impl Session {
+    pub fn publisher(&self) -> Publisher {
+        Publisher {
+            client: self.origin.client,
+            is_ordered: self.is_ordered,
+        }
+    }
+
     pub fn new(id: u64, origin: Origin, config: &Config) -> Session {
         Session {
             id,
@@ -118,4 +127,11 @@ impl Session {
             shared.ended_subscriptions.push(ended);
         }
     }
+}
+
+/// A request that waits for other nodes to hear of subscriptions.
+pub struct Subscribing {
+    pub until: Time,
+    /// Of `CLIENT CATCHUP`.
+    pub ticket: u64,
 }

@@ -79,8 +79,12 @@ impl Rig {
 
     /// It writes the entries that old disks still hold.
     pub fn at_first_level() -> Rig {
+        Rig::at_level(Default::default())
+    }
+
+    pub fn at_level(level: scatterback_protocol::FeatureLevel) -> Rig {
         let mut rig = Rig::new();
-        rig.host.map.as_mut().unwrap().feature_level = Default::default();
+        rig.host.map.as_mut().unwrap().feature_level = level;
         rig
     }
 
@@ -261,6 +265,17 @@ impl Rig {
     /// The log dies, and a new one is made of what was saved.
     pub fn recover(&mut self) {
         self.recover_with_segments_of(SEGMENT_BYTES);
+    }
+
+    /// The same, and the node is then another incarnation.
+    pub fn recover_as(&mut self, log: u64) {
+        self.recover();
+        self.host.myself.log = LogId(log);
+        let map = self.host.map.as_mut().unwrap();
+        map.apply(MapChange::Member(self.host.myself.clone()));
+        let mut all = map.assignment_of(Slot::at(0)).unwrap().clone();
+        (all.log, map.version) = (LogId(log), map.version + 1);
+        map.apply(MapChange::Assignment(all));
     }
 
     pub fn recover_with_segments_of(&mut self, bytes: usize) {
