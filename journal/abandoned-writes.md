@@ -1,0 +1,65 @@
+# Abandoned writes: dates in place of guesses
+
+**A write is dated at its door, and its key's entry keeps the date. A closed client's write is then left out only for a later write that has really met it, also after a failover.** It replaces [late-writes.md](late-writes.md).
+This entry is about the rule and the master. [The guarantees](../docs/guarantees.md#an-unanswered-write) state it, with the six pairs of histories that remain.
+
+## The problem
+
+Release 0.5.0 sorted clients by the timing of their packets, into those that had given up and those that wanted no reply. And a master forgot: it knew its last 131,072 writes, and nothing of a slot's earlier owner.
+Where it did not know, it had to choose between dropping a write and undoing a newer one, so each fix traded one harm for the other. 24 files with 16 timers served this alone, and 29 known issues were left. Measured on add62693:
+
+| | |
+|---|---|
+| A close at once, and a `SET` at another proxy that is undone, with no fault | 98 of 1,000 |
+| A held write that undoes a confirmed `SET` after a failover | 10 of 10 |
+| Unread writes of untouched keys that are dropped in an outage | 451 to 856 of 1,000 |
+| Unread `INCR`s of one key that are dropped at a paused server. Valkey drops none. | 9 of 10 |
+
+None of that breaks linearizability, and Valkey promises less. But a stock library times out, reconnects and writes again at every failover.
+
+## The options
+
+| option | result |
+|---|---|
+| No machinery, as in Valkey | It undid 259 of 578 newer values at a failover (72ec694d). |
+| Epochs, or a proxy that fences itself after a pause | Reasoned: it drops all of that proxy's unread writes, and misses a healthy proxy's held ones. |
+| Causal tokens without a clock | Reasoned: nothing dates what came during a pause. |
+| `OK` for a write that was replaced | Reasoned: linearizability would rest on clocks. |
+| **Dates at the door, kept with the keys** | A prototype brought the four figures above to zero. It kept the dates in a table that all nodes of one machine shared. |
+
+## Where the dates lie
+
+| choice | why, and what else we weighed |
+|---|---|
+| 7 bytes at an entry's end, and 14 if the key has changed since it was last replaced | A fixed 8 bytes would hold the second date only as a rounded age. Rounding up drops a client's `INCR` for its own `SET`, and rounding down undoes that `SET`. A hidden entry for each write would double the work of the index. |
+| The ring of the latest writes stays, and decides alone for any stamp that it covers. | It has the fields, and tells doors apart. Entries are read only for a write from before a takeover or from before the ring, so a fresh `SET` still needs no fetch during a recovery. |
+| The ring is chained by buckets. | 0.5.0 indexed it when a stamp had expired. Now every write is checked, and that index would cost an insertion each time. A bucket's head has its time, so most checks read one cache line. |
+| An overwrite looks up its key's old dates only if the ring has a write of that key since its date. | Otherwise its own date is the latest. |
+| A write that changes nothing leaves a hidden tombstone of 39 bytes. | Writing the key's own entry again would copy its value and break a `WATCH`. An addition leaves none, since most `PFADD`s change nothing. |
+| One watermark for a log, carried by digests, moves and images | The design had a hidden entry in each slot. A flush would then append 16,384 of them, and the sweeper would have to write in order to free memory. The price is that one slot's deletions count against the absent keys of the others. |
+| Tombstones that hide nothing stay for 60 s, in at most an eighth of the free memory and a 32nd of the data, plus half a segment. | When they are too many, the older half goes. Dropping the newest would move the watermark to the present. |
+| At full memory, a write's dates shrink to the size of its old entry's. | Otherwise the first `INCR` after a `SET` would get `-OOM`. |
+| The class of a command is a column of the table of commands. | 0.5.0 had two lists of names. They took a key that a command only read for written, and `RENAME` for no overwrite. |
+
+## What the design had wrong, or left open
+
+- **Counting another door's write from when it runs drops the later of two unread writes**, if both doors were held up. It now counts from its client's last sign of life. The master takes that by the cluster's clock and by the door's own count of the time since, and believes the later one. So a door whose clock has stood still is safe.
+- **We first allowed a 64th for drift on that count**, as elsewhere. The simulator's second check found a write dropped after holds of several seconds, where that 64th exceeded the 200 ms between two writes.
+- **One date cannot be both bounds** for a full socket, so a date may lie after the last sign of life. A writer's own writes therefore never count against it in the ring.
+- **`-LATE` needs no time from the future.** We meant to return the rival's date, in case the master's clock lay behind it. But a repeat with a new sign of life is covered by the ring, and never reads an entry.
+- **Dates shortened the chains of [patches](patches.md)**, since those may take half of their value. A test's scene stopped folding. The dates no longer count towards that half.
+- **A lookup for each of a million keys would get a master declared dead.** Beyond 32,768 keys, a request that the ring does not cover is late without a look at the entries.
+
+## Below feature level 9
+
+There is no common clock, and entries have no dates. A new door writes the stamp of 0.5.0 from the same facts, and a new master reads that stamp into the new type, with one of three marks in place of the dates.
+So the ring and its table serve both, and about 100 lines exist for level 8 alone. 0.5.0 could also tell from sequence numbers that a forgotten key was untouched. We deleted that, so at level 8 an unread overwrite of an existing key is dropped after 131,072 writes of other doors.
+
+## The evidence
+
+[The model](../testing/model/src/late.rs) has three writes, two doors, a failover and a clock that stops. All 17 planted flaws have counterexamples, and so has each of the four limits that its promises state.
+The simulator's [script](../testing/sim/tests/simulation/dates.rs) delivers 24 abandoned writes in a random order around crashes, restarts, wrong verdicts and floods, and demands the rule exactly. The port's test has 42 pairs of writes, each alone, in a script and in a trade, before the deadline, after it, and after a failover.
+
+## The last step
+
+## What it costs
