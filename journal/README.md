@@ -165,6 +165,7 @@ master's keys waited until its whole log had been replayed.
 
 ## Checking
 
+- [test-run.md](test-run.md): how the tests share a machine, and what each costs
 - [simulator.md](simulator.md): whole clusters under seeded, repeatable faults
 - [seeds-after-the-fixes.md](seeds-after-the-fixes.md): the ranges of seeds, and what sweeps of them found
 - [fencing-model.md](fencing-model.md): every interleaving of the proof of a log's end, and of fencing
