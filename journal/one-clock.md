@@ -41,7 +41,7 @@ The *steady time* is a machine's `CLOCK_MONOTONIC_RAW`, plus the time that it wa
 
 ## How close the clocks are
 
-MEASUREMENTS
+The table is printed by `no_two_clocks_differ_by_as_much_as_a_write_takes_on_those_links`.
 
 ## What stays impossible
 
