@@ -103,6 +103,8 @@ impl Timing {
         direct_delivery = 1;
         /// How long a subscription waits for the nodes that have to know of it.
         announcing = 21;
+        /// How long a node without a lease keeps its subscribers.
+        cut_off_subscribers = 40;
         /// How long an heir keeps back the first messages from a dead master's slots.
         inherited_messages = 2;
         /// How long a node that is asked to stop waits for proxies to subscribe elsewhere.

@@ -131,13 +131,10 @@ impl Directory {
         })
     }
 
-    fn is_believed(&self, peers: &Peers) -> bool {
-        self.overflowed_until <= peers.now && peers.has_lease()
-    }
-
     /// The other nodes with subscribers to a channel. None unless this node is its settled home.
     pub fn audience(&self, channel: ChannelId, peers: &Peers) -> Option<Vec<NodeId>> {
-        (self.is_home_of(channel.slot, peers) && self.is_believed(peers))
+        let is_believed = self.overflowed_until <= peers.now && peers.has_lease();
+        (self.is_home_of(channel.slot, peers) && is_believed)
             .then(|| self.announced(channel).collect())
     }
 
@@ -155,7 +152,7 @@ impl Directory {
         peers: &Peers,
         work: &mut usize,
     ) -> Option<Vec<NodeId>> {
-        if !self.is_settled(None, peers.now) || !self.is_believed(peers) {
+        if !self.is_settled(None, peers.now) || peers.now < self.overflowed_until {
             return None;
         }
         let channel = publication.channel();

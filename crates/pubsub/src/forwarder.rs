@@ -7,7 +7,7 @@ use super::publication::{Publication, channel_id};
 use super::stream::Stream;
 use bytes::Bytes;
 use scatterback_keyspace::view::STEP_WORK;
-use scatterback_probes::Mark;
+use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::pubsub::{Party, PubSubMessage};
 use scatterback_protocol::{Addr, LogId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -118,7 +118,7 @@ impl Forwarder {
             Some(_) => peers.now,
             None => Time::NEVER,
         };
-        (self.safe_below, self.delivered_below) = (self.forwarded, self.forwarded);
+        let (mut safe_below, mut delivered_below) = (self.forwarded, self.forwarded);
         self.busy.retain(|node| {
             let stream = self.streams.get_mut(node).expect("it is busy");
             if members.has_lost(stream.to) {
@@ -133,11 +133,17 @@ impl Forwarder {
             }
             let (progress, freed) = stream.poll(is_hasty, members, peers);
             self.kept_bytes -= freed;
-            self.safe_below = self.safe_below.min(progress.safe_below);
-            self.delivered_below = self.delivered_below.min(progress.delivered_below);
+            safe_below = safe_below.min(progress.safe_below);
+            delivered_below = delivered_below.min(progress.delivered_below);
             wake = wake.min(progress.wake);
             true
         });
+        // A dead node is told of no subscriber, and nor are those that are cut off with it and confirm its batches.
+        if peers.has_lease() || !peers.is_reliable() || Mutant::ConfirmWithoutLease.is_on() {
+            (self.safe_below, self.delivered_below) = (safe_below, delivered_below);
+        } else if self.delivered_below < delivered_below || self.safe_below < safe_below {
+            wake = wake.min(peers.now + peers.timing.resend());
+        }
         assert!(
             !self.busy.is_empty() || self.kept_bytes == 0,
             "only batches take memory"

@@ -13,6 +13,9 @@ use scatterback_protocol::{Addr, LogId, Time};
 /// higher, so that this node's own publishers cannot cause that.
 const RECEIVED_BYTES_MAX: usize = QUEUED_BYTES_MAX + (16 << 20);
 
+/// One confirmation has about so many counts and shares at most.
+const COUNTS_MAX: usize = 1 << 15;
+
 impl PubSub {
     pub fn handle(&mut self, sender: Addr, message: PubSubMessage, peers: &mut Peers) {
         self.follow(peers);
@@ -246,13 +249,17 @@ impl PubSub {
         awaited_until: Option<Time>,
     ) -> Vec<(u64, Count)> {
         let (mut counts, mut work) = (Vec::new(), 0);
+        let mut room = COUNTS_MAX;
         while let Some(mut publication) = Publication::split_off(&mut messages) {
             (publication.stamp, publication.awaited_until) = (stamps.next(), awaited_until);
             if self.outbox.bytes + self.inbox.bytes >= RECEIVED_BYTES_MAX {
                 self.inbox.miss(&publication);
                 continue;
             }
-            if let Some(stamp) = publication.stamp.filter(|_| awaited_until.is_some()) {
+            if let Some(stamp) = publication
+                .stamp
+                .filter(|_| awaited_until.is_some() && room > 0)
+            {
                 let (subscriptions, mut count) = (&self.subscriptions, Count::default());
                 if work < MATCHING_WORK_MAX {
                     work += (subscriptions.count_some(&publication, &mut None, &mut count)).1;
@@ -260,6 +267,7 @@ impl PubSub {
                     let scope = super::Scope::of(&publication);
                     subscriptions.count(scope, publication.channel(), &mut count);
                 }
+                room = room.saturating_sub(1 + count.shared.len());
                 counts.extend((count != Count::default()).then_some((stamp.number, count)));
             }
             self.inbox.push(publication);

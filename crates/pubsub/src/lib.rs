@@ -60,6 +60,7 @@ use inbox::Inbox;
 use outbox::Outbox;
 use peers::Members;
 use scatterback_log::Log;
+use scatterback_probes::Mutant;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::{ClusterId, LogId, Seq, Slot, Time};
 use std::collections::BTreeMap;
@@ -75,6 +76,9 @@ pub struct PubSub {
     pub cluster: Option<ClusterId>,
     /// The node has been asked to stop, and takes no further subscriptions of proxies.
     pub is_leaving: bool,
+    /// It has had no lease for a while, and so could confirm no message.
+    pub is_cut_off: bool,
+    closes_at: Option<Time>,
     subscriptions: Subscriptions,
     inbox: Inbox,
     announcer: Announcer,
@@ -233,6 +237,7 @@ impl PubSub {
     /// Sends what is due, and returns when to be called again.
     pub fn poll(&mut self, peers: &mut Peers) -> Time {
         self.cluster = Some(peers.cluster);
+        self.check_lease(peers);
         self.follow(peers);
         let (members, directory) = (&self.members, &mut self.directory);
         let is_hasty = self.outbox.has_direct_publisher();
@@ -243,10 +248,29 @@ impl PubSub {
             directory.settle(members, peers),
             self.witness.poll(members, peers),
             self.inbox.poll(members, peers),
+            self.closes_at.unwrap_or(Time::NEVER),
         ];
         match self.has_missed() {
             true => peers.now,
             false => wakes.into_iter().fold(Time::NEVER, Time::min),
+        }
+    }
+
+    /// A node that stays cut off is never told of its death, so it closes its subscribers unasked.
+    fn check_lease(&mut self, peers: &Peers) {
+        let (now, timing) = (peers.now, peers.timing);
+        self.is_cut_off = peers.is_reliable()
+            && peers.lease_until + timing.direct_delivery() < now
+            && !Mutant::ConfirmWithoutLease.is_on();
+        if !self.is_cut_off {
+            self.closes_at = None;
+        } else if *self
+            .closes_at
+            .get_or_insert(now + timing.cut_off_subscribers())
+            <= now
+        {
+            self.closes_at = None;
+            self.inbox.missed.has_all = true;
         }
     }
 

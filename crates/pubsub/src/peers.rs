@@ -111,12 +111,15 @@ impl<'a> Peers<'a> {
         }
     }
 
-    /// The other living nodes but this one, in an order that spreads their work and mixes the racks.
+    /// The living nodes but this one and the second, in an order that spreads their work. Those of its own rack are last.
     pub(crate) fn thirds(&self, second: Party) -> Vec<&'a Member> {
         let is_third = |it: &&Member| it.id != self.myself.id && it.id != second.node;
         let mut thirds = Vec::from_iter(self.map.up().filter(is_third));
         let pair = self.myself.log.0 << 20 ^ second.log.0 << 40;
-        thirds.sort_by_key(|it| (it.log.0 ^ pair).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        thirds.sort_by_cached_key(|it| {
+            let lot = (it.log.0 ^ pair).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            (it.profile.shares_rack_with(&self.myself.profile), lot)
+        });
         thirds
     }
 }

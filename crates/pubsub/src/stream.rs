@@ -12,9 +12,12 @@ use scatterback_protocol::pubsub::{Debt, Party, PubSubMessage};
 use scatterback_protocol::{Addr, Retry, Time};
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// So much may be unconfirmed on the way, which also bounds what is sent again at once.
 const WINDOW_BYTES: usize = 8 << 20;
+/// What is on its way is not taken for lost before a slow link would have carried it.
+const TIME_A_BYTE: Duration = Duration::from_nanos(20);
 const WITNESSES: usize = 2;
 /// What a batch takes beyond its messages.
 const OVERHEAD_BYTES: usize = 192;
@@ -217,7 +220,8 @@ impl Stream {
     ) -> (Progress, usize) {
         let now = peers.now;
         self.read_clock(now);
-        let mut wake = self.send_due(peers).min(self.retry.due());
+        let mut wake = self.send_due(peers);
+        wake = wake.min(self.question_at());
         if let Some(first) = self.batches.front()
             && let Some(last) = self.batches.back()
         {
@@ -252,6 +256,10 @@ impl Stream {
             freed = self.drop_up_to(self.batches[self.given_up - 1].number);
         }
         (progress, freed)
+    }
+
+    fn question_at(&self) -> Time {
+        self.retry.due() + TIME_A_BYTE * self.sent_bytes as u32
     }
 
     /// How many of the batches enough witnesses know of.
@@ -296,7 +304,8 @@ impl Stream {
             self.sent_bytes += batch.messages.len();
             self.sent += 1;
         }
-        if self.retry.fire(now, peers.backoff()) && peers.is_reliable() {
+        if self.question_at() <= now && self.retry.fire(now, peers.backoff()) && peers.is_reliable()
+        {
             self.may_resend = true;
             let question = self.message(None, peers);
             peers.relay(self.to, self.retry.tries(), question.clone());
@@ -357,10 +366,6 @@ impl Testimony {
         };
         let informed = self.witnesses.iter().filter(|it| it.0 >= self.asked);
         if informed.count() >= needed {
-            // A node that may be dead may not know of every subscriber.
-            if !peers.has_lease() && peers.is_reliable() {
-                return peers.now + peers.timing.resend();
-            }
             Mark::WitnessesStoodIn.hit();
             let is_news = std::mem::replace(&mut self.witnessed, self.asked) < self.asked;
             return if is_news { peers.now } else { Time::NEVER };

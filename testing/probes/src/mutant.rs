@@ -125,6 +125,8 @@ listed_enum! {
         NewHomeKnowsAll,
         /// A subscription is confirmed although some node may not have heard of its node (rule: homes-call-the-roll).
         NoIntroduction,
+        /// A node without a lease confirms messages (rule: homes-call-the-roll).
+        ConfirmWithoutLease,
         /// A roll call ends at once (rule: homes-call-the-roll).
         RollCallAsksNobody,
         /// A direct publisher is answered before its message has left (rule: messages-outlive-their-node).

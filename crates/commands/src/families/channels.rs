@@ -202,8 +202,10 @@ fn publish_message(call: &mut Call, is_sharded: bool) -> Outcome {
     if channel.len() > CHANNEL_BYTES_MAX {
         return Err(refused(NAME_TOO_LONG));
     }
-    if !call.pubsub.with(|it| it.has_room())? {
-        return Err(NO_ROOM);
+    match call.pubsub.with(|it| (it.has_room(), it.is_cut_off))? {
+        (false, _) => return Err(NO_ROOM),
+        (_, true) => return Err(refused("TRYAGAIN this node is cut off from the cluster")),
+        _ => {}
     }
     // The dead node's last message could arrive after this one, at a node that has not heard either.
     if call.is_map_behind {

@@ -69,6 +69,8 @@ pub struct Feeds<U> {
     wake: Time,
     /// When each node last failed or refused.
     failures: BTreeMap<Node, Time>,
+    /// The nodes that have said that they are stopping.
+    leaving: BTreeSet<Node>,
     ping_at: Time,
     /// The topics that have lately lapsed, and what those had heard that are gone since.
     lapsed: BTreeMap<Key<U>, (Time, Option<Heard>)>,
@@ -78,7 +80,6 @@ struct Feed<U> {
     node: Node,
     user: U,
     sources: usize,
-    is_leaving: bool,
     /// What it has been sent and has not answered, and the reply to the first so far.
     asked: VecDeque<Question<U>>,
     reply: Option<Result<(), Error>>,
@@ -106,6 +107,7 @@ impl<U: Copy + Ord> Default for Feeds<U> {
             retry_at: Time::NEVER,
             wake: Time::NEVER,
             failures: BTreeMap::new(),
+            leaving: BTreeSet::new(),
             ping_at: Time(0),
             lapsed: BTreeMap::new(),
         }
@@ -182,6 +184,7 @@ impl<U: Copy + Ord> Feeds<U> {
         for feed in Vec::from_iter(lost.map(|it| *it.0)) {
             self.lose(feed, None, now, outside);
         }
+        self.leaving.retain(|&node| !self.map.has_lost(node));
         self.failures.retain(|&node, _| !self.map.has_lost(node));
     }
 
@@ -302,7 +305,7 @@ impl<U: Copy + Ord> Feeds<U> {
         let (feed, kind) = (self.feeds.get_mut(&id)?, frames::string(items.next()?)?);
         let (scope, verb) = match kind {
             b"leaving" => {
-                feed.is_leaving = true;
+                self.leaving.insert(feed.node);
                 self.changed.extend(self.topics_of(id));
                 return None;
             }

@@ -71,7 +71,7 @@ impl<U: Copy + Ord> Feeds<U> {
     /// A node that is stopping waits for that, so it is let go as soon as another is sound.
     fn leave(&mut self, key: &Key<U>, outside: &mut impl Outside<U>) {
         let topic = self.topics.get_mut(key).expect("it is being tended");
-        let is_leaving = |source: &Source| self.feeds[&source.feed].is_leaving;
+        let is_leaving = |source: &Source| self.leaving.contains(&self.feeds[&source.feed].node);
         let has_other = (topic.sources.iter()).any(|it| it.is_sound() && !is_leaving(it));
         let is_needed =
             |it: &Source| it.is_sound() && topic.is_live && (!has_other || it.is_doubted);
@@ -87,7 +87,11 @@ impl<U: Copy + Ord> Feeds<U> {
         loop {
             let topic = &self.topics[key];
             let feeds = topic.sources.iter().map(|it| &self.feeds[&it.feed]);
-            let staying = Vec::from_iter(feeds.filter(|it| !it.is_leaving).map(|it| it.node));
+            let staying = Vec::from_iter(
+                feeds
+                    .map(|it| it.node)
+                    .filter(|it| !self.leaving.contains(it)),
+            );
             if staying.len() >= wanted {
                 return;
             } else if now < topic.refused_until {
@@ -104,7 +108,6 @@ impl<U: Copy + Ord> Feeds<U> {
                     node,
                     user: key.2,
                     sources: 0,
-                    is_leaving: false,
                     asked: VecDeque::new(),
                     reply: None,
                 }
@@ -129,11 +132,11 @@ impl<U: Copy + Ord> Feeds<U> {
         let owner = self.map.owner(Slot::of(&key.1));
         let has_failed =
             |node, within| (self.failures.get(&node)).is_some_and(|&at| now < at + within);
-        let is_leaving =
-            |node| (self.by_node.get(&(node, key.2))).is_some_and(|it| self.feeds[it].is_leaving);
-        let may_take =
-            |node| Some(node) != other && !has_failed(node, RETRY_PAUSE) && !is_leaving(node);
-        if !has_shares(&self.map) {
+        let may_take = |node| {
+            Some(node) != other && !has_failed(node, RETRY_PAUSE) && !self.leaving.contains(&node)
+        };
+        let is_sound = |it| may_take(it) && !has_failed(it, SILENCE_MAX);
+        if !has_shares(&self.map) || other.is_none() && owner.is_some_and(is_sound) {
             return owner.filter(|&it| may_take(it));
         }
         let nodes = self.map.nodes();

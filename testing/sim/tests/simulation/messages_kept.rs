@@ -20,6 +20,7 @@ pub fn setup(seed: u64) -> Setup {
 pub fn script_for(mutant: Mutant) -> fn(&mut World) {
     match mutant {
         Mutant::NoIntroduction => publisher_has_not_heard_of_the_subscribers_node,
+        Mutant::ConfirmWithoutLease => dead_nodes_confirm_to_each_other,
         Mutant::ConfirmBeforeDelivery => publishers_node_dies_after_its_answer,
         Mutant::BatchesAreSentOnce => link_is_cut,
         Mutant::BatchesSkipGaps => one_batch_is_lost,
@@ -234,6 +235,34 @@ fn a_subscriber_that_a_silent_node_had_not_heard_of_is_closed_when_it_has() {
     });
 }
 
+/// The publisher's node is dead, and has never heard of the subscriber's. The others have no news of either.
+fn dead_nodes_confirm_to_each_other(world: &mut World) {
+    let (_, subscriber, other) = begin(world);
+    world.kill(subscriber);
+    world.run_for(SECOND * 3);
+    let log = world.observer.log_of(other).unwrap();
+    world.obstruct(Fate::Lost, FOREVER, move |it| match &it.message {
+        Message::PubSub(_) => [it.from, it.to] == [subscriber, other],
+        Message::Node(ToNode::Map { .. }) if it.to != subscriber => true,
+        _ => (it.from == other) != (it.to == other),
+    });
+    world.await_death(log);
+    world.start(subscriber);
+    world.run_for(SECOND * 2);
+    let listener = subscribe(world, subscriber, "PSUBSCRIBE else*");
+    let publisher = world.listen(other, "PUBLISH elsewhere 1");
+    world.run_for(SECOND * 2);
+    if let [Reply::Integer(_)] = world.heard(publisher) {
+        expect_messages(world, listener, [1]);
+    }
+    assert!(world.heard(publisher)[0].is_error("TRYAGAIN"));
+}
+
+#[test]
+fn a_dead_node_confirms_no_message_although_nodes_with_old_maps_take_it() {
+    play_with(setup, dead_nodes_confirm_to_each_other);
+}
+
 fn subscribers_node_is_wrongly_declared_dead(world: &mut World) {
     let (listener, subscriber, other) = begin(world);
     let log = world.observer.log_of(subscriber).unwrap();
@@ -248,6 +277,17 @@ fn subscribers_node_is_wrongly_declared_dead(world: &mut World) {
 #[test]
 fn a_node_that_was_declared_dead_closes_its_subscribers() {
     play_with(setup, subscribers_node_is_wrongly_declared_dead);
+}
+
+#[test]
+fn so_does_one_that_stays_cut_off() {
+    play_with(setup, |world| {
+        let (listener, subscriber, other) = begin(world);
+        world.isolate(&[subscriber], FOREVER);
+        world.run_for(SECOND);
+        publish_at(world, other, 1);
+        expect_closed(world, listener);
+    });
 }
 
 /// The master of the key "n", and a subscriber of "news" at another node.
