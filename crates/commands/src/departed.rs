@@ -1,59 +1,73 @@
-//! The line of clients that have hung up with requests left. Those run before the writes that arrive later.
+//! The line of clients that have hung up with requests left. Later writes wait for their writes to the same keys
+//! (rule: no-late-writes).
 //!
-//! A client that closes at once has not given up, so its writes must run. But it may be writing again
-//! over another connection. Running both in the order of their arrival is right either way.
+//! A client that closes without reading may go on over another connection. If the later write ran first, the
+//! earlier one would be left out, or would add to the key out of order.
 //!
-//! At first all later writes wait for such a client. If it takes long, the rest of its input is *scouted*,
-//! and then only the slots that it is going to write wait. No write ever passes it.
+//! A client that does not finish at once is *scouted*, and *claims* the keys that it is going to write. For what is
+//! not known, a write waits only for [`GRACE`]: input that is not scouted yet, a flush, a script's undeclared keys, and
+//! the connections that wait to be accepted. If it then passes an older write, that is judged by its date.
 //!
 //! The line goes by *numbers*, which are times in nanoseconds. So a connection that is accepted late still
 //! gets the place of its close.
 
 use crate::outcome::Cause;
-use scatterback_protocol::late::GRACE;
+use crate::written::{Named, hash};
 use scatterback_protocol::machine::ClientId;
+use scatterback_protocol::stamp::GRACE;
 use scatterback_protocol::{Slot, Time};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// A client is scouted after so much of the departed clients' work, which is about 20,000 small requests.
-const WORK_MAX: u64 = 64 << 20;
+/// So many take 10 MB. Further input is scouted as earlier writes run.
+const CLAIMS_MAX: usize = 1 << 17;
+
+/// A slot and the hash of a key. None stands for any that is not known.
+type Subject = (Option<Slot>, Option<u64>);
+const ANY: Subject = (None, None);
 
 #[derive(Default)]
 pub struct Departed {
-    places: BTreeMap<ClientId, Place>,
-    /// Their numbers, and whether a write has waited for each.
-    are_awaited: BTreeMap<u64, bool>,
+    /// By their numbers.
+    places: BTreeMap<u64, Place>,
+    by_client: BTreeMap<ClientId, u64>,
+    claims: BTreeSet<(Subject, u64)>,
+    /// The places that may still claim what is not known, the oldest first.
+    recent: VecDeque<(Time, u64)>,
     /// The driver's date of the hang-up that it tells next.
     date: Option<(ClientId, Time)>,
     /// Clients that have yet to be accepted may get any number above this.
     told_until: Option<u64>,
-    /// The numbers of those that all writes wait for.
-    running: BTreeSet<u64>,
-    /// The slots that the scouted ones have yet to write. None stands for all.
-    claims: BTreeSet<(Option<Slot>, u64)>,
     next_number: u64,
     /// Each other client's input up to this offset had arrived before that number was given out.
     numbered: BTreeMap<ClientId, (usize, u64)>,
-    /// What has ever been done for clients in the line.
-    work: u64,
     /// Those whose writes wait for a place in the line, in their own order.
     waiters: BTreeSet<(u64, ClientId)>,
     has_moved: bool,
-    /// The client whose close is being looked for although memory is short, and when it last asked.
-    searched: Option<(ClientId, Time)>,
 }
 
 #[derive(Default)]
 struct Place {
-    number: u64,
-    lapses_at_work: u64,
+    client: ClientId,
+    joined_at: Time,
+    /// It claims only keys any more.
+    has_lapsed: bool,
+    /// A write has had to wait for one of its keys.
+    is_awaited: bool,
     /// How much of its replies it had taken when it last could not go on, and since when that is so.
     stall: Option<(usize, Time)>,
-    /// How far in its stream it has been scouted.
-    scouted: usize,
-    /// Where its last write to each slot ends, and the same in the order of the stream.
-    last_writes: BTreeMap<Option<Slot>, usize>,
-    by_end: BTreeSet<(usize, Option<Slot>)>,
+    /// How far in its stream it has been scouted, unless that is over.
+    scouted: Option<usize>,
+    /// Where its last write to each ends, and the same in the order of the stream.
+    last_writes: BTreeMap<Subject, usize>,
+    by_end: BTreeSet<(usize, Subject)>,
+}
+
+/// What a later request is going to write.
+#[derive(Clone, Copy)]
+pub enum Wanted<'a> {
+    Keys(Slot, &'a Named),
+    Slot(Slot),
+    All,
 }
 
 impl Departed {
@@ -64,8 +78,8 @@ impl Departed {
         if self.is_empty() {
             return 0;
         }
-        if let Some(place) = self.places.get(&client) {
-            return place.number;
+        if let Some(&number) = self.by_client.get(&client) {
+            return number;
         }
         let numbered = self.numbered.entry(client).or_default();
         if numbered.0 < front_end {
@@ -81,30 +95,25 @@ impl Departed {
         self.next_number
     }
 
-    /// Whether all later writes wait for this client.
-    pub fn is_running(&self, client: ClientId) -> bool {
-        (self.places.get(&client)).is_some_and(|it| self.running.contains(&it.number))
+    pub fn has(&self, client: ClientId) -> bool {
+        self.by_client.contains_key(&client)
     }
 
-    /// The client cannot go on until it takes more replies than it has `taken`. Returns since when that is
-    /// so, if a write has had to wait for it.
+    /// The client cannot go on until it takes more replies than it has `taken`. Returns since when that is so.
     pub fn note_stall(&mut self, client: ClientId, taken: usize, now: Time) -> Option<Time> {
-        let place = self.places.get_mut(&client)?;
+        let place = self.place_of(client)?;
         place.stall.take_if(|it| it.0 != taken);
-        let since = place.stall.get_or_insert((taken, now)).1;
-        self.are_awaited[&place.number].then_some(since)
+        Some(place.stall.get_or_insert((taken, now)).1)
     }
 
-    /// Whether a write has had to wait for this client.
+    /// Whether a write has had to wait for one of this client's keys.
     pub fn is_awaited(&self, client: ClientId) -> bool {
-        (self.places.get(&client)).is_some_and(|it| self.are_awaited[&it.number])
+        (self.by_client.get(&client)).is_some_and(|it| self.places[it].is_awaited)
     }
 
-    /// Whether this client's input may be searched for its close while memory is short.
-    /// It keeps its turn for as long as it keeps asking.
-    pub fn may_search(&mut self, client: ClientId, now: Time) -> bool {
-        (self.searched).take_if(|it| it.0 == client || it.1 + GRACE < now);
-        self.searched.get_or_insert((client, now)).0 == client
+    /// Whether the client has been in the line for [`GRACE`].
+    pub fn has_lapsed(&self, client: ClientId) -> bool {
+        (self.by_client.get(&client)).is_some_and(|it| self.places[it].has_lapsed)
     }
 
     pub fn set_date(&mut self, client: ClientId, date: Time) {
@@ -115,18 +124,22 @@ impl Departed {
     pub fn join(&mut self, client: ClientId, now: Time) {
         let date = self.date.take_if(|it| it.0 == client);
         let mut number = date.map_or(self.next_number.max(now.0), |(_, date)| date.0);
-        while self.are_awaited.contains_key(&number) {
-            number += 1;
+        // All closes of one pause have the same date if the kernel gives none.
+        while self.places.contains_key(&number) {
+            let same = self.places.range(number..number + (1 << 20)).next_back();
+            number = same.map_or(number, |it| *it.0) + 1;
         }
         let place = Place {
-            number,
-            lapses_at_work: self.work + WORK_MAX,
+            client,
+            joined_at: now,
+            scouted: Some(0),
             ..Place::default()
         };
         self.next_number = self.next_number.max(number + 1);
-        self.are_awaited.insert(number, false);
-        self.running.insert(number);
-        self.places.insert(client, place);
+        self.places.insert(number, place);
+        self.by_client.insert(client, number);
+        self.recent.push_back((now + GRACE, number));
+        self.claim_until(client, ANY, usize::MAX);
     }
 
     /// Hang-ups after this time may have yet to be told.
@@ -145,77 +158,125 @@ impl Departed {
     pub fn leave(&mut self, client: ClientId) {
         self.numbered.remove(&client);
         self.date.take_if(|it| it.0 == client);
-        if let Some(place) = self.places.remove(&client) {
-            self.running.remove(&place.number);
-            self.are_awaited.remove(&place.number);
-            for &slot in place.last_writes.keys() {
-                self.claims.remove(&(slot, place.number));
+        if let Some(number) = self.by_client.remove(&client) {
+            let place = self.places.remove(&number).expect("it has a number");
+            for &subject in place.last_writes.keys() {
+                self.claims.remove(&(subject, number));
             }
             self.has_moved = true;
         }
     }
 
-    /// The client has had a turn with so much work, and has run its stream up to `done`. Returns whether
-    /// it has kept all writes waiting for long enough, unless it is not in the line.
-    pub fn note_turn(&mut self, client: ClientId, work: usize, done: usize) -> Option<bool> {
-        let place = self.places.get_mut(&client)?;
-        while let Some(&(end, slot)) = place.by_end.first()
-            && end <= done
+    /// The client has run its stream up to `done`.
+    pub fn note_turn(&mut self, client: ClientId, done: usize) {
+        while let Some(place) = self.place_of(client)
+            && let Some(&(_, subject)) = place.by_end.first().filter(|it| it.0 <= done)
         {
-            place.by_end.pop_first();
-            place.last_writes.remove(&slot);
-            self.has_moved |= self.claims.remove(&(slot, place.number));
+            self.release(client, subject);
         }
-        if self.running.contains(&place.number) {
-            self.work += work as u64;
-        }
-        Some(place.lapses_at_work <= self.work)
     }
 
-    /// How far in its stream the client has been scouted.
-    pub fn scouted(&mut self, client: ClientId) -> Option<&mut usize> {
-        Some(&mut self.places.get_mut(&client)?.scouted)
+    /// How far in its stream the client has been scouted, if that is to go on now.
+    pub fn scouted(&self, client: ClientId) -> Option<usize> {
+        let has_room = self.claims.len() < CLAIMS_MAX + self.places.len();
+        (self.places[self.by_client.get(&client)?].scouted).filter(|_| has_room)
     }
 
-    /// The client has a write to this slot, or to any, which ends at that offset of its stream.
-    pub fn claim(&mut self, client: ClientId, slot: Option<Slot>, end: usize) {
-        let Some(place) = self.places.get_mut(&client) else {
+    pub fn note_scouted(&mut self, client: ClientId, to: usize) {
+        (self.place_of(client).into_iter()).for_each(|it| it.scouted = Some(to));
+    }
+
+    /// All of the client's input has been scouted. `is_all_known` unless that may write any key.
+    pub fn end_scouting(&mut self, client: ClientId, is_all_known: bool) {
+        self.place_of(client)
+            .into_iter()
+            .for_each(|it| it.scouted = None);
+        if is_all_known {
+            self.release(client, ANY);
+        }
+    }
+
+    /// The client has a write that ends at that offset of its stream. Without a key, it may be of any in the slot.
+    pub fn claim(&mut self, client: ClientId, slot: Slot, key: Option<&[u8]>, end: usize) {
+        self.claim_until(client, (Some(slot), key.map(hash)), end);
+    }
+
+    fn claim_until(&mut self, client: ClientId, subject: Subject, end: usize) {
+        let Some(place) =
+            (self.place_of(client)).filter(|it| subject.1.is_some() || !it.has_lapsed)
+        else {
             return;
         };
-        let last = place.last_writes.entry(slot).or_default();
-        place.by_end.remove(&(*last, slot));
+        let last = place.last_writes.entry(subject).or_default();
+        place.by_end.remove(&(*last, subject));
         *last = end.max(*last);
-        place.by_end.insert((*last, slot));
-        self.claims.insert((slot, place.number));
+        place.by_end.insert((*last, subject));
+        self.claims.insert((subject, self.by_client[&client]));
     }
 
-    /// From now on, writes wait only for the client's claims.
-    pub fn give_way(&mut self, client: ClientId) {
-        let place = self.places.get(&client);
-        self.has_moved |= place.is_some_and(|it| self.running.remove(&it.number));
+    fn release(&mut self, client: ClientId, subject: Subject) {
+        if let Some(place) = self.place_of(client)
+            && let Some(end) = place.last_writes.remove(&subject)
+        {
+            place.by_end.remove(&(end, subject));
+            self.has_moved |= self.claims.remove(&(subject, self.by_client[&client]));
+        }
     }
 
-    /// What a write with this number has to wait for, if anything. Without a slot, it is for all of them.
+    /// The next client for whose unknown keys no write waits any more.
     #[inline]
-    pub fn ahead_of(&mut self, number: u64, slot: Option<Slot>) -> Option<Cause> {
+    pub fn next_lapsed(&mut self, now: Time) -> Option<ClientId> {
+        loop {
+            let (_, number) = self.recent.pop_front_if(|it| it.0 <= now)?;
+            if let Some(place) = self.places.get_mut(&number) {
+                let unknown = place.last_writes.keys().filter(|it| it.1.is_none());
+                let (unknown, client) = (Vec::from_iter(unknown.copied()), place.client);
+                place.has_lapsed = true;
+                unknown.into_iter().for_each(|it| self.release(client, it));
+                return Some(client);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn next_lapse(&self) -> Time {
+        let first = self.recent.front().filter(|_| !self.places.is_empty());
+        first.map_or(Time::NEVER, |it| it.0)
+    }
+
+    /// When a write with this number stops waiting for what is not known.
+    pub fn patience_ends(&self, number: u64) -> Time {
+        (self.places.get(&number)).map_or(Time(number), |it| it.joined_at) + GRACE
+    }
+
+    /// What a write with this number has to wait for, if anything.
+    #[inline]
+    pub fn ahead_of(&mut self, number: u64, wanted: Wanted, now: Time) -> Option<Cause> {
         if self.is_empty() {
             return None;
         }
-        if self.told_until.is_some_and(|it| it < number) {
+        let first_on = |subject| self.claims.range((subject, 0)..(subject, number)).next();
+        let slot = match wanted {
+            Wanted::Keys(slot, _) | Wanted::Slot(slot) => Some(slot),
+            Wanted::All => None,
+        };
+        if now < self.patience_ends(number)
+            && (self.told_until.is_some_and(|it| it < number)
+                || first_on(ANY).or(first_on((slot, None))).is_some())
+        {
             return Some(Cause::Departed);
         }
-        let claim_on = |slot| Some(self.claims.range((slot, 0)..(slot, number)).next()?.1);
-        let running = self.running.range(..number).next().copied();
-        let (ahead, cause) = match (running.or_else(|| claim_on(None)), slot) {
-            (Some(ahead), _) => (ahead, Cause::Departed),
-            (None, Some(_)) => (claim_on(slot)?, Cause::Claimed),
-            (None, None) => (
-                self.claims.iter().find(|it| it.1 < number)?.1,
-                Cause::Claimed,
-            ),
-        };
-        self.are_awaited.insert(ahead, true);
-        Some(cause)
+        let in_slots = self.claims.range(((slot, Some(0)), 0)..);
+        let &(subject, ahead) = match wanted {
+            Wanted::Keys(_, named) => named.hashes().find_map(|it| first_on((slot, Some(it)))),
+            _ => (in_slots.take_while(|it| slot.is_none() || it.0.0 == slot))
+                .find(|it| it.1 < number && (it.0.1.is_some() || now < self.patience_ends(number))),
+        }?;
+        if subject.1.is_none() {
+            return Some(Cause::Departed);
+        }
+        (self.places.entry(ahead)).and_modify(|it| it.is_awaited = true);
+        Some(Cause::Claimed)
     }
 
     pub fn add_waiter(&mut self, number: u64, client: ClientId) {
@@ -230,6 +291,10 @@ impl Departed {
             std::mem::replace(&mut self.waiters, rest)
         });
         waiters.into_iter().flatten().map(|it| it.1)
+    }
+
+    fn place_of(&mut self, client: ClientId) -> Option<&mut Place> {
+        self.places.get_mut(self.by_client.get(&client)?)
     }
 
     #[inline]

@@ -8,6 +8,7 @@ use crate::line::Lane;
 use crate::output::Output;
 use crate::retries::Overtaken;
 use crate::scheduler::Scheduler;
+use crate::scouting;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use scatterback_commands::User;
@@ -25,7 +26,7 @@ use scatterback_commands::trades;
 use scatterback_commands::{Access, Host};
 use scatterback_keyspace::view::LOOKUP_WORK;
 use scatterback_probes::Mark;
-use scatterback_protocol::late::Sighting;
+use scatterback_protocol::door::{Read, Sighting, Visitor};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::message::Heirs;
 use scatterback_protocol::pubsub::PubSubMessage;
@@ -56,6 +57,8 @@ pub struct Clients {
     unauthenticated_due: Time,
     /// The time of the last call to `serve`.
     now: Time,
+    /// The driver has told of all closes until then.
+    polled_at: Time,
     /// The driver has since done something that calls for another.
     has_news: bool,
     /// The version of the map that sharded subscriptions were last checked against.
@@ -111,6 +114,7 @@ impl Clients {
                 Time(0)
             },
             now: Time(0),
+            polled_at: Time(0),
             has_news: false,
             shards_checked: None,
             moved_shards: BTreeSet::new(),
@@ -152,6 +156,9 @@ impl Clients {
             self.schedule(client);
         }
         for client in self.shared.waiters.take_due(clock.now, host) {
+            self.schedule(client);
+        }
+        while let Some(client) = self.shared.departed.next_lapsed(clock.now) {
             self.schedule(client);
         }
         announcing::go_on(host.log(), &mut self.shared);
@@ -335,7 +342,7 @@ impl Clients {
     /// Ends the holds of the writes that waited for departed clients, once those have moved on. Returns when
     /// to be called again.
     fn wake_behind_departed(&mut self, now: Time) -> Time {
-        let mut wake = Time::NEVER;
+        let mut wake = self.shared.departed.next_lapse();
         for client in self.shared.departed.take_waiters() {
             if self.scheduler.held_until(client).is_some() {
                 self.scheduler.schedule(client);
@@ -612,6 +619,7 @@ impl Clients {
         let before = Visible::of(connection);
         let mut context = Context {
             clock,
+            polled_at: self.polled_at,
             host,
             shared: &mut self.shared,
             arena: &mut self.arena,
@@ -665,7 +673,7 @@ impl Clients {
         }
         if let Some(connection) = self.connections.get_mut(client)
             && connection.session.has_hung_up
-            && let Some(more) = connection.keep_place(work, held, &mut self.shared)
+            && let Some(more) = scouting::keep_place(connection, held, &mut self.shared)
         {
             work += more;
             self.schedule(client);
@@ -683,14 +691,19 @@ impl Clients {
     }
 
     /// Changes a connection in a way that may show that its client has hung up.
-    fn update_presence(&mut self, client: ClientId, change: impl FnOnce(&mut Connection)) {
+    fn update_presence(
+        &mut self,
+        client: ClientId,
+        now: Time,
+        change: impl FnOnce(&mut Connection),
+    ) {
         let has_hung_up = |it: &Self| it.connections.get(client).map(|it| it.session.has_hung_up);
         let before = has_hung_up(self);
         self.update(client, change);
         if has_hung_up(self) != before {
             self.has_news = true;
             self.shared.waiters.remove(client);
-            self.shared.departed.join(client, self.now);
+            self.shared.departed.join(client, now);
             self.schedule(client);
         }
     }
@@ -714,9 +727,9 @@ impl Clients {
         let Some(connection) = self.connections.get_mut(client) else {
             return false;
         };
-        let (before, had_room) = (Visible::of(connection), connection.output.has_room());
+        let (before, had_room) = (Visible::of(connection), connection.has_room());
         change(connection);
-        let got_room = !had_room && connection.output.has_room();
+        let got_room = !had_room && connection.has_room();
         if got_room {
             self.scheduler.schedule(client);
         }
@@ -783,6 +796,12 @@ impl ClientPort for Clients {
         }
     }
 
+    fn date_connection(&mut self, client: ClientId, after: Time) {
+        if let Some(connection) = self.connections.get_mut(client) {
+            connection.door.visitor = Visitor::new(after);
+        }
+    }
+
     fn awaits_login(&self, client: ClientId) -> bool {
         (self.connections.get(client)).is_some_and(|it| {
             it.session.role.is_none() && it.session.login_wait != LoginWait::Right
@@ -790,6 +809,10 @@ impl ClientPort for Clients {
     }
 
     fn receive(&mut self, client: ClientId, bytes: &[u8]) {
+        self.receive_dated(client, bytes, Read::at_once(bytes.len(), self.polled_at));
+    }
+
+    fn receive_dated(&mut self, client: ClientId, bytes: &[u8], read: Read) {
         self.has_news = true;
         self.shared.stats.input_bytes += bytes.len() as u64;
         if self
@@ -797,8 +820,7 @@ impl ClientPort for Clients {
             .get(client)
             .is_some_and(|connection| !connection.session.quitting)
         {
-            let polled_at = self.now;
-            self.update(client, |connection| connection.receive(bytes, polled_at));
+            self.update(client, |connection| connection.receive(bytes, read));
             // A blocked request that ran now could pass those that are ahead of it in line.
             if !self.shared.waiters.has(client) || self.scheduler.held_until(client).is_some() {
                 self.scheduler.end_hold(client);
@@ -814,9 +836,19 @@ impl ClientPort for Clients {
         (self.connections.get(client)).is_some_and(|it| it.wants_look(self.now))
     }
 
-    fn observe(&mut self, client: ClientId, now: Time, sighting: Sighting) {
-        let times = (self.now, now);
-        self.update_presence(client, |it| it.observe(times, sighting));
+    fn observe(&mut self, client: ClientId, now: Time, sighting: Sighting, told_until: Time) {
+        let mut is_decided = false;
+        self.update_presence(client, now, |it| {
+            is_decided = it.observe(now, sighting, told_until)
+        });
+        if is_decided {
+            self.has_news = true;
+            self.schedule(client);
+        }
+    }
+
+    fn note_poll(&mut self, at: Time) {
+        self.polled_at = at;
     }
 
     fn date_hang_up(&mut self, client: ClientId, at: Time) {
@@ -828,17 +860,14 @@ impl ClientPort for Clients {
         self.has_news |= self.shared.departed.has_moved();
     }
 
-    fn note_neglect(&mut self, client: ClientId, since: Time) {
-        self.update(client, |it| it.sender.note_neglect(since));
-    }
-
-    fn wants_no_replies(&self, client: ClientId) -> bool {
-        (self.connections.get(client)).is_some_and(Connection::wants_no_replies)
+    /// A proxy resets a link in order to stop its requests.
+    fn runs_after_reset(&self, client: ClientId) -> bool {
+        (self.connections.get(client)).is_some_and(|it| !it.session.no_hold)
     }
 
     fn end_input(&mut self, client: ClientId) {
-        let now = self.now;
-        self.update_presence(client, |it| it.end_input(now));
+        let (now, polled_at) = (self.now.max(self.polled_at), self.polled_at);
+        self.update_presence(client, now, |it| it.end_input(now, polled_at));
         self.has_news = true;
         self.schedule(client);
     }

@@ -1,19 +1,19 @@
 //! One client: runs its requests in order, and keeps each reply back until it may be sent.
 
+use crate::door::Door;
 use crate::hold;
 use crate::input::{Input, WINDOW_BYTES};
 use crate::latency::Latencies;
 use crate::output::Output;
 use crate::retries::{Draft, Overtaken, Print, Retries};
-use crate::sender::Sender;
+use crate::scouting::without_once;
 use bumpalo::Bump;
-use scatterback_commands::arguments::{Args, Keyword};
+use scatterback_commands::arguments::Args;
 use scatterback_commands::families::auth::{
     UNAUTHENTICATED_BYTES_MAX, UNAUTHENTICATED_REQUESTS_MAX,
 };
 use scatterback_commands::families::channels::ANNOUNCING_MAX;
 use scatterback_commands::families::functions::Pending;
-use scatterback_commands::families::once::PREFIX_ARGS;
 use scatterback_commands::families::slowlog;
 use scatterback_commands::families::transactions::{self, Transaction};
 use scatterback_commands::guesses::LoginWait;
@@ -22,11 +22,12 @@ use scatterback_commands::request::{self, Request, Standing, Tally};
 use scatterback_commands::session::{Session, refusals::Refusals};
 use scatterback_commands::shared::Shared;
 use scatterback_commands::waits::{BACKED_UP, OWED, WAITED_IN_VAIN};
-use scatterback_commands::{Access, Command, Conditions, Host, Role};
+use scatterback_commands::{Access, Command, Conditions, Host};
 use scatterback_keyspace::outcome::{Cause, Outcome, Stop, refused};
 use scatterback_keyspace::read_ahead::read_ahead;
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::late::{FULL_BYTES, Sighting, Socket, Stamp};
+use scatterback_protocol::door::{FULL_BYTES, Prospect, Read, Search, Sighting, Socket};
+use scatterback_protocol::stamp::GRACE;
 use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Clock, Slot, Time};
 use scatterback_resp::parser::{Parsed, Parser};
@@ -35,15 +36,13 @@ const NOT_JOINED: &str = "TRYAGAIN this node has not joined the cluster; after a
 const GUESSING: &str = "ERR too many wrong passwords have come from this address: wait for the reply to a login before ending the input";
 /// What parsing and answering a request costs, in bytes copied.
 const REQUEST_WORK: usize = 1024;
-/// What scouting a window of small requests costs.
-const SCOUTING_WORK: usize = 2 << 20;
 
 #[derive(Default)]
 pub struct Connection {
     pub input: Input,
     pub output: Output,
     pub session: Session,
-    pub sender: Sender,
+    pub door: Door,
     refusals: Option<Box<Refusals>>,
     retries: Option<Box<Retries>>,
     draft: Option<Box<Draft>>,
@@ -52,6 +51,8 @@ pub struct Connection {
 /// What a connection's turn needs from outside.
 pub struct Context<'a> {
     pub clock: Clock,
+    /// The driver has told of all closes until then.
+    pub polled_at: Time,
     pub host: &'a mut dyn Host,
     pub shared: &'a mut Shared,
     pub arena: &'a mut Bump,
@@ -87,7 +88,6 @@ pub struct Hold {
 impl Connection {
     pub fn new(session: Session) -> Connection {
         Connection {
-            sender: Sender::new(session.origin.opened_at),
             session,
             ..Connection::default()
         }
@@ -104,20 +104,11 @@ impl Connection {
         if self.session.wait.is_none() {
             self.output.throttle(context.host.log().unsaved_bytes());
         }
-        if self.session.quitting || !self.has_room() && !self.session.has_hung_up {
+        if self.session.quitting {
             return Step::Idle;
         }
-        if !self.has_room()
-            && let Some(until) = self.bear_with_stall(context)
-        {
-            let slot = Slot::default();
-            return Step::Held(Hold {
-                slot,
-                cause: Cause::Claimed,
-                conditions: Conditions::of(slot, context.host),
-                until,
-                work: 0,
-            });
+        if !self.has_room() {
+            return self.stall(context);
         }
         self.output.reply.begin();
         let is_partly_parsed = self.input.exceeds_window();
@@ -134,13 +125,12 @@ impl Connection {
         let (outcome, tally) = match parsed {
             Ok(Parsed::Incomplete) if is_partly_parsed => return Step::Worked(WINDOW_BYTES),
             Ok(Parsed::Incomplete) => {
-                self.session.quitting = self.sender.has_input_ended;
-                self.sender.presence.note_room(context.clock.now);
+                self.session.quitting = self.door.has_input_ended;
                 return Step::Idle;
             }
             // Nobody would get the element.
             Ok(Parsed::Request)
-                if self.sender.is_reset
+                if self.door.visitor.is_reset()
                     && self.session.transaction.is_none()
                     && is_blocking_pop(self.input.args(context.arena)) =>
             {
@@ -205,21 +195,52 @@ impl Connection {
         Step::Worked(work + self.finish(tally, work, context))
     }
 
-    /// The client has hung up, and cannot go on until it takes its replies. It could keep its slots from
-    /// others for ever, so it is muted before their writes would be refused. Until then, this returns when
-    /// to ask again.
+    /// It has no room for replies. If it has hung up and takes none, it loses its place before others' writes.
     #[cold]
-    fn bear_with_stall(&mut self, context: &mut Context) -> Option<Time> {
-        let (now, patience) = (context.clock.now, hold::HOLD_MAX / 2);
-        let is_its_fault = self.output.first_gate().is_none() || !self.output.released().is_empty();
-        let (client, taken) = (self.session.origin.client, self.output.ends().0);
-        if is_its_fault
-            && let Some(since) = context.shared.departed.note_stall(client, taken, now)
-            && now >= since + patience
+    fn stall(&mut self, context: &mut Context) -> Step {
+        let (now, client) = (context.clock.now, self.session.origin.client);
+        let departed = &mut context.shared.departed;
+        if !self.output.released().is_empty()
+            && (departed.note_stall(client, self.output.ends().0, now))
+                .is_some_and(|it| it + GRACE <= now)
         {
-            self.output.mute();
+            departed.leave(client);
         }
-        (!self.output.is_muted()).then_some(now + patience / 4)
+        let slot = Slot::default();
+        match departed.has(client) {
+            true => Step::Held(Hold {
+                slot,
+                cause: Cause::Claimed,
+                conditions: Conditions::of(slot, context.host),
+                until: now + GRACE,
+                work: 0,
+            }),
+            false => Step::Idle,
+        }
+    }
+
+    /// The front request is late. Returns whether it is to be tried again, which a look at the socket decides.
+    #[cold]
+    fn appeal(&mut self, now: Time, shared: &Shared) -> bool {
+        // A buffer grows by doubling.
+        self.door.must_not_read_on = shared.census.buffer_bytes + self.input.footprint()
+            > shared.config.buffer_bytes_max / 2;
+        // A look would show nothing new, and a loader may have left thousands of such writes.
+        if self.door.visitor.is_reset() {
+            self.door.judge(now, self.prospect());
+        }
+        self.door.appeal()
+    }
+
+    fn prospect(&self) -> Prospect {
+        Prospect {
+            has_replies_due: !self.output.is_empty(),
+            search: match () {
+                () if self.input.has_read_on() => Search::Exhausted,
+                () if self.door.must_not_read_on => Search::NoMemory,
+                () => Search::GoesOn,
+            },
+        }
     }
 
     /// Returns what the front request is to wait for, or else writes its error as its reply.
@@ -255,21 +276,18 @@ impl Connection {
                 self.session.began = None;
                 return Some(Step::Worked(work));
             }
-            // The acknowledgement of an earlier reply would show that the client is still there.
-            Stop::Held(_, Cause::Late)
-                if self.output.is_empty() && self.sender.has_given_up(now)
-                    || self.session.has_hung_up && self.bear_with_stall(context).is_none() =>
-            {
+            Stop::Held(_, Cause::Late) if !self.appeal(now, context.shared) => {
                 self.refuse(&request::late(now), tally, context)
             }
-            // Otherwise all later writes to its slot would wait for a client that has timed out.
+            // Otherwise the later writes of its keys would wait for a client that has timed out.
             Stop::Held(_, Cause::OwnJob | Cause::Reserved)
                 if self
                     .session
                     .began
                     .is_some_and(|it| it + hold::JOB_PATIENCE <= now)
                     && self.output.is_empty()
-                    && self.sender.has_given_up(now)
+                    && self.session.has_hung_up
+                    && !self.door.is_hasty()
                     && self.is_in_the_way(context.shared, context.host.log()) =>
             {
                 self.refuse(&request::late(now), tally, context)
@@ -283,9 +301,14 @@ impl Connection {
                 return Some(Step::Worked(work));
             }
             Stop::Held(slot, cause) => {
-                if let Some(until) = self.hold_until(cause, now) {
+                if let Some(mut until) = self.hold_until(cause, now) {
                     Mark::RequestHeld.hit();
-                    self.sender.is_undecided = cause == Cause::Late;
+                    if cause == Cause::Departed {
+                        let (departed, client) =
+                            (&mut context.shared.departed, self.session.origin.client);
+                        let number = departed.number(client, self.input.ends(), now);
+                        until = until.min(departed.patience_ends(number));
+                    }
                     self.session.began.get_or_insert(now);
                     return Some(Step::Held(Hold {
                         slot,
@@ -323,7 +346,7 @@ impl Connection {
     /// the request from the input. Returns the work of removing it.
     #[inline]
     fn finish(&mut self, tally: Tally, work: usize, context: &mut Context) -> usize {
-        self.output.drop_muted();
+        self.door.finish();
         if !context.host.log().is_saved(tally.shown) && !Mutant::ReplyBeforeSaved.is_on() {
             self.output
                 .gate(tally.shown, tally.appended_bytes, context.clock.now);
@@ -412,129 +435,55 @@ impl Connection {
         self.session.quitting = true;
     }
 
-    /// The driver has read these bytes, and before that had last polled at `polled_at`.
-    pub fn receive(&mut self, bytes: &[u8], polled_at: Time) {
+    pub fn receive(&mut self, bytes: &[u8], mut read: Read) {
         self.input.push(bytes);
         if let Some(refusals) = self.refusals.as_mut().filter(|it| !it.is_read_up) {
-            match self.output.ends().0 < refusals.output_end || self.sender.is_backed_up {
+            match self.output.ends().0 < refusals.output_end || self.door.is_backed_up {
                 true => refusals.input_end = self.input.ends().1,
                 // A large retry backs the socket up by itself, and must not be refused for that.
                 false => refusals.is_read_up = true,
             }
         }
-        self.sender.is_backed_up = bytes.len() >= FULL_BYTES || !self.input.has_room();
-        if self.sender.is_backed_up {
-            self.sender.presence.note_poll(polled_at);
-            self.sender.presence.note_full();
+        self.door.is_backed_up = bytes.len() >= FULL_BYTES || !self.input.has_room();
+        // The socket is left alone from now on, and may fill.
+        if !self.input.has_room() {
+            (read.backlog_bytes, read.is_drained) = (read.backlog_bytes.max(FULL_BYTES), false);
         }
+        self.door.note_read(read);
     }
 
-    /// The requests of a client that has hung up are still run, up to the first that blocks.
-    pub fn observe(&mut self, (polled_at, now): (Time, Time), sighting: Sighting) {
-        self.sender.presence.note_poll(polled_at);
-        self.sender.observe(now, sighting);
-        self.sender.has_unsent_replies =
-            !self.output.released().is_empty() && !sighting.has_unacknowledged;
-        self.session.has_hung_up = self.sender.presence.has_hung_up();
+    /// Returns whether a late request need wait no longer. The requests of a client that has hung up are still run,
+    /// up to the first that blocks.
+    pub fn observe(&mut self, now: Time, sighting: Sighting, told_until: Time) -> bool {
+        let is_decided = (self.door).observe(now, sighting, told_until, self.prospect());
+        self.session.has_hung_up = self.door.visitor.has_hung_up();
         if self.session.has_hung_up && self.session.wait.is_some() {
             self.stop_waiting();
         }
-    }
-
-    /// Keeps the line of departed clients up to date with this one, which has had a turn with so much `work`
-    /// and may be held for a `cause`. Returns the work of scouting it, if that is to go on in another turn.
-    pub fn keep_place(
-        &mut self,
-        work: usize,
-        cause: Option<Cause>,
-        shared: &mut Shared,
-    ) -> Option<usize> {
-        let client = self.session.origin.client;
-        let (is_memory_short, departed) = (is_memory_short(shared), &mut shared.departed);
-        let work = match cause {
-            // Its replies may never be acknowledged, so each look counts for much.
-            Some(Cause::Late) => 2 * WINDOW_BYTES,
-            _ => work,
-        };
-        // A transaction's writes take effect with its end.
-        let done = if self.session.transaction.is_some() {
-            0
-        } else {
-            self.input.offset()
-        };
-        let has_lapsed = departed.note_turn(client, work, done)?;
-        // A proxy keeps its clients' order itself, so its long request holds only the keys that it uses.
-        if self.session.quitting || self.session.is_ordered && cause == Some(Cause::OwnJob) {
-            departed.leave(client);
-            return None;
-        }
-        let holds_up_all = matches!(
-            cause,
-            None | Some(Cause::Backlog | Cause::Unconfirmed | Cause::Departed | Cause::Late)
-        );
-        if !departed.is_running(client) || holds_up_all && !has_lapsed && !self.sender.is_scouted {
-            return None;
-        }
-        self.sender.is_scouted = !is_memory_short;
-        if !self.sender.has_input_ended {
-            return None;
-        }
-        if let Some(begun) = &self.session.transaction {
-            departed.claim(client, begun.slot(), self.input.offset() + 1);
-        }
-        let from = *departed.scouted(client)?;
-        let may_write = self.session.role.is_some_and(|it| it != Role::ReadOnly);
-        let input_end = self.input.ends().1;
-        let (to, has_more) = self.input.scout(from, |args, end| match args {
-            Some(args) if may_write => written_by(args, |it, is_digest| {
-                shared.scripts.may_write(it, is_digest)
-            })
-            .into_iter()
-            .for_each(|slot| departed.claim(client, slot, end)),
-            Some(args) if !is_login(args) => {}
-            _ => departed.claim(client, None, input_end),
-        });
-        *departed.scouted(client)? = to;
-        if !has_more {
-            departed.give_way(client);
-        }
-        has_more.then_some(SCOUTING_WORK)
-    }
-
-    /// Whether it has hung up without giving up its requests. A proxy resets a link in order to stop those.
-    pub fn wants_no_replies(&self) -> bool {
-        self.sender.presence.vouch(Time(0)) == Time::NEVER && !self.session.no_hold
+        is_decided
     }
 
     pub fn wants_look(&self, now: Time) -> bool {
-        self.sender.wants_look(self.refusals.is_some(), now)
-            || self.session.has_hung_up && self.session.trade.is_some()
+        self.door.wants_look(self.refusals.is_some(), now)
     }
 
-    /// Whether the front request waits for the driver to look at the socket.
-    pub fn awaits_look(&self) -> bool {
-        self.sender.is_undecided && !self.sender.has_looked
-    }
-
-    pub fn end_input(&mut self, now: Time) {
-        self.sender.has_input_ended = true;
+    pub fn end_input(&mut self, now: Time, told_until: Time) {
+        self.door.has_input_ended = true;
         if !self.session.has_hung_up {
             let sighting = Sighting {
                 socket: Socket::HungUp,
-                ..Sighting::default()
+                has_unacknowledged: true,
+                is_reading: false,
             };
-            self.observe((now, now), sighting);
+            self.observe(now, sighting, told_until);
         }
     }
 
-    /// The driver has sent so many bytes of the replies.
+    /// The driver has sent so many bytes of the replies, after that time.
     pub fn advance(&mut self, sent: usize, now: Time) {
         self.output.advance(sent);
         if sent > 0 {
-            self.sender.note_reply(now, !self.input.has_room());
-        }
-        if self.output.is_empty() && self.input.is_empty() {
-            self.sender.note_idle();
+            self.door.visitor.note_reply(now);
         }
     }
 
@@ -551,9 +500,9 @@ impl Connection {
     pub fn wants_input(&self) -> bool {
         let has_room = self.input.has_room()
             || self.session.wait.is_some()
-            || self.sender.is_undecided && !self.sender.must_not_read_on
-            || self.sender.is_scouted;
-        has_room && !self.session.quitting && !self.sender.has_input_ended
+            || self.door.is_in_doubt() && !self.door.must_not_read_on && !self.input.has_read_on()
+            || self.door.is_scouted;
+        has_room && !self.session.quitting && !self.door.has_input_ended
     }
 
     /// The memory that counts against [`Config::buffer_bytes_max`].
@@ -592,7 +541,11 @@ impl Connection {
                 &mut context.shared.hints,
             );
         }
-        let stamp = self.stamp(context);
+        let mut stamp = (self.door).stamp(self.session.id, context.polled_at, context.clock.now);
+        // It must not take what was pushed after the close.
+        if self.session.has_hung_up && is_blocking_pop(self.input.args(context.arena)) {
+            stamp.deadline = Time(0);
+        }
         let number = (context.shared.departed).number(
             self.session.origin.client,
             self.input.ends(),
@@ -613,7 +566,7 @@ impl Connection {
             standing: Standing {
                 stamp,
                 is_forwarded: false,
-                taken_at: self.sender.presence.taken_at(),
+                is_hasty: self.door.is_hasty(),
                 number,
                 refusals: self.refusals.as_deref(),
             },
@@ -627,39 +580,6 @@ impl Connection {
             false => context.overtaken.run(&mut request, retries, draft),
         };
         (outcome, request.tally)
-    }
-
-    #[inline]
-    fn stamp(&mut self, context: &mut Context) -> Stamp {
-        let mut until = self.sender.vouch(context.clock.now);
-        if until <= context.clock.now && !self.session.has_hung_up && !self.seeks_close(context) {
-            until = Time::NEVER;
-        }
-        Stamp {
-            until,
-            sent: context.clock.now,
-            writer: self.session.id,
-            ..Stamp::default()
-        }
-    }
-
-    /// Whether a late write must wait until enough input is read to show a close. When memory is short, only
-    /// clients that have been silent for long are searched, one at a time, or none might get to its end.
-    #[cold]
-    fn seeks_close(&mut self, context: &mut Context) -> bool {
-        let (now, shared) = (context.clock.now, &mut *context.shared);
-        let (client, is_short) = (self.session.origin.client, is_memory_short(shared));
-        // Replies that cannot leave have filled the client's socket, so its close would have been a reset.
-        let seems_there = self.sender.is_streaming(now) || self.sender.has_unsent_replies;
-        if self.input.has_read_on() || is_short && seems_there {
-            return false;
-        }
-        // A buffer grows by doubling.
-        let fits = shared.census.buffer_bytes + self.input.footprint()
-            < shared.config.buffer_bytes_max / 8 * 7;
-        self.sender.must_not_read_on =
-            is_short && !(fits && shared.departed.may_search(client, now));
-        true
     }
 
     /// Starts fetching what the held request, and those behind it, will wait for next. Returns the
@@ -753,39 +673,7 @@ impl Connection {
     }
 }
 
-/// The slot that a request may write, if it is a write. That is None if it may be any.
-fn written_by(args: Args, script_may_write: impl Fn(&[u8], bool) -> bool) -> Option<Option<Slot>> {
-    let is_flush = |word: &&[u8]| matches!(Keyword::new(word).as_str(), "flushall" | "flushdb");
-    if args.first()?.eq_ignore_ascii_case(b"inslots") {
-        return args.iter().any(is_flush).then_some(None);
-    }
-    let args = without_once(args);
-    let command = Command::find(args).ok().filter(|it| it.writes)?;
-    let slot = command.slot(args).ok()?;
-    match command.name().as_str() {
-        name @ ("eval" | "evalsha") => script_may_write(args[1], name == "evalsha").then_some(slot),
-        _ => Some(slot),
-    }
-}
-
-fn without_once(args: Args) -> Args {
-    match args.len() > PREFIX_ARGS && args[0].eq_ignore_ascii_case(b"once") {
-        true => &args[PREFIX_ARGS..],
-        false => args,
-    }
-}
-
 fn is_blocking_pop(args: Args) -> bool {
     let args = without_once(args);
     !args.is_empty() && Command::find(args).is_ok_and(|it| it.writes && it.may_block(args))
-}
-
-/// Whether the connection may have another user after this request.
-fn is_login(args: Args) -> bool {
-    (args.first()).is_some_and(|it| matches!(Keyword::new(it).as_str(), "auth" | "hello" | "reset"))
-}
-
-/// Reading further than usual must not get a connection closed for lack of memory.
-fn is_memory_short(shared: &Shared) -> bool {
-    shared.census.buffer_bytes > shared.config.buffer_bytes_max / 4
 }

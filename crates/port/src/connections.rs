@@ -147,7 +147,7 @@ impl Connections {
         let Some(Some(entry)) = self.entries.get_mut(client.0) else {
             return false;
         };
-        if Visible::of(&entry.connection).is_news(before) || entry.connection.awaits_look() {
+        if Visible::of(&entry.connection).is_news(before) || entry.connection.door.awaits_look() {
             self.ready.push(client);
         }
 

@@ -9,6 +9,7 @@ use scatterback_commands::waits::BACKLOG_MAX;
 pub use scatterback_commands::waits::HOLD_MAX;
 use scatterback_keyspace::outcome::Cause;
 use scatterback_protocol::Time;
+use scatterback_protocol::stamp::GRACE;
 use std::time::Duration;
 
 /// Most keys are fetched within this, and the retries of thousands would hold up a proxy's other
@@ -24,19 +25,19 @@ const POLL: Duration = Duration::from_millis(1);
 pub fn retry_at(cause: Cause, since: Time, session: &Session, now: Time) -> Option<Time> {
     let deadline = match cause {
         Cause::Kept | Cause::Owed if session.no_hold => now,
+        Cause::Claimed if session.no_hold && !session.has_hung_up => now,
         Cause::Backlog
         | Cause::Cleaner
         | Cause::Late
         | Cause::Kept
         | Cause::Owed
+        | Cause::Claimed
         | Cause::Departed => since + BACKLOG_MAX,
         Cause::Guessing => since + LOGIN_DELAY,
         // Within a lease it is confirmed, or the slot is not served any more.
         Cause::Unconfirmed => Time::NEVER,
         // It waits only for itself and for older jobs, which have limits of their own.
         Cause::OwnJob | Cause::Reserved => Time::NEVER,
-        Cause::Claimed if session.has_hung_up => since + BACKLOG_MAX,
-        Cause::Claimed if session.no_hold => now,
         Cause::NotReady if session.no_hold && !session.reruns.has_come_far() => {
             since + FOR_ONE_FETCH
         }
@@ -50,6 +51,10 @@ pub fn retry_at(cause: Cause, since: Time, session: &Session, now: Time) -> Opti
         | Cause::OldMap
         | Cause::Locked => now + POLL,
         Cause::OwnJob | Cause::Reserved if session.has_hung_up => now + JOB_PATIENCE,
+        // Only a poll after that shows that a client which then closes has waited.
+        Cause::OwnJob | Cause::Reserved if session.began.is_none_or(|it| now < it + GRACE) => {
+            session.began.unwrap_or(now) + GRACE
+        }
         _ => deadline,
     })
 }

@@ -9,7 +9,7 @@
 //! | `connections`, `ended` | the table of open ones, and tidying up after closed ones |
 //! | `scheduler`, `line`, `queue` | whose turn it is |
 //! | `connection`, `hold` | one of them, and how long its request may be held |
-//! | `sender` | until when the node vouches for a client's writes |
+//! | `door`, `scouting` | dating a client's writes, and keeping their place once it has hung up |
 //! | `input` | from bytes to requests |
 //! | `output` | from replies to bytes, once they are saved |
 //! | `latency` | how long requests take, for the metrics |
@@ -19,6 +19,7 @@
 mod clients;
 mod connection;
 mod connections;
+mod door;
 mod ended;
 mod hold;
 mod input;
@@ -28,7 +29,7 @@ mod output;
 mod queue;
 mod retries;
 mod scheduler;
-mod sender;
+mod scouting;
 
 pub use clients::{ClientStats, Clients};
 pub use latency::{CommandLatency, Latencies};

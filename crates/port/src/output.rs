@@ -33,15 +33,8 @@ pub struct Output {
     unsaved_bytes: usize,
     /// It has its share of a long backlog, and runs nothing until some of that is saved.
     is_throttled: bool,
-    /// Where in the whole stream the replies end, and how.
-    end: Option<(usize, End)>,
-}
-
-#[derive(Clone, Copy)]
-enum End {
-    CutOff,
-    /// The requests go on.
-    Muted,
+    /// Where in the whole stream the replies end, once they are cut off.
+    end: Option<usize>,
 }
 
 /// Nothing from `offset` on may be sent until `seq` is saved.
@@ -125,29 +118,11 @@ impl Output {
     /// Nothing that is written from now on is released. The client would take it for the reply to
     /// an earlier request, or for a part of that.
     pub fn cut_off(&mut self) {
-        self.end = Some((self.offset + self.released_end(), End::CutOff));
-    }
-
-    /// The client gets no further replies, so they need no room.
-    pub fn mute(&mut self) {
-        self.end.get_or_insert((self.ends().1, End::Muted));
-    }
-
-    pub fn is_muted(&self) -> bool {
-        matches!(self.end, Some((_, End::Muted)))
-    }
-
-    /// Drops what has been written since [`Self::mute`].
-    #[inline]
-    pub fn drop_muted(&mut self) {
-        if let Some((end, End::Muted)) = self.end {
-            self.reply.bytes.truncate(end - self.offset);
-            self.reply.begin();
-        }
+        self.end = Some(self.offset + self.released_end());
     }
 
     pub fn is_cut_off(&self) -> bool {
-        matches!(self.end, Some((_, End::CutOff)))
+        self.end.is_some()
     }
 
     pub fn released(&self) -> &[u8] {
@@ -186,7 +161,7 @@ impl Output {
 
     /// Whether it holds too many bytes. It can also lack room because too much is unsaved.
     pub fn is_full(&self) -> bool {
-        self.len() >= UNSENT_BYTES_MAX && !self.is_muted()
+        self.len() >= UNSENT_BYTES_MAX
     }
 
     pub fn has_room(&self) -> bool {
@@ -201,7 +176,6 @@ impl Output {
 
     /// Gives back the room beyond `spare_bytes`, if none of it is in use.
     pub fn trim(&mut self, spare_bytes: usize) {
-        self.drop_muted();
         if self.is_empty() && self.footprint() > spare_bytes {
             (self.reply.bytes, self.gates) = (Vec::new(), VecDeque::new());
         }
@@ -215,8 +189,8 @@ impl Output {
         let unsaved = self.gates.front().map(|gate| gate.offset);
         let undelivered = self.undelivered.as_ref().and_then(|it| it.0.front());
         let first = match self.end {
-            Some((end, End::CutOff)) => Some(end),
-            _ => unsaved.into_iter().chain(undelivered.map(|it| it.0)).min(),
+            Some(end) => Some(end),
+            None => unsaved.into_iter().chain(undelivered.map(|it| it.0)).min(),
         };
         first.map_or(self.reply.bytes.len(), |end| end - self.offset)
     }

@@ -115,6 +115,20 @@ pub struct Visitor {
     has_kernel_dates: bool,
 }
 
+impl Read {
+    /// All that there was, which has come at that very time.
+    pub fn at_once(backlog_bytes: usize, now: Time) -> Read {
+        Read {
+            idle_at: now,
+            arrived: Some(now),
+            began: now,
+            ended: now,
+            backlog_bytes,
+            is_drained: true,
+        }
+    }
+}
+
 impl Visitor {
     /// The connection was made after this time, such as that of the listener's last poll.
     pub fn new(connected_after: Time) -> Visitor {
@@ -278,6 +292,11 @@ impl Visitor {
     #[inline]
     pub fn has_hung_up(&self) -> bool {
         matches!(self.sighting.socket, Socket::HungUp | Socket::Reset)
+    }
+
+    /// Whether it has shown that it still reads, since it hung up or its socket was full.
+    pub fn still_reads(&self) -> bool {
+        !self.is_reset() && (self.sighting.is_reading || self.taken_at.is_some())
     }
 
     /// Whether no reply can reach it, so that no look could show anything new.

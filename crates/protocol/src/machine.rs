@@ -1,8 +1,8 @@
 //! The contract between a state machine and its driver, real or simulated.
 
 use crate::disk::{DiskDone, DiskJob};
+use crate::door::{Read, Sighting};
 use crate::halves::{BackupOrder, BackupStatus};
-use crate::late::Sighting;
 use crate::message::Message;
 use crate::pages::{PageOrder, Pages};
 use crate::pulse::{PulseOrder, Standing};
@@ -92,10 +92,20 @@ pub trait ClientPort {
     /// Says where a connection comes from.
     fn set_address(&mut self, client: ClientId, addr: Addr);
 
+    /// Says that a connection which has just been opened was made after this time.
+    fn date_connection(&mut self, client: ClientId, after: Time);
+
     /// Whether it has yet to log in. Until then, the driver may close it to make room.
     fn awaits_login(&self, client: ClientId) -> bool;
 
+    /// For input that has come with the last [poll](Self::note_poll).
     fn receive(&mut self, client: ClientId, bytes: &[u8]);
+
+    fn receive_dated(&mut self, client: ClientId, bytes: &[u8], read: Read);
+
+    /// All hang-ups of open connections until then have been told, and no socket that the port wants read had been
+    /// left unread for long (rule: no-late-writes).
+    fn note_poll(&mut self, at: Time);
 
     /// Whether the driver is to [observe](Self::observe) the socket before it next sends on it.
     fn wants_look(&self, client: ClientId) -> bool;
@@ -103,7 +113,8 @@ pub trait ClientPort {
     /// What the driver has just seen of the socket. It must tell of each hang-up unasked, before the node is
     /// polled with any input that came after it, although some of that client's own may be unread. If it
     /// cannot, it must [say so](Self::set_hang_ups_told_until).
-    fn observe(&mut self, client: ClientId, now: Time, sighting: Sighting);
+    /// No hang-up had come by `told_until`, unless it has been told before.
+    fn observe(&mut self, client: ClientId, now: Time, sighting: Sighting, told_until: Time);
 
     /// Gives the hang-up that is told next a time between the client's last data and its close. Without
     /// that, hang-ups count in the order in which they are told.
@@ -113,11 +124,8 @@ pub trait ClientPort {
     /// [`Time::NEVER`] at first, and whenever none waits.
     fn set_hang_ups_told_until(&mut self, until: Time);
 
-    /// The bytes that were just received may have filled the socket since then, and kept a close out.
-    fn note_neglect(&mut self, client: ClientId, since: Time);
-
     /// For a client whose connection is broken: whether the rest of its input is to run all the same.
-    fn wants_no_replies(&self, client: ClientId) -> bool;
+    fn runs_after_reset(&self, client: ClientId) -> bool;
 
     /// The client sends nothing more. It may have gone, or may still read its replies.
     fn end_input(&mut self, client: ClientId);

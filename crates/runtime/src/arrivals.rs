@@ -160,7 +160,16 @@ pub fn read_with_arrival(
     receive(socket, Some(buffer), last)
 }
 
-/// The same for room that has never been written.
+/// The arrival of the last byte that is unread, if any. Like a read, this takes the error of a socket that has failed.
+pub fn peek_arrival(socket: RawFd) -> io::Result<Arrival> {
+    let mut last = Arrival::default();
+    match receive::<u8>(socket, None, &mut last) {
+        Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
+        _ => Ok(last),
+    }
+}
+
+/// As [`read_with_arrival`], for room that has never been written.
 pub fn read_spare_with_arrival(
     socket: RawFd,
     room: &mut [MaybeUninit<u8>],

@@ -324,7 +324,7 @@ impl<M: Machine> Driver<M> {
         self.network
             .receive(Lane::Bulk, now, &mut self.scratch, &mut self.inputs);
         self.hand_over();
-        let has_events = self.receive_from_clients(looked, now)?;
+        let has_events = self.receive_from_clients(now)?;
 
         let mut due = self.poll_machine()?;
         if !self.inputs.is_empty() {
@@ -348,13 +348,16 @@ impl<M: Machine> Driver<M> {
     /// What is read may have come after a close that came after this turn's events, and no clock shows
     /// every pause between the two. So it looks for events again (rule: no-late-writes), and returns
     /// whether there were any.
-    fn receive_from_clients(&mut self, looked: Time, now: Time) -> io::Result<bool> {
+    fn receive_from_clients(&mut self, now: Time) -> io::Result<bool> {
         let has_read = self.clients.as_mut().is_some_and(|(clients, port)| {
-            clients.receive((looked, now), &mut self.scratch, port(&mut self.machine))
+            clients.receive(now, &mut self.scratch, port(&mut self.machine))
         });
-        let has_events = has_read && self.collect_events(Duration::ZERO)?;
-        if let Some((clients, port)) = self.clients.as_mut().filter(|_| has_events) {
-            clients.find_hang_ups(now, port(&mut self.machine));
+        let has_events = has_read && self.collect_events(Duration::ZERO, clock::now())?;
+        if let Some((clients, port)) = &mut self.clients {
+            if has_events {
+                clients.find_hang_ups(now, port(&mut self.machine));
+            }
+            clients.tell_of_poll(port(&mut self.machine));
         }
         Ok(has_events)
     }
@@ -452,8 +455,8 @@ impl<M: Machine> Driver<M> {
                 due - now
             };
             let has_news = match timeout.is_zero() {
-                true => self.collect_events(timeout)?,
-                false => self.sleep(timeout)?,
+                true => self.collect_events(timeout, now)?,
+                false => self.sleep(timeout, now)?,
             };
             // A turn that is due must have seen all that arrived before.
             let was_due = now >= due || !timeout.is_zero();
@@ -470,18 +473,22 @@ impl<M: Machine> Driver<M> {
     }
 
     /// Returns early for an event, or for mail from the other thread.
-    fn sleep(&mut self, timeout: Duration) -> io::Result<bool> {
+    fn sleep(&mut self, timeout: Duration, now: Time) -> io::Result<bool> {
         self.network.set_asleep(true);
-        let has_news = self.collect_events(match self.network.has_mail() {
-            true => Duration::ZERO,
-            false => timeout,
-        });
+        let has_news = self.collect_events(
+            match self.network.has_mail() {
+                true => Duration::ZERO,
+                false => timeout,
+            },
+            now,
+        );
         self.network.set_asleep(false);
         has_news
     }
 
     /// Collects every event there is, so that no timeout is judged while its answer lies unseen.
-    fn collect_events(&mut self, mut timeout: Duration) -> io::Result<bool> {
+    fn collect_events(&mut self, mut timeout: Duration, now: Time) -> io::Result<bool> {
+        (self.clients.iter_mut()).for_each(|it| it.0.begin_poll(now));
         let mut count = 0;
         loop {
             match self.poll.poll(&mut self.events, Some(timeout)) {

@@ -212,9 +212,14 @@ impl Transaction {
         self.queued.len()
     }
 
-    /// The slot of the first command that has one.
-    pub fn slot(&self) -> Option<Slot> {
-        self.queued.iter().find_map(|it| it.slot)
+    /// Goes through its commands.
+    pub fn for_each(&self, mut visit: impl FnMut(Args)) {
+        let word = |it: &Range<usize>| &self.text[it.clone()];
+        for queued in &self.queued {
+            visit(&Vec::from_iter(
+                self.arguments[queued.args.clone()].iter().map(word),
+            ));
+        }
     }
 
     pub fn footprint(&self) -> usize {

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 /// The errors that say that the same request may succeed later. `-OOM` is not among them, since no library
 /// retries it, and a full node must go on serving reads and deletions.
-const CODES: [&str; 4] = ["LATE ", "MOVED ", TRY_AGAIN, "UNAVAILABLE "];
+const CODES: [&str; 3] = ["MOVED ", TRY_AGAIN, "UNAVAILABLE "];
 const TRY_AGAIN: &str = "TRYAGAIN ";
 const BEHIND: &str = "UNAVAILABLE an earlier command for this slot was refused, and must go first";
 

@@ -1,6 +1,6 @@
 //! Moves bytes between clients' sockets and a node's [`ClientPort`].
 
-use crate::arrivals::{Arrival, Calendar, note_arrivals};
+use crate::arrivals::{Almanac, Arrival, note_arrivals, peek_arrival};
 use crate::clock;
 use crate::driver::Source;
 use crate::listener::{Listener, TURNS_FOR_BACKLOG};
@@ -8,13 +8,14 @@ use crate::lobby::Lobby;
 use crate::readiness::Readiness;
 use crate::send_thread::SendThread;
 use crate::stream::Stream;
-use crate::sys::{has_hung_up, sight, unread_bytes};
+use crate::sys::{glimpse, has_hung_up, unread_bytes};
 use crate::tls::Acceptor;
 use mio::event::Event;
 use mio::net::TcpStream;
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{self, FULL_BYTES, GRACE, PAUSE_MIN};
+use scatterback_protocol::door::{self, Read};
 use scatterback_protocol::machine::{ClientId, ClientPort};
+use scatterback_protocol::stamp::GRACE;
 use slab::Slab;
 use std::collections::VecDeque;
 use std::io::{ErrorKind, IoSlice, Write};
@@ -33,6 +34,8 @@ const ENDINGS_PER_TURN_MAX: usize = 32;
 const WRITES_PER_TURN_MAX: usize = 512;
 const BYTES_PER_TURN_MAX: usize = 2 << 20;
 const READ_BYTES_MAX: usize = 64 << 10;
+/// So little cannot have filled a socket, however small its packets.
+const HARMLESS_BYTES: usize = 1 << 10;
 /// Other clients' requests and replies get their turn between the parts of a large value.
 const WRITE_BYTES_MAX: usize = 64 << 10;
 /// So many connections get their replies ahead of what a turn has for peers and the disk.
@@ -64,14 +67,14 @@ pub struct Clients {
     to_write: VecDeque<usize>,
     /// The sockets whose hang-ups the port has yet to be told of.
     hung_up: Vec<usize>,
-    calendar: Calendar,
+    almanac: Almanac,
     /// While connections wait to be accepted: how many had ever arrived by each of some times.
     crowds: VecDeque<(u64, Time)>,
     /// The connections that had arrived by then are accepted.
     accepted_until: Time,
-    /// The input that had arrived by then has had its events.
+    /// When the last poll began. What had arrived by then has had its events.
     noticed_until: Time,
-    /// The same, a turn earlier.
+    /// The same for the poll before.
     noticed_before: Time,
     /// So many turns have left connections waiting, and have not been made up for.
     crowded_turns: usize,
@@ -84,8 +87,13 @@ struct Socket {
     broken: bool,
     /// How much it has sent, for as long as it is a stranger.
     bytes_as_stranger: Option<usize>,
-    /// That of the last data that was read, until its hang-up has been dated.
-    arrival: Option<Arrival>,
+    /// That of the last data that was read.
+    arrival: Arrival,
+    /// The same on this process's clock, if the kernel gives dates.
+    date: Time,
+    /// Whatever is unread has come after this.
+    idle_at: Time,
+    is_hang_up_dated: bool,
     /// Whether its key is in the queue of that name already.
     in_to_read: bool,
     in_to_write: bool,
@@ -107,7 +115,7 @@ impl Clients {
             to_see_off: VecDeque::new(),
             to_write: VecDeque::new(),
             hung_up: Vec::new(),
-            calendar: Calendar::default(),
+            almanac: Almanac::default(),
             crowds: VecDeque::new(),
             accepted_until: Time(0),
             noticed_until: Time(0),
@@ -116,11 +124,20 @@ impl Clients {
         }
     }
 
+    /// The driver is about to poll for events.
+    #[inline]
+    pub fn begin_poll(&mut self, now: Time) {
+        self.noticed_before = std::mem::replace(&mut self.noticed_until, now);
+    }
+
     pub fn notice(&mut self, key: usize, event: &Event) {
         let Some(socket) = self.sockets.get_mut(key) else {
             return;
         };
         let (was_full, was_ending) = (socket.readiness.full, socket.readiness.ending);
+        if !socket.readiness.readable {
+            socket.idle_at = socket.idle_at.max(self.noticed_before);
+        }
         socket.readiness.notice(event);
         if socket.readiness.ending && !was_ending || event.is_error() && !socket.broken {
             self.hung_up.push(key);
@@ -145,7 +162,7 @@ impl Clients {
         for key in std::mem::take(&mut self.hung_up) {
             match (self.sockets.get(key)).is_some_and(|it| it.stream.awaits_hello()) {
                 true => self.close(key, port),
-                false => self.look(key, port),
+                false => self.look(key, self.noticed_before, port),
             }
         }
         // A listener that has failed counts as empty, or writes would wait for as long as that lasts. Under
@@ -164,14 +181,16 @@ impl Clients {
         port.set_hang_ups_told_until(self.accepted_until);
     }
 
-    /// The driver last looked for events after `looked`. Returns whether it has read anything.
-    pub fn receive(
-        &mut self,
-        (looked, now): (Time, Time),
-        scratch: &mut [u8],
-        port: &mut dyn ClientPort,
-    ) -> bool {
-        self.noticed_before = std::mem::replace(&mut self.noticed_until, looked);
+    /// It must come last before the node is polled.
+    #[inline]
+    pub fn tell_of_poll(&self, port: &mut dyn ClientPort) {
+        let unread_since = self.to_read.front().map_or(Time::NEVER, |it| it.1 + GRACE);
+        port.note_poll(self.noticed_until.min(unread_since));
+    }
+
+    /// Returns whether it has read anything.
+    pub fn receive(&mut self, now: Time, scratch: &mut [u8], port: &mut dyn ClientPort) -> bool {
+        self.almanac.follow(now);
         self.make_room(port);
         self.find_hang_ups(now, port);
         // A flood has short lulls, so each turn without a crowd makes up for only one with.
@@ -200,31 +219,29 @@ impl Clients {
             bytes += self.read(next, &mut scratch[..READ_BYTES_MAX], port);
         }
         for _ in 0..self.to_greet.len().min(HELLOS_PER_TURN_MAX) {
-            let next = (self.to_greet.call_next().expect("it has so many"), looked);
+            let next = (self.to_greet.call_next().expect("it has so many"), now);
             bytes += self.read(next, &mut scratch[..READ_BYTES_MAX], port);
         }
         bytes > 0
     }
 
-    fn look(&mut self, key: usize, port: &mut dyn ClientPort) {
-        let Some(socket) = self.sockets.get(key) else {
+    /// The socket had no hang-up at `told_until`, unless that has been told.
+    fn look(&mut self, key: usize, told_until: Time, port: &mut dyn ClientPort) {
+        let Some(socket) = self.sockets.get_mut(key) else {
             return;
         };
-        let (now, sighting) = late::look(clock::now, || sight(socket.stream.socket.as_raw_fd()));
-        if matches!(sighting.socket, late::Socket::HungUp | late::Socket::Reset) {
-            self.date_hang_up(key, port);
+        let (now, fd) = (clock::now(), socket.stream.socket.as_raw_fd());
+        let sighting = glimpse(fd, true);
+        if matches!(sighting.socket, door::Socket::HungUp | door::Socket::Reset)
+            && !std::mem::replace(&mut socket.is_hang_up_dated, true)
+        {
+            // A client's newer write comes after its close, so the date of its last data will do.
+            let unread = peek_arrival(fd).inspect_err(|_| socket.broken = true);
+            let after = socket.idle_at.max(socket.date);
+            let date = (self.almanac).date(unread.unwrap_or_default(), after, clock::now());
+            port.date_hang_up(ClientId(key), date.unwrap_or(socket.date.max(told_until)));
         }
-        port.observe(ClientId(key), now, sighting);
-    }
-
-    fn date_hang_up(&mut self, key: usize, port: &mut dyn ClientPort) {
-        let socket = &mut self.sockets[key];
-        if let Some(last) = socket.arrival.take() {
-            match (self.calendar).date_close(socket.stream.socket.as_raw_fd(), last) {
-                Ok(at) => port.date_hang_up(ClientId(key), at),
-                Err(_) => socket.broken = true,
-            }
-        }
+        port.observe(ClientId(key), now, sighting, told_until);
     }
 
     /// Sends a few short replies, ahead of the turn's other sends. Long ones are passed over, since
@@ -294,7 +311,6 @@ impl Clients {
             .send_thread
             .register(stream, Source::Client(key).into())
         {
-            self.hung_up.extend(ending.then_some(key));
             let readiness = Readiness {
                 readable: has_input,
                 ending,
@@ -302,6 +318,7 @@ impl Clients {
             };
             port.open(ClientId(key));
             port.set_address(ClientId(key), addr);
+            port.date_connection(ClientId(key), self.accepted_until);
             let is_stranger = session.is_some() || port.awaits_login(ClientId(key));
             if is_stranger {
                 self.strangers.enter(key, addr.ip());
@@ -311,10 +328,16 @@ impl Clients {
                 readiness,
                 broken: false,
                 bytes_as_stranger: is_stranger.then_some(0),
-                arrival: Some(Arrival::default()),
+                arrival: Arrival::default(),
+                date: Time(0),
+                idle_at: self.accepted_until,
+                is_hang_up_dated: false,
                 in_to_read: false,
                 in_to_write: false,
             });
+            if ending {
+                self.look(key, self.accepted_until, port);
+            }
             self.plan_read_since(key, self.accepted_until);
             self.make_room(port);
         }
@@ -353,7 +376,7 @@ impl Clients {
     /// Makes one read, and returns how many bytes that counts as in this turn.
     fn read(
         &mut self,
-        (key, since): (usize, Time),
+        (key, _): (usize, Time),
         buffer: &mut [u8],
         port: &mut dyn ClientPort,
     ) -> usize {
@@ -361,39 +384,51 @@ impl Clients {
             return 0;
         };
         socket.in_to_read = false;
-        let is_over = socket.broken && !port.wants_no_replies(ClientId(key));
+        let is_over = socket.broken && !port.runs_after_reset(ClientId(key));
         if !is_over && !port.wants_input(ClientId(key)) {
             return 0;
         }
-        let mut unwanted = Arrival::default();
-        let last = socket.arrival.as_mut().unwrap_or(&mut unwanted);
-        let result = socket.stream.read_with_arrival(buffer, last);
+        let (began, fd) = (clock::now(), socket.stream.socket.as_raw_fd());
+        if socket.idle_at + GRACE < began
+            && !socket.readiness.ending
+            && unread_bytes(fd) > HARMLESS_BYTES
+        {
+            self.look(key, self.noticed_before, port);
+        }
+        let socket = &mut self.sockets[key];
+        let result = socket.stream.read_with_arrival(buffer, &mut socket.arrival);
         let tls_work = socket.stream.take_tls_work();
         self.review_stranger(key, *result.as_ref().unwrap_or(&0), port);
         let socket = &mut self.sockets[key];
         match result {
             Ok(length @ 1..) if !is_over => {
-                socket
-                    .readiness
-                    .after_read(length == buffer.len() || socket.stream.stopped_early());
-                port.receive(ClientId(key), &buffer[..length]);
-                // The port cannot tell a pause from idle time, and knows of no wait behind other sockets.
-                if length >= FULL_BYTES
-                    && (since + GRACE < self.noticed_before || since + PAUSE_MIN < clock::now())
-                {
-                    port.note_neglect(ClientId(key), since);
+                let is_drained = length < buffer.len() && !socket.stream.stopped_early();
+                socket.readiness.after_read(!is_drained);
+                let (idle_at, ended) = (socket.idle_at, clock::now());
+                let arrived = self.almanac.date(socket.arrival, idle_at, ended);
+                socket.date = arrived.unwrap_or(socket.date);
+                if is_drained {
+                    socket.idle_at = began;
                 }
+                let read = Read {
+                    idle_at,
+                    arrived,
+                    began,
+                    ended,
+                    backlog_bytes: length,
+                    is_drained,
+                };
+                port.receive_dated(ClientId(key), &buffer[..length], read);
                 self.plan_read(key);
                 return length + tls_work;
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 socket.readiness.readable = false
             }
-            _ if result.is_ok() && !is_over || port.wants_no_replies(ClientId(key)) => {
+            _ if result.is_ok() && !is_over || port.runs_after_reset(ClientId(key)) => {
                 socket.readiness.readable = false;
                 // The close may have come since the events were taken, and long after the request.
-                self.look(key, port);
-                self.date_hang_up(key, port);
+                self.look(key, self.noticed_before, port);
                 port.end_input(ClientId(key));
             }
             _ => self.close(key, port),
@@ -403,7 +438,7 @@ impl Clients {
 
     fn write(&mut self, key: usize, port: &mut dyn ClientPort) -> usize {
         if port.wants_look(ClientId(key)) {
-            self.look(key, port);
+            self.look(key, self.noticed_before, port);
         }
         let Some(socket) = self.sockets.get_mut(key) else {
             return 0;
@@ -411,7 +446,7 @@ impl Clients {
         socket.in_to_write = false;
         let output = port.output(ClientId(key));
         let output = &output[..output.len().min(WRITE_BYTES_MAX)];
-        if socket.broken && port.wants_no_replies(ClientId(key)) {
+        if socket.broken && port.runs_after_reset(ClientId(key)) {
             return port.output(ClientId(key)).len();
         } else if output.is_empty() || socket.readiness.full {
             return 0;
@@ -425,8 +460,8 @@ impl Clients {
             });
         socket.readiness.full = sent < output.len();
         // The rest of its input is to run, and the port must know that no reply gets through.
-        if socket.broken && port.wants_no_replies(ClientId(key)) {
-            self.look(key, port);
+        if socket.broken && port.runs_after_reset(ClientId(key)) {
+            self.look(key, self.noticed_before, port);
         }
         sent
     }
@@ -438,7 +473,7 @@ impl Clients {
         };
         let has_room = socket.broken || !socket.readiness.full;
         let can_send = has_room && !port.output(ClientId(key)).is_empty();
-        let is_over = socket.broken && !port.wants_no_replies(ClientId(key));
+        let is_over = socket.broken && !port.runs_after_reset(ClientId(key));
         if is_over || (!can_send && port.is_finished(ClientId(key))) {
             return self.close(key, port);
         }
@@ -452,7 +487,7 @@ impl Clients {
     }
 
     fn plan_read(&mut self, key: usize) {
-        self.plan_read_since(key, self.noticed_until);
+        self.plan_read_since(key, self.noticed_before);
     }
 
     fn plan_read_since(&mut self, key: usize, since: Time) {

@@ -8,7 +8,7 @@ use super::thread::Thread;
 use super::{Id, Incarnation};
 use crate::dice::Dice;
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{self, Sighting};
+use scatterback_protocol::door::{self, Read, Sighting};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ pub(crate) struct Sockets {
     all: Vec<Socket>,
     /// For each process, the sockets that it has open, by its own numbers for them.
     open: Vec<Vec<Option<usize>>>,
+    /// When each last read its sockets, by its own clock.
+    polled_at: Vec<Time>,
 }
 
 struct Socket {
@@ -29,9 +31,10 @@ struct Socket {
     is_input_ended: bool,
     is_hang_up_told: bool,
     is_closed_by_client: bool,
-    /// When the last data arrived, and the last of anything.
+    /// When the last data arrived.
     data_at: Time,
-    packet_at: Time,
+    /// When it was last found empty, by the node's clock.
+    idle_at: Time,
     /// When all that was sent to the client will have been acknowledged.
     acknowledged_at: Time,
 }
@@ -65,13 +68,12 @@ impl Socket {
     fn sight(&self, now: Time) -> Sighting {
         Sighting {
             socket: match self.unread.len() {
-                _ if self.is_closed_by_client => late::Socket::Reset,
-                _ if self.is_hang_up_told => late::Socket::HungUp,
-                late::FULL_BYTES.. => late::Socket::Full,
-                _ => late::Socket::Open,
+                _ if self.is_closed_by_client => door::Socket::Reset,
+                _ if self.is_hang_up_told => door::Socket::HungUp,
+                door::FULL_BYTES.. => door::Socket::Full,
+                _ => door::Socket::Open,
             },
-            since_data: now - self.data_at,
-            since_packet: now - self.packet_at,
+            is_reading: false,
             has_unacknowledged: now < self.acknowledged_at,
         }
     }
@@ -86,6 +88,7 @@ impl Sockets {
         Sockets {
             all: Vec::new(),
             open: vec![Vec::new(); processes],
+            polled_at: vec![Time(0); processes],
         }
     }
 
@@ -102,7 +105,7 @@ impl Sockets {
             is_hang_up_told: false,
             is_closed_by_client: false,
             data_at: cx.now,
-            packet_at: cx.now,
+            idle_at: Time(0),
             acknowledged_at: cx.now,
         });
         if place.is_running() {
@@ -145,7 +148,6 @@ impl Sockets {
             SocketEvent::InputEnds => self.all[index].is_input_ended = true,
             SocketEvent::ClientCloses => self.all[index].is_closed_by_client = true,
         }
-        self.all[index].packet_at = cx.now;
         Some(Arrival::AtNode(node.id))
     }
 
@@ -159,6 +161,8 @@ impl Sockets {
         thread: &mut Thread,
     ) {
         let mut has_more = false;
+        let polled_at = std::mem::replace(&mut self.polled_at[node], reading).min(reading);
+        port.note_poll(reading);
         for (number, entry) in self.open[node].iter_mut().enumerate() {
             let Some(socket) = entry.map(|index| &mut self.all[index]) else {
                 continue;
@@ -166,16 +170,27 @@ impl Sockets {
             let client = ClientId(number);
             if !std::mem::replace(&mut socket.is_accepted, true) {
                 port.open(client);
+                port.date_connection(client, polled_at);
+                socket.idle_at = polled_at;
             }
+            // A clock that has hidden a pause would put it further back.
+            let arrived = reading.back_by(cx.now - socket.data_at).max(socket.idle_at);
             if socket.is_input_ended && !std::mem::replace(&mut socket.is_hang_up_told, true) {
-                port.observe(client, reading, socket.sight(cx.now));
+                port.date_hang_up(client, arrived);
+                port.observe(client, reading, socket.sight(cx.now), polled_at);
             }
             if !socket.unread.is_empty() && port.wants_input(client) {
                 let length = match cx.rng.one_in(16) {
                     true => cx.rng.usize(1..=socket.unread.len()),
                     false => socket.unread.len(),
                 };
-                port.receive(client, socket.unread.drain(..length).as_slice());
+                let read = Read {
+                    idle_at: socket.idle_at,
+                    arrived: Some(arrived),
+                    is_drained: length == socket.unread.len(),
+                    ..Read::at_once(socket.unread.len(), reading)
+                };
+                port.receive_dated(client, socket.unread.drain(..length).as_slice(), read);
                 has_more |= socket.has_input() || socket.is_closed_by_client;
             } else if socket.is_closed_by_client {
                 port.close(client);
@@ -183,6 +198,9 @@ impl Sockets {
             } else if socket.is_input_ended && port.wants_input(client) {
                 socket.is_input_ended = false;
                 port.end_input(client);
+            }
+            if socket.unread.is_empty() {
+                socket.idle_at = reading;
             }
         }
         if has_more {
@@ -200,11 +218,17 @@ impl Sockets {
     ) {
         while let Some(client) = port.next_ready() {
             let socket = self.open[node][client.0].expect("only an open connection can be ready");
-            if port.wants_look(client) {
-                port.observe(client, reading, self.all[socket].sight(cx.now));
+            let has_looked = port.wants_look(client);
+            if has_looked {
+                port.observe(
+                    client,
+                    reading,
+                    self.all[socket].sight(cx.now),
+                    self.polled_at[node],
+                );
             }
             let bytes = port.output(client).to_vec();
-            let wants_poll = port.advance(client, bytes.len());
+            let wants_poll = port.advance(client, bytes.len()) || has_looked;
             let is_finished = port.is_finished(client);
             if is_finished {
                 port.close(client);

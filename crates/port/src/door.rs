@@ -1,0 +1,131 @@
+//! The node as the door of one direct client: it stamps the writes, and looks for the client when one is late
+//! (rule: no-late-writes).
+
+use scatterback_protocol::Time;
+use scatterback_protocol::door::{Dates, Prospect, Read, Sighting, Socket, Verdict, Visitor};
+use scatterback_protocol::stamp::Stamp;
+
+#[derive(Default)]
+pub struct Door {
+    pub visitor: Visitor,
+    /// Of the last read. They hold for all earlier input too, since its client was there to send more.
+    dates: Dates,
+    /// What the looks after late writes have shown.
+    seen_min: Time,
+    front: Front,
+    /// All that the client will ever send has been read.
+    pub has_input_ended: bool,
+    /// It has hung up, and the rest of its input is wanted to see which keys that writes.
+    pub is_scouted: bool,
+    /// Some of that may write any key.
+    pub writes_unknown: bool,
+    /// There is no memory to look for its close.
+    pub must_not_read_on: bool,
+    /// By the last read or look, more has arrived than has been read.
+    pub is_backed_up: bool,
+}
+
+/// How the front request has fared.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Front {
+    #[default]
+    NotLate,
+    AwaitsLook,
+    /// An acknowledgement will tell, or the rest of the input.
+    Undecided,
+    /// It is to run again, since its client was still there after the refusal.
+    Repeated,
+    Abandoned,
+}
+
+impl Door {
+    #[inline]
+    pub fn note_read(&mut self, read: Read) {
+        self.dates = self.visitor.note_read(read);
+    }
+
+    /// For an attempt at the front request. The driver has told of all closes until `polled_at`.
+    #[inline]
+    pub fn stamp(&mut self, writer: u64, polled_at: Time, now: Time) -> Stamp {
+        self.visitor.note_poll(polled_at);
+        self.dates = self.visitor.settle(self.dates);
+        Stamp {
+            date: self.dates.date,
+            seen: self.seen(),
+            deadline: self.dates.deadline,
+            sent: now,
+            writer,
+            is_repeat: self.front == Front::Repeated,
+            ..Stamp::default()
+        }
+    }
+
+    /// The front request is late. Returns false if it is to be left out, and otherwise asks for a look.
+    pub fn appeal(&mut self) -> bool {
+        let is_abandoned = self.front == Front::Abandoned;
+        self.front = Front::AwaitsLook;
+        !is_abandoned
+    }
+
+    /// Returns whether the front request need wait no longer.
+    pub fn observe(
+        &mut self,
+        now: Time,
+        sighting: Sighting,
+        told_until: Time,
+        prospect: Prospect,
+    ) -> bool {
+        self.visitor.observe(now, sighting, told_until);
+        self.is_backed_up = sighting.socket == Socket::Full;
+        self.is_in_doubt() && self.judge(now, prospect)
+    }
+
+    /// The same for a look that was made at that time.
+    pub fn judge(&mut self, looked_at: Time, prospect: Prospect) -> bool {
+        let (front, seen) = match self.visitor.after_late(self.seen(), prospect) {
+            Verdict::There => (Front::Repeated, looked_at),
+            Verdict::WasThere(at) => (Front::NotLate, at),
+            Verdict::Undecided => (Front::Undecided, Time(0)),
+            Verdict::Gone => (Front::Abandoned, Time(0)),
+        };
+        (self.front, self.seen_min) = (front, self.seen_min.max(seen));
+        front != Front::Undecided
+    }
+
+    /// The front request has its reply.
+    #[inline]
+    pub fn finish(&mut self) {
+        self.front = Front::NotLate;
+    }
+
+    #[inline]
+    pub fn awaits_look(&self) -> bool {
+        self.front == Front::AwaitsLook
+    }
+
+    /// Whether the front request is late, and it is not known yet what is to become of it.
+    #[inline]
+    pub fn is_in_doubt(&self) -> bool {
+        matches!(self.front, Front::AwaitsLook | Front::Undecided)
+    }
+
+    /// A poll shows enough of most clients. A loader's socket is looked at so that its writes are seldom late.
+    #[inline]
+    pub fn wants_look(&self, is_urgent: bool, now: Time) -> bool {
+        self.awaits_look()
+            || self.visitor.may_hide_close(now) && (is_urgent || self.visitor.wants_look(now))
+            || self.visitor.has_hung_up() && self.visitor.wants_look(now)
+    }
+
+    /// Whether it has hung up without a wait that shows, or has shown since that it still reads.
+    #[inline]
+    pub fn is_hasty(&self) -> bool {
+        self.visitor.has_hung_up()
+            && (!self.visitor.has_outstayed(self.dates) || self.visitor.still_reads())
+    }
+
+    #[inline]
+    fn seen(&self) -> Time {
+        self.visitor.seen(self.dates).max(self.seen_min)
+    }
+}
