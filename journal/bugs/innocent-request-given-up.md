@@ -8,7 +8,7 @@
 
 **Fix.** A request cannot have killed a node that never had it. The proxy and the Rust client note which nodes leave the map. Each such node that has left since the request's first loss, or up to 250 ms before, excuses one death. At most three are excused, since two fatal requests that kill at the same time would otherwise excuse each other for ever.
 
-**Test.** `a_request_rides_out_five_deaths_if_masters_that_never_had_it_die_too`, in [doubts.rs](../../crates/proxy/tests/doubts.rs), and `a_request_rides_out_more_deaths_if_masters_that_never_had_it_die_too`, in [the client's outcomes.rs](../../crates/client/tests/outcomes.rs).
+**Test.** `a_request_rides_out_five_deaths_if_masters_that_never_had_it_die_too`, in [doubts.rs](../../crates/proxy/tests/proxy/doubts.rs), and `a_request_rides_out_more_deaths_if_masters_that_never_had_it_die_too`, in [the client's outcomes.rs](../../crates/client/tests/outcomes.rs).
 
 **Cost.** A fatal request can cost six nodes instead of three if others leave meanwhile, whether by a fault, a drain or another fatal request.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A second copy is made under a `WATCH` of the new key, and only if that key still holds the first copy. If only the new key has changed, the old one is deleted. If both have changed, or the new one is gone, the old key stays and the answer is `-INDOUBT`.
 
-**Test.** `a_second_copy_of_a_renamed_key_replaces_only_the_first`, in [doubts.rs](../../crates/proxy/tests/doubts.rs).
+**Test.** `a_second_copy_of_a_renamed_key_replaces_only_the_first`, in [doubts.rs](../../crates/proxy/tests/proxy/doubts.rs).
 
 **Cost.** Two more round trips for each further copy. A key that others keep writing under both names can now end in `-INDOUBT` with both keys there.
 

@@ -64,10 +64,20 @@ struct Place {
 
 /// What a later request is going to write.
 #[derive(Clone, Copy)]
-pub enum Wanted<'a> {
-    Keys(Slot, &'a Named),
+pub enum Wanted {
+    /// Those that it has named.
+    Keys(Slot),
     Slot(Slot),
     All,
+}
+
+impl Wanted {
+    pub fn slot(self) -> Option<Slot> {
+        match self {
+            Wanted::Keys(slot) | Wanted::Slot(slot) => Some(slot),
+            Wanted::All => None,
+        }
+    }
 }
 
 impl Departed {
@@ -251,15 +261,12 @@ impl Departed {
 
     /// What a write with this number has to wait for, if anything.
     #[inline]
-    pub fn ahead_of(&mut self, number: u64, wanted: Wanted, now: Time) -> Option<Cause> {
+    pub fn ahead_of(&mut self, number: u64, (wanted, named): (Wanted, &Named), now: Time) -> Option<Cause> {
         if self.is_empty() {
             return None;
         }
         let first_on = |subject| self.claims.range((subject, 0)..(subject, number)).next();
-        let slot = match wanted {
-            Wanted::Keys(slot, _) | Wanted::Slot(slot) => Some(slot),
-            Wanted::All => None,
-        };
+        let slot = wanted.slot();
         if now < self.patience_ends(number)
             && (self.told_until.is_some_and(|it| it < number)
                 || first_on(ANY).or(first_on((slot, None))).is_some())
@@ -268,7 +275,7 @@ impl Departed {
         }
         let in_slots = self.claims.range(((slot, Some(0)), 0)..);
         let &(subject, ahead) = match wanted {
-            Wanted::Keys(_, named) => named.hashes().find_map(|it| first_on((slot, Some(it)))),
+            Wanted::Keys(_) => named.hashes().find_map(|it| first_on((slot, Some(it)))),
             _ => (in_slots.take_while(|it| slot.is_none() || it.0.0 == slot))
                 .find(|it| it.1 < number && (it.0.1.is_some() || now < self.patience_ends(number))),
         }?;

@@ -40,7 +40,6 @@ mod decimal;
 mod departed;
 mod failovers;
 pub mod families;
-mod forgotten;
 pub mod guesses;
 mod host;
 pub mod jobs;
@@ -83,6 +82,3 @@ pub use shared::Config;
 pub use table::{Command, Keys, reference};
 pub use timer::TimeLimit;
 pub use users::{PasswordHash, Role, User, role_of};
-
-/// From feature level 7 on, the refusal of a command after `CLIENT PARTS ON`.
-pub const SEND_WHOLE: &str = "CROSSSLOT a request across slots must now be sent whole";

@@ -40,8 +40,6 @@ pub struct Session {
     pub no_hold: bool,
     /// It has sent `CLIENT SHARED ON`, since it carries many clients' requests.
     pub is_shared: bool,
-    /// It has sent `CLIENT PARTS ON`: each of its commands is one slot's part of a command across slots.
-    pub sends_parts: bool,
     /// It has sent `CLIENT ORDERED ON`.
     pub is_ordered: bool,
     /// The version that it gave with that. A node with an older map does not publish for it.
@@ -61,7 +59,7 @@ pub struct Session {
     /// The last request, if the port has yet to answer it.
     pub inquiry: Option<Box<Inquiry>>,
     /// How far an unfinished `FLUSHALL` has come.
-    pub flush_cursor: Option<u64>,
+    pub flush_cursor: Option<Box<u64>>,
     /// That has left a key which may still hold some of what it was to delete.
     pub is_flush_partial: bool,
     pub listing: Option<Box<Listing>>,
@@ -74,6 +72,8 @@ pub struct Session {
     pub requests: u64,
     /// When the front request was first run, if that was in an earlier turn.
     pub began: Option<Time>,
+    /// That of its last write, on the cluster's clock, if this node is its door.
+    pub(crate) last_date: Time,
     pub freshness: Freshness,
     /// What the front request is blocked for.
     pub wait: Option<Box<Wait>>,

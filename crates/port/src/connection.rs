@@ -565,6 +565,7 @@ impl Connection {
             is_first_in_line,
             standing: Standing {
                 stamp,
+                sent_by: None,
                 is_forwarded: false,
                 is_hasty: self.door.is_hasty(),
                 number,

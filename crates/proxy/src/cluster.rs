@@ -3,6 +3,7 @@
 use crate::clients::Clients;
 use crate::commands::waiters::Waiters;
 use crate::hang_ups::HangUps;
+use crate::kernel::Kernel;
 use crate::link::{Dial, Link};
 use crate::machine::{ColdSlots, Coldness, LinkClock, Order, Routes};
 use crate::map::{Map, Node};
@@ -92,8 +93,6 @@ pub struct Caller {
     pub may_publish: bool,
     /// The slot's keys are being fetched from the backups. Those of other slots must not wait for that.
     pub is_cold: bool,
-    /// The request is one slot's part of a command, which a node refuses once it could run the whole.
-    pub is_part: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -172,10 +171,6 @@ impl Routes for Cluster {
     fn outwaits(&self, refusal: &str) -> bool {
         self.outages.note(refusal, self.now(), self.timeout)
     }
-
-    fn has_yielding_writes(&self) -> bool {
-        self.home.has_yielding_writes()
-    }
 }
 
 impl Follower for Cluster {
@@ -217,21 +212,25 @@ impl Follower for Cluster {
 }
 
 impl Cluster {
-    pub fn new(config: &Config, clients: Rc<Clients>) -> std::io::Result<Cluster> {
+    pub fn new(
+        config: &Config,
+        clients: Rc<Clients>,
+        kernel: Rc<dyn Kernel>,
+    ) -> std::io::Result<Cluster> {
         let map = Arc::new(Map::empty());
         Ok(Cluster {
             timeout: config.timeout,
-            home: Rc::new(Home::new(&config.seeds)),
+            home: Rc::new(Home::new(&config.seeds).over(kernel.network())),
             clients,
             counters: Counters::default(),
             answerer: Cell::new(None),
             departures: RefCell::default(),
-            hang_ups: HangUps::new()?,
+            hang_ups: HangUps::new(kernel.clone()),
             guesses: RefCell::default(),
             order: Rc::default(),
             waiters: Waiters::default(),
             stuck: Stuck::default(),
-            send_threads: SendThreads::start()?,
+            send_threads: kernel.send_threads(),
             started_at: Instant::now(),
             id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..)),
             generation: Cell::new(0),
@@ -347,19 +346,6 @@ impl Cluster {
         UserId(position as u32)
     }
 
-    /// One for each login that a node has accepted, the proxy's own among them, and the latest first.
-    pub fn callers(&self) -> Vec<Caller> {
-        let Some(own) = self.access.get().login.clone() else {
-            return vec![Caller::default()];
-        };
-        self.register(own);
-        let caller = |position| Caller {
-            user: Some(UserId(position as u32)),
-            ..Caller::default()
-        };
-        (0..self.logins.borrow().len()).rev().map(caller).collect()
-    }
-
     pub fn link(&self, node: Node, caller: Caller, lane: Lane) -> Rc<Link> {
         let is_deep = caller.is_deep && matches!(lane, Lane::Reads | Lane::Writes);
         let may_publish = caller.may_publish && lane == Lane::Writes;
@@ -448,7 +434,6 @@ impl Cluster {
             login: caller.user.map(login),
             resp3: caller.resp3,
             is_read_only: caller.is_read_only,
-            carries_parts: caller.is_part,
             maps: self.maps.subscribe(),
             last_loss: self.last_loss.clone(),
             silence_max: SILENCE_MAX.min(self.timeout),

@@ -55,20 +55,16 @@ pub enum Timeout {
     BlockOptionMs,
 }
 
-/// How the proxy runs a command whose keys are in several slots.
+/// The commands whose keys may be in several slots without a lock on all of them, or with `--split-writes=off`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Split {
-    /// Once for each slot. The reply has an item for each key, in the keys' order: `MGET`.
+    /// Cluster libraries cut it by slot. The reply has an item for each key, in the keys' order: `MGET`.
     Values,
-    /// Once for each slot. The reply is the sum of the parts' replies: `DEL`.
+    /// The same, but the reply is the sum of the parts' replies: `DEL`.
     Sum,
-    /// Once for each slot, and only with `--split-writes`. The reply is `OK`: `MSET`.
-    AllOk,
-    /// By `DUMP`, `RESTORE` and `DEL`, and only with `--split-writes`.
-    Rename,
-    /// By waiting for all the lists, and then popping from one: `BLPOP`.
+    /// It waits for all its lists, and then pops from one: `BLPOP`.
     PopFirst,
-    /// By a pop and a push, and only with `--split-writes`: `LMOVE`.
+    /// It waits for its first list: `LMOVE`.
     Move,
 }
 

@@ -85,7 +85,7 @@ pub fn client(request: &mut Request) -> Outcome {
     match (Keyword::new(request.args[1]).as_str(), &request.args[2..]) {
         ("id", []) => reply.integer(session.id),
         ("clock", version) if version.is_empty() || version == [STAMP_VERSION.as_bytes()] => {
-            reply.integer(request.shared.written.reading(request.clock.now).0)
+            reply.integer(request.shared.written.clocks.reading(request.clock.now).0)
         }
         ("clock", [which]) if which.eq_ignore_ascii_case(b"steady") => {
             match request.host.steady_clock() {
@@ -134,10 +134,6 @@ pub fn client(request: &mut Request) -> Outcome {
         ("foresee", args @ [_, ..]) => crate::lookahead::announce(request, args)?,
         ("shared", [switch]) => {
             session.is_shared = is_on(switch)?;
-            reply.ok();
-        }
-        ("parts", [switch]) => {
-            session.sends_parts = is_on(switch)?;
             reply.ok();
         }
         ("no-hold", [switch]) => {

@@ -147,7 +147,7 @@ impl Trial {
         }
         self.hang_ups += 1;
         let waited_ms = if self.is_gentle { 0 } else { 20 };
-        self.rig.hang_up(client, waited_ms, self.is_gentle);
+        self.rig.hang_up(client, self.is_gentle);
         if !is_loader {
             self.rig.clients.end_input(ClientId(client));
         }

@@ -1,5 +1,5 @@
-//! The writes of clients that have closed at once, at a master that cannot remember what has come since
-//! (rule: no-late-writes).
+//! The undated writes of clients that have closed at once, at a master that cannot remember what has come
+//! since (rule: no-late-writes).
 
 use crate::late::{expiring_stamp, forward, rig};
 use crate::rig::{Rig, encode};
@@ -21,8 +21,9 @@ fn forget(newer: &str) -> (Rig, Stamp) {
     (rig, stamp)
 }
 
-fn write_much(rig: &mut Rig) {
-    (0..140).for_each(|_| drop(rig.ask(&format!("DEL{}", " x".repeat(1000)))));
+pub fn write_much(rig: &mut Rig) {
+    let pairs = String::from_iter((0..1000).map(|it| format!(" {{x}}{it} 1")));
+    (0..140).for_each(|_| assert_eq!(rig.ask(&format!("MSET{pairs}")), "+OK"));
 }
 
 #[test]
@@ -62,24 +63,7 @@ fn it_does_not_yield_to_a_forgotten_write_of_its_own_client() {
 }
 
 #[test]
-#[should_panic(expected = "the older write has run last")]
-fn known_bug_an_addition_follows_a_write_that_the_master_has_forgotten() {
-    let (mut rig, stamp) = forget("SET k new");
-    forward(&mut rig, 2, stamp, "APPEND k old");
-    assert_eq!(rig.ask("GET k"), "$3 new", "the older write has run last");
-}
-
-#[test]
-#[should_panic(expected = "the older write has run last")]
-fn known_bug_a_write_follows_a_deletion_that_has_left_no_trace() {
-    let (mut rig, stamp) = forget("DEL k");
-    forward(&mut rig, 2, stamp, "SET k old");
-    assert_eq!(rig.ask("GET k"), "$-1", "the older write has run last");
-}
-
-#[test]
-#[should_panic(expected = "the push is dropped")]
-fn known_bug_an_unread_push_is_dropped_for_a_trim_that_has_removed_nothing() {
+fn an_unread_push_is_not_dropped_for_a_trim_that_has_removed_nothing() {
     let (mut rig, stamp) = forget("SET k new");
     assert_eq!(rig.ask("RPUSH q a"), ":1");
     assert_eq!(forward(&mut rig, 2, stamp, "RPUSH q b"), ":2");

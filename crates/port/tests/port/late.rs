@@ -44,7 +44,7 @@ pub fn rig() -> Rig {
 /// The kernel has the close, and the driver has read these requests but not yet the end of the input.
 fn close_at_once(rig: &mut Rig, client: usize, requests: &str) {
     rig.clients.receive(ClientId(client), requests.as_bytes());
-    rig.hang_up(client, 0, true);
+    rig.hang_up(client, true);
 }
 
 /// Client 1 has filled its socket with `older` at the end, and hangs up after a wait. Its close is stuck until
@@ -59,7 +59,7 @@ fn hang_up_unseen(rig: &mut Rig, older: &str, newer: &str, still_reads: bool) {
     rig.clients.observe(ClientId(1), rig.clock.now, full);
     rig.wait_ms(100);
     assert!(!rig.ask(newer).is_empty());
-    rig.hang_up(1, 0, still_reads);
+    rig.hang_up(1, still_reads);
     rig.send(1, "PING");
     rig.discard_output(1);
     rig.send(1, older);
@@ -141,23 +141,6 @@ fn a_blocked_pop_is_not_late_for_the_push_that_it_has_waited_for() {
 }
 
 #[test]
-fn the_rest_of_a_transaction_skips_only_its_overwrites_of_overwritten_keys() {
-    let mut rig = rig();
-    let stamp = Stamp {
-        finishes: true,
-        ..expiring_stamp(&mut rig)
-    };
-    rig.ask("MSET {t}a new {t}b new {t}c new;DEL {t}d;INCR {t}n;APPEND {t}e x");
-    let part = "MULTI;MSET {t}a old {t}e old {t}f old;SET {t}d old EX 9;DEL {t}b;INCR {t}n;EXEC";
-    assert!(forward(&mut rig, 1, stamp, part).ends_with("*4 +OK +OK :0 :2"));
-    assert_eq!(forward(&mut rig, 2, stamp, "DEL {t}c {t}f"), ":1");
-    assert_eq!(
-        rig.ask("MGET {t}a {t}b {t}c {t}d {t}e {t}f"),
-        "*6 $3 new $3 new $3 new $-1 $3 old $-1"
-    );
-}
-
-#[test]
 fn a_client_that_has_given_up_undoes_no_later_change_and_its_other_writes_run() {
     for (newer, older) in CHANGES {
         let mut rig = rig();
@@ -188,7 +171,7 @@ fn a_client_that_gave_up_on_its_only_request_is_told_so() {
     rig.host.access = Access::Wait;
     rig.send(1, "SET k old;GET k;SET other v");
     rig.wait_ms(100);
-    rig.hang_up(1, 100, false);
+    rig.hang_up(1, false);
     rig.wait_ms(100);
     (rig.host.access, rig.host.inherited_until) = (Access::Open, rig.clock.now);
     rig.serve();
@@ -252,7 +235,7 @@ fn a_close_that_is_stuck_on_the_clients_machine_is_found_by_reading_on() {
             assert!(rig.clients.wants_input(ClientId(1)));
             rig.send_bytes(1, &b"APPEND k old\r\n".repeat(4000));
         }
-        rig.hang_up(1, 0, false);
+        rig.hang_up(1, false);
         rig.clients.end_input(ClientId(1));
         assert_eq!(rig.ask("GET k"), "$3 new");
         assert!(rig.read(1).starts_with("-LATE"));
@@ -306,7 +289,7 @@ fn nor_does_it_run_a_write_that_may_be_abandoned() {
         let mut rig = stall_deep_pipeline_without_memory(32, 1000);
         if is_close_within_reach {
             assert!(rig.clients.wants_input(ClientId(1)));
-            rig.hang_up(1, 0, false);
+            rig.hang_up(1, false);
             rig.clients.end_input(ClientId(1));
         } else {
             keep_sending(&mut rig);
@@ -344,7 +327,7 @@ fn a_large_write_that_was_given_up_behind_a_full_socket_replaces_no_newer_one() 
         rig.wait_ms(200);
         rig.ask("PING");
         rig.clients.receive(ClientId(1), rest);
-        rig.hang_up(1, 0, false);
+        rig.hang_up(1, false);
         rig.clients.end_input(ClientId(1));
         rig.wait_ms(10);
         rig.save();
@@ -414,7 +397,7 @@ fn held_writes_run_in_the_order_of_their_arrival_whatever_they_were_held_for() {
         cause(&mut rig);
         rig.send(1, "GETSET k old");
         rig.wait_ms(waited_ms);
-        rig.hang_up(1, waited_ms, false);
+        rig.hang_up(1, false);
         rig.clients.end_input(ClientId(1));
         rig.send(0, "SET k new");
         (rig.host.access, rig.host.writes) = (Access::Open, Writes::Open);
@@ -445,7 +428,7 @@ fn no_write_runs_late_behind_large_replies_that_waited_to_be_saved() {
     rig.send_bytes(1, &encode(&["SET", "large", &"v".repeat(500_000)]));
     rig.send(1, &format!("{}RESET;SET k old", "GET large;".repeat(17)));
     rig.wait_ms(100);
-    rig.hang_up(1, 100, false);
+    rig.hang_up(1, false);
     rig.clients.end_input(ClientId(1));
     assert_eq!(rig.ask("SET other v;SET k new"), "+OK");
     rig.discard_output(1);
@@ -574,7 +557,7 @@ pub fn write_behind_much_work(rig: &mut Rig, last: &[u8], still_reads: bool) -> 
     ]
     .concat();
     let (mut unread, mut turns) = (input.chunks(65_536), [0; 2]);
-    rig.hang_up(1, 0, still_reads);
+    rig.hang_up(1, still_reads);
     rig.clients.receive(ClientId(2), b"SET other new\r\n");
     rig.clients.receive(ClientId(0), b"SET k new\r\n");
     for _ in 0..2000 {
@@ -652,7 +635,7 @@ fn nor_because_its_value_was_long_on_its_way() {
             rig.serve();
         }
     }
-    rig.hang_up(1, 0, true);
+    rig.hang_up(1, true);
     rig.clients.end_input(ClientId(1));
     assert_eq!(rig.ask("APPEND k v"), ":200001");
 }

@@ -274,6 +274,11 @@ impl Clients {
                 self.to_write.push_back(key);
                 continue;
             }
+            // What the look shows may let a late write go on.
+            if port.wants_look(ClientId(key)) {
+                self.look(key, self.noticed_before, port);
+                poll_again = true;
+            }
             let sent = self.write(key, port);
             bytes += sent;
             poll_again |= sent > 0 && port.advance(ClientId(key), sent);
@@ -437,9 +442,6 @@ impl Clients {
     }
 
     fn write(&mut self, key: usize, port: &mut dyn ClientPort) -> usize {
-        if port.wants_look(ClientId(key)) {
-            self.look(key, self.noticed_before, port);
-        }
         let Some(socket) = self.sockets.get_mut(key) else {
             return 0;
         };

@@ -56,7 +56,6 @@ pub(super) struct Surroundings {
     departures: RefCell<Departures<Node>>,
     cold: ColdSlots,
     clocks: RefCell<BTreeMap<(SocketAddr, Option<u64>), LinkClock>>,
-    has_yielding_writes: bool,
     counters: Counters,
     senders: Arc<Senders>,
     /// Otherwise no request would be refused for being long.
@@ -111,7 +110,6 @@ impl Proxy {
             departures: RefCell::default(),
             cold: ColdSlots::default(),
             clocks: RefCell::default(),
-            has_yielding_writes: !cx.setup.mixed_builds,
             counters: Counters::default(),
             senders: Arc::new(Senders::with([index as u8; 12], || 0)),
             has_long_requests: cx.setup.long_requests,
@@ -362,10 +360,6 @@ impl Routes for Surroundings {
 
     fn cold(&self) -> &ColdSlots {
         &self.cold
-    }
-
-    fn has_yielding_writes(&self) -> bool {
-        self.has_yielding_writes
     }
 
     fn departures(&self) -> &RefCell<Departures<Node>> {

@@ -240,8 +240,12 @@ pub fn write_is_overtaken_before_a_crash(world: &mut World) {
 }
 
 fn write_much(world: &mut World, subject: Subject) {
-    let others = format!(" {}x", key_beside(world, subject)).repeat(1000);
-    (0..140).for_each(|_| drop(ask(world, subject, &format!("DEL{others}"))));
+    let (key, push) = (
+        key_beside(world, subject),
+        "redis.call('lpushx',KEYS[1]..i,1)",
+    );
+    let script = format!("EVAL for/**/i=1,1000 {push} 1 {key}x");
+    (0..140).for_each(|_| drop(ask(world, subject, &script)));
 }
 
 pub fn write_is_overtaken_long_ago(world: &mut World) {

@@ -1,14 +1,15 @@
-//! The moves that a snapshot has caught halfway.
+//! The moves between slots that a snapshot has caught halfway through a proxy of release 0.3 or earlier.
 //!
-//! Their [ledgers and transit lists](super::transit) must not be restored. Proxies would act on them
-//! while other keys are still missing, or put old elements into lists that the restore has kept. So each
-//! element that has not arrived is restored as a part of its source.
+//! Each slot had a *ledger*, a hash with a field for each move from or to it. The element waited in a *transit
+//! list* in its own slot, and the destination's ledger said whether it had arrived. Those keys are not restored.
+//! Each element that has not arrived is restored as a part of its source.
 
-use super::transit::{Transit, ledger_suffix};
+use scatterback_protocol::Slot;
 use scatterback_rdb::file::KeyRecord;
 use scatterback_rdb::{Blob, Value};
-use scatterback_resp::words::parse_integer;
 use std::collections::{BTreeMap, BTreeSet};
+
+const MOVING: &str = "-moving-";
 
 /// It is shown all keys of a snapshot, and then mends the lists as they are loaded.
 #[derive(Default)]
@@ -58,7 +59,9 @@ impl UnfinishedMoves {
         let place = Place {
             transit,
             is_left: words.next()? == b"LEFT",
-            life_ms: parse_integer(words.next()?).and_then(|ms| ms.try_into().ok()),
+            life_ms: str::from_utf8(words.next()?)
+                .ok()
+                .and_then(|ms| ms.parse().ok()),
         };
         let source = words.next()?.to_vec();
         self.places.entry(source).or_default().push(place);
@@ -101,4 +104,33 @@ impl UnfinishedMoves {
             }
         }
     }
+}
+
+/// One move. Its name tells all of this.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Transit {
+    id: u128,
+    from: Slot,
+    to: Slot,
+}
+
+impl Transit {
+    fn named(name: &[u8]) -> Option<Transit> {
+        let mut words = str::from_utf8(name).ok()?.split('-');
+        let id = u128::from_str_radix(words.next()?, 16).ok()?;
+        let mut slot = || Slot::try_from(words.next()?.parse::<u16>().ok()?).ok();
+        let (from, to) = (slot()?, slot()?);
+        Some(Transit { id, from, to })
+    }
+}
+
+fn ledger(slot: Slot) -> String {
+    slot.some_key() + MOVING
+}
+
+/// What follows the name of its slot's ledger, if a key begins with that.
+fn ledger_suffix(key: &[u8]) -> Option<&[u8]> {
+    let is_likely =
+        key.starts_with(b"{") && key.windows(MOVING.len()).any(|it| it == MOVING.as_bytes());
+    is_likely.then(|| key.strip_prefix(ledger(Slot::of(key)).as_bytes()))?
 }
