@@ -261,7 +261,12 @@ impl Departed {
 
     /// What a write with this number has to wait for, if anything.
     #[inline]
-    pub fn ahead_of(&mut self, number: u64, (wanted, named): (Wanted, &Named), now: Time) -> Option<Cause> {
+    pub fn ahead_of(
+        &mut self,
+        number: u64,
+        (wanted, named): (Wanted, &Named),
+        now: Time,
+    ) -> Option<Cause> {
         if self.is_empty() {
             return None;
         }

@@ -582,11 +582,12 @@ impl<'a> Request<'a> {
     pub(crate) fn await_turn(&mut self, wanted: Wanted) -> Outcome {
         (self.standing.refusals).map_or(Ok(()), Refusals::admit_write)?;
         let (departed, number) = (&mut self.shared.departed, self.standing.number);
-        let cause = match departed.ahead_of(number, (wanted, &self.shared.written.named), self.clock.now) {
-            None => return Ok(()),
-            Some(_) if Mutant::OvertakeDeparted.is_on() => return Ok(()),
-            Some(cause) => cause,
-        };
+        let cause =
+            match departed.ahead_of(number, (wanted, &self.shared.written.named), self.clock.now) {
+                None => return Ok(()),
+                Some(_) if Mutant::OvertakeDeparted.is_on() => return Ok(()),
+                Some(cause) => cause,
+            };
         departed.add_waiter(number, self.session.origin.client);
         Err(Stop::Held(wanted.slot().unwrap_or_default(), cause))
     }

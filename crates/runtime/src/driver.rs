@@ -437,7 +437,7 @@ impl<M: Machine> Driver<M> {
     fn wait_until(&mut self, due: Time) -> io::Result<Time> {
         let began = clock::now();
         if due <= began {
-            return self.collect_events(Duration::ZERO).map(|_| began);
+            return self.collect_events(Duration::ZERO, began).map(|_| began);
         }
         let awake_until = self.spin.as_mut().map_or(began, |spin| spin.until(began));
         self.is_spinning = awake_until > began;

@@ -3,8 +3,8 @@
 use super::run::{Brief, Output, Report, Setting};
 use super::task::{Task, Words};
 use super::{Jobs, Ticket, reruns};
-use crate::departed::Wanted;
 use crate::commit::{Commit, Progress};
+use crate::departed::Wanted;
 use crate::host::{Access, Host, Writes};
 use crate::outcome::{Cause, Outcome, Stop, refused, too_large};
 use crate::receipts::{self, RequestId};

@@ -1,8 +1,8 @@
 //! A participant's part in a trade, up to its vote.
 
 use super::{BATCH_BYTES, FREED_A_TURN, Heard, own_log};
-use crate::departed::Wanted;
 use crate::commit::{Obstacle, awaits_disk_room, current, fetch, stage, takes_writes};
+use crate::departed::Wanted;
 use crate::host::{Host, Writes};
 use crate::outcome::{OUT_OF_MEMORY, Outcome, Stop, refused, too_large};
 use crate::shared::Shared;
@@ -383,7 +383,12 @@ fn must_give_way<'k>(
         .attempts
         .number_of(*trade)
         .unwrap_or(heard.number);
-    let mut is_behind = || shared.departed.ahead_of(number, (Wanted::Keys(*slot), &written.named), now).is_some();
+    let mut is_behind = || {
+        shared
+            .departed
+            .ahead_of(number, (Wanted::Keys(*slot), &written.named), now)
+            .is_some()
+    };
     !written.named.is_empty()
         && (is_behind() && !Mutant::OvertakeDeparted.is_on()
             || written.is_kept(claim.writer, sent_by(heard, claim), now))

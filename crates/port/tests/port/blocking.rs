@@ -3,7 +3,8 @@
 use crate::rig::{Rig, START_MS, addr, encode};
 use scatterback_commands::{Access, Writes};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{Sighting, Socket, Stamp};
+use scatterback_protocol::door::Socket;
+use scatterback_protocol::late::Stamp;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use std::ops::RangeInclusive;
 
@@ -144,12 +145,7 @@ fn a_client_that_no_reply_can_reach_is_served_up_to_its_first_blocking_pop() {
         rig.ask("RPUSH q a");
         let requests = format!("INCR n\r\n{pop}\r\nINCR n\r\n");
         rig.clients.receive(ClientId(1), requests.as_bytes());
-        let reset = Sighting {
-            socket: Socket::Reset,
-            ..Sighting::default()
-        };
-        rig.sockets.insert(1, reset);
-        rig.clients.observe(ClientId(1), rig.clock.now, reset);
+        rig.show(1, Socket::Reset);
         rig.clients.end_input(ClientId(1));
         assert_eq!(rig.ask("INCRBY n 0; LPOP q"), ":1 $1 a", "{pop}");
     }

@@ -4,6 +4,7 @@
 use crate::rig::{Rig, START_MS};
 use fastrand::Rng;
 use scatterback_protocol::Time;
+use scatterback_protocol::door::Read;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -39,7 +40,7 @@ struct Client {
     unanswered: VecDeque<usize>,
     /// What the driver has yet to read, once it has told of the hang-up.
     unread: VecDeque<(Time, usize, String)>,
-    has_hung_up: bool,
+    hung_up_at: Option<Time>,
     /// Its closed socket has been sent a reply, so a reset is on its way.
     will_reset: bool,
 }
@@ -106,12 +107,19 @@ impl Trial {
     fn deliver(&mut self, client: usize, (number, text): (usize, String)) {
         self.requests[number].began = self.rig.clock.now;
         self.clients[client].unanswered.push_back(number);
-        self.rig.clients.receive(ClientId(client), text.as_bytes());
+        // What is read after the hang-up had come before it.
+        let now = self.rig.clock.now;
+        let read = Read::at_once(text.len(), self.clients[client].hung_up_at.unwrap_or(now));
+        self.rig
+            .clients
+            .receive_dated(ClientId(client), text.as_bytes(), read);
     }
 
     fn act(&mut self) {
+        // No two clients act in the same microsecond, which is what dates can tell apart.
+        self.rig.clock.now = self.rig.clock.now + Duration::from_micros(2);
         let client = self.rng.usize(..CLIENTS);
-        if self.clients[client].has_hung_up {
+        if self.clients[client].hung_up_at.is_some() {
             return;
         }
         let is_prompt = self.clients[client].unanswered.is_empty();
@@ -139,14 +147,13 @@ impl Trial {
             self.clients[client].unread.push_back((at, number, text));
         }
         let state = &mut self.clients[client];
-        state.has_hung_up = true;
+        state.hung_up_at = Some(self.rig.clock.now);
         let unread = state.unread.iter().map(|it| &it.1);
         for &number in state.unanswered.iter().chain(unread) {
             self.requests[number].hang_ups.1 = Some(self.hang_ups);
             self.requests[number].is_prompt = is_prompt;
         }
         self.hang_ups += 1;
-        let waited_ms = if self.is_gentle { 0 } else { 20 };
         self.rig.hang_up(client, self.is_gentle);
         if !is_loader {
             self.rig.clients.end_input(ClientId(client));
@@ -165,6 +172,7 @@ impl Trial {
             }
         }
         if self.wake <= now || self.rig.clients.has_news() {
+            self.rig.clients.note_poll(now);
             self.wake = self.rig.clients.serve(self.rig.clock, &mut self.rig.host);
             while let Some(appended) = self.rig.host.log.take_appended(1) {
                 self.rig.host.log.mark_saved(appended.last_seq);
@@ -199,7 +207,7 @@ impl Trial {
             }
         }
         if let Some(&front) = state.unanswered.front() {
-            let limit_ms = match (state.has_hung_up, self.is_gentle) {
+            let limit_ms = match (state.hung_up_at.is_some(), self.is_gentle) {
                 (false, true) => 1400,
                 _ => 13_000,
             };
@@ -209,13 +217,14 @@ impl Trial {
         }
         let was_sent_a_reply = !self.rig.clients.output(ClientId(client)).is_empty();
         self.rig.discard_output(client);
-        state.will_reset |= !self.is_gentle && state.has_hung_up && was_sent_a_reply;
+        state.will_reset |= !self.is_gentle && state.hung_up_at.is_some() && was_sent_a_reply;
         let is_reset = state.will_reset && self.rng.u8(..4) == 0;
         if self.rig.is_closed(client) || is_reset {
             let is_served = state.unanswered.is_empty() && state.unread.is_empty();
             assert!(is_served || !self.is_gentle, "requests were dropped");
             *state = Client::default();
             self.rig.sockets.remove(&client);
+            self.rig.closed.remove(&client);
             self.rig.clients.open(ClientId(client));
         }
     }
@@ -282,7 +291,7 @@ fn run(seed: u64) {
         }
         trial.turn();
     }
-    while (trial.clients.iter()).any(|it| it.has_hung_up || !it.unanswered.is_empty()) {
+    while (trial.clients.iter()).any(|it| it.hung_up_at.is_some() || !it.unanswered.is_empty()) {
         trial.turn();
     }
     (0..KEYS.len()).for_each(|key| trial.check_key(key));

@@ -4,7 +4,7 @@ use crate::rig::{Rig, addr, catching};
 use scatterback_commands::{Access, Writes};
 use scatterback_probes::Mutant;
 use scatterback_protocol::Slot;
-use scatterback_protocol::late::{Sighting, Socket};
+use scatterback_protocol::door::{Sighting, Socket};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 
 const TRY_AGAIN: &str = "-TRYAGAIN slot 15495 is not ready yet";

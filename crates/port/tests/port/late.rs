@@ -4,7 +4,8 @@
 use crate::rig::{Rig, START_MS, encode};
 use scatterback_commands::{Access, Config, Writes};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{READ_ON_BYTES, Sighting, Socket, Stamp, reading_in};
+use scatterback_protocol::door::{READ_ON_BYTES, Read, Sighting, Socket};
+use scatterback_protocol::late::{Stamp, reading_in};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use std::time::Duration;
 
@@ -43,6 +44,7 @@ pub fn rig() -> Rig {
 
 /// The kernel has the close, and the driver has read these requests but not yet the end of the input.
 fn close_at_once(rig: &mut Rig, client: usize, requests: &str) {
+    rig.clients.note_poll(rig.clock.now);
     rig.clients.receive(ClientId(client), requests.as_bytes());
     rig.hang_up(client, true);
 }
@@ -50,13 +52,7 @@ fn close_at_once(rig: &mut Rig, client: usize, requests: &str) {
 /// Client 1 has filled its socket with `older` at the end, and hangs up after a wait. Its close is stuck until
 /// `newer` has run.
 fn hang_up_unseen(rig: &mut Rig, older: &str, newer: &str, still_reads: bool) {
-    let full = Sighting {
-        socket: Socket::Full,
-        has_unacknowledged: true,
-        ..Sighting::default()
-    };
-    rig.sockets.insert(1, full);
-    rig.clients.observe(ClientId(1), rig.clock.now, full);
+    rig.show(1, Socket::Full);
     rig.wait_ms(100);
     assert!(!rig.ask(newer).is_empty());
     rig.hang_up(1, still_reads);
@@ -195,13 +191,7 @@ fn nor_does_one_whose_node_is_paused_just_before_it_sees_the_close() {
     (rig.clients).receive(ClientId(1), &b"INCR n\r\n".repeat(1000));
     rig.clients.serve(rig.clock, &mut rig.host);
     rig.clock.now = rig.clock.now + Duration::from_millis(100);
-    let sighting = Sighting {
-        socket: Socket::HungUp,
-        since_data: Duration::from_millis(100),
-        since_packet: Duration::from_millis(100),
-        has_unacknowledged: false,
-    };
-    rig.clients.observe(ClientId(1), rig.clock.now, sighting);
+    rig.hang_up(1, false);
     rig.clients.end_input(ClientId(1));
     assert_eq!(rig.ask("INCR n"), ":1001");
 }
@@ -314,14 +304,13 @@ fn a_large_write_that_was_given_up_behind_a_full_socket_replaces_no_newer_one() 
         let request = encode(&[b"SET".to_vec(), b"k".to_vec(), vec![b'v'; 200_000]]);
         let (paused_at, (first, rest)) = (rig.clock.now, request.split_at(65_536));
         rig.clock.now = paused_at + Duration::from_millis(100);
-        rig.clients.receive(ClientId(1), first);
-        let full = Sighting {
-            socket: Socket::Full,
-            ..Sighting::default()
+        let read = Read {
+            idle_at: paused_at,
+            ..Read::at_once(first.len(), rig.clock.now)
         };
-        match is_seen_full {
-            true => rig.clients.observe(ClientId(1), rig.clock.now, full),
-            false => rig.clients.note_neglect(ClientId(1), paused_at),
+        rig.clients.receive_dated(ClientId(1), first, read);
+        if is_seen_full {
+            rig.show(1, Socket::Full);
         }
         assert_eq!(rig.ask("SET k new"), "+OK");
         rig.wait_ms(200);

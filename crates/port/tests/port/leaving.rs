@@ -4,7 +4,7 @@
 use crate::rig::{Rig, encode};
 use allocation_counter::measure;
 use scatterback_commands::Config;
-use scatterback_protocol::late::{Sighting, Socket};
+use scatterback_protocol::door::Socket;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 
 const CLIENTS: std::ops::Range<usize> = 1..11;
@@ -83,19 +83,14 @@ fn the_keys_that_clients_wait_for_count_against_the_limit_on_buffers() {
 /// The socket is reset while an earlier reply is unsaved, so no look can tell any more.
 #[test]
 fn a_late_write_that_is_held_after_a_reset_does_not_keep_the_driver_busy() {
-    let (mut rig, waited) = (Rig::new(), std::time::Duration::from_millis(100));
+    let mut rig = Rig::new();
     rig.send(1, "SET a 1");
     rig.wait_ms(100);
-    let reset = Sighting {
-        socket: Socket::Reset,
-        since_data: waited,
-        since_packet: waited,
-        has_unacknowledged: false,
-    };
-    rig.clients.observe(ClientId(1), rig.clock.now, reset);
-    rig.host.inherited_until = rig.clock.now;
-    rig.send(1, "SET a 2");
-    assert_eq!(rig.clients.stats().requests, 1);
+    rig.clients.receive(ClientId(1), b"SET a 2\r\n");
+    rig.show(1, Socket::Reset);
+    rig.clock.now = rig.clock.now + std::time::Duration::from_millis(100);
+    rig.send(0, "SET a 3");
+    rig.look();
     rig.clients.advance(ClientId(1), 0);
     assert_eq!(rig.clients.next_ready(), None);
 }

@@ -230,7 +230,13 @@ impl Rig {
 
     /// The driver sees that the socket has just come into this state.
     pub fn show(&mut self, client: usize, socket: Socket) {
-        let (now, sighting) = (self.clock.now, Sighting { socket, ..Sighting::default() });
+        let (now, sighting) = (
+            self.clock.now,
+            Sighting {
+                socket,
+                ..Sighting::default()
+            },
+        );
         self.sockets.insert(client, sighting);
         self.clients.note_poll(now);
         self.clients.observe(ClientId(client), now, sighting, now);

@@ -3,7 +3,7 @@ use crate::sys::tcp_info;
 use What::{Close, Input};
 use mio::{Events, Poll};
 use scatterback_protocol::Addr;
-use scatterback_protocol::late::Sighting;
+use scatterback_protocol::door::{FULL_BYTES, Sighting, Visitor};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Shutdown, TcpStream as Caller};
 use std::time::Duration;
@@ -17,7 +17,9 @@ struct Record {
     dates: BTreeMap<u16, Time>,
     /// The date of each hang-up that has been told.
     closes: BTreeMap<u16, Time>,
-    neglects: BTreeMap<u16, Time>,
+    /// Each client had not closed by then, as far as its first read and all polls show.
+    seen: BTreeMap<u16, Time>,
+    polled_at: Time,
     told_until: Time,
     looks: usize,
     /// None unless the test expects some.
@@ -41,6 +43,16 @@ impl ClientPort for Record {
     fn awaits_login(&self, client: ClientId) -> bool {
         self.has_users && self.strangers.contains(&client)
     }
+    fn date_connection(&mut self, _: ClientId, _: Time) {}
+    fn note_poll(&mut self, at: Time) {
+        self.polled_at = self.polled_at.max(at);
+    }
+    fn receive_dated(&mut self, client: ClientId, bytes: &[u8], read: Read) {
+        let mut visitor = Visitor::default();
+        let dates = visitor.note_read(read);
+        (self.seen.entry(self.numbers[&client])).or_insert(visitor.seen(dates).max(self.polled_at));
+        self.receive(client, bytes);
+    }
     fn receive(&mut self, client: ClientId, _: &[u8]) {
         self.strangers.remove(&client);
         self.inputs
@@ -50,11 +62,14 @@ impl ClientPort for Record {
     fn date_hang_up(&mut self, client: ClientId, at: Time) {
         self.dates.insert(self.numbers[&client], at);
     }
-    fn observe(&mut self, client: ClientId, _: Time, sighting: Sighting) {
-        if let (Some(resets), late::Socket::Reset) = (&mut self.resets, sighting.socket) {
+    fn observe(&mut self, client: ClientId, _: Time, sighting: Sighting, _: Time) {
+        if matches!(sighting.socket, door::Socket::Open | door::Socket::Full) {
+            return;
+        }
+        if let (Some(resets), door::Socket::Reset) = (&mut self.resets, sighting.socket) {
             return *resets += 1;
         }
-        assert_eq!(sighting.socket, late::Socket::HungUp);
+        assert_eq!(sighting.socket, door::Socket::HungUp);
         self.looks += 1;
         self.end_input(client);
     }
@@ -65,10 +80,7 @@ impl ClientPort for Record {
     fn set_hang_ups_told_until(&mut self, until: Time) {
         self.told_until = until;
     }
-    fn note_neglect(&mut self, client: ClientId, since: Time) {
-        self.neglects.entry(self.numbers[&client]).or_insert(since);
-    }
-    fn wants_no_replies(&self, _: ClientId) -> bool {
+    fn runs_after_reset(&self, _: ClientId) -> bool {
         false
     }
     fn wants_look(&self, _: ClientId) -> bool {
@@ -117,7 +129,7 @@ impl Rig {
         let mut first = rig.accepted();
         rig.turn_until(|rig| {
             send(&mut first, false);
-            rig.clients.sockets[0].arrival != Some(Arrival::default())
+            rig.clients.sockets[0].arrival != Arrival::default()
         });
         rig
     }
@@ -141,12 +153,13 @@ impl Rig {
     }
 
     fn turn(&mut self) {
-        let looked = self.poll();
-        self.receive(looked);
+        self.poll();
+        self.receive();
     }
 
-    fn poll(&mut self) -> Time {
-        let (looked, mut events) = (clock::now(), Events::with_capacity(2048));
+    fn poll(&mut self) {
+        let mut events = Events::with_capacity(2048);
+        self.clients.begin_poll(clock::now());
         self.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
         for event in &events {
             match event.token().into() {
@@ -154,16 +167,16 @@ impl Rig {
                 _ => self.clients.listener.notice(),
             }
         }
-        looked
     }
 
     /// As the driver does, it polls again after its reads.
-    fn receive(&mut self, looked: Time) {
+    fn receive(&mut self) {
         let (now, scratch) = (clock::now(), &mut vec![0; READ_BYTES_MAX]);
-        if (self.clients).receive((looked, now), scratch, &mut self.port) {
+        if (self.clients).receive(now, scratch, &mut self.port) {
             self.poll();
             self.clients.find_hang_ups(now, &mut self.port);
         }
+        self.clients.tell_of_poll(&mut self.port);
     }
 
     fn turn_until(&mut self, mut is_done: impl FnMut(&mut Rig) -> bool) {
@@ -219,12 +232,12 @@ fn a_close_between_the_poll_and_a_read_counts_before_what_came_after_it() {
         let mut rig = Rig::new();
         let (mut new, old) = (rig.accepted(), is_old_accepted.then(|| rig.accepted()));
         send(&mut new, false);
-        let looked = rig.poll();
+        rig.poll();
         let _crowd = rig.crowd(crowd);
         let mut old = old.unwrap_or_else(|| rig.connect());
         send(&mut old, true);
         send(&mut new, false);
-        rig.receive(looked);
+        rig.receive();
         assert!(rig.runs_before((&old, Close), (&new, Input)));
     }
 }
@@ -310,11 +323,14 @@ fn a_full_socket_behind_more_than_a_turn_reads_or_accepts_is_as_old_as_the_pause
         let filled_at = clock::now();
         callers[crowd].write_all(&[0; FULL_BYTES]).unwrap();
         send(&mut callers[crowd], false);
-        std::thread::sleep(GRACE);
+        std::thread::sleep(2 * GRACE);
         let number = number_of(&callers[crowd]);
         rig.turn_until(|rig| rig.port.inputs.contains_key(&number));
-        let since = rig.port.neglects.get(&number);
-        assert!(since.is_some_and(|&it| it < filled_at), "{is_accepted}");
+        let since = rig.port.seen.get(&number);
+        assert!(
+            since.is_some_and(|&it| it < filled_at + GRACE),
+            "{is_accepted}"
+        );
     }
 }
 
@@ -325,11 +341,11 @@ fn so_is_one_that_is_read_straight_after_a_pause() {
     let filled_at = clock::now();
     caller.write_all(&[0; FULL_BYTES]).unwrap();
     send(&mut caller, false);
-    std::thread::sleep(PAUSE_MIN);
+    std::thread::sleep(2 * GRACE);
     let number = number_of(&caller);
     rig.turn_until(|rig| rig.port.inputs.contains_key(&number));
-    let since = rig.port.neglects.get(&number);
-    assert!(since.is_some_and(|&it| it < filled_at));
+    let since = rig.port.seen.get(&number);
+    assert!(since.is_some_and(|&it| it < filled_at + GRACE));
 }
 
 #[test]
@@ -347,12 +363,12 @@ fn the_reads_keep_up_with_a_flood_of_connections_that_has_lulls() {
     assert_eq!(rig.clients.to_read.len(), 0, "a turn can accept more");
 }
 
-/// Only the kernel's dates tell a client that has given up from one that has closed at once.
 #[test]
 fn a_close_that_a_read_finds_before_its_event_is_looked_at() {
     let mut rig = Rig::new();
     let caller = rig.accepted();
-    let (looked, number) = (rig.poll(), number_of(&caller));
+    rig.poll();
+    let number = number_of(&caller);
     let (&ClientId(key), _) = rig.port.numbers.iter().find(|it| *it.1 == number).unwrap();
     // As after a read that has filled its buffer.
     rig.clients.sockets[key].readiness.readable = true;
@@ -362,7 +378,7 @@ fn a_close_that_a_read_finds_before_its_event_is_looked_at() {
     rig.clients.to_read.clear();
     rig.clients.plan_read(key);
     rig.port.looks = 0;
-    rig.receive(looked);
+    rig.receive();
     assert_eq!(rig.port.looks, 1);
 }
 
