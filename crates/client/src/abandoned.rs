@@ -1,17 +1,19 @@
 //! The writes that their callers have given up, and that may yet run (rule: no-late-writes).
 //!
-//! Connections are shared, so no close tells a node of that. Instead, the next write to the slot first
-//! *settles* them, after which they have either run or never will.
+//! The next write to the slot first *settles* them, after which they have either run or never will. That keeps this
+//! client's order. If it is not known whether two writes meet, the later waits only for [`GRACE`], since the earlier
+//! one's [stamp](crate::door) keeps it from undoing anything.
 
 use crate::map::Map;
 use crate::request::Request;
 use crate::{Error, Slot};
 use futures_util::future::try_join_all;
+use scatterback_protocol::stamp::GRACE;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard};
-use tokio::time::timeout_at;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 /// The slot, which is None unless there is just one and it is known, and a number.
 type Id = (Option<Slot>, u64);
@@ -21,9 +23,16 @@ type Write = Arc<tokio::sync::Mutex<Option<Request<'static>>>>;
 /// The slots that a write without a single one may use. None if they could be any.
 type Reach = Option<BTreeSet<Slot>>;
 
+struct Entry {
+    write: Write,
+    reach: Reach,
+    /// If all its attempts had stamps: when it stops holding up the writes that it may not meet.
+    lapses_at: Option<Instant>,
+}
+
 #[derive(Default)]
 pub struct Abandoned {
-    writes: Mutex<BTreeMap<Id, (Write, Reach)>>,
+    writes: Mutex<BTreeMap<Id, Entry>>,
     /// How many those are, so that other writes need not take the lock.
     count: AtomicUsize,
     next_number: AtomicU64,
@@ -58,16 +67,23 @@ impl Abandoned {
     async fn settle_before(&self, later: &Request<'_>, map: &Map) -> Result<(), Error> {
         let own: Reach =
             (later.slot().map(|slot| [slot].into())).or_else(|| later.command.possible_slots());
-        let if_in_the_way = |(id, (write, reach)): (&Id, &(Write, Reach))| {
-            let meets = match (&own, id.0, reach) {
-                (Some(own), Some(slot), _) => own.contains(&slot),
-                (Some(own), None, Some(reach)) => !own.is_disjoint(reach),
-                _ => true,
+        let if_in_the_way = |(id, it): (&Id, &Entry)| {
+            let (meets, lapses_at) = match (&own, id.0, &it.reach) {
+                (Some(own), Some(slot), _) => (own.contains(&slot), None),
+                (Some(own), None, Some(reach)) => (!own.is_disjoint(reach), None),
+                _ => (true, it.lapses_at),
             };
-            meets.then(|| (*id, write.clone()))
+            meets.then(|| (*id, it.write.clone(), lapses_at))
         };
         let earlier: Vec<_> = {
-            let writes = self.lock();
+            let (mut writes, now) = (self.lock(), Instant::now());
+            let has_lapsed = |_: &Id, it: &mut Entry| {
+                it.reach.is_none() && it.lapses_at.is_some_and(|it| it <= now)
+            };
+            writes
+                .extract_if((None, 0)..=(None, u64::MAX), has_lapsed)
+                .for_each(drop);
+            self.count.store(writes.len(), SeqCst);
             let in_slot = |slot| writes.range((slot, 0)..=(slot, u64::MAX));
             match later.slot() {
                 None => writes.iter().filter_map(if_in_the_way).collect(),
@@ -78,24 +94,35 @@ impl Abandoned {
             }
         };
         let (deadline, retries) = (later.attempts.deadline, later.retries);
-        let settle = |(id, write): (Id, Write)| async move {
+        let settle = |id: Id, write: Write| async move {
             let mut write = (timeout_at(deadline, write.lock()).await)
                 .map_err(|_| Error::NoEffect("an earlier write is still in doubt".into()))?;
             if let Some(request) = &mut *write {
                 (request.attempts.deadline, request.retries) = (deadline, retries);
                 request.settle(map).await.map_err(Error::NoEffect)?;
-                self.lock().remove(&id);
-                self.count.fetch_sub(1, SeqCst);
+                let mut writes = self.lock();
+                writes.remove(&id);
+                self.count.store(writes.len(), SeqCst);
             }
             *write = None;
             Ok(())
         };
-        try_join_all(earlier.into_iter().map(settle))
+        let await_one = |(id, write, lapses_at)| async move {
+            let Some(lapses_at) = lapses_at else {
+                return settle(id, write).await;
+            };
+            // A failure proves nothing, and the write's own grace must run out.
+            if !matches!(timeout_at(lapses_at, settle(id, write)).await, Ok(Ok(()))) {
+                sleep_until(lapses_at).await;
+            }
+            Ok(())
+        };
+        try_join_all(earlier.into_iter().map(await_one))
             .await
             .map(drop)
     }
 
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<Id, (Write, Reach)>> {
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<Id, Entry>> {
         self.writes.lock().expect("nothing panics under this lock")
     }
 }
@@ -115,9 +142,14 @@ impl Drop for Tracked<'_> {
             && let Some(settlement) = self.request.take_settlement(slot)
         {
             let id = (slot, self.abandoned.next_number.fetch_add(1, SeqCst));
-            self.abandoned.count.fetch_add(1, SeqCst);
-            let reach = self.request.command.possible_slots();
-            (self.abandoned.lock()).insert(id, (Arc::new(Some(settlement).into()), reach));
+            let entry = Entry {
+                write: Arc::new(Some(settlement).into()),
+                reach: self.request.command.possible_slots(),
+                lapses_at: (self.request.dating.is_complete()).then(|| Instant::now() + GRACE),
+            };
+            let mut writes = self.abandoned.lock();
+            writes.insert(id, entry);
+            self.abandoned.count.store(writes.len(), SeqCst);
         }
     }
 }

@@ -10,7 +10,7 @@ use crate::watch::{Verdict, Watch};
 use crate::{Command, Error, Login, Reply, Slot, Tls, stream_ends};
 use scatterback_names::{Host, first_addresses};
 use scatterback_protocol::ALONE;
-use scatterback_protocol::trade::{NEEDS_LEVEL, OTHER_SLOT, UNREPEATABLE, home_asked_for};
+use scatterback_protocol::trade::{OTHER_SLOT, UNREPEATABLE, home_asked_for};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -127,6 +127,9 @@ impl Client {
                 ))
             });
         read.map_err(Error::NoEffect)?;
+        if map.dialer.home.is_scatterback() && !map.dialer.home.is_below_level_9() {
+            drop(timeout(options.timeout, map.door.await_clock()).await);
+        }
         let senders = Arc::new(Senders::new().map_err(|error| Error::NoEffect(error.to_string()))?);
         Ok(Client {
             map,
@@ -226,8 +229,7 @@ impl Client {
                 match watches
                     .push_mut(Watch::across(&self.map, key))
                     .begin()
-                    .await
-                    .map_err(unless_too_old)?
+                    .await?
                 {
                     Reply::Bytes(token) => tokens.push([key.to_vec(), token]),
                     other => return Err(unexpected(other)),
@@ -334,23 +336,15 @@ impl Client {
         }
         let mut request = self.request(before, command, retries).await?;
         let may_trade = self.map.dialer.home.is_scatterback() && !request.command.is_across();
-        if !may_trade {
-            request.do_without_trades();
-        }
         let result = request.run(&self.map).await;
         // Only a node knows all the keys of a command.
         let is_spread = retries && result.as_ref().is_err_and(may_span_slots);
         let lacks_home = matches!(&result, Err(Error::Server(why)) if why == UNREPEATABLE);
         let again = (may_trade && (is_spread || lacks_home)).then(|| request.command.clone());
-        let result = request.end(result).map_err(unless_too_old);
-        let Some(command) = again else {
-            return result;
-        };
-        match Box::pin(self.run_across(before, &command, retries)).await {
-            Err(Error::NoEffect(why)) if lacks_home && why == NEEDS_LEVEL => {
-                Box::pin(self.run_as_it_is(before, command, retries)).await
-            }
-            result => result,
+        let result = request.end(result);
+        match again {
+            Some(command) => Box::pin(self.run_across(before, &command, retries)).await,
+            None => result,
         }
     }
 
@@ -361,26 +355,16 @@ impl Client {
         retries: bool,
     ) -> Result<Reply, Error> {
         let commands = before.get(1..).unwrap_or(std::slice::from_ref(command));
-        let run_at = |home| {
+        let run_at = |home| async move {
             let across = Command::across(home, &[], commands, !before.is_empty());
-            self.run_as_it_is(&[], across, retries)
+            let mut request = self.request(&[], across, retries).await?;
+            let result = request.run(&self.map).await;
+            request.end(result)
         };
         match run_at(command.slot).await {
             Err(Error::Server(why)) if let Some(home) = home_asked_for(&why) => run_at(home).await,
             result => result,
         }
-    }
-
-    async fn run_as_it_is(
-        &self,
-        before: &[Command],
-        command: Command,
-        retries: bool,
-    ) -> Result<Reply, Error> {
-        let mut request = self.request(before, command, retries).await?;
-        request.do_without_trades();
-        let result = request.run(&self.map).await;
-        request.end(result).map_err(unless_too_old)
     }
 
     async fn request<'a>(
@@ -430,18 +414,6 @@ fn multi_and_exec(slot: Slot, commands: &[Command]) -> Result<(Vec<Command>, Com
 /// A command that spans slots is not queued, and its transaction then fails without saying why.
 fn may_span_slots(error: &Error) -> bool {
     matches!(error, Error::Server(why) if why.starts_with("CROSSSLOT") || why.starts_with("EXECABORT") || why == OTHER_SLOT)
-}
-
-/// A cluster below feature level 7 refuses requests across slots.
-fn unless_too_old(error: Error) -> Error {
-    match error {
-        Error::Server(why)
-            if why == NEEDS_LEVEL || why.starts_with("ERR unknown command 'ACROSS'") =>
-        {
-            Error::NoEffect(NEEDS_LEVEL.into())
-        }
-        error => error,
-    }
 }
 
 fn unexpected(reply: Reply) -> Error {

@@ -86,8 +86,8 @@ impl Home {
         addresses(&self.seeds)
     }
 
-    /// Whether some node may pop for a waiter for as long as its proxy vouches for it.
-    pub fn may_want_vouches(&self) -> bool {
+    /// As far as the connections so far have shown. Some nodes may then be of release 0.5.0.
+    pub fn is_below_level_9(&self) -> bool {
         self.known().level < FeatureLevel::RELEASE_0_6.0.into()
     }
 

@@ -46,7 +46,8 @@
 //!
 //! Dropping a request's future gives the request up. A write may then still take effect, as may one that
 //! ends in [`Error::Unknown`]. But it never does so after a write to its slot that this client or a clone
-//! begins later.
+//! begins later, and it undoes no later write of any client. A script that declares no key or spans slots is
+//! waited for only for 20 ms, and can then still add to a key after a later write.
 
 #![deny(missing_docs)]
 
@@ -56,6 +57,7 @@ mod also_named;
 mod client;
 mod command;
 mod connect;
+mod door;
 mod home;
 mod informants;
 mod link;

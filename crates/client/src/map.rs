@@ -3,6 +3,7 @@
 //! Scatterback pushes its map to the [`Informants`]. Redis and Valkey have to be polled.
 
 use crate::connect::{Stream, dial};
+use crate::door::Door;
 use crate::home::Home;
 use crate::informants::{Follower, Informants};
 use crate::link::{Answer, Dialer, Frames, Link, Outcome};
@@ -38,6 +39,7 @@ const SPARES_MAX: usize = 32;
 #[derive(Debug)]
 pub struct Map {
     pub dialer: Arc<Dialer>,
+    pub door: Door,
     owners: watch::Sender<Owners>,
     pushed: watch::Sender<Arc<pushed_map::Map>>,
     /// How many requests are in trouble.
@@ -82,6 +84,7 @@ impl Map {
     /// every slot.
     pub fn new(seeds: &[Host], options: Options) -> Map {
         Map {
+            door: Door::default(),
             departures: Mutex::default(),
             dialer: Arc::new(Dialer {
                 options,
@@ -122,11 +125,22 @@ impl Map {
     /// Fails if a node does not let us in.
     pub async fn first_read(&self) -> Result<(), String> {
         let _worry = self.worry();
-        let (mut owners, mut denial) = (self.owners.subscribe(), self.dialer.denial.subscribe());
+        let mut denial = self.dialer.denial.subscribe();
         tokio::select! {
-            _ = owners.wait_for(|owners| !owners.nodes.is_empty()) => Ok(()),
+            () = self.await_nodes() => Ok(()),
             Ok(why) = denial.wait_for(Option::is_some) => Err(why.clone().unwrap_or_default()),
         }
+    }
+
+    /// Returns once a map has been read.
+    pub async fn await_nodes(&self) {
+        drop(
+            (self
+                .owners
+                .subscribe()
+                .wait_for(|owners| !owners.nodes.is_empty()))
+            .await,
+        );
     }
 
     /// Returns when the slot belongs to another node.
@@ -195,8 +209,10 @@ impl Map {
     /// Returns only if the client is refused at its start.
     pub async fn keep_fresh(self: Arc<Map>) {
         self.poll().await;
-        let why = Informants::default().follow(&*self).await;
-        self.dialer.denial.send_replace(Some(why.to_string()));
+        tokio::select! {
+            why = Informants::default().follow(&*self) => drop(self.dialer.denial.send_replace(Some(why.to_string()))),
+            () = self.door.follow(&self) => {}
+        }
     }
 
     /// Reads the map whenever a request is in trouble, until the cluster turns out to push it.

@@ -15,9 +15,6 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-/// How a node begins to refuse a script whose slot may differ between attempts.
-const SLOT_MAY_VARY: &str = "ERR within ONCE, a script must declare a key";
-
 /// Hands out the names under which one client sends its writes.
 #[derive(Debug)]
 pub struct Senders {
@@ -41,11 +38,10 @@ pub struct Ticket {
     /// The write is not to run any more. The node is asked what became of it instead, and answers
     /// with an array: of the saved reply, or of nothing if the write has not run and never will.
     pub is_settling: bool,
-    /// A script's first key decides where the receipt lies, and there are no trades. If the node refuses to keep
-    /// a receipt, the write goes without this ticket.
-    pub may_be_dropped: bool,
     /// For the next attempt: until when the write's sender vouches for its client.
     pub stamp: Option<Stamp>,
+    /// The same for the Rust client.
+    pub dated: Option<scatterback_protocol::stamp::Stamp>,
     /// The four words of a `ONCE` that a proxy's client has chosen, in place of this sender's.
     given: Option<Box<[Vec<u8>; 4]>>,
 }
@@ -121,7 +117,7 @@ impl Senders {
             seq,
             sent_ms,
             is_settling: false,
-            may_be_dropped: false,
+            dated: None,
             stamp: None,
             given: None,
         }
@@ -216,12 +212,6 @@ impl Ticket {
         true
     }
 
-    /// Whether this error says that the node cannot make the write safe to repeat. Unless an earlier
-    /// attempt is in doubt, it may then be sent without a ticket.
-    pub fn is_unusable(&self, error: &str) -> bool {
-        self.may_be_dropped && error.starts_with(SLOT_MAY_VARY)
-    }
-
     /// Has a node of release 0.1 refuse the write, if that is still waiting there.
     pub fn withdrawal(&self) -> Command {
         let command = Command::keyless("CLIENT").arg("WITHDRAW");
@@ -253,8 +243,11 @@ impl Ticket {
             ],
         };
         let acked = if self.is_settling { b"SETTLE" } else { acked };
-        let mut time = SmallVec::<[u8; 40]>::from_slice(sent_ms);
+        let mut time = SmallVec::<[u8; 64]>::from_slice(sent_ms);
         if let Some(stamp) = &self.stamp {
+            stamp.encode(|bytes| time.extend_from_slice(bytes));
+        }
+        if let Some(stamp) = &self.dated {
             stamp.encode(|bytes| time.extend_from_slice(bytes));
         }
         command.encode_after(&[b"ONCE", name, seq, acked, &time], wire);

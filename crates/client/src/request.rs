@@ -1,5 +1,6 @@
 //! The life of one request: sent, redirected, refused or lost, and sent again when that is safe.
 
+use crate::door::Dating;
 use crate::informants::OVERDUE;
 use crate::link::{Answer, Frames, Outcome};
 use crate::map::{Lane, Map, Worry};
@@ -20,6 +21,7 @@ pub struct Request<'a> {
     /// If false, it is sent only once.
     pub retries: bool,
     pub losses: Losses<SocketAddr>,
+    pub dating: Dating,
     /// The attempt that is under way, and who owned its slot when it was sent.
     under_way: Option<(Answer, SocketAddr)>,
     /// That is the abandoned write itself, and no question about it.
@@ -48,6 +50,7 @@ impl<'a> Request<'a> {
             attempts,
             retries: true,
             losses: Losses::default(),
+            dating: Dating::default(),
             under_way: None,
         }
     }
@@ -91,6 +94,7 @@ impl<'a> Request<'a> {
             attempts,
             retries: true,
             losses,
+            dating: Dating::default(),
             // A connection of its own is reset instead, so that the node drops the request.
             under_way: (self.under_way.take())
                 .filter(|it| !self.attempts.in_doubt && it.0.seems_sent() && it.0.spare.is_none()),
@@ -125,14 +129,6 @@ impl<'a> Request<'a> {
         }
     }
 
-    /// Where there are no trades, a script whose slot may vary can run only outside `ONCE`.
-    pub fn do_without_trades(&mut self) {
-        if let Some(ticket) = &mut self.attempts.ticket {
-            let mut commands = self.before.iter().chain([&self.command]);
-            ticket.may_be_dropped = commands.any(Command::is_script_without_keys);
-        }
-    }
-
     /// Uses the connections that all requests share.
     pub async fn run(&mut self, map: &Map) -> Result<Reply, Error> {
         // What has no ticket can keep its order only by sharing a connection.
@@ -148,11 +144,6 @@ impl<'a> Request<'a> {
         mut send: impl FnMut(SocketAddr, Frames) -> Answer,
     ) -> Result<Reply, Error> {
         let result = self.until_answered(map, &mut send).await;
-        if let (Err(Error::Server(why)), false) = (&result, self.attempts.in_doubt)
-            && (self.attempts.ticket.take_if(|it| it.is_unusable(why))).is_some()
-        {
-            return self.until_answered(map, &mut send).await;
-        }
         let (Err(Error::Server(why)), true) = (&result, self.attempts.in_doubt) else {
             return result;
         };
@@ -189,6 +180,7 @@ impl<'a> Request<'a> {
         let mut asked_node = None;
         loop {
             let owner = map.owner(slot);
+            self.stamp(map);
             let (node, frames) = match asked_node.take() {
                 Some(node) => (node, self.frames().after(&Command::keyless("ASKING"))),
                 None => (owner, self.frames()),
@@ -207,6 +199,12 @@ impl<'a> Request<'a> {
                 Err(failure @ (Error::NoEffect(_) | Error::Unknown(_))) => failure,
                 settled => return settled,
             };
+            // Nothing is wrong, and this caller is still there.
+            if matches!(&failure, Error::NoEffect(why) if self.dating.note_refusal(why))
+                && Instant::now() < self.attempts.deadline
+            {
+                continue;
+            }
             worry.get_or_insert_with(|| map.worry());
             if !self.retries && !matches!(&failure, Error::NoEffect(why) if why == ALONE) {
                 self.attempts.in_doubt |= matches!(failure, Error::Unknown(_));
@@ -232,6 +230,15 @@ impl<'a> Request<'a> {
             if retry.at > Instant::now() {
                 sleep_until(retry.at).await;
             }
+        }
+    }
+
+    /// Dates the next attempt, if it is a write.
+    pub fn stamp(&mut self, map: &Map) {
+        if let Some(ticket) = &mut self.attempts.ticket {
+            ticket.dated = (!ticket.is_settling)
+                .then(|| self.dating.next(&map.door))
+                .flatten();
         }
     }
 

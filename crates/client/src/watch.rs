@@ -88,6 +88,11 @@ impl<'a> Watch<'a> {
         if self.map.owner(self.watch.slot) != node {
             return Ok(Verdict::TryAgain("the watched keys have moved".into()));
         }
+        // It cannot be repeated, and its watch already keeps it from undoing a write of those keys.
+        exec.stamp(self.map);
+        if let Some(stamp) = (exec.attempts.ticket.as_mut()).and_then(|it| it.dated.as_mut()) {
+            stamp.seen = stamp.deadline;
+        }
         let outcome = exec
             .await_answer(link.send(exec.frames()), self.map, node, &mut None)
             .await;

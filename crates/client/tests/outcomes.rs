@@ -2,6 +2,7 @@
 
 use futures_util::FutureExt;
 use scatterback_client::{Client, Command, Error, Options, Reply, Slot};
+use scatterback_protocol::stamp::Stamp;
 use std::io::{BufRead, BufReader, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -10,6 +11,8 @@ use std::time::Duration;
 
 /// In a script: close the connection without an answer.
 const HANG_UP: &str = "";
+/// What the cluster's clock shows at feature level 9.
+const STEADY_NS: u64 = 1 << 60;
 
 type Words = Vec<Vec<u8>>;
 
@@ -53,24 +56,6 @@ async fn a_plain_write_whose_answer_is_lost_is_never_sent_again() {
     let (result, seen) = increment(false, &[HANG_UP, ":2"]).await;
     assert!(matches!(result, Err(Error::Unknown(_))));
     assert_eq!(seen.len(), 1);
-}
-
-#[tokio::test]
-async fn a_script_without_keys_is_never_repeated_where_its_slot_may_vary() {
-    const REFUSAL: &str = "-ERR within ONCE, a script must declare a key if its first key may vary";
-    let run = async |answers: &[&'static str], keys| {
-        let script = Command::write("EVAL", "two\r\nlines").number(keys).arg("a");
-        let call = async |client: Client| client.call(script).await;
-        against(Options::default(), answers, call).await
-    };
-    let (result, seen) = run(&[REFUSAL, ":1"], 0).await;
-    assert_eq!(result, Ok(Reply::Integer(1)));
-    assert!(seen[0][0] == b"ONCE" && seen[1][0] == b"EVAL");
-    let (result, seen) = run(&[REFUSAL, HANG_UP, ":2"], 0).await;
-    assert!(matches!(result, Err(Error::Unknown(_))) && seen.len() == 2);
-    let (result, seen) = run(&[HANG_UP, REFUSAL], 0).await;
-    assert!(matches!(result, Err(Error::Unknown(_))));
-    assert!(seen.iter().all(|words| words[0] == b"ONCE"));
 }
 
 #[tokio::test]
@@ -516,24 +501,36 @@ async fn a_write_across_slots_that_is_in_doubt_holds_up_only_the_slots_that_it_n
 
 /// The script's home cannot say whether it has run. The later write is for another slot.
 #[tokio::test]
-#[should_panic(expected = "the write was held up")]
-async fn known_bug_an_abandoned_script_without_keys_holds_up_all_writes() {
-    let is_sent_after = async |script: Command| {
+async fn an_abandoned_script_without_keys_holds_up_other_writes_only_if_it_has_no_stamp() {
+    for level in [8, 9] {
         let answers = [HANG_UP, "-UNAVAILABLE out of reach"];
-        let (_, seen) = against(Options::default(), &answers, async |client| {
-            let result = client.try_call(script).await;
-            assert!(matches!(result, Err(Error::Unknown(_))));
-            client.set("b", "new").await
-        })
+        let (_, seen) = against_map(
+            Options::default(),
+            (Some(level), 1),
+            &answers,
+            async |client| {
+                let result = client
+                    .try_call(Command::write("EVAL", "script").number(0))
+                    .await;
+                assert!(matches!(result, Err(Error::Unknown(_))));
+                client.set("b", "new").await
+            },
+        )
         .await;
-        commands(&seen).contains(&"SET")
-    };
-    let script = || Command::write("EVAL", "script");
-    assert!(is_sent_after(script().number(1).arg("a")).await);
-    // This is how the client sends it to a cluster that has requests across slots.
-    let across = Command::across(Slot::of(b"a"), &[], &[script().number(0)], false);
-    let is_sent = is_sent_after(across).await;
-    assert!(is_sent, "the write was held up");
+        assert_eq!(commands(&seen).contains(&"SET"), level == 9);
+    }
+}
+
+#[tokio::test]
+async fn a_late_write_is_repeated_at_once_with_its_date_and_a_newer_sign_of_life() {
+    let refusal = format!("-LATE {} another client has written", 2 * STEADY_NS).leak();
+    let set = async |client: Client| client.try_call(Command::write("SET", "k").arg("v")).await;
+    let (result, seen) =
+        against_map(Options::default(), (Some(9), 1), &[refusal, "+OK"], set).await;
+    assert!(result.is_ok());
+    let [first, second] = [0, 1].map(|it| Stamp::split(&seen[it][4]).unwrap().1.unwrap());
+    assert!(first.date.0 >= STEADY_NS && first.seen == first.date && !first.is_repeat);
+    assert!(second.date == first.date && second.seen.0 == 2 * STEADY_NS && second.is_repeat);
 }
 
 const OVER_ALL_KEYS: [&str; 6] = [
@@ -617,12 +614,6 @@ async fn a_refusal_across_slots_that_may_concern_one_attempt_settles_nothing() {
         let (result, seen) = against_cluster(true, 1, &[HANG_UP, strays, receipt], call).await;
         assert_eq!((result, commands(&seen)), (expected, vec!["EVAL"; 3]));
     }
-    // The node that had the lost attempt may have known of a higher level.
-    let too_old = format!("-{}", scatterback_protocol::trade::NEEDS_LEVEL).leak();
-    let across = Command::across(Slot::of(b"a"), &[], &[script], false);
-    let call = async |client: Client| client.call(across).await;
-    let (result, _) = against_cluster(true, 1, &[HANG_UP, too_old], call).await;
-    assert!(matches!(result, Err(Error::Unknown(_))), "{result:?}");
 }
 
 #[tokio::test]
@@ -714,7 +705,7 @@ async fn against<T>(
         timeout: Duration::from_secs(2),
         ..options
     };
-    against_map(options, (false, 1), script, act).await
+    against_map(options, (None, 1), script, act).await
 }
 
 /// The same, where the node is one of so many masters. None of these requests should time out.
@@ -728,21 +719,25 @@ async fn against_cluster<T>(
         timeout: Duration::from_secs(600),
         ..Options::default()
     };
-    against_map(options, (is_scatterback, masters), script, act).await
+    against_map(options, (is_scatterback.then_some(8), masters), script, act).await
 }
 
+/// A node without a feature level is Valkey.
 async fn against_map<T>(
     options: Options,
-    (is_scatterback, masters): (bool, usize),
+    (level, masters): (Option<u8>, usize),
     script: &[&'static str],
     act: impl AsyncFnOnce(Client) -> T,
 ) -> (T, Vec<Words>) {
     let bind = |_| TcpListener::bind("127.0.0.1:0").unwrap();
     let listeners = Vec::from_iter((0..masters).map(bind));
     let addrs = Vec::from_iter(listeners.iter().map(|it| it.local_addr().unwrap()));
-    let (identity, map) = match is_scatterback {
-        true => ("*2\r\n$1\r\nc\r\n:8", pushed_map_of(&addrs)),
-        false => ("+OK", slots_of(&addrs)),
+    let (identity, map) = match level {
+        Some(level) => (
+            &*format!("*2\r\n$1\r\nc\r\n:{level}").leak(),
+            pushed_map_of(&addrs),
+        ),
+        None => ("+OK", slots_of(&addrs)),
     };
     let seen = Arc::new(Mutex::new(Vec::<Words>::new()));
     let (script, requests) = (script.to_vec(), seen.clone());
@@ -822,6 +817,7 @@ fn converse_as(
             .collect::<Option<_>>()?;
         let answer = match &words[0][..] {
             b"CLIENT" if words[1] == b"CLUSTER" => identity.into(),
+            b"CLIENT" if words[1] == b"CLOCK" && identity.ends_with('9') => format!(":{STEADY_NS}"),
             b"CLIENT" => "+OK".into(),
             _ => answer_to(words),
         };

@@ -23,7 +23,7 @@ pub struct Failovers {
     /// The last slot of each range, with its owner in the last map in which all had one.
     owners: Vec<(Slot, LogId, Addr)>,
     /// That of the newest assignment which it made. All nodes give the same, so a client acts once.
-    id: u64,
+    id: u32,
     /// One of the heirs, and its slots.
     heir: Option<(Addr, SlotRange)>,
 }
@@ -50,7 +50,7 @@ pub fn announce(request: &mut Request) {
         push.resp3 = true;
         push.push(3);
         push.bulk("SMIGRATED");
-        push.integer(id);
+        push.integer(u64::from(id));
         push.array(1);
         let slots = format!("{}-{}", slots.first.index(), slots.last.index());
         push.bulks(&[old.to_string(), heir.to_string(), slots]);
@@ -59,7 +59,7 @@ pub fn announce(request: &mut Request) {
     }
 }
 
-fn refresh(request: &mut Request) -> u64 {
+fn refresh(request: &mut Request) -> u32 {
     let failovers = &mut request.shared.failovers;
     if let Some(map) = request.host.map()
         && failovers.map_version.replace(map.version) != Some(map.version)
@@ -85,7 +85,7 @@ impl Failovers {
                 && map.master_of(log).is_none()
             {
                 heir = Some((addr, slots));
-                id = id.max(assignment.id.0.into());
+                id = id.max(assignment.id.0);
             }
         }
         (self.owners, self.id, self.heir) = (owners, id, heir);

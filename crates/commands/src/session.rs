@@ -67,7 +67,7 @@ pub struct Session {
     /// Since when `CLUSTER NEXTMAP` has been waiting.
     pub awaits_map_since: Option<Box<Time>>,
     /// The last that it was told of, if it wants to be told.
-    pub last_failover: Option<u64>,
+    pub last_failover: Option<u32>,
     /// How many requests it has finished.
     pub requests: u64,
     /// When the front request was first run, if that was in an earlier turn.

@@ -29,15 +29,17 @@ struct Counts {
     writes: u64,
 }
 
-/// The keys that one connection watches.
+/// The keys that one connection watches. A box keeps idle connections small.
 #[derive(Default)]
-pub struct Watched {
+pub struct Watched(Option<Box<Guards>>);
+
+#[derive(Default)]
+struct Guards {
     keys: BTreeMap<Vec<u8>, Seen>,
     footprint: usize,
     spoiled: bool,
-    /// The keys whose last `WATCH` was refused. A box keeps idle connections small.
-    #[expect(clippy::box_collection)]
-    refused: Option<Box<BTreeSet<Vec<u8>>>>,
+    /// The keys whose last `WATCH` was refused.
+    refused: BTreeSet<Vec<u8>>,
 }
 
 struct Seen {
@@ -94,10 +96,11 @@ impl Watched {
         assignment: Option<AssignmentId>,
         existed: bool,
     ) {
-        if self.refused.as_mut().is_some_and(|it| it.remove(key)) {
-            self.footprint -= key.len();
+        let own = self.0.get_or_insert_default();
+        if own.refused.remove(key) {
+            own.footprint -= key.len();
         }
-        if !self.keys.contains_key(key) {
+        if !own.keys.contains_key(key) {
             let counts = all.counts.entry(key.to_vec()).or_insert_with(|| {
                 all.begun += 1;
                 Counts {
@@ -106,7 +109,7 @@ impl Watched {
                 }
             });
             counts.watchers += 1;
-            self.keys.insert(
+            own.keys.insert(
                 key.to_vec(),
                 Seen {
                     writes: counts.writes,
@@ -114,29 +117,29 @@ impl Watched {
                     existed,
                 },
             );
-            self.footprint += 2 * (key.len() + size_of::<(Vec<u8>, Seen)>());
+            own.footprint += 2 * (key.len() + size_of::<(Vec<u8>, Seen)>());
         }
     }
 
     /// Makes the next transaction fail, since a change might go unnoticed.
     pub fn spoil(&mut self) {
-        self.spoiled |= !self.keys.is_empty();
+        (self.0.iter_mut()).for_each(|it| it.spoiled |= !it.keys.is_empty());
     }
 
     /// A client may send its transaction without waiting to hear that `WATCH` was invalid.
     pub fn note_invalid(&mut self) {
-        self.spoiled = true;
+        self.0.get_or_insert_default().spoiled = true;
     }
 
     /// The same for one that may succeed later, or elsewhere.
     pub fn note_refused(&mut self, keys: &[&[u8]]) {
-        let refused = self.refused.get_or_insert_default();
-        if refused.len() + keys.len() > REFUSED_MAX || self.footprint > REQUEST_BYTES_MAX {
+        let own = self.0.get_or_insert_default();
+        if own.refused.len() + keys.len() > REFUSED_MAX || own.footprint > REQUEST_BYTES_MAX {
             return self.note_invalid();
         }
         for key in keys {
-            if refused.insert(key.to_vec()) {
-                self.footprint += key.len();
+            if own.refused.insert(key.to_vec()) {
+                own.footprint += key.len();
             }
         }
     }
@@ -144,27 +147,24 @@ impl Watched {
     /// Whether a refused `WATCH` may have been meant for a transaction in this slot, or in any. None can guard
     /// another slot's, and a pool gives the connection to its next user without `UNWATCH`.
     pub fn lacks_guard(&self, slot: Option<Slot>) -> bool {
-        (self.refused.iter().flat_map(|it| it.iter()))
+        (self.0.iter().flat_map(|it| &it.refused))
             .any(|key| slot.is_none_or(|it| it == Slot::of(key)))
     }
 
     pub fn clear(&mut self, all: &mut Watches) {
-        let keys = std::mem::take(self).keys;
-        if !keys.is_empty() {
-            all.ended.push(keys.into_keys());
+        if let Some(own) = self.0.take().filter(|it| !it.keys.is_empty()) {
+            all.ended.push(own.keys.into_keys());
         }
     }
 
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
-        self.keys.keys().map(|key| Slot::of(key))
+        self.keys().map(|(key, _)| Slot::of(key))
     }
 
     /// Each key, and whether it existed. The log expires keys by itself, uncounted, so the caller
     /// must see that this has not changed.
     pub fn keys(&self) -> impl Iterator<Item = (&[u8], bool)> {
-        self.keys
-            .iter()
-            .map(|(key, seen)| (key.as_slice(), seen.existed))
+        (self.0.iter().flat_map(|it| &it.keys)).map(|(key, seen)| (key.as_slice(), seen.existed))
     }
 
     /// Whether nothing has been written to its keys, whose slot now has this assignment.
@@ -174,10 +174,12 @@ impl Watched {
             all.counts[key].writes == seen.writes
                 && (same_assignment || Mutant::WatchOutlivesAssignment.is_on())
         };
-        (!self.spoiled || Mutant::WatchOutlivesAssignment.is_on()) && self.keys.iter().all(is_same)
+        self.0.as_ref().is_none_or(|it| {
+            (!it.spoiled || Mutant::WatchOutlivesAssignment.is_on()) && it.keys.iter().all(is_same)
+        })
     }
 
     pub fn footprint(&self) -> usize {
-        self.footprint
+        self.0.as_ref().map_or(0, |it| it.footprint)
     }
 }

@@ -449,7 +449,7 @@ impl Connection {
         if !self.input.has_room() {
             (read.backlog_bytes, read.is_drained) = (read.backlog_bytes.max(FULL_BYTES), false);
         }
-        self.door.note_read(read);
+        self.door.visitor.note_read(read);
     }
 
     /// Returns whether a late request need wait no longer. The requests of a client that has hung up are still run,

@@ -32,7 +32,8 @@ pub struct Connections {
 #[derive(Default)]
 struct Entry {
     connection: Connection,
-    gated_at: Option<Seq>,
+    /// Zero if no reply is kept back.
+    gated_at: Seq,
     footprint: usize,
 }
 
@@ -67,9 +68,7 @@ impl Connections {
 
     pub fn close(&mut self, client: ClientId) -> Option<Connection> {
         let entry = self.entries.get_mut(client.0)?.take()?;
-        if let Some(seq) = entry.gated_at {
-            self.gated.remove(&(seq, client));
-        }
+        self.gated.remove(&(entry.gated_at, client));
         self.ready.remove(client);
         self.buffer_bytes -= entry.footprint;
         Some(entry.connection)
@@ -152,12 +151,12 @@ impl Connections {
         }
 
         let gate = entry.connection.output.first_gate();
-        if gate.map(|gate| gate.seq) != entry.gated_at {
-            if let Some(seq) = entry.gated_at.take() {
+        if gate.map_or(Seq(0), |gate| gate.seq) != entry.gated_at {
+            if let seq @ Seq(1..) = std::mem::take(&mut entry.gated_at) {
                 self.gated.remove(&(seq, client));
             }
             if let Some(gate) = gate {
-                entry.gated_at = Some(gate.seq);
+                entry.gated_at = gate.seq;
                 self.gated.insert((gate.seq, client));
                 self.overdue_at = self.overdue_at.min(gate.since + UNSAVED_MAX);
             }

@@ -2,16 +2,12 @@
 //! (rule: no-late-writes).
 
 use scatterback_protocol::Time;
-use scatterback_protocol::door::{Dates, Prospect, Read, Sighting, Socket, Verdict, Visitor};
+use scatterback_protocol::door::{Prospect, Sighting, Socket, Verdict, Visitor};
 use scatterback_protocol::stamp::Stamp;
 
 #[derive(Default)]
 pub struct Door {
     pub visitor: Visitor,
-    /// Of the last read. They hold for all earlier input too, since its client was there to send more.
-    dates: Dates,
-    /// What the looks after late writes have shown.
-    seen_min: Time,
     front: Front,
     /// All that the client will ever send has been read.
     pub has_input_ended: bool,
@@ -39,20 +35,15 @@ enum Front {
 }
 
 impl Door {
-    #[inline]
-    pub fn note_read(&mut self, read: Read) {
-        self.dates = self.visitor.note_read(read);
-    }
-
     /// For an attempt at the front request. The driver has told of all closes until `polled_at`.
     #[inline]
     pub fn stamp(&mut self, writer: u64, polled_at: Time, now: Time) -> Stamp {
         self.visitor.note_poll(polled_at);
-        self.dates = self.visitor.settle(self.dates);
+        let dates = self.visitor.settle_last();
         Stamp {
-            date: self.dates.date,
+            date: dates.date,
             seen: self.seen(),
-            deadline: self.dates.deadline,
+            deadline: dates.deadline,
             sent: now,
             writer,
             is_repeat: self.front == Front::Repeated,
@@ -88,7 +79,8 @@ impl Door {
             Verdict::Undecided => (Front::Undecided, Time(0)),
             Verdict::Gone => (Front::Abandoned, Time(0)),
         };
-        (self.front, self.seen_min) = (front, self.seen_min.max(seen));
+        self.front = front;
+        self.visitor.note_seen(seen);
         front != Front::Undecided
     }
 
@@ -121,11 +113,12 @@ impl Door {
     #[inline]
     pub fn is_hasty(&self) -> bool {
         self.visitor.has_hung_up()
-            && (!self.visitor.has_outstayed(self.dates) || self.visitor.still_reads())
+            && (!self.visitor.has_outstayed(self.visitor.last_dates())
+                || self.visitor.still_reads())
     }
 
     #[inline]
     fn seen(&self) -> Time {
-        self.visitor.seen(self.dates).max(self.seen_min)
+        self.visitor.seen(self.visitor.last_dates())
     }
 }

@@ -34,7 +34,7 @@ pub struct Output {
     /// It has its share of a long backlog, and runs nothing until some of that is saved.
     is_throttled: bool,
     /// Where in the whole stream the replies end, once they are cut off.
-    end: Option<usize>,
+    end: Option<Box<usize>>,
 }
 
 /// Nothing from `offset` on may be sent until `seq` is saved.
@@ -118,7 +118,7 @@ impl Output {
     /// Nothing that is written from now on is released. The client would take it for the reply to
     /// an earlier request, or for a part of that.
     pub fn cut_off(&mut self) {
-        self.end = Some(self.offset + self.released_end());
+        self.end = Some(Box::new(self.offset + self.released_end()));
     }
 
     pub fn is_cut_off(&self) -> bool {
@@ -188,8 +188,8 @@ impl Output {
     fn released_end(&self) -> usize {
         let unsaved = self.gates.front().map(|gate| gate.offset);
         let undelivered = self.undelivered.as_ref().and_then(|it| it.0.front());
-        let first = match self.end {
-            Some(end) => Some(end),
+        let first = match &self.end {
+            Some(end) => Some(**end),
             None => unsaved.into_iter().chain(undelivered.map(|it| it.0)).min(),
         };
         first.map_or(self.reply.bytes.len(), |end| end - self.offset)

@@ -108,7 +108,7 @@ pub struct Visitor {
     last: Dates,
     /// When the last reply left, and the last that was acknowledged although the socket showed nothing else.
     replied_at: Time,
-    taken_at: Option<Time>,
+    taken_at: Time,
     /// The last reply has left since the hang-up, or while a close could be stuck.
     is_reply_a_probe: bool,
     /// A kernel that dates no data does not report acknowledgements either.
@@ -202,6 +202,24 @@ impl Visitor {
         }
     }
 
+    /// The [final](Self::settle) dates of the last read. They do for all earlier input too, since its client was
+    /// there to send more.
+    #[inline]
+    pub fn settle_last(&mut self) -> Dates {
+        self.last = self.settle(self.last);
+        self.last
+    }
+
+    /// Later stamps are to say that it was there then, as a [`Verdict`] has.
+    pub fn note_seen(&mut self, at: Time) {
+        self.last.seen = self.last.seen.max(at);
+    }
+
+    #[inline]
+    pub fn last_dates(&self) -> Dates {
+        self.last
+    }
+
     /// Replies have gone to the socket. `began` is from before that.
     #[inline]
     pub fn note_reply(&mut self, began: Time) {
@@ -239,7 +257,7 @@ impl Visitor {
                 (self.seen_at, self.resent_until) = (self.replied_at, Time(0));
             }
             if self.is_reply_a_probe {
-                self.taken_at = Some(self.replied_at);
+                self.taken_at = self.replied_at;
             }
         }
     }
@@ -266,7 +284,10 @@ impl Visitor {
             (self.seen_at, self.resent_until) = (now, Time(0));
         }
         // Over TCP, a close after the end of the input sends nothing, and nor does one that is stuck.
-        let taken_until = self.taken_at.map_or(Time(0), |it| it + GRACE);
+        let taken_until = match self.taken_at {
+            Time(0) => Time(0),
+            at => at + GRACE,
+        };
         let is_reset = sighting.socket == Socket::Reset;
         let last_sign = match sighting.socket {
             Socket::HungUp => self.seen_at.max(taken_until),
@@ -296,7 +317,7 @@ impl Visitor {
 
     /// Whether it has shown that it still reads, since it hung up or its socket was full.
     pub fn still_reads(&self) -> bool {
-        !self.is_reset() && (self.sighting.is_reading || self.taken_at.is_some())
+        !self.is_reset() && (self.sighting.is_reading || self.taken_at > Time(0))
     }
 
     /// Whether no reply can reach it, so that no look could show anything new.

@@ -16,9 +16,6 @@ pub const UNREPEATABLE: &str = "ERR within ONCE, a script must declare a key if 
 /// Only a trade's home can deliver a sharded message.
 pub const FOREIGN_CHANNEL: &str =
     "ERR across slots, SPUBLISH needs a channel in the slot of the first key";
-/// The refusal of a trade below its feature level.
-pub const NEEDS_LEVEL: &str =
-    "CROSSSLOT requests across slots need feature level 7: run `scatterback raise-feature-level`";
 
 /// The refusal of a trade that names no key, and so may be sent again with its channel's slot as its home.
 pub fn asking_for_home(home: Slot) -> String {

@@ -77,8 +77,6 @@ pub struct Terms {
     pub naming: u64,
     /// When the first attempt failed.
     pub failing_since: Option<Time>,
-    /// The time in the stamp with which a direct client's attempt last had to yield.
-    pub yielded_since: Option<Time>,
     /// For how long it waits for a participant.
     pub patience: Duration,
 }

@@ -13,13 +13,13 @@ use crate::host::Writes;
 use crate::jobs::{self, Task};
 use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::receipts::{self, RequestId};
-use crate::request::{self, Request};
+use crate::request::Request;
 use crate::waits::{BACKLOG_MAX, OWED, WAITED_IN_VAIN};
 use crate::written::{Timed, Verdict, admission};
 use scatterback_keyspace::borrowed::{Borrowed, tie_share};
 use scatterback_log::{Kind, Write, WriteList};
 use scatterback_protocol::message::encode;
-use scatterback_protocol::stamp::{GRACE, LATE, Undated};
+use scatterback_protocol::stamp::{LATE, Undated};
 use scatterback_protocol::trade::TradeId;
 use scatterback_protocol::{ALONE, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -120,10 +120,6 @@ fn stamp_of(request: &mut Request) -> Timed {
         }
     }
     timed
-}
-
-fn too_late(request: &Request) -> Stop {
-    Stop::Refused(request::late(request.shared.written.clocks.reading(request.clock.now)).into())
 }
 
 impl Attempt {

@@ -192,9 +192,10 @@ fn a_flush_whose_client_has_left_deletes_no_later_write() {
         .receive(ClientId(1), b"FLUSHALL\r\nRESET\r\nFLUSHALL\r\n");
     rig.clients.serve(rig.clock, &mut rig.host);
     rig.clients.end_input(ClientId(1));
-    // Its slot is 16,287.
+    // Its slot is 16,287. The write comes a little later, and passes the flush.
+    rig.clock.now = rig.clock.now + std::time::Duration::from_millis(21);
     assert_eq!(rig.ask("SET x new"), "+OK");
-    assert_eq!(rig.ask("GET x"), "$3 new");
+    assert_eq!(rig.ask("GET x;DBSIZE"), "$3 new :1");
     assert!(rig.read(1).contains("some keys are left") && rig.is_closed(1));
 }
 

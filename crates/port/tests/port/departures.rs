@@ -1,5 +1,5 @@
 //! Random clients write and hang up. No write may run after one to the same key that was sent after its
-//! connection had hung up.
+//! connection had hung up, and none may be left out unless there is such a write.
 
 use crate::rig::{Rig, START_MS};
 use fastrand::Rng;
@@ -31,8 +31,6 @@ struct Request {
     began: Time,
     /// The turn in which it was answered, and the reply's last line.
     reply: Option<(usize, String)>,
-    /// Its client had had all its replies just before it hung up, so it has not waited.
-    is_prompt: bool,
 }
 
 #[derive(Default)]
@@ -48,7 +46,7 @@ struct Client {
 struct Trial {
     rig: Rig,
     rng: Rng,
-    /// It has no flushes and no slow requests, and its clients close at once. The others' have given up.
+    /// It has no flushes and no slow requests, and the driver runs all input. In the others it drops some.
     is_gentle: bool,
     clients: [Client; CLIENTS],
     requests: Vec<Request>,
@@ -91,7 +89,6 @@ impl Trial {
             hang_ups: (self.hang_ups, None),
             began: self.rig.clock.now,
             reply: None,
-            is_prompt: false,
         });
         (number, text)
     }
@@ -122,7 +119,6 @@ impl Trial {
         if self.clients[client].hung_up_at.is_some() {
             return;
         }
-        let is_prompt = self.clients[client].unanswered.is_empty();
         for _ in 0..[1, 1, 1, 2, 4][self.rng.usize(..5)] {
             let action = self.choose();
             let request = self.compose(action);
@@ -151,10 +147,9 @@ impl Trial {
         let unread = state.unread.iter().map(|it| &it.1);
         for &number in state.unanswered.iter().chain(unread) {
             self.requests[number].hang_ups.1 = Some(self.hang_ups);
-            self.requests[number].is_prompt = is_prompt;
         }
         self.hang_ups += 1;
-        self.rig.hang_up(client, self.is_gentle);
+        self.rig.hang_up(client, false);
         if !is_loader {
             self.rig.clients.end_input(ClientId(client));
         }
@@ -239,7 +234,9 @@ impl Trial {
         let replaced = |it: &Request| it.success()?.1.parse::<usize>().ok();
         for write in writes().filter(|it| it.action != Action::Flush) {
             let Some((turn, reply)) = write.success() else {
-                assert!(!(self.is_gentle && write.is_prompt), "refused: {write:?}");
+                let has_rival =
+                    writes().any(|it| write.is_older_than(it) && it.success().is_some());
+                assert!(has_rival || !self.is_gentle, "refused: {write:?}");
                 continue;
             };
             if write.action == Action::Delete(key) && reply == "$-1" {

@@ -288,10 +288,8 @@ fn a_reply_that_is_too_long_for_a_receipt_is_kept_in_parts_until_it_is_acknowled
     assert_eq!(rig.count(Kind::Page) + rig.count(Kind::Intent), 0);
 }
 
-/// Writes that arrive after a hang-up wait for the slots that its client has yet to write.
 #[test]
-#[should_panic(expected = "another key has waited")]
-fn known_bug_a_job_whose_client_has_closed_at_once_holds_up_the_writes_of_its_slot() {
+fn a_job_whose_client_has_closed_at_once_holds_only_its_keys() {
     let rig = &mut rig();
     eval(rig, 1, "redis.call('INCR', '{t}a') while true do end");
     rig.hang_up(1, true);

@@ -1,7 +1,6 @@
 //! Expected failures. Each sets the scene of a known issue, and ends by asserting the right behaviour.
 
 use crate::holding::{refuse_a_loader, restore};
-use crate::late::write_behind_much_work;
 use crate::rig::{Rig, START_MS, encode};
 
 #[test]
@@ -57,18 +56,6 @@ fn known_bug_a_large_trim_is_refused_at_the_limit_on_growth() {
     let grown = rig.host.log.grown_bytes();
     rig.host.log.set_grown_bytes_max(grown);
     assert_eq!(rig.ask_patiently("ZREMRANGEBYRANK z 0 1999"), ":2000");
-}
-
-/// The script touches only `k`, and comes after 250 turns' worth of other requests.
-#[test]
-#[should_panic(expected = "a write to another slot has waited")]
-fn known_bug_all_writes_at_a_node_wait_for_a_departed_clients_script_without_keys() {
-    let turns_with = |keys: &str| {
-        let script = format!("EVAL \"redis.call('set', 'k', 'old')\" {keys}\r\n");
-        write_behind_much_work(&mut crate::late::rig(), script.as_bytes(), true)[0]
-    };
-    assert!(turns_with("1 k") < 50);
-    assert!(turns_with("0") < 50, "a write to another slot has waited");
 }
 
 /// The loader keeps its socket full, and reads every reply.

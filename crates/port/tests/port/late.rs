@@ -3,10 +3,10 @@
 
 use crate::rig::{Rig, START_MS, encode};
 use scatterback_commands::{Access, Config, Writes};
-use scatterback_protocol::Time;
 use scatterback_protocol::door::{READ_ON_BYTES, Read, Sighting, Socket};
 use scatterback_protocol::late::{Stamp, reading_in};
 use scatterback_protocol::machine::{ClientId, ClientPort};
+use scatterback_protocol::{FeatureLevel, Time};
 use std::time::Duration;
 
 /// Whether the second of each changes anything depends on the first, and it leaves `k` absent.
@@ -161,9 +161,11 @@ fn nor_a_write_that_has_changed_nothing() {
     }
 }
 
+/// Without dates, the slot's earlier owner may have had a later write.
 #[test]
-fn a_client_that_gave_up_on_its_only_request_is_told_so() {
-    let mut rig = rig();
+fn below_level_9_a_client_that_gave_up_on_its_only_request_is_told_so() {
+    let mut rig = Rig::at_level(FeatureLevel::RELEASE_0_5);
+    rig.wait_ms(1000);
     rig.host.access = Access::Wait;
     rig.send(1, "SET k old;GET k;SET other v");
     rig.wait_ms(100);
@@ -173,6 +175,104 @@ fn a_client_that_gave_up_on_its_only_request_is_told_so() {
     rig.serve();
     assert!(rig.read(1).starts_with("-LATE"));
     assert_eq!(rig.ask("EXISTS k"), ":0");
+}
+
+/// They find the node paused, which then comes to them all at once.
+#[test]
+fn the_writes_of_clients_that_have_closed_all_run_in_their_order_whether_or_not_they_have_waited() {
+    let script = "EVAL \"redis.call('SET', 'k', (redis.call('GET', 'k') or '') .. ARGV[1])\" 1 k";
+    for (write, waited_ms) in [("APPEND k", 0), ("APPEND k", 30), (script, 0), (script, 30)] {
+        let mut rig = rig();
+        let paused_at = rig.clock.now;
+        rig.clock.now = paused_at + Duration::from_secs(1);
+        for number in (0..10).rev() {
+            let client = ClientId(10 + number);
+            let date = paused_at + Duration::from_millis((waited_ms + 1) * (number as u64 + 1));
+            let (request, now) = (format!("{write} {number}\r\n"), rig.clock.now);
+            let read = Read {
+                idle_at: paused_at,
+                arrived: Some(date),
+                ..Read::at_once(request.len(), now)
+            };
+            let sighting = Sighting {
+                socket: Socket::HungUp,
+                ..Sighting::default()
+            };
+            rig.clients.open(client);
+            rig.clients.date_hang_up(client, date);
+            rig.clients.observe(client, now, sighting, paused_at);
+            rig.clients.receive_dated(client, request.as_bytes(), read);
+            rig.clients.end_input(client);
+        }
+        assert_eq!(rig.ask("APPEND k !"), ":11");
+        assert_eq!(rig.ask("GET k"), "$11 0123456789!");
+    }
+}
+
+#[test]
+fn a_late_write_takes_no_other_with_it() {
+    let mut rig = rig();
+    hang_up_unseen(&mut rig, "SET k old;INCR {k}n;INCR k", "SET k 5", false);
+    for _ in 0..5 {
+        rig.wait_ms(1);
+        rig.save();
+        rig.discard_output(1);
+    }
+    assert_eq!(rig.ask("MGET k {k}n"), "*2 $1 5 $1 1");
+}
+
+#[test]
+fn no_write_waits_over_20_ms_for_unread_input_or_for_connections_that_are_not_accepted() {
+    for is_accepted in [true, false] {
+        let mut rig = rig();
+        match is_accepted {
+            true => close_at_once(&mut rig, 1, "PING\r\n"),
+            false => rig.clients.set_hang_ups_told_until(Time(0)),
+        }
+        assert_eq!(rig.ask("INCR n;INCR n"), "");
+        rig.wait_ms(20);
+        rig.save();
+        assert_eq!(rig.read(0), ":1 :2");
+    }
+}
+
+/// Both sockets were full while the node was paused, and the retry is the first to be whole.
+#[test]
+fn a_large_retry_is_not_replaced_by_its_abandoned_first_attempt() {
+    let mut rig = rig();
+    let paused_at = rig.clock.now;
+    let receive = |rig: &mut Rig, client, bytes: &[u8]| {
+        let read = Read {
+            idle_at: paused_at,
+            ..Read::at_once(bytes.len(), rig.clock.now)
+        };
+        rig.clients.receive_dated(ClientId(client), bytes, read);
+    };
+    let [old, new] = ["o", "n"].map(|it| encode(&["SET", "k", &it.repeat(200_000)]));
+    rig.clock.now = paused_at + Duration::from_millis(500);
+    receive(&mut rig, 1, &old[..65_536]);
+    receive(&mut rig, 0, &new);
+    assert_eq!(rig.ask("GETRANGE k 0 0"), "+OK $1 n");
+    rig.wait_ms(200);
+    receive(&mut rig, 1, &old[65_536..]);
+    rig.hang_up(1, false);
+    rig.clients.end_input(ClientId(1));
+    rig.wait_ms(10);
+    assert_eq!(rig.ask("GETRANGE k 0 0"), "$1 n");
+}
+
+#[test]
+fn a_blocking_pop_of_a_client_that_has_closed_takes_nothing_that_was_pushed_since() {
+    let mut rig = rig();
+    rig.show(1, Socket::Full);
+    rig.wait_ms(1);
+    assert_eq!(rig.ask("RPUSH q job"), ":1");
+    rig.hang_up(1, false);
+    let read = Read::at_once(0, Time(0) + Duration::from_secs(1));
+    (rig.clients).receive_dated(ClientId(1), b"BLPOP q 0\r\n", read);
+    rig.clients.end_input(ClientId(1));
+    rig.wait_ms(5);
+    assert_eq!(rig.ask("LLEN q"), ":1");
 }
 
 #[test]
@@ -236,7 +336,7 @@ fn a_close_that_is_stuck_on_the_clients_machine_is_found_by_reading_on() {
 fn if_there_is_none_the_loader_loses_no_write() {
     let mut rig = stall_deep_pipeline(1000);
     rig.sockets.clear();
-    rig.wait_ms(5);
+    rig.wait_ms(15);
     rig.save();
     assert_eq!(rig.ask("STRLEN k"), ":21003");
 }
@@ -263,13 +363,30 @@ fn keep_sending(rig: &mut Rig) {
 }
 
 #[test]
-fn a_node_without_the_memory_to_read_on_refuses_no_write_of_a_loader() {
+fn a_node_that_is_short_of_memory_refuses_no_write_of_a_loader_while_it_can_read_on() {
+    let mut rig = stall_deep_pipeline_without_memory(120, 1000);
+    keep_sending(&mut rig);
+    let replies = rig.read(1);
+    assert!(replies.starts_with(":6") && !replies.contains('-'));
+}
+
+/// The acknowledgement of that refusal shows that it is there.
+#[test]
+fn if_it_cannot_it_refuses_only_the_first() {
     let mut rig = stall_deep_pipeline_without_memory(32, 200);
+    keep_sending_until_answered(&mut rig);
+    let mut replies = rig.read(1);
+    rig.wait_ms(2);
     rig.save();
-    let mut silent = stall_deep_pipeline_without_memory(120, 1000);
-    keep_sending(&mut silent);
-    for replies in [rig.read(1), silent.read(1)] {
-        assert!(replies.starts_with(":6") && !replies.contains('-'));
+    replies += &rig.read(1);
+    assert!(replies.starts_with("-LATE") && replies.matches('-').count() == 1);
+    assert!(replies.contains(":6 :9"));
+}
+
+fn keep_sending_until_answered(rig: &mut Rig) {
+    while rig.clients.output(ClientId(1)).is_empty() {
+        keep_sending(rig);
+        rig.wait_ms(1);
     }
 }
 
@@ -546,16 +663,20 @@ pub fn write_behind_much_work(rig: &mut Rig, last: &[u8], still_reads: bool) -> 
     ]
     .concat();
     let (mut unread, mut turns) = (input.chunks(65_536), [0; 2]);
+    // All of its input has come before its close.
+    let read = Read::at_once(0, rig.clock.now);
     rig.hang_up(1, still_reads);
+    rig.clock.now = rig.clock.now + Duration::from_micros(10);
+    rig.clients.note_poll(rig.clock.now);
     rig.clients.receive(ClientId(2), b"SET other new\r\n");
     rig.clients.receive(ClientId(0), b"SET k new\r\n");
     for _ in 0..2000 {
         match rig.clients.wants_input(ClientId(1)).then(|| unread.next()) {
-            Some(Some(bytes)) => rig.clients.receive(ClientId(1), bytes),
+            Some(Some(bytes)) => rig.clients.receive_dated(ClientId(1), bytes, read),
             Some(None) => rig.clients.end_input(ClientId(1)),
             None => {}
         }
-        rig.clients.serve(rig.clock, &mut rig.host);
+        rig.turn();
         while let Some(appended) = rig.host.log.take_appended(1) {
             rig.host.log.mark_saved(appended.last_seq);
         }
@@ -569,7 +690,7 @@ pub fn write_behind_much_work(rig: &mut Rig, last: &[u8], still_reads: bool) -> 
 }
 
 #[test]
-fn meanwhile_only_the_slots_that_it_is_going_to_write_wait() {
+fn meanwhile_only_the_keys_that_it_is_going_to_write_wait() {
     let once = format!("ONCE me 1 0 {START_MS} SET k old\r\n");
     let typed = ["SET \"k\" old\r\n", "MULTI\r\nSET k old\r\nEXEC\r\n", &once].map(Vec::from);
     for last in typed
@@ -587,7 +708,7 @@ fn meanwhile_only_the_slots_that_it_is_going_to_write_wait() {
 }
 
 #[test]
-fn a_script_that_names_no_key_keeps_its_place_although_its_client_reads_no_more() {
+fn a_script_that_names_no_key_undoes_no_write_that_has_passed_it() {
     let mut rig = rig();
     write_behind_much_work(
         &mut rig,
@@ -658,11 +779,11 @@ fn no_later_write_passes_a_departed_client_with_many_unread_replies() {
 }
 
 #[test]
-fn no_later_write_passes_a_departed_clients_script_without_keys() {
+fn a_departed_clients_script_replaces_no_later_write_with_keys_or_without() {
     let value_with = |keys: &str| {
         let mut rig = rig();
         let script = format!("EVAL \"redis.call('set', 'k', 'old')\" {keys}\r\n");
-        write_behind_much_work(&mut rig, script.as_bytes(), true);
+        write_behind_much_work(&mut rig, script.as_bytes(), false);
         value_after_the_rest(&mut rig)
     };
     assert_eq!(value_with("1 k"), "$3 new");
@@ -677,33 +798,34 @@ fn nor_one_that_cannot_be_scouted_for_lack_of_memory() {
     });
     rig.ask("SETRANGE large 1000000 v");
     rig.send(3, &["GET large"; 9].join(";"));
-    let [other, _] = write_behind_much_work(&mut rig, b"SET k old\r\n", true);
+    let [other, _] = write_behind_much_work(&mut rig, b"SET k old\r\n", false);
     assert_eq!(value_after_the_rest(&mut rig), "$3 new");
-    assert!(other > 200, "the client was scouted after all");
+    assert!(other >= 199, "the client was scouted after all");
 }
 
 #[test]
-fn a_departed_client_that_takes_no_replies_loses_those_and_no_write_once_another_waits() {
+fn a_departed_client_that_takes_no_replies_loses_its_place_and_no_write() {
     let mut rig = rig();
     rig.ask("SETRANGE large 1000000 v");
-    let requests = "GET large\r\n".repeat(30) + "CLIENT LIST\r\nAPPEND k old\r\n";
+    let requests = "GET large\r\n".repeat(60) + "APPEND k old\r\n";
     close_at_once(&mut rig, 1, &requests);
     rig.clients.end_input(ClientId(1));
-    rig.wait_ms(60_000);
-    assert_eq!(rig.ask("SET other v;EXISTS k"), "+OK :0");
+    assert_eq!(rig.ask("SET other v;APPEND k new"), "+OK");
 
-    // As long as it reads, it keeps its replies.
-    rig.discard_output(1);
-    assert_eq!(rig.ask("APPEND k new"), "");
-    rig.wait_ms(700);
-    rig.discard_output(1);
-    rig.wait_ms(700);
+    // As long as it reads, it keeps its place.
+    for _ in 0..3 {
+        rig.wait_ms(15);
+        rig.discard_output(1);
+    }
     assert_eq!(rig.save(), 0);
-    rig.wait_ms(500);
-    assert_eq!(rig.ask("GET k"), ":6 $6 oldnew");
-    assert_eq!(rig.clients.output(ClientId(1)).len(), 9 * 1_000_013);
-    rig.discard_output(1);
-    assert!(rig.is_closed(1));
+    rig.wait_ms(20);
+    assert_eq!(rig.ask("GET k"), ":3 $3 new");
+    for _ in 0..4 {
+        rig.discard_output(1);
+        rig.serve();
+        rig.save();
+    }
+    assert_eq!(rig.ask("GET k"), "$6 newold");
 }
 
 #[test]
@@ -732,7 +854,7 @@ fn writes_wait_for_the_connections_that_came_before_them_and_closes_count_by_the
 }
 
 #[test]
-fn only_a_script_that_can_reach_the_server_holds_up_all_writes() {
+fn only_a_script_that_can_reach_the_server_holds_up_all_writes_and_for_20_ms() {
     for (script, can) in [
         ("for i = 1, 9 do end return 'reload'", false),
         ("server.call('del', 'k')", true),
@@ -743,8 +865,8 @@ fn only_a_script_that_can_reach_the_server_holds_up_all_writes() {
         for last in [["EVAL", script, "0"], ["EVALSHA", &digest[4..], "0"]] {
             let mut rig = rig();
             rig.ask(&format!("SCRIPT LOAD \"{script}\""));
-            let [other, _] = write_behind_much_work(&mut rig, &encode(&last), true);
-            assert_eq!(other > 200, can, "{last:?}");
+            let [other, _] = write_behind_much_work(&mut rig, &encode(&last), false);
+            assert!((other > 50) == can && other <= 202, "{last:?}: {other}");
             assert_eq!(rig.ask("GET k"), "+OK $3 new");
         }
     }

@@ -32,8 +32,7 @@ fn known_bug_a_write_that_has_left_its_proxy_before_the_close_runs_for_20_ms() {
 }
 
 #[test]
-#[should_panic(expected = "the older write has run last")]
-fn known_bug_a_node_that_is_short_of_memory_trusts_a_loader_for_250_ms() {
+fn a_node_that_is_short_of_memory_does_not_trust_a_silent_loader() {
     assert_newer_stays(&mut stall_deep_pipeline_without_memory(32, 200), "$3 new");
 }
 

@@ -45,7 +45,7 @@ pub fn announce<'c>(
     since: Instant,
 ) -> Option<Waiter<'c>> {
     let (name, now) = (fastrand::i64(0..), cluster.time());
-    let is_vouched_for = cluster.home.may_want_vouches() && !has_left(pipeline);
+    let is_vouched_for = cluster.home.is_below_level_9() && !has_left(pipeline);
     let until = if is_vouched_for {
         vouched_until(link, now)
     } else {
@@ -82,7 +82,7 @@ fn vouched_until(link: &Link, seen_at: Time) -> i64 {
 /// It never returns.
 pub async fn keep_vouching(cluster: &Cluster) {
     let mut links = HashMap::<Node, Link>::default();
-    while cluster.home.may_want_vouches() {
+    while cluster.home.is_below_level_9() {
         sleep(BETWEEN_ROUNDS).await;
         let (map, now) = (cluster.map(), cluster.time());
         cluster.hang_ups.look(false);

@@ -86,8 +86,7 @@ async fn an_endless_script_that_was_dropped_is_not_run_again_to_settle_it() {
 
 /// The older writes are more than the sockets hold, and the end of one leaves only once this thread is free again.
 #[tokio::test]
-#[should_panic(expected = "the older write has run last")]
-async fn known_bug_a_dropped_write_replaces_a_newer_one_through_another_client() {
+async fn a_dropped_write_replaces_no_newer_one_through_another_client() {
     let fixture = Fixture::start_keeping_timeout(Settings {
         rebalance: false,
         failure_timeout: Duration::from_secs(10),
