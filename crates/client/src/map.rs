@@ -209,8 +209,9 @@ impl Map {
     /// Returns only if the client is refused at its start.
     pub async fn keep_fresh(self: Arc<Map>) {
         self.poll().await;
+        let informants = Informants::default();
         tokio::select! {
-            why = Informants::default().follow(&*self) => drop(self.dialer.denial.send_replace(Some(why.to_string()))),
+            why = informants.follow(&*self) => drop(self.dialer.denial.send_replace(Some(why.to_string()))),
             () = self.door.follow(&self) => {}
         }
     }

@@ -224,7 +224,7 @@ impl Connection {
     fn appeal(&mut self, now: Time, shared: &Shared) -> bool {
         // A buffer grows by doubling.
         self.door.must_not_read_on = shared.census.buffer_bytes + self.input.footprint()
-            > shared.config.buffer_bytes_max / 2;
+            > shared.config.buffer_bytes_max / 4 * 3;
         // A look would show nothing new, and a loader may have left thousands of such writes.
         if self.door.visitor.is_reset() {
             self.door.judge(now, self.prospect());
@@ -436,6 +436,9 @@ impl Connection {
     }
 
     pub fn receive(&mut self, bytes: &[u8], mut read: Read) {
+        if !self.input.is_empty() {
+            self.door.keep_date(self.input.ends().1);
+        }
         self.input.push(bytes);
         if let Some(refusals) = self.refusals.as_mut().filter(|it| !it.is_read_up) {
             match self.output.ends().0 < refusals.output_end || self.door.is_backed_up {
@@ -541,7 +544,11 @@ impl Connection {
                 &mut context.shared.hints,
             );
         }
-        let mut stamp = (self.door).stamp(self.session.id, context.polled_at, context.clock.now);
+        let mut stamp = (self.door).stamp(
+            self.session.id,
+            self.input.ends().0,
+            (context.polled_at, context.clock.now),
+        );
         // It must not take what was pushed after the close.
         if self.session.has_hung_up && is_blocking_pop(self.input.args(context.arena)) {
             stamp.deadline = Time(0);

@@ -4,10 +4,17 @@
 use scatterback_protocol::Time;
 use scatterback_protocol::door::{Prospect, Sighting, Socket, Verdict, Visitor};
 use scatterback_protocol::stamp::Stamp;
+use std::collections::VecDeque;
+
+/// Beyond so many reads that wait to be run, some share the date of the next.
+const EARLIER_MAX: usize = 256;
 
 #[derive(Default)]
 pub struct Door {
     pub visitor: Visitor,
+    /// Where in the stream the reads before the last have ended, and their dates.
+    #[expect(clippy::box_collection, reason = "it keeps idle connections small")]
+    earlier: Option<Box<VecDeque<(usize, Time)>>>,
     front: Front,
     /// All that the client will ever send has been read.
     pub has_input_ended: bool,
@@ -35,13 +42,26 @@ enum Front {
 }
 
 impl Door {
-    /// For an attempt at the front request. The driver has told of all closes until `polled_at`.
+    /// Another read comes while the input up to this offset has yet to run.
+    pub fn keep_date(&mut self, end: usize) {
+        let earlier = self.earlier.get_or_insert_default();
+        earlier.truncate(EARLIER_MAX - 1);
+        earlier.push_back((end, self.visitor.last_dates().date));
+    }
+
+    /// For an attempt at the front request, which ends at that offset. The driver has told of all closes until
+    /// `polled_at`.
     #[inline]
-    pub fn stamp(&mut self, writer: u64, polled_at: Time, now: Time) -> Stamp {
+    pub fn stamp(&mut self, writer: u64, end: usize, (polled_at, now): (Time, Time)) -> Stamp {
         self.visitor.note_poll(polled_at);
         let dates = self.visitor.settle_last();
+        self.earlier.take_if(|earlier| {
+            while earlier.pop_front_if(|it| it.0 < end).is_some() {}
+            earlier.is_empty()
+        });
+        let first = self.earlier.as_ref().and_then(|it| it.front());
         Stamp {
-            date: dates.date,
+            date: first.map_or(dates.date, |it| it.1.min(dates.date)),
             seen: self.seen(),
             deadline: dates.deadline,
             sent: now,

@@ -202,8 +202,8 @@ impl Visitor {
         }
     }
 
-    /// The [final](Self::settle) dates of the last read. They do for all earlier input too, since its client was
-    /// there to send more.
+    /// The [final](Self::settle) dates of the last read. Its `seen` and its deadline do for all earlier input too,
+    /// since the client was there to send more.
     #[inline]
     pub fn settle_last(&mut self) -> Dates {
         self.last = self.settle(self.last);
