@@ -343,6 +343,7 @@ pub fn member(node: u32) -> Member {
         client_addr,
         memory_bytes: 0,
         boot_id: None,
+        stamp: None,
         starts_empty: false,
         rack: None,
     };
@@ -358,6 +359,7 @@ pub fn member(node: u32) -> Member {
         trust: Default::default(),
         is_drained: false,
         load_time: None,
+        provenance: Default::default(),
     }
 }
 

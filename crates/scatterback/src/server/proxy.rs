@@ -52,7 +52,7 @@ pub struct Flags {
     max_clients: usize,
     /// The most memory for all clients' requests and replies. Beyond it, the client that holds most
     /// is disconnected
-    #[arg(long, value_name = "SIZE", default_value = "512MiB", value_parser = flags::size)]
+    #[arg(long, value_name = "SIZE", default_value = "512MiB", value_parser = flags::buffer_memory)]
     buffer_memory: u64,
     /// Always sleep between requests. By default, a busy proxy polls for them on a spare core
     #[arg(long)]
@@ -76,9 +76,18 @@ pub fn run(flags: Flags) -> Result<()> {
     scatterback_names::first_addresses(&flags.cluster);
     let (access, seeds) = (flags.access.clone(), flags.cluster.clone());
     let access = Live::of_files("the access to the cluster", access.files(), move || {
-        let Options { login, tls, .. } = access.options()?;
+        let Options {
+            login,
+            tls,
+            cluster_name,
+            ..
+        } = access.options()?;
         let tls = tls.map(|it| it.also_named(&seeds));
-        anyhow::Ok(Access { login, tls })
+        anyhow::Ok(Access {
+            login,
+            tls,
+            cluster_name,
+        })
     })?;
     let client_tls = flags
         .tls_dir

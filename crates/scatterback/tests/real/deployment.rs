@@ -29,6 +29,8 @@ struct Site {
     processes: BTreeMap<(String, String), Child>,
     home: TempDir,
     ports: Ports,
+    /// The hosts of the coordinators and of the nodes, and the operators.
+    cast: [&'static str; 3],
 }
 
 #[test]
@@ -61,7 +63,17 @@ fn the_example_gives_each_of_400_nodes_its_files() {
     assert!(has("ctl4", "store/store.key") && !has("ctl4", "coordinator"));
     assert!(!has("kv001", "store") && !has("app01", "node") && !has("app01", "users.toml"));
 
-    let secrets = || ["scatterback/node/peer.key", "scatterback/users.toml"].map(of_last);
+    let name = fs::read_to_string(home.path().join("cluster-name")).unwrap();
+    let has_name = |path| read(path).contains(&format!("cluster-name = \"{}\"", name.trim()));
+    let secrets = || {
+        assert!(has_name(
+            "hosts/ctl1.example.com/etc/scatterback/scatterback.toml"
+        ));
+        assert!(has_name(
+            "hosts/app01.example.com/etc/scatterback/proxy.toml"
+        ));
+        ["scatterback/node/peer.key", "scatterback/users.toml"].map(of_last)
+    };
     let before = secrets();
     generate(home.path(), EXAMPLE).unwrap();
     assert_eq!(secrets(), before);
@@ -69,6 +81,12 @@ fn the_example_gives_each_of_400_nodes_its_files() {
     for (right, wrong, complaint) in [
         ("memory =", "memroy =", "is it memory?"),
         ("64GiB", "lots", "--memory"),
+        ("\"64GiB\"", "64", "without a unit"),
+        ("64GiB", "1MiB", "must hold 8 segments"),
+        ("absorb-rack =", "cluster-name =", "need one cluster-name"),
+        ("/mnt/nvme", "~", "the ~ in ~/scatterback"),
+        ("node.disk-rate", "proxy.timeout", "runs none"),
+        ("[settings]", "[settings]\ndata-dir = '/a'", "two roles"),
         ("settings.node", "settings.nodes", "unknown table nodes"),
         ("metrics = true", "metric = true", "unknown field `metric`"),
         ("kv[021-040]", "kv[022-040]", "kv021.example.com is in none"),
@@ -89,6 +107,72 @@ fn the_example_gives_each_of_400_nodes_its_files() {
         let error = generate(home.path(), &EXAMPLE.replace(right, wrong)).unwrap_err();
         assert!(error.contains(complaint), "{wrong}: {error}");
         assert_eq!(secrets(), before);
+    }
+}
+
+#[test]
+fn the_last_block_wins_whether_or_not_it_names_the_role() {
+    let home = TempDir::new().unwrap();
+    let start =
+        "nodes = ['127.0.0.[1-2]']\ncoordinators = ['127.0.0.1']\nstore-members = ['127.0.0.1']";
+    let exception = "[[exceptions]]\nhosts = ['127.0.0.2']";
+    for keys in 0..8 {
+        let key = |block: u8| ["memory", "node.memory"][keys >> block & 1];
+        let [first, second, third] = [0, 1, 2].map(|it| format!("{} = '{}GiB'", key(it), it + 1));
+        let text =
+            format!("{start}\n[settings]\n{first}\n{exception}\n{second}\n{exception}\n{third}");
+        generate(home.path(), &text).unwrap();
+        for (host, memory) in [(1, "1GiB"), (2, "3GiB")] {
+            let path = format!("generated/hosts/127.0.0.{host}/etc/scatterback/scatterback.toml");
+            let file: toml::Table = fs::read_to_string(home.path().join(path))
+                .unwrap()
+                .parse()
+                .unwrap();
+            let taken = file["node"].get("memory").or(file.get("memory"));
+            assert_eq!(taken.unwrap().as_str(), Some(memory), "{text}");
+        }
+    }
+}
+
+#[test]
+fn a_host_is_a_machine_of_its_own_only_if_the_description_says_so() {
+    let home = TempDir::new().unwrap();
+    let start = "nodes = ['kv[1-3]']\ncoordinators = ['kv1']\nstore-members = ['kv[1-3]']";
+    let machines = |more: &str| {
+        generate(
+            home.path(),
+            &format!("{start}\n{more}\n[addresses]\n'kv[1-4]' = '10.0.0.[1-4]'"),
+        )?;
+        let machine = |host: &str| {
+            let path = format!("generated/hosts/{host}/etc/scatterback/scatterback.toml");
+            let file: toml::Table = fs::read_to_string(home.path().join(path))
+                .unwrap()
+                .parse()
+                .unwrap();
+            file["node"]
+                .get("machine")
+                .map_or("none", |it| it.as_str().unwrap())
+                .to_owned()
+        };
+        Ok::<_, String>(["kv1", "kv2", "kv3"].map(machine).join(" "))
+    };
+    for (more, expected) in [
+        ("", "none none none"),
+        ("separate-machines = true", "kv1 kv2 kv3"),
+        ("racks = {a = ['kv1'], b = ['kv[2-3]']}", "kv1 kv2 kv3"),
+        ("machines.metal = ['kv2']", "kv1 metal kv3"),
+        (
+            "machines = {a = ['kv1'], b = ['kv1']}",
+            "in [machines] twice",
+        ),
+        ("machines.a = ['kv[1-2]']", "most store-members"),
+        (
+            "machines.a = ['kv[1-2]']\nracks = {a = ['kv1'], b = ['kv[2-3]']}",
+            "several [racks]",
+        ),
+    ] {
+        let said = machines(more).unwrap_or_else(|refusal| refusal);
+        assert!(said.contains(expected), "{more}: {said}");
     }
 }
 
@@ -183,6 +267,64 @@ fn a_generated_cluster_runs_and_takes_new_users_and_authorities_without_a_restar
 }
 
 #[test]
+fn the_certificates_of_whatever_leaves_the_description_stop_working() {
+    let (mut site, users) = (Site::new(), "game = 'read-write'");
+    site.cast = ["'kv[1-3]'", "'kv[1-8]'", "'me', 'leaver'"];
+    site.push("", users);
+    site.start_all();
+    site.await_whole();
+    // They are renewed before they leave, which must not hide the earlier ones.
+    let held = [
+        "node-kv3@127.81.0.3",
+        "coordinator-kv3@127.81.0.3",
+        "operator-leaver",
+    ]
+    .map(|holder| {
+        fs::rename(site.path("tls").join(holder), site.path(holder)).unwrap();
+        site.path(holder)
+    });
+    let admitted = |site: &Site| {
+        let (node, coordinator) = (site.addr(1, 1), site.addr(1, 2));
+        let store = [site.addr(1, 3), site.addr(1, 4)];
+        [
+            site.admits(node, &held[0], Realm::Peer),
+            site.admits(coordinator, &held[0], Realm::Peer),
+            site.admits(coordinator, &held[2], Realm::Peer),
+            site.admits(store[0], &held[1], Realm::Store),
+            site.admits(store[1], &held[1], Realm::Store),
+        ]
+    };
+    site.push("", users);
+    assert_eq!(admitted(&site), [true; 5]);
+    let mut lingerer = site.call_coordinator(&held[2]);
+    assert!(is_answered(&mut lingerer));
+
+    site.kill("kv3", "node");
+    site.kill("kv3", "coordinator");
+    site.cast = ["'kv[1-2]'", "'kv[1-2,4-8]'", "'me'"];
+    site.push("", users);
+    eventually("they are refused", || {
+        Some(admitted(&site))
+            .filter(|it| *it == [false; 5])
+            .ok_or(admitted(&site))
+    });
+    eventually("the open connection is closed", || {
+        Some(()).filter(|()| !is_answered(&mut lingerer)).ok_or(())
+    });
+    assert_eq!(site.through_proxy("game").ask("SET k v"), "+OK");
+
+    // The host returns with new certificates, and the old ones stay revoked.
+    site.cast[1] = "'kv[1-8]'";
+    site.push("", users);
+    assert!(site.admits(
+        site.addr(1, 2),
+        &site.path("kv3/etc/scatterback/node"),
+        Realm::Peer
+    ));
+    assert_eq!(admitted(&site), [false; 5]);
+}
+
+#[test]
 fn generated_proxies_follow_plain_clients() {
     let (home, example) = (
         TempDir::new().unwrap(),
@@ -223,6 +365,7 @@ impl Site {
             processes: BTreeMap::new(),
             home: TempDir::new().unwrap(),
             ports: Ports::claim(),
+            cast: ["'kv[1-2]'", "'kv[1-8]'", "'me'"],
         }
     }
 
@@ -245,12 +388,13 @@ impl Site {
             store_peer,
             page,
         ] = [0, 1, 2, 3, 4, 5, 6].map(|offset| self.ports.first - 1 + offset);
+        let [coordinators, nodes, operators] = self.cast;
         let description = format!(
-            "nodes = ['kv[1-8]']
-            coordinators = ['kv[1-2]']
+            "nodes = [{nodes}]
+            coordinators = [{coordinators}]
             store-members = ['kv[1-3]']
             proxies = ['app']
-            operators = ['me']
+            operators = [{operators}]
             {certificates}
             [users]
             {users}
@@ -366,6 +510,24 @@ impl Site {
         Call::over(stream, Lane::Urgent, self.addr(9, 2))
     }
 
+    /// Whether the port goes on after a handshake with these certificates. In TLS 1.3 a refusal comes only then.
+    fn admits(&self, addr: Addr, certificates: &Path, realm: Realm) -> bool {
+        let identity = Identity::Certificate(certificates.into(), realm);
+        let name = match realm {
+            Realm::Peer => format!("any.{MEMBER_DOMAIN}"),
+            _ => addr.ip().to_string(),
+        };
+        let Ok(mut stream) = connect(addr, &identity, &realm.authority(certificates), &name) else {
+            return false;
+        };
+        let ended =
+            write!(stream, "GET /version HTTP/1.0\r\n\r\n").and_then(|()| stream.read(&mut [0]));
+        match realm {
+            Realm::Peer => !ended.is_err_and(|it| it.to_string().contains("Revoked")),
+            _ => ended.is_ok_and(|count| count > 0),
+        }
+    }
+
     fn password(&self, user: &str) -> String {
         let password = fs::read_to_string(self.path("passwords").join(user));
         password.unwrap().trim().into()
@@ -427,6 +589,10 @@ fn install(from: &Path, to: &Path, root: &Path) {
     for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
         let (from, to) = (entry.path(), to.join(entry.file_name()));
         let mut text = match fs::read_to_string(&from) {
+            _ if from.extension().is_some_and(|it| it == "crl") => {
+                fs::rename(from, to).unwrap();
+                continue;
+            }
             Err(error) if error.kind() == ErrorKind::IsADirectory => {
                 install(&from, &to, root);
                 continue;
