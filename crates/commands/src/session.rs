@@ -24,7 +24,7 @@ use std::sync::Arc;
 pub struct Session {
     pub id: u64,
     pub origin: Origin,
-    pub name: Box<[u8]>,
+    pub(crate) name: Option<Box<Box<[u8]>>>,
     /// The name and the version of the client's library.
     pub library: Option<Box<[Box<[u8]>; 2]>>,
     /// A thin pointer, to keep idle connections small.
@@ -100,6 +100,11 @@ impl Session {
             role: config.users.is_empty().then_some(Role::Admin),
             ..Session::default()
         }
+    }
+
+    /// What `CLIENT SETNAME` has given, or nothing.
+    pub fn name(&self) -> &[u8] {
+        self.name.as_deref().map_or(&[], |name| name)
     }
 
     /// The name with which it has logged in, or nothing.

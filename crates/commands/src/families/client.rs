@@ -117,9 +117,9 @@ pub fn client(request: &mut Request) -> Outcome {
             session.role = session.role.min(Some(Role::ReadOnly));
             reply.ok();
         }
-        ("getname", []) => reply.optional(Some(&session.name[..]).filter(|name| !name.is_empty())),
+        ("getname", []) => reply.optional(Some(session.name()).filter(|name| !name.is_empty())),
         ("setname", [name]) => {
-            session.name = checked_name(name)?.into();
+            session.name = Some(Box::new(checked_name(name)?.into()));
             reply.ok();
         }
         ("setinfo", [attribute, value]) => {
@@ -338,7 +338,7 @@ impl Inquiry {
             && self
                 .name
                 .as_ref()
-                .is_none_or(|name| **name == *session.name)
+                .is_none_or(|name| **name == *session.name())
             && self.user.as_ref().is_none_or(|it| it == user(session))
             && self.kind.is_none_or(|wanted| wanted == kind)
             && (now - session.origin.opened_at).as_secs() >= self.age_s_min
@@ -375,7 +375,7 @@ pub fn describe(
 ) -> String {
     let text = String::from_utf8_lossy;
     let (id, addr, laddr) = (session.id, address(session.origin.addr), address(own_addr));
-    let (name, user) = (text(&session.name), text(user(session)));
+    let (name, user) = (text(session.name()), text(user(session)));
     let (last_at, last) = session.last_request;
     let [age, idle] = [session.origin.opened_at, last_at].map(|at| (now - at).as_secs());
     let flags = match session.transaction {

@@ -129,7 +129,7 @@ pub fn hello(request: &mut Request) -> Outcome {
     }
     request.session.role.ok_or(auth::NOT_AUTHENTICATED)?;
     if let Some(name) = new_name {
-        request.session.name = name.into();
+        request.session.name = Some(Box::new(name.into()));
     }
     let reply = &mut *request.reply;
     reply.resp3 = resp3;

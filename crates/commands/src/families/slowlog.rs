@@ -106,7 +106,7 @@ impl Slowlog {
             took_us,
             words: name_and_keys(command, args),
             client_id: session.id,
-            client_name: shortened(&session.name),
+            client_name: shortened(session.name()),
         });
         self.count += 1;
     }
