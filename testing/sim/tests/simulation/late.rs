@@ -416,6 +416,28 @@ fn what_a_client_leaves_behind_replaces_nothing_that_it_writes_next() {
     play_with(without_pulses, clients_hang_up_and_write_again);
 }
 
+/// The client's next connection is the older one, so the master comes to it first.
+pub fn a_client_goes_on_without_its_reply(world: &mut World) {
+    let subject @ Subject { master, .. } = settled_subject(world);
+    let key = key_beside(world, subject);
+    let next = world.listen(master, "PING");
+    await_replies(world, next, 1);
+    world.pause(master, Step::Receive, MS * 100);
+    world.run_for(MS * 30);
+    let first = world.listen(master, &format!("SET {key} 5"));
+    world.hang_up(first);
+    world.run_for(world.setup.network_latency + MS);
+    world.say(next, &format!("INCR {key}"));
+    if matches!(await_replies(world, next, 2), Some(Reply::Integer(_))) {
+        expect_value(world, subject, &key, "6");
+    }
+}
+
+#[test]
+fn nor_is_it_left_out_for_what_that_client_writes_next_at_the_same_node() {
+    play_with(without_pulses, a_client_goes_on_without_its_reply);
+}
+
 /// A paused master then mostly lives to read what has piled up.
 pub fn without_pulses(seed: u64) -> Setup {
     Setup {

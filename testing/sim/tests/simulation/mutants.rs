@@ -390,7 +390,7 @@ fn script(mutant: Mutant) -> Option<Script> {
             ));
         }
         OvertakeDeparted => {
-            return Some((late::without_pulses, late::clients_hang_up_and_write_again));
+            return Some((late::without_pulses, late::a_client_goes_on_without_its_reply));
         }
         PopWithoutLook => late::waiter_is_left_by_a_silent_proxy,
         RemovalPassesWaiter => late::waiter_returns_from_a_paused_proxy,
