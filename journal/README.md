@@ -100,6 +100,7 @@ master's keys waited until its whole log had been replayed.
 - [late-writes-at-the-proxy.md](late-writes-at-the-proxy.md): vouching for a client in place of judging its close, and the order that is kept
 - [interrupted-looks.md](interrupted-looks.md): the late write that two audits met, and a proxy without room
 - [late-repeats.md](late-repeats.md): keeping a hot key for a late write in place of a grace, and the proxy's other late writes
+- [node-as-a-door.md](node-as-a-door.md): dating the writes of direct clients and of the Rust client, and how long later ones wait
 - [offers-to-waiters.md](offers-to-waiters.md): popping for a proxy's blocked client only after a look, without waking all or costing it its turn
 - [refused-watches.md](refused-watches.md): go-redis's false success, and the nil after a redirected `WATCH`
 - [proxy.md](proxy.md): keeping a pipeline's order through retries, and what the proxy costs

@@ -13,7 +13,7 @@
 
 `rust_read_script_strays` was mended with [the timed scripts](timed-script-half-applied.md).
 
-**Cost.** A writing script without keys is a trade. One that is abandoned while its home is out of reach still holds up all of the client's writes, since it may use any key (`known_bug_an_abandoned_script_without_keys_holds_up_all_writes`). So does a transaction of over 65,536 words.
+**Cost.** A writing script without keys is a trade. One that is abandoned while its home is out of reach still holds up all of the client's writes, since it may use any key. So does a transaction of over 65,536 words. [Stamps](../node-as-a-door.md) have since cut that to 20 ms.
 
 **Tests.** In the client's `outcomes.rs`: `a_question_that_was_dropped_and_refused_settles_nothing`, `a_write_whose_first_argument_is_no_key_settles_and_is_settled_in_its_keys_slot`, `a_write_across_slots_that_is_in_doubt_holds_up_only_the_slots_that_it_names` and `the_deepest_reply_of_a_script_is_understood`.
 In `real/rust_giving_up.rs`: `an_endless_script_that_was_dropped_is_not_run_again_to_settle_it`.

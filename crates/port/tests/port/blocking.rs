@@ -692,15 +692,16 @@ fn known_bug_a_waiter_of_another_type_holds_up_a_removal() {
 
 /// Its proxy may as well be dead, and the key must not wait for ever.
 #[test]
-#[should_panic(expected = "the waiter has missed it")]
-fn known_bug_a_waiter_whose_proxy_is_silent_for_over_2_s_misses_an_element() {
+fn a_waiter_whose_proxy_is_silent_for_over_2_s_comes_after_a_removal() {
     let mut rig = Rig::new();
     wait_in_silence(&mut rig, 1, "q");
     rig.ask("RPUSH q job;DEL q");
     rig.wait_ms(3000);
     rig.send(1, "BLPOP q 0");
     rig.save();
-    assert!(rig.read(1).ends_with("job"), "the waiter has missed it");
+    assert!(!rig.read(1).contains("job") && rig.read(0) == ":1");
+    rig.ask("RPUSH q next");
+    assert!(rig.read(1).contains("next"));
 }
 
 /// To the node, a proxy that has paused just before its client closed says nothing more.
