@@ -3,6 +3,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -86,7 +87,7 @@ func (s service) trade(match, seller, buyer, item string, price int) (string, er
 
 func (s service) tryTrade(name []any, match, seller, buyer, item string, price int) (replies []any, err error) {
 	stock, purse := key(match, seller, "items"), key(match, buyer, "coins")
-	err = s.cluster.Watch(ctx, func(tx *redis.Tx) error {
+	err = s.watch(func(tx *redis.Tx) error {
 		count, countErr := tx.HGet(ctx, stock, item).Int()
 		coins, coinsErr := tx.Get(ctx, purse).Int()
 		if err := errors.Join(unlessNil(countErr), unlessNil(coinsErr)); err != nil {
@@ -110,6 +111,17 @@ func (s service) tryTrade(name []any, match, seller, buyer, item string, price i
 		return unlessNil(err)
 	}, stock, purse)
 	return replies, err
+}
+
+// watch stands in for Watch, which reports success when its last attempt has been redirected. Only a node of
+// release 0.5.0 does that to it, or one that is not told the name of the library.
+func (s service) watch(transact func(*redis.Tx) error, keys ...string) error {
+	outcome := errors.New("the transaction was redirected")
+	err := s.cluster.Watch(ctx, func(tx *redis.Tx) error {
+		outcome = transact(tx)
+		return outcome
+	}, keys...)
+	return cmp.Or(err, outcome)
 }
 
 func (s service) write(command ...any) (any, error) {

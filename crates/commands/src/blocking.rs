@@ -5,7 +5,7 @@
 //! So it keeps every rule that other requests do: its pop is one record, `ONCE` looks for its
 //! receipt on each run, and a slot that has moved gets it `-MOVED`.
 //!
-//! The close of a proxy's client does not show here. So its waiter gets an [offer](crate::offers) in place of an element.
+//! The close of a proxy's client does not show here. So its waiter gets an offer in place of an element.
 
 use crate::arguments::{Args, Keyword, parse_integer};
 use crate::claims::{Claims, Owed, removal_by};
