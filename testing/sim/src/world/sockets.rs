@@ -45,6 +45,7 @@ pub(crate) enum Caller {
     Listener(usize),
     Proxy(usize),
     Trader(usize),
+    Chatter,
 }
 
 pub(crate) enum SocketEvent {
