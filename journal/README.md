@@ -94,7 +94,8 @@ master's keys waited until its whole log had been replayed.
 - [exactly-once.md](exactly-once.md): how a server may forget the replies that it has saved
 - [news-of-a-death.md](news-of-a-death.md): how proxies, the Rust client and stock clients hear of a new owner
 - [stock-clients.md](stock-clients.md): what stock Redis clients need to ride out a failure
-- [late-writes.md](late-writes.md): one rule for the writes of a client that has given up, and what no server can do
+- [abandoned-writes.md](abandoned-writes.md): dating each write at its door, and keeping the dates with the keys
+- [late-writes.md](late-writes.md) (replaced): one rule for the writes of a client that has given up, and what no server can do
 - [refused-pipelines.md](refused-pipelines.md): why a node holds a pipeline, and refuses its rest with the first
 - [order-of-closes.md](order-of-closes.md): connections that wait to be accepted, departed clients with much left to do, and writes that the Rust client gives up
 - [late-writes-at-the-proxy.md](late-writes-at-the-proxy.md): vouching for a client in place of judging its close, and the order that is kept
@@ -120,6 +121,7 @@ master's keys waited until its whole log had been replayed.
 - [trades.md](trades.md): atomic requests across slots, and an `MGET` in one round trip
 - [instants.md](instants.md): one instant for a whole snapshot, and how its parts agree on it
 - [cuts.md](cuts.md): no half of a request across slots in a snapshot or after a loss, and the bugs that a search for a serial order found
+- [one-clock.md](one-clock.md): one steady time for lifetimes and the dates of writes, which no wall clock can step
 - [nobody-tells-the-time.md](nobody-tells-the-time.md): how each node works out the cluster's time, and why machines that are down keep their votes
 - [expiry-watermark.md](expiry-watermark.md): how a key expires while writes are refused
 - [jobs.md](jobs.md): running long requests on other threads, which borrow the log
@@ -166,6 +168,7 @@ master's keys waited until its whole log had been replayed.
 
 ## Checking
 
+- [test-run.md](test-run.md): how the tests share a machine, and what each costs
 - [simulator.md](simulator.md): whole clusters under seeded, repeatable faults
 - [seeds-after-the-fixes.md](seeds-after-the-fixes.md): the ranges of seeds, and what sweeps of them found
 - [fencing-model.md](fencing-model.md): every interleaving of the proof of a log's end, and of fencing

@@ -10,6 +10,7 @@ mod leases;
 mod messages;
 mod quorum;
 mod recording;
+mod steady;
 mod trades;
 mod waiters;
 mod woken;
