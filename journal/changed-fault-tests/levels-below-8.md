@@ -10,7 +10,7 @@ No cluster runs below level 8 any more, so these scenes cannot occur.
 | `a_capture_is_shown_only_once_its_instant_is_saved` | A raw capture does not wait, but leaves the unsaved write out. The test checks that, and no longer turns on `ReplyBeforeSaved`, which the other tests of its file catch. | `a_capture_shows_a_write_only_once_it_is_saved`. |
 | Seven tests that a feature or an old snapshot is refused below its level | Removed. | `a_running_cluster_below_the_lowest_level_is_told_to_raise_it`. |
 | The simulator's clients took "needs feature level" for a refusal in mixed seeds. | That is now a wrong answer. | |
-| Mixed seeds demanded a recovery just after their traders had begun, whom the old level refused. | Trades now run at the old level, so the logs never rested for that audit, and 2% of the seeds failed. It comes just before the traders begin. | The level is still raised under the traders, and the audit after the storm is unchanged. |
+| Mixed seeds demanded a recovery and upgraded their processes just after their traders had begun, whom the old level refused. | Trades now run at the old level, so the logs never rested for that audit, and 2% of the seeds failed. Both come just before the traders begin. | The level is still raised under the traders, and the audit after the storm is unchanged. |
 | The tests that release 0.2.0 is refused | They run 0.4.0. | |
 | `each_read_of_the_rust_client_is_confirmed` | It runs once, since the flag is gone. | The same count. |
 | `known_bug_a_coordinators_fast_clock_makes_the_replay_pass_for_the_freeze` | The drill now dates a death by its own sighting of the new owner, so the scene has moved up to the report. | `a_coordinators_wrong_clock_does_not_make_the_replay_pass_for_the_freeze`. |

@@ -70,6 +70,12 @@ impl<'a> Operator<'a> {
     /// wait for the nodes to hear of that level, so faults may strike while only some of them use
     /// it.
     pub fn finish_upgrade(&mut self) {
+        self.upgrade_processes();
+        self.ask_for_highest_level();
+    }
+
+    /// It ends with an audit of the disks, which needs logs at rest.
+    pub(crate) fn upgrade_processes(&mut self) {
         let is_old = |world: &World, id: Id| world.processes[id].feature_levels() != NEW;
         if self.world.nodes().any(|node| is_old(self.world, node))
             && self.raise_feature_level() == Some(AdminReply::Done)
@@ -83,6 +89,9 @@ impl<'a> Operator<'a> {
             }
         }
         self.demand_recovery(false);
+    }
+
+    pub(crate) fn ask_for_highest_level(&mut self) {
         self.tell(AdminRequest::RaiseFeatureLevel(NEW.highest));
     }
 

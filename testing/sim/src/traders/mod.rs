@@ -128,15 +128,15 @@ impl Setup {
 
 /// The story of an ordinary seed. With mixed builds, trades begin as the feature level is raised.
 pub fn storm_of_trades(world: &mut World) {
-    // This audits the disks, which needs logs at rest.
     if world.setup.mixed_builds {
         world.operator().demand_recovery(false);
+        world.operator().upgrade_processes();
     }
     amid_trades(world, |world| {
         let mut nemesis = Nemesis::new(world);
         let duration = world.timeout() * world.rng.u32(8..24);
         if world.setup.mixed_builds {
-            world.operator().finish_upgrade();
+            world.operator().ask_for_highest_level();
         }
         // The nemesis aims at rare messages, and these are common.
         let delay = world.rng.spread(world.timeout() / 64..world.timeout() * 4);
