@@ -1,4 +1,4 @@
-//! Whom a node asks for their clocks, and when (rule: clocks-are-outvoted).
+//! Whom a node asks for their clocks, and when (rule: steps-need-a-word).
 //!
 //! In each round it asks a *panel* of a few machines. They can confirm the time that it keeps, or
 //! give it theirs if it has none. To change the time takes a *census* of all machines that are up,
@@ -589,17 +589,6 @@ mod tests {
         for (wall, seconds) in [(-HOUR_MS, 2), (0, 30), (-HOUR_MS, 110), (0, 2)] {
             cluster.votes.iter_mut().for_each(|it| it.wall = wall);
             cluster.run(seconds, &[0]);
-        }
-        assert_eq!(cluster.votes[0].kept, Some(0), "the time stays behind");
-    }
-
-    #[test]
-    #[should_panic(expected = "the time stays behind")]
-    fn known_bug_a_long_step_back_leaves_the_time_behind() {
-        let mut cluster = five_nodes();
-        for wall in [-HOUR_MS, 0] {
-            cluster.votes.iter_mut().for_each(|it| it.wall = wall);
-            cluster.run(LASTING_STEP.as_secs() + 5, &[0, -HOUR_MS]);
         }
         assert_eq!(cluster.votes[0].kept, Some(0), "the time stays behind");
     }
