@@ -108,11 +108,25 @@ pub struct Visitor {
     last: Dates,
     /// When the last reply left, and the last that was acknowledged although the socket showed nothing else.
     replied_at: Time,
-    taken_at: Option<Time>,
+    taken_at: Time,
     /// The last reply has left since the hang-up, or while a close could be stuck.
     is_reply_a_probe: bool,
     /// A kernel that dates no data does not report acknowledgements either.
     has_kernel_dates: bool,
+}
+
+impl Read {
+    /// All that there was, which has come at that very time.
+    pub fn at_once(backlog_bytes: usize, now: Time) -> Read {
+        Read {
+            idle_at: now,
+            arrived: Some(now),
+            began: now,
+            ended: now,
+            backlog_bytes,
+            is_drained: true,
+        }
+    }
 }
 
 impl Visitor {
@@ -188,6 +202,24 @@ impl Visitor {
         }
     }
 
+    /// The [final](Self::settle) dates of the last read. Its `seen` and its deadline do for all earlier input too,
+    /// since the client was there to send more.
+    #[inline]
+    pub fn settle_last(&mut self) -> Dates {
+        self.last = self.settle(self.last);
+        self.last
+    }
+
+    /// Later stamps are to say that it was there then, as a [`Verdict`] has.
+    pub fn note_seen(&mut self, at: Time) {
+        self.last.seen = self.last.seen.max(at);
+    }
+
+    #[inline]
+    pub fn last_dates(&self) -> Dates {
+        self.last
+    }
+
     /// Replies have gone to the socket. `began` is from before that.
     #[inline]
     pub fn note_reply(&mut self, began: Time) {
@@ -225,7 +257,7 @@ impl Visitor {
                 (self.seen_at, self.resent_until) = (self.replied_at, Time(0));
             }
             if self.is_reply_a_probe {
-                self.taken_at = Some(self.replied_at);
+                self.taken_at = self.replied_at;
             }
         }
     }
@@ -252,7 +284,10 @@ impl Visitor {
             (self.seen_at, self.resent_until) = (now, Time(0));
         }
         // Over TCP, a close after the end of the input sends nothing, and nor does one that is stuck.
-        let taken_until = self.taken_at.map_or(Time(0), |it| it + GRACE);
+        let taken_until = match self.taken_at {
+            Time(0) => Time(0),
+            at => at + GRACE,
+        };
         let is_reset = sighting.socket == Socket::Reset;
         let last_sign = match sighting.socket {
             Socket::HungUp => self.seen_at.max(taken_until),
@@ -278,6 +313,11 @@ impl Visitor {
     #[inline]
     pub fn has_hung_up(&self) -> bool {
         matches!(self.sighting.socket, Socket::HungUp | Socket::Reset)
+    }
+
+    /// Whether it has shown that it still reads, since it hung up or its socket was full.
+    pub fn still_reads(&self) -> bool {
+        !self.is_reset() && (self.sighting.is_reading || self.taken_at > Time(0))
     }
 
     /// Whether no reply can reach it, so that no look could show anything new.

@@ -4,7 +4,7 @@ use scatterback_commands::{Access, Config, Host, Lendable, Writes};
 use scatterback_log::{Kind, Log, SlotState};
 use scatterback_port::Clients;
 use scatterback_probes::Mutant;
-use scatterback_protocol::late::{Sighting, Socket};
+use scatterback_protocol::door::{Sighting, Socket};
 use scatterback_protocol::machine::{ClientId, ClientPort, Outbox};
 use scatterback_protocol::map::{Assignment, ClusterMap, Duty, MapChange, Member, Profile};
 use scatterback_protocol::takeover::{Fetch, FetchId};
@@ -27,6 +27,8 @@ pub struct Rig {
     pub saved: Vec<u8>,
     /// What a look shows of each socket. The others are open.
     pub sockets: std::collections::BTreeMap<usize, Sighting>,
+    /// The sockets that their clients have closed, and that answer the next reply with a reset.
+    pub closed: std::collections::BTreeSet<usize>,
 }
 
 pub struct Scripted {
@@ -127,6 +129,7 @@ impl Rig {
             cluster: ClusterId(1),
             saved: Vec::new(),
             sockets: Default::default(),
+            closed: Default::default(),
         }
     }
 
@@ -139,6 +142,7 @@ impl Rig {
     }
 
     pub fn send_bytes(&mut self, client: usize, bytes: &[u8]) {
+        self.clients.note_poll(self.clock.now);
         self.clients.receive(ClientId(client), bytes);
         self.serve();
     }
@@ -152,10 +156,11 @@ impl Rig {
     }
 
     pub fn discard_output(&mut self, client: usize) {
-        self.clients.advance(
-            ClientId(client),
-            self.clients.output(ClientId(client)).len(),
-        );
+        let sent = self.clients.output(ClientId(client)).len();
+        self.clients.advance(ClientId(client), sent);
+        if sent > 0 && self.closed.remove(&client) {
+            self.show(client, Socket::Reset);
+        }
     }
 
     /// Client 0 sends, all is saved, and it reads.
@@ -190,6 +195,7 @@ impl Rig {
 
     /// Returns when the port wants the next.
     pub fn turn(&mut self) -> Time {
+        self.clients.note_poll(self.clock.now);
         let mut wake = self.clients.serve(self.clock, &mut self.host);
         if let Some(map) = &self.host.map {
             wake = wake.min(self.clients.tell(&mut Peers {
@@ -211,22 +217,29 @@ impl Rig {
         while let Some(client) = self.clients.next_ready() {
             if self.clients.wants_look(client) {
                 let sighting = self.sockets.get(&client.0).copied().unwrap_or_default();
-                self.clients.observe(client, self.clock.now, sighting);
+                (self.clients).observe(client, self.clock.now, sighting, self.clock.now);
             }
         }
     }
 
-    /// The close has just come, so long after the client's last data. Some of that may be unread. Unless the
-    /// client `still_reads`, it acknowledges no reply.
-    pub fn hang_up(&mut self, client: usize, waited_ms: u64, still_reads: bool) {
-        let sighting = Sighting {
-            socket: Socket::HungUp,
-            since_data: Duration::from_millis(waited_ms),
-            since_packet: Duration::ZERO,
-            has_unacknowledged: !still_reads,
-        };
+    /// The close has just come. Some input may be unread. Unless the client `still_reads`, it acknowledges no reply.
+    pub fn hang_up(&mut self, client: usize, still_reads: bool) {
+        self.closed.extend((!still_reads).then_some(client));
+        self.show(client, Socket::HungUp);
+    }
+
+    /// The driver sees that the socket has just come into this state.
+    pub fn show(&mut self, client: usize, socket: Socket) {
+        let (now, sighting) = (
+            self.clock.now,
+            Sighting {
+                socket,
+                ..Sighting::default()
+            },
+        );
         self.sockets.insert(client, sighting);
-        (self.clients).observe(ClientId(client), self.clock.now, sighting);
+        self.clients.note_poll(now);
+        self.clients.observe(ClientId(client), now, sighting, now);
     }
 
     /// Returns how many bytes that took.
@@ -260,6 +273,7 @@ impl Rig {
                 wake = self.serve();
             }
         }
+        self.clients.note_poll(end);
     }
 
     /// The log dies, and a new one is made of what was saved.
