@@ -227,6 +227,7 @@ impl PubSub {
         self.subscriptions.sharers().len() > 0
             || self.forwarder.queued_bytes() > 0
             || !self.outbox.is_empty()
+            || !self.witness.is_empty()
     }
 
     /// Whether a subscription that waits may have become ready since the last call.
@@ -278,6 +279,9 @@ impl PubSub {
     fn follow(&mut self, peers: &Peers) {
         self.members.follow(peers);
         self.directory.follow(peers);
+        if !self.members.deaths.is_empty() && self.members.may_have_lost_witnesses(peers) {
+            self.inbox.missed.has_all |= peers.is_reliable() && !Mutant::WitnessesNeverDie.is_on();
+        }
         for incarnation in std::mem::take(&mut self.members.deaths) {
             self.inbox.note_death(incarnation, peers.now);
             self.callers.remove(&incarnation);

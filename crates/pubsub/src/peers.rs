@@ -1,13 +1,16 @@
 //! The other nodes: which of them live, and how to reach them.
 
 use scatterback_protocol::machine::Outbox;
-use scatterback_protocol::map::{ClusterMap, Member};
+use scatterback_protocol::map::{ClusterMap, Duty, Member};
 use scatterback_protocol::pubsub::{Party, PubSubMessage};
 use scatterback_protocol::time::drift;
 use scatterback_protocol::{
     Addr, Backoff, ClusterId, FeatureLevel, LogId, NodeId, Retry, Slot, Time, Timing,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// So many nodes stand in for a silent receiver.
+pub const WITNESSES: usize = 2;
 
 /// This node's place in the cluster, at one instant.
 pub struct Peers<'a> {
@@ -43,6 +46,10 @@ pub struct Members {
     dead: BTreeMap<NodeId, LogId>,
     /// Those that have died since they were last taken.
     pub deaths: Vec<LogId>,
+    /// The living ones that are stopping or being drained.
+    leaving: BTreeSet<LogId>,
+    /// The nodes that have died otherwise, and when that was first counted, unless that is long ago or they are back.
+    casualties: Vec<(NodeId, Option<Time>)>,
     /// From then on, no node that the map shows dead has a lease.
     fenced_at: Time,
 }
@@ -53,6 +60,11 @@ pub fn party_of(member: &Member) -> Party {
         log: member.log,
         addr: member.profile.peer_addr,
     }
+}
+
+/// A machine that names none is a rack of its own.
+fn rack_of(member: &Member) -> &str {
+    (member.profile.rack.as_deref()).unwrap_or(&member.profile.machine)
 }
 
 /// A node's last incarnation that the map shows to be dead.
@@ -111,15 +123,22 @@ impl<'a> Peers<'a> {
         }
     }
 
-    /// The living nodes but this one and the second, in an order that spreads their work. Those of its own rack are last.
-    pub(crate) fn thirds(&self, second: Party) -> Vec<&'a Member> {
+    /// The living nodes but this one and the second, in an order that spreads their work.
+    fn thirds(&self, second: Party) -> Vec<&'a Member> {
         let is_third = |it: &&Member| it.id != self.myself.id && it.id != second.node;
         let mut thirds = Vec::from_iter(self.map.up().filter(is_third));
         let pair = self.myself.log.0 << 20 ^ second.log.0 << 40;
-        thirds.sort_by_cached_key(|it| {
-            let lot = (it.log.0 ^ pair).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            (it.profile.shares_rack_with(&self.myself.profile), lot)
-        });
+        thirds.sort_by_key(|it| (it.log.0 ^ pair).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        thirds
+    }
+
+    /// Those of them that may be its witnesses. They are in other racks, if there are enough of such.
+    pub(crate) fn witnesses(&self, receiver: Party) -> Vec<&'a Member> {
+        let mut thirds = self.thirds(receiver);
+        let is_apart = |it: &&Member| rack_of(it) != rack_of(self.myself);
+        if thirds.iter().copied().filter(is_apart).count() >= WITNESSES {
+            thirds.retain(is_apart);
+        }
         thirds
     }
 }
@@ -133,6 +152,11 @@ impl Members {
         let mut has_death = self.fenced_at == Time::NEVER;
         for member in peers.map.members.values() {
             let (node, log) = last_dead(member);
+            if member.duty != Duty::Full && !self.is_dead(node, member.log) {
+                self.leaving.insert(member.log);
+            } else {
+                self.leaving.remove(&member.log);
+            }
             has_death |= self.bury(node, log);
             if member.up {
                 self.meet(party_of(member));
@@ -156,8 +180,34 @@ impl Members {
         if let Some(log) = died {
             self.living.remove(&node);
             self.deaths.push(log);
+            if !self.leaving.remove(&log) {
+                self.casualties.push((node, None));
+            }
         }
         died.is_some()
+    }
+
+    /// To be called after deaths. Whether those, with the recent ones, may include a publisher and all its witnesses.
+    pub fn may_have_lost_witnesses(&mut self, peers: &Peers) -> bool {
+        let has_new = self.casualties.iter().any(|it| it.1.is_none());
+        self.casualties.retain_mut(|(node, since)| match *since {
+            Some(at) => {
+                peers.now < at + peers.timing.delivery_pause() && !self.living.contains_key(node)
+            }
+            None => since.replace(peers.now).is_none(),
+        });
+        let dead = self
+            .casualties
+            .iter()
+            .map(|it| peers.map.members.get(&it.0));
+        let racks = BTreeSet::from_iter(dead.map(|it| it.map(rack_of)));
+        let apart = peers
+            .map
+            .up()
+            .filter(|it| !racks.contains(&Some(rack_of(it))));
+        has_new
+            && self.casualties.len() > WITNESSES
+            && (racks.len() > 1 || apart.count() <= WITNESSES)
     }
 
     pub fn meet(&mut self, party: Party) {

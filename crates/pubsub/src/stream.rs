@@ -5,7 +5,7 @@
 //! way that its answer came. Publishers wait for it only so long, and then for two witnesses instead.
 
 use super::order::Reading;
-use super::peers::{Members, Peers, Route, last_dead, party_of};
+use super::peers::{Members, Peers, Route, WITNESSES, last_dead, party_of};
 use bytes::Bytes;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::pubsub::{Debt, Party, PubSubMessage};
@@ -18,7 +18,6 @@ use std::time::Duration;
 const WINDOW_BYTES: usize = 8 << 20;
 /// What is on its way is not taken for lost before a slow link would have carried it.
 const TIME_A_BYTE: Duration = Duration::from_nanos(20);
-const WITNESSES: usize = 2;
 /// What a batch takes beyond its messages.
 const OVERHEAD_BYTES: usize = 192;
 
@@ -373,7 +372,7 @@ impl Testimony {
         if self.retry.fire(peers.now, peers.backoff()) {
             let mut asked = Vec::from_iter(self.witnesses.iter().map(|it| it.1));
             if asked.len() < needed || self.retry.tries() > 1 {
-                let thirds = peers.thirds(receiver);
+                let thirds = peers.witnesses(receiver);
                 let skipped = self.tried % thirds.len().max(1);
                 let next = thirds.iter().cycle().skip(skipped).take(WITNESSES + 1);
                 asked.extend(next.map(|it| party_of(it)));

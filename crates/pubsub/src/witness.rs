@@ -28,6 +28,10 @@ impl Witness {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.debts.is_empty()
+    }
+
     pub fn knows_debt_to(&self, receiver: LogId) -> bool {
         let to_it = (receiver, LogId(0))..=(receiver, LogId(u64::MAX));
         self.debts.range(to_it).next().is_some()

@@ -137,6 +137,8 @@ listed_enum! {
         BatchesSkipGaps,
         /// A silent receiver is given up without witnesses (rule: messages-outlive-their-node).
         NoWitnesses,
+        /// Subscribers stay although a publisher may have died with its witnesses (rule: messages-outlive-their-node).
+        WitnessesNeverDie,
         /// A node that was declared dead keeps its subscribers (rule: messages-outlive-their-node).
         DeadNodeKeepsSubscribers,
         /// A receipt has no messages (rule: receipts-keep-messages).

@@ -25,6 +25,7 @@ pub fn script_for(mutant: Mutant) -> fn(&mut World) {
         Mutant::BatchesAreSentOnce => link_is_cut,
         Mutant::BatchesSkipGaps => one_batch_is_lost,
         Mutant::NoWitnesses => publishers_node_dies_while_the_subscribers_is_out_of_reach,
+        Mutant::WitnessesNeverDie => publisher_is_cut_off_with_its_witnesses,
         Mutant::DeadNodeKeepsSubscribers => subscribers_node_is_wrongly_declared_dead,
         Mutant::ReceiptLacksMessages => |world| script_is_answered_by_an_heir(world, false, 1),
         Mutant::ResentMessagesRepeat => |world| script_is_answered_by_an_heir(world, true, 1),
@@ -133,6 +134,46 @@ fn witnesses_have_the_subscribers_of_a_dead_nodes_undelivered_message_closed() {
         setup,
         publishers_node_dies_while_the_subscribers_is_out_of_reach,
     );
+}
+
+/// Returns the subscriber and the publisher's connection, once the island is dead.
+fn publish_on_an_island(world: &mut World, island: &[Id], subscriber: Id) -> [usize; 2] {
+    let listener = subscribe(world, subscriber, "PSUBSCRIBE *");
+    let channel = (0..)
+        .map(|it| format!("c{it}"))
+        .find(|it| world.observer.owner(Slot::of(it.as_bytes())) == Some(island[0]));
+    let (channel, log) = (channel.unwrap(), world.observer.log_of(island[0]).unwrap());
+    let publisher = subscribe(world, island[0], &format!("PUBLISH {channel} 0"));
+    world.run_for(SECOND);
+    world.isolate(island, FOREVER);
+    world.say(publisher, &format!("PUBLISH {channel} 1"));
+    world.await_death(log);
+    world.run_for(SECOND);
+    [listener, publisher]
+}
+
+/// It still has its lease when they stand in.
+fn publisher_is_cut_off_with_its_witnesses(world: &mut World) {
+    let [listener, publisher] = publish_on_an_island(world, &[0, 1, 2], 3);
+    assert_eq!(world.heard(publisher).len(), 2);
+    expect_closed(world, listener);
+}
+
+#[test]
+fn all_subscribers_are_closed_if_a_publisher_may_have_died_with_its_witnesses() {
+    play_with(setup, publisher_is_cut_off_with_its_witnesses);
+}
+
+#[test]
+fn a_rack_has_no_witnesses_of_its_own_so_its_loss_closes_nobody() {
+    let in_racks = |seed| Setup {
+        racks: Some(4),
+        ..Setup::plain(seed, 12)
+    };
+    play_with(in_racks, |world| {
+        let [listener, publisher] = publish_on_an_island(world, &[0, 4, 8], 3);
+        assert!(world.heard(publisher).len() == 1 && !world.was_hung_up_on(listener));
+    });
 }
 
 #[test]
@@ -491,8 +532,9 @@ fn feeds_change_while_messages_are_late(world: &mut World, late_node_crashes: bo
             world.obstruct(Fate::Held, SECOND / 2, move |it| {
                 it.to == late && is_delivery(it)
             });
+            world.run_for(SECOND / 5);
             world.kill(lost);
-            world.run_for(SECOND * 9 / 20);
+            world.run_for(SECOND / 4);
             if late_node_crashes {
                 world.kill(late);
             }

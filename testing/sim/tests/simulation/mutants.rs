@@ -238,6 +238,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         | BatchesAreSentOnce
         | BatchesSkipGaps
         | NoWitnesses
+        | WitnessesNeverDie
         | DeadNodeKeepsSubscribers
         | ReceiptLacksMessages
         | ResentMessagesRepeat
