@@ -8,7 +8,7 @@
 use crate::{Command, Slot};
 use foldhash::HashMap;
 use scatterback_protocol::clocks::TOLERANCE_MS;
-use scatterback_protocol::late::Stamp;
+use scatterback_protocol::stamp::Stamp;
 use scatterback_protocol::slot::SLOT_COUNT;
 use smallvec::SmallVec;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
@@ -220,12 +220,6 @@ impl Ticket {
     /// attempt is in doubt, it may then be sent without a ticket.
     pub fn is_unusable(&self, error: &str) -> bool {
         self.may_be_dropped && error.starts_with(SLOT_MAY_VARY)
-    }
-
-    /// Has a node of release 0.1 refuse the write, if that is still waiting there.
-    pub fn withdrawal(&self) -> Command {
-        let command = Command::keyless("CLIENT").arg("WITHDRAW");
-        command.arg(self.name()).number(self.seq)
     }
 
     /// Each slot has its own numbers. So the name holds the slot, in case the write turns out to be on

@@ -130,7 +130,7 @@ impl Visitor {
     #[inline]
     pub fn note_read(&mut self, read: Read) -> Dates {
         let arrived = read.arrived.map_or(read.ended, |it| it.min(read.ended));
-        let empty_at = self.empty_at.max(read.idle_at.min(arrived));
+        let empty_at = self.empty_at.max(read.idle_at).min(arrived);
         self.has_kernel_dates |= read.arrived.is_some();
         self.note_no_close(empty_at);
         // Behind a close that has arrived, only packets that were dropped can have waited.
@@ -272,6 +272,12 @@ impl Visitor {
             (Socket::Full, Search::Exhausted) => Verdict::There,
             (Socket::Full, Search::NoMemory) | (Socket::HungUp, _) => Verdict::Gone,
         }
+    }
+
+    /// The time of the last look.
+    #[inline]
+    pub fn looked_at(&self) -> Time {
+        self.looked_at
     }
 
     /// Whether it sends nothing more. It may still read.

@@ -5,12 +5,11 @@ use crate::commands::waiters::Waiters;
 use crate::hang_ups::HangUps;
 use crate::kernel::Kernel;
 use crate::link::{Dial, Link};
-use crate::machine::{ColdSlots, Coldness, LinkClock, Order, Routes};
+use crate::machine::{ColdSlots, Coldness, DoorClock, LinkClock, Order, Routes};
 use crate::map::{Map, Node};
 use crate::outages::Outages;
 use crate::outlet::SendThreads;
 use crate::stats::Counters;
-use crate::undeclared::Stuck;
 use crate::{Access, Config};
 use foldhash::HashMap;
 use scatterback_client::Login;
@@ -48,9 +47,9 @@ pub struct Cluster {
     pub guesses: RefCell<Guesses>,
     pub order: Rc<Order>,
     pub waiters: Waiters,
-    pub stuck: Stuck,
+    pub kernel: Rc<dyn Kernel>,
+    pub clock: Rc<DoorClock>,
     pub send_threads: Rc<SendThreads>,
-    started_at: Instant,
     /// Sets this process's links apart from all others' in `CLIENT FENCE`.
     id: u128,
     generation: Cell<i64>,
@@ -136,9 +135,14 @@ impl Routes for Cluster {
         Instant::now()
     }
 
-    fn time_of(&self, instant: Instant) -> Time {
-        Time(0) + (instant - self.started_at)
-    }
+    #[inline]
+    fn time(&self) -> Time {
+ self.kernel.now()
+ }
+
+    fn clock(&self) -> &DoorClock {
+ &self.clock
+ }
 
     fn timeout(&self) -> Duration {
         self.timeout
@@ -229,10 +233,10 @@ impl Cluster {
             guesses: RefCell::default(),
             order: Rc::default(),
             waiters: Waiters::default(),
-            stuck: Stuck::default(),
+            kernel: kernel.clone(),
+            clock: DoorClock::new(fastrand::u64(..)),
             send_threads: kernel.send_threads(),
-            started_at: Instant::now(),
-            id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..)),
+            id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..) | 1 << 31),
             generation: Cell::new(0),
             access: config.access.clone(),
             logins: RefCell::default(),
@@ -272,7 +276,7 @@ impl Cluster {
 
     /// Sets a client apart from those of all other proxies. The upper half stands for the proxy.
     pub fn id_of_client(&self, number: u64) -> u64 {
-        ((self.id as u64) << 32).wrapping_add(number)
+        (self.id as u64) << 32 | number & u64::from(u32::MAX)
     }
 
     pub fn adopt(&self, map: Arc<Map>) {
@@ -319,7 +323,7 @@ impl Cluster {
     }
 
     /// The name of a caller's series of fenced links, and a number above all that it has had.
-    /// By the id in the name, a master tells this proxy's flushes from those to which its writes yield.
+    /// By the id in the name, a master tells this proxy's flushes from other doors'.
     pub fn next_in_series(&self, caller: Caller) -> (String, i64) {
         self.generation.update(|it| it + 1);
         let user = caller.user.map_or(0, |UserId(position)| position + 1);

@@ -1,22 +1,26 @@
 //! Tells each client's pipeline of its close as that arrives, whether or not the connection is being read.
 
+use crate::cluster::Cluster;
 use crate::kernel::{Kernel, Listener, Socket};
-use crate::machine::{Ask, Host};
+use crate::machine::Ask;
 use crate::pipeline::Pipeline;
 use foldhash::{HashMap, HashSet};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{GRACE, PAUSE_MIN, Verdict};
+use scatterback_protocol::stamp::GRACE;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::task::{JoinSet, yield_now};
+use tokio::time::sleep;
 
-/// How often the clients that have hung up are looked at, for any that must give way or be dismissed.
-const BETWEEN_DISMISSALS: Duration = Duration::from_millis(250);
-/// One that holds up others may stand still for so many looks.
+/// The proxy polls for closes so often in each grace, even while it is idle.
+const POLLS_PER_GRACE: u32 = 4;
+/// How often the clients that have hung up are looked at, for any that stand still.
+const BETWEEN_SWEEPS: Duration = Duration::from_millis(250);
+/// One may do so for so many looks, before it holds up only the masters that hold it up.
 const STALLS_MAX: u32 = 4;
 /// In place of a client's id.
 const LISTENER: u64 = 0;
@@ -36,22 +40,27 @@ pub struct HangUps {
     /// The closes that this look has yet to tell. Telling one may begin another look.
     untold: RefCell<VecDeque<u64>>,
     /// Every close that had arrived by then has been told.
-    told_until: Cell<Instant>,
-    /// When the proxy's last pause began and ended.
-    last_pause: Cell<Option<(Instant, Instant)>>,
+    told_until: Cell<Time>,
+    /// Every session that was waiting for input, and had got some by then, has read it.
+    idle_at: Cell<Time>,
+    polls: Cell<u32>,
+    /// The clients that have left input with unknown keys, each with the poll and the time at which it did.
+    unknown: RefCell<VecDeque<(u64, u32, Time)>>,
 }
 
 impl HangUps {
     pub fn new(kernel: Rc<dyn Kernel>) -> HangUps {
         HangUps {
-            kernel,
             pipelines: RefCell::default(),
             listeners: RefCell::default(),
             new: RefCell::default(),
             deferred: RefCell::default(),
             untold: RefCell::default(),
-            told_until: Cell::new(Instant::now()),
-            last_pause: Cell::default(),
+            told_until: Cell::new(kernel.now()),
+ idle_at: Cell::default(),
+ polls: Cell::default(),
+ unknown: RefCell::default(),
+ kernel,
         }
     }
 
@@ -96,62 +105,43 @@ impl HangUps {
     }
 
     /// A close that has not been told came after this.
-    pub fn told_until(&self) -> Instant {
+    pub fn told_until(&self) -> Time {
         self.told_until.get()
     }
 
-    fn pause_ending(&self, now: Instant) -> Option<(Instant, Instant)> {
-        Some((self.told_until.get(), now)).filter(|it| now - it.0 > PAUSE_MIN)
+    /// A write of this date has followed a [look](Self::look). Undated input of a later close must not seem older.
+    #[inline]
+    pub fn note_told_until(&self, time: Time) {
+        self.told_until.update(|it| it.max(time));
     }
 
-    /// What has come during a pause counts as having come at its start.
-    pub fn age_before_pause(&self, age: Duration) -> Duration {
-        let now = Instant::now();
-        let mut pauses = self
-            .last_pause
-            .get()
-            .into_iter()
-            .chain(self.pause_ending(now));
-        let pause = pauses.find(|&(began, ended)| (now - ended..now - began).contains(&age));
-        pause.map_or(age, |(began, _)| now - began)
+    /// A session that is still waiting for input had none at this time.
+    pub fn idle_at(&self) -> Time {
+        self.idle_at.get()
     }
 
-    /// When a TCP socket's last data arrived.
-    pub fn date_last_data(&self, socket: &dyn Socket) -> Option<Instant> {
-        let date = socket.last_arrival()?;
-        Instant::now().checked_sub(self.kernel.now() - date)
+    pub fn note_unknown(&self, client: u64) {
+        (self.unknown.borrow_mut()).push_back((client, self.polls.get(), self.kernel.now()));
     }
 
-    /// It never returns.
-    pub async fn follow(&self) {
-        let dismiss = async {
-            loop {
-                sleep(BETWEEN_DISMISSALS).await;
-                self.look(true);
-                self.dismiss_the_harmful();
-            }
+    /// It must be a task's, so that it yields to all the tasks that the runtime's next poll wakes.
+    async fn poll(&self) {
+        let began = self.kernel.now();
+        self.kernel.compare_clocks(began);
+        self.look(false);
+        yield_now().await;
+        self.idle_at.set(began);
+        self.polls.update(|it| it.wrapping_add(1));
+        // A pause of the proxy does not count, since the client's session has had no turn in it.
+        let is_over = |&mut (_, poll, at): &mut (u64, u32, Time)| {
+            self.polls.get().wrapping_sub(poll) >= POLLS_PER_GRACE && at + GRACE <= began
         };
-        // The kernel dates no close, so only these looks show how late one is seen.
-        let keep_watch = async {
-            loop {
-                sleep(GRACE / 4).await;
-                let began = Instant::now();
-                self.look(false);
-                self.last_pause.update(|it| self.pause_ending(began).or(it));
-                self.told_until.set(began);
-            }
-        };
-        let listen = async {
-            loop {
-                poll_fn(|context| self.kernel.poll_news(context)).await;
-                self.drain();
-            }
-        };
-        tokio::join!(keep_watch, dismiss, listen);
+        let over = std::iter::from_fn(|| self.unknown.borrow_mut().pop_front_if(is_over));
+        (over.filter_map(|it| self.pipeline(it.0))).for_each(|it| it.release_unknown());
     }
 
     fn drain(&self) {
-        let mut closed = self.deferred.take();
+        let (began, mut closed) = (self.kernel.now(), self.deferred.take());
         self.kernel.take_news(&mut |id| closed.push(id));
         if closed.contains(&LISTENER) {
             let listeners = self.listeners.borrow();
@@ -175,6 +165,7 @@ impl HangUps {
             pipeline.host.output.note_hang_up();
             pipeline.look();
         }
+        self.note_told_until(began);
     }
 
     /// The set reports a `new` socket when it is added, however long ago it closed. So those go by the dates of
@@ -189,10 +180,10 @@ impl HangUps {
                 continue;
             };
             let socket = pipeline.host.socket();
-            let date = socket.as_ref().and_then(|it| it.last_arrival());
+            let date = socket.as_ref().and_then(|it| it.last_arrival(Time(0), self.kernel.now()));
             let place = match (new.contains(&id), date) {
                 // It has not closed, so none of the others can be its client's next connection.
-                (false, None) if connected.is_some() && pipeline.host.still_reads() => {
+                (false, None) if connected.is_some() && socket.as_ref().is_some_and(|it| !pipeline.host.is_tcp && !it.has_gone()) => {
                     Some((Time::NEVER, position))
                 }
                 (false, _) => {
@@ -210,40 +201,57 @@ impl HangUps {
         Vec::from_iter(places.into_iter().map(|it| it.1))
     }
 
-    fn dismiss_the_harmful(&self) {
+    fn sweep(&self) {
         let pipelines = self.pipelines.borrow();
         let living = pipelines.values().filter_map(Weak::upgrade);
         let departed = Vec::from_iter(living.filter(|it| it.host.has_hung_up.is_set()));
         drop(pipelines);
         let bytes = (departed.iter().map(|it| it.host.output.client().bytes())).sum();
-        for pipeline in departed {
-            pipeline.host.stalls.update(|it| it.saturating_add(1));
-            keep_from_harm(&pipeline, bytes);
-        }
+        departed.iter().for_each(|it| keep_from_harm(it, bytes));
     }
+}
+
+/// It never returns.
+pub async fn follow(cluster: &Rc<Cluster>) {
+    let (hang_ups, shared, mut task) = (&cluster.hang_ups, cluster.clone(), JoinSet::new());
+    task.spawn_local(async move {
+        loop {
+            shared.hang_ups.poll().await;
+            sleep(GRACE / POLLS_PER_GRACE).await;
+        }
+    });
+    let sweep = async {
+        loop {
+            sleep(BETWEEN_SWEEPS).await;
+            hang_ups.sweep();
+        }
+    };
+    let listen = async {
+        loop {
+            poll_fn(|context| hang_ups.kernel.poll_news(context)).await;
+            hang_ups.drain();
+        }
+    };
+    tokio::join!(sweep, listen);
 }
 
 /// The requests of a client that has hung up go on, but they must not stop everyone else's.
 fn keep_from_harm(pipeline: &Rc<Pipeline>, departed_bytes: usize) {
     let (seat, output) = (&pipeline.host, &pipeline.host.output);
-    let (client, has_stalled) = (output.client(), seat.stalls.get() > STALLS_MAX);
-    let is_stuck = has_stalled && seat.is_held_up.get();
-    // It could keep its keys from others for ever.
-    let does_not_read = has_stalled && output.is_left_unread() && pipeline.is_waited_for(false);
-    // One master's outage would stop all writes. A client that would not learn of a refusal is spared.
-    let spreads_outage = is_stuck && !output.has_declined_replies() && pipeline.is_waited_for(true);
-    // Only a login that nobody has seen could let it write.
-    let is_only_in_the_way = seat.is_unproven.get()
-        && has_stalled
-        && pipeline.has_unseen_rest()
-        && pipeline.is_waited_for(true);
-    if does_not_read || spreads_outage || is_only_in_the_way {
-        seat.has_given_way.set();
-        pipeline.give_way(output.next_place());
+    let (client, oldest) = (output.client(), output.oldest());
+    let stalls = match seat.stalls.get() {
+        (earlier, stalls) if earlier == oldest => stalls.saturating_add(1),
+        _ => 1,
+    };
+    seat.stalls.set((oldest, stalls));
+    if stalls > STALLS_MAX {
+        pipeline.step_aside(seat.held_at.get());
     }
     // In a long outage, clients that time out would take every seat.
-    if client.are_departed_too_many(departed_bytes)
-        && pipeline.judge(pipeline.ask(output.oldest(), false)) == Verdict::GivenUp
+    if stalls > 1
+        && client.are_departed_too_many(departed_bytes)
+        && pipeline.has_timed_out(None)
+        && output.is_awaited()
     {
         client.is_dismissed.set();
         client.ending.set();

@@ -4,8 +4,11 @@
 use crate::clients::{Charge, Client};
 use crate::foresight::{Change, Foresight};
 use crate::link::read_more;
+use crate::machine::Routes;
 use crate::pipeline::Pipeline;
-use scatterback_protocol::late::{FULL_BYTES, GRACE, READ_ON_BYTES};
+use scatterback_protocol::Time;
+use scatterback_protocol::door::{Dates, FULL_BYTES, READ_ON_BYTES, Read, Search};
+use scatterback_protocol::stamp::GRACE;
 use scatterback_resp::parser::Parser;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -46,20 +49,13 @@ struct State {
     reader: Box<dyn AsyncRead + Unpin>,
     has_ended: bool,
     /// What has been read before its turn.
-    ahead: VecDeque<(Vec<u8>, Read)>,
+    ahead: VecDeque<(Vec<u8>, Dates)>,
     charge: Charge,
     /// What the open transaction may change.
     queued: Vec<Change>,
-    /// The task that lists what the client has left, and then keeps the charge for that.
-    foresight: Option<JoinHandle<Charge>>,
-}
-
-/// When some input was read.
-#[derive(Clone, Copy)]
-struct Read {
-    ended: Instant,
-    /// When it began, if it has taken all that had arrived by then.
-    drained: Option<Instant>,
+    /// The task that lists what the client has left, and then keeps the charge for that. The flag says that the
+    /// client could write by then.
+    foresight: Option<(JoinHandle<Charge>, bool)>,
 }
 
 impl Input {
@@ -81,26 +77,21 @@ impl Input {
 
     /// Appends to the buffer, and returns the time. None if there will be no more requests.
     pub async fn read(&self, buffer: &mut Vec<u8>, client: &Client) -> Option<Instant> {
-        let seat = &self.pipeline.host;
         self.has_waited.set(false);
-        let (read, now) = match self.take_ahead(buffer) {
-            Some(read) => (read, Instant::now()),
-            None => {
-                seat.awaits_input.set(true);
-                tokio::select! {
-                    biased;
-                    read = poll_fn(|context| self.poll_more(context, buffer)) => (read?, read?.ended),
-                    // This is reached only if there is nothing to read yet.
-                    () = async {
-                        self.has_waited.set(true);
-                        client.ending.wait().await
-                    } => return None,
-                }
-            }
+        let dates = match self.take_ahead(buffer) {
+            Some(dates) => dates,
+            None => tokio::select! {
+                biased;
+                dates = poll_fn(|context| self.poll_more(context, buffer, self.has_waited.get())) => dates?,
+                // This is reached only if there is nothing to read yet.
+                () = async {
+                    self.has_waited.set(true);
+                    client.ending.wait().await
+                } => return None,
+            },
         };
-        self.pipeline.note_input(read.ended, read.drained);
-        seat.awaits_input.set(false);
-        Some(now)
+        self.pipeline.take_input(dates);
+        Some(Instant::now())
     }
 
     /// How much the client may have sent beyond what the session has read.
@@ -110,58 +101,70 @@ impl Input {
         self.state.borrow().charge.bytes() + unread + held_back
     }
 
-    fn take_ahead(&self, buffer: &mut Vec<u8>) -> Option<Read> {
+    fn take_ahead(&self, buffer: &mut Vec<u8>) -> Option<Dates> {
         let state = &mut *self.state.borrow_mut();
-        let (chunk, read) = state.ahead.pop_front()?;
-        self.pipeline.host.cannot_read_on.set(false);
+        let (chunk, dates) = state.ahead.pop_front()?;
+        self.pipeline.host.search.set(Search::GoesOn);
         state.charge.subtract(chunk.len());
         buffer.extend(chunk);
-        Some(read)
+        Some(dates)
     }
 
-    fn poll_more(&self, context: &mut Context, buffer: &mut Vec<u8>) -> Poll<Option<Read>> {
-        let (began, last) = (Instant::now(), self.last_read.get());
-        let unread = || self.pipeline.host.unread_bytes();
-        // The proxy may have stood still. Once a read has made room, the kernel's dates no longer show that.
+    /// `has_waited` says that the caller has been waiting for this socket, which was empty then.
+    fn poll_more(&self, context: &mut Context, buffer: &mut Vec<u8>, has_waited: bool) -> Poll<Option<Dates>> {
+        let (seat, last) = (&self.pipeline.host, self.last_read.get());
+        let began = seat.cluster.time();
+        // The proxy may have stood still. Once a read has made room, the socket no longer shows that it was full.
         let is_after_lull = last.is_none_or(|it| began - it.ended > GRACE / 2);
-        let has_piled_up = is_after_lull && unread() >= LITTLE_BYTES;
-        if has_piled_up {
+        let has_piled_up = is_after_lull && seat.unread_bytes() >= LITTLE_BYTES;
+        if has_piled_up || self.pipeline.wants_look(began) {
             self.pipeline.look();
         }
         let (state, length) = (&mut *self.state.borrow_mut(), buffer.len());
         if !state.has_ended {
-            state.has_ended =
-                ready!(pin!(read_more(&mut state.reader, buffer)).poll(context)).is_err();
+            state.has_ended = ready!(pin!(read_more(&mut state.reader, buffer)).poll(context)).is_err();
         }
-        let may_leave_some = has_piled_up
-            || !is_after_lull
-                && (buffer.len() >= length + LITTLE_BYTES
-                    || last.is_some_and(|it| it.drained.is_none()));
+        if state.has_ended {
+            return Poll::Ready(None);
+        }
+        let (taken, ended) = (buffer.len() - length, seat.cluster.time());
+        let may_leave_some = has_piled_up || taken >= LITTLE_BYTES || last.is_some_and(|it| !it.is_drained);
+        let left = if may_leave_some { seat.unread_bytes() } else { 0 };
+        let idle_at = if has_waited { seat.cluster.hang_ups.idle_at() } else { Time(0) };
+        let after = last.and_then(|it| it.arrived).unwrap_or_default().max(idle_at);
         let read = Read {
-            ended: Instant::now(),
-            drained: (!may_leave_some || unread() == 0).then_some(began),
+            idle_at,
+            arrived: (seat.socket.borrow().as_ref()).and_then(|it| it.arrival(after, ended)),
+            began,
+            ended,
+            backlog_bytes: if seat.is_tcp { taken + left } else { 0 },
+            is_drained: left == 0,
         };
         self.last_read.set(Some(read));
-        Poll::Ready((!state.has_ended).then_some(read))
+        Poll::Ready(Some(self.pipeline.note_read(read)))
     }
 
     /// False at the end.
     async fn read_ahead(&self) -> bool {
+        let mut has_waited = false;
         let chunk = poll_fn(|context| {
             let mut chunk = Vec::new();
-            let read = ready!(self.poll_more(context, &mut chunk));
-            Poll::Ready(read.map(|read| (chunk, read)))
+            let dates = ready!(self.poll_more(context, &mut chunk, std::mem::replace(&mut has_waited, true)));
+ Poll::Ready(dates.map(|dates| (chunk, dates)))
         });
-        let Some((mut chunk, read)) = chunk.await else {
+        let Some((mut chunk, dates)) = chunk.await else {
             return false;
         };
         let state = &mut *self.state.borrow_mut();
         state.charge.add(chunk.len());
         match state.ahead.back_mut() {
-            Some((last, _)) if last.len() < CHUNK_BYTES_MIN => last.extend(chunk),
+            Some((last, earlier)) if last.len() < CHUNK_BYTES_MIN => {
+ last.extend(chunk);
+ *earlier = Dates { deadline: earlier.deadline, ..dates };
+ }
             _ => {
                 chunk.shrink_to_fit();
-                state.ahead.push_back((chunk, read));
+                state.ahead.push_back((chunk, dates));
             }
         }
         true
@@ -183,8 +186,8 @@ impl Input {
         .await
     }
 
-    /// It never returns. A session that stands still reads on unasked, since a close that it kept stuck would
-    /// come late, and look like a timeout. That must leave room for the search after a late write.
+    /// It never returns. A session that stands still reads on unasked, since input that it kept stuck could not
+    /// be dated. That must leave room for the search after a late write.
     async fn read_on(&self) {
         let (seat, client) = (&self.pipeline.host, self.pipeline.host.output.client());
         let ahead_bytes = || self.state.borrow().charge.bytes();
@@ -202,10 +205,12 @@ impl Input {
         }
         loop {
             loop {
-                let has_room =
-                    ahead_bytes() < EARLY_BYTES + READ_ON_BYTES && client.is_memory_ample();
-                seat.cannot_read_on.set(!has_room);
-                if !has_room || !self.read_ahead().await {
+                seat.search.set(match ahead_bytes() < EARLY_BYTES + READ_ON_BYTES {
+                    false => Search::Exhausted,
+                    true if client.is_memory_ample() => Search::GoesOn,
+                    true => Search::NoMemory,
+                });
+                if seat.search.get() != Search::GoesOn || !self.read_ahead().await {
                     break;
                 }
             }
@@ -217,9 +222,9 @@ impl Input {
     async fn foresee(&self, at: Position<'_>) {
         let (seat, client) = (&self.pipeline.host, self.pipeline.host.output.client());
         seat.has_hung_up.wait().await;
-        seat.is_unproven.update(|it| it && !at.may_write);
-        if self.pipeline.has_unseen_rest() && self.state.borrow().foresight.is_none() {
-            // A short input is looked through even if memory is short, since all writes wait until then.
+        let is_news = |it: &(_, bool)| at.may_write && !it.1;
+        if self.pipeline.has_unseen_rest() && self.state.borrow().foresight.as_ref().is_none_or(is_news) {
+            // A short input is looked through even if memory is short, since all writes wait for it.
             let has_room =
                 || client.is_memory_ample() || self.state.borrow().charge.bytes() < CHUNK_BYTES_MIN;
             while has_room() && self.read_ahead().await {}
@@ -233,9 +238,7 @@ impl Input {
                     queued: std::mem::take(&mut state.queued),
                     may_write: at.may_write,
                 };
-                state.foresight = Some(spawn_local(foresight.list(self.pipeline.clone())));
-            } else {
-                seat.is_unproven.set(!at.may_write);
+                state.foresight = Some((spawn_local(foresight.list(self.pipeline.clone())), at.may_write));
             }
         }
         std::future::pending().await
@@ -256,7 +259,7 @@ impl Input {
     pub async fn discard(self: Rc<Input>) {
         let mut buffer = Vec::new();
         while self.take_ahead(&mut buffer).is_some()
-            || (poll_fn(|context| self.poll_more(context, &mut buffer)).await).is_some()
+            || (poll_fn(|context| self.poll_more(context, &mut buffer, false)).await).is_some()
         {
             buffer.clear();
         }

@@ -8,7 +8,7 @@ pub use linux::{Linux, LinuxListener};
 
 use scatterback_client::routing::Network;
 use scatterback_protocol::Time;
-use scatterback_protocol::late::Sighting;
+use scatterback_protocol::door::Sighting;
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -21,6 +21,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 pub trait Kernel {
     /// The process's own clock, which no time service slews.
     fn now(&self) -> Time;
+    /// It is called every few milliseconds, so that a step of the wall clock can be placed.
+    fn compare_clocks(&self, now: Time);
     /// The way to the nodes.
     fn network(&self) -> Arc<dyn Network>;
     fn send_threads(&self) -> Rc<crate::SendThreads>;
@@ -69,6 +71,8 @@ pub trait Socket {
     fn unacknowledged_bytes(&self) -> usize;
     /// How long a connection that was just accepted has waited for that.
     fn age(&self) -> Duration;
-    /// When its last data arrived, read or not. None on a Unix socket.
-    fn last_arrival(&self) -> Option<Time>;
+    /// When the last byte that was read arrived, which was between these times. None if the kernel does not tell.
+    fn arrival(&self, after: Time, now: Time) -> Option<Time>;
+    /// The same for its last data, read or not.
+    fn last_arrival(&self, after: Time, now: Time) -> Option<Time>;
 }

@@ -11,7 +11,8 @@
 //! | [`machine`] | the core, without I/O: the order of effects, retries, and stamps against late writes |
 //! | `pipeline`, `hang_ups` | what that core needs of a client's socket, and of the runtime |
 //! | [`kernel`] | sockets and the clock, behind traits |
-//! | `foresight`, `undeclared` | the writes in the input that a client has left by hanging up, and how long others wait for its scripts |
+//! | `foresight` | the writes in the input that a client has left by hanging up |
+//! | `clocks` | reading the cluster's clock |
 //! | `output` | the order of one client's replies |
 //! | `commands` | whatever cannot simply be passed on |
 //! | `request` | one request's attempts, for the commands that run in a task |
@@ -23,6 +24,7 @@
 
 mod any_node;
 mod clients;
+mod clocks;
 mod cluster;
 mod commands;
 mod ending;
@@ -35,7 +37,6 @@ mod last_message;
 mod link;
 mod listener;
 pub mod machine;
-mod node_clocks;
 mod outages;
 mod outlet;
 mod output;
@@ -44,7 +45,6 @@ mod replies;
 mod request;
 mod session;
 mod stats;
-mod undeclared;
 
 pub use outlet::SendThreads;
 pub use stats::{Counter, Counters, Stats};
@@ -71,6 +71,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// How often a proxy that is stopping looks whether its clients have gone.
 const DRAIN_POLL: Duration = Duration::from_millis(5);
+/// How often one that is starting looks whether it knows the time, and for how long.
+const CLOCK_POLL: Duration = Duration::from_millis(1);
+const CLOCK_PATIENCE: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Config {
@@ -145,6 +148,13 @@ impl Proxy {
     ) -> io::Result<()> {
         let accept = async {
             self.cluster.await_map(|map| !map.nodes().is_empty()).await;
+            // Without the cluster's clock, a write is stamped as below feature level 9.
+            let has_heard = async {
+                while !self.cluster.clock.has_heard() {
+                    sleep(CLOCK_POLL).await;
+                }
+            };
+            let _ = timeout(CLOCK_PATIENCE, has_heard).await;
             tracing::info!("proxy is ready");
             let accept = listeners
                 .into_iter()
@@ -167,8 +177,8 @@ impl Proxy {
         };
         tokio::select! {
             () = serve => Ok(()),
-            () = self.cluster.hang_ups.follow() => Ok(()),
-            () = node_clocks::follow(&self.cluster) => Ok(()),
+            () = hang_ups::follow(&self.cluster) => Ok(()),
+            () = clocks::follow(&self.cluster) => Ok(()),
             () = waiters::keep_vouching(&self.cluster) => Ok(()),
             () = self.lines.claims.keep_telling(&self.cluster) => Ok(()),
             failure = follow => failure,

@@ -3,8 +3,10 @@
 use crate::Proxy;
 use crate::hang_ups::Accept;
 use crate::kernel::{Accepted, Listener};
+use crate::machine::Routes;
 use crate::pipeline::{Pipeline, Seat};
 use crate::session::{self, UNAUTHENTICATED_TIMEOUT};
+use scatterback_protocol::late::earlier;
 use scatterback_runtime::tls::Acceptor;
 use std::future::poll_fn;
 use std::io;
@@ -111,6 +113,7 @@ fn admit(proxy: Rc<Proxy>, accepted: Accepted, greeter: Option<Rc<Greeter>>) {
     }
     let seat = Seat::new(cluster.clone(), &client, socket.clone(), addr.is_some());
     let id = cluster.id_of_client(client.id);
+    let connected_after = earlier(cluster.time(), socket.age()).min(cluster.hang_ups.told_until());
     let pipeline = Pipeline::new(
         seat,
         id,

@@ -4,11 +4,11 @@ use crate::clients::{Charge, Client, Latch};
 use crate::commands::plan::MESSAGES_DROPPED;
 use crate::commands::pubsub::MESSAGE_LOST;
 use crate::link::SPARE_BYTES;
-use crate::machine::{GAVE_WAY, GIVEN_UP, Place};
+use crate::machine::{GIVEN_UP, Place};
+use scatterback_protocol::Time;
 use scatterback_resp::frames;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
-use std::io;
 use std::rc::Rc;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
@@ -55,7 +55,6 @@ pub enum Wanted {
 
 struct State {
     wanted: Wanted,
-    has_declined_replies: bool,
     /// The client has hung up while a reply was due to it.
     has_left_waiting: bool,
     /// The requests from the oldest that is unanswered on.
@@ -86,7 +85,6 @@ impl Output {
             client: client.clone(),
             state: RefCell::new(State {
                 wanted: Wanted::All,
-                has_declined_replies: false,
                 has_left_waiting: false,
                 pending: VecDeque::new(),
                 first: 0,
@@ -131,15 +129,9 @@ impl Output {
     /// Applies from the next place on. As in Redis, skipping does not turn replies back on.
     pub fn want(&self, wanted: Wanted) {
         let state = &mut *self.state.borrow_mut();
-        state.has_declined_replies |= wanted != Wanted::All;
         if state.wanted != Wanted::None || wanted == Wanted::All {
             state.wanted = wanted;
         }
-    }
-
-    /// Whether it has ever turned its replies off, or skipped one.
-    pub fn has_declined_replies(&self) -> bool {
-        self.state.borrow().has_declined_replies
     }
 
     pub fn fill(&self, Place(place): Place, reply: &[u8]) {
@@ -213,7 +205,7 @@ impl Output {
 
     fn is_for_hanging_up(&self, reply: &[u8]) -> bool {
         frames::error(reply).is_some_and(|text| {
-            self.client.is_dismissed.is_set() || text.contains(GIVEN_UP) || text.contains(GAVE_WAY)
+            self.client.is_dismissed.is_set() || text.contains(GIVEN_UP)
         })
     }
 
@@ -349,13 +341,14 @@ impl Output {
         }
     }
 
-    /// Writes replies as they become due, until the socket fails. While `must_go_on`, that only loses them.
+    /// Writes replies as they become due, and never returns. If the socket fails, they are lost, and the client's
+    /// requests go on. `after_each` is told when that write began.
     pub async fn write_to(
         &self,
         writer: &mut (impl AsyncWrite + Unpin),
-        after_each: impl Fn(),
-        must_go_on: impl Fn() -> bool,
-    ) -> io::Result<()> {
+        time: impl Fn() -> Time,
+        after_each: impl Fn(Time),
+    ) {
         let mut sending = Vec::new();
         loop {
             self.has_unsent.notified().await;
@@ -364,14 +357,14 @@ impl Output {
                 std::mem::swap(&mut sending, &mut state.unsent);
                 state.sending_bytes = sending.len();
             }
+            let began = time();
             let written = async {
                 writer.write_all(&sending).await?;
                 writer.flush().await
             };
             match written.await {
-                Ok(()) if !sending.is_empty() => after_each(),
+                Ok(()) if !sending.is_empty() => after_each(began),
                 Ok(()) => {}
-                Err(error) if !must_go_on() => return Err(error),
                 Err(_) => self.has_failed.set(),
             }
             sending.clear();

@@ -6,7 +6,7 @@ use crate::cluster::{Caller, Cluster, Lane};
 use crate::foresight::Change;
 use crate::kernel;
 use crate::link::Link;
-use crate::machine::{self, Ask, Host, Keys, Kind, Origin, Place, Routes, waited_in_vain};
+use crate::machine::{self, Ask, GIVEN_UP, Host, Keys, Kind, Origin, Place, Routes, waited_in_vain};
 use crate::map::Node;
 use crate::output::Output;
 use crate::replies;
@@ -14,7 +14,8 @@ use futures_util::FutureExt;
 use scatterback_client::Error;
 use scatterback_client::routing::pause;
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{FULL_BYTES, Sighting, Socket, Verdict};
+use scatterback_protocol::door::{Search, Sighting, Socket, Verdict};
+use scatterback_protocol::stamp::{GRACE, LATE};
 use scatterback_resp::slot::Slot;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -37,20 +38,14 @@ pub struct Seat {
     pub socket: RefCell<Option<Rc<dyn kernel::Socket>>>,
     pub is_tcp: bool,
     pub has_hung_up: Latch,
-    /// Later writes no longer wait for the input that it has left.
-    pub has_given_way: Latch,
-    /// Its session has run all that it has read.
-    pub awaits_input: Cell<bool>,
     /// A close may be stuck behind its unread input.
     pub must_read_on: Notify,
-    /// There is no room to read further ahead.
-    pub cannot_read_on: Cell<bool>,
-    /// There was no room to look through the input that it has left, and its present user may not write.
-    pub is_unproven: Cell<bool>,
-    /// Since its last reply, one of its requests has had to pause.
-    pub is_held_up: Cell<bool>,
-    /// How often it has been looked at since then, after it had hung up.
-    pub stalls: Cell<u32>,
+    /// How far that has been read.
+    pub search: Cell<Search>,
+    /// Since its last answer, a request for this slot has had to pause.
+    pub held_at: Cell<Option<Slot>>,
+    /// After it has hung up: its oldest request, and at how many looks that has been the same with no reply sent.
+    pub stalls: Cell<(Place, u32)>,
     pub trades: Semaphore,
     /// A job with a script is under way.
     is_scripting: watch::Sender<bool>,
@@ -86,13 +81,10 @@ impl Seat {
             socket: RefCell::new(Some(socket)),
             is_tcp,
             has_hung_up: Latch::default(),
-            has_given_way: Latch::default(),
-            awaits_input: Cell::new(true),
             must_read_on: Notify::new(),
-            cannot_read_on: Cell::new(false),
-            is_unproven: Cell::new(false),
-            is_held_up: Cell::new(false),
-            stalls: Cell::new(0),
+            search: Cell::new(Search::GoesOn),
+            held_at: Cell::new(None),
+            stalls: Cell::new((Place(0), 0)),
             trades: Semaphore::new(TRADES_MAX),
             is_scripting: watch::Sender::new(false),
         }
@@ -112,12 +104,6 @@ impl Seat {
     /// The socket, once it has all the replies that count as sent.
     fn socket_with_replies(&self) -> Option<Rc<dyn kernel::Socket>> {
         self.socket().inspect(|it| it.flush())
-    }
-
-    /// The socket may have dropped packets or held them back. The client's machine sends those some 200 ms
-    /// later, even if the client has closed by then, so their dates show nothing.
-    fn is_crowded(&self) -> bool {
-        self.unread_bytes() >= 2 * FULL_BYTES
     }
 
     /// For a blocking pop, whose element would be lost once no reply can reach the client. Its input then ends.
@@ -151,7 +137,7 @@ impl Host for Seat {
     }
 
     fn alarm(&self, at: Instant, slot: Option<Slot>, ring: impl FnOnce() + 'static) -> Alarm {
-        self.is_held_up.update(|it| it || slot.is_some());
+        self.held_at.update(|it| slot.or(it));
         let cluster = self.cluster.clone();
         let owned = slot.map(|slot| (slot, cluster.owner(slot)));
         let task = spawn_local(async move {
@@ -165,56 +151,24 @@ impl Host for Seat {
     }
 
     fn sight(&self) -> Sighting {
-        let mut sighting = self
-            .socket_with_replies()
-            .map(|it| it.sight())
-            .unwrap_or(Sighting {
-                socket: Socket::Reset,
-                ..Sighting::default()
-            });
-        if sighting.socket == Socket::Full || sighting.socket != Socket::Open && self.is_crowded() {
-            for age in [&mut sighting.since_data, &mut sighting.since_packet] {
-                *age = self.cluster.hang_ups.age_before_pause(*age);
-            }
-        }
-        sighting
+        let ended = Sighting {
+            socket: Socket::Reset,
+            ..Sighting::default()
+        };
+        self.socket_with_replies().map_or(ended, |it| it.sight())
     }
 
-    fn read_on(&self) -> bool {
+    fn read_on(&self) -> Search {
         self.must_read_on.notify_one();
-        !self.cannot_read_on.get()
+        self.search.get()
     }
 
-    fn has_replies_in_socket(&self) -> bool {
-        self.socket_with_replies()
-            .is_some_and(|it| it.unacknowledged_bytes() > 0)
+    fn told_until(&self) -> Time {
+        self.cluster.hang_ups.told_until()
     }
 
-    fn is_idle(&self) -> bool {
-        self.awaits_input.get() && self.output.is_all_answered()
-    }
-
-    fn is_short_of_memory(&self) -> bool {
-        !self.output.client().is_memory_ample()
-    }
-
-    fn date_close(&self) -> (Time, Option<Time>) {
-        let (hang_ups, time_of) = (&self.cluster.hang_ups, |it| self.cluster.time_of(it));
-        let last_data = self.socket().and_then(|it| hang_ups.date_last_data(&*it));
-        let last_data = last_data.map(|at| match self.is_crowded() {
-            true => Instant::now() - hang_ups.age_before_pause(at.elapsed()),
-            false => at,
-        });
-        (time_of(hang_ups.told_until()), last_data.map(time_of))
-    }
-
-    /// A Unix socket shows whether its client has closed it, or only ended its input.
-    fn still_reads(&self) -> bool {
-        !self.is_tcp && !self.socket().is_none_or(|it| it.has_gone())
-    }
-
-    fn may_have_given_up(&self) -> bool {
-        self.output.is_awaited() && !self.still_reads()
+    fn note_unknown(&self, client: u64) {
+        self.cluster.hang_ups.note_unknown(client)
     }
 
     fn has_sent_all_before(&self, place: Place) -> bool {
@@ -272,11 +226,6 @@ impl Pipeline {
                 true => run.await,
                 false => output.client().unless_dismissed(run).await,
             };
-            let may_yet_run =
-                matches!(result, Err(Error::Unknown(_))) || output.client().is_dismissed.is_set();
-            if may_yet_run && this.has_hung_up() {
-                cluster.order.doubts.update(|it| it.wrapping_add(1));
-            }
             output.fill(place, &replies::of(result, cluster));
             held.into_iter().for_each(|slot| this.release(slot));
         });
@@ -319,11 +268,11 @@ impl Pipeline {
         });
     }
 
-    /// Replies have gone to the socket.
-    pub fn note_progress(&self) {
-        self.note_replies(!self.host.output.has_room());
-        self.host.is_held_up.set(false);
-        self.host.stalls.set(0);
+    /// Replies have gone to the socket since that time.
+    pub fn note_progress(&self, began: Time) {
+        self.note_replies(began);
+        self.host.held_at.set(None);
+        self.host.stalls.update(|(oldest, _)| (oldest, 0));
     }
 
     /// For a write that runs alone. It waits for those that earlier clients have left on its keys by hanging up.
@@ -334,32 +283,44 @@ impl Pipeline {
         {
             let (sender, receiver) = oneshot::channel();
             earlier.on_progress(|| _ = sender.send(()));
-            self.host.is_held_up.set(true);
+            self.host.held_at.set(slot);
             let waited = timeout_at(origin.arrived + self.host.cluster.timeout, receiver).await;
             drop(waited.map_err(|_| waited_in_vain())?);
         }
         Ok(())
     }
 
-    /// For what no master can check. It fails if the client has given up.
+    /// Returns when the client has timed out on this command, if it ever does.
+    pub async fn await_timeout(&self, ask: Ask) {
+        self.host.has_hung_up.wait().await;
+        self.look();
+        let has_timed_out = self.has_timed_out(Some(ask)) && self.host.output.is_awaited();
+        if !has_timed_out || self.confirm(ask, Instant::now()).await.is_ok() {
+            std::future::pending().await
+        }
+    }
+
+    /// Before a change that has no date, such as that of a setting. It could undo any other, so it fails unless it is
+    /// prompt or its client is still there.
+    pub async fn clear_undatable(&self, ask: Ask, arrived: Instant) -> Result<(), Error> {
+        self.look();
+        let is_prompt = self.host.cluster.time() < ask.dates.seen + GRACE;
+        match is_prompt || self.has_left_at_once(ask) || !self.host.output.is_awaited() {
+            true => Ok(()),
+            false => self.confirm(ask, arrived).await,
+        }
+    }
+
+    /// Fails unless the client is shown to be there.
     pub async fn confirm(&self, ask: Ask, arrived: Instant) -> Result<(), Error> {
-        while !self.is_vouched_for(ask) {
+        loop {
             match self.judge(ask) {
-                Verdict::Again(_) => break,
+                Verdict::There | Verdict::WasThere(_) => return Ok(()),
                 Verdict::Undecided if arrived.elapsed() < self.host.cluster.timeout => {
                     sleep(pause(arrived.elapsed(), 0)).await
                 }
-                Verdict::Undecided | Verdict::GivenUp => return Err(self.refusal(ask)),
+                _ => return Err(Error::Server(format!("{LATE} {GIVEN_UP}"))),
             }
-        }
-        Ok(())
-    }
-
-    /// Returns when the client has given up or given way, if it ever does.
-    pub async fn await_giving_up(&self, ask: Ask, arrived: Instant) {
-        self.host.has_hung_up.wait().await;
-        if self.confirm(ask, arrived).await.is_ok() {
-            self.host.has_given_way.wait().await
         }
     }
 }

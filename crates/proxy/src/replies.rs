@@ -1,6 +1,7 @@
 //! Replies that the proxy makes itself.
 
 use crate::cluster::Cluster;
+use crate::machine::GIVEN_UP;
 use scatterback_client::Error;
 use scatterback_client::routing::is_lasting;
 use scatterback_resp::frames;
@@ -45,7 +46,10 @@ pub fn unexpected() -> Error {
 pub fn of(result: Result<Vec<u8>, Error>, cluster: &Cluster) -> Vec<u8> {
     let text = match result {
         Ok(reply) => return reply,
-        Err(Error::Server(text)) => text,
+        Err(Error::Server(text)) => {
+ (cluster.counters.late).add(text.ends_with(GIVEN_UP).into());
+ text
+}
         Err(Error::NoEffect(why)) if is_lasting(&why, false) => why,
         Err(Error::NoEffect(why)) => {
             cluster.counters.timeouts.add(1);

@@ -6,12 +6,12 @@ pub use crate::machine::{Body, Kind, Origin, Request, unless_refused};
 use crate::cluster::Cluster;
 use crate::last_message::await_all_told;
 use crate::link::Link;
-use crate::machine::{Clearance, Course, Link as _, Routes};
+use crate::machine::{Clearance, Course, GIVEN_UP, Link as _, Routes};
 use crate::map::Node;
 use crate::pipeline::Pipeline;
 use scatterback_client::routing::Ticket;
 use scatterback_client::{Command, Error};
-use scatterback_protocol::late::reading_in;
+use scatterback_protocol::stamp::{LATE, reading_in};
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use std::ops::{Deref, DerefMut};
@@ -127,7 +127,7 @@ impl<'c> Attempts<'c> {
             let caller = self.cluster.caller_for(request.slot, caller);
             let link = self.cluster.link(node, caller, self.lane(request.kind));
             let mut refusal = None;
-            let mut outcome = match self.clear(node, &link).await? {
+            let mut outcome = match self.clear(&link).await? {
                 Ok(()) => {
                     let mut attempt = pin!(self.in_time(self.send(request, &link)));
                     tokio::select! {
@@ -184,22 +184,23 @@ impl<'c> Attempts<'c> {
         let ask = (self.origin.client).filter(|_| self.retries.is_alone && self.has_script)?;
         let pipeline = self.cluster.hang_ups.pipeline_of(ask)?;
         sleep(SHOWS_A_WAIT).await;
-        pipeline.host.has_hung_up.wait().await;
-        pipeline.confirm(ask, Instant::now()).await.err()
+        pipeline.await_timeout(ask).await;
+        pipeline.expose_job(ask);
+        Some(Error::Server(format!("{LATE} {GIVEN_UP}")))
     }
 
     /// It must come before each attempt at a write, and [`Self::send`] straight after it. The outer error is
     /// the request's result. The inner one is the link's, and counts as that of the attempt.
-    pub async fn clear(&mut self, node: Node, link: &Link) -> Result<Result<(), Error>, Error> {
+    pub async fn clear(&mut self, link: &Link) -> Result<Result<(), Error>, Error> {
         while let Some(pipeline) = &self.pipeline {
             let (sender, receiver) = oneshot::channel();
-            let cleared = pipeline.clear(&mut self.course, node, link);
+            let cleared = pipeline.clear(&mut self.course, link);
             match cleared.inspect_err(|it| self.note_failed(it))? {
                 Clearance::Go => break,
                 Clearance::NotBefore(at) => sleep_until(at).await,
                 Clearance::Behind(earlier) => {
                     earlier.on_progress(|| drop(sender.send(Ok(()))));
-                    pipeline.host.is_held_up.set(true);
+                    pipeline.host.held_at.set(Some(self.course.slot));
                     drop(timeout_at(self.course.retries.deadline, receiver).await);
                 }
                 Clearance::NeedsClock => {
@@ -221,7 +222,7 @@ impl<'c> Attempts<'c> {
         let (outcome, ()) = tokio::join!(biased; attempt, note_sent);
         let outcome = outcome.and_then(|reply| self.unless_postdated(reply));
         if let (Err(failure), Some(pipeline)) = (&outcome, &self.pipeline) {
-            link.clock().note_failure(failure, self.cluster.time());
+            self.stamping.note_failure(failure, link.clock(), self.cluster.time());
             pipeline.note_failure(self.slot);
         }
         outcome
@@ -287,7 +288,7 @@ impl<'c> Attempts<'c> {
 
     async fn pause_until(&self, at: Instant, owner: Option<Node>) {
         let pipeline = (self.origin.client).and_then(|ask| self.cluster.hang_ups.pipeline_of(ask));
-        pipeline.inspect(|it| it.host.is_held_up.set(true));
+        pipeline.inspect(|it| it.host.held_at.set(Some(self.slot)));
         self.cluster.pause_until(at, self.slot, owner).await
     }
 }

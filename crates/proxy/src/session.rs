@@ -13,10 +13,10 @@ use crate::commands::once::Once;
 use crate::commands::plan::{Plan, Slots, blocks, needs_several_nodes, permit_across};
 use crate::commands::pubsub::{Family, Subscriptions};
 use crate::commands::watch::Watch;
-use crate::commands::{functions, info, queues, slowlog, whole};
+use crate::commands::{flush, functions, info, queues, slowlog, whole};
 use crate::foresight::changes_of;
 use crate::input::{Input, Position};
-use crate::machine::{Ask, GIVEN_UP, Host, Keys};
+use crate::machine::{Ask, GIVEN_UP, Keys, Routes};
 use crate::output::{Output, Wanted};
 use crate::pipeline::{OVERHEAD_BYTES, Pipeline};
 use crate::replies::{self, OK, mistake, not_available};
@@ -26,7 +26,6 @@ use futures_util::FutureExt;
 use futures_util::future::FusedFuture;
 use scatterback_client::{Command, Error};
 use scatterback_commands::{Command as Entry, Role, not_in_transaction};
-use scatterback_protocol::late::GRACE;
 use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
@@ -119,17 +118,16 @@ pub async fn serve(
         }
         Some(hang_up).filter(|it| !it.is_terminated() && !client.killed.is_set())
     };
-    // What waits behind a script would have begun by now without it, so no close may drop that.
-    let must_go_on = || pipeline.is_scripting() || pipeline.wants_no_replies();
+    let time = || seat.cluster.time();
     let hang_up = tokio::select! {
         biased;
         hang_up = converse => hang_up,
-        _ = output.write_to(&mut writer, || pipeline.note_progress(), must_go_on) => None,
+        () = output.write_to(&mut writer, time, |began| pipeline.note_progress(began)) => None,
         () = client.killed.wait() => None,
     };
     pipeline.end_input();
-    // The first look dates a close that has come. For the second, the connection has ended.
-    let look = || (!seat.is_idle()).then(|| pipeline.look());
+    // The first look may find a sign of life. For the second, the connection has ended.
+    let look = || (!output.is_all_answered()).then(|| pipeline.look());
     look();
     let tcp = seat.socket.take().filter(|_| seat.is_tcp);
     look();
@@ -324,14 +322,20 @@ impl Session {
             || is_in_transaction
             || !entry.fits_transaction()
             || name.ends_with("publish");
+        let hang_ups = &self.proxy.cluster.hang_ups;
         if let (true, Some(was_polled)) = (may_write, self.was_polled) {
-            self.proxy.cluster.hang_ups.look(was_polled);
+            let was_polled = was_polled && !self.pipeline.is_input_undated();
+            hang_ups.look(was_polled);
             self.was_polled = was_polled.then_some(true);
+        }
+        let ask = self.pipeline.ask(self.output().next_place(), may_write);
+        if may_write {
+            hang_ups.note_told_until(ask.dates.date);
         }
         let origin = Origin {
             caller,
             arrived: *arrived,
-            client: Some(self.pipeline.ask(self.output().next_place(), may_write)),
+            client: Some(ask),
         };
         let is_plain = !is_in_transaction
             && (caller.resp3 || self.subscriptions.is_empty())
@@ -538,31 +542,28 @@ impl Session {
         if name.ends_with("publish") && self.output().has_unseen_doubt() {
             return Err(mistake(AFTER_DOUBT));
         }
-        // These cannot go inside `ONCE`, so no master checks whether they are late.
-        let subcommand = Keyword::new(args.get(1).copied().unwrap_or_default());
-        let is_unchecked = matches!(
+        // These have no keys, so no master can tell whether they are late.
+        let (ask, subcommand) = (ask_of(origin), Keyword::new(args.get(1).copied().unwrap_or_default()));
+        let is_setting = matches!(
             (name, subcommand.as_str()),
-            ("flushall" | "flushdb" | "publish" | "spublish", _)
-                | ("config", "set")
-                | ("script", "flush")
-                | ("function", "delete" | "flush" | "load" | "restore")
+            ("config", "set") | ("script", "flush") | ("function", "delete" | "flush" | "load" | "restore")
         );
+        let is_undatable = is_setting || name.ends_with("publish");
         if name.starts_with("flush") {
-            // After that, a close stops the flush. Before it, a close makes it yield.
-            _ = timeout_at(origin.arrived + GRACE, pipeline.host.has_hung_up.wait()).await;
             self.await_departed(origin).await?;
-        }
-        if is_unchecked {
-            pipeline.confirm(ask_of(origin), origin.arrived).await?;
+        } else if is_setting {
+            pipeline.clear_undatable(ask, origin.arrived).await?;
+        } else if is_undatable && pipeline.has_timed_out(Some(ask)) && self.output().is_awaited() {
+            pipeline.confirm(ask, origin.arrived).await?;
         }
         tokio::select! {
             biased;
-            () = pipeline.await_giving_up(ask_of(origin), origin.arrived), if is_unchecked => {}
+            () = pipeline.await_timeout(ask), if is_undatable => {}
             dispatched = self.run_in_turn(entry, name, args, origin) => return dispatched,
             () = client.is_dismissed.wait() => {}
         }
         if name.starts_with("flush") {
-            whole::stop_flush(&self.proxy.cluster, origin);
+            flush::stop(&self.proxy.cluster, origin);
         }
         Err(Error::Unknown(GIVEN_UP.into()))
     }
@@ -623,7 +624,7 @@ impl Session {
             "keys" => whole::keys(cluster, &self.client, origin, args).await,
             "scan" => whole::scan(cluster, origin, args).await,
             "randomkey" => whole::random_key(cluster, origin).await,
-            "flushall" | "flushdb" => whole::flush(cluster, origin, args).await,
+            "flushall" | "flushdb" => flush::flush(&self.pipeline, origin, args).await,
             "config" if subcommand.as_str() == "set" => {
                 whole::tell_all(cluster, origin, args).await
             }

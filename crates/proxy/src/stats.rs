@@ -31,6 +31,8 @@ pub struct Counters {
     pub timeouts: Counter,
     /// Commands that were given up, and may have been applied.
     pub in_doubt: Counter,
+    /// Writes of clients that had hung up, which were left out for newer ones.
+    pub late: Counter,
     pub maps: Counter,
     /// Connections to nodes that were opened.
     pub node_connections: Counter,

@@ -160,7 +160,14 @@ pub fn read_with_arrival(
     receive(socket, Some(buffer), last)
 }
 
-/// The same for room that has never been written.
+/// The arrival of a socket's last data, read or not. `last` is that of what was last read. Like a read, this takes
+/// the error of a socket that has failed.
+pub fn last_arrival(socket: RawFd, mut last: Arrival) -> Arrival {
+    let _ = receive::<u8>(socket, None, &mut last);
+    last
+}
+
+/// Like [`read_with_arrival`], for room that has never been written.
 pub fn read_spare_with_arrival(
     socket: RawFd,
     room: &mut [MaybeUninit<u8>],

@@ -493,6 +493,8 @@ listed_enum! {
         PopWithoutLook,
         /// A write removes an element that a proxy's waiter is coming back for (rule: waiters-come-before-removals).
         RemovalPassesWaiter,
+        /// A proxy dates a write by when it reads it (rule: no-late-writes).
+        ProxyDatesByRead,
         /// A proxy takes a full socket for an open one (rule: no-late-writes).
         ProxyTrustsFullSocket,
         /// A proxy lets writes overtake those of a client that has closed at once (rule: no-late-writes).

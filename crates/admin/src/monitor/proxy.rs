@@ -20,6 +20,7 @@ impl Snapshot for Stats {
         metrics.gauge("proxy_requests_waiting", counters.waiting.get(), "Requests that have failed at least once, and are still being tried");
         metrics.counter("proxy_timeouts", counters.timeouts.get(), "Commands that were given up, and had no effect");
         metrics.counter("proxy_in_doubt", counters.in_doubt.get(), "Commands that were given up, and may have been applied");
+        metrics.counter("proxy_late_writes", counters.late.get(), "Writes of clients that had hung up, which were left out for newer ones");
     }
 
     fn readiness(&self) -> Result<(), &'static str> {

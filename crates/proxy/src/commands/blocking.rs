@@ -90,6 +90,7 @@ impl Blocking {
     ) -> Result<Option<Vec<u8>>, Error> {
         let kind = self.kind;
         let mut attempts = kind.attempts(cluster, self.slot, origin);
+        attempts.stamping.has_no_grace = true;
         let (mut failure, mut last_link) = (None, None::<PrivateLink>);
         let writer = origin.client.filter(|_| kind.writes());
         let pipeline = writer.and_then(|ask| cluster.hang_ups.pipeline_of(ask));
@@ -124,7 +125,7 @@ impl Blocking {
             let command = self.waiting_for(wait);
             let request = Request::new(self.slot, kind, &command);
             let attempt = async {
-                Ok::<_, Error>(match attempts.clear(node, &private.link).await? {
+                Ok::<_, Error>(match attempts.clear(&private.link).await? {
                     Ok(()) => {
                         let to = (node, &private.link);
                         let _waiter = (pipeline.as_ref())

@@ -6,6 +6,7 @@
 pub mod blocking;
 pub mod claims;
 pub mod connection;
+pub mod flush;
 pub mod functions;
 pub mod glance;
 pub mod info;

@@ -80,7 +80,11 @@ impl Slots {
 /// What a command that writes may change in the slot of one of its keys.
 fn keys_changed(name: &[u8], key: &[u8]) -> Keys {
     match Keyword::new(name).as_str() {
-        "eval" | "evalsha" | "fcall" => Keys::any(),
+        "eval" | "evalsha" | "fcall" => {
+ let mut keys = Keys::any();
+ keys.extend(Keys::of([key]));
+ keys
+ }
         "spublish" => Keys::default(),
         _ => Keys::of([key]),
     }

@@ -371,6 +371,7 @@ async fn send(
     mut attempts: Attempts<'_>,
     cancelled: impl Future<Output = ()>,
 ) -> Result<Vec<u8>, Error> {
+    attempts.stamping.has_no_grace = true;
     tokio::select! {
         biased;
         () = cancelled => {}

@@ -7,7 +7,7 @@ use crate::request::{Attempts, Kind, Origin, Request, unless_refused};
 use futures_util::future::OptionFuture;
 use scatterback_client::routing::is_lasting;
 use scatterback_client::{Command, Error};
-use scatterback_protocol::late::LATE;
+use scatterback_protocol::stamp::LATE;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::Args;
@@ -125,14 +125,15 @@ impl Watch {
         let Some(private) = self.private.filter(|it| it.suits(attempts.origin.caller)) else {
             return Ok(None);
         };
-        let outcome = match attempts.clear(private.node, &private.link).await? {
+        attempts.stamping.is_sent_once = true;
+        let outcome = match attempts.clear(&private.link).await? {
             Ok(()) => (attempts.in_time(attempts.send(transaction, &private.link))).await,
             Err(failure) => Err(failure),
         };
         // It cannot be sent again. If its client is still there, that counts as a lost watch.
         if matches!(&outcome, Err(Error::NoEffect(why)) if why.starts_with(LATE)) {
             attempts.is_late = true;
-            drop(attempts.clear(private.node, &private.link).await?);
+            drop(attempts.clear(&private.link).await?);
         }
         if outcome.is_ok() {
             attempts.cluster.give_back(private);

@@ -6,7 +6,6 @@
 use crate::clients::{Charge, Client};
 use crate::cluster::{Cluster, Lane};
 use crate::fence;
-use crate::machine::Link;
 use crate::map::{Node, after};
 use crate::replies::{self, OK, mistake, unexpected, unless_error};
 use crate::request::{Attempts, Kind, Origin, Request};
@@ -19,10 +18,9 @@ use scatterback_resp::words::Args;
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
-use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-const RANGES_AT_ONCE: usize = 32;
+pub const RANGES_AT_ONCE: usize = 32;
 /// One `SCAN` moves on over this many ranges at most, while it has found nothing.
 const SCAN_RANGES_MAX: usize = 64;
 
@@ -36,13 +34,6 @@ struct Cursor {
     slot: Slot,
     place: u32,
     incarnation: u64,
-}
-
-/// What a command would do if it ran late.
-#[derive(Clone, Copy)]
-enum Effect {
-    None,
-    Some,
 }
 
 /// Of a node's 32 bits for a place. Rounding down can only repeat a key, which `SCAN` may.
@@ -75,20 +66,6 @@ pub async fn keys(
         reply.array(count);
         reply.encoded(&keys);
     }))
-}
-
-/// It is not atomic, on a node or here, so a failure may have deleted some keys.
-pub async fn flush(cluster: &Cluster, origin: Origin, args: Args<'_>) -> Result<Vec<u8>, Error> {
-    let cover = |slots| in_range(cluster, origin, slots, args, Effect::Some, |_| Some(()));
-    let runs = stream::iter(cluster.map().ranges()).map(cover);
-    sum_up(runs.buffer_unordered(RANGES_AT_ONCE).collect().await)
-}
-
-/// A node stops a flush when its link is reset.
-pub fn stop_flush(cluster: &Cluster, origin: Origin) {
-    for &node in cluster.map().nodes() {
-        cluster.link(node, origin.caller, Lane::Fenced).close();
-    }
 }
 
 pub async fn scan(cluster: &Cluster, origin: Origin, args: Args<'_>) -> Result<Vec<u8>, Error> {
@@ -174,7 +151,7 @@ pub async fn tell_all(cluster: &Cluster, origin: Origin, args: Args<'_>) -> Resu
 
 /// The reply to a command with several parts that have effects. An error goes to the client as it
 /// is only if every part got one.
-fn sum_up(results: Vec<Result<(), Error>>) -> Result<Vec<u8>, Error> {
+pub fn sum_up(results: Vec<Result<(), Error>>) -> Result<Vec<u8>, Error> {
     let is_refused = |result: &Result<(), Error>| matches!(result, Err(Error::Server(_)));
     let are_all_refused = results.iter().all(is_refused);
     match results.into_iter().collect() {
@@ -210,7 +187,7 @@ async fn scan_step(
         first: cursor.slot,
         ..SlotRange::ALL
     };
-    let (reply, node, last) = in_first_range(cluster, origin, rest, Effect::None, command).await?;
+    let (reply, node, last) = in_first_range(cluster, origin, rest, command).await?;
     let mut read = || {
         let mut items = frames::items(&reply)?;
         let next: u64 = str::from_utf8(frames::string(items.next()?)?)
@@ -240,7 +217,7 @@ async fn in_all_ranges(
 ) -> Result<(), Error> {
     let take = RefCell::new(take);
     let take = |reply: &[u8]| take.borrow_mut()(reply);
-    let cover = |slots| in_range(cluster, origin, slots, args, Effect::None, take);
+    let cover = |slots| in_range(cluster, origin, slots, args, take);
     let mut runs = stream::iter(cluster.map().ranges())
         .map(cover)
         .buffer_unordered(RANGES_AT_ONCE);
@@ -256,12 +233,11 @@ async fn in_range(
     origin: Origin,
     mut slots: SlotRange,
     args: Args<'_>,
-    effect: Effect,
     take: impl Fn(&[u8]) -> Option<()>,
 ) -> Result<(), Error> {
     let words = |_| args.iter().map(|word| word.to_vec()).collect();
     loop {
-        let (reply, _, last) = in_first_range(cluster, origin, slots, effect, words).await?;
+        let (reply, _, last) = in_first_range(cluster, origin, slots, words).await?;
         take(&reply).ok_or_else(unexpected)?;
         match after(last).filter(|&next| next <= slots.last) {
             Some(next) => slots.first = next,
@@ -276,72 +252,28 @@ async fn in_first_range(
     cluster: &Cluster,
     origin: Origin,
     slots: SlotRange,
-    effect: Effect,
     words: impl Fn(Node) -> Vec<Vec<u8>>,
 ) -> Result<(Vec<u8>, Node, Slot), Error> {
     let mut attempts = Attempts::new(cluster, slots.first, origin);
     loop {
         let node = attempts.next_node().await?;
         let last = cluster.map().range_from(slots.first).last.min(slots.last);
-        let scope = Command::keyless("INSLOTS")
-            .arg(slots.first.to_string())
-            .arg(last.to_string());
-        let command = |scope| words(node).iter().fold(scope, Command::arg);
-        let reply = match effect {
-            Effect::None => {
-                let command = command(scope);
-                let request = Request::new(slots.first, Kind::Question, &command);
-                attempts.retries.is_alone = words(node)[0].eq_ignore_ascii_case(b"keys");
-                let link = cluster.link(node, origin.caller, attempts.lane(Kind::Question));
-                let reply = attempts.in_time(request.send(&link, None)).await;
-                let reply = reply.inspect_err(|error| attempts.note_loss(error, node));
-                reply.map_err(|error| Kind::Question.weigh(error))
-            }
-            Effect::Some => {
-                let to = (node, origin.caller);
-                match attempts
-                    .in_time(yielding(cluster, origin, node, scope))
-                    .await
-                {
-                    Ok(scope) => {
-                        fence::send_repeatable(cluster, &mut attempts, to, &command(scope)).await
-                    }
-                    Err(error) => Err(Kind::Question.weigh(error)),
-                }
-            }
-        };
-        match reply {
+        let words = words(node);
+        let command = words.iter().fold(in_slots(slots.first, last), Command::arg);
+        let request = Request::new(slots.first, Kind::Question, &command);
+        attempts.retries.is_alone = words[0].eq_ignore_ascii_case(b"keys");
+        let link = cluster.link(node, origin.caller, attempts.lane(Kind::Question));
+        let reply = attempts.in_time(request.send(&link, None)).await;
+        let reply = reply.inspect_err(|error| attempts.note_loss(error, node));
+        match reply.map_err(|error| Kind::Question.weigh(error)) {
             Ok(reply) => return Ok((unless_error(reply)?, node, last)),
             Err(error) => attempts.pause_after(error, node).await?,
         }
     }
 }
 
-/// Adds a stamp to the scope of a flush, if its client has hung up (rule: no-late-writes).
-async fn yielding(
-    cluster: &Cluster,
-    origin: Origin,
-    node: Node,
-    scope: Command,
-) -> Result<Command, Error> {
-    let pipeline = origin
-        .client
-        .and_then(|it| cluster.hang_ups.pipeline_of(it));
-    let Some(pipeline) = pipeline.filter(|it| it.has_hung_up()) else {
-        return Ok(scope);
-    };
-    let link = cluster.link(node, origin.caller, Lane::Other);
-    if !link.clock().takes_stamps() {
-        let (sender, receiver) = oneshot::channel();
-        pipeline.ask_clock(&link, |it| _ = sender.send(it));
-        receiver.await.map_err(|_| unexpected())??;
-    }
-    let Some(stamp) = pipeline.yielding_stamp(link.clock()) else {
-        return Ok(scope);
-    };
-    let mut word = Vec::new();
-    stamp.encode(|bytes| word.extend(bytes));
-    Ok(scope.arg("YIELD").arg(word))
+pub fn in_slots(first: Slot, last: Slot) -> Command {
+ Command::keyless("INSLOTS").arg(first.to_string()).arg(last.to_string())
 }
 
 fn incarnation(node: Node) -> u64 {

@@ -1,4 +1,4 @@
-//! A client's TCP connection, whose reads show when their data reached this machine. That orders closes.
+//! A client's TCP connection, whose reads show when their data reached this machine.
 
 use crate::outlet::{Outlet, SendThreads, WAITING_BYTES_MAX};
 use scatterback_runtime::{Arrival, read_spare_with_arrival, unacknowledged_bytes};

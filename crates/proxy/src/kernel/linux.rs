@@ -5,8 +5,8 @@ use super::{Accepted, Kernel, Listener, Socket};
 use crate::outlet::{SendThreads, Tray};
 use scatterback_client::routing::{Network, Tcp};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::Sighting;
-use scatterback_runtime::{self as runtime, Arrival, Calendar, HangUps, note_arrivals};
+use scatterback_protocol::door::Sighting;
+use scatterback_runtime::{self as runtime, Almanac, Arrival, HangUps, note_arrivals};
 use std::cell::{Cell, RefCell};
 use std::io;
 use std::net::SocketAddr;
@@ -22,7 +22,7 @@ use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 
 pub struct Linux {
     watched: AsyncFd<HangUps>,
-    calendar: RefCell<Calendar>,
+    almanac: RefCell<Almanac>,
     send_threads: Rc<SendThreads>,
 }
 
@@ -50,7 +50,7 @@ impl Linux {
         Ok(Rc::new(Linux {
             // SAFETY: the set owns its file, and keeps it open until it is dropped.
             watched: unsafe { AsyncFd::register_with_interest(set, Interest::READABLE) }?,
-            calendar: RefCell::default(),
+            almanac: RefCell::default(),
             send_threads: SendThreads::start(cores)?,
         }))
     }
@@ -106,6 +106,10 @@ impl Kernel for Linux {
     fn now(&self) -> Time {
         runtime::clock::now()
     }
+
+    fn compare_clocks(&self, now: Time) {
+ self.almanac.borrow_mut().follow(now)
+ }
 
     fn network(&self) -> Arc<dyn Network> {
         Arc::new(Tcp)
@@ -189,7 +193,7 @@ impl Socket for LinuxSocket {
     }
 
     fn sight(&self) -> Sighting {
-        runtime::sight(self.socket)
+        runtime::glimpse(self.socket, self.tcp.is_some())
     }
 
     fn has_hung_up(&self) -> bool {
@@ -213,11 +217,14 @@ impl Socket for LinuxSocket {
         runtime::last_traffic(self.socket)[0]
     }
 
-    fn last_arrival(&self) -> Option<Time> {
-        let (last, mut calendar) = (
-            self.tcp.as_ref()?.0.get(),
-            self.kernel.calendar.borrow_mut(),
-        );
-        calendar.date_close(self.socket, last).ok()
+    #[inline]
+    fn arrival(&self, after: Time, now: Time) -> Option<Time> {
+        let last = self.tcp.as_ref()?.0.get();
+        self.kernel.almanac.borrow_mut().date(last, after, now)
+    }
+
+    fn last_arrival(&self, after: Time, now: Time) -> Option<Time> {
+        let last = runtime::last_arrival(self.socket, self.tcp.as_ref()?.0.get());
+        self.kernel.almanac.borrow_mut().date(last, after, now)
     }
 }

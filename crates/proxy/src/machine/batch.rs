@@ -75,8 +75,11 @@ impl Batch {
         self.asks.len() < COMMANDS_MAX && self.bytes + command.bytes() <= BYTES_MAX
     }
 
+    /// The whole has the date of its last write, and the deadline of its first.
     pub fn add(&mut self, single: Single) {
         self.bytes += single.command.bytes();
+        let dates = &mut self.course.stamping.dates;
+        (dates.date, dates.seen) = (single.ask.dates.date, single.ask.dates.seen);
         self.commands.insert(self.asks.len(), single.command);
         self.asks.push(single.ask);
         if self.asks.len() == 2 {

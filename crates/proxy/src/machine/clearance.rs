@@ -12,7 +12,7 @@ pub enum Clearance {
     /// The link must first ask for the node's clock.
     NeedsClock,
     Behind(Rc<Listed>),
-    /// It is not yet known whether the client has given up.
+    /// It is not yet known whether the client is still there.
     NotBefore(Instant),
 }
 

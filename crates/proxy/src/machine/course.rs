@@ -3,11 +3,11 @@
 //! The rules are the Rust client's, in [`Retries`]. A write goes inside `ONCE`, so it may be sent
 //! again even if an earlier attempt has taken effect.
 
-use super::{Kind, Lane, Node, Origin, Routes};
+use super::{Kind, Lane, Node, Origin, Routes, Stamping};
 use scatterback_client::Error;
 use scatterback_client::routing::{Losses, Retries};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::reading_in;
+use scatterback_protocol::stamp::reading_in;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use std::net::SocketAddr;
@@ -28,14 +28,10 @@ pub struct Course {
     pub is_across: bool,
     /// It may write slots that its job has not claimed. Later writes wait for it there as part of its client's input.
     pub is_unlisted: bool,
-    /// The next attempt is made only if the client still wants it.
+    /// The next attempt is made only if the client is still there.
     pub is_late: bool,
-    /// Its last attempt yielded to the writes of other senders.
-    pub(super) has_yielded: bool,
-    /// When the last reply was sent that its departed client had acknowledged by that attempt.
-    pub(super) taken_at: Time,
-    /// When its first attempt was cleared. All its commands had arrived by then.
-    pub(super) first_sent: Time,
+    pub stamping: Stamping,
+    pub(super) has_been_sent: bool,
     /// It has waited for the write of a client that has hung up.
     pub(super) has_queued: bool,
     /// It has failed, and counts among the requests that wait.
@@ -61,9 +57,8 @@ impl Course {
             is_across: false,
             is_unlisted: false,
             is_late: false,
-            has_yielded: false,
-            taken_at: Time::NEVER,
-            first_sent: Time::NEVER,
+            stamping: Stamping::of(origin.client.map(|it| it.dates).unwrap_or_default()),
+            has_been_sent: false,
             has_queued: false,
             is_waiting: false,
             redirected: None,
@@ -91,11 +86,6 @@ impl Course {
         let departures = routes.departures().borrow();
         self.losses.backdate(&departures);
         self.losses.permit(&node, &departures).map(|()| Some(node))
-    }
-
-    /// The next attempt is made only if the client is shown to be there.
-    pub(super) fn demand_proof(&mut self) {
-        (self.is_late, self.has_yielded, self.taken_at) = (true, true, Time::NEVER);
     }
 
     /// Sends the next attempt where the last was meant to go, since that was never made.

@@ -5,7 +5,7 @@
 //! shown to read its replies (rule: refusals-are-not-overtaken).
 //!
 //! A write that is in doubt may still be on its way. The client's later ones then count as another writer's,
-//! which makes it late (rule: no-late-writes).
+//! and as later than all that its stamps have said, which makes it late (rule: no-late-writes).
 //!
 //! The requests that have used up their time behind one that timed out get no attempt in its slots, or each
 //! would wait as long. Nor do those of its kind at its masters. A master that refuses writes may still serve reads.
@@ -14,9 +14,14 @@ use super::{Course, Instant, Kind, Node, Origin, Routes};
 use foldhash::{HashMap, HashSet};
 use scatterback_client::Error;
 use scatterback_client::routing::is_lasting;
+use scatterback_protocol::Time;
+use scatterback_protocol::stamp::Stamp;
 use scatterback_resp::slot::Slot;
 use std::cell::{Cell, RefCell};
+use std::time::Duration;
 
+/// Masters keep dates to a microsecond.
+const LATER: Duration = Duration::from_micros(2);
 const TIMED_OUT_IN_LINE: &str = "an earlier command for its master has timed out";
 
 #[derive(Default)]
@@ -24,6 +29,9 @@ pub struct Failures {
     /// The slots in which the client's own `ONCE` has failed since it hung up. None stands for all.
     unseen: RefCell<HashSet<Option<Slot>>>,
     doubts: Cell<u32>,
+    /// On the cluster's clock, the latest `seen` of its stamps, now and at the last doubt.
+    seen: Cell<Time>,
+    seen_in_doubt: Cell<Time>,
     /// The slots of the requests that have lately timed out, and when, by the first of those slots.
     timeouts: RefCell<HashMap<Slot, (Vec<Slot>, Instant)>>,
     /// Sets of masters of which one has lately let a request of that kind time out, and when.
@@ -40,6 +48,7 @@ impl Failures {
     pub fn note(&self, error: &Error) {
         if let Error::Unknown(_) = error {
             self.doubts.update(|it| it.wrapping_add(1));
+            self.seen_in_doubt.set(self.seen.get());
         }
     }
 
@@ -107,6 +116,15 @@ impl Failures {
         !unseen.is_empty()
             && is_named_by_client(course)
             && (course.is_unlisted || slots().into_iter().any(has_failed))
+    }
+
+    /// Every stamp of the client passes through this.
+    #[inline]
+    pub fn put_behind_doubts(&self, stamp: &mut Stamp) {
+        if stamp.undated.is_none() && stamp.seen != Time::NEVER {
+            stamp.date = stamp.date.max(self.seen_in_doubt.get() + LATER);
+            self.seen.update(|it| it.max(stamp.seen));
+        }
     }
 
     /// The name under which this client writes now. Clients are numbered from the other end of the same bits.

@@ -1,4 +1,6 @@
-//! A master's clock, as the proxy knows it. What it makes of the proxy's times is never later than that
+//! A master's own clock, by which writes are stamped below feature level 9.
+//!
+//! What it makes of the proxy's times is never later than that
 //! clock would show had it kept running, since a stamp that is too early costs only a round trip.
 //!
 //! The proxy's own clock may have stood still, so a time is translated only by a reading from before it. A
@@ -9,7 +11,7 @@ use super::{Kind, Link};
 use scatterback_client::routing::error_of;
 use scatterback_client::{Command, Error};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{STAMP_VERSION, reading_in};
+use scatterback_protocol::stamp::STAMP_VERSION;
 use scatterback_protocol::time::drift;
 use scatterback_resp::frames;
 use std::cell::{Cell, RefCell};
@@ -17,7 +19,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 /// In that time, the allowance for drift takes a fifth of a write's grace.
-pub const BETWEEN_READINGS: Duration = Duration::from_millis(250);
+const BETWEEN_READINGS: Duration = Duration::from_millis(250);
 /// Beyond so many, every other one of the older half is dropped.
 const READINGS_MAX: usize = 256;
 
@@ -29,8 +31,6 @@ pub struct LinkClock(Rc<Knowledge>);
 struct Knowledge {
     /// The oldest first.
     readings: RefCell<Vec<Reading>>,
-    /// The node takes no stamps.
-    is_unable: Cell<bool>,
     asked_at: Cell<Option<Time>>,
 }
 
@@ -55,19 +55,12 @@ pub fn read_clock(
 }
 
 impl LinkClock {
-    pub(super) fn is_known(&self) -> bool {
-        self.0.is_unable.get() || self.takes_stamps()
-    }
-
-    pub fn takes_stamps(&self) -> bool {
+    pub fn is_known(&self) -> bool {
         !self.0.readings.borrow().is_empty()
     }
 
     pub fn is_due(&self, now: Time) -> bool {
-        !self.0.is_unable.get()
-            && self
-                .asked_at()
-                .is_none_or(|at| now - at >= BETWEEN_READINGS)
+        (self.asked_at()).is_none_or(|at| now - at >= BETWEEN_READINGS)
     }
 
     pub fn asked_at(&self) -> Option<Time> {
@@ -84,21 +77,9 @@ impl LinkClock {
         match (frames::integer(answer), frames::error(answer)) {
             (Some(reading), _) => self.learn(Time(reading as u64), now),
             (_, Some(text)) if !text.starts_with("ERR") => return Err(error_of(text.into())),
-            (_, Some(text)) if text.starts_with("ERR max number") => {
-                return Err(Error::NoEffect(text.into()));
-            }
-            _ => self.0.is_unable.set(!self.takes_stamps()),
+            (_, text) => return Err(Error::NoEffect(text.unwrap_or_default().into())),
         }
         Ok(())
-    }
-
-    /// A write that is refused as late brings a reading too.
-    pub fn note_failure(&self, failure: &Error, now: Time) {
-        if let Error::NoEffect(why) = failure
-            && let Some(reading) = reading_in(why)
-        {
-            self.learn(reading, now);
-        }
     }
 
     /// A time that the master's clock had reached when `later` had passed since the proxy's showed `own`.
@@ -115,6 +96,9 @@ impl LinkClock {
     /// readings. If none is old enough, it goes by the first.
     pub(super) fn estimate(&self, own: Time) -> Time {
         let readings = self.0.readings.borrow();
+        if own == Time::NEVER {
+ return own;
+ }
         let older = readings.iter().rev().filter(|it| it.own <= own).take(4);
         let best = older.map(|it| it.at(own)).max();
         (best.or(readings.first().map(|it| it.at(own)))).unwrap_or_default()
@@ -122,7 +106,7 @@ impl LinkClock {
 
     /// A reading that has waited behind other replies does not replace a better one. Nor does one of a
     /// clock that has stood still, since the next stamp is to show that to the node.
-    fn learn(&self, theirs: Time, own: Time) {
+    pub(super) fn learn(&self, theirs: Time, own: Time) {
         if self.translate(own, Duration::ZERO) > theirs {
             return;
         }

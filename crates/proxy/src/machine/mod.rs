@@ -1,5 +1,5 @@
 //! The proxy's core: in which order a client's commands go to the nodes, when they are sent again, and
-//! for how long the proxy vouches for the client.
+//! how its writes are dated.
 //!
 //! Nothing here reads a clock, touches a socket or starts a task. All of that is behind [`Host`], which
 //! the proxy implements with tokio, and the simulator with its own world.
@@ -10,44 +10,45 @@
 //! | `course` | what follows each attempt at a request |
 //! | `batch` | writes to one slot that go together |
 //! | `pipeline` | one client's line for each slot |
-//! | `voucher` | until when a client wanted its writes, and whether it has given up |
+//! | `visit` | the stamps of a client's writes, and the looks at its socket |
 //! | `failures` | what a client's failed writes mean for its later ones |
-//! | `link_clock` | a master's clock, in which stamps are written |
+//! | `door_clock` | the cluster's clock, in which stamps are written |
+//! | `link_clock` | a master's own, which takes its place below feature level 9 |
 //! | `order` | the writes of clients that have hung up, which later ones must not overtake |
 //! | `rest` | those of them that the session has yet to take |
-//! | `release` | their scripts, once later writes have gone ahead |
 
 mod batch;
 mod clearance;
 mod cold;
 mod course;
+mod door_clock;
 mod failures;
 mod line;
 mod link_clock;
 mod order;
 mod pipeline;
-mod release;
 mod request;
 mod rest;
-mod voucher;
+mod visit;
 
 pub use crate::cluster::{Caller, Lane};
 pub use crate::map::Node;
 pub use clearance::{Clearance, waited_in_vain};
 pub use cold::{ColdSlots, Coldness};
 pub use course::Course;
-pub use link_clock::{BETWEEN_READINGS, LinkClock, read_clock};
+pub use door_clock::DoorClock;
+pub use link_clock::{LinkClock, read_clock};
 pub use order::{Keys, Order};
 pub use pipeline::Pipeline;
 pub use request::{Ask, Body, Kind, Origin, Place, Request, unless_refused};
 pub use tokio::time::Instant;
-pub use voucher::{GAVE_WAY, GIVEN_UP};
+pub use visit::{GIVEN_UP, Stamping};
 
 use crate::stats::Counters;
 use scatterback_client::Error;
 use scatterback_client::routing::{Departures, Ticket};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::Sighting;
+use scatterback_protocol::door::{Search, Sighting};
 use scatterback_resp::slot::Slot;
 use std::cell::RefCell;
 use std::net::SocketAddr;
@@ -61,8 +62,9 @@ pub type Outcome<'a> = Result<&'a [u8], Error>;
 /// What all of a proxy's requests share.
 pub trait Routes {
     fn now(&self) -> Instant;
-    /// The same instant, counted from the proxy's start.
-    fn time_of(&self, instant: Instant) -> Time;
+    /// The same by the clock that dates writes, which no time service slews.
+    fn time(&self) -> Time;
+    fn clock(&self) -> &DoorClock;
     /// How long a request is tried.
     fn timeout(&self) -> Duration;
     fn owner(&self, slot: Slot) -> Option<Node>;
@@ -81,10 +83,6 @@ pub trait Routes {
     fn caller_for(&self, slot: Slot, caller: Caller) -> Caller {
         let is_cold = self.cold().of(slot, || self.time()) == Coldness::Cold;
         Caller { is_cold, ..caller }
-    }
-
-    fn time(&self) -> Time {
-        self.time_of(self.now())
     }
 }
 
@@ -115,32 +113,19 @@ pub trait Host: 'static {
 
     /// Looks at the client's socket.
     fn sight(&self) -> Sighting;
-    /// Has the client's input read ahead of its turn, since a close may be stuck behind it. False if there
-    /// is no room for more.
-    fn read_on(&self) -> bool;
-    /// Whether that room is less than a close may be stuck behind.
-    fn is_short_of_memory(&self) -> bool {
-        false
-    }
-    /// For a close that has just been found: a time before it at which the proxy looked for closes, and the
-    /// exact arrival of the client's last data, if the kernel knows that.
-    fn date_close(&self) -> (Time, Option<Time>);
-    /// For a client that has hung up: whether its socket shows that it has only ended its input.
-    fn still_reads(&self) -> bool {
-        false
-    }
-    /// Whether its socket holds replies that its machine has not taken.
-    fn has_replies_in_socket(&self) -> bool;
-    /// Whether all that has been read from the client is answered.
-    fn is_idle(&self) -> bool;
-    /// For a client that has hung up. False if it wants none of the replies that are due, or is known to
-    /// be reading.
-    fn may_have_given_up(&self) -> bool;
+    /// Has the client's input read ahead of its turn, since a close may be stuck behind it.
+    fn read_on(&self) -> Search;
+    /// A close that the proxy has yet to notice came after this time.
+    fn told_until(&self) -> Time;
     /// Whether the replies to all earlier requests have gone to the socket.
     fn has_sent_all_before(&self, place: Place) -> bool;
 
     /// A look has found the client's close. The pipelines of those that closed earlier are to be told first.
     fn report_closes(&self) {}
+
+    /// The client has left input whose keys are not known. After the grace, the host is to call
+    /// [`Pipeline::release_unknown`].
+    fn note_unknown(&self, _client: u64) {}
 
     fn answer(&self, place: Place, result: Result<&[u8], Error>);
 

@@ -1,8 +1,8 @@
 //! Keeps the writes to a key in the order of their arrival, once the client of the earlier one has
 //! hung up.
 //!
-//! A client that closes without waiting has not given up, so no master refuses its writes. But it may go
-//! on over another connection, and retries would then let the two run in either order. A write waits only
+//! Such a client may go on over another connection. If the later write ran first, the master would leave the
+//! earlier one out, and an `INCR` would miss the `SET` before it. A write waits only
 //! for ones that arrived before it, so no two can wait for each other.
 //!
 //! Clients that each write and close would then go at one round trip each. So a write may follow those that
@@ -17,12 +17,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 use std::rc::Rc;
-use tokio::sync::Notify;
 
 /// In place of a key's hash.
 const ANY_KEY: u32 = 0;
-/// The same without a slot, for those that a script has not declared.
-pub(super) const UNDECLARED: u32 = 1;
 /// A write follows at most so many to one key, since one refusal has them all sent again.
 const FOLLOWED_MAX: usize = 256;
 
@@ -51,11 +48,6 @@ pub struct Order {
     /// They are called only when no pipeline is in the middle of a change.
     woken: RefCell<VecDeque<Waiter>>,
     is_waking: Cell<bool>,
-    /// How often writes were let past one that counted on this order. To the masters, the proxy is another
-    /// sender each time, so that that one yields to them.
-    pub(super) breaches: Cell<u32>,
-    /// How many jobs of clients that had hung up have ended while an attempt may still be on its way.
-    pub(crate) doubts: Cell<u32>,
     /// When a session last took a request from long input that its client had left.
     pub(crate) advanced_at: Cell<Option<Instant>>,
 }
@@ -66,8 +58,6 @@ pub struct Listed {
     /// Where its first attempt is, until that fails.
     way: RefCell<Option<Way>>,
     waiters: RefCell<Vec<Waiter>>,
-    /// A write has begun to wait for it, or it has ended.
-    pub wanted: Notify,
 }
 
 /// What one command may change in one slot. Once it is listed, others wait until it is dropped.
@@ -80,14 +70,9 @@ pub(super) struct Claim {
 }
 
 impl Keys {
-    /// Those of a script, which may use any key of its slot.
+    /// A script may use any key of its slot, and waits for them all. Others wait only for those that it declares.
     pub fn any() -> Keys {
         Keys(smallvec![ANY_KEY])
-    }
-
-    /// Those that a script may use in the slots that it has not named.
-    pub fn undeclared() -> Keys {
-        Keys(smallvec![UNDECLARED])
     }
 
     pub fn of<'k>(keys: impl IntoIterator<Item = &'k [u8]>) -> Keys {
@@ -145,9 +130,9 @@ impl Order {
             }
             Ok(first)
         };
-        let all = [(None, ANY_KEY), (None, UNDECLARED)];
+        let all = [(None, ANY_KEY)];
         if slot.is_some() && !keys.0.contains(&ANY_KEY) {
-            let keys = keys.0.iter().chain([&ANY_KEY]).map(|&key| (slot, key));
+            let keys = keys.0.iter().map(|&key| (slot, key));
             return keys.chain(all).try_fold(Time::NEVER, at_key);
         }
         let next_key = |&(last_slot, key): &(Option<Slot>, u32)| {
@@ -156,9 +141,7 @@ impl Order {
             (slot.is_none() || next_slot == slot).then_some((next_slot, next))
         };
         let keys = std::iter::successors(Some((slot, ANY_KEY)), next_key);
-        // One that may change any key waits for a script in its declared slots, and so never goes ahead of it.
-        let counts = |it: &_| slot.is_some() || *it != (None, UNDECLARED);
-        keys.chain(all).filter(counts).try_fold(Time::NEVER, at_key)
+        keys.chain(all).try_fold(Time::NEVER, at_key)
     }
 
     /// Lets the writes go on whose obstacles have moved.
@@ -176,7 +159,6 @@ impl Listed {
     /// `then` is called when this write has been sent or has ended.
     pub fn on_progress(&self, then: impl FnOnce() + 'static) {
         self.waiters.borrow_mut().push(Box::new(then));
-        self.wanted.notify_one();
     }
 }
 
@@ -195,16 +177,12 @@ impl Claim {
             client,
             way: RefCell::default(),
             waiters: RefCell::default(),
-            wanted: Notify::new(),
         });
         self.unlist();
         let entry = |&key: &u32| ((slot, key, self.number), listed.clone());
-        (order.listed.borrow_mut()).extend(self.keys.0.iter().map(entry));
+        let keys = (self.keys.0.iter()).filter(|&&it| slot.is_none() || it != ANY_KEY);
+        order.listed.borrow_mut().extend(keys.map(entry));
         self.listing = Some((order.clone(), slot, listed));
-    }
-
-    pub fn listed(&self) -> Option<Rc<Listed>> {
-        self.listing.as_ref().map(|it| it.2.clone())
     }
 
     pub fn is_waited_for(&self) -> bool {
@@ -225,7 +203,6 @@ impl Claim {
 
     pub fn unlist(&mut self) {
         if let Some((order, slot, listed)) = self.listing.take() {
-            listed.wanted.notify_one();
             for &key in &self.keys.0 {
                 order.listed.borrow_mut().remove(&(slot, key, self.number));
             }

@@ -16,25 +16,24 @@ use super::clearance::{Clearance, waited_in_vain};
 use super::failures::Failures;
 use super::line::{Line, Reads, Turn, Wait, Work, claims_of};
 use super::order::{Claim, Keys, Listed, Number, Order};
-use super::release::Release;
 use super::request::encode_one;
 use super::rest::Rest;
-use super::voucher::Voucher;
+use super::visit::{GIVEN_UP, Stamping, Visit};
 use super::{
-    Ask, Caller, Course, Host, Kind, Lane, Link, LinkClock, Node, Origin, Outcome, Place, Routes,
+    Ask, Course, Host, Kind, Link, LinkClock, Node, Origin, Outcome, Place, Routes,
     read_clock,
 };
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use scatterback_client::routing::{Losses, pause};
 use scatterback_client::{Command, Error};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{GRACE, Stamp, Verdict};
-use scatterback_protocol::time::drift;
+use scatterback_protocol::door::{Dates, Read, Verdict};
+use scatterback_protocol::stamp::{LATE, Stamp};
 use scatterback_resp::slot::Slot;
 use std::cell::{Cell, RefCell};
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::rc::Rc;
 use tokio::time::Instant;
 
@@ -43,50 +42,42 @@ pub struct Pipeline<H: Host> {
     /// Names the client to the masters, among those of all proxies.
     id: u64,
     order: Rc<Order>,
-    voucher: Voucher,
+    visit: Visit,
     pub(crate) failures: Failures,
     standing: Cell<Standing>,
-    /// Once it is patient, the number of its next command.
+    /// Once it has hung up, the number of its next command.
     next_number: Cell<Number>,
     rest: RefCell<Option<Rest>>,
-    release: Release,
     /// How many of its requests the session has passed.
     passed: Cell<u64>,
     /// Only the slots on which something is under way.
     lines: RefCell<HashMap<Slot, Line<H>>>,
     waits: Cell<u64>,
-    /// For each slot, what withdraws the last attempt at a node that takes no stamps.
-    unstamped: RefCell<BTreeMap<Slot, (Node, Caller, Command)>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Standing {
     Connected,
-    /// It has hung up, and its writes may run however late they are. So they are listed in the [`Order`].
-    Patient,
-    /// It has hung up after a wait, and the masters refuse those of its writes that could do harm.
-    Impatient,
+    /// It has hung up, and its writes are listed in the [`Order`].
+    Departed,
     /// None of its commands is sent any more.
     Dismissed,
 }
 
 impl<H: Host> Pipeline<H> {
-    pub fn new(host: H, id: u64, order: Rc<Order>, connected_at: Instant) -> Rc<Pipeline<H>> {
-        let voucher = Voucher::new(host.routes().time_of(connected_at));
+    pub fn new(host: H, id: u64, order: Rc<Order>, connected_after: Time) -> Rc<Pipeline<H>> {
         Rc::new(Pipeline {
             host,
             id,
             order,
-            voucher,
+            visit: Visit::new(connected_after),
             failures: Failures::default(),
             standing: Cell::new(Standing::Connected),
             next_number: Cell::default(),
             rest: RefCell::default(),
-            release: Release::default(),
             passed: Cell::new(0),
             lines: RefCell::default(),
             waits: Cell::new(0),
-            unstamped: RefCell::default(),
         })
     }
 
@@ -94,20 +85,36 @@ impl<H: Host> Pipeline<H> {
         self.id
     }
 
-    /// Input has been read. `drained_at` is when that read began, if it has left nothing in the socket.
-    pub fn note_input(&self, now: Instant, drained_at: Option<Instant>) {
-        let time_of = |it| self.host.routes().time_of(it);
-        (self.voucher).note_input(time_of(now), drained_at.map(time_of), self.host.is_idle());
+    /// Whether to [look](Self::look) before the next read.
+    #[inline]
+    pub fn wants_look(&self, now: Time) -> bool {
+        self.visit.wants_look_at_loader(now)
     }
 
-    /// Replies have gone to the socket, and if it `is_deep`, many more are due.
-    pub fn note_replies(&self, is_deep: bool) {
-        (self.voucher).note_replies(self.host.routes().time(), is_deep);
+    /// Input has been read, perhaps ahead of its turn.
+    #[inline]
+    pub fn note_read(&self, read: Read) -> Dates {
+        self.visit.note_read(read)
+    }
+
+    /// The next commands end in the input of these dates.
+    pub fn take_input(&self, dates: Dates) {
+        self.visit.take_input(dates)
+    }
+
+    /// If so, the host must poll for closes before it asks for a write.
+    pub fn is_input_undated(&self) -> bool {
+        self.visit.dates_of_input().is_provisional
+    }
+
+    /// Replies have gone to the socket since that time.
+    pub fn note_replies(&self, began: Time) {
+        self.visit.note_reply(began)
     }
 
     /// It must be called as soon as the client's socket reports a hang-up.
     pub fn look(&self) {
-        self.voucher.look(&self.host);
+        self.visit.look(&self.host);
         self.tidy();
     }
 
@@ -119,17 +126,17 @@ impl<H: Host> Pipeline<H> {
             client: self.id,
             place,
             number: match self.standing.get() {
-                Standing::Patient => self.next_number.replace(next(self.next_number.get())),
+                Standing::Departed => self.next_number.replace(next(self.next_number.get())),
                 _ => self.order.next_number(),
             },
-            sent_after: match may_write {
-                true => self.voucher.date_input(&self.host),
-                false => Time(0),
-            },
+            dates: match may_write {
+ true => self.visit.dates_of_write(&self.host),
+ false => self.visit.dates_of_input(),
+ },
         }
     }
 
-    /// Whether others wait for all the input that the client has left, until it has been looked through.
+    /// Whether the client has left input that has yet to be looked through.
     pub fn has_unseen_rest(&self) -> bool {
         self.rest.borrow().as_ref().is_some_and(Rest::is_unseen)
     }
@@ -144,7 +151,7 @@ impl<H: Host> Pipeline<H> {
 
     /// It has no others.
     pub fn note_rest_seen(&self) {
-        self.rest.borrow_mut().as_mut().map(Rest::note_seen);
+        self.rest.borrow_mut().iter_mut().for_each(|it| it.note_seen(self.passed.get()));
         self.tidy();
     }
 
@@ -167,52 +174,40 @@ impl<H: Host> Pipeline<H> {
         }
     }
 
-    /// Later writes stop waiting for that input, whose first request gets this place. It still runs, except where
-    /// anyone has written the same key since the close.
-    pub fn give_way(&self, from: Place) {
-        let now = self.host.routes().time();
-        self.voucher.give_way(from, now);
-        (self.release).note(&self.order, self.voucher.present_until(&self.host, now));
+    /// Later writes stop waiting for the keys of that input that are not known. Their dates protect them.
+    pub fn release_unknown(&self) {
+        self.release_rest(Rest::release_unknown)
+    }
+
+    /// The client stands still. Writes go on waiting for its input only at the masters that hold it up, among them
+    /// that of this slot.
+    pub fn step_aside(&self, held_at: Option<Slot>) {
+        let routes = self.host.routes();
+        let slots = Vec::from_iter(self.lines.borrow().keys().copied().chain(held_at));
+        let stuck = HashSet::from_iter(slots.into_iter().map(|it| routes.owner(it)));
+        self.release_rest(|rest| rest.release_slots(|slot| !stuck.contains(&routes.owner(slot))))
+    }
+
+    /// Nothing waits any more for this job or the input behind it, since its master can end it for another request.
+    pub fn expose_job(&self, ask: Ask) {
+        for line in self.lines.borrow_mut().values_mut() {
+            match &mut line.turn {
+                Turn::Job(claim) if claim.number == ask.number => claim.unlist(),
+                _ => {}
+            }
+        }
+        self.visit.is_passed.set(true);
         self.pass(u64::MAX);
     }
 
-    /// The same only for the keys that its scripts have not declared (rule: scripts-hold-all-keys).
-    pub fn release_undeclared(&self) {
-        if (self.rest.borrow_mut().as_mut()).is_some_and(Rest::release_undeclared) {
-            // The client may have gone on at another proxy since its close.
-            let at = self
-                .host
-                .routes()
-                .time()
-                .min(self.voucher.seen_at() + GRACE);
-            self.release.note(&self.order, at);
-        }
+    fn release_rest(&self, release: impl FnOnce(&mut Rest) -> bool) {
+        let has_released = self.rest.borrow_mut().as_mut().is_some_and(release);
+        self.visit.is_passed.update(|it| it || has_released);
         self.tidy();
-    }
-
-    pub fn undeclared(&self) -> Option<Rc<Listed>> {
-        self.rest.borrow().as_ref()?.undeclared()
-    }
-
-    /// How many requests the session has passed, and the slots in which it waits.
-    pub fn progress(&self) -> (u64, Vec<Slot>) {
-        let slots = self.lines.borrow().keys().copied().collect();
-        (self.passed.get(), slots)
     }
 
     pub fn rest_bytes(&self) -> usize {
         self.rest.borrow().as_ref().map_or(0, Rest::bytes)
-    }
-
-    /// Whether another client's write waits for the input that this one has left. If `for_all`, that counts
-    /// only where this one may change any key at all.
-    pub fn is_waited_for(&self, for_all: bool) -> bool {
-        (self.rest.borrow().as_ref()).is_some_and(|it| it.is_waited_for(for_all))
-    }
-
-    /// Whether one of the client's present writes has waited for another client's.
-    pub fn has_queued(&self) -> bool {
-        self.voucher.has_queued()
     }
 
     /// Another client's write that this one must wait for. Without a slot, it may change any key at all.
@@ -290,36 +285,33 @@ impl<H: Host> Pipeline<H> {
         }
     }
 
-    /// Whether a command is so young that its client cannot have given it up.
-    pub fn is_vouched_for(&self, ask: Ask) -> bool {
-        let now = self.host.routes().time();
-        let until = self.voucher.vouch(&self.host, ask, now);
-        self.tidy();
-        until > now
-    }
-
-    /// Whether the client still wants a command for which it is not vouched.
+    /// Whether the client is there just now.
     pub fn judge(&self, ask: Ask) -> Verdict {
-        let verdict = self.voucher.judge(&self.host, ask, false);
+        let verdict = self.visit.judge(&self.host, ask, Time::NEVER, true);
         self.tidy();
         verdict
     }
 
-    /// The error for one that it does not.
-    pub fn refusal(&self, ask: Ask) -> Error {
-        self.voucher.refusal(ask)
+    /// Whether the client is known to have waited for this command, or for its last, and then to have closed. No
+    /// write is left out for that alone, unless the proxy runs out of room.
+    pub fn has_timed_out(&self, ask: Option<Ask>) -> bool {
+        self.visit.may_have_closed() && self.visit.has_waited(ask.map(|it| it.dates))
+    }
+
+    pub fn has_left_at_once(&self, ask: Ask) -> bool {
+        self.visit.has_left_at_once(ask.dates)
     }
 
     /// For an attempt at a write that is not one of the pipeline's own batches.
     pub fn clear(
         self: &Rc<Self>,
         course: &mut Course,
-        node: Node,
         link: &H::Link,
     ) -> Result<Clearance, Error> {
         let number = course.origin.client.map_or((0, 0), |ask| ask.number);
         if self.failures.bar(course, || self.slots_of(course)) {
-            course.demand_proof();
+            course.is_late = true;
+ course.stamping.demand_proof();
         }
         let cleared = match self.lines.borrow().get(&course.slot).map(|it| &it.turn) {
             _ if let Some(earlier) = self.obstacle_across(course) => {
@@ -329,24 +321,9 @@ impl<H: Host> Pipeline<H> {
                 }
             }
             Some(Turn::Job(claim)) if claim.number == number && !course.is_unlisted => {
-                self.clear_claims(course, std::slice::from_ref(claim), node, link)
+                self.clear_claims(course, std::slice::from_ref(claim), link)
             }
-            _ => {
-                let cleared =
-                    self.clear_claims(course, &[Claim::new(number, Keys::any())], node, link);
-                // It runs alone, as part of the input, which may give way while this attempt is under way.
-                let stamp = course
-                    .retries
-                    .ticket
-                    .as_mut()
-                    .and_then(|it| it.stamp.as_mut());
-                let is_reading = (self.voucher).is_reading(&self.host, self.host.routes().time());
-                if let Some(stamp) = stamp.filter(|it| it.until == Time::NEVER || is_reading) {
-                    stamp.until = stamp.until.min(stamp.sent);
-                }
-                self.release.has_yielded.set(course.has_yielded);
-                cleared
-            }
+            _ => self.clear_claims(course, &[Claim::new(number, Keys::any())], link),
         };
         self.tidy();
         cleared
@@ -359,28 +336,23 @@ impl<H: Host> Pipeline<H> {
     }
 
     pub fn has_hung_up(&self) -> bool {
-        self.voucher.has_hung_up()
+        self.visit.has_hung_up()
     }
 
-    /// For a client that takes no more replies: whether it has hung up without giving up its requests.
-    pub fn wants_no_replies(&self) -> bool {
+    /// For a flush. None if that needs the master's own clock, and `master` does not know it.
+    pub fn stamp_alone(&self, ask: Ask, master: &LinkClock) -> Option<Stamp> {
         self.look();
-        self.voucher.is_patient(&self.host)
+        let (routes, mut stamping) = (self.host.routes(), Stamping::of(ask.dates));
+        (routes.clock().covers(ask.dates.date) || master.is_known())
+            .then(|| self.stamp(&mut stamping, master, routes.time()))
     }
 
-    /// For a flush, if its client may have closed.
-    pub fn yielding_stamp(&self, clock: &LinkClock) -> Option<Stamp> {
-        self.look();
-        let (until, yields) = self
-            .voucher
-            .since_close(clock)
-            .filter(|_| !self.host.still_reads())?;
-        Some(Stamp {
-            until,
-            writer: (self.release).writer(&self.order, self.id, false),
-            yields: Some(yields),
-            ..Stamp::default()
-        })
+    #[inline]
+    fn stamp(&self, stamping: &mut Stamping, master: &LinkClock, now: Time) -> Stamp {
+        let writer = self.failures.writer(self.id);
+        let mut stamp = (self.visit).stamp(&self.host, stamping, (writer, master), now);
+        self.failures.put_behind_doubts(&mut stamp);
+        stamp
     }
 
     fn slots_of(&self, course: &Course) -> Vec<Slot> {
@@ -423,7 +395,6 @@ impl<H: Host> Pipeline<H> {
         self: &Rc<Self>,
         course: &mut Course,
         claims: &[Claim],
-        node: Node,
         link: &H::Link,
     ) -> Result<Clearance, Error> {
         let is_settling = (course.retries.ticket.as_ref()).is_some_and(|it| it.is_settling);
@@ -433,14 +404,14 @@ impl<H: Host> Pipeline<H> {
         let (routes, clock) = (self.host.routes(), link.clock());
         let now = routes.now();
         // It cannot send a refused write again, so it outwaits a line of loaders, as it would its own input.
-        if let (Standing::Patient, Time::NEVER, Some(at)) = (
+        if let (Standing::Departed, false, Some(at)) = (
             self.standing.get(),
-            course.first_sent,
+            course.has_been_sent,
             self.order.advanced_at.get(),
         ) {
             course.retries.deadline = course.retries.deadline.max(at + routes.timeout());
         }
-        let (time, has_time) = (routes.time_of(now), now < course.retries.deadline);
+        let has_time = now < course.retries.deadline;
         if course.has_queued && !has_time {
             return Err(course.abandon(waited_in_vain()));
         }
@@ -451,78 +422,43 @@ impl<H: Host> Pipeline<H> {
                 Err(earlier) => {
                     Mark::ProxyHeldWriteInOrder.hit();
                     course.has_queued = true;
-                    self.voucher.note_queued(time);
                     return Ok(Clearance::Behind(earlier));
                 }
             }
         }
-        if !clock.is_known() {
+        let is_dated = routes.clock().covers(course.stamping.dates.date);
+        if !is_dated && !clock.is_known() {
             return Ok(Clearance::NeedsClock);
         }
-        let mut until = self.voucher.vouch(&self.host, ask, time);
-        let mut is_common = false;
-        if course.is_unlisted
-            && let Some(at) = self.release.until(|| self.voucher.last_taken(&self.host))
-        {
-            let is_last = !(self.rest.borrow().iter()).all(|it| it.writes_after(self.passed.get()));
-            is_common = self.release.choose_name(course, is_last)?;
-            until = until.min(at);
-        }
-        // Where no master checks the stamp, any that has expired is taken for late.
-        let is_checked = course.retries.ticket.is_some() && clock.takes_stamps();
-        // A reply that the client has taken since then shows that it wanted the write for longer.
-        let has_yielded = course.is_late
-            && course.has_yielded
-            && !self.voucher.has_taken_since(&self.host, course.taken_at);
-        let is_excused = course.is_late && !has_yielded;
-        if course.is_late || !is_checked && until <= time {
-            match self.voucher.judge(&self.host, ask, has_yielded) {
-                Verdict::Again(later) => until = later,
+        if course.is_late {
+            // Others would wait with it for a reply that another master may be holding up.
+            let may_wait = !claims.iter().any(Claim::is_waited_for);
+            match self.visit.reconsider(&self.host, course, may_wait) {
+                Verdict::There | Verdict::WasThere(_) => Mark::ProxyRepeatedLateWrite.hit(),
                 Verdict::Undecided if has_time => {
                     let waiters = routes.counters().waiting.get() as usize;
                     let pause = pause(now - course.origin.arrived, waiters);
                     return Ok(Clearance::NotBefore(now + pause));
                 }
-                _ => {
+                Verdict::Undecided | Verdict::Gone => {
                     Mark::ProxyRefusedLateWrite.hit();
-                    return Err(course.abandon(self.refusal(ask)));
+                    return Err(course.abandon(Error::Server(format!("{LATE} {GIVEN_UP}"))));
                 }
             }
-            Mark::ProxyRepeatedLateWrite.hit();
-            course.is_late = false;
         }
-        if Mutant::ProxyVouchesForEver.is_on() {
-            until = Time::NEVER;
-        }
-        if clock.is_due(time) {
+        let time = routes.time();
+        if !is_dated && clock.is_due(time) {
             self.ask_clock(link, drop);
         }
         if let Some(ticket) = &mut course.retries.ticket {
             if Mutant::ProxyRenewsTicket.is_on() {
                 ticket.renew();
             }
-            course.first_sent = course.first_sent.min(time);
-            let waited = time - course.first_sent;
-            let (until, yields) =
-                (self.voucher).stamp(&self.host, clock, ask, (until, time), is_excused);
-            (course.has_yielded, course.taken_at) = (yields.is_some(), self.voucher.taken_at());
-            ticket.stamp = clock.takes_stamps().then(|| Stamp {
-                until,
-                sent: clock.translate(time, Default::default()),
-                writer: (self.release).writer(
-                    &self.order,
-                    self.failures.writer(self.id),
-                    is_common,
-                ),
-                finishes: false,
-                waited: waited - drift(waited),
+            course.has_been_sent = true;
+            ticket.stamp = Some(Stamp {
                 follows: Some(follows).filter(|&it| it != Time::NEVER),
-                yields,
+                ..self.stamp(&mut course.stamping, clock, time)
             });
-            if ticket.stamp.is_none() {
-                let withdrawal = (node, course.origin.caller, ticket.withdrawal());
-                (self.unstamped.borrow_mut()).insert(course.slot, withdrawal);
-            }
         }
         Ok(Clearance::Go)
     }
@@ -540,7 +476,7 @@ impl<H: Host> Pipeline<H> {
 
     fn claim(&self, ask: Ask, slot: Slot, keys: Keys) -> Claim {
         let mut claim = Claim::new(ask.number, keys);
-        if self.standing.get() == Standing::Patient {
+        if self.standing.get() == Standing::Departed {
             claim.list(&self.order, Some(slot), self.id);
         }
         claim
@@ -549,7 +485,7 @@ impl<H: Host> Pipeline<H> {
     /// It ends every call that may have seen a hang-up, or ended a write.
     #[inline]
     fn tidy(&self) {
-        if self.standing.get() == Standing::Connected && self.voucher.has_hung_up() {
+        if self.standing.get() == Standing::Connected && self.visit.has_hung_up() {
             self.host.report_closes();
             if self.standing.get() == Standing::Connected {
                 self.list_writes();
@@ -558,47 +494,32 @@ impl<H: Host> Pipeline<H> {
         self.order.wake();
     }
 
-    /// Of a client that has waited, only the attempts that are under way are listed. Their stamps may
-    /// reach beyond its close.
     fn list_writes(&self) {
-        let is_patient = self.voucher.may_write_late(&self.host);
-        self.standing.set(match is_patient {
-            true => Standing::Patient,
-            false => Standing::Impatient,
-        });
+        self.standing.set(Standing::Departed);
         self.next_number.set(self.order.next_number());
-        if is_patient && self.passed.get() < u64::MAX {
+        if self.passed.get() < u64::MAX {
             let last = (self.next_number.get().0, u32::MAX);
-            self.rest
-                .replace(Some(Rest::new(&self.order, self.id, last)));
-        }
-        for (slot, (node, caller, withdrawal)) in self.unstamped.take() {
-            if !is_patient && self.host.routes().owner(slot) == Some(node) {
-                (self.host.link(node, caller, Lane::Other)).send(withdrawal, encode_one, |_, _| {});
-            }
+            (self.rest).replace(Some(Rest::new(&self.order, self.id, last)));
+            self.host.note_unknown(self.id);
         }
         for (&slot, line) in self.lines.borrow_mut().iter_mut() {
-            let list = |claim: &mut Claim, is_sent: bool| {
-                if is_patient || is_sent {
-                    claim.list(&self.order, Some(slot), self.id);
-                }
-            };
+            let list = |claim: &mut Claim| claim.list(&self.order, Some(slot), self.id);
             match &mut line.turn {
                 Turn::Batch(batch, wait) => {
                     let target = wait.target.as_ref().filter(|_| wait.is_sent);
                     let way = target.map(|it| it.1.clock()).zip(batch.course.sent_ahead());
                     for claim in &mut batch.claims {
-                        list(claim, wait.is_sent);
+                        list(claim);
                         claim.set_way(way);
                     }
                 }
-                Turn::Job(claim) => list(claim, false),
+                Turn::Job(claim) => list(claim),
                 Turn::Nothing | Turn::Reads(_) => {}
             }
             for work in &mut line.waiting {
                 if let Work::Write(_, claim) | Work::Rewrite(_, claim) | Work::Job(_, claim) = work
                 {
-                    list(claim, false);
+                    list(claim);
                 }
             }
         }
@@ -641,7 +562,6 @@ impl<H: Host> Pipeline<H> {
             change(line.get_mut());
             if !self.advance(slot, line.get_mut()) {
                 line.remove();
-                self.unstamped.borrow_mut().remove(&slot);
             }
         }
         self.tidy();
@@ -760,7 +680,7 @@ impl<H: Host> Pipeline<H> {
         let caller = routes.caller_for(slot, batch.course.origin.caller);
         let link = self.host.link(node, caller, batch.course.lane(batch.kind));
         let cleared = match batch.writes() {
-            true => self.clear_claims(&mut batch.course, &batch.claims, node, &link)?,
+            true => self.clear_claims(&mut batch.course, &batch.claims, &link)?,
             false => Clearance::Go,
         };
         let (this, mut wait) = (self.clone(), self.new_wait());
@@ -809,7 +729,7 @@ impl<H: Host> Pipeline<H> {
                 let (node, link) = wait.target.as_ref().expect("an attempt has a target");
                 let outcome = batch.reply_in(outcome);
                 if let Err(failure) = &outcome {
-                    (link.clock()).note_failure(failure, self.host.routes().time());
+                    (batch.course.stamping).note_failure(failure, link.clock(), self.host.routes().time());
                 }
                 let next = batch.take(&self.host, *node, outcome);
                 self.go_on(line, next);
@@ -836,12 +756,7 @@ impl<H: Host> Pipeline<H> {
 
     fn follow(self: &Rc<Self>, line: &mut Line<H>, mut batch: Box<Batch>, next: Next) {
         let routes = self.host.routes();
-        for claim in &mut batch.claims {
-            match self.standing.get() {
-                Standing::Patient => claim.set_way(None),
-                _ => claim.unlist(),
-            }
-        }
+        batch.claims.iter().for_each(|claim| claim.set_way(None));
         match next {
             Next::AttemptAt(at) if at <= routes.now() => self.attempt(line, batch),
             Next::AttemptAt(at) => {

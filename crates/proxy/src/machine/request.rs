@@ -4,7 +4,7 @@ use super::order::Number;
 use super::{Caller, Lane};
 use scatterback_client::routing::{Ticket, error_of};
 use scatterback_client::{Command, Error};
-use scatterback_protocol::Time;
+use scatterback_protocol::door::Dates;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use tokio::time::Instant;
@@ -30,8 +30,7 @@ pub struct Ask {
     pub place: Place,
     /// Its position among the commands of all clients, as they have arrived.
     pub(super) number: Number,
-    /// The client sent it no sooner.
-    pub(super) sent_after: Time,
+    pub dates: Dates,
 }
 
 pub struct Request<'a> {

@@ -1,24 +1,28 @@
 //! What a client that has hung up may still write, by input that its session has not yet taken.
 //!
-//! All of that input has arrived, since the close has. It counts as writing everything until it has been
-//! looked through, and then each key is listed until the session has passed its last use.
+//! All of that input has arrived, since the close has. Once it has been looked through, each key is listed until
+//! the session has passed its last use. Until then, or if it has a script or a flush, it may write any key. Others
+//! wait for that only for the grace.
 
-use super::order::{Claim, Keys, Listed, Number, Order, UNDECLARED};
+use super::order::{Claim, Keys, Number, Order};
 use foldhash::HashMap;
 use scatterback_resp::slot::Slot;
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
 
-/// A key's slot and hash. Without a slot, it stands for all keys.
-type Key = (Option<Slot>, u32);
+/// A key's slot and hash.
+type Key = (Slot, u32);
 
 pub(super) struct Rest {
     order: Rc<Order>,
     client: u64,
     /// It follows all the client's own commands, and comes before all that arrive after its close.
     number: Number,
-    unseen: Option<Claim>,
+    is_seen: bool,
+    /// The claim on all keys, and the last request that may write any.
+    unknown: Option<Claim>,
+    last_unknown: Option<u64>,
     /// Each with the last request that uses it.
     keys: HashMap<Key, (u64, Claim)>,
     /// In the order of the requests.
@@ -27,30 +31,36 @@ pub(super) struct Rest {
 
 impl Rest {
     pub fn new(order: &Rc<Order>, client: u64, number: Number) -> Rest {
-        let mut unseen = Claim::new((number.0, number.1 - 1), Keys::any());
-        unseen.list(order, None, client);
+        let mut unknown = Claim::new(number, Keys::any());
+        unknown.list(order, None, client);
         Rest {
             order: order.clone(),
             client,
             number,
-            unseen: Some(unseen),
+            is_seen: false,
+            unknown: Some(unknown),
+            last_unknown: None,
             keys: HashMap::default(),
             uses: VecDeque::new(),
         }
     }
 
     pub fn is_unseen(&self) -> bool {
-        self.unseen.is_some()
+        !self.is_seen
     }
 
+    /// Without a slot, the request may write any key.
     pub fn add(&mut self, request: u64, slot: Option<Slot>, keys: &Keys) {
+        let Some(slot) = slot else {
+            return self.last_unknown = Some(request);
+        };
         for (hash, alone) in keys.each() {
             let key = (slot, hash);
             match self.keys.entry(key) {
                 Entry::Occupied(mut listed) => listed.get_mut().0 = request,
                 Entry::Vacant(free) => {
                     let (_, claim) = free.insert((request, Claim::new(self.number, alone)));
-                    claim.list(&self.order, slot, self.client);
+                    claim.list(&self.order, Some(slot), self.client);
                 }
             }
             self.uses.pop_back_if(|last| last.1 == key);
@@ -58,22 +68,24 @@ impl Rest {
         }
     }
 
-    /// What writes wait for on the keys that its scripts have not declared.
-    pub fn undeclared(&self) -> Option<Rc<Listed>> {
-        self.keys.get(&(None, UNDECLARED))?.1.listed()
+    pub fn note_seen(&mut self, passed: u64) {
+        self.is_seen = true;
+        self.pass(passed);
     }
 
-    /// Lets those go on. False if it has no such claim.
-    pub fn release_undeclared(&mut self) -> bool {
-        self.keys.remove(&(None, UNDECLARED)).is_some()
+    /// Others stop waiting for the keys that are not known. False if there are none.
+    pub fn release_unknown(&mut self) -> bool {
+        self.unknown.take().is_some()
     }
 
-    pub fn writes_after(&self, request: u64) -> bool {
-        self.uses.back().is_some_and(|last| last.0 > request)
-    }
-
-    pub fn note_seen(&mut self) {
-        self.unseen = None;
+    /// The same for the known keys of some slots, if a write waits for one of those. False if none does.
+    pub fn release_slots(&mut self, is_released: impl Fn(Slot) -> bool) -> bool {
+        let mut keys = self.keys.iter();
+        let is_in_the_way = keys.any(|(key, it)| it.1.is_waited_for() && is_released(key.0));
+        for (_, key) in self.uses.iter().filter(|it| is_in_the_way && is_released(it.1.0)) {
+            self.keys.remove(key);
+        }
+        is_in_the_way
     }
 
     /// The requests before this one have ended, or are in the pipeline.
@@ -83,20 +95,14 @@ impl Rest {
                 self.keys.remove(&key);
             }
         }
+        if self.is_seen && self.last_unknown < Some(request) {
+            self.unknown = None;
+        }
     }
 
     /// About the memory that it takes, here and in the order.
     pub fn bytes(&self) -> usize {
         self.keys.len() * 256 + self.uses.len() * size_of::<(u64, Key)>()
-    }
-
-    /// Whether a write waits for it. If `for_all`, only a claim on all keys counts.
-    pub fn is_waited_for(&self, for_all: bool) -> bool {
-        let keys = self
-            .keys
-            .iter()
-            .filter(|(key, _)| !for_all || key.0.is_none());
-        (keys.map(|(_, it)| &it.1).chain(&self.unseen)).any(Claim::is_waited_for)
     }
 }
 

@@ -1,0 +1,143 @@
+//! `FLUSHALL` and `FLUSHDB`. A flush is not atomic, on a node or here, so a failure may have deleted some keys.
+//!
+//! It goes key by key, and leaves those that were written after its client was last seen (rule: no-late-writes).
+//! If it has left any and the client is still there, it goes again and leaves none. That attempt is stopped if the
+//! client closes.
+
+use super::whole::{RANGES_AT_ONCE, in_slots, sum_up};
+use crate::cluster::{Cluster, Lane};
+use crate::fence;
+use crate::machine::{Ask, GIVEN_UP};
+use crate::map::{Node, after};
+use crate::pipeline::Pipeline;
+use crate::replies::{unexpected, unless_error};
+use crate::request::{Attempts, Kind, Origin};
+use futures_util::{StreamExt, stream};
+use scatterback_client::{Command, Error};
+use scatterback_commands::families::scans::FLUSH_LEFT_KEYS;
+use scatterback_protocol::Time;
+use scatterback_protocol::stamp::{GRACE, Stamp, Undated};
+use scatterback_resp::frames;
+use scatterback_resp::slot::SlotRange;
+use scatterback_resp::words::Args;
+use std::cell::Cell;
+use std::rc::Rc;
+use tokio::sync::oneshot;
+use tokio::time::timeout_at;
+
+struct Flush<'a> {
+    pipeline: &'a Rc<Pipeline>,
+    origin: Origin,
+    ask: Ask,
+    args: Args<'a>,
+    /// So many attempts are under way that leave no key.
+    unsparing: Cell<usize>,
+    has_left_keys: Cell<bool>,
+}
+
+pub async fn flush(pipeline: &Rc<Pipeline>, origin: Origin, args: Args<'_>) -> Result<Vec<u8>, Error> {
+    let (seat, ask) = (&pipeline.host, origin.client.ok_or_else(unexpected)?);
+    if !seat.cluster.clock.covers(ask.dates.date) {
+        // Below feature level 9 it leaves keys only once its client has closed, so a prompt close is waited for.
+        _ = timeout_at(origin.arrived + GRACE, seat.has_hung_up.wait()).await;
+    }
+    let flush = Flush {
+        pipeline,
+        origin,
+        ask,
+        args,
+        unsparing: Cell::new(0),
+        has_left_keys: Cell::new(false),
+    };
+    let runs = stream::iter(seat.cluster.map().ranges()).map(|slots| flush.cover(slots));
+    let runs = runs.buffer_unordered(RANGES_AT_ONCE).collect();
+    let watch = async {
+        seat.has_hung_up.wait().await;
+        if flush.unsparing.get() > 0 {
+            stop(&seat.cluster, origin);
+        }
+        std::future::pending().await
+    };
+    let results = tokio::select! {
+        biased;
+        never = watch => never,
+        results = runs => results,
+    };
+    match sum_up(results) {
+        Ok(_) if flush.has_left_keys.get() => Err(Error::Unknown(GIVEN_UP.into())),
+        result => result,
+    }
+}
+
+/// A node stops a flush when its link is reset.
+pub fn stop(cluster: &Cluster, origin: Origin) {
+    for &node in cluster.map().nodes() {
+        cluster.link(node, origin.caller, Lane::Fenced).close();
+    }
+}
+
+impl Flush<'_> {
+    /// The range may have several owners by now.
+    async fn cover(&self, mut slots: SlotRange) -> Result<(), Error> {
+        let (cluster, origin) = (&*self.pipeline.host.cluster, self.origin);
+        let (mut attempts, mut is_repeat) = (Attempts::new(cluster, slots.first, origin), false);
+        loop {
+            let node = attempts.next_node().await?;
+            let last = cluster.map().range_from(slots.first).last.min(slots.last);
+            let reply = match self.attempt(&mut attempts, node, in_slots(slots.first, last), is_repeat).await {
+                Ok(reply) => reply,
+                Err(error) => {
+                    is_repeat = false;
+                    attempts.pause_after(error, node).await?;
+                    continue;
+                }
+            };
+            if frames::error(&reply).is_none_or(|it| it != FLUSH_LEFT_KEYS) {
+                unless_error(reply)?;
+            } else if !is_repeat && self.pipeline.confirm(self.ask, origin.arrived).await.is_ok() {
+                (is_repeat, attempts.retries.in_doubt) = (true, true);
+                continue;
+            } else {
+                self.has_left_keys.set(true);
+            }
+            let Some(next) = after(last).filter(|&next| next <= slots.last) else {
+                return Ok(());
+            };
+            (slots.first, is_repeat) = (next, false);
+            attempts = Attempts::new(cluster, next, origin);
+        }
+    }
+
+    async fn attempt(&self, attempts: &mut Attempts<'_>, node: Node, mut command: Command, is_repeat: bool) -> Result<Vec<u8>, Error> {
+        let stamp = attempts.in_time(self.stamp(node)).await;
+        let mut stamp = stamp.map_err(|error| Kind::Question.weigh(error))?;
+        let is_unsparing = is_repeat || stamp.undated == Some(Undated::Open);
+        if is_repeat {
+            stamp.seen = Time::NEVER;
+        }
+        if stamp.undated.is_none() || !is_unsparing {
+            let mut word = Vec::new();
+            Stamp { deadline: Time(0), ..stamp }.encode(|bytes| word.extend(bytes));
+            command = command.arg("YIELD").arg(word);
+        }
+        let command = self.args.iter().fold(command, Command::arg);
+        let to = (node, self.origin.caller);
+        self.unsparing.update(|it| it + usize::from(is_unsparing));
+        let reply = fence::send_repeatable(attempts.cluster, attempts, to, &command).await;
+        self.unsparing.update(|it| it - usize::from(is_unsparing));
+        reply
+    }
+
+    async fn stamp(&self, node: Node) -> Result<Stamp, Error> {
+        let cluster = &self.pipeline.host.cluster;
+        loop {
+            if let Some(stamp) = self.pipeline.stamp_alone(self.ask, &cluster.clock_of(node)) {
+                return Ok(stamp);
+            }
+            let (sender, receiver) = oneshot::channel();
+            let link = cluster.link(node, self.origin.caller, Lane::Other);
+            self.pipeline.ask_clock(&link, |it| _ = sender.send(it));
+            receiver.await.map_err(|_| unexpected())??;
+        }
+    }
+}
