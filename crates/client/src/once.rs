@@ -8,8 +8,8 @@
 use crate::{Command, Slot};
 use foldhash::HashMap;
 use scatterback_protocol::clocks::TOLERANCE_MS;
-use scatterback_protocol::stamp::Stamp;
 use scatterback_protocol::slot::SLOT_COUNT;
+use scatterback_protocol::stamp::Stamp;
 use smallvec::SmallVec;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};

@@ -71,6 +71,7 @@ use scatterback_resp::{parser, reply};
 
 pub use families::channels::{NO_KEYSPACE_EVENTS, asks_for_keyspace_events};
 pub use families::dump::{has_too_many_fields, to_rdb};
+pub use families::scans::FLUSH_LEFT_KEYS;
 pub use families::server::REDIS_VERSION;
 pub use families::transactions::{END_OF_BATCH, not_in_transaction};
 pub use host::{Access, Conditions, Host, Writes};

@@ -21,7 +21,6 @@ use scatterback_log::Kind;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::Slot;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeSet, VecDeque};
 
 const FORGOTTEN: Stop =
     refused("FORGOTTEN this request may have run before, and its reply is no longer kept");
@@ -37,39 +36,12 @@ const LATE_MS: u64 = 10_000;
 const IN_PARTS: u8 = 0;
 /// A duplicate is answered in one turn, and so many take about 10 ms.
 const PARTS_MAX: usize = 64;
-const WITHDRAWN_MAX: usize = 1 << 16;
 
 /// What the node keeps about `ONCE` outside its log.
 #[derive(Default)]
 pub struct Ledger {
     /// How many requests found no receipts of their client in their slot, since the sweeper last looked.
     pub begun: usize,
-    pub withdrawn: Withdrawn,
-}
-
-/// The requests that were last named in `CLIENT WITHDRAW`. They may be waiting on any connection.
-/// Settling one would be a write, and would wait for the same backlog.
-#[derive(Default)]
-pub struct Withdrawn {
-    ids: BTreeSet<(Vec<u8>, u64)>,
-    oldest_first: VecDeque<(Vec<u8>, u64)>,
-}
-
-impl Withdrawn {
-    pub fn add(&mut self, client: &[u8], seq: u64) {
-        if self.ids.insert((client.to_vec(), seq)) {
-            self.oldest_first.push_back((client.to_vec(), seq));
-        }
-        if self.ids.len() > WITHDRAWN_MAX
-            && let Some(oldest) = self.oldest_first.pop_front()
-        {
-            self.ids.remove(&oldest);
-        }
-    }
-
-    fn contains(&self, id: RequestId) -> bool {
-        !self.ids.is_empty() && self.ids.contains(&(id.client.to_vec(), id.seq))
-    }
 }
 
 /// The arguments of `ONCE`.
@@ -183,8 +155,6 @@ pub fn run_once<'a, 'log>(
     let reply = if id.is_settling {
         answer_settling(call, GIVEN_UP);
         GIVEN_UP
-    } else if call.ledger.withdrawn.contains(id) {
-        return Err(refused("TRYAGAIN this request was withdrawn"));
     } else {
         body(call)?;
         call.reply.written()

@@ -374,7 +374,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         read(1, Keys::None, session::accept, "ASKING"),
         server(-2, auth::auth, "AUTH [user] password").for_unauthenticated(),
         server(-2, client::client,
-            "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | STAMP boot-id now-us until-us | MAINT_NOTIFICATIONS ON|OFF | NO-HOLD ON|OFF | FORESEE command [arg ...] | SHARED ON|OFF | ORDERED ON|OFF [map-version] | FENCE name generation log-id | WITHDRAW client seq | WAITER name until-ns waited-ns | VOUCH until-ns [name ...] | CLAIM ON|OFF [key ...] | CLOCK | ROLE [READ-ONLY] | INFO | LIST [filter ...] | KILL filter [filter ...] | UNBLOCK id [TIMEOUT | ERROR]"),
+            "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | STAMP boot-id now-us until-us | MAINT_NOTIFICATIONS ON|OFF | NO-HOLD ON|OFF | FORESEE command [arg ...] | SHARED ON|OFF | ORDERED ON|OFF [map-version] | FENCE name generation log-id | WAITER name until-ns waited-ns | VOUCH until-ns [name ...] | CLAIM ON|OFF [key ...] | CLOCK | ROLE [READ-ONLY] | INFO | LIST [filter ...] | KILL filter [filter ...] | UNBLOCK id [TIMEOUT | ERROR]"),
         read(2, Keys::None, session::echo, "ECHO message"),
         server(-1, session::hello, "HELLO [2 | 3 [AUTH user password] [SETNAME name]]").for_unauthenticated(),
         read(-1, Keys::None, session::ping, "PING [message]"),

@@ -34,12 +34,18 @@ pub async fn follow(cluster: &Rc<Cluster>) {
         if clock.is_known() {
             cluster.home.note_level(FeatureLevel::RELEASE_0_6.0.into());
         } else {
-            due.extend(map.nodes().iter().filter(|&&it| cluster.clock_of(it).is_due(now)));
+            due.extend(
+                map.nodes()
+                    .iter()
+                    .filter(|&&it| cluster.clock_of(it).is_due(now)),
+            );
             due.retain(|it| links.get(it).is_none_or(|it| it.is_idle()));
             due.sort_by_cached_key(|&node| cluster.clock_of(node).asked_at());
         }
         for node in asked {
-            let link = links.entry(node).or_insert_with(|| cluster.open_own(node).into());
+            let link = links
+                .entry(node)
+                .or_insert_with(|| cluster.open_own(node).into());
             match link.was_connected() {
                 true if link.is_idle() => clock.ask(node, &**link, time()),
                 true => {}
@@ -47,7 +53,9 @@ pub async fn follow(cluster: &Rc<Cluster>) {
             }
         }
         for node in due.into_iter().take(QUESTIONS_MAX) {
-            let link = links.entry(node).or_insert_with(|| cluster.open_own(node).into());
+            let link = links
+                .entry(node)
+                .or_insert_with(|| cluster.open_own(node).into());
             read_clock(&**link, time(), drop);
         }
         let next_map = cluster.await_map(|it| it.digest != map.digest);
@@ -56,7 +64,12 @@ pub async fn follow(cluster: &Rc<Cluster>) {
 }
 
 /// The handshake would pass for a delay of the question, and put the clock ahead.
-fn ask_once_open(node: Node, link: Rc<Link>, clock: Rc<DoorClock>, time: impl Fn() -> Time + 'static) {
+fn ask_once_open(
+    node: Node,
+    link: Rc<Link>,
+    clock: Rc<DoorClock>,
+    time: impl Fn() -> Time + 'static,
+) {
     spawn_local(async move {
         if link.ask(&[Command::keyless("PING")]).await.is_ok() {
             clock.ask(node, &*link, time);

@@ -137,12 +137,12 @@ impl Routes for Cluster {
 
     #[inline]
     fn time(&self) -> Time {
- self.kernel.now()
- }
+        self.kernel.now()
+    }
 
     fn clock(&self) -> &DoorClock {
- &self.clock
- }
+        &self.clock
+    }
 
     fn timeout(&self) -> Duration {
         self.timeout
@@ -236,7 +236,8 @@ impl Cluster {
             kernel: kernel.clone(),
             clock: DoorClock::new(fastrand::u64(..)),
             send_threads: kernel.send_threads(),
-            id: u128::from(RandomState::new().hash_one(0)) << 64 | u128::from(fastrand::u64(..) | 1 << 31),
+            id: u128::from(RandomState::new().hash_one(0)) << 64
+                | u128::from(fastrand::u64(..) | 1 << 31),
             generation: Cell::new(0),
             access: config.access.clone(),
             logins: RefCell::default(),

@@ -57,10 +57,10 @@ impl HangUps {
             deferred: RefCell::default(),
             untold: RefCell::default(),
             told_until: Cell::new(kernel.now()),
- idle_at: Cell::default(),
- polls: Cell::default(),
- unknown: RefCell::default(),
- kernel,
+            idle_at: Cell::default(),
+            polls: Cell::default(),
+            unknown: RefCell::default(),
+            kernel,
         }
     }
 
@@ -180,10 +180,17 @@ impl HangUps {
                 continue;
             };
             let socket = pipeline.host.socket();
-            let date = socket.as_ref().and_then(|it| it.last_arrival(Time(0), self.kernel.now()));
+            let date = socket
+                .as_ref()
+                .and_then(|it| it.last_arrival(Time(0), self.kernel.now()));
             let place = match (new.contains(&id), date) {
                 // It has not closed, so none of the others can be its client's next connection.
-                (false, None) if connected.is_some() && socket.as_ref().is_some_and(|it| !pipeline.host.is_tcp && !it.has_gone()) => {
+                (false, None)
+                    if connected.is_some()
+                        && socket
+                            .as_ref()
+                            .is_some_and(|it| !pipeline.host.is_tcp && !it.has_gone()) =>
+                {
                     Some((Time::NEVER, position))
                 }
                 (false, _) => {

@@ -111,7 +111,12 @@ impl Input {
     }
 
     /// `has_waited` says that the caller has been waiting for this socket, which was empty then.
-    fn poll_more(&self, context: &mut Context, buffer: &mut Vec<u8>, has_waited: bool) -> Poll<Option<Dates>> {
+    fn poll_more(
+        &self,
+        context: &mut Context,
+        buffer: &mut Vec<u8>,
+        has_waited: bool,
+    ) -> Poll<Option<Dates>> {
         let (seat, last) = (&self.pipeline.host, self.last_read.get());
         let began = seat.cluster.time();
         // The proxy may have stood still. Once a read has made room, the socket no longer shows that it was full.
@@ -122,16 +127,29 @@ impl Input {
         }
         let (state, length) = (&mut *self.state.borrow_mut(), buffer.len());
         if !state.has_ended {
-            state.has_ended = ready!(pin!(read_more(&mut state.reader, buffer)).poll(context)).is_err();
+            state.has_ended =
+                ready!(pin!(read_more(&mut state.reader, buffer)).poll(context)).is_err();
         }
         if state.has_ended {
             return Poll::Ready(None);
         }
         let (taken, ended) = (buffer.len() - length, seat.cluster.time());
-        let may_leave_some = has_piled_up || taken >= LITTLE_BYTES || last.is_some_and(|it| !it.is_drained);
-        let left = if may_leave_some { seat.unread_bytes() } else { 0 };
-        let idle_at = if has_waited { seat.cluster.hang_ups.idle_at() } else { Time(0) };
-        let after = last.and_then(|it| it.arrived).unwrap_or_default().max(idle_at);
+        let may_leave_some =
+            has_piled_up || taken >= LITTLE_BYTES || last.is_some_and(|it| !it.is_drained);
+        let left = if may_leave_some {
+            seat.unread_bytes()
+        } else {
+            0
+        };
+        let idle_at = if has_waited {
+            seat.cluster.hang_ups.idle_at()
+        } else {
+            Time(0)
+        };
+        let after = last
+            .and_then(|it| it.arrived)
+            .unwrap_or_default()
+            .max(idle_at);
         let read = Read {
             idle_at,
             arrived: (seat.socket.borrow().as_ref()).and_then(|it| it.arrival(after, ended)),
@@ -149,8 +167,12 @@ impl Input {
         let mut has_waited = false;
         let chunk = poll_fn(|context| {
             let mut chunk = Vec::new();
-            let dates = ready!(self.poll_more(context, &mut chunk, std::mem::replace(&mut has_waited, true)));
- Poll::Ready(dates.map(|dates| (chunk, dates)))
+            let dates = ready!(self.poll_more(
+                context,
+                &mut chunk,
+                std::mem::replace(&mut has_waited, true)
+            ));
+            Poll::Ready(dates.map(|dates| (chunk, dates)))
         });
         let Some((mut chunk, dates)) = chunk.await else {
             return false;
@@ -159,9 +181,12 @@ impl Input {
         state.charge.add(chunk.len());
         match state.ahead.back_mut() {
             Some((last, earlier)) if last.len() < CHUNK_BYTES_MIN => {
- last.extend(chunk);
- *earlier = Dates { deadline: earlier.deadline, ..dates };
- }
+                last.extend(chunk);
+                *earlier = Dates {
+                    deadline: earlier.deadline,
+                    ..dates
+                };
+            }
             _ => {
                 chunk.shrink_to_fit();
                 state.ahead.push_back((chunk, dates));
@@ -205,11 +230,12 @@ impl Input {
         }
         loop {
             loop {
-                seat.search.set(match ahead_bytes() < EARLY_BYTES + READ_ON_BYTES {
-                    false => Search::Exhausted,
-                    true if client.is_memory_ample() => Search::GoesOn,
-                    true => Search::NoMemory,
-                });
+                seat.search
+                    .set(match ahead_bytes() < EARLY_BYTES + READ_ON_BYTES {
+                        false => Search::Exhausted,
+                        true if client.is_memory_ample() => Search::GoesOn,
+                        true => Search::NoMemory,
+                    });
                 if seat.search.get() != Search::GoesOn || !self.read_ahead().await {
                     break;
                 }
@@ -223,7 +249,9 @@ impl Input {
         let (seat, client) = (&self.pipeline.host, self.pipeline.host.output.client());
         seat.has_hung_up.wait().await;
         let is_news = |it: &(_, bool)| at.may_write && !it.1;
-        if self.pipeline.has_unseen_rest() && self.state.borrow().foresight.as_ref().is_none_or(is_news) {
+        if self.pipeline.has_unseen_rest()
+            && self.state.borrow().foresight.as_ref().is_none_or(is_news)
+        {
             // A short input is looked through even if memory is short, since all writes wait for it.
             let has_room =
                 || client.is_memory_ample() || self.state.borrow().charge.bytes() < CHUNK_BYTES_MIN;
@@ -238,7 +266,10 @@ impl Input {
                     queued: std::mem::take(&mut state.queued),
                     may_write: at.may_write,
                 };
-                state.foresight = Some((spawn_local(foresight.list(self.pipeline.clone())), at.may_write));
+                state.foresight = Some((
+                    spawn_local(foresight.list(self.pipeline.clone())),
+                    at.may_write,
+                ));
             }
         }
         std::future::pending().await

@@ -114,12 +114,7 @@ fn admit(proxy: Rc<Proxy>, accepted: Accepted, greeter: Option<Rc<Greeter>>) {
     let seat = Seat::new(cluster.clone(), &client, socket.clone(), addr.is_some());
     let id = cluster.id_of_client(client.id);
     let connected_after = earlier(cluster.time(), socket.age()).min(cluster.hang_ups.told_until());
-    let pipeline = Pipeline::new(
-        seat,
-        id,
-        cluster.order.clone(),
-        client.connected_at - socket.age(),
-    );
+    let pipeline = Pipeline::new(seat, id, cluster.order.clone(), connected_after);
     if let Err(error) = cluster.hang_ups.watch(&pipeline, &*socket) {
         return tracing::warn!(%error, "cannot watch a client's connection");
     }

@@ -204,9 +204,8 @@ impl Output {
     }
 
     fn is_for_hanging_up(&self, reply: &[u8]) -> bool {
-        frames::error(reply).is_some_and(|text| {
-            self.client.is_dismissed.is_set() || text.contains(GIVEN_UP)
-        })
+        frames::error(reply)
+            .is_some_and(|text| self.client.is_dismissed.is_set() || text.contains(GIVEN_UP))
     }
 
     /// For a reply that is known at once.

@@ -6,7 +6,9 @@ use crate::cluster::{Caller, Cluster, Lane};
 use crate::foresight::Change;
 use crate::kernel;
 use crate::link::Link;
-use crate::machine::{self, Ask, GIVEN_UP, Host, Keys, Kind, Origin, Place, Routes, waited_in_vain};
+use crate::machine::{
+    self, Ask, GIVEN_UP, Host, Keys, Kind, Origin, Place, Routes, waited_in_vain,
+};
 use crate::map::Node;
 use crate::output::Output;
 use crate::replies;

@@ -47,9 +47,9 @@ pub fn of(result: Result<Vec<u8>, Error>, cluster: &Cluster) -> Vec<u8> {
     let text = match result {
         Ok(reply) => return reply,
         Err(Error::Server(text)) => {
- (cluster.counters.late).add(text.ends_with(GIVEN_UP).into());
- text
-}
+            (cluster.counters.late).add(text.ends_with(GIVEN_UP).into());
+            text
+        }
         Err(Error::NoEffect(why)) if is_lasting(&why, false) => why,
         Err(Error::NoEffect(why)) => {
             cluster.counters.timeouts.add(1);

@@ -222,7 +222,8 @@ impl<'c> Attempts<'c> {
         let (outcome, ()) = tokio::join!(biased; attempt, note_sent);
         let outcome = outcome.and_then(|reply| self.unless_postdated(reply));
         if let (Err(failure), Some(pipeline)) = (&outcome, &self.pipeline) {
-            self.stamping.note_failure(failure, link.clock(), self.cluster.time());
+            self.stamping
+                .note_failure(failure, link.clock(), self.cluster.time());
             pipeline.note_failure(self.slot);
         }
         outcome

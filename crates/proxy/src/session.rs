@@ -26,6 +26,7 @@ use futures_util::FutureExt;
 use futures_util::future::FusedFuture;
 use scatterback_client::{Command, Error};
 use scatterback_commands::{Command as Entry, Role, not_in_transaction};
+use scatterback_protocol::stamp::GRACE;
 use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
@@ -324,7 +325,11 @@ impl Session {
             || name.ends_with("publish");
         let hang_ups = &self.proxy.cluster.hang_ups;
         if let (true, Some(was_polled)) = (may_write, self.was_polled) {
-            let was_polled = was_polled && !self.pipeline.is_input_undated();
+            // The proxy may have stood still since the runtime's poll.
+            let input = self.pipeline.dates_of_input();
+            let was_polled = was_polled
+                && !input.is_provisional
+                && input.date < hang_ups.told_until() + GRACE / 2;
             hang_ups.look(was_polled);
             self.was_polled = was_polled.then_some(true);
         }
@@ -543,10 +548,15 @@ impl Session {
             return Err(mistake(AFTER_DOUBT));
         }
         // These have no keys, so no master can tell whether they are late.
-        let (ask, subcommand) = (ask_of(origin), Keyword::new(args.get(1).copied().unwrap_or_default()));
+        let (ask, subcommand) = (
+            ask_of(origin),
+            Keyword::new(args.get(1).copied().unwrap_or_default()),
+        );
         let is_setting = matches!(
             (name, subcommand.as_str()),
-            ("config", "set") | ("script", "flush") | ("function", "delete" | "flush" | "load" | "restore")
+            ("config", "set")
+                | ("script", "flush")
+                | ("function", "delete" | "flush" | "load" | "restore")
         );
         let is_undatable = is_setting || name.ends_with("publish");
         if name.starts_with("flush") {

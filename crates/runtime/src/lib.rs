@@ -37,7 +37,8 @@ pub mod watcher;
 mod worker;
 
 pub use arrivals::{
-    Almanac, Arrival, Calendar, last_arrival, note_arrivals, read_spare_with_arrival, read_with_arrival,
+    Almanac, Arrival, Calendar, last_arrival, note_arrivals, read_spare_with_arrival,
+    read_with_arrival,
 };
 pub use cores::{Cores, Spinning};
 pub use disk::DataDir;

@@ -1,6 +1,5 @@
 //! `CLIENT`.
 
-use super::once::CLIENT_BYTES_MAX;
 use super::server::help;
 use super::session::checked_name;
 use crate::arguments::{Args, Keyword, excerpt, integer, parse_integer};
@@ -160,19 +159,6 @@ pub fn client(request: &mut Request) -> Outcome {
                 fenced_by: Some(fence),
                 ..Inquiry::default()
             }));
-        }
-        ("withdraw", [client, seq]) if client.len() <= CLIENT_BYTES_MAX => {
-            if session.role <= Some(Role::ReadOnly) {
-                return Err(refused(
-                    "NOPERM only a user who may write can withdraw a write",
-                ));
-            }
-            request
-                .shared
-                .ledger
-                .withdrawn
-                .add(client, integer(seq)? as u64);
-            reply.ok();
         }
         // A node of release 0.5.0 goes by the first two, and by `VOUCH`.
         ("waiter", [_, _, waited]) => {

@@ -39,10 +39,9 @@ const FLUSH_OUTRUN: Stop = error(
     "ERR this node's slots have changed during the flush, and some keys are left: \
      flush every master again",
 );
-const FLUSH_GIVEN_UP: Stop = error(
-    "ERR the flush was stopped because its client has shut down the connection, \
-     and some keys are left",
-);
+pub const FLUSH_LEFT_KEYS: &str = "ERR the flush was stopped because its client has shut down the connection, \
+     and some keys are left";
+const FLUSH_GIVEN_UP: Stop = error(FLUSH_LEFT_KEYS);
 
 /// The options of `SCAN`, and of the scans of collections.
 pub struct Scan<'a> {

@@ -169,25 +169,6 @@ fn nothing_is_popped_later_for_a_blocking_request_that_was_held_when_its_client_
 }
 
 #[test]
-fn a_held_write_that_is_withdrawn_does_not_run() {
-    let (mut rig, once) = (
-        Rig::new(),
-        format!("ONCE proxy 1 0 {}", crate::rig::START_MS),
-    );
-    assert_eq!(
-        rig.ask(&format!("{once} INCR n;CLIENT WITHDRAW proxy 1")),
-        ":1 +OK"
-    );
-    assert_eq!(rig.ask(&format!("{once} INCR n")), ":1");
-    rig.host.writes = Writes::Backlogged;
-    rig.send(1, &format!("{} INCR n", once.replace("1 0", "2 1")));
-    assert_eq!(rig.ask("CLIENT WITHDRAW proxy 2"), "+OK");
-    rig.host.writes = Writes::Open;
-    assert_eq!(rig.ask("GET n"), "$1 1");
-    assert!(rig.read(1).starts_with("-TRYAGAIN"));
-}
-
-#[test]
 fn a_flush_whose_client_has_left_deletes_no_later_write() {
     let mut rig = Rig::new();
     let sets: Vec<_> = (0..20_000).map(|it| format!("SET k{it} 1")).collect();

@@ -14,7 +14,7 @@ use crate::replies::{unexpected, unless_error};
 use crate::request::{Attempts, Kind, Origin};
 use futures_util::{StreamExt, stream};
 use scatterback_client::{Command, Error};
-use scatterback_commands::families::scans::FLUSH_LEFT_KEYS;
+use scatterback_commands::FLUSH_LEFT_KEYS;
 use scatterback_protocol::Time;
 use scatterback_protocol::stamp::{GRACE, Stamp, Undated};
 use scatterback_resp::frames;
@@ -35,7 +35,11 @@ struct Flush<'a> {
     has_left_keys: Cell<bool>,
 }
 
-pub async fn flush(pipeline: &Rc<Pipeline>, origin: Origin, args: Args<'_>) -> Result<Vec<u8>, Error> {
+pub async fn flush(
+    pipeline: &Rc<Pipeline>,
+    origin: Origin,
+    args: Args<'_>,
+) -> Result<Vec<u8>, Error> {
     let (seat, ask) = (&pipeline.host, origin.client.ok_or_else(unexpected)?);
     if !seat.cluster.clock.covers(ask.dates.date) {
         // Below feature level 9 it leaves keys only once its client has closed, so a prompt close is waited for.
@@ -84,7 +88,10 @@ impl Flush<'_> {
         loop {
             let node = attempts.next_node().await?;
             let last = cluster.map().range_from(slots.first).last.min(slots.last);
-            let reply = match self.attempt(&mut attempts, node, in_slots(slots.first, last), is_repeat).await {
+            let reply = match self
+                .attempt(&mut attempts, node, in_slots(slots.first, last), is_repeat)
+                .await
+            {
                 Ok(reply) => reply,
                 Err(error) => {
                     is_repeat = false;
@@ -94,7 +101,13 @@ impl Flush<'_> {
             };
             if frames::error(&reply).is_none_or(|it| it != FLUSH_LEFT_KEYS) {
                 unless_error(reply)?;
-            } else if !is_repeat && self.pipeline.confirm(self.ask, origin.arrived).await.is_ok() {
+            } else if !is_repeat
+                && self
+                    .pipeline
+                    .confirm(self.ask, origin.arrived)
+                    .await
+                    .is_ok()
+            {
                 (is_repeat, attempts.retries.in_doubt) = (true, true);
                 continue;
             } else {
@@ -108,7 +121,13 @@ impl Flush<'_> {
         }
     }
 
-    async fn attempt(&self, attempts: &mut Attempts<'_>, node: Node, mut command: Command, is_repeat: bool) -> Result<Vec<u8>, Error> {
+    async fn attempt(
+        &self,
+        attempts: &mut Attempts<'_>,
+        node: Node,
+        mut command: Command,
+        is_repeat: bool,
+    ) -> Result<Vec<u8>, Error> {
         let stamp = attempts.in_time(self.stamp(node)).await;
         let mut stamp = stamp.map_err(|error| Kind::Question.weigh(error))?;
         let is_unsparing = is_repeat || stamp.undated == Some(Undated::Open);
@@ -117,7 +136,11 @@ impl Flush<'_> {
         }
         if stamp.undated.is_none() || !is_unsparing {
             let mut word = Vec::new();
-            Stamp { deadline: Time(0), ..stamp }.encode(|bytes| word.extend(bytes));
+            Stamp {
+                deadline: Time(0),
+                ..stamp
+            }
+            .encode(|bytes| word.extend(bytes));
             command = command.arg("YIELD").arg(word);
         }
         let command = self.args.iter().fold(command, Command::arg);

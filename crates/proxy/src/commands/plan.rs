@@ -81,10 +81,10 @@ impl Slots {
 fn keys_changed(name: &[u8], key: &[u8]) -> Keys {
     match Keyword::new(name).as_str() {
         "eval" | "evalsha" | "fcall" => {
- let mut keys = Keys::any();
- keys.extend(Keys::of([key]));
- keys
- }
+            let mut keys = Keys::any();
+            keys.extend(Keys::of([key]));
+            keys
+        }
         "spublish" => Keys::default(),
         _ => Keys::of([key]),
     }

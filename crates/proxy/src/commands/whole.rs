@@ -273,7 +273,9 @@ async fn in_first_range(
 }
 
 pub fn in_slots(first: Slot, last: Slot) -> Command {
- Command::keyless("INSLOTS").arg(first.to_string()).arg(last.to_string())
+    Command::keyless("INSLOTS")
+        .arg(first.to_string())
+        .arg(last.to_string())
 }
 
 fn incarnation(node: Node) -> u64 {

@@ -108,8 +108,8 @@ impl Kernel for Linux {
     }
 
     fn compare_clocks(&self, now: Time) {
- self.almanac.borrow_mut().follow(now)
- }
+        self.almanac.borrow_mut().follow(now)
+    }
 
     fn network(&self) -> Arc<dyn Network> {
         Arc::new(Tcp)

@@ -7,6 +7,7 @@
 use super::request::encode_one;
 use super::{Link, Node};
 use scatterback_client::Command;
+use scatterback_protocol::late::earlier;
 use scatterback_protocol::stamp::GRACE;
 use scatterback_protocol::steady::{Follower, QUESTION};
 use scatterback_protocol::{Steady, Time};
@@ -90,13 +91,28 @@ impl DoorClock {
             _ => &spans[spans.partition_point(|it| it.from <= own).saturating_sub(1)],
         };
         let time = Time(own.0.saturating_add_signed(span.offset));
-        if span.from <= own { time.max(span.floor) } else { time }
+        if span.from <= own {
+            time.max(span.floor)
+        } else {
+            time
+        }
+    }
+
+    /// A time that the cluster's clock had reached by then, whatever the delays of its readings.
+    #[inline]
+    pub fn at_least(&self, own: Time) -> Time {
+        match own {
+            Time::NEVER => own,
+            _ => earlier(self.at(own), self.follower.borrow().error(own)),
+        }
     }
 
     fn hear(&self, node: Node, asked_at: Time, reading: Steady, now: Time) {
         let mut follower = self.follower.borrow_mut();
         follower.heard(&node, asked_at, reading, now);
-        follower.clock().inspect(|it| self.correct(it.offset(), now));
+        follower
+            .clock()
+            .inspect(|it| self.correct(it.offset(), now));
     }
 
     fn correct(&self, offset: i64, from: Time) {

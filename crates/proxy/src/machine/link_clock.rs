@@ -97,8 +97,8 @@ impl LinkClock {
     pub(super) fn estimate(&self, own: Time) -> Time {
         let readings = self.0.readings.borrow();
         if own == Time::NEVER {
- return own;
- }
+            return own;
+        }
         let older = readings.iter().rev().filter(|it| it.own <= own).take(4);
         let best = older.map(|it| it.at(own)).max();
         (best.or(readings.first().map(|it| it.at(own)))).unwrap_or_default()

@@ -20,8 +20,7 @@ use super::request::encode_one;
 use super::rest::Rest;
 use super::visit::{GIVEN_UP, Stamping, Visit};
 use super::{
-    Ask, Course, Host, Kind, Link, LinkClock, Node, Origin, Outcome, Place, Routes,
-    read_clock,
+    Ask, Course, Host, Kind, Link, LinkClock, Node, Origin, Outcome, Place, Routes, read_clock,
 };
 use foldhash::{HashMap, HashSet};
 use scatterback_client::routing::{Losses, pause};
@@ -32,8 +31,8 @@ use scatterback_protocol::door::{Dates, Read, Verdict};
 use scatterback_protocol::stamp::{LATE, Stamp};
 use scatterback_resp::slot::Slot;
 use std::cell::{Cell, RefCell};
-use std::collections::hash_map::Entry;
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::rc::Rc;
 use tokio::time::Instant;
 
@@ -102,9 +101,9 @@ impl<H: Host> Pipeline<H> {
         self.visit.take_input(dates)
     }
 
-    /// If so, the host must poll for closes before it asks for a write.
-    pub fn is_input_undated(&self) -> bool {
-        self.visit.dates_of_input().is_provisional
+    /// If they are provisional, the host must poll for closes before it asks for a write.
+    pub fn dates_of_input(&self) -> Dates {
+        self.visit.dates_of_input()
     }
 
     /// Replies have gone to the socket since that time.
@@ -130,9 +129,9 @@ impl<H: Host> Pipeline<H> {
                 _ => self.order.next_number(),
             },
             dates: match may_write {
- true => self.visit.dates_of_write(&self.host),
- false => self.visit.dates_of_input(),
- },
+                true => self.visit.dates_of_write(&self.host),
+                false => self.visit.dates_of_input(),
+            },
         }
     }
 
@@ -151,7 +150,10 @@ impl<H: Host> Pipeline<H> {
 
     /// It has no others.
     pub fn note_rest_seen(&self) {
-        self.rest.borrow_mut().iter_mut().for_each(|it| it.note_seen(self.passed.get()));
+        self.rest
+            .borrow_mut()
+            .iter_mut()
+            .for_each(|it| it.note_seen(self.passed.get()));
         self.tidy();
     }
 
@@ -303,15 +305,11 @@ impl<H: Host> Pipeline<H> {
     }
 
     /// For an attempt at a write that is not one of the pipeline's own batches.
-    pub fn clear(
-        self: &Rc<Self>,
-        course: &mut Course,
-        link: &H::Link,
-    ) -> Result<Clearance, Error> {
+    pub fn clear(self: &Rc<Self>, course: &mut Course, link: &H::Link) -> Result<Clearance, Error> {
         let number = course.origin.client.map_or((0, 0), |ask| ask.number);
         if self.failures.bar(course, || self.slots_of(course)) {
             course.is_late = true;
- course.stamping.demand_proof();
+            course.stamping.demand_proof();
         }
         let cleared = match self.lines.borrow().get(&course.slot).map(|it| &it.turn) {
             _ if let Some(earlier) = self.obstacle_across(course) => {
@@ -729,7 +727,11 @@ impl<H: Host> Pipeline<H> {
                 let (node, link) = wait.target.as_ref().expect("an attempt has a target");
                 let outcome = batch.reply_in(outcome);
                 if let Err(failure) = &outcome {
-                    (batch.course.stamping).note_failure(failure, link.clock(), self.host.routes().time());
+                    (batch.course.stamping).note_failure(
+                        failure,
+                        link.clock(),
+                        self.host.routes().time(),
+                    );
                 }
                 let next = batch.take(&self.host, *node, outcome);
                 self.go_on(line, next);

@@ -82,7 +82,11 @@ impl Rest {
     pub fn release_slots(&mut self, is_released: impl Fn(Slot) -> bool) -> bool {
         let mut keys = self.keys.iter();
         let is_in_the_way = keys.any(|(key, it)| it.1.is_waited_for() && is_released(key.0));
-        for (_, key) in self.uses.iter().filter(|it| is_in_the_way && is_released(it.1.0)) {
+        for (_, key) in self
+            .uses
+            .iter()
+            .filter(|it| is_in_the_way && is_released(it.1.0))
+        {
             self.keys.remove(key);
         }
         is_in_the_way

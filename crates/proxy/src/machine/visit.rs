@@ -57,8 +57,12 @@ impl Stamping {
     /// Takes the failure of an attempt at the master with this clock.
     pub fn note_failure(&self, failure: &Error, master: &LinkClock, now: Time) {
         match (failure, self.undated) {
-            (Error::NoEffect(why), None) => self.refused_at.set(reading_in(why).unwrap_or_default()),
-            (Error::NoEffect(why), Some(_)) if let Some(it) = reading_in(why) => master.learn(it, now),
+            (Error::NoEffect(why), None) => {
+                self.refused_at.set(reading_in(why).unwrap_or_default())
+            }
+            (Error::NoEffect(why), Some(_)) if let Some(it) = reading_in(why) => {
+                master.learn(it, now)
+            }
             _ => {}
         }
     }
@@ -87,7 +91,8 @@ impl Visit {
         } else if Mutant::ProxyTrustsFullSocket.is_on() {
             read.backlog_bytes = 0;
         }
-        self.last_read.set(self.visitor.borrow_mut().note_read(read));
+        self.last_read
+            .set(self.visitor.borrow_mut().note_read(read));
         self.last_read.get()
     }
 
@@ -190,7 +195,9 @@ impl Visit {
             verdict => verdict,
         };
         match verdict {
-            Verdict::There => (it.seen, it.outlived) = (self.looked_at(), it.outlived.max(it.refused_at.get())),
+            Verdict::There => {
+                (it.seen, it.outlived) = (self.looked_at(), it.outlived.max(it.refused_at.get()))
+            }
             Verdict::WasThere(at) => it.seen = at,
             Verdict::Undecided | Verdict::Gone => return verdict,
         }
@@ -223,7 +230,8 @@ impl Visit {
         it.undated = None;
         Stamp {
             date: clock.at(dates.date),
-            seen: clock.at(it.seen).max(it.outlived),
+            // A later sign of life only spares a round trip, so it is not worth the clock's error.
+            seen: (clock.at(dates.seen).max(clock.at_least(it.seen))).max(it.outlived),
             deadline: match it.has_no_grace {
                 true => Time(0),
                 false => clock.at(dates.deadline),
@@ -258,7 +266,11 @@ impl Visit {
             // A hidden pause may lie between any two times, so the grace is counted from its start.
             deadline: clock.translate(Time(0) + (it.dates.deadline - (Time(0) + GRACE)), GRACE),
             sent: clock.translate(now, Duration::ZERO),
-            writer: if is_passed { stamp::passed(writer) } else { writer },
+            writer: if is_passed {
+                stamp::passed(writer)
+            } else {
+                writer
+            },
             is_repeat: it.is_repeat,
             follows: None,
             undated: Some(undated),

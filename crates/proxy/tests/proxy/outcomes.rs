@@ -327,7 +327,7 @@ impl Rig {
             |it: &mut scatterback_proxy::Config| (it.timeout, it.clients_max) = (TIMEOUT, 10);
         let rig = crate::rig::Rig::with(1, adjust, move |it| {
             let is_greeting = it.command.starts_with("CLIENT") && !it.command.contains("FORESEE");
-            if is_greeting || matches!(&*it.command, "HELLO 3" | "UNWATCH") {
+            if is_greeting || matches!(&*it.command, "HELLO 3" | "UNWATCH" | "PING") {
                 return None;
             }
             noted.lock().unwrap().push(it.clone());

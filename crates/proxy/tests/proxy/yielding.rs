@@ -181,7 +181,6 @@ fn an_uncontested_write_whose_client_closes_at_a_paused_proxy_runs() {
         let node = Node::new(Fault::Refuses);
         let first = if is_proxy_new { "PING" } else { "SET a 1" };
         node.rig.connect().ask(first, 1);
-        node.rig.await_clock_reading();
         sleep(PATIENCE);
         node.write_elsewhere("SET k first;SET n 0");
         sleep(PATIENCE * 5);

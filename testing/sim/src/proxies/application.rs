@@ -2,13 +2,13 @@
 //! the same keys again over another connection.
 
 use super::ProxyEvent;
-use super::connection::{Connection, Request, TICK, WINDOW};
+use super::connection::{Connection, Request, WINDOW};
 use super::ledger::{Answer, End, Ledger, Write};
 use super::proxy::Proxy;
 use crate::dice::Dice;
 use crate::world::agenda::Event;
 use crate::world::context::Context;
-use scatterback_protocol::late::{GRACE, LOADER_PATIENCE};
+use scatterback_protocol::stamp::GRACE;
 use scatterback_protocol::{Slot, Time};
 use scatterback_proxy::machine::Pipeline;
 use std::rc::Rc;
@@ -92,9 +92,9 @@ impl Application {
             if replies.len() == round.requests.len() {
                 return self.end_round(cx, &replies);
             } else if is_tired && !round.is_half_closed && self.to_read.is_empty() {
-                // A loader's wait begins anew with each reply.
+                // A reply to a loader counts for the grace.
                 let waited_until = match round.requests.len() > WINDOW {
-                    true => round.sent.max(replied_at) + LOADER_PATIENCE + 2 * TICK,
+                    true => round.sent.max(replied_at) + GRACE,
                     false => round.sent + GRACE,
                 };
                 let is_promised = cx.now >= waited_until;
@@ -141,12 +141,13 @@ impl Application {
             ledger.writes.push(Write {
                 key,
                 far_key,
-                application: self.index,
+                replaces: cx.rng.bool(),
                 proxy,
                 connection: pipeline.id(),
                 sent: cx.now,
                 is_of_loader: length > WINDOW,
                 answer: Answer::None,
+                answered: Time::NEVER,
                 end: End::Open,
             });
             Request::Write(ledger.writes.len() - 1)

@@ -7,7 +7,7 @@ use super::ledger::{Answer, End, Ledger, Write};
 use super::proxy::{Link, Surroundings};
 use scatterback_client::{Command, Error};
 use scatterback_probes::Mark;
-use scatterback_protocol::late::{Sighting, Socket};
+use scatterback_protocol::door::{Dates, FULL_BYTES, Read, Search, Sighting, Socket};
 use scatterback_protocol::{Slot, Time};
 use scatterback_proxy::machine::{
     Caller, Host, Instant, Keys, Lane, Node, Origin, Pipeline, Place, Routes,
@@ -23,8 +23,9 @@ const FULL: usize = 2 * READ_MAX;
 const SOCKET_MAX: usize = 2 * FULL;
 /// The most requests that a session has under way.
 pub(super) const WINDOW: usize = 8;
-/// The kernel dates packets in these steps.
-pub(super) const TICK: Duration = Duration::from_millis(4);
+/// To its master this is an overwrite, although it keeps the numbers of the earlier writes.
+const REPLACE: &str = "local all = (redis.call('GET', KEYS[1]) or '') .. ARGV[1] \
+    redis.call('SET', KEYS[1], all) return #all";
 
 #[derive(Clone, Copy)]
 pub(super) enum Request {
@@ -42,12 +43,10 @@ pub(super) struct Connection {
 #[derive(Default)]
 pub(super) struct Sockets {
     at_client: VecDeque<Request>,
-    at_proxy: VecDeque<Request>,
+    /// Each with its arrival.
+    at_proxy: VecDeque<(Request, Time)>,
     has_ended_input: bool,
     is_closed: bool,
-    /// When the proxy's side last got data, and anything.
-    data_at: Time,
-    packet_at: Time,
     /// When the answer to the last replies arrives, and whether it is a reset.
     answer: Option<(Time, bool)>,
     is_reset: bool,
@@ -62,8 +61,9 @@ type Reply = Result<Vec<u8>, Error>;
 
 #[derive(Default)]
 struct Session {
-    /// Each read, with its time, and whether it left nothing in the socket.
-    ahead: VecDeque<(Vec<Request>, Time, bool)>,
+    ahead: VecDeque<(Vec<Request>, Dates)>,
+    /// It has found the socket empty, and has had room for more requests since.
+    awaits_input: bool,
     buffer: VecDeque<Request>,
     /// All that it has taken. The answers of the first `sent` have gone to the socket.
     taken: Vec<(Request, Option<Reply>)>,
@@ -84,38 +84,38 @@ impl Sockets {
         self.flow(now);
         (self.has_ended_input, self.is_closed) = (true, closes);
         self.is_reset |= has_left_unread;
-        if self.at_client.is_empty() && !self.is_reset {
-            self.packet_at = now;
-        }
     }
 
     /// Does what the kernels do by themselves.
     fn flow(&mut self, now: Time) {
-        match self.answer.take_if(|it| it.0 <= now) {
-            Some((_, true)) => self.is_reset = true,
-            Some((at, false)) => self.packet_at = self.packet_at.max(at),
-            None => {}
-        }
+        self.is_reset |= self.answer.take_if(|it| it.0 <= now).is_some_and(|it| it.1);
         let has_aborted = self.is_reset || self.answer.is_some_and(|it| it.1);
         while !has_aborted && self.at_proxy.len() < SOCKET_MAX {
             let Some(request) = self.at_client.pop_front() else {
                 break;
             };
-            self.at_proxy.push_back(request);
-            (self.data_at, self.packet_at) = (now, now);
+            self.at_proxy.push_back((request, now));
         }
     }
 
-    fn read(&mut self, now: Time) -> Option<(Vec<Request>, Time, bool)> {
-        let count = self.at_proxy.len().min(READ_MAX);
-        let requests = Vec::from_iter(self.at_proxy.drain(..count));
+    fn read(&mut self, now: Time, idle_at: Time) -> Option<(Vec<Request>, Read)> {
+        let (backlog, count) = (self.at_proxy.len(), self.at_proxy.len().min(READ_MAX));
+        let arrived = Some(self.at_proxy.get(count.checked_sub(1)?)?.1);
+        let requests = Vec::from_iter(self.at_proxy.drain(..count).map(|it| it.0));
         self.flow(now);
-        (count > 0).then_some((requests, now, self.at_proxy.is_empty()))
+        let read = Read {
+            idle_at,
+            arrived,
+            began: now,
+            ended: now,
+            backlog_bytes: backlog * FULL_BYTES / FULL,
+            is_drained: self.at_proxy.is_empty(),
+        };
+        Some((requests, read))
     }
 
     fn sight(&mut self, now: Time) -> Sighting {
         self.flow(now);
-        let ticks = |time: Time| (time.0 / TICK.as_nanos() as u64) as u32;
         Sighting {
             socket: match () {
                 () if self.is_reset => Socket::Reset,
@@ -123,24 +123,24 @@ impl Sockets {
                 () if self.at_proxy.len() >= FULL => Socket::Full,
                 () => Socket::Open,
             },
-            since_data: TICK * (ticks(now) - ticks(self.data_at)),
-            since_packet: TICK * (ticks(now) - ticks(self.packet_at)),
+            is_reading: false,
             has_unacknowledged: self.answer.is_some(),
         }
     }
 }
 
 impl Connection {
-    pub fn new(around: Rc<Surroundings>, now: Time, delay: Duration) -> Connection {
+    pub fn new(around: Rc<Surroundings>, delay: Duration) -> Connection {
         Connection {
             around,
             sockets: RefCell::new(Sockets {
-                data_at: now,
-                packet_at: now,
                 delay,
                 ..Sockets::default()
             }),
-            session: RefCell::default(),
+            session: RefCell::new(Session {
+                awaits_input: true,
+                ..Session::default()
+            }),
         }
     }
 
@@ -161,35 +161,44 @@ impl Connection {
         self.sockets.borrow().answer.map(|it| it.0)
     }
 
+    fn read(pipeline: &Pipeline<Connection>) -> Option<(Vec<Request>, Dates)> {
+        let (this, now) = (&pipeline.host, pipeline.host.around.time());
+        if pipeline.wants_look(now) {
+            pipeline.look();
+        }
+        let has_waited = std::mem::take(&mut this.session.borrow_mut().awaits_input);
+        let idle_at = if has_waited {
+            this.told_until()
+        } else {
+            Time(0)
+        };
+        let (requests, read) = this.sockets.borrow_mut().read(now, idle_at)?;
+        Some((requests, pipeline.note_read(read)))
+    }
+
     fn next_request(pipeline: &Pipeline<Connection>) -> Option<Request> {
-        let Connection {
-            around,
-            sockets,
-            session,
-            ..
-        } = &pipeline.host;
-        let (mut session, mut sockets) = (session.borrow_mut(), sockets.borrow_mut());
-        if session.taken.len() - session.sent >= WINDOW || sockets.is_reset {
-            while session.must_read_on
-                && let Some(read) = sockets.read(around.time())
-            {
+        let (session, sockets) = (
+            || pipeline.host.session.borrow_mut(),
+            &pipeline.host.sockets,
+        );
+        let sent = session().sent;
+        if session().taken.len() - sent >= WINDOW || sockets.borrow().is_reset {
+            let must_read_on = std::mem::take(&mut session().must_read_on);
+            while must_read_on && let Some(read) = Connection::read(pipeline) {
                 Mark::ProxyReadOn.hit();
-                session.ahead.push_back(read);
+                session().ahead.push_back(read);
             }
-            session.must_read_on = false;
             return None;
         }
-        if let Some(request) = session.buffer.pop_front() {
-            return Some(request);
+        if session().buffer.is_empty() {
+            let ahead = session().ahead.pop_front();
+            let read = ahead.or_else(|| Connection::read(pipeline));
+            session().awaits_input = read.is_none();
+            let (requests, dates) = read?;
+            pipeline.take_input(dates);
+            session().buffer.extend(requests);
         }
-        let (requests, at, is_drained) =
-            (session.ahead.pop_front()).or_else(|| sockets.read(around.time()))?;
-        drop((session, sockets));
-        let at = around.instant(at);
-        pipeline.note_input(at, is_drained.then_some(at));
-        let buffer = &mut pipeline.host.session.borrow_mut().buffer;
-        buffer.extend(requests);
-        buffer.pop_front()
+        session().buffer.pop_front()
     }
 
     /// Tells the pipeline of a close that has arrived.
@@ -211,9 +220,20 @@ impl Connection {
         while let Some(request) = Connection::next_request(pipeline) {
             let (key, command) = match request {
                 Request::Write(number) => {
-                    let Write { key, far_key, .. } = ledger.writes[number];
+                    let Write {
+                        key,
+                        far_key,
+                        replaces,
+                        ..
+                    } = ledger.writes[number];
                     let append = |key: usize| {
-                        Command::write("APPEND", &ledger.keys[key].name).arg(format!("{number},"))
+                        let (name, text) = (&ledger.keys[key].name, format!("{number},"));
+                        match replaces {
+                            true => Command::from_words(
+                                &["EVAL", REPLACE, "1", name, &text].map(str::as_bytes),
+                            ),
+                            false => Command::write("APPEND", name).arg(text),
+                        }
                     };
                     let across = |far| {
                         Command::across(ledger.keys[key].slot, &[], &[key, far].map(append), true)
@@ -258,7 +278,11 @@ impl Connection {
             pipeline.host.sockets.borrow(),
         );
         let ahead = session.ahead.iter().flat_map(|it| &it.0);
-        let rest = session.buffer.iter().chain(ahead).chain(&sockets.at_proxy);
+        let rest = session
+            .buffer
+            .iter()
+            .chain(ahead)
+            .chain(sockets.at_proxy.iter().map(|it| &it.0));
         for (position, request) in (session.taken.len() as u64..).zip(rest) {
             if let &Request::Write(number) = request {
                 let key = &ledger.keys[ledger.writes[number].key];
@@ -275,14 +299,7 @@ impl Connection {
         let (mut session, mut sockets) = (this.session.borrow_mut(), this.sockets.borrow_mut());
         let before = session.sent;
         while let Some((request, Some(result))) = session.taken.get(session.sent) {
-            note_answer(ledger, *request, result, sockets.has_ended_input);
-            // The oldest write of a loader that has waited behind another client runs in any case.
-            if let (&Request::Write(number), true) = (request, pipeline.has_queued()) {
-                let write = &mut ledger.writes[number];
-                if write.is_of_loader && matches!(write.end, End::GaveUp(_)) {
-                    write.end = End::Other;
-                }
-            }
+            note_answer(ledger, *request, result, (now, sockets.has_ended_input));
             sockets.replies.push(result.is_err());
             session.sent += 1;
         }
@@ -294,13 +311,18 @@ impl Connection {
         if !sockets.is_reset {
             let at = sockets.answer.map_or(now + sockets.delay, |it| it.0);
             sockets.answer = Some((at, sockets.is_closed));
-            pipeline.note_replies(session.taken.len() - session.sent >= WINDOW);
+            pipeline.note_replies(now);
         }
         true
     }
 }
 
-fn note_answer(ledger: &mut Ledger, request: Request, result: &Reply, has_hung_up: bool) {
+fn note_answer(
+    ledger: &mut Ledger,
+    request: Request,
+    result: &Reply,
+    (now, has_hung_up): (Time, bool),
+) {
     match (request, result) {
         (Request::Read(key), Ok(reply)) => {
             ledger.keys[key].value = frames::string(reply).unwrap_or_default().to_vec()
@@ -309,6 +331,7 @@ fn note_answer(ledger: &mut Ledger, request: Request, result: &Reply, has_hung_u
         (Request::Write(number), _) => {
             let write = &mut ledger.writes[number];
             assert!(has_hung_up || write.end == End::Open);
+            write.answered = now;
             write.answer = match result {
                 Ok(reply) if frames::integer(reply).is_some() => Answer::Done,
                 Ok(reply) if write.far_key.is_some() && reply.starts_with(b"*2\r\n:") => {
@@ -342,27 +365,13 @@ impl Host for Connection {
         self.sockets.borrow_mut().sight(self.around.time())
     }
 
-    fn read_on(&self) -> bool {
+    fn read_on(&self) -> Search {
         self.session.borrow_mut().must_read_on = true;
-        true
+        Search::GoesOn
     }
 
-    /// This kernel's ticks never stand still, so no wait is hidden from the proxy.
-    fn date_close(&self) -> (Time, Option<Time>) {
-        (self.around.time(), None)
-    }
-
-    fn has_replies_in_socket(&self) -> bool {
-        self.sockets.borrow().answer.is_some()
-    }
-
-    fn is_idle(&self) -> bool {
-        let session = self.session.borrow();
-        session.sent == session.taken.len() && session.buffer.is_empty()
-    }
-
-    fn may_have_given_up(&self) -> bool {
-        true
+    fn told_until(&self) -> Time {
+        self.around.polled_at.get()
     }
 
     fn has_sent_all_before(&self, Place(place): Place) -> bool {

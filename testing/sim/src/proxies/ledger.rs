@@ -1,9 +1,11 @@
 //! Every write appends its number to a key, so a key's last value shows which writes ran, and in which
-//! order.
+//! order. Some do so by replacing the whole value.
 
 use crate::failure::Promise;
+use scatterback_protocol::stamp::GRACE;
 use scatterback_protocol::{Slot, Time};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// A key takes no more writes than this, so that its value stays small.
 const WRITES_MAX: usize = 48;
@@ -29,7 +31,8 @@ pub(super) struct Write {
     pub key: usize,
     /// A trade also appends to this key of another slot.
     pub far_key: Option<usize>,
-    pub application: usize,
+    /// Otherwise it only adds.
+    pub replaces: bool,
     pub proxy: usize,
     pub connection: u64,
     pub sent: Time,
@@ -37,6 +40,7 @@ pub(super) struct Write {
     pub is_of_loader: bool,
     /// The proxy's answer, whether or not the client was still there.
     pub answer: Answer,
+    pub answered: Time,
     /// How its client had ended the connection by then.
     pub end: End,
 }
@@ -81,8 +85,10 @@ impl Ledger {
         *current
     }
 
-    pub fn check(&self) {
+    /// Unless entries have had dates all along, a write may be left out for one that its master cannot rule out.
+    pub fn check(&self, has_dates: bool) {
         let mut runs = vec![[0; 2]; self.writes.len()];
+        let mut orders = Vec::new();
         for (index, key) in self.keys.iter().enumerate() {
             let text = String::from_utf8_lossy(&key.value);
             let numbers = text.split_terminator(',').map(str::parse::<usize>);
@@ -91,6 +97,7 @@ impl Ledger {
                 runs[number][usize::from(self.writes[number].key != index)] += 1;
                 (order[..position].iter()).for_each(|&ahead| self.check_pair(index, ahead, number));
             }
+            orders.push(order);
         }
         for (number, (write, [runs, far_runs])) in self.writes.iter().zip(runs).enumerate() {
             let allowed = match write.answer {
@@ -103,12 +110,14 @@ impl Ledger {
                     "write {number} ran {runs} and {far_runs} times: {write:?}"
                 ));
             }
-            // A loader's close cannot be dated, so it may be misjudged after a long silence.
-            if write.answer == Answer::Late
-                && !(write.is_of_loader && write.end != End::Open)
-                && !matches!(write.end, End::GaveUp(_) | End::Other)
-            {
-                Promise::Recovery.fail(format!("a healthy client's write is refused: {write:?}"));
+            let keys = [write.key].into_iter().chain(write.far_key);
+            let mut others = keys.flat_map(|it| &orders[it]).map(|&it| &self.writes[it]);
+            let is_excused = write.end != End::Open
+                && (!has_dates || others.any(|it| it.may_be_rival_of(write)));
+            if write.answer == Answer::Late && !is_excused {
+                Promise::Recovery.fail(format!(
+                    "write {number} is left out for no later one (rule: no-late-writes): {write:?}"
+                ));
             }
         }
     }
@@ -116,22 +125,39 @@ impl Ledger {
     /// The write `ahead` has run before the one `behind`.
     fn check_pair(&self, key: usize, ahead: usize, behind: usize) {
         let (newer, older) = (&self.writes[ahead], &self.writes[behind]);
-        if ahead < behind || newer.application != older.application {
+        if ahead < behind {
             return;
         }
         let is_settled = older.answer != Answer::InDoubt;
-        let broken = match older.end {
-            _ if newer.connection == older.connection => is_settled.then_some("its connection's"),
-            End::GaveUp(at) => (newer.sent >= at).then_some("its client's"),
-            // A trade's place among the writes to its other slots is kept by the session, which is not simulated.
-            End::ClosedAtOnce if newer.key != key || older.key != key => None,
-            End::ClosedAtOnce if newer.proxy == older.proxy => is_settled.then_some("its proxy's"),
-            _ => None,
+        let (closed, leeway) = match older.end {
+            End::GaveUp(at) => (at, Duration::ZERO),
+            // In this time only an overwrite makes it late, and only by as much as the clocks agree.
+            End::ClosedAtOnce => (older.sent, GRACE),
+            _ => (Time::NEVER, Duration::ZERO),
+        };
+        // A trade's place among the writes to its other slots is kept by the session, which is not simulated.
+        let is_in_one_line = newer.proxy == older.proxy
+            && (newer.key, older.key) == (key, key)
+            && (older.end == End::ClosedAtOnce || !older.is_of_loader);
+        let broken = match () {
+            () if newer.connection == older.connection => is_settled.then_some("its connection's"),
+            () if is_in_one_line && is_settled && newer.sent > closed => Some("its proxy's"),
+            () if newer.sent < closed + leeway => None,
+            () => (newer.replaces || older.replaces).then_some("another client's"),
         };
         if let Some(whose) = broken {
             Promise::RightAnswers.fail(format!(
                 "write {behind} ran after {whose} later write {ahead} (rule: no-late-writes): {older:?}, {newer:?}"
             ));
         }
+    }
+}
+
+impl Write {
+    /// For one that has run on a key of the other. A full socket hides when its input was sent.
+    fn may_be_rival_of(&self, other: &Write) -> bool {
+        let is_later = self.answered >= other.sent || self.answer == Answer::InDoubt;
+        (self.replaces || other.replaces)
+            && (is_later && self.connection != other.connection || other.is_of_loader)
     }
 }

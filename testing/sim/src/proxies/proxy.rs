@@ -12,11 +12,12 @@ use crate::world::network::id_of;
 use crate::world::sockets::{Caller, SocketEvent};
 use scatterback_client::routing::{Departures, Senders, Ticket};
 use scatterback_client::{Command, Error};
+use scatterback_protocol::late::{GRACE, earlier};
 use scatterback_protocol::map::Member;
 use scatterback_protocol::{Slot, Time};
 use scatterback_proxy::Counters;
 use scatterback_proxy::machine::{
-    self, ColdSlots, Instant, Lane, LinkClock, Node, Order, Outcome, Pipeline, Routes,
+    self, ColdSlots, DoorClock, Instant, Lane, LinkClock, Node, Order, Outcome, Pipeline, Routes,
 };
 use scatterback_resp::frames::Scanner;
 use std::any::Any;
@@ -55,6 +56,9 @@ pub(super) struct Surroundings {
     owners: RefCell<BTreeMap<Slot, Option<Node>>>,
     departures: RefCell<Departures<Node>>,
     cold: ColdSlots,
+    clock: Rc<DoorClock>,
+    /// When its last turn ended. It would have polled since, unless it was paused.
+    pub polled_at: Cell<Time>,
     clocks: RefCell<BTreeMap<(SocketAddr, Option<u64>), LinkClock>>,
     counters: Counters,
     senders: Arc<Senders>,
@@ -109,6 +113,8 @@ impl Proxy {
             owners: RefCell::new(slots.iter().map(|&slot| (slot, None)).collect()),
             departures: RefCell::default(),
             cold: ColdSlots::default(),
+            clock: DoorClock::new(cx.rng.u64(..)),
+            polled_at: Cell::new(cx.now),
             clocks: RefCell::default(),
             counters: Counters::default(),
             senders: Arc::new(Senders::with([index as u8; 12], || 0)),
@@ -133,14 +139,9 @@ impl Proxy {
     pub fn connect(&mut self, cx: &mut Context) -> Rc<Pipeline<Connection>> {
         self.connections += 1;
         let delay = cx.rng.up_to(Duration::from_millis(2)) * cx.rng.u32(..2);
-        let connection = Connection::new(self.around.clone(), cx.now, delay);
-        let id = (self.index as u64 + 1) << 48 | self.connections;
-        Pipeline::new(
-            connection,
-            id,
-            self.order.clone(),
-            self.around.instant(cx.now),
-        )
+        let connection = Connection::new(self.around.clone(), delay);
+        let id = 1 << 63 | (self.index as u64 + 1) << 48 | self.connections;
+        Pipeline::new(connection, id, self.order.clone(), cx.now)
     }
 
     /// A client has sent something, or has hung up.
@@ -208,6 +209,11 @@ impl Proxy {
             return self.wake_at(&mut world.cx, now);
         }
         around.now.set(now);
+        if self.paused_until < now {
+            around
+                .polled_at
+                .update(|it| it.max(earlier(now, GRACE / 4)));
+        }
         around.senders.set_time(WALL_ORIGIN_MS + now.0 / 1_000_000);
         // Closes are noted before any later write is taken, and in their order.
         (self.pipelines.iter()).for_each(|it| Connection::report_hang_up(it));
@@ -216,6 +222,7 @@ impl Proxy {
             let is_gone = !around.nodes.borrow().contains(&wire.node);
             wire.hand_out_replies(now, is_gone, world.cx.timeout() * SILENCE_TIMEOUTS);
         }
+        around.ask_clock();
         while let Some(ring) = around.next_due() {
             ring();
         }
@@ -228,6 +235,7 @@ impl Proxy {
         (self.pipelines.iter()).for_each(|it| _ = Connection::send_replies(it, ledger));
         let ended = self.pipelines.extract_if(.., |it| it.host.has_ended());
         ended.for_each(|it| it.pass(u64::MAX));
+        around.polled_at.set(now);
         match self.pause_before_sending.take() {
             Some(duration) => {
                 self.paused_until = now + duration;
@@ -307,9 +315,18 @@ impl Surroundings {
         link
     }
 
+    fn ask_clock(self: &Rc<Self>) {
+        let asked = self.clock.nodes_to_ask(self.time(), &self.nodes.borrow());
+        for node in asked {
+            let this = Rc::downgrade(self);
+            let time = move || this.upgrade().map_or(Time(0), |it| it.time());
+            self.clock.ask(node, &self.link(node, Lane::Other), time);
+        }
+    }
+
     pub fn alarm(&self, at: Instant, slot: Option<Slot>, ring: Box<dyn FnOnce()>) -> Rc<dyn Any> {
         let alarm = Rc::new(Alarm {
-            at: self.time_of(at),
+            at: Time(0) + (at - self.origin),
             owned: slot.map(|slot| (slot, self.owner(slot))),
             ring: Cell::new(Some(ring)),
         });
@@ -338,8 +355,12 @@ impl Routes for Surroundings {
         self.instant(self.now.get())
     }
 
-    fn time_of(&self, instant: Instant) -> Time {
-        Time(0) + (instant - self.origin)
+    fn time(&self) -> Time {
+        self.now.get()
+    }
+
+    fn clock(&self) -> &DoorClock {
+        &self.clock
     }
 
     fn timeout(&self) -> Duration {

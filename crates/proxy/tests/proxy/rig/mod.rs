@@ -91,7 +91,7 @@ impl Rig {
         adjust(&mut config);
         let proxy = Process::start(config, nodes.clone());
         // In this time it is ready, unless the script is in its way.
-        sleep(Duration::from_millis(2));
+        sleep(Duration::from_millis(3));
         Rig { proxy, nodes }
     }
 
@@ -109,6 +109,11 @@ impl Rig {
         socket.set_read_timeout(PATIENCE * 6);
         socket.set_write_timeout(PATIENCE * 6);
         Connection(socket)
+    }
+
+    /// Its kernel acts like gVisor from now on.
+    pub fn hide_dates(&self) {
+        self.proxy.hide_dates()
     }
 
     /// As by SIGTERM.
@@ -169,14 +174,6 @@ impl Rig {
             self.seen(text).len() > earlier
         });
         self.seen(text).swap_remove(earlier)
-    }
-
-    /// Waits until a node has sent another reading of its clock. Returns a time from before it was taken.
-    pub fn await_clock_reading(&self) -> Instant {
-        let last = || self.nodes.clock_read_at.lock().unwrap();
-        last().take();
-        await_that("no clock was read", || last().is_some());
-        last().unwrap()
     }
 
     /// Waits until the real port has answered so many.

@@ -2,7 +2,7 @@
 
 use super::port::Port;
 use super::socket::Socket;
-use super::world::{Instant, sleep, spawn};
+use super::world::{sleep, spawn};
 use super::{read_more, stay_silent};
 use scatterback_resp::parser::{Parsed, Parser};
 use scatterback_resp::slot::SLOT_COUNT;
@@ -21,6 +21,8 @@ pub struct Layout {
     pub bystanders: usize,
     /// The port runs what the script lets pass. Otherwise that is answered with `+OK`.
     pub is_real: bool,
+    /// The cluster is at feature level 8, which has no common clock.
+    pub is_undated: bool,
     /// Replies are sent only when no further request has arrived, so a failure loses several.
     pub gathers_replies: bool,
 }
@@ -32,7 +34,6 @@ pub struct Nodes {
     pub map: Arc<Mutex<Map>>,
     /// In the order in which they arrived.
     pub seen: Mutex<Vec<Request>>,
-    pub clock_read_at: Mutex<Option<Instant>>,
 }
 
 #[derive(Clone, Default)]
@@ -93,10 +94,9 @@ impl Nodes {
         Arc::new(Nodes {
             layout,
             script,
-            port: Port::start().into(),
+            port: Port::start(layout.is_undated).into(),
             map: Arc::default(),
             seen: Mutex::default(),
-            clock_read_at: Mutex::default(),
         })
     }
 
@@ -153,13 +153,7 @@ impl Nodes {
                     *queued += &format!("{command},");
                     "+QUEUED".into()
                 }
-                _ if command.starts_with("CLIENT CLOCK") && !self.layout.is_real => {
-                    "-ERR unknown subcommand".into()
-                }
-                _ if command.starts_with("CLIENT CLOCK") => {
-                    *self.clock_read_at.lock().unwrap() = Some(Instant::now());
-                    request(command).run()
-                }
+                _ if command.starts_with("CLIENT CLOCK") => request(command).run(),
                 (_, None) => match command.strip_prefix("CLUSTER NEXTMAP ") {
                     Some(digest) => self.next_map(node, digest.parse().unwrap()),
                     None => self.answer(request(command)),

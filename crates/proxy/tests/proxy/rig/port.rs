@@ -5,8 +5,8 @@
 mod rig;
 
 use super::world::{now, sleep};
-use scatterback_protocol::Time;
 use scatterback_protocol::machine::{ClientId, ClientPort};
+use scatterback_protocol::{FeatureLevel, Time};
 use scatterback_resp::frames;
 use std::collections::HashSet;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -23,12 +23,15 @@ pub struct Port {
 }
 
 impl Port {
-    pub fn start() -> Port {
+    pub fn start(is_undated: bool) -> Port {
         let (port, requests) = channel::<Errand>();
         std::thread::spawn(move || {
             let (mut rig, mut open) = (None, HashSet::from([0]));
             for (client, bytes, now, answer) in requests {
                 let rig = rig.get_or_insert_with(rig::Rig::new);
+                if is_undated {
+                    rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::RELEASE_0_5;
+                }
                 rig.clock.wall_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
                 rig.clock.now = Time(0) + now;
                 if open.insert(client) {

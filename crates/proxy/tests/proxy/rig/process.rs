@@ -121,6 +121,10 @@ impl Process {
         client
     }
 
+    pub fn hide_dates(&self) {
+        self.machine.events.lock().unwrap().lacks_dates = true;
+    }
+
     pub fn stop(&self) {
         self.stop.notify_one()
     }
@@ -211,6 +215,8 @@ impl Kernel for Fake {
     fn now(&self) -> Time {
         Time(0) + now()
     }
+
+    fn compare_clocks(&self, _: Time) {}
 
     fn network(&self) -> Arc<dyn Network> {
         self.0.clone()

@@ -3,7 +3,7 @@
 
 use super::world::{now, spend_a_moment, wait};
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{self, FULL_BYTES, Sighting};
+use scatterback_protocol::door::{self, FULL_BYTES, Sighting};
 use scatterback_proxy::kernel;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
@@ -38,6 +38,8 @@ pub struct Events {
     /// Of those that it watches.
     pub news: Vec<u64>,
     pub awaits_news: Option<Waker>,
+    /// Like gVisor, its kernel tells neither when data came nor what is unacknowledged.
+    pub lacks_dates: bool,
 }
 
 struct Wire {
@@ -59,8 +61,8 @@ struct Side {
     /// A reset is reported to one read.
     has_error: bool,
     opened_at: Duration,
-    last_data: Option<Duration>,
-    last_packet: Duration,
+    /// That of the last byte that was read.
+    arrival: Option<Duration>,
     /// Of a reader, and of a writer.
     wakers: [Option<Waker>; 2],
     timeouts: [Option<Duration>; 2],
@@ -82,7 +84,6 @@ impl Socket {
     pub fn pair(is_tcp: bool) -> [Socket; 2] {
         let sides = [(); 2].map(|()| Side {
             opened_at: now(),
-            last_packet: now(),
             ..Side::default()
         });
         let wire = Arc::new(Mutex::new(Wire { is_tcp, sides }));
@@ -142,6 +143,15 @@ impl Handle {
         self.0.lock().unwrap()
     }
 
+    fn is_tcp(&self) -> bool {
+        self.wire().is_tcp
+    }
+
+    fn has_dates(&self) -> bool {
+        let events = self.wire().sides[self.1].events.clone();
+        self.is_tcp() && events.is_none_or(|it| !it.lock().unwrap().lacks_dates)
+    }
+
     /// Whatever can then pass between the two sides does so at once.
     fn change<T>(&self, change: impl FnOnce(&mut Side) -> T) -> T {
         let mut wire = self.wire();
@@ -171,12 +181,12 @@ impl Handle {
                 return Poll::Ready(Err(ErrorKind::ConnectionReset.into()));
             }
             let mut length = 0;
-            while let Some((packet, _)) = it.unread.front_mut()
+            while let Some((packet, date)) = it.unread.front_mut()
                 && length < buffer.len()
             {
                 let part = packet.len().min(buffer.len() - length);
                 buffer[length..][..part].copy_from_slice(packet.drain(..part).as_slice());
-                length += part;
+                (length, it.arrival) = (length + part, Some(*date));
                 it.unread.pop_front_if(|it| it.0.is_empty());
             }
             Poll::Ready(Ok(length))
@@ -223,7 +233,6 @@ impl Wire {
             let mut packet = merged.unwrap_or_default().0;
             packet.extend(sender.unsent.drain(..length));
             receiver.unread.push_back((packet, now()));
-            (receiver.last_data, receiver.last_packet) = (Some(now()), now());
             receiver.wake(0);
             room -= length;
         }
@@ -250,7 +259,6 @@ impl Side {
 
     fn hear_end(&mut self) {
         if !std::mem::replace(&mut self.has_heard_end, true) && !self.is_closed {
-            self.last_packet = now();
             self.report_end();
             self.wake(0);
         }
@@ -340,18 +348,16 @@ impl kernel::Socket for Handle {
 
     fn sight(&self) -> Sighting {
         let socket = match self.has_hung_up() {
-            true if self.has_gone() => late::Socket::Reset,
-            true => late::Socket::HungUp,
-            false if self.unread_bytes() >= FULL_BYTES => late::Socket::Full,
-            false => late::Socket::Open,
+            true if self.has_gone() => door::Socket::Reset,
+            true => door::Socket::HungUp,
+            false if self.is_tcp() && self.unread_bytes() >= FULL_BYTES => door::Socket::Full,
+            false => door::Socket::Open,
         };
-        let wire = self.wire();
-        let (side, age) = (&wire.sides[self.1], |at| (now() - at) * wire.is_tcp.into());
+        let shows_close = !self.is_tcp() || self.has_dates() && self.unacknowledged_bytes() > 0;
         Sighting {
             socket,
-            since_data: age(side.last_data.unwrap_or(side.opened_at)),
-            since_packet: age(side.last_packet),
             has_unacknowledged: false,
+            is_reading: shows_close && socket != door::Socket::Reset,
         }
     }
 
@@ -378,13 +384,18 @@ impl kernel::Socket for Handle {
     }
 
     fn age(&self) -> Duration {
-        let wire = self.wire();
-        (now() - wire.sides[self.1].opened_at) * wire.is_tcp.into()
+        let opened_at = self.wire().sides[self.1].opened_at;
+        (now() - opened_at) * self.has_dates().into()
     }
 
-    fn last_arrival(&self) -> Option<Time> {
-        let wire = self.wire();
-        let side = &wire.sides[self.1];
-        (wire.is_tcp).then(|| Time(0) + side.last_data.unwrap_or(side.opened_at))
+    fn arrival(&self, _: Time, _: Time) -> Option<Time> {
+        let arrival = self.wire().sides[self.1].arrival?;
+        self.has_dates().then(|| Time(0) + arrival)
+    }
+
+    fn last_arrival(&self, after: Time, now: Time) -> Option<Time> {
+        let unread = self.wire().sides[self.1].unread.back().map(|it| it.1);
+        let unread = unread.filter(|_| self.has_dates());
+        unread.map(|it| Time(0) + it).or(self.arrival(after, now))
     }
 }
