@@ -18,6 +18,8 @@ use tokio::time::sleep;
 
 /// The proxy polls for closes so often in each grace, even while it is idle.
 const POLLS_PER_GRACE: u32 = 4;
+/// tokio's timers ring up to so late.
+const TIMER_TICK: Duration = Duration::from_millis(1);
 /// How often the clients that have hung up are looked at, for any that stand still.
 const BETWEEN_SWEEPS: Duration = Duration::from_millis(250);
 /// One may do so for so many looks, before it holds up only the masters that hold it up.
@@ -224,7 +226,7 @@ pub async fn follow(cluster: &Rc<Cluster>) {
     task.spawn_local(async move {
         loop {
             shared.hang_ups.poll().await;
-            sleep(GRACE / POLLS_PER_GRACE).await;
+            sleep(GRACE / POLLS_PER_GRACE - TIMER_TICK).await;
         }
     });
     let sweep = async {

@@ -341,8 +341,8 @@ impl Rig {
         let layout = Layout {
             masters: 1,
             bystanders,
+            is_real: false,
             gathers_replies: true,
-            ..Layout::default()
         };
         let adjust = |it: &mut Config| {
             (it.timeout, it.clients_max) = (LONG_TIMEOUT, 10);

@@ -1,15 +1,17 @@
-//! Clients that hang up. These nodes take no stamps, so the proxy sends nothing more for a client that has
-//! given up, and the requests that they see show how it has judged each client.
+//! Clients that time out and close, in every way that could hide that. Their writes run unless they would undo a
+//! newer one (rule: no-late-writes).
 
-use crate::rig::{Barrier, Connection, Instant, Request, Rig, Socket, sleep};
+use crate::late::{Fault, NEW, Node};
+use crate::rig::{Barrier, Connection, Instant, Request, Rig, Socket, for_each, sleep};
 use scatterback_proxy::Config;
+use std::io::Write;
 use std::net::Shutdown;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 
-/// Far longer than the wait after which the proxy takes a close for giving up.
+/// Far longer than the grace.
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// A node that refuses all requests with `slow` in them, until the flag is set.
@@ -33,119 +35,154 @@ pub fn await_clients(rig: &Rig, count: usize, seconds: u64) -> bool {
     rig.stats().clients <= count
 }
 
-/// How many requests with this text the node gets after an outage during which their client gave up.
-fn requests_after_giving_up(commands: &str, text: &str) -> usize {
-    let (rig, is_over) = with_outage();
-    let mut client = rig.connect();
-    client.ask(commands, 0);
-    rig.await_request(if text == "old" { "slow" } else { text }, 20);
-    sleep(PATIENCE);
-    drop(client);
-    await_clients(&rig, 0, 4);
-    // An attempt may still be on its way to the node.
-    sleep(PATIENCE / 2);
-    let before = rig.seen(text).len();
-    is_over.store(true, SeqCst);
-    assert!(await_clients(&rig, 0, 60));
-    rig.seen(text).len() - before
+/// In each scene a client leaves a write of `old` to `k` by closing, while the node refuses what has that word.
+pub fn assert_left_out_only_for_a_newer_write(scene: impl Fn(&Node) + Sync) {
+    for_each(0..3, |rival| {
+        let node = Node::new(Fault::Refuses);
+        scene(&node);
+        match rival {
+            0 => assert_eq!(node.finally("GETRANGE k 0 2"), "$3 old", "{:?}", node.rig.seen("").iter().rev().take(9).map(|it| it.command.clone()).collect::<Vec<_>>()),
+            1 => node.assert_newer_value_stays(node.write_newer_value()),
+            _ => {
+                node.write_elsewhere("SET k new");
+                assert_eq!(node.finally("GETRANGE k 0 9"), NEW);
+            }
+        }
+    })
+}
+
+fn assert_of_timeouts(pipelines: &[&str]) {
+    for commands in pipelines {
+        assert_left_out_only_for_a_newer_write(|node| {
+            let _client = node.waiting(commands);
+            sleep(PATIENCE);
+        });
+    }
+}
+
+const SET_K: &str = "EVAL \"return redis.call('SET', 'k', 'old')\"";
+
+#[test]
+fn a_client_can_give_up_a_write_a_transaction_or_a_request_across_slots() {
+    assert_of_timeouts(&[
+        "SET k old",
+        "SET k old;DEL k {k}old;SET k old",
+        "MULTI;SET k old;EXEC",
+        "MSET k old a 1",
+        &["SET k old"; 3000].join(";"),
+    ]);
 }
 
 #[test]
 fn a_client_can_give_up_during_a_command_that_runs_alone() {
-    for (commands, write) in [
-        ("WATCH slow;MULTI;SET slow old;EXEC", "old"),
-        ("KEYS slow;SET a old", "old"),
-        ("EVAL old 0 slow", "old"),
-        ("FLUSHALL", "FLUSHALL"),
-    ] {
-        assert_eq!(requests_after_giving_up(commands, write), 0, "{commands}");
-    }
+    assert_of_timeouts(&[
+        "WATCH {k}old;MULTI;SET k old;EXEC",
+        "KEYS old;SET k old",
+        &format!("{SET_K} 0"),
+        &format!("SET old 1;{SET_K} 1 k"),
+    ]);
 }
 
 #[test]
-fn no_write_overtakes_those_of_a_client_that_hung_up_too_soon_to_have_given_up() {
-    // The writes of a client that wants no replies are never stopped.
-    let cases = ["SET k new", "MULTI;SET k new;EXEC"]
-        .map(|newer| ["GET k;SET k old", "CLIENT REPLY OFF;GET k;SET k old"].map(|it| (it, newer)));
-    for (older, newer) in cases.concat() {
-        let barrier = Arc::new(Barrier::default());
-        let passed = barrier.clone();
-        let rig = Rig::new(1, move |it| {
-            (it.command == "GET k").then(|| {
-                passed.wait();
-                "$-1".into()
-            })
-        });
-        let mut last = rig.connect();
-        for commands in [older, "SET k retried"] {
-            let mut client = rig.connect();
-            client.ask("PING", 1);
-            client.ask(commands, 0);
-            // The proxy has seen what came before by the time that it answers.
-            last.ask("SET other 1", 1);
-            sleep(Duration::from_millis(30));
-            drop(client);
-            last.ask("SET other 1", 1);
+fn a_client_can_give_up_with_input_that_has_not_been_taken() {
+    let pings = ["PING"; 600].join(";");
+    assert_of_timeouts(&[
+        "GET {k}old;WATCH k;MULTI;SET k old;EXEC",
+        &format!("GET {{k}}old;{pings};MULTI;SET k old;EXEC"),
+    ]);
+}
+
+#[test]
+fn no_write_overtakes_those_of_a_client_that_has_closed_and_retried() {
+    for older in ["GET {k}old;SET k 1", "CLIENT REPLY OFF;GET {k}old;SET k 1"] {
+        for newer in ["APPEND k 3", "MULTI;APPEND k 3;EXEC"] {
+            let node = Node::new(Fault::Delays);
+            for commands in [older, "APPEND k 2"] {
+                let mut client = node.rig.connect();
+                client.ask(commands, 0);
+                sleep(Duration::from_millis(30));
+            }
+            let mut last = node.rig.connect();
+            last.ask(newer, 0);
+            sleep(Duration::from_millis(100));
+            node.is_over.store(true, SeqCst);
+            last.read(newer.split(';').count());
+            drop(last);
+            assert_eq!(node.finally("GET k"), "$3 123");
         }
-        last.ask(newer, 0);
-        sleep(Duration::from_millis(100));
-        barrier.wait();
-        rig.await_request("new", 0);
-        assert!(await_clients(&rig, 1, 60));
-        let last = rig.seen("SET k").pop().unwrap().command;
-        assert!(last.contains("new"), "{last}");
-        let is_chain = !rig.seen("old").is_empty() && !rig.seen("retried").is_empty();
-        assert!(!is_chain, "no chain is formed");
     }
 }
 
-#[test]
-fn a_pipelined_script_that_has_not_run_stops_when_its_client_has_given_up() {
-    let commands = "SET slow 1;EVAL slow 1 k old";
-    assert_eq!(requests_after_giving_up(commands, "old"), 0);
-}
-
-#[test]
-fn an_mset_across_slots_stops_when_its_client_has_given_up() {
-    assert_eq!(requests_after_giving_up("MSET slow old a 1", "old"), 0);
-}
-
+/// It closes as soon as a late reply has come, with or without reading that.
 #[test]
 fn a_client_can_give_up_straight_after_some_of_its_replies() {
-    for commands in ["GET k;SET slow old", "WATCH k;KEYS slow;SET a old"] {
-        let is_over = Arc::new(AtomicBool::new(false));
-        let is_ready = is_over.clone();
-        let rig = Rig::new(1, move |it| {
-            (it.command.ends_with(" k")).then(|| sleep(PATIENCE / 5));
-            let is_held = it.command.contains("slow") && !is_ready.load(SeqCst);
-            is_held.then(|| "-TRYAGAIN later".into())
-        });
-        rig.connect().ask(commands, 1);
-        await_clients(&rig, 0, 4);
-        sleep(PATIENCE / 2);
-        let before = rig.seen("old").len();
-        is_over.store(true, SeqCst);
-        assert!(await_clients(&rig, 0, 60));
-        assert_eq!(rig.seen("old").len(), before, "{commands}");
+    for commands in ["GET k;SET k old", "WATCH k;KEYS old;SET k old"] {
+        for reads_reply in [true, false] {
+            assert_left_out_only_for_a_newer_write(|node| {
+                let mut client = node.rig.connect();
+                client.ask(&commands.replacen(" k", " {k}slow", 1), 0);
+                client.peek();
+                reads_reply.then(|| client.read(1));
+            });
+        }
     }
 }
 
 #[test]
-fn no_write_follows_a_watch_that_is_answered_just_after_its_client_has_given_up() {
-    let barrier = Arc::new(Barrier::default());
-    let passed = barrier.clone();
-    let rig = Rig::new(1, move |it| {
-        (it.command.ends_with("WATCH k")).then(|| passed.wait());
-        None
+fn a_client_can_reset_its_connection_after_a_short_wait() {
+    assert_left_out_only_for_a_newer_write(|node| {
+        let mut client = node.rig.connect();
+        client.ask("GET {k}old;SET k old", 0);
+        sleep(PATIENCE / 20);
+        client.0.reset_on_close();
     });
-    let mut client = rig.connect();
-    client.ask("WATCH k;MULTI;SET k old;EXEC", 0);
-    rig.await_request("WATCH", 0);
-    sleep(PATIENCE);
-    drop(client);
-    barrier.wait();
-    assert!(await_clients(&rig, 0, 60));
-    assert!(rig.seen("old").is_empty());
+}
+
+#[test]
+fn a_client_can_give_up_before_a_busy_proxy_has_read_its_request() {
+    assert_left_out_only_for_a_newer_write(|node| {
+        let mut client = node.rig.connect();
+        client.ask("PING", 1);
+        node.rig.while_paused(|| {
+            client.ask("SET k old", 0);
+            sleep(PATIENCE / 10);
+            drop(client);
+        });
+    });
+}
+
+#[test]
+fn a_client_can_give_up_with_its_close_still_on_its_machine() {
+    for patience in [PATIENCE * 2, Duration::from_millis(80)] {
+        assert_left_out_only_for_a_newer_write(|node| {
+            let mut client = node.waiting("SET k old");
+            client.0.set_write_timeout(patience);
+            let more = format!("SET k {}\r\n", "old".repeat(3000));
+            while client.0.write_all(more.as_bytes()).is_ok() {}
+        });
+    }
+}
+
+/// No master can tell whether these are late.
+#[test]
+fn no_message_or_setting_of_a_client_that_has_timed_out_is_sent() {
+    for last in ["PUBLISH news 1", "CONFIG SET disk-rate 1", "FUNCTION FLUSH"] {
+        for has_waited in [true, false] {
+            let (node, commands) = (
+                Node::new(Fault::Refuses),
+                format!("MULTI;SET k old;EXEC;{last}"),
+            );
+            match has_waited {
+                true => drop(node.waiting(&commands)),
+                false => node.close_at_once(&commands),
+            }
+            sleep(PATIENCE);
+            node.is_over.store(true, SeqCst);
+            sleep(PATIENCE);
+            let sent = node.rig.seen(last.split(' ').next().unwrap());
+            assert_eq!(sent.is_empty(), has_waited, "{last} {:?}", node.rig.seen("").iter().rev().take(9).map(|it| it.command.clone()).collect::<Vec<_>>());
+        }
+    }
 }
 
 /// A node that answers this command once the barrier is passed.
@@ -157,21 +194,6 @@ fn holding(command: &'static str) -> (Rig, Arc<Barrier>) {
         None
     });
     (rig, barrier)
-}
-
-#[test]
-fn a_client_that_resets_its_connection_after_a_short_wait_has_given_up() {
-    let (rig, barrier) = holding("GET k");
-    let mut client = rig.connect();
-    client.ask("GET k;SET k old", 0);
-    rig.await_request("GET k", 0);
-    sleep(PATIENCE / 20);
-    client.0.reset_on_close();
-    drop(client);
-    sleep(PATIENCE / 10);
-    barrier.wait();
-    assert!(await_clients(&rig, 0, 60));
-    assert!(rig.seen("old").is_empty());
 }
 
 #[test]
@@ -189,19 +211,6 @@ fn a_client_can_end_its_input_while_a_command_runs_alone() {
         let replies = std::io::read_to_string(client.0).unwrap();
         assert_eq!(replies, "+OK\r\n+OK\r\n");
     }
-}
-
-#[test]
-fn a_client_can_give_up_before_a_busy_proxy_has_read_its_request() {
-    let (rig, _) = with_outage();
-    let mut client = rig.connect();
-    client.ask("PING", 1);
-    rig.while_paused(|| {
-        client.ask("SET slow old", 0);
-        sleep(PATIENCE / 10);
-        drop(client);
-    });
-    assert!(await_clients(&rig, 0, 20), "its write goes on");
 }
 
 pub type TlsClient = StreamOwned<ClientConnection, Socket>;
@@ -223,7 +232,7 @@ pub fn with_tls(
         it.timeout *= 10;
         it.client_tls = Some(scatterback_runtime::tls::Acceptor::for_clients(&folder).unwrap());
     };
-    let rig = Rig::with(1, adjust, script);
+    let rig = Rig::real(adjust, script);
     std::fs::remove_dir_all(folder).unwrap();
     let mut roots = RootCertStore::empty();
     roots.add(identity.cert.der().clone()).unwrap();
@@ -242,50 +251,26 @@ pub fn with_tls(
 }
 
 #[test]
-fn the_farewell_of_tls_is_not_taken_for_a_last_request() {
-    use std::io::Write;
-    let (rig, connect) = with_tls("farewell", |it| {
-        it.command.contains("old").then(|| "-TRYAGAIN later".into())
+fn the_farewell_of_tls_does_not_date_the_last_request() {
+    let is_over = Arc::new(AtomicBool::new(false));
+    let is_ready = is_over.clone();
+    let (rig, connect) = with_tls("farewell", move |it| {
+        (it.command.contains("old") && !is_ready.load(SeqCst)).then(|| "-TRYAGAIN later".into())
     });
-    let mut client = connect(&rig);
+    let (mut client, node) = (connect(&rig), Node { rig, is_over });
     // Whatever is left unread would turn the close into a reset.
     client.write_all(b"PING\r\n").unwrap();
     std::io::Read::read_exact(&mut client, &mut [0; 7]).unwrap();
     client.write_all(b"SET k old\r\n").unwrap();
-    rig.await_request("old", 0);
+    node.rig.await_request("old", 0);
     sleep(PATIENCE / 20);
     client.conn.send_close_notify();
     client.flush().unwrap();
     drop(client);
-    assert!(await_clients(&rig, 0, 20), "its write goes on");
-}
-
-fn write_newer_value(rig: &Rig) -> Connection {
-    let mut newer = rig.connect();
-    newer.ask("SET k new", 0);
-    newer
-}
-
-/// The node answers `GET k` as soon as the client has left and its newer write has been acknowledged.
-fn assert_no_write_follows_a_newer_one(leave: impl FnOnce(&Rig)) {
-    let (rig, barrier) = holding("GET k");
-    leave(&rig);
-    assert_eq!(write_newer_value(&rig).read(1), "+OK");
-    barrier.wait();
-    assert!(await_clients(&rig, 0, 60));
-    assert!(rig.seen("old").is_empty(), "an older value has come back");
-}
-
-#[test]
-fn no_more_is_taken_from_a_client_that_has_given_up_just_before_an_outage_ends() {
-    for between in ["WATCH k".into(), ["PING"; 600].join(";")] {
-        assert_no_write_follows_a_newer_one(|rig| {
-            let mut client = rig.connect();
-            client.ask(&format!("GET k;{between};MULTI;SET k old;EXEC"), 0);
-            rig.await_request("GET k", 0);
-            sleep(PATIENCE);
-        });
-    }
+    node.write_elsewhere("SET k new");
+    node.is_over.store(true, SeqCst);
+    assert!(await_clients(&node.rig, 0, 20));
+    assert_eq!(node.rig.nodes.port.ask("GET k"), NEW);
 }
 
 #[test]
@@ -309,42 +294,6 @@ fn a_loader_that_has_hung_up_does_not_hold_up_the_other_keys_of_its_slot() {
     sleep(PATIENCE);
     let has_run = !rig.seen("other").is_empty();
     assert!(has_run, "it waits for all of the loader's input");
-}
-
-/// The client closes as soon as its first reply has come, after a long wait.
-/// Returns how often the proxy sends the write after that.
-fn attempts_after_a_late_reply() -> usize {
-    let (barrier, refusals) = (Arc::new(Barrier::default()), Arc::new(Barrier::default()));
-    let (passed, refused, is_first) = (barrier.clone(), refusals.clone(), AtomicBool::new(true));
-    let rig = Rig::new(1, move |it| {
-        (it.command == "GET k").then(|| passed.wait());
-        let is_refused = it.command.contains("old") && is_first.swap(false, SeqCst);
-        is_refused.then(|| {
-            refused.wait();
-            "-TRYAGAIN later".into()
-        })
-    });
-    let (mut client, mut other) = (rig.connect(), rig.connect());
-    client.ask("GET k;SET k old", 0);
-    rig.await_request("GET k", 0);
-    sleep(PATIENCE / 4);
-    barrier.wait();
-    client.peek();
-    rig.await_request("old", 0);
-    drop(client);
-    // The proxy has judged the close by the time that it answers.
-    (0..3).for_each(|_| drop(other.ask("PING", 1)));
-    refusals.wait();
-    assert!(await_clients(&rig, 1, 60));
-    rig.seen("old").len() - 1
-}
-
-#[test]
-fn a_client_that_closes_with_a_late_reply_unread_has_given_up() {
-    for _ in 0..3 {
-        let attempts = attempts_after_a_late_reply();
-        assert_eq!(attempts, 0, "its write was sent again");
-    }
 }
 
 pub fn half_close(mut client: Connection, commands: &str) -> Connection {

@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 pub const PATIENCE: Duration = Duration::from_millis(200);
 pub const NEW: &str = "$3 new";
 
-/// A node that holds back the requests with `old` in them, until its fault ends.
+/// A node that holds back the requests with `old` in them, until its fault ends. Those that end in `slow` take a while.
 pub struct Node {
     pub rig: Rig,
     pub is_over: Arc<AtomicBool>,
@@ -40,6 +40,7 @@ impl Node {
             adjust(it)
         };
         let rig = Rig::real(adjust, move |it| {
+            it.command.ends_with("slow").then(|| sleep(PATIENCE));
             while it.command.contains("old") && !is_ready.load(SeqCst) {
                 if fault == Fault::Refuses {
                     return Some("-TRYAGAIN later".into());
@@ -86,7 +87,7 @@ impl Node {
     }
 
     /// `newer` has sent its write. If that does not wait, it is answered before the fault ends.
-    fn assert_newer_value_stays(&self, mut newer: Connection) {
+    pub fn assert_newer_value_stays(&self, mut newer: Connection) {
         sleep(PATIENCE);
         self.is_over.store(true, SeqCst);
         assert_eq!(newer.read(1), "+OK");
@@ -94,7 +95,7 @@ impl Node {
         assert_eq!(self.finally("GET k"), NEW, "an older value has come back");
     }
 
-    fn write_newer_value(&self) -> Connection {
+    pub fn write_newer_value(&self) -> Connection {
         let mut newer = self.rig.connect();
         newer.ask("SET k new", 0);
         newer
@@ -323,15 +324,26 @@ fn nor_does_a_pipeline_whose_close_got_stuck_while_the_proxy_was_paused() {
 }
 
 #[test]
-fn a_trade_that_was_given_up_has_no_effect_if_any_of_its_keys_has_since_been_written() {
+fn a_trade_that_was_given_up_has_no_effect_if_any_of_its_keys_has_since_been_replaced() {
     for (newer, other) in [("k", "a"), ("a", "k")] {
         for fault in [Fault::Refuses, Fault::Delays] {
             let node = Node::new(fault);
             drop(node.waiting("MULTI;RPUSH k old;RPUSH a old;EXEC"));
-            node.write_elsewhere(&format!("RPUSH {newer} new"));
+            node.write_elsewhere(&format!("DEL {newer};RPUSH {newer} new"));
             assert_eq!(node.finally(&format!("LRANGE {newer} 0 -1")), "*1 $3 new");
             assert_eq!(node.finally(&format!("LLEN {other}")), ":0");
         }
+    }
+}
+
+#[test]
+fn but_it_runs_whole_if_others_have_only_added_to_them() {
+    for fault in [Fault::Refuses, Fault::Delays] {
+        let node = Node::new(fault);
+        drop(node.waiting("MULTI;RPUSH k old;RPUSH a old;EXEC"));
+        node.write_elsewhere("RPUSH k new;RPUSH a new");
+        let lists = ["LRANGE k 0 -1", "LRANGE a 0 -1"].map(|it| node.finally(it));
+        assert_eq!(lists, ["*2 $3 new $3 old"; 2]);
     }
 }
 
@@ -413,12 +425,15 @@ fn no_write_overtakes_those_of_a_client_whose_close_a_busy_proxy_has_yet_to_read
     node.assert_newer_value_stays(pooled);
 }
 
-/// What a client has left cannot be told from a loader's input, behind which a stranger waits. If that
-/// stranger then ends its input, it is like any client that does so after a wait.
+/// A script's undeclared keys are not waited for. The script is then left out, since it would undo the others.
 #[test]
-fn a_write_waits_for_input_that_has_not_been_taken_and_is_late_if_its_client_hangs_up_meanwhile() {
+fn a_write_waits_for_input_that_has_not_been_taken_and_runs_although_its_client_hangs_up_meanwhile()
+{
     let script = "EVAL \"return redis.call('SET', 'k', 'left')\" 0";
-    for left in ["WATCH k;MULTI;SET k left;EXEC", script] {
+    for (left, expected) in [
+        ("WATCH k;MULTI;SET k left;EXEC", "$6 left12"),
+        (script, "$2 12"),
+    ] {
         let node = Node::new(Fault::Refuses);
         node.close_at_once(&format!("CLIENT REPLY OFF;GET old;{left}"));
         let [mut patient, mut hasty] = ["APPEND k 1", "APPEND k 2"].map(|command| {
@@ -430,8 +445,9 @@ fn a_write_waits_for_input_that_has_not_been_taken_and_is_late_if_its_client_han
         hasty.0.shutdown(Shutdown::Write);
         sleep(PATIENCE);
         node.is_over.store(true, SeqCst);
-        assert_eq!(patient.read(1), ":5");
-        assert!(hasty.read(1).starts_with("-LATE"));
+        assert!(patient.read(1).starts_with(':') && hasty.read(1).starts_with(':'));
+        drop(patient);
+        assert_eq!(node.finally("GET k"), expected);
     }
 }
 
@@ -615,35 +631,37 @@ fn a_deep_pipeline_that_has_timed_out_behind_a_departed_client_replaces_no_newer
     assert_eq!(node.finally("GET k"), NEW);
 }
 
+/// If it reads on, it is there, and its write comes last with an answer that says so.
 #[test]
-fn a_departed_client_that_reads_late_loses_only_the_write_that_another_has_passed() {
-    let node = Node::with(Fault::Refuses, |it| it.buffer_bytes_max = 16 << 20);
-    node.rig.connect().ask("SETRANGE a 60000 v", 1);
-    let reads = ["GET a"; 400].join(";");
-    let stuck = half_close(
-        node.rig.connect(),
-        &format!("{reads};INCR {{k}}n;SET k 1;INCR n"),
-    );
-    node.rig.await_request("GET a", 0);
-    assert_eq!(node.write_newer_value().read(1), "+OK");
-    let replies = std::io::read_to_string(stuck.0).unwrap();
-    let last = Vec::from_iter(replies.lines().rev().take(3).map(|it| &it[..2]));
-    assert_eq!(last, [":1", "-U", ":1"]);
-    assert_eq!(node.finally("GET k"), NEW);
+fn a_departed_client_that_leaves_its_replies_unread_loses_only_the_write_that_another_has_passed() {
+    for (reads_on, expected) in [(false, "*3 $1 1 $3 new $1 1"), (true, "*3 $1 1 $1 1 $1 1")] {
+        let node = Node::with(Fault::Refuses, |it| it.buffer_bytes_max = 16 << 20);
+        node.rig.connect().ask("SETRANGE a 60000 v", 1);
+        let reads = ["GET a"; 400].join(";");
+        let stuck = half_close(
+            node.rig.connect(),
+            &format!("{reads};INCR {{k}}n;SET k 1;INCR n"),
+        );
+        node.rig.await_request("GET a", 0);
+        assert_eq!(node.write_newer_value().read(1), "+OK");
+        if reads_on {
+            let replies = std::io::read_to_string(stuck.0).unwrap();
+            assert!(replies.ends_with(":1\r\n+OK\r\n:1\r\n"));
+        } else {
+            drop(stuck);
+        }
+        assert_eq!(node.finally("MGET {k}n k n"), expected);
+    }
 }
 
 #[test]
-fn so_does_one_whose_script_without_keys_has_held_up_all_writes_in_an_outage() {
-    for (key, expected) in [("a", "$-1 :1 :1"), ("k", "$-1 -UNAVAILABLE")] {
+fn so_does_one_whose_script_without_keys_was_passed_in_an_outage() {
+    for (key, expected) in [("a", "*3 $3 new $1 1 $1 1"), ("k", "*3 $3 new $-1 $1 1")] {
         let node = Node::new(Fault::Refuses);
         let script = format!("EVAL \"return redis.call('APPEND', '{key}', 1)\" 0");
-        let mut departed = half_close(node.rig.connect(), &format!("GET old;{script};INCR n"));
-        node.rig.await_request("old", 0);
+        node.close_at_once(&format!("GET old;{script};INCR n"));
         assert_eq!(node.write_newer_value().read(1), "+OK");
-        node.is_over.store(true, SeqCst);
-        let replies = departed.read(3);
-        assert!(replies.starts_with(expected), "{replies}");
-        assert_eq!(node.finally("MGET k n"), "*2 $3 new $1 1");
+        assert_eq!(node.finally("MGET k a n"), expected);
     }
 }
 

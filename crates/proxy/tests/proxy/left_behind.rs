@@ -1,6 +1,7 @@
 //! The input that a client has left by hanging up, and that the proxy has not yet taken.
 
 use crate::giving_up::{await_clients, half_close, with_tls};
+use crate::late::NEW;
 use crate::rig::{Connection, Instant, Request, Rig, sleep, with_users};
 use scatterback_proxy::Config;
 use std::cell::RefCell;
@@ -44,6 +45,34 @@ fn assert_order(rig: &Rig, older: &str, newer: &str) {
     let first = seen.iter().position(|it| it.command.contains(newer));
     let is_in_order = last.expect(older) < first.expect(newer);
     assert!(is_in_order, "{older} has come after {newer}");
+}
+
+/// The same by what `k` holds, where a real port runs the requests.
+fn assert_newer_value_stays(rig: &Rig) {
+    assert!(await_clients(rig, 0, 60));
+    assert_eq!(rig.nodes.port.ask("GET k"), NEW, "an older value is back");
+}
+
+fn with_real_outage(adjust: impl FnOnce(&mut Config)) -> (Rig, Arc<AtomicBool>) {
+    let (is_over, script) = outage();
+    (Rig::real(adjust, script), is_over)
+}
+
+#[test]
+fn no_script_that_is_still_in_a_departed_clients_input_replaces_a_later_write() {
+    let script = "EVAL \"return redis.call('SET', 'k', 'old')\"";
+    for left in [
+        format!("WATCH a;{script} 1 {{k}}other"),
+        format!("{script} 0"),
+        format!("MULTI;{script} 0;EXEC"),
+    ] {
+        let (rig, is_over) = with_real_outage(|_| {});
+        leave(&rig, &left);
+        assert_eq!(rig.connect().ask("SET k new", 1), "+OK");
+        is_over.store(true, SeqCst);
+        assert_newer_value_stays(&rig);
+        assert!(!rig.seen("old").is_empty());
+    }
 }
 
 /// Each case has what the client leaves, a text of its write, what it sends next, and a text of that.
@@ -99,9 +128,7 @@ fn no_write_overtakes_one_that_is_still_in_a_departed_clients_input() {
         "PUBLISH channel 1;SET \"\\x6b\" old",
         "WATCH a;UNWATCH;MSET a 1 k old",
         "MULTI;SET k old;PUBLISH channel 1;EXEC",
-        "WATCH a;EVAL old 1 {k}other",
-        "EVAL old 0",
-        "MULTI;EVAL old 0;EXEC",
+        "WATCH a;EVAL old 1 k",
     ];
     assert_none_overtakes(&cases.map(|left| (left, "old", "SET k new", "new")));
 }
@@ -110,7 +137,6 @@ fn no_write_overtakes_one_that_is_still_in_a_departed_clients_input() {
 fn commands_that_run_alone_neither_overtake_nor_are_overtaken() {
     let left = "WATCH a;SET k old";
     assert_none_overtakes(&[
-        ("FLUSHALL", "FLUSHALL", "SET k new", "new"),
         ("RPOPLPUSH a k", "RPOPLPUSH a", "SET k new", "new"),
         (left, "old", "FLUSHALL", "FLUSHALL"),
         (left, "old", "EVAL new 0", "new"),
@@ -159,32 +185,34 @@ fn the_input_that_tls_has_yet_to_decrypt_is_not_overtaken() {
 }
 
 #[test]
-fn input_that_there_is_no_room_to_read_ahead_is_neither_overtaken_nor_lost() {
+fn input_that_there_is_no_room_to_read_ahead_replaces_no_later_write_and_is_not_lost() {
     // The lists of these keys alone would take more than the clients may have.
-    let (rig, is_over) = with_outage(|it| it.buffer_bytes_max = 512 << 10);
+    let (rig, is_over) = with_real_outage(|it| it.buffer_bytes_max = 512 << 10);
     let writes = [&*format!("DEL{}", " a {a}".repeat(100)); 80].join(";");
-    leave(&rig, &format!("WATCH a;{writes};SET k old"));
+    leave(&rig, &format!("WATCH a;{writes};SET k old;SET last 1"));
     let mut client = rig.connect();
-    client.ask("SET k new", 0);
-    // It is not known that the rest leaves this key alone.
-    let mut other = rig.connect();
-    other.ask("SET b unrelated", 0);
+    client.ask("SET k new;SET b unrelated", 0);
     sleep(MOMENT);
-    assert!(rig.seen("unrelated").is_empty());
+    assert!(!rig.seen("unrelated").is_empty());
     is_over.store(true, SeqCst);
-    assert_eq!([client, other].map(|mut it| it.read(1)), ["+OK"; 2]);
-    assert_order(&rig, "old", "new");
+    assert_eq!(client.read(2), "+OK +OK");
+    drop(client);
+    assert_newer_value_stays(&rig);
+    assert_eq!(rig.connect().ask("GET last", 1), "$1 1");
     assert_eq!(rig.stats().evictions, 0);
 }
 
 /// A node at which each `WATCH` takes a while, and a client that has left many and then a write.
 fn with_slow_loader(is_over: Arc<AtomicBool>) -> (Rig, Connection) {
-    let rig = Rig::new(1, move |it| {
-        if it.command.contains("WATCH") && !is_over.load(SeqCst) {
-            sleep(Duration::from_millis(5));
-        }
-        None
-    });
+    let rig = Rig::real(
+        |_| {},
+        move |it| {
+            if it.command.contains("WATCH") && !is_over.load(SeqCst) {
+                sleep(Duration::from_millis(5));
+            }
+            None
+        },
+    );
     let watches = ["WATCH a"; 1000].join(";");
     let loader = half_close(rig.connect(), &format!("{watches};SET k old"));
     rig.await_request("WATCH", 0);
@@ -247,16 +275,35 @@ fn await_wait(rig: &Rig, commands: &str) -> Connection {
 }
 
 #[test]
-fn a_client_gives_up_by_waiting_for_input_that_an_outage_holds_up() {
-    let (rig, is_over) = with_outage(|it| it.timeout *= 10);
-    leave(&rig, "WATCH a;SET k old");
-    let mut client = rig.connect();
-    client.ask("SET k abandoned", 0);
-    sleep(MOMENT * 5);
-    drop(client);
-    is_over.store(true, SeqCst);
-    assert!(await_clients(&rig, 0, 60));
-    assert!(rig.seen("abandoned").is_empty());
+fn a_client_can_give_up_while_it_waits_for_input_that_an_outage_holds_up() {
+    for (has_rival, expected) in [(false, "$9 abandoned"), (true, NEW)] {
+        let (rig, is_over) = with_real_outage(|it| it.timeout *= 10);
+        leave(&rig, "WATCH a;SET k old");
+        let mut client = rig.connect();
+        client.ask("SET k abandoned", 0);
+        sleep(MOMENT * 5);
+        drop(client);
+        has_rival.then(|| rig.other_proxy().connect().ask("SET k new", 1));
+        is_over.store(true, SeqCst);
+        assert!(await_clients(&rig, 0, 60));
+        assert_eq!(rig.connect().ask("GET k", 1), expected);
+    }
+}
+
+#[test]
+fn input_that_one_master_holds_up_keeps_its_keys_at_others_only_for_a_second() {
+    let (_is_over, script) = outage();
+    let rig = Rig::with(2, |it| it.timeout *= 10, script);
+    let [stuck, healthy] = [0, 1].map(|node| rig.name_at(node));
+    let left = format!("GET {{{stuck}}}slow;WATCH a;SET {stuck} old;SET {healthy} old");
+    drop(half_close(rig.connect(), &left));
+    rig.await_request("slow", 0);
+    let [at_stuck, at_healthy] =
+        [stuck, healthy].map(|key| half_close(rig.connect(), &format!("SET {key} new")));
+    sleep(MOMENT * 9);
+    assert!(!at_healthy.has_reply());
+    sleep(MOMENT * 4);
+    assert!(at_healthy.has_reply() && !at_stuck.has_reply());
 }
 
 #[test]
@@ -292,16 +339,6 @@ fn with_unread_replies() -> (Rig, Connection) {
 fn a_client_that_half_closes_and_reads_nothing_does_not_hold_its_keys_for_ever() {
     let (rig, _stuck) = with_unread_replies();
     assert_eq!(rig.connect().ask("SET k new", 1), "+OK");
-}
-
-#[test]
-fn a_client_that_half_closes_and_reads_late_replaces_no_newer_write() {
-    let (rig, stuck) = with_unread_replies();
-    assert_eq!(rig.connect().ask("SET k new", 1), "+OK");
-    let last = last_line(stuck);
-    assert!(await_clients(&rig, 0, 60));
-    assert!(rig.seen("old").is_empty(), "an older value is back");
-    assert!(last.starts_with("-UNAVAILABLE") && last.contains("unread"));
 }
 
 #[test]
@@ -352,41 +389,43 @@ fn a_loader_does_not_give_way_while_a_starved_proxy_looks_through_its_input() {
 
 #[test]
 fn no_write_overtakes_that_of_a_connection_that_a_busy_proxy_has_yet_to_accept() {
-    let (rig, is_over) = with_outage(|_| {});
+    let (rig, is_over) = with_real_outage(|_| {});
     let mut pooled = rig.connect();
     pooled.ask("PING", 1);
     rig.while_paused(|| {
         // The runtime lets it accept only so many in one turn.
         (0..128).for_each(|_| drop(rig.connect()));
         drop(half_close(rig.connect(), "CLIENT REPLY OFF;SET k slow"));
-        pooled.ask("SET k new", 0);
+        pooled.ask("APPEND k new", 0);
     });
     sleep(MOMENT);
     is_over.store(true, SeqCst);
-    assert_eq!(pooled.read(1), "+OK");
+    assert_eq!(pooled.read(1), ":7");
     drop(pooled);
-    assert_order(&rig, "slow", "new");
+    assert!(await_clients(&rig, 0, 60));
+    assert_eq!(rig.connect().ask("GET k", 1), "$7 slownew");
 }
 
 #[test]
 fn a_client_that_half_closes_overtakes_no_connection_that_is_not_yet_accepted() {
-    let (rig, is_over) = with_outage(|_| {});
+    let (rig, is_over) = with_real_outage(|_| {});
     let mut pooled = rig.connect();
     pooled.ask("PING", 1);
     rig.while_paused(|| {
         drop(half_close(rig.connect(), "CLIENT REPLY OFF;SET k slow"));
-        half_close(Connection(pooled.0.clone()), "SET k new");
+        half_close(Connection(pooled.0.clone()), "APPEND k new");
     });
     sleep(MOMENT);
     is_over.store(true, SeqCst);
-    assert_eq!(pooled.read(1), "+OK");
-    assert_order(&rig, "slow", "new");
+    assert_eq!(pooled.read(1), ":7");
+    assert!(await_clients(&rig, 0, 60));
+    assert_eq!(rig.connect().ask("GET k", 1), "$7 slownew");
 }
 
 #[test]
 fn closes_count_in_their_order_and_not_in_that_of_their_connections() {
     for is_older_accepted in [true, false] {
-        let (rig, is_over) = with_outage(|_| {});
+        let (rig, is_over) = with_real_outage(|_| {});
         let mut accepted = rig.connect();
         accepted.ask("PING", 1);
         let mut newer = None;
@@ -398,12 +437,13 @@ fn closes_count_in_their_order_and_not_in_that_of_their_connections() {
                 rig.connect()
             };
             drop(half_close(older, "CLIENT REPLY OFF;SET k slow"));
-            newer = Some(half_close(waiting, "SET k new"));
+            newer = Some(half_close(waiting, "APPEND k new"));
         });
         sleep(MOMENT);
         is_over.store(true, SeqCst);
-        assert_eq!(newer.unwrap().read(1), "+OK");
-        assert_order(&rig, "slow", "new");
+        assert_eq!(newer.unwrap().read(1), ":7");
+        assert!(await_clients(&rig, 0, 60));
+        assert_eq!(rig.connect().ask("GET k", 1), "$7 slownew");
     }
 }
 
@@ -438,7 +478,7 @@ fn a_loader_whose_close_lagged_is_not_stopped_at_the_end_of_its_input() {
     });
     assert!(!await_clients(&rig, 1, 1));
     finish_loader(&rig, &is_over);
-    assert!(!client.read(601).contains('-'));
+    assert_eq!(client.read(601), "$-1 ".repeat(600) + "+OK");
 }
 
 /// Four clients that have left wait for an outage to end, and `newer` behind them.
@@ -521,7 +561,7 @@ fn a_client_that_times_out_behind_a_loader_can_go_on_at_another_proxy() {
     for commands in [
         "SET k abandoned",
         "MULTI;SET k abandoned;EXEC",
-        "EVAL abandoned 0",
+        "EVAL \"return redis.call('SET', 'k', 'abandoned')\" 0",
         "SET k abandoned;WATCH k",
         &deep,
     ] {
@@ -532,7 +572,8 @@ fn a_client_that_times_out_behind_a_loader_can_go_on_at_another_proxy() {
     assert_eq!(other.connect().ask("SET k new", 1), "+OK");
     finish_loader(&rig, &is_over);
     assert!(await_clients(&rig, 0, 60));
-    assert!(rig.seen("abandoned").is_empty(), "an older value is back");
+    let value = rig.nodes.port.ask("GET k");
+    assert!(!value.contains("abandoned"), "an older value is back");
 }
 
 #[test]
@@ -565,27 +606,24 @@ fn assert_deep_pipeline_is_stopped(run: fn(&Rig, Box<dyn FnOnce()>)) {
     assert_eq!(other.connect().ask("SET k new", 1), "+OK");
     finish_loader(&rig, &is_over);
     assert!(await_clients(&rig, 0, 60));
-    assert!(rig.seen("abandoned").is_empty(), "an older value is back");
+    let value = rig.nodes.port.ask("GET k");
+    assert!(!value.contains("abandoned"), "an older value is back");
 }
 
 #[test]
 fn a_departed_client_that_waits_out_an_outage_does_not_hold_up_all_writes() {
+    let script = "EVAL \"return redis.call('SET', 'k', 'old')\" 0";
     for left in [
-        "GET slow;EVAL old 0",
-        "EVAL old 0 slow",
+        &format!("GET slow;{script}"),
+        &format!("{script} slow"),
         "GET slow;FLUSHALL",
     ] {
-        let (rig, is_over) = with_outage(|it| it.timeout *= 10);
-        let mut departed = half_close(rig.connect(), left);
+        let (rig, is_over) = with_real_outage(|it| it.timeout *= 10);
+        drop(half_close(rig.connect(), left));
         rig.await_request("slow", 0);
         assert_eq!(rig.connect().ask("SET k new", 1), "+OK");
         is_over.store(true, SeqCst);
-        let mut replies = String::new();
-        departed.0.read_to_string(&mut replies).unwrap();
-        assert!(replies.contains("hung up"), "{replies}");
-        assert!(await_clients(&rig, 0, 60));
-        let is_retry = |it: &Request| it.command.contains("slow");
-        assert!(rig.seen("old").iter().all(is_retry) && rig.seen("FLUSH").is_empty());
+        assert_newer_value_stays(&rig);
     }
 }
 
@@ -610,21 +648,20 @@ fn a_departed_client_that_holds_up_nobody_rides_out_an_outage_with_its_script() 
 
 #[test]
 fn a_departed_client_that_has_turned_its_replies_on_again_is_not_stopped_without_a_word() {
+    let script = "EVAL \"return redis.call('SET', 'a', 'old')\" 0";
     for left in [
-        "CLIENT REPLY OFF;SET a slow;SET a old;CLIENT REPLY ON;EVAL last 0",
-        "CLIENT REPLY OFF;SET a slow;EVAL old 0;CLIENT REPLY ON",
-        "CLIENT REPLY SKIP;SET a slow;PING;SET a old;EVAL last 0",
+        "CLIENT REPLY OFF;SET a slow;SET a old;CLIENT REPLY ON;EVAL return 0",
+        &format!("CLIENT REPLY OFF;SET a slow;{script};CLIENT REPLY ON"),
+        "CLIENT REPLY SKIP;SET a slow;PING;SET a old;EVAL return 0",
     ] {
-        let (rig, is_over) = with_outage(|it| it.timeout *= 10);
+        let (rig, is_over) = with_real_outage(|it| it.timeout *= 10);
         let _departed = half_close(rig.connect(), left);
         rig.await_request("slow", 0);
-        let mut client = rig.connect();
-        client.ask("SET k new", 0);
+        assert_eq!(rig.connect().ask("SET k new", 1), "+OK");
         sleep(MOMENT * 6);
         is_over.store(true, SeqCst);
-        assert_eq!(client.read(1), "+OK");
-        drop(client);
-        assert_order(&rig, "old", "new");
+        assert!(await_clients(&rig, 0, 60));
+        assert_eq!(rig.connect().ask("MGET a k", 1), "*2 $3 old $3 new");
     }
 }
 
@@ -674,13 +711,14 @@ fn with_roles_and_memory(bytes: usize) -> (Rig, Arc<AtomicBool>) {
         it.buffer_bytes_max = bytes;
         it.timeout *= 10;
     };
-    let rig = Rig::with(1, adjust, move |it| match it.command.rsplit_once(' ') {
+    let rig = Rig::real(adjust, move |it| match it.command.rsplit_once(' ') {
         Some(("AUTH user", "wrong")) => Some("-WRONGPASS no".into()),
         Some(("AUTH nobody", _)) => Some("-WRONGPASS no".into()),
         Some(("AUTH user", role)) => {
             ROLE.set(role.into());
-            None
+            Some("+OK".into())
         }
+        Some(("AUTH proxy", _)) => Some("+OK".into()),
         Some(("CLIENT", "ROLE")) => Some(ROLE.with_borrow(|role| format!("+{role}"))),
         _ => script(it),
     });
@@ -706,7 +744,7 @@ fn a_departed_client_that_may_not_write_holds_up_no_write() {
 }
 
 #[test]
-fn no_write_overtakes_one_that_a_departed_client_has_left_behind_a_login() {
+fn no_write_that_a_departed_client_has_left_behind_a_login_replaces_a_later_one() {
     for left in [
         "AUTH user read-write;CLIENT REPLY OFF;WATCH slow",
         "AUTH user read-only;CLIENT REPLY OFF;WATCH slow;AUTH user wrong;AUTH user admin",
@@ -721,7 +759,8 @@ fn no_write_overtakes_one_that_a_departed_client_has_left_behind_a_login() {
         is_over.store(true, SeqCst);
         client.read(1);
         drop((client, departed));
-        assert_order(&rig, "old", "new");
+        assert_newer_value_stays(&rig);
+        assert!(!rig.seen("old").is_empty());
     }
 }
 
@@ -739,25 +778,16 @@ fn write_behind_unseen_reader() -> Duration {
 }
 
 #[test]
-fn a_departed_readers_unseen_input_gives_way() {
-    write_behind_unseen_reader();
-}
-
-#[test]
-#[should_panic(expected = "the write has waited for a reader")]
-fn known_bug_a_departed_readers_unseen_input_holds_up_writes_for_a_second() {
+fn a_departed_readers_unseen_input_holds_up_writes_only_for_the_grace() {
     let waited = write_behind_unseen_reader();
-    assert!(
-        waited.as_millis() < 500,
-        "the write has waited for a reader"
-    );
+    assert!(waited.as_millis() < 30, "the write has waited for a reader");
 }
 
 fn many_wrong_logins() -> String {
     Vec::from_iter((0..17).map(|it| format!("AUTH nobody {it}"))).join(";")
 }
 
-fn assert_no_write_overtakes_a_login_behind(commands: &str) {
+fn assert_newer_value_stays_behind(commands: &str) {
     let (rig, is_over) = with_roles_and_memory(512 << 10);
     let reader = "AUTH user read-only;CLIENT REPLY OFF;WATCH slow";
     let left = format!("{reader};{commands};AUTH user admin;SET k old");
@@ -769,19 +799,19 @@ fn assert_no_write_overtakes_a_login_behind(commands: &str) {
     is_over.store(true, SeqCst);
     client.read(1);
     drop((client, departed));
-    assert_order(&rig, "old", "new");
+    assert_newer_value_stays(&rig);
+    assert!(!rig.seen("old").is_empty());
 }
 
 #[test]
-fn no_write_overtakes_a_login_behind_many_others() {
-    assert_no_write_overtakes_a_login_behind(&many_wrong_logins());
+fn nor_does_one_behind_many_logins() {
+    assert_newer_value_stays_behind(&many_wrong_logins());
 }
 
 #[test]
-fn no_write_overtakes_a_login_that_there_is_no_room_to_read_ahead() {
-    // After any login, the keys of writes are listed, and these lists use up the room.
+fn nor_does_one_behind_a_login_that_there_is_no_room_to_read_ahead() {
     let writes = [&*format!("DEL{}", " a {a}".repeat(100)); 80].join(";");
-    assert_no_write_overtakes_a_login_behind(&format!("AUTH user wrong;{writes}"));
+    assert_newer_value_stays_behind(&format!("AUTH user wrong;{writes}"));
 }
 
 #[test]

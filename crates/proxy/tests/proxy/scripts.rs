@@ -41,7 +41,7 @@ fn value_after(older: &str, newer: &str, goes_ahead: bool) -> String {
 }
 
 #[test]
-fn later_writes_to_any_key_wait_for_a_departed_clients_script() {
+fn a_departed_clients_script_replaces_no_later_write_to_any_key() {
     for older in [
         format!("{SET} 1 a k old"),
         format!("{SET} 2 a b k old"),
@@ -176,8 +176,7 @@ fn a_script_that_did_not_compile_does_not_exist() {
 }
 
 #[test]
-#[should_panic(expected = "the script is dropped")]
-fn known_bug_a_script_that_others_have_passed_is_dropped_after_many_unrelated_writes() {
+fn a_script_that_others_have_passed_runs_after_many_unrelated_writes() {
     let node = Node::new(Fault::Refuses);
     node.close_at_once(&format!("{SET} 1 a k old"));
     assert_eq!(node.rig.connect().ask("SET x 1", 1), "+OK");

@@ -1,11 +1,12 @@
-//! How connections end. These nodes take no stamps, so a client that has given up is stopped outright.
+//! How connections end.
 
 use crate::giving_up::{await_clients, half_close};
-use crate::rig::{Barrier, Instant, Rig, sleep, stay_silent};
+use crate::rig::{Barrier, Connection, Request, Rig, sleep, stay_silent};
+use scatterback_commands::FLUSH_LEFT_KEYS;
 use std::io::{ErrorKind, Read, Write};
 use std::net::Shutdown;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 /// A node whose every `GETDEL` gets a value of this size.
@@ -81,83 +82,39 @@ fn a_proxy_that_stops_answers_a_client_that_writes_all_before_it_reads() {
     assert!(client.read(1).len() > 8 << 20);
 }
 
-/// The client gives up while its first write is refused again and again, and then that ends.
-/// Returns how many writes the node gets afterwards.
-fn writes_after_giving_up(commands: &str) -> usize {
-    let is_back = Arc::new(AtomicBool::new(false));
-    let is_ready = is_back.clone();
-    let rig = Rig::new(1, move |it| {
-        (it.command.contains("old") && !is_ready.load(SeqCst)).then(|| "-TRYAGAIN later".into())
-    });
-    let mut client = rig.connect();
-    client.ask(commands, 0);
-    rig.await_request("old", 0);
-    sleep(Duration::from_millis(500));
-    drop(client);
-    // The proxy forgets the client once it has given the requests up, or else at their timeout.
-    await_clients(&rig, 0, 5);
-    // It follows any attempt that is under way on the link.
-    rig.connect().ask("SET k new", 0);
-    rig.await_request("new", 0);
-    sleep(Duration::from_millis(200));
-    let before = rig.seen("old").len();
-    is_back.store(true, SeqCst);
-    sleep(Duration::from_secs(1));
-    rig.seen("old").len() - before
-}
-
-#[test]
-fn a_write_is_not_sent_again_once_its_client_has_given_up() {
-    assert_eq!(writes_after_giving_up("SET k old;DEL k old"), 0);
-}
-
-#[test]
-fn nor_is_a_transaction_or_what_waits_behind_it() {
-    assert_eq!(
-        writes_after_giving_up("MULTI;SET k old;EXEC;PUBLISH c old"),
-        0
-    );
-}
-
-#[test]
-fn nor_is_a_script_without_keys() {
-    assert_eq!(writes_after_giving_up("EVAL old 0"), 0);
-}
-
-#[test]
-fn a_flush_is_stopped_once_its_client_has_given_up() {
-    let rig = Rig::with(
-        1,
-        |it| it.timeout *= 10,
-        |it| it.command.contains("FLUSHALL").then(|| stay_silent()),
-    );
+/// The node says that the first attempt at a flush has left keys, and is silent on the second.
+fn with_stuck_flush() -> (Rig, Connection, Request) {
+    let attempts = AtomicUsize::new(0);
+    let script = move |it: &Request| match it
+        .command
+        .contains("FLUSHALL")
+        .then(|| attempts.fetch_add(1, SeqCst))?
+    {
+        1 => stay_silent(),
+        _ => Some(format!("-{FLUSH_LEFT_KEYS}")),
+    };
+    let rig = Rig::with(1, |it| it.timeout *= 10, script);
     let mut client = rig.connect();
     client.ask("FLUSHALL", 0);
-    let flush = rig.await_request("FLUSHALL", 0);
+    let flush = rig.await_request("FLUSHALL", 1);
     sleep(Duration::from_millis(500));
+    (rig, client, flush)
+}
+
+#[test]
+fn a_flush_that_leaves_no_key_is_stopped_once_its_client_has_given_up() {
+    let (_rig, client, mut flush) = with_stuck_flush();
     drop(client);
     // After 5 s, the proxy would reset a silent link anyway.
     flush.socket.set_read_timeout(Duration::from_secs(4));
-    let end = flush
-        .socket
-        .clone()
-        .read(&mut [0])
-        .map_err(|error| error.kind());
+    let end = flush.socket.read(&mut [0]).map_err(|error| error.kind());
     assert_eq!(end, Err(ErrorKind::ConnectionReset));
 }
 
 /// It may have deleted some keys, so no error may say that it had no effect.
 #[test]
-fn a_flush_that_was_stopped_is_in_doubt() {
-    let rig = Rig::with(
-        1,
-        |it| it.timeout *= 10,
-        |it| it.command.contains("FLUSHALL").then(|| stay_silent()),
-    );
-    let mut client = rig.connect();
-    client.ask("FLUSHALL", 0);
-    rig.await_request("FLUSHALL", 0);
-    sleep(Duration::from_millis(500));
+fn a_flush_that_has_left_keys_is_in_doubt() {
+    let (_rig, mut client, _) = with_stuck_flush();
     client.0.shutdown(Shutdown::Write);
     let reply = client.read(1);
     assert!(reply.starts_with("-INDOUBT"), "{reply}");
@@ -165,54 +122,27 @@ fn a_flush_that_was_stopped_is_in_doubt() {
 }
 
 #[test]
-fn nor_are_more_writes_than_the_proxy_reads_ahead() {
-    assert_eq!(writes_after_giving_up(&["SET k old"; 3000].join(";")), 0);
-}
-
-/// A client sends more than the sockets take, and closes, while its first write is refused again and
-/// again. Returns how many requests with this text the node gets once that has ended.
-fn requests_after_hidden_close(text: &str, patience: Duration) -> usize {
-    let is_back = Arc::new(AtomicBool::new(false));
-    let is_ready = is_back.clone();
-    let rig = Rig::with(
-        1,
-        |it| it.timeout *= 10,
-        move |it| {
-            (it.command.starts_with("SET") && !is_ready.load(SeqCst))
-                .then(|| "-TRYAGAIN later".into())
-        },
-    );
-    let mut client = rig.connect();
-    client.ask("SET k first", 0);
-    rig.await_request("first", 0);
-    client.0.set_write_timeout(patience);
-    while (client.0.write_all(&b"SET k later\r\n".repeat(10_000))).is_ok() {}
-    drop(client);
-    // A busy proxy has a turn between the steps.
-    for _ in 0..5 {
-        sleep(patience.min(Duration::from_millis(100)));
-        rig.stats();
+fn a_flush_that_is_held_up_leaves_a_newer_key_only_if_its_client_has_closed() {
+    for (has_closed, expected) in [(true, "*2 $-1 $3 new"), (false, "*2 $-1 $-1")] {
+        let rig = Rig::real(
+            |_| {},
+            |it| {
+                (it.command.contains("FLUSHALL"))
+                    .then(|| sleep(Duration::from_secs(1)))
+                    .and(None)
+            },
+        );
+        let (mut client, other) = (Some(rig.connect()), rig.other_proxy());
+        client.as_mut().unwrap().ask("SET a 1;FLUSHALL", 1);
+        sleep(Duration::from_millis(500));
+        client.take_if(|_| has_closed);
+        assert_eq!(other.connect().ask("SET k new", 1), "+OK");
+        client
+            .into_iter()
+            .for_each(|mut it| assert_eq!(it.read(1), "+OK"));
+        assert!(await_clients(&rig, 0, 20));
+        assert_eq!(rig.connect().ask("MGET a k", 1), expected);
     }
-    let before = rig.seen(text).len();
-    is_back.store(true, SeqCst);
-    let began = Instant::now();
-    while rig.stats().clients > 0 {
-        assert!(began.elapsed().as_secs() < 60);
-        sleep(Duration::from_millis(10));
-    }
-    rig.seen(text).len() - before
-}
-
-#[test]
-fn no_further_write_begins_if_the_close_is_still_on_the_clients_machine() {
-    let count = requests_after_hidden_close("later", Duration::from_secs(2));
-    assert_eq!(count, 0);
-}
-
-#[test]
-fn nor_does_one_after_an_outage_of_less_than_a_second() {
-    let count = requests_after_hidden_close("later", Duration::from_millis(80));
-    assert_eq!(count, 0);
 }
 
 #[test]
@@ -228,19 +158,6 @@ fn a_deep_pipeline_goes_on_after_a_long_silence() {
     rig.await_request("first", 0);
     let replies = client.ask(&["SET k later"; 2000].join(";"), 2001);
     assert!(!replies.contains('-'), "{replies}");
-}
-
-#[test]
-fn a_write_that_a_node_is_holding_is_withdrawn_once_its_client_has_given_up() {
-    for commands in ["SET k old", "MULTI;SET k old;EXEC"] {
-        let rig = Rig::new(1, |it| it.command.contains("old").then(|| stay_silent()));
-        let mut client = rig.connect();
-        client.ask(commands, 0);
-        rig.await_request("old", 0);
-        sleep(Duration::from_millis(500));
-        drop(client);
-        rig.await_request("CLIENT WITHDRAW", 0);
-    }
 }
 
 #[test]

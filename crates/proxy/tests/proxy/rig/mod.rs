@@ -8,7 +8,7 @@ mod world;
 
 pub use nodes::{Layout, Request};
 pub use socket::Socket;
-pub use world::{Barrier, Instant, for_each, sleep, spawn};
+pub use world::{Barrier, Instant, sleep, spawn};
 
 use nodes::Nodes;
 use process::Process;
@@ -16,6 +16,7 @@ use scatterback_client::Login;
 use scatterback_proxy::{Access, Config, Stats};
 use scatterback_resp::frames::Scanner;
 use scatterback_resp::slot::{SLOT_COUNT, Slot};
+use std::cell::Cell;
 use std::io::{Read, Write};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -31,6 +32,33 @@ pub struct Rig {
 }
 
 pub struct Connection(pub Socket);
+
+/// Where a scene is set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Setting {
+    Usual,
+    /// The cluster is at feature level 8, which has no common clock and no dates in entries.
+    OldLevel,
+    /// The proxies' kernel dates no packet, like gVisor.
+    BlindKernel,
+}
+
+thread_local! {
+    pub static SETTING: Cell<Setting> = Cell::new(match std::env::var("SET").as_deref() { Ok("old") => Setting::OldLevel, Ok("blind") => Setting::BlindKernel, _ => Setting::Usual });
+}
+
+/// Runs each case in a world of its own.
+pub fn for_each<T: Send>(cases: impl IntoIterator<Item = T>, test: impl Fn(T) + Sync) {
+    let setting = SETTING.get();
+    for case in cases {
+        let run = || {
+            SETTING.set(setting);
+            test(case)
+        };
+        let result = std::thread::scope(|scope| scope.spawn(run).join());
+        result.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+    }
+}
 
 impl Rig {
     pub fn new(
@@ -109,11 +137,6 @@ impl Rig {
         socket.set_read_timeout(PATIENCE * 6);
         socket.set_write_timeout(PATIENCE * 6);
         Connection(socket)
-    }
-
-    /// Its kernel acts like gVisor from now on.
-    pub fn hide_dates(&self) {
-        self.proxy.hide_dates()
     }
 
     /// As by SIGTERM.

@@ -3,7 +3,7 @@
 use super::port::Port;
 use super::socket::Socket;
 use super::world::{sleep, spawn};
-use super::{read_more, stay_silent};
+use super::{SETTING, Setting, read_more, stay_silent};
 use scatterback_resp::parser::{Parsed, Parser};
 use scatterback_resp::slot::SLOT_COUNT;
 use std::io::{self, Write};
@@ -21,8 +21,6 @@ pub struct Layout {
     pub bystanders: usize,
     /// The port runs what the script lets pass. Otherwise that is answered with `+OK`.
     pub is_real: bool,
-    /// The cluster is at feature level 8, which has no common clock.
-    pub is_undated: bool,
     /// Replies are sent only when no further request has arrived, so a failure loses several.
     pub gathers_replies: bool,
 }
@@ -94,7 +92,7 @@ impl Nodes {
         Arc::new(Nodes {
             layout,
             script,
-            port: Port::start(layout.is_undated).into(),
+            port: Port::start(SETTING.get() == Setting::OldLevel).into(),
             map: Arc::default(),
             seen: Mutex::default(),
         })

@@ -3,6 +3,7 @@
 use super::nodes::Nodes;
 use super::socket::{Events, Handle, Socket};
 use super::world::{self, now};
+use super::{SETTING, Setting};
 use futures_util::future::BoxFuture;
 use scatterback_client::routing::{Network, Stream};
 use scatterback_protocol::Time;
@@ -60,7 +61,8 @@ thread_local! {
 impl Process {
     pub fn start(config: Config, nodes: Arc<Nodes>) -> Rc<Process> {
         count_panics();
-        let (events, sockets) = Default::default();
+        let (events, sockets): (Arc<Mutex<Events>>, _) = Default::default();
+        events.lock().unwrap().lacks_dates = SETTING.get() == Setting::BlindKernel;
         let machine = Arc::new(Machine {
             nodes,
             events,
@@ -119,10 +121,6 @@ impl Process {
         events.wakers.extend(queue.waker.take());
         (queue.watched_as.get().into_iter()).for_each(|id| events.report(id));
         client
-    }
-
-    pub fn hide_dates(&self) {
-        self.machine.events.lock().unwrap().lacks_dates = true;
     }
 
     pub fn stop(&self) {

@@ -152,14 +152,6 @@ pub fn adopt(process: &Rc<impl Process + 'static>) {
     PROCESSES.with_borrow_mut(|all| all.push(process));
 }
 
-/// Runs each case in a world of its own.
-pub fn for_each<T: Send>(cases: impl IntoIterator<Item = T>, test: impl Fn(T) + Sync) {
-    for case in cases {
-        let result = std::thread::scope(|scope| scope.spawn(|| test(case)).join());
-        result.unwrap_or_else(|panic| resume_unwind(panic));
-    }
-}
-
 fn member() -> Arc<Member> {
     let begin = || {
         let (driver, state) = (std::thread::current(), Mutex::default());
