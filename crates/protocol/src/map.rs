@@ -1,6 +1,7 @@
 //! The cluster map: who is a member, and who owns which slots. Every node has a recent copy.
 
 pub mod copysets;
+pub mod provenance;
 pub mod site;
 pub mod spelling;
 
@@ -44,6 +45,9 @@ pub struct Leader {
     /// 0.2.0 has none.
     #[n(2)]
     pub hash_secret: Option<[u64; 2]>,
+    /// What proxies know the cluster by. A coordinator that was given none takes it from the last.
+    #[n(3)]
+    pub cluster_name: Option<String>,
 }
 
 /// What a node says about itself.
@@ -73,6 +77,9 @@ pub struct Profile {
     #[n(8)]
     #[serde(skip)]
     pub boot_id: Option<u64>,
+    #[n(9)]
+    #[serde(skip)]
+    pub stamp: Option<provenance::Stamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
@@ -111,6 +118,9 @@ pub struct Member {
     #[n(20)]
     #[serde(skip)]
     pub load_time: Option<std::time::Duration>,
+    #[cbor(n(21), default)]
+    #[serde(skip)]
+    pub provenance: provenance::Provenance,
 }
 
 /// How far the cluster relies on a member's process. A restart clears it.
@@ -285,6 +295,10 @@ impl ClusterMap {
     /// See [`Leader::hash_secret`].
     pub fn hash_secret(&self) -> Option<[u64; 2]> {
         self.coordinator.as_ref()?.hash_secret
+    }
+
+    pub fn cluster_name(&self) -> Option<&str> {
+        self.coordinator.as_ref()?.cluster_name.as_deref()
     }
 
     /// In the order of their slots.
