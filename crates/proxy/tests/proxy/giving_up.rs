@@ -41,7 +41,7 @@ pub fn assert_left_out_only_for_a_newer_write(scene: impl Fn(&Node) + Sync) {
         let node = Node::new(Fault::Refuses);
         scene(&node);
         match rival {
-            0 => assert_eq!(node.finally("GETRANGE k 0 2"), "$3 old", "{:?}", node.rig.seen("").iter().rev().take(9).map(|it| it.command.clone()).collect::<Vec<_>>()),
+            0 => assert_eq!(node.finally("GETRANGE k 0 2"), "$3 old"),
             1 => node.assert_newer_value_stays(node.write_newer_value()),
             _ => {
                 node.write_elsewhere("SET k new");
@@ -180,7 +180,7 @@ fn no_message_or_setting_of_a_client_that_has_timed_out_is_sent() {
             node.is_over.store(true, SeqCst);
             sleep(PATIENCE);
             let sent = node.rig.seen(last.split(' ').next().unwrap());
-            assert_eq!(sent.is_empty(), has_waited, "{last} {:?}", node.rig.seen("").iter().rev().take(9).map(|it| it.command.clone()).collect::<Vec<_>>());
+            assert_eq!(sent.is_empty(), has_waited, "{last}");
         }
     }
 }

@@ -35,6 +35,7 @@ impl Port {
                 rig.clock.wall_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
                 rig.clock.now = Time(0) + now;
                 if open.insert(client) {
+                    rig.serve();
                     rig.clients.open(ClientId(client));
                 }
                 rig.send_bytes(client, &bytes);
