@@ -63,7 +63,7 @@ fn assert_of_timeouts(pipelines: &[&str]) {
 const SET_K: &str = "EVAL \"return redis.call('SET', 'k', 'old')\"";
 
 #[test]
-fn a_client_can_give_up_a_write_a_transaction_or_a_request_across_slots() {
+pub fn a_client_can_give_up_a_write_a_transaction_or_a_request_across_slots() {
     assert_of_timeouts(&[
         "SET k old",
         "SET k old;DEL k {k}old;SET k old",
@@ -129,7 +129,7 @@ fn a_client_can_give_up_straight_after_some_of_its_replies() {
 }
 
 #[test]
-fn a_client_can_reset_its_connection_after_a_short_wait() {
+pub fn a_client_can_reset_its_connection_after_a_short_wait() {
     assert_left_out_only_for_a_newer_write(|node| {
         let mut client = node.rig.connect();
         client.ask("GET {k}old;SET k old", 0);
@@ -152,7 +152,7 @@ fn a_client_can_give_up_before_a_busy_proxy_has_read_its_request() {
 }
 
 #[test]
-fn a_client_can_give_up_with_its_close_still_on_its_machine() {
+pub fn a_client_can_give_up_with_its_close_still_on_its_machine() {
     for patience in [PATIENCE * 2, Duration::from_millis(80)] {
         assert_left_out_only_for_a_newer_write(|node| {
             let mut client = node.waiting("SET k old");

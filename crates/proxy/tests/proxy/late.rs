@@ -115,7 +115,7 @@ pub fn once(seq: u64, command: &str) -> String {
 }
 
 #[test]
-fn no_kind_of_write_replaces_what_its_client_has_since_written_at_another_proxy() {
+pub fn no_kind_of_write_replaces_what_its_client_has_since_written_at_another_proxy() {
     let script = "\"return redis.call('SET', ARGV[1], ARGV[2])\"";
     let cases = [
         "SET k old".into(),
@@ -144,7 +144,7 @@ fn no_kind_of_write_replaces_what_its_client_has_since_written_at_another_proxy(
 }
 
 #[test]
-fn nor_does_one_whose_client_has_said_quit_or_whose_proxy_is_stopping() {
+pub fn nor_does_one_whose_client_has_said_quit_or_whose_proxy_is_stopping() {
     let node = Node::new(Fault::Refuses);
     node.waiting("SET k old").ask("QUIT", 0);
     sleep(PATIENCE / 10);
@@ -163,7 +163,7 @@ fn nor_does_one_whose_client_has_said_quit_or_whose_proxy_is_stopping() {
 }
 
 #[test]
-fn nor_does_one_whose_client_has_timed_out_while_the_proxy_was_paused() {
+pub fn nor_does_one_whose_client_has_timed_out_while_the_proxy_was_paused() {
     for is_accepted in [true, false] {
         let node = Node::new(Fault::Refuses);
         node.is_over.store(true, SeqCst);
@@ -182,7 +182,7 @@ fn nor_does_one_whose_client_has_timed_out_while_the_proxy_was_paused() {
 }
 
 #[test]
-fn nor_does_one_whose_client_closes_just_after_reading_a_late_reply() {
+pub fn nor_does_one_whose_client_closes_just_after_reading_a_late_reply() {
     let (has_read, is_over) = (
         Arc::new(AtomicBool::new(false)),
         Arc::new(AtomicBool::new(false)),
@@ -238,7 +238,7 @@ fn nor_does_one_that_has_been_late_twice_and_has_left_just_before_the_close() {
 
 /// Another's write reaches the node during each of its attempts.
 #[test]
-fn a_hot_key_does_not_starve_the_write_of_a_distant_proxy() {
+pub fn a_hot_key_does_not_starve_the_write_of_a_distant_proxy() {
     let rig = Rig::real(
         |_| {},
         |it| {
@@ -261,7 +261,7 @@ fn a_hot_key_does_not_starve_the_write_of_a_distant_proxy() {
 
 /// The transaction leaves the proxy when its client has waited long, and is then delayed.
 #[test]
-fn nor_does_a_watched_transaction_that_has_left_just_before_the_close() {
+pub fn nor_does_a_watched_transaction_that_has_left_just_before_the_close() {
     let is_over = Arc::new(AtomicBool::new(false));
     let is_ready = is_over.clone();
     let rig = Rig::real(
@@ -286,7 +286,7 @@ fn nor_does_a_watched_transaction_that_has_left_just_before_the_close() {
 }
 
 #[test]
-fn nor_does_one_whose_close_is_still_on_the_clients_machine() {
+pub fn nor_does_one_whose_close_is_still_on_the_clients_machine() {
     for commands in ["SET k old", "MULTI;SET k old;EXEC"] {
         let node = Node::new(Fault::Refuses);
         let mut client = node.waiting(commands);
@@ -298,7 +298,7 @@ fn nor_does_one_whose_close_is_still_on_the_clients_machine() {
 }
 
 #[test]
-fn nor_does_a_pipeline_whose_close_got_stuck_while_the_proxy_was_paused() {
+pub fn nor_does_a_pipeline_whose_close_got_stuck_while_the_proxy_was_paused() {
     for (first, ends_input) in [
         ("SET k later", false),
         ("SET k old", false),
@@ -324,7 +324,7 @@ fn nor_does_a_pipeline_whose_close_got_stuck_while_the_proxy_was_paused() {
 }
 
 #[test]
-fn a_trade_that_was_given_up_has_no_effect_if_any_of_its_keys_has_since_been_replaced() {
+pub fn a_trade_that_was_given_up_has_no_effect_if_any_of_its_keys_has_since_been_replaced() {
     for (newer, other) in [("k", "a"), ("a", "k")] {
         for fault in [Fault::Refuses, Fault::Delays] {
             let node = Node::new(fault);
@@ -368,7 +368,7 @@ fn a_departed_clients_trade_holds_up_only_the_keys_that_it_writes() {
 }
 
 #[test]
-fn no_write_overtakes_those_of_a_client_that_has_closed_at_once() {
+pub fn no_write_overtakes_those_of_a_client_that_has_closed_at_once() {
     let script = "EVAL \"return redis.call('SET', 'k', ARGV[1])\" 1 {k}other";
     let olders = [
         "SET k old".into(),
@@ -397,7 +397,7 @@ fn no_write_overtakes_those_of_a_client_that_has_closed_at_once() {
 }
 
 #[test]
-fn no_write_overtakes_those_of_a_client_that_has_closed_while_it_was_not_being_read() {
+pub fn no_write_overtakes_those_of_a_client_that_has_closed_while_it_was_not_being_read() {
     let deep = ["SET a 1"; 2000].join(";");
     for (rest, is_pooled) in [("WATCH a", false), (&deep, false), (&deep, true)] {
         let node = Node::new(Fault::Refuses);
@@ -411,7 +411,7 @@ fn no_write_overtakes_those_of_a_client_that_has_closed_while_it_was_not_being_r
 }
 
 #[test]
-fn no_write_overtakes_those_of_a_client_whose_close_a_busy_proxy_has_yet_to_read() {
+pub fn no_write_overtakes_those_of_a_client_whose_close_a_busy_proxy_has_yet_to_read() {
     let node = Node::new(Fault::Refuses);
     let mut pooled = node.rig.connect();
     pooled.ask("PING", 1);
@@ -467,7 +467,7 @@ fn a_crowd_that_has_left_keeps_its_order_loses_no_write_and_holds_up_no_other_ke
 
 /// All of the crowd is on its way when the node comes to the write that it refuses.
 #[test]
-fn nor_does_a_refusal_of_one_of_them_change_that_order() {
+pub fn nor_does_a_refusal_of_one_of_them_change_that_order() {
     for refused in ["SET k old", "APPEND k 0", "APPEND k 5"] {
         let is_over = Arc::new(AtomicBool::new(false));
         let is_ready = is_over.clone();
@@ -666,7 +666,7 @@ fn so_does_one_whose_script_without_keys_was_passed_in_an_outage() {
 }
 
 #[test]
-fn a_client_that_is_still_connected_is_never_refused() {
+pub fn a_client_that_is_still_connected_is_never_refused() {
     for is_full in [false, true] {
         let node = Node::new(Fault::Delays);
         let mut client = node.waiting("SET k old");
@@ -708,7 +708,7 @@ fn clients_that_time_out_in_a_long_outage_do_not_take_every_seat() {
 }
 
 #[test]
-fn a_worker_that_has_timed_out_takes_no_later_job() {
+pub fn a_worker_that_has_timed_out_takes_no_later_job() {
     for command in [
         "LPOP old",
         "LMOVE old taken LEFT RIGHT",
@@ -730,7 +730,7 @@ fn set_large(client: &mut Connection, word: &str) {
 }
 
 #[test]
-fn a_large_value_that_was_given_up_at_a_paused_proxy_replaces_no_newer_one() {
+pub fn a_large_value_that_was_given_up_at_a_paused_proxy_replaces_no_newer_one() {
     let node = Node::new(Fault::Refuses);
     let mut client = node.rig.connect();
     client.ask("SET k first", 1);

@@ -33,7 +33,7 @@ fn close_at_once_and_go_on(cases: &[[&str; 4]]) {
 }
 
 #[test]
-fn a_client_that_has_closed_at_once_can_go_on_at_another_proxy() {
+pub fn a_client_that_has_closed_at_once_can_go_on_at_another_proxy() {
     let script = "EVAL \"return redis.call('SET', 'k', 'old')\" 0";
     close_at_once_and_go_on(&[
         ["SET k old", "SET k new", "GET k", NEW],
@@ -90,7 +90,7 @@ fn it_loses_no_write_that_undoes_nothing() {
 }
 
 #[test]
-fn a_wait_that_a_paused_proxy_cannot_see_lets_no_write_replace_a_newer_one() {
+pub fn a_wait_that_a_paused_proxy_cannot_see_lets_no_write_replace_a_newer_one() {
     for says_quit in [true, false] {
         let (node, mut client) = healthy();
         node.rig.while_paused(|| {
@@ -142,7 +142,7 @@ fn accepted_locally(node: &Node) -> Socket {
 }
 
 #[test]
-fn nor_does_one_on_a_unix_socket_and_its_uncontested_write_runs() {
+pub fn nor_does_one_on_a_unix_socket_and_its_uncontested_write_runs() {
     for is_accepted in [true, false] {
         let (node, _) = healthy();
         let client = is_accepted.then(|| accepted_locally(&node));
@@ -159,7 +159,7 @@ fn nor_does_one_on_a_unix_socket_and_its_uncontested_write_runs() {
 }
 
 #[test]
-fn nor_does_a_waiting_write_whose_unix_socket_closes_during_a_pause() {
+pub fn nor_does_a_waiting_write_whose_unix_socket_closes_during_a_pause() {
     let node = Node::new(Fault::Refuses);
     let mut client = accepted_locally(&node);
     client.write_all(b"SET k old\r\n").unwrap();
@@ -175,7 +175,7 @@ fn nor_does_a_waiting_write_whose_unix_socket_closes_during_a_pause() {
 }
 
 #[test]
-fn an_uncontested_write_whose_client_closes_at_a_paused_proxy_runs() {
+pub fn an_uncontested_write_whose_client_closes_at_a_paused_proxy_runs() {
     for is_proxy_new in [true, false] {
         let node = Node::new(Fault::Refuses);
         let first = if is_proxy_new { "PING" } else { "SET a 1" };
@@ -218,7 +218,7 @@ fn a_large_value_whose_end_comes_after_the_pause_replaces_no_newer_one() {
 
 /// The test sends the last packets by hand, as the machine of a client that has closed would.
 #[test]
-fn what_reaches_a_full_socket_during_a_pause_is_no_sign_of_its_client() {
+pub fn what_reaches_a_full_socket_during_a_pause_is_no_sign_of_its_client() {
     for ends_in_pause in [false, true] {
         let (node, mut client) = healthy();
         let value = "old".repeat(23_000);
@@ -338,7 +338,7 @@ fn an_unread_write_on_a_paused_proxys_unix_socket_counts_from_before_the_pause()
 }
 
 #[test]
-fn a_client_that_closes_without_reading_has_all_of_its_pipeline_run() {
+pub fn a_client_that_closes_without_reading_has_all_of_its_pipeline_run() {
     let (node, _) = healthy();
     let mut client = accepted_locally(&node);
     let requests = format!("PING\r\n{}SET k new\r\n", "SET a 1\r\n".repeat(2000));

@@ -8,7 +8,7 @@ mod world;
 
 pub use nodes::{Layout, Request};
 pub use socket::Socket;
-pub use world::{Barrier, Instant, sleep, spawn};
+pub use world::{Barrier, Instant, now, sleep, spawn};
 
 use nodes::Nodes;
 use process::Process;
@@ -44,7 +44,7 @@ pub enum Setting {
 }
 
 thread_local! {
-    pub static SETTING: Cell<Setting> = Cell::new(match std::env::var("SET").as_deref() { Ok("old") => Setting::OldLevel, Ok("blind") => Setting::BlindKernel, _ => Setting::Usual });
+    pub static SETTING: Cell<Setting> = const { Cell::new(Setting::Usual) };
 }
 
 /// Runs each case in a world of its own.
