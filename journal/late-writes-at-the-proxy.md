@@ -2,7 +2,7 @@
 
 A client sends a write, gives up, closes, and writes the key again. The first write must not run last.
 
-[A later entry](late-repeats.md) replaces the grace for repeats, the crowd of four and the dismissal of those who hold up others.
+[A later entry](late-repeats.md) replaces the grace for repeats, the crowd of four and the dismissal of those who hold up others. [Dates](the-proxy-as-a-door.md) replace the vouching.
 
 ## The problem
 

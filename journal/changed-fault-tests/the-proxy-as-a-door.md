@@ -1,0 +1,26 @@
+# The proxy's tests, for dates and virtual time
+
+All of them now run [on virtual time](../virtual-time-at-the-proxy.md), with the same waits and limits. The loops that repeated a scene until it came about are gone, so each must pass at once.
+
+## The rule has changed
+
+A closed client's write [now runs unless it would undo a newer one](../the-proxy-as-a-door.md). Scenes that checked what a scripted node was *sent* now check what the real port's keys *hold*.
+
+| tests | before | now |
+|---|---|---|
+| In `giving_up` and `stopping`, those in which a client has given up: a write, a transaction, `MSET`, a script, `WATCH`, input not yet taken, a late reply, a reset, a stuck close | Nothing more is sent. | `a_client_can_give_up_…` play each with no rival, a rival at the same proxy and one at another. The write must run in the first, and the newer value stay in the others. |
+| In `left_behind`, those with a script, a flush, a login or input that does not fit | Later writes are sent after them. | Later writes wait 20 ms, and their values stay. |
+| `no_write_overtakes_those_of_a_client_that_hung_up_too_soon_to_have_given_up` | The order of sending. | `…that_has_closed_and_retried`: the value shows the order. |
+| `a_trade_that_was_given_up_has_no_effect_if_any_of_its_keys_has_since_been_written` | Any write stops it. | An overwrite does, and a twin shows that an addition does not. |
+| `a_write_waits_for_input_that_has_not_been_taken_and_is_late_if_its_client_hangs_up_meanwhile` | The waiting `APPEND` is refused. | It runs, in its place. |
+| `a_client_that_half_closes_and_reads_late_replaces_no_newer_write`, `a_departed_client_that_reads_late_loses_only_the_write_that_another_has_passed` | The write is refused. | So it is if the client never reads. One that reads on is there, so its write runs last and says so. |
+| `a_flush_is_stopped_once_its_client_has_given_up`, `a_flush_that_was_stopped_is_in_doubt` | Its link is reset. | That holds for the second pass. The first must leave the newer key. |
+| The loaders in `yielding` | An `APPEND` is dropped for any write. | The rival is a `SET`, since two additions both stand. |
+| `a_write_that_a_node_is_holding_is_withdrawn_once_its_client_has_given_up`, and the port's `a_held_write_that_is_withdrawn_does_not_run` | `CLIENT WITHDRAW` | Removed with it. `no_kind_of_write_replaces_…` has a write that is held on its way. |
+| Five known bugs | They had to fail. | They must pass. The one on a paused proxy's Unix socket keeps its outcome, which is now a stated limit. |
+| The simulator's `proxies` | Every write appends, and none that was given up may run after a later one. | Half of them overwrite. None may run after a later one unless both append, and each that is left out must have a later rival. |
+
+## Levels below 8
+
+Removed with their code: five tests in which an older proxy has left a move, three in which the level has just been raised, `a_part_that_is_refused_is_tried_again_if_another_part_was_applied` and `a_script_whose_slot_may_vary_runs_without_once_and_is_never_repeated`.
+`a_proxy_takes_no_client_until_a_node_has_told_it_the_level` now shows that it need not wait. `a_watch_that_is_lost_is_not_renewed` looks for the token in place of a second `WATCH`.
