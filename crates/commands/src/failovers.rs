@@ -23,19 +23,19 @@ pub struct Failovers {
     /// The last slot of each range, with its owner in the last map in which all had one.
     owners: Vec<(Slot, LogId, Addr)>,
     /// That of the newest assignment which it made. All nodes give the same, so a client acts once.
-    id: u64,
+    id: u32,
     /// One of the heirs, and its slots.
     heir: Option<(Addr, SlotRange)>,
 }
 
 /// From now on, the connection is told of each failover, or of none.
 pub fn subscribe(request: &mut Request, is_on: bool) {
-    request.session.last_failover = is_on.then(|| refresh(request).into());
+    request.session.last_failover = is_on.then(|| refresh(request));
 }
 
 /// Puts any news ahead of the reply that has just been written.
 pub fn announce(request: &mut Request) {
-    if let Some(&told) = request.session.last_failover.as_deref()
+    if let Some(told) = request.session.last_failover
         && request.reply.resp3
         && refresh(request) != told
         && let Some((heir, slots)) = request.shared.failovers.heir
@@ -50,16 +50,16 @@ pub fn announce(request: &mut Request) {
         push.resp3 = true;
         push.push(3);
         push.bulk("SMIGRATED");
-        push.integer(id);
+        push.integer(u64::from(id));
         push.array(1);
         let slots = format!("{}-{}", slots.first.index(), slots.last.index());
         push.bulks(&[old.to_string(), heir.to_string(), slots]);
-        request.session.last_failover = Some(id.into());
+        request.session.last_failover = Some(id);
         request.reply.prepend(&push.bytes);
     }
 }
 
-fn refresh(request: &mut Request) -> u64 {
+fn refresh(request: &mut Request) -> u32 {
     let failovers = &mut request.shared.failovers;
     if let Some(map) = request.host.map()
         && failovers.map_version.replace(map.version) != Some(map.version)
@@ -85,7 +85,7 @@ impl Failovers {
                 && map.master_of(log).is_none()
             {
                 heir = Some((addr, slots));
-                id = id.max(assignment.id.0.into());
+                id = id.max(assignment.id.0);
             }
         }
         (self.owners, self.id, self.heir) = (owners, id, heir);

@@ -3,6 +3,7 @@
 use crate::arguments::{Args, Keyword};
 use crate::blocking::{self, Attempt};
 use crate::claims::{Remover, is_removed_from, removal_by};
+use crate::departed::Wanted;
 use crate::failovers;
 use crate::families::{auth, channels, transactions};
 use crate::host::{Access, Host, Writes};
@@ -62,8 +63,6 @@ pub struct Standing<'a> {
     pub sent_by: Option<Time>,
     /// The stamp has come with the request, so its sender is to be told if it is late.
     pub is_forwarded: bool,
-    /// When the last reply was sent that its client has acknowledged since it hung up.
-    pub taken_at: Time,
     /// Its writes wait for the departed clients with lower numbers.
     pub number: u64,
     /// Of the earlier requests on its connection.
@@ -78,7 +77,6 @@ impl Default for Standing<'_> {
             is_hasty: false,
             sent_by: None,
             is_forwarded: false,
-            taken_at: Time(0),
             number: 0,
             refusals: None,
         }
@@ -566,7 +564,7 @@ impl<'a> Request<'a> {
             return Ok(());
         }
         if !(self.shared.waiters).has_offered_to(self.session.origin.client) {
-            self.await_turn(Some(slot))?;
+            self.await_turn(Wanted::Keys(slot))?;
         }
         let (stamp, now) = (&timed.stamp, self.clock.now);
         let written = &mut self.shared.written;
@@ -586,16 +584,17 @@ impl<'a> Request<'a> {
     }
 
     #[inline]
-    pub(crate) fn await_turn(&mut self, slot: Option<Slot>) -> Outcome {
+    pub(crate) fn await_turn(&mut self, wanted: Wanted) -> Outcome {
         (self.standing.refusals).map_or(Ok(()), Refusals::admit_write)?;
         let (departed, number) = (&mut self.shared.departed, self.standing.number);
-        let cause = match departed.ahead_of(number, slot) {
-            None => return Ok(()),
-            Some(_) if Mutant::OvertakeDeparted.is_on() => return Ok(()),
-            Some(cause) => cause,
-        };
+        let cause =
+            match departed.ahead_of(number, (wanted, &self.shared.written.named), self.clock.now) {
+                None => return Ok(()),
+                Some(_) if Mutant::OvertakeDeparted.is_on() => return Ok(()),
+                Some(cause) => cause,
+            };
         departed.add_waiter(number, self.session.origin.client);
-        Err(Stop::Held(slot.unwrap_or_default(), cause))
+        Err(Stop::Held(wanted.slot().unwrap_or_default(), cause))
     }
 
     /// A write waits for the older jobs that have its keys, and breaks the younger

@@ -160,14 +160,16 @@ pub fn read_with_arrival(
     receive(socket, Some(buffer), last)
 }
 
-/// The arrival of a socket's last data, read or not. `last` is that of what was last read. Like a read, this takes
-/// the error of a socket that has failed.
-pub fn last_arrival(socket: RawFd, mut last: Arrival) -> Arrival {
-    let _ = receive::<u8>(socket, None, &mut last);
-    last
+/// The arrival of the last byte that is unread, if any. Like a read, this takes the error of a socket that has failed.
+pub fn peek_arrival(socket: RawFd) -> io::Result<Arrival> {
+    let mut last = Arrival::default();
+    match receive::<u8>(socket, None, &mut last) {
+        Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
+        _ => Ok(last),
+    }
 }
 
-/// Like [`read_with_arrival`], for room that has never been written.
+/// As [`read_with_arrival`], for room that has never been written.
 pub fn read_spare_with_arrival(
     socket: RawFd,
     room: &mut [MaybeUninit<u8>],

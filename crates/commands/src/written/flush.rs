@@ -1,6 +1,7 @@
 //! A flush goes by the rule key by key. For the keys that are absent, it raises the date watermark.
 
 use super::{Class, Timed, Verdict, admission};
+use crate::departed::Wanted;
 use crate::host::Writes;
 use crate::outcome::{Cause, Outcome, Stop};
 use crate::request::Request;
@@ -19,7 +20,7 @@ pub fn admit_step(request: &mut Request) -> Outcome<Option<Timed>> {
         false => session.has_hung_up && session.fence.is_none() && timed.stamp.undated.is_none(),
     };
     if session.flush_cursor.is_none() {
-        request.await_turn(None)?;
+        request.await_turn(Wanted::All)?;
         let until = timed.since.max(timed.deadline);
         if !spares
             && !timed.stamp.is_repeat

@@ -222,7 +222,7 @@ fn a_trade_overtakes_no_write_of_a_client_that_has_hung_up() {
         let rig = &mut late::rig();
         let left = "INCR c\r\n".repeat(3000) + "RPUSH b left\r\n";
         rig.clients.receive(ClientId(1), left.as_bytes());
-        rig.hang_up(1, 0, true);
+        rig.hang_up(1, true);
         rig.clients.end_input(ClientId(1));
         let early = ask(rig, 2, PUSHES);
         rig.wait_ms(5);
