@@ -6,11 +6,13 @@ The order is not shared, since the node's line is by slots and the proxy's by ke
 
 ## Input without a date
 
-A Unix socket has none, nor has any socket under gVisor. Release 0.5.0 only warned. Refusing to start would shut out a common sandbox.
+A Unix socket has none, nor has any socket under gVisor. Release 0.5.0 only warned. Refusing to start for that alone would shut out a common sandbox.
 
 - *The date of the read* lets a write that has lain in the socket during a pause replace a newer one.
 - *The date of the last empty poll, always,* makes every write after a stall late once.
 - **Chosen:** the date of the read, once a later poll has shown no close, and otherwise that of the last poll before the close. It costs a poll for each read, only on such sockets, and an idle proxy polls every 5 ms.
+
+That needs `POLLRDHUP`. We took it for granted, and under the gVisor of 2022, which lacks it, 50 of 50 newer values were still replaced. There a proxy or node refuses to start. A gVisor that has it is known to us only as the tests' fake.
 
 What remains errs toward leaving an unread write out. Under gVisor, two TCP clients that both hang up during one pause cannot be put in order if one is not yet accepted.
 Making each late for the other would lose the newer write of every client that connects, writes and closes, so they go in the order of connection.

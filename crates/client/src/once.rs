@@ -38,10 +38,8 @@ pub struct Ticket {
     /// The write is not to run any more. The node is asked what became of it instead, and answers
     /// with an array: of the saved reply, or of nothing if the write has not run and never will.
     pub is_settling: bool,
-    /// For the next attempt: until when the write's sender vouches for its client.
+    /// For the next attempt.
     pub stamp: Option<Stamp>,
-    /// The same for the Rust client.
-    pub dated: Option<scatterback_protocol::stamp::Stamp>,
     /// The four words of a `ONCE` that a proxy's client has chosen, in place of this sender's.
     given: Option<Box<[Vec<u8>; 4]>>,
 }
@@ -117,7 +115,6 @@ impl Senders {
             seq,
             sent_ms,
             is_settling: false,
-            dated: None,
             stamp: None,
             given: None,
         }
@@ -240,9 +237,6 @@ impl Ticket {
         let acked = if self.is_settling { b"SETTLE" } else { acked };
         let mut time = SmallVec::<[u8; 64]>::from_slice(sent_ms);
         if let Some(stamp) = &self.stamp {
-            stamp.encode(|bytes| time.extend_from_slice(bytes));
-        }
-        if let Some(stamp) = &self.dated {
             stamp.encode(|bytes| time.extend_from_slice(bytes));
         }
         command.encode_after(&[b"ONCE", name, seq, acked, &time], wire);

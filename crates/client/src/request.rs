@@ -236,7 +236,7 @@ impl<'a> Request<'a> {
     /// Dates the next attempt, if it is a write.
     pub fn stamp(&mut self, map: &Map) {
         if let Some(ticket) = &mut self.attempts.ticket {
-            ticket.dated = (!ticket.is_settling)
+            ticket.stamp = (!ticket.is_settling)
                 .then(|| self.dating.next(&map.door))
                 .flatten();
         }

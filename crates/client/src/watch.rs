@@ -90,7 +90,7 @@ impl<'a> Watch<'a> {
         }
         // It cannot be repeated, and its watch already keeps it from undoing a write of those keys.
         exec.stamp(self.map);
-        if let Some(stamp) = (exec.attempts.ticket.as_mut()).and_then(|it| it.dated.as_mut()) {
+        if let Some(stamp) = (exec.attempts.ticket.as_mut()).and_then(|it| it.stamp.as_mut()) {
             stamp.seen = stamp.deadline;
         }
         let outcome = exec

@@ -8,7 +8,7 @@ use scatterback_commands::families::once::PREFIX_ARGS;
 use scatterback_commands::score;
 use scatterback_keyspace::read_ahead::Wanted;
 use scatterback_protocol::Time;
-use scatterback_protocol::late::READ_ON_BYTES;
+use scatterback_protocol::door::READ_ON_BYTES;
 use scatterback_resp::parser::{Malformed, Parsed, Parser};
 use std::collections::VecDeque;
 use std::ops::Range;

@@ -11,10 +11,13 @@
 //! All times are on the door's own clock.
 
 use crate::Time;
-pub use crate::late::{FULL_BYTES, READ_ON_BYTES, Socket};
 use crate::stamp::GRACE;
 use std::time::Duration;
 
+/// A socket with so much unread input may have had no room for the client's close.
+pub const FULL_BYTES: usize = 32 << 10;
+/// A close is behind at most the buffers of two sockets, so reading this much further finds it.
+pub const READ_ON_BYTES: usize = 16 << 20;
 /// What a full socket has held back on the client's machine comes within this time of there being room.
 const UNDER_WAY: Duration = Duration::from_millis(10);
 /// TCP sends a dropped packet again after this time, and then after as long as it has tried in vain.
@@ -30,6 +33,17 @@ pub struct Sighting {
     pub has_unacknowledged: bool,
     /// A close would have shown as a reset. That is so on a Unix socket, and while replies wait for room.
     pub is_reading: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Socket {
+    #[default]
+    Open,
+    /// It seems open, but a close may be waiting for room, on the client's machine.
+    Full,
+    /// The client sends nothing more. It may have gone, or may still read.
+    HungUp,
+    Reset,
 }
 
 /// One read from a client's socket.

@@ -1,13 +1,7 @@
-//! When a client's last data reached this machine, which gives its close a place among the others
-//! (rule: no-late-writes).
-//!
-//! The kernel does not tell when a connection was closed, and epoll knows nothing of those that wait to be
-//! accepted. But a client's newer write comes after its close, so the dates of the last data will do.
+//! When a client's data reached this machine, which dates its writes (rule: no-late-writes).
 
 use crate::clock;
-use crate::sys::tcp_info;
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{GRACE, earlier};
 use std::collections::VecDeque;
 use std::io;
 use std::mem::MaybeUninit;
@@ -83,52 +77,6 @@ impl Almanac {
             (date + slack >= began.max(after) && date <= ended + slack).then_some(date)
         });
         candidates.min().map_or(after, |it| it.max(after).min(now))
-    }
-}
-
-/// Puts the kernel's dates on the monotonic clock, also across a step of the wall clock.
-pub struct Calendar {
-    /// By how much the wall clock is ahead, and was before its last step.
-    leads: [u64; 2],
-}
-
-impl Default for Calendar {
-    fn default() -> Calendar {
-        Calendar {
-            leads: [lead_of_wall_clock(); 2],
-        }
-    }
-}
-
-impl Calendar {
-    /// A time between a socket's last data and its close. `last` is the arrival of what was last read.
-    /// Like a read, this takes the error of a socket that has failed.
-    pub fn date_close(&mut self, socket: RawFd, mut last: Arrival) -> io::Result<Time> {
-        match receive::<u8>(socket, None, &mut last) {
-            Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
-            _ => self.follow(lead_of_wall_clock()),
-        }
-        let (before, info, now) = (clock::now(), tcp_info(socket), clock::now());
-        let by_ticks = (
-            earlier(before, info.since_data),
-            earlier(now, info.since_packet.min(info.since_data)),
-        );
-        Ok(self.translate(last, by_ticks).min(now))
-    }
-
-    /// All dates between two steps get the same lead, or its jitter could reverse them.
-    fn follow(&mut self, lead: u64) {
-        if lead.abs_diff(self.leads[0]) > PRECISION_NS {
-            self.leads = [lead, self.leads[0]];
-        }
-    }
-
-    /// The kernel's ticks are coarse but never step, so they tell on which side of a step a date lies.
-    fn translate(&self, Arrival(wall_ns): Arrival, (first, last): (Time, Time)) -> Time {
-        let error = |it: &Time| (first - *it).max(*it - last);
-        let candidates = self.leads.map(|lead| Time(wall_ns.wrapping_sub(lead)));
-        let best = candidates.into_iter().min_by_key(error);
-        best.filter(|it| error(it) <= GRACE).unwrap_or(first)
     }
 }
 
@@ -243,34 +191,18 @@ mod tests {
         assert_eq!([fast, slow], [[120, 445, 550], [145, 420, 549]]);
     }
 
-    /// The ticks cannot tell on which side of so small a step a date lies.
+    /// Nothing tells on which side of so small a step a date lies.
     #[test]
     #[should_panic(expected = "the later close counts first")]
     fn known_bug_a_small_step_of_the_wall_clock_reverses_two_closes() {
-        let (lead, tick, ms) = (1_u64 << 60, Time(5_000_000_000), 1_000_000);
-        let mut calendar = Calendar { leads: [lead; 2] };
-        calendar.follow(lead - 2 * ms);
-        let date = |at, lead| calendar.translate(Arrival(tick.0 + at + lead), (tick, tick));
+        let mut almanac = Almanac::default();
+        almanac.note(LEAD, Time(100 * MS));
+        almanac.note(LEAD - 2 * MS, Time(500 * MS));
+        let date =
+            |ms, lead| almanac.translate(Arrival(ms * MS + lead), Time(100 * MS), Time(500 * MS));
         assert!(
-            date(ms, lead) < date(2 * ms, lead - 2 * ms),
+            date(300, LEAD) < date(301, LEAD - 2 * MS),
             "the later close counts first"
         );
-    }
-
-    /// Both closes fall into one tick.
-    #[test]
-    fn a_step_of_the_wall_clock_does_not_reverse_two_closes() {
-        let (lead, tick) = (1_u64 << 60, Time(5_000_000_000));
-        for step_ms in [-1_000_000, -15, 15, 1_000_000] {
-            let mut calendar = Calendar { leads: [lead; 2] };
-            let stepped = lead.wrapping_add_signed(step_ms * 1_000_000);
-            calendar.follow(stepped);
-            calendar.follow(stepped + 50);
-            for (at, lead) in [(tick.0 + 1000, lead), (tick.0 + 2000, stepped)] {
-                let date = calendar.translate(Arrival(at + lead), (tick, tick));
-                assert_eq!(date, Time(at));
-            }
-            assert_eq!(calendar.translate(Arrival(0), (tick, tick)), tick);
-        }
     }
 }

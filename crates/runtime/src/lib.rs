@@ -38,8 +38,7 @@ pub mod watcher;
 mod worker;
 
 pub use arrivals::{
-    Almanac, Arrival, Calendar, last_arrival, note_arrivals, read_spare_with_arrival,
-    read_with_arrival,
+    Almanac, Arrival, note_arrivals, peek_arrival, read_spare_with_arrival, read_with_arrival,
 };
 pub use cores::{Cores, Spinning};
 pub use disk::DataDir;
@@ -49,8 +48,8 @@ pub use live::Live;
 pub use notes::Notes;
 pub use spin::Spin;
 pub use sys::{
-    HangUps, glimpse, has_gone, has_hung_up, keep_freed_memory, last_traffic, raise_file_limit,
-    sight, take_short_turns, unacknowledged_bytes, unread_bytes, yield_cpu,
+    HangUps, check_hang_ups, glimpse, has_gone, has_hung_up, keep_freed_memory, raise_file_limit,
+    since_last_sent, take_short_turns, unacknowledged_bytes, unread_bytes, yield_cpu,
 };
 
 use scatterback_protocol::Addr;

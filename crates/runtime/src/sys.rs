@@ -2,13 +2,14 @@
 
 use rustix::event::{Timespec, epoll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use rustix::time::{ClockId, clock_getres, clock_gettime};
-use scatterback_protocol::{door, late};
+use scatterback_protocol::door;
 use socket2::Socket;
 use std::fs::File;
-use std::io;
+use std::io::{self, Write};
 use std::mem::MaybeUninit;
+use std::net::Shutdown;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 /// Lets the process open as many files as it may, and returns that number.
@@ -194,6 +195,17 @@ pub fn has_hung_up(socket: std::os::fd::RawFd) -> bool {
     has_event(socket, libc::POLLRDHUP)
 }
 
+/// Fails on a kernel that shows no close until all input before it is read. No write could then be dated
+/// (rule: no-late-writes).
+pub fn check_hang_ups() -> io::Result<()> {
+    let (mut client, server) = UnixStream::pair()?;
+    client.write_all(b"unread")?;
+    client.shutdown(Shutdown::Write)?;
+    let why = "this kernel does not report closed connections (POLLRDHUP), so an abandoned write could replace \
+        a newer one. Use Linux itself, or a newer gVisor";
+    (has_hung_up(server.as_raw_fd()).then_some(())).ok_or_else(|| io::Error::other(why))
+}
+
 /// Whether the other side is known to read no more either. Over TCP, only a reset shows that.
 pub fn has_gone(socket: std::os::fd::RawFd) -> bool {
     has_event(socket, libc::POLLHUP)
@@ -245,60 +257,6 @@ pub fn glimpse(socket: std::os::fd::RawFd, is_tcp: bool) -> door::Sighting {
         has_unacknowledged,
         is_reading: is_reading && socket != door::Socket::Reset,
     }
-}
-
-/// Looks at a client's socket. Only one of TCP can date its traffic.
-pub fn sight(socket: std::os::fd::RawFd) -> late::Sighting {
-    sight_with(socket, tcp_info)
-}
-
-/// A look takes several system calls, and the thread may stand still between any two.
-fn sight_with(
-    socket: std::os::fd::RawFd,
-    mut tcp_info: impl FnMut(std::os::fd::RawFd) -> TcpInfo,
-) -> late::Sighting {
-    let mut info = tcp_info(socket);
-    let unread = unread_bytes(socket);
-    let is_full = unread >= late::FULL_BYTES || unread > 0 && is_short_of_memory(socket);
-    let has_hung_up = has_hung_up(socket);
-    // With dates from before the close, a long wait would pass for none.
-    if has_hung_up {
-        info = tcp_info(socket);
-        info.since_data = allow_for_late_ticks(&info, coarse_clock());
-    }
-    late::Sighting {
-        // A reset ends the wait for an acknowledgement too, so it is looked for last.
-        socket: match has_hung_up {
-            true if has_gone(socket) => late::Socket::Reset,
-            true => late::Socket::HungUp,
-            false if is_full => late::Socket::Full,
-            false => late::Socket::Open,
-        },
-        since_data: info.since_data,
-        since_packet: info.since_packet,
-        // Replies that the client has no room for do not count. With those unread, its close is a reset.
-        has_unacknowledged: info.packets_under_way > 0,
-    }
-}
-
-/// The kernel dates a close by ticks, and under a busy host several can be missing from a wait. So one that
-/// is plainly more than none counts as long, if this machine's fine clock leaves room for that.
-fn allow_for_late_ticks(info: &TcpInfo, (tick, lag): (Duration, Duration)) -> Duration {
-    let has_waited = info.since_data >= info.since_packet + (tick * 2).max(late::GRACE * 2 / 5);
-    match has_waited && info.since_data + lag >= late::GRACE {
-        true => info.since_data.max(info.since_packet + late::GRACE),
-        false => info.since_data,
-    }
-}
-
-/// The length of the kernel's tick, and how long ago it counted the last.
-fn coarse_clock() -> (Duration, Duration) {
-    let length = |time| Duration::try_from(time).unwrap_or_default();
-    let [coarse, fine] = [ClockId::MonotonicCoarse, ClockId::Monotonic].map(clock_gettime);
-    (
-        length(clock_getres(ClockId::MonotonicCoarse)),
-        length(fine - coarse),
-    )
 }
 
 /// Sockets that are watched for what [`has_hung_up`] shows. It is readable while it has one to report.
@@ -359,25 +317,21 @@ impl AsRawFd for HangUps {
     }
 }
 
-/// How long ago a TCP socket last sent data, last got data, and last got anything, such as a close.
-/// The kernel counts that in ticks of a few milliseconds.
-pub fn last_traffic(socket: std::os::fd::RawFd) -> [Duration; 3] {
-    let info = tcp_info(socket);
-    [info.since_sent, info.since_data, info.since_packet]
+/// How long ago a TCP socket last sent data, or else was opened. The kernel counts in ticks of a few milliseconds.
+pub fn since_last_sent(socket: std::os::fd::RawFd) -> Duration {
+    tcp_info(socket).since_sent
 }
 
 /// Part of what the kernel knows of a TCP socket. What it does not tell is zero.
 pub struct TcpInfo {
     pub since_sent: Duration,
-    pub since_data: Duration,
-    pub since_packet: Duration,
     pub packets_under_way: u64,
 }
 
 #[expect(unsafe_code)]
 pub fn tcp_info(socket: std::os::fd::RawFd) -> TcpInfo {
-    // The start of `struct tcp_info`, up to `tcpi_last_ack_recv`.
-    let mut info = [0u8; 60];
+    // The start of `struct tcp_info`, up to `tcpi_last_data_sent`.
+    let mut info = [0u8; 48];
     let mut length = size_of_val(&info) as libc::socklen_t;
     let (level, value) = (libc::IPPROTO_TCP, info.as_mut_ptr().cast());
     // SAFETY: the call writes at most `length` bytes, or nothing if it fails.
@@ -385,8 +339,6 @@ pub fn tcp_info(socket: std::os::fd::RawFd) -> TcpInfo {
     let word = |at: usize| u64::from(u32::from_ne_bytes(std::array::from_fn(|it| info[at + it])));
     TcpInfo {
         since_sent: Duration::from_millis(word(44)),
-        since_data: Duration::from_millis(word(52)),
-        since_packet: Duration::from_millis(word(56)),
         packets_under_way: word(24),
     }
 }
@@ -413,62 +365,13 @@ pub fn await_events(poll: &mut mio::Poll, events: &mut mio::Events) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::io::{Read, Write};
+    use std::io::Read;
     use std::net::{TcpListener, TcpStream};
     use std::time::Instant;
 
     #[test]
-    fn a_client_that_gives_up_in_the_middle_of_a_look_has_not_closed_at_once() {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let mut client = TcpStream::connect(listener.local_addr().unwrap()).ok();
-        let (server, _) = listener.accept().unwrap();
-        client.as_ref().unwrap().write_all(b"SET k v\r\n").unwrap();
-        let sighting = sight_with(server.as_raw_fd(), |socket| {
-            let info = tcp_info(socket);
-            if let Some(client) = client.take() {
-                std::thread::sleep(late::GRACE * 5);
-                drop(client);
-                (&server).read_to_end(&mut Vec::new()).unwrap();
-            }
-            info
-        });
-        assert_eq!(sighting.socket, late::Socket::HungUp);
-        assert!(sighting.since_data >= sighting.since_packet + late::GRACE);
-    }
-
-    /// The client has closed at once, and its kernel has sent that again after three ticks.
-    #[test]
-    #[should_panic(expected = "it is taken to have given up")]
-    fn known_bug_a_repeat_of_a_prompt_close_counts_as_a_wait() {
-        let ms = Duration::from_millis;
-        let info = TcpInfo {
-            since_data: ms(60),
-            since_packet: ms(48),
-            ..tcp_info(-1)
-        };
-        let wait = allow_for_late_ticks(&info, (ms(4), ms(1))) - info.since_packet;
-        assert!(wait < late::GRACE, "it is taken to have given up");
-    }
-
-    #[test]
-    fn a_wait_from_which_ticks_may_be_missing_counts_as_long() {
-        let wait = |[data, packet, tick, lag]: [u64; 4]| {
-            let [since_data, since_packet, tick, lag] =
-                [data, packet, tick, lag].map(Duration::from_millis);
-            let info = TcpInfo {
-                since_data,
-                since_packet,
-                ..tcp_info(-1)
-            };
-            (allow_for_late_ticks(&info, (tick, lag)) - since_packet).as_millis()
-        };
-        // The close is seen late, or the ticks still stand.
-        assert_eq!([[30, 18, 4, 1], [8, 0, 4, 14]].map(wait), [20, 20]);
-        // It is seen at once, or lies only across a tick.
-        assert_eq!(
-            [[12, 0, 4, 1], [30, 26, 4, 1], [30, 20, 10, 1]].map(wait),
-            [12, 4, 10]
-        );
+    fn this_kernel_shows_closes() {
+        check_hang_ups().unwrap()
     }
 
     #[test]
@@ -481,7 +384,7 @@ mod tests {
             receiver.read_exact(&mut [0; 3000]).unwrap();
             // If the socket has room, the sender soon takes it.
             let (socket, began) = (receiver.as_raw_fd(), Instant::now());
-            while sight(socket).socket != late::Socket::Full {
+            while glimpse(socket, true).socket != door::Socket::Full {
                 let unread = unread_bytes(socket);
                 assert!(began.elapsed().as_secs() < 20, "open with {unread} bytes");
                 std::thread::sleep(Duration::from_millis(1));

@@ -4,17 +4,13 @@
 use crate::late::{expiring_stamp, forward, rig};
 use crate::rig::Rig;
 use scatterback_protocol::Time;
-use scatterback_protocol::late::{Presence, Sighting, Stamp, Verdict};
+use scatterback_protocol::late::Stamp;
 
 /// The stamp for the next attempt, after a look that finds the client still there.
 fn repeat(rig: &Rig, first: Stamp) -> Stamp {
-    let (mut presence, sent) = (Presence::new(first.sent), rig.clock.now);
-    presence.observe(sent, Sighting::default());
-    let Verdict::Again(until) = presence.after_late(sent) else {
-        panic!("the client is still there");
-    };
+    let sent = rig.clock.now;
     Stamp {
-        until,
+        until: sent,
         sent,
         waited: sent - first.sent,
         ..first

@@ -12,7 +12,7 @@ use crate::request::{Body, Kind, Origin, Request};
 use scatterback_client::routing::{BEFORE_ALL_IDS, Losses, open_stream_ends};
 use scatterback_client::{Command, Error};
 use scatterback_commands::Command as Entry;
-use scatterback_protocol::late::reading_in;
+use scatterback_protocol::stamp::reading_in;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::Args;

@@ -13,7 +13,7 @@ use foldhash::HashMap;
 use futures_util::future::{maybe_done, select_all};
 use scatterback_client::{Command, Error};
 use scatterback_commands::Command as Entry;
-use scatterback_protocol::late::GRACE;
+use scatterback_protocol::stamp::GRACE;
 use scatterback_resp::frames;
 use scatterback_resp::shape::{Keys, Split};
 use scatterback_resp::slot::Slot;

@@ -46,6 +46,7 @@ impl Linux {
     #[expect(unsafe_code)]
     pub fn new() -> io::Result<Rc<Linux>> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        runtime::check_hang_ups()?;
         let set = HangUps::new()?;
         Ok(Rc::new(Linux {
             // SAFETY: the set owns its file, and keeps it open until it is dropped.
@@ -214,7 +215,7 @@ impl Socket for LinuxSocket {
 
     /// Nothing has been sent to it since the handshake.
     fn age(&self) -> Duration {
-        runtime::last_traffic(self.socket)[0]
+        runtime::since_last_sent(self.socket)
     }
 
     #[inline]
@@ -224,7 +225,11 @@ impl Socket for LinuxSocket {
     }
 
     fn last_arrival(&self, after: Time, now: Time) -> Option<Time> {
-        let last = runtime::last_arrival(self.socket, self.tcp.as_ref()?.0.get());
-        self.kernel.almanac.borrow_mut().date(last, after, now)
+        let unread = self
+            .tcp
+            .as_ref()
+            .and_then(|_| runtime::peek_arrival(self.socket).ok());
+        let unread = unread.and_then(|it| self.kernel.almanac.borrow_mut().date(it, after, now));
+        unread.or_else(|| self.arrival(after, now))
     }
 }

@@ -171,6 +171,7 @@ impl Flags {
 pub fn run(flags: Flags) -> anyhow::Result<()> {
     let common = &flags.common;
     flags.check()?;
+    scatterback_runtime::check_hang_ups()?;
     let has_users = flags.users_file.is_some();
     flags::check_exposure(
         flags.client_addr,

@@ -86,7 +86,8 @@ impl Ledger {
     }
 
     /// Unless entries have had dates all along, a write may be left out for one that its master cannot rule out.
-    pub fn check(&self, has_dates: bool) {
+    /// After a hidden pause, that includes those from up to so much `time_lost` earlier.
+    pub fn check(&self, has_dates: bool, time_lost: Duration) {
         let mut runs = vec![[0; 2]; self.writes.len()];
         let mut orders = Vec::new();
         for (index, key) in self.keys.iter().enumerate() {
@@ -113,7 +114,7 @@ impl Ledger {
             let keys = [write.key].into_iter().chain(write.far_key);
             let mut others = keys.flat_map(|it| &orders[it]).map(|&it| &self.writes[it]);
             let is_excused = write.end != End::Open
-                && (!has_dates || others.any(|it| it.may_be_rival_of(write)));
+                && (!has_dates || others.any(|it| it.may_be_rival_of(write, time_lost)));
             if write.answer == Answer::Late && !is_excused {
                 Promise::Recovery.fail(format!(
                     "write {number} is left out for no later one (rule: no-late-writes): {write:?}"
@@ -155,8 +156,8 @@ impl Ledger {
 
 impl Write {
     /// For one that has run on a key of the other. A full socket hides when its input was sent.
-    fn may_be_rival_of(&self, other: &Write) -> bool {
-        let is_later = self.answered >= other.sent || self.answer == Answer::InDoubt;
+    fn may_be_rival_of(&self, other: &Write, leeway: Duration) -> bool {
+        let is_later = other.sent - self.answered <= leeway || self.answer == Answer::InDoubt;
         (self.replaces || other.replaces)
             && (is_later && self.connection != other.connection || other.is_of_loader)
     }

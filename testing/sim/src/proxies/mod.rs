@@ -137,6 +137,9 @@ pub fn through_proxies(world: &mut World, faults: impl FnOnce(&mut World)) {
         Promise::Recovery.fail("keys cannot be read through a proxy");
     }
     if world.observer.losses_accepted == 0 {
-        world.proxies.ledger.check(!world.setup.mixed_builds);
+        world
+            .proxies
+            .ledger
+            .check(!world.setup.mixed_builds, world.time_lost);
     }
 }
