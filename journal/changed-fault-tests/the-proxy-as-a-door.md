@@ -18,7 +18,7 @@ A closed client's write [now runs unless it would undo a newer one](../the-proxy
 | The loaders in `yielding` | An `APPEND` is dropped for any write. | The rival is a `SET`, since two additions both stand. |
 | `a_write_that_a_node_is_holding_is_withdrawn_once_its_client_has_given_up`, and the port's `a_held_write_that_is_withdrawn_does_not_run` | `CLIENT WITHDRAW` | Removed with it. `no_kind_of_write_replaces_…` has a write that is held on its way. |
 | Five known bugs | They had to fail. | They must pass. The one on a paused proxy's Unix socket keeps its outcome, which is now a stated limit. |
-| The simulator's `proxies` | Every write appends, and none that was given up may run after a later one. | Half of them overwrite. None may run after a later one unless both append, and each that is left out must have a later rival, give or take the hidden pauses. |
+| The simulator's `proxies` | Every write appends, and none that was given up may run after a later one. | Half of them overwrite. None may run after a later one unless both append, and each that is left out must have a later rival, give or take hidden pauses and slow readings of the clock, unless a log has been incomplete. |
 | The unit tests of `Presence`, `sight` and `Calendar` | They dated closes by the kernel's ticks. | Removed with that code. `Visitor` and `Almanac` have their own, and the known bug of a small step has moved to the latter. |
 
 ## Levels below 8

@@ -135,4 +135,9 @@ impl Mark {
     pub fn take_hits(self) -> u64 {
         HITS.with_borrow_mut(|hits| std::mem::take(&mut hits[self as usize]))
     }
+
+    /// The same, but the count goes on.
+    pub fn hits(self) -> u64 {
+        HITS.with_borrow(|hits| hits[self as usize])
+    }
 }

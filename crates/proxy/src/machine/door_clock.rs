@@ -15,6 +15,7 @@ use scatterback_resp::frames;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::time::Duration;
 
 /// So many cover some minutes. An older time goes by the oldest.
 const SPANS_MAX: usize = 2048;
@@ -33,6 +34,8 @@ struct Span {
     offset: i64,
     /// The time stands still until it has caught up with this.
     floor: Time,
+    /// By how much more than the grace the offset may be off, since all answers so far have been slow.
+    doubt: Duration,
 }
 
 impl DoorClock {
@@ -84,17 +87,25 @@ impl DoorClock {
     /// It must be [known](Self::is_known).
     #[inline]
     pub fn at(&self, own: Time) -> Time {
+        self.span_of(own).at(own)
+    }
+
+    /// For a time that must not be too late. It is the same, unless the clock is known only roughly.
+    #[inline]
+    pub fn warily_at(&self, own: Time) -> Time {
+        let span = self.span_of(own);
+        match span.doubt.is_zero() || own == Time::NEVER {
+            true => span.at(own),
+            false => earlier(span.at(own), span.doubt + GRACE),
+        }
+    }
+
+    #[inline]
+    fn span_of(&self, own: Time) -> Span {
         let spans = self.spans.borrow();
-        let span = match spans.back() {
-            _ if own == Time::NEVER => return own,
-            Some(last) if last.from <= own => last,
-            _ => &spans[spans.partition_point(|it| it.from <= own).saturating_sub(1)],
-        };
-        let time = Time(own.0.saturating_add_signed(span.offset));
-        if span.from <= own {
-            time.max(span.floor)
-        } else {
-            time
+        match spans.back() {
+            Some(last) if last.from <= own => *last,
+            _ => spans[spans.partition_point(|it| it.from <= own).saturating_sub(1)],
         }
     }
 
@@ -110,12 +121,20 @@ impl DoorClock {
     fn hear(&self, node: Node, asked_at: Time, reading: Steady, now: Time) {
         let mut follower = self.follower.borrow_mut();
         follower.heard(&node, asked_at, reading, now);
-        follower
-            .clock()
-            .inspect(|it| self.correct(it.offset(), now));
+        let doubt = follower.error(now).saturating_sub(GRACE);
+        (follower.clock()).inspect(|it| self.correct(it.offset(), doubt, now));
     }
 
-    fn correct(&self, offset: i64, from: Time) {
+    fn correct(&self, offset: i64, doubt: Duration, from: Time) {
+        // Only a rough offset gives way afterwards, to a better one that it does not rule out.
+        let allows = |it: &Span| {
+            Duration::from_nanos(it.offset.abs_diff(offset)) <= it.doubt + doubt + 2 * GRACE
+        };
+        for span in (self.spans.borrow_mut().iter_mut().rev())
+            .take_while(|it| it.doubt > doubt && allows(it))
+        {
+            (span.offset, span.doubt, span.floor) = (offset, doubt, Time(0));
+        }
         let (before, after) = (
             self.is_known().then(|| self.at(from)),
             Time(from.0.saturating_add_signed(offset)),
@@ -131,7 +150,20 @@ impl DoorClock {
             from,
             offset,
             floor,
+            doubt,
         });
+    }
+}
+
+impl Span {
+    #[inline]
+    fn at(self, own: Time) -> Time {
+        let time = Time(own.0.saturating_add_signed(self.offset));
+        match own {
+            Time::NEVER => own,
+            _ if self.from <= own => time.max(self.floor),
+            _ => time,
+        }
     }
 }
 
@@ -148,7 +180,7 @@ mod tests {
         for ms in 1..1000 {
             let hidden_pause = if ms < 500 { 0 } else { 10_000 * MS };
             let offset = 7000 * MS + hidden_pause + rng.u64(..5 * MS);
-            clock.correct(offset as i64, Time(ms * MS));
+            clock.correct(offset as i64, Duration::ZERO, Time(ms * MS));
             let own = Time(ms * MS + rng.u64(..MS));
             assert!(clock.at(own).0.abs_diff(own.0 + offset) < 5 * MS);
             given.push((own, clock.at(own)));
@@ -157,13 +189,23 @@ mod tests {
         assert!(given.iter().all(|&(own, date)| clock.at(own) == date));
     }
 
+    /// Its first question has been on its way for 800 ms.
+    #[test]
+    fn a_slow_answer_makes_no_sign_of_life_later_and_counts_only_until_a_quick_one() {
+        let (clock, own) = (DoorClock::new(1), Time(500 * MS));
+        clock.correct(400 * MS as i64, GRACE * 19, Time(800 * MS));
+        assert_eq!(clock.warily_at(own), own);
+        clock.correct(0, Duration::ZERO, Time(1050 * MS));
+        assert_eq!([clock.at(own), clock.warily_at(own)], [own; 2]);
+    }
+
     #[test]
     fn it_dates_nothing_from_when_the_cluster_had_no_clock() {
         for lacked_until in [None, Some(Time(MS))] {
             let clock = DoorClock::new(1);
             clock.lacked_until.set(lacked_until);
             assert!(!clock.covers(Time(9 * MS)));
-            clock.correct(0, Time(5 * MS));
+            clock.correct(0, Duration::ZERO, Time(5 * MS));
             let covered = [4, 5].map(|ms| clock.covers(Time(ms * MS)));
             assert_eq!(covered, [lacked_until.is_none(), true]);
         }

@@ -231,10 +231,10 @@ impl Visit {
         Stamp {
             date: clock.at(dates.date),
             // A later sign of life only spares a round trip, so it is not worth the clock's error.
-            seen: (clock.at(dates.seen).max(clock.at_least(it.seen))).max(it.outlived),
+            seen: (clock.warily_at(dates.seen).max(clock.at_least(it.seen))).max(it.outlived),
             deadline: match it.has_no_grace {
                 true => Time(0),
-                false => clock.at(dates.deadline),
+                false => clock.warily_at(dates.deadline),
             },
             sent: clock.at(now.max(self.looked_at())),
             writer,

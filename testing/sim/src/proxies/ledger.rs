@@ -85,9 +85,9 @@ impl Ledger {
         *current
     }
 
-    /// Unless entries have had dates all along, a write may be left out for one that its master cannot rule out.
-    /// After a hidden pause, that includes those from up to so much `time_lost` earlier.
-    pub fn check(&self, has_dates: bool, time_lost: Duration) {
+    /// Unless the dates of all entries could be had all along, a write may be left out for one that its master cannot rule out.
+    /// After a hidden pause or a slow reading of the clock, so it may for one that is up to the `leeway` earlier.
+    pub fn check(&self, has_dates: bool, leeway: Duration) {
         let mut runs = vec![[0; 2]; self.writes.len()];
         let mut orders = Vec::new();
         for (index, key) in self.keys.iter().enumerate() {
@@ -114,7 +114,7 @@ impl Ledger {
             let keys = [write.key].into_iter().chain(write.far_key);
             let mut others = keys.flat_map(|it| &orders[it]).map(|&it| &self.writes[it]);
             let is_excused = write.end != End::Open
-                && (!has_dates || others.any(|it| it.may_be_rival_of(write, time_lost)));
+                && (!has_dates || others.any(|it| it.may_be_rival_of(write, leeway)));
             if write.answer == Answer::Late && !is_excused {
                 Promise::Recovery.fail(format!(
                     "write {number} is left out for no later one (rule: no-late-writes): {write:?}"

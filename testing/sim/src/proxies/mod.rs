@@ -25,6 +25,7 @@ use crate::world::context::Context;
 use application::Application;
 use ledger::Ledger;
 use proxy::Proxy;
+use scatterback_probes::Mark;
 use std::time::Duration;
 
 const PROXIES: usize = 2;
@@ -121,6 +122,7 @@ pub fn storm_of_trades_through_proxies(world: &mut World) {
 pub fn through_proxies(world: &mut World, faults: impl FnOnce(&mut World)) {
     world.operator().await_service();
     world.with_proxies(Proxies::start);
+    let gaps = Mark::LogIncomplete.hits();
     let lead = world.rng.up_to(world.timeout());
     world.run_for(lead);
     faults(world);
@@ -137,9 +139,9 @@ pub fn through_proxies(world: &mut World, faults: impl FnOnce(&mut World)) {
         Promise::Recovery.fail("keys cannot be read through a proxy");
     }
     if world.observer.losses_accepted == 0 {
-        world
-            .proxies
-            .ledger
-            .check(!world.setup.mixed_builds, world.time_lost);
+        let (proxies, has_dates) = (&world.proxies.proxies, !world.setup.mixed_builds);
+        let had_gap = Mark::LogIncomplete.hits() > gaps || proxies.iter().any(|it| it.has_met_gap);
+        let leeway = world.time_lost + proxies.iter().map(|it| it.wariness * 2).sum();
+        world.proxies.ledger.check(has_dates && !had_gap, leeway);
     }
 }

@@ -45,6 +45,10 @@ pub(super) struct Proxy {
     turn_at: Time,
     /// One tick in so many brings a fault.
     odds: u32,
+    /// A master has told it of segments that cannot be found.
+    pub has_met_gap: bool,
+    /// The most by which it has put a time early, for not knowing the cluster's clock well.
+    pub wariness: Duration,
 }
 
 /// What the pipelines of one proxy share.
@@ -133,6 +137,8 @@ impl Proxy {
             pause_before_sending: None,
             turn_at: Time::NEVER,
             odds: cx.rng.pick(&[8, 30, 1000]),
+            has_met_gap: false,
+            wariness: Duration::ZERO,
         }
     }
 
@@ -161,6 +167,7 @@ impl Proxy {
             if state.socket == Some(socket) {
                 let text = bytes.as_ref().map(|it| it.escape_ascii().to_string());
                 tracing::debug!("p{} from n{}: {text:?}", self.index, id_of(wire.node.addr));
+                self.has_met_gap |= text.is_some_and(|it| it.contains("is incomplete"));
                 state.is_broken |= bytes.is_none();
                 state.received.extend(bytes.iter().flatten());
                 state.silent_since = cx.now;
@@ -223,6 +230,9 @@ impl Proxy {
             wire.hand_out_replies(now, is_gone, world.cx.timeout() * SILENCE_TIMEOUTS);
         }
         around.ask_clock();
+        if around.clock.is_known() {
+            self.wariness = (self.wariness).max(around.clock.at(now) - around.clock.warily_at(now));
+        }
         while let Some(ring) = around.next_due() {
             ring();
         }
