@@ -137,6 +137,7 @@ impl Mark {
     }
 
     /// The same, but the count goes on.
+    #[cfg(feature = "enabled")]
     pub fn hits(self) -> u64 {
         HITS.with_borrow(|hits| hits[self as usize])
     }

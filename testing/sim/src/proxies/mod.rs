@@ -29,6 +29,8 @@ use scatterback_probes::Mark;
 use std::time::Duration;
 
 const PROXIES: usize = 2;
+/// Another door's write from so little earlier may count as a later one.
+const JUST_BEFORE: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(crate) struct Proxies {
@@ -141,7 +143,8 @@ pub fn through_proxies(world: &mut World, faults: impl FnOnce(&mut World)) {
     if world.observer.losses_accepted == 0 {
         let (proxies, has_dates) = (&world.proxies.proxies, !world.setup.mixed_builds);
         let had_gap = Mark::LogIncomplete.hits() > gaps || proxies.iter().any(|it| it.has_met_gap);
-        let leeway = world.time_lost + proxies.iter().map(|it| it.wariness * 2).sum();
+        let wariness: Duration = proxies.iter().map(|it| it.wariness * 2).sum();
+        let leeway = JUST_BEFORE + world.time_lost + wariness;
         world.proxies.ledger.check(has_dates && !had_gap, leeway);
     }
 }
