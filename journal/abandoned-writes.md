@@ -58,7 +58,7 @@ So the ring and its table serve both, and about 100 lines exist for level 8 alon
 ## The evidence
 
 [The model](../testing/model/src/late.rs) has three writes, two doors, a failover and a clock that stops. All 17 planted flaws have counterexamples, and so has each of the four limits that its promises state.
-The simulator's [script](../testing/sim/tests/simulation/dates.rs) delivers 24 abandoned writes in a random order around crashes, restarts, wrong verdicts and floods, and demands the rule exactly. The port's test has 42 pairs of writes, each alone, in a script and in a trade, before the deadline, after it, and after a failover.
+The simulator's [script](../testing/sim/tests/simulation/dates.rs) delivers 24 abandoned writes in a random order around crashes, restarts, wrong verdicts and floods, and demands the rule exactly. The port's test has 44 pairs of writes, each alone, in a script and in a trade, before the deadline, after it, and after a failover.
 
 ## The last step
 

@@ -43,6 +43,7 @@ const CASES: &[(&str, &str, bool, bool)] = &[
     ("LPOP l", "RPUSH l new", true, false),
     ("HSET h f old", "HSET h f new", true, true),
     ("HSET h f old", "HINCRBY h f 1", true, false),
+    ("HSET h f old", "HEXPIRE h 1000 NX FIELDS 1 f", true, true),
     ("HSET h e old", "HDEL h e", true, true),
     ("HINCRBY h f 1", "HSET h f 5", true, true),
     ("DEL h", "HSET h g new", true, false),
@@ -59,6 +60,7 @@ const CASES: &[(&str, &str, bool, bool)] = &[
 const OTHER_FIELDS: &[(&str, &str)] = &[
     ("HSET h f old", "HSET h g new"),
     ("HINCRBY h f 1", "HINCRBY h f 1"),
+    ("HEXPIRE h 1000 FIELDS 1 f", "HSETEX h EX 9 FIELDS 1 g f"),
     ("ZADD z 2 x", "ZADD z 2 y"),
     ("HSET h f old", "ACROSS 0 EXEC 4 HSET h g new 2 INCR far"),
 ];
