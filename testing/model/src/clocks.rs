@@ -7,7 +7,8 @@
 //!
 //! Left out are clocks that drift or are slewed, and how a paused node comes to doubt its time.
 
-use scatterback_protocol::clocks::{Ballot, Vote, is_most, median};
+use scatterback_protocol::clocks::{Ballot, Vote, is_most};
+use scatterback_protocol::steady::median;
 use stateright::{Model, Property};
 
 pub const RIGHT_TIME: &str = "a node that is sure of the time has the right one";
@@ -134,7 +135,7 @@ impl Clocks {
                 is_most(keepers.count(), ballot.asked)
             }),
             Some(Flaw::LetTheRestDecide) if are_given_up && ballot.votes.len() >= 3 => {
-                median(heard.map(|it| it.wall.into()).collect()).map(|it| it as i8)
+                median(heard.map(|it| it.wall.into())).map(|it| it as i8)
             }
             _ => None,
         };

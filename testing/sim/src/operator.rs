@@ -55,6 +55,12 @@ impl<'a> Operator<'a> {
         ));
     }
 
+    /// Vouches for the true time, and that it has passed.
+    pub fn accept_elapsed_time(&mut self) {
+        let true_ms = WALL_ORIGIN_MS + self.world.now.0 / 1_000_000;
+        self.tell(AdminRequest::AcceptElapsedTime(true_ms));
+    }
+
     pub fn status(&mut self) -> Option<Status> {
         match self.ask(&AdminRequest::Status)? {
             AdminReply::Status(status) => Some(*status),
@@ -70,6 +76,12 @@ impl<'a> Operator<'a> {
     /// wait for the nodes to hear of that level, so faults may strike while only some of them use
     /// it.
     pub fn finish_upgrade(&mut self) {
+        self.upgrade_processes();
+        self.ask_for_highest_level();
+    }
+
+    /// It ends with an audit of the disks, which needs logs at rest.
+    pub(crate) fn upgrade_processes(&mut self) {
         let is_old = |world: &World, id: Id| world.processes[id].feature_levels() != NEW;
         if self.world.nodes().any(|node| is_old(self.world, node))
             && self.raise_feature_level() == Some(AdminReply::Done)
@@ -83,6 +95,9 @@ impl<'a> Operator<'a> {
             }
         }
         self.demand_recovery(false);
+    }
+
+    pub(crate) fn ask_for_highest_level(&mut self) {
         self.tell(AdminRequest::RaiseFeatureLevel(NEW.highest));
     }
 

@@ -56,7 +56,7 @@ pub fn slowlog(request: &mut Request) -> Outcome {
             for entry in entries.iter().take(count) {
                 reply.array(6);
                 reply.integer(entry.id);
-                reply.integer(entry.wall_ms / 1000);
+                reply.integer(request.host.calendar().date_ms(entry.wall_ms) / 1000);
                 reply.integer(entry.took_us);
                 reply.bulks(&entry.words);
                 // Redis has the client's address here, which only the driver knows.
@@ -106,7 +106,7 @@ impl Slowlog {
             took_us,
             words: name_and_keys(command, args),
             client_id: session.id,
-            client_name: shortened(&session.name),
+            client_name: shortened(session.name()),
         });
         self.count += 1;
     }

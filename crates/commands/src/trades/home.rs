@@ -13,13 +13,13 @@ use crate::host::Writes;
 use crate::jobs::{self, Task};
 use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::receipts::{self, RequestId};
-use crate::request::{self, Request};
+use crate::request::Request;
 use crate::waits::{BACKLOG_MAX, OWED, WAITED_IN_VAIN};
 use crate::written::{Timed, Verdict, admission};
 use scatterback_keyspace::borrowed::{Borrowed, tie_share};
 use scatterback_log::{Kind, Write, WriteList};
 use scatterback_protocol::message::encode;
-use scatterback_protocol::stamp::{GRACE, LATE, Undated};
+use scatterback_protocol::stamp::{LATE, Undated};
 use scatterback_protocol::trade::TradeId;
 use scatterback_protocol::{ALONE, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -111,17 +111,7 @@ fn sent_by(request: &mut Request) -> Time {
 /// Below feature level 9, other masters take only an undated stamp (rule: no-late-writes).
 fn stamp_of(request: &mut Request) -> Timed {
     let mut timed = admission::timed(request);
-    let (standing, now) = (&request.standing, request.clock.now);
-    let until = Time(standing.number).max(standing.taken_at);
-    if timed.stamp.undated.is_some()
-        && timed.since == Time::NEVER
-        && request.session.has_hung_up
-        && !standing.is_forwarded
-        && now - until >= GRACE
-    {
-        (timed.since, timed.is_hasty, timed.stamp.undated) =
-            (until, true, Some(Undated::ClosedAtOnce));
-    }
+    let now = request.clock.now;
     if timed.to_steady.is_none() && timed.stamp.undated.is_none() {
         timed.stamp.undated =
             Some([Undated::Open, Undated::ClosedAtOnce][usize::from(timed.is_hasty)]);
@@ -132,10 +122,6 @@ fn stamp_of(request: &mut Request) -> Timed {
     timed
 }
 
-fn too_late(request: &Request) -> Stop {
-    Stop::Refused(request::late(request.shared.written.clocks.reading(request.clock.now)).into())
-}
-
 impl Attempt {
     fn first(request: &mut Request, home: Slot) -> Box<Attempt> {
         let terms = Terms {
@@ -143,7 +129,6 @@ impl Attempt {
             new_ids: NEW_IDS,
             naming: 0,
             failing_since: None,
-            yielded_since: None,
             patience: PATIENCE,
         };
         let age_ms = (request.clock.now - sent_by(request)).as_millis() as u64;
@@ -203,14 +188,6 @@ impl Attempt {
                 }
                 // This node is its sender, and looks whether the client is still there.
                 Some(Some(refusal)) if refusal == LATE => {
-                    let since = Some(self.stamp.since).filter(|_| {
-                        self.stamp.is_hasty && request.standing.stamp.undated.is_some()
-                    });
-                    if since.is_some()
-                        && std::mem::replace(&mut self.terms.yielded_since, since) == since
-                    {
-                        return Err(too_late(request));
-                    }
                     self.begin_again(request)?;
                     return Err(Stop::Held(self.id.home, Cause::Late));
                 }

@@ -133,7 +133,7 @@ fn the_job_of_a_client_that_has_timed_out_ends_once_a_write_waits_for_it() {
     let rig = &mut rig();
     eval(rig, 1, "redis.call('INCR', '{t}a') while true do end");
     rig.wait_ms(50);
-    rig.hang_up(1, 50, false);
+    rig.hang_up(1, false);
     rig.clients.end_input(ClientId(1));
     rig.send(0, "INCR {t}a");
     rig.wait_ms(150);
@@ -288,13 +288,11 @@ fn a_reply_that_is_too_long_for_a_receipt_is_kept_in_parts_until_it_is_acknowled
     assert_eq!(rig.count(Kind::Page) + rig.count(Kind::Intent), 0);
 }
 
-/// Writes that arrive after a hang-up wait for the slots that its client has yet to write.
 #[test]
-#[should_panic(expected = "another key has waited")]
-fn known_bug_a_job_whose_client_has_closed_at_once_holds_up_the_writes_of_its_slot() {
+fn a_job_whose_client_has_closed_at_once_holds_only_its_keys() {
     let rig = &mut rig();
     eval(rig, 1, "redis.call('INCR', '{t}a') while true do end");
-    rig.hang_up(1, 0, true);
+    rig.hang_up(1, true);
     rig.clients.end_input(ClientId(1));
     rig.wait_ms(300);
     assert_eq!(rig.ask("INCR elsewhere"), ":1");
@@ -432,7 +430,7 @@ fn a_loader_that_ends_its_input_during_its_job_loses_no_write() {
     rig.wait_ms(1000);
     eval(rig, 1, &("SPIN ".repeat(10) + &add_slowly("{t}a")));
     rig.wait_ms(30);
-    rig.hang_up(1, 30, true);
+    rig.hang_up(1, true);
     rig.clients.end_input(ClientId(1));
     rig.wait_ms(90);
     rig.clients.end_input(ClientId(1));

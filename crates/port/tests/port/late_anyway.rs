@@ -15,7 +15,7 @@ fn assert_newer_stays(rig: &mut Rig, value: &str) {
 fn known_bug_a_write_that_the_network_has_delayed_replaces_a_newer_one() {
     let mut rig = rig();
     assert_eq!(rig.ask("SET k new"), "+OK");
-    rig.hang_up(1, 0, false);
+    rig.hang_up(1, false);
     rig.send(1, "SET k old");
     assert_newer_stays(&mut rig, "$3 new");
 }
@@ -32,8 +32,7 @@ fn known_bug_a_write_that_has_left_its_proxy_before_the_close_runs_for_20_ms() {
 }
 
 #[test]
-#[should_panic(expected = "the older write has run last")]
-fn known_bug_a_node_that_is_short_of_memory_trusts_a_loader_for_250_ms() {
+fn a_node_that_is_short_of_memory_does_not_trust_a_silent_loader() {
     assert_newer_stays(&mut stall_deep_pipeline_without_memory(32, 200), "$3 new");
 }
 
@@ -57,7 +56,7 @@ fn known_bug_a_write_that_has_given_way_follows_a_flush_through_its_own_proxy() 
 #[should_panic(expected = "the write was refused")]
 fn known_bug_a_client_that_ends_its_input_after_a_wait_loses_a_contested_write() {
     let mut rig = stall_deep_pipeline_without_memory(32, 1000);
-    rig.hang_up(1, 0, true);
+    rig.hang_up(1, true);
     rig.wait_ms(10);
     rig.save();
     assert!(!rig.read(1).starts_with("-LATE"), "the write was refused");

@@ -3,6 +3,7 @@
 
 mod bystanders;
 mod calm;
+mod clock_stage;
 mod clock_steps;
 mod clocks;
 mod commits;
@@ -57,6 +58,7 @@ mod saturated;
 mod second_ends;
 mod slow_links;
 mod stage;
+mod steady_time;
 mod stranded;
 mod torn;
 mod trade_limits;

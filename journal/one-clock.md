@@ -1,0 +1,70 @@
+# One clock for the cluster
+
+## The problem
+
+Two things needed a time that all machines share, and each had its own.
+
+- **Lifetimes** ran by [a majority of the wall clocks](nobody-tells-the-time.md). Six known issues came from that. One clock that was a second slow shortened a lock by a second. Clocks that crept ahead, or were fast after a restart of every process, deleted keys. A step back that lasted left the time behind, and its remedy deleted keys.
+  Each fix had added a mechanism: a census, trials, hearsay, postmarks. The last of them held all requests for 0.8 s after every full restart.
+- **The dates of writes** went by each master's `CLOCK_BOOTTIME`, which every proxy read at every node. chrony slews that clock by up to a twelfth, and one such correction let 50 of 50 abandoned writes replace confirmed ones.
+
+The cause is the same. A wall clock answers "what is the date?", and both needed only "how long ago?".
+
+## The design
+
+The *steady time* is a machine's `CLOCK_MONOTONIC_RAW`, plus the time that it was suspended, plus an offset.
+
+1. **Nodes agree without wall clocks and without a coordinator.** An answer puts another node's time between two bounds, a round trip apart. A silent node's bounds are infinite. A node clamps its offset between the medians of the bounds of eight machines and itself, and within those it moves towards the midpoints by at most 250 millionths.
+2. **Jurors show a hidden pause.** Their answers already carried their own clocks. A node keeps bounds on each, and doubts its time when an answer falls outside them by 1 ms. That is one call, with a question's time and a reading, so any later form of renewal can make it.
+3. **The store anchors the time** to up to 48 machines' clocks and the coordinators', by boot id. When no node has the time, the coordinator begins an *era* from those.
+4. **A calendar in the map gives dates.** The coordinator steps it by a majority of the wall clocks, and sets one pace of at most 500 millionths by which the steady time follows their drift. So stored deadlines are untouched, and in an ordinary cluster the calendar adds zero for ever.
+5. **A door follows three nodes,** and can move none.
+
+## The options
+
+**Raise, or clamp.** The design for dates had each node raise its offset to the latest that it hears. In [the model](../testing/model/src/steady.rs), one clock that leaps then takes every node with it (`LatestWins`), which deletes all keys. The clamp has no such flaw, and is close enough for dates, as the table below shows. So one clock serves both.
+
+| question | option | result |
+|---|---|---|
+| Who slews towards the wall clocks? | Each node, by its panel's median. | Panels differ, so two nodes could pull apart by 0.8 ms in a round (computed). That is too much for dates. |
+| | **The coordinator, by one pace.** | Chosen. No wall clock is in the nodes' messages. |
+| How far does a node move towards its guess? | Half way (built). | With 100 nodes on quick links the widest spread was 306 µs. |
+| | **All the way.** | 191 µs. Where only answers are 2 ms late it is worse, 2.0 ms against 1.7. |
+| What do the jurors say? | Their steady time. | Their thread does not have it, and expiry would wait for a round trip. |
+| | **Their own clocks, as before.** | Chosen. Reads pay nothing new. |
+| What about a crystal that is far off? | Learn its rate. | Two hidden pauses in a row would then make a sound clock run fast (argued). |
+| | **Let the jurors call for rounds.** | Chosen. |
+| Where is the time noted? | In each node's folder. | It needs a file format, and is lost with a disk. |
+| | **In the store.** | Chosen. It costs one write a minute, of under 2 kB. |
+| Who wins a tie? | The earlier half. | Two of four machines that hide a pause would set the others back. |
+| | **The later half, from four on.** | Chosen. Pauses are common, and leaps are not. |
+
+## How close the clocks are
+
+The table is printed by `no_two_clocks_differ_by_as_much_as_a_write_takes_on_those_links`.
+
+## What stays impossible
+
+| one history | the other | what we do |
+|---|---|---|
+| Every machine is off for an hour. A session with 30 minutes to live must be gone. | Every machine is off for a minute, and most come back 59 minutes fast. That session must live. | We serve the first. |
+| A master and its jurors stand still for a second, and their clocks with them. | Nothing stands still, and all other nodes' messages are a second late. The master must go on serving. | We serve the second. |
+| The cluster's date is an hour fast, and a right client asks for `EXPIREAT` in ten minutes. | The date is right, and a client deletes a key by a deadline that passed 50 minutes ago. | We serve the second, but never let the date step ahead without a word. |
+
+**The first** was meant to go the other way: lifetimes would rest while all machines are off, as etcd's leases do. But then every session outlives a weekend with the power off, and every `EXPIREAT` comes late by the outage, with all clocks right. That is the common history, and release 0.5.0 served it.
+So the wall clocks decide, but only as a majority of all machines, only if fewer than three machines have kept running, and less any error that they already had. One machine that has kept running, even a coordinator's, holds them back.
+
+**The second** is impossible only at a price that we accept. Asking more machines before each deadline would narrow it, and only asking most of the cluster would close it. A question from any other node ends it, and so does a step of the wall clock at the resumption.
+
+**One cost is new.** A stored deadline does not say whether it was given as a date. When the calendar steps, `EXPIRETIME` moves with it. A bit in each deadline would mend that, but every index of deadlines would need two orders. `accept-time --elapsed` serves the one case in which the old dates are the right ones.
+
+## Wrong guesses
+
+- **A founder was assumed to be heard.** An old test loses one node's answers. When that was the founder, no other node ever learnt the time, and the coordinator saw no need to act. It now hands the time to another node after 0.4 s.
+- **Fixed panels were assumed to converge.** Twelve nodes on four machines drifted apart, since each group was a majority in its own panels. Now all hear the same node of a machine, and a node draws new seats after three rounds of disagreement.
+- **One answer with a time was assumed to do** once the silent were given up. The model found a joining node that took a wrong clock's. It now does only if most machines lack the time.
+- **Every era after a restart waited for the standbys,** which kept the 0.8 s in a cluster that had only just been created. A carrier that agrees with the wall clocks needs no further witness.
+
+## What can go
+
+Level 8 promises all that release 0.5.0 did, so none of its mechanism could be deleted. It is now in `clocks/ballots.rs`, `wall_time/` and `timekeeping/hearsay.rs`, and a node drops it when the map shows an era.
