@@ -31,11 +31,11 @@ None of that breaks linearizability, and Valkey promises less. But a stock libra
 
 | choice | why, and what else we weighed |
 |---|---|
-| 7 bytes at an entry's end, and 14 if the key has changed since it was last replaced | A fixed 8 bytes would hold the second date only as a rounded age. Rounding up drops a client's `INCR` for its own `SET`, and rounding down undoes that `SET`. A hidden entry for each write would double the work of the index. |
+| 8 bytes at an entry's end, and 16 if the key has changed since it was last replaced | One fixed field would hold the second date only as a rounded age. Rounding up drops a client's `INCR` for its own `SET`, and rounding down undoes that `SET`. A hidden entry for each write would double the work of the index. |
 | The ring of the latest writes stays, and decides alone for any stamp that it covers. | It has the fields, and tells doors apart. Entries are read only for a write from before a takeover or from before the ring, so a fresh `SET` still needs no fetch during a recovery. |
 | The ring is chained by buckets. | 0.5.0 indexed it when a stamp had expired. Now every write is checked, and that index would cost an insertion each time. A bucket's head has its time, so most checks read one cache line. |
 | An overwrite looks up its key's old dates only if the ring has a write of that key since its date. | Otherwise its own date is the latest. |
-| A write that changes nothing leaves a hidden tombstone of 39 bytes. | Writing the key's own entry again would copy its value and break a `WATCH`. An addition leaves none, since most `PFADD`s change nothing. |
+| A write that changes nothing leaves a hidden tombstone of 40 bytes. | Writing the key's own entry again would copy its value and break a `WATCH`. An addition leaves none, since most `PFADD`s change nothing. |
 | One watermark for a log, carried by digests, moves and images | The design had a hidden entry in each slot. A flush would then append 16,384 of them, and the sweeper would have to write in order to free memory. The price is that one slot's deletions count against the absent keys of the others. |
 | Tombstones that hide nothing stay for 60 s, in at most an eighth of the free memory and a 32nd of the data, plus half a segment. | When they are too many, the older half goes. Dropping the newest would move the watermark to the present. |
 | At full memory, a write's dates shrink to the size of its old entry's. | Otherwise the first `INCR` after a `SET` would get `-OOM`. |
@@ -46,6 +46,9 @@ None of that breaks linearizability, and Valkey promises less. But a stock libra
 - **Counting another door's write from when it runs drops the later of two unread writes**, if both doors were held up. It now counts from its client's last sign of life. The master takes that by the cluster's clock and by the door's own count of the time since, and believes the later one. So a door whose clock has stood still is safe.
 - **We first allowed a 64th for drift on that count**, as elsewhere. The simulator's second check found a write dropped after holds of several seconds, where that 64th exceeded the 200 ms between two writes.
 - **One date cannot be both bounds** for a full socket, so a date may lie after the last sign of life. A writer's own writes therefore never count against it in the ring.
+- **The dates in entries must allow for the clocks' error** (7 bytes each at 78843790). On a busy machine, two proxies' clocks differed by up to 0.4 ms. A `SET` that followed a close within 0.1 ms then got the earlier date, and after a failover 7 to 10 of 10 were undone in some runs.
+  To record the later time that the ring has would drop a client's own next write, and so would a margin for all. So each date has a byte for its door, and another door's counts from 1 ms before.
+- **A flush waited 100 ms for its digest,** since changes of head are spaced out, and 1.4 s at a `failure-timeout` of 5 s. That change now goes at once.
 - **`-LATE` needs no time from the future.** We meant to return the rival's date, in case the master's clock lay behind it. But a repeat with a new sign of life is covered by the ring, and never reads an entry.
 - **Dates shortened the chains of [patches](patches.md)**, since those may take half of their value. A test's scene stopped folding. The dates no longer count towards that half.
 - **A lookup for each of a million keys would get a master declared dead.** Beyond 32,768 keys, a request that the ring does not cover is late without a look at the entries.
@@ -57,7 +60,7 @@ So the ring and its table serve both, and about 100 lines exist for level 8 alon
 
 ## The evidence
 
-[The model](../testing/model/src/late.rs) has three writes, two doors, a failover and a clock that stops. All 17 planted flaws have counterexamples, and so has each of the four limits that its promises state.
+[The model](../testing/model/src/late.rs) has three writes, two doors, a failover and a clock that stops. The rule holds in 250 scenes with 48 million states. All 17 planted flaws have counterexamples, and so has each of the four limits that its promises state.
 The simulator's [script](../testing/sim/tests/simulation/dates.rs) delivers 24 abandoned writes in a random order around crashes, restarts, wrong verdicts and floods, and demands the rule exactly. The port's test has 44 pairs of writes, each alone, in a script and in a trade, before the deadline, after it, and after a failover.
 
 ## The last step

@@ -17,15 +17,15 @@
 //! [`Ties::Listed`] follow the value, and are followed by their length in one byte. The value
 //! length includes both, so whoever only walks entries need not know of ties.
 //!
-//! [`Dates`] come last, and count in the value length too. They need feature level 9. The last 7 bytes
+//! [`Dates`] come last, and count in the value length too. They need feature level 9. The last 8 bytes
 //! have the date of the last change, and above it two bits that say when the key was last replaced: never,
-//! at that date, or at the one in the 7 bytes before.
+//! at that date, or at the one in the 8 bytes before.
 //!
 //! The checksum is the CRC-32C of everything from `kind` on, xored with a scramble of label and
 //! assignment. So a copy can be restamped without reading its value, and still has the checksum it
 //! was born with.
 
-pub use scatterback_protocol::stamp::Dates;
+pub use scatterback_protocol::stamp::{Date, Dates};
 use scatterback_protocol::{AssignmentId, Seq, Slot, checksum::checksum};
 
 pub const FORMAT_VERSION: u8 = 1;
@@ -44,9 +44,9 @@ const EXPIRES: u16 = 1 << 14;
 const GOES_ON: u16 = 1 << 15;
 
 const DATED: u8 = 1 << 5;
-const DATE_BYTES: usize = 7;
-const REPLACED_THEN: u64 = 1 << Dates::BITS;
-const REPLACED_BEFORE: u64 = 2 << Dates::BITS;
+const DATE_BYTES: usize = 8;
+const REPLACED_THEN: u64 = 1 << Date::BITS;
+const REPLACED_BEFORE: u64 = 2 << Date::BITS;
 
 const TIES: u8 = 3 << 6;
 const LISTED: u8 = 1 << 6;
@@ -231,8 +231,8 @@ impl Ties<'_> {
 /// The room that these take in the log.
 #[inline]
 pub fn date_bytes(dates: Dates) -> usize {
-    let are_two = dates.replaced_us != 0 && dates.replaced_us != dates.changed_us;
-    DATE_BYTES * (usize::from(dates.changed_us != 0) + usize::from(are_two))
+    let are_two = dates.replaced != Date::NONE && dates.replaced != dates.changed;
+    DATE_BYTES * (usize::from(dates.changed != Date::NONE) + usize::from(are_two))
 }
 
 impl<'a> Write<'a> {
@@ -281,8 +281,8 @@ impl<'a> Write<'a> {
         put(out, key_at(label) + self.key.len(), self.value);
         let (dates_at, dates) = (out.len() - date_bytes, self.dates);
         if date_bytes > 0 {
-            let mut put_date = |at, date: u64| put(out, at, &date.to_le_bytes()[..DATE_BYTES]);
-            let mode = match dates.replaced_us {
+            let mut put_date = |at, date: u64| put(out, at, &date.to_le_bytes());
+            let mode = match dates.replaced.0 {
                 0 => 0,
                 _ if date_bytes == DATE_BYTES => REPLACED_THEN,
                 earlier => {
@@ -290,7 +290,7 @@ impl<'a> Write<'a> {
                     REPLACED_BEFORE
                 }
             };
-            put_date(dates_at + date_bytes - DATE_BYTES, dates.changed_us | mode);
+            put_date(dates_at + date_bytes - DATE_BYTES, dates.changed.0 | mode);
         }
         if let Ties::Listed(list) = self.ties {
             let last = dates_at - 1;
@@ -382,24 +382,19 @@ impl<'a> Encoded<'a> {
     fn rest_and_dates(self) -> (&'a [u8], Dates) {
         let all = &self.bytes[self.value_at()..];
         let last_date = |bytes: &'a [u8]| {
-            let (rest, date) = bytes.split_last_chunk::<DATE_BYTES>()?;
-            let mut number = [0; 8];
-            number[..DATE_BYTES].copy_from_slice(date);
-            Some((rest, u64::from_le_bytes(number)))
+            let (rest, date) = bytes.split_last_chunk()?;
+            Some((rest, u64::from_le_bytes(*date)))
         };
         let split = || {
             let (rest, last) = last_date(all)?;
-            let changed_us = last % REPLACED_THEN;
-            let (rest, replaced_us) = match last - changed_us {
+            let changed = last % REPLACED_THEN;
+            let (rest, replaced) = match last - changed {
                 0 => (rest, 0),
-                REPLACED_THEN => (rest, changed_us),
+                REPLACED_THEN => (rest, changed),
                 _ => last_date(rest)?,
             };
-            let dates = Dates {
-                changed_us,
-                replaced_us: replaced_us.min(changed_us),
-            };
-            Some((rest, dates))
+            let (changed, replaced) = (Date(changed), Date(replaced.min(changed)));
+            Some((rest, Dates { changed, replaced }))
         };
         let is_dated = self.header[KIND_AT] & DATED != 0;
         (is_dated.then(split).flatten()).unwrap_or((all, Dates::NONE))
@@ -567,17 +562,14 @@ mod tests {
     }
 
     #[test]
-    fn dates_follow_the_ties_and_take_seven_bytes_unless_they_differ() {
-        for (replaced_us, end) in [
-            (0, &b"list\x04\x02\x01\0\0\0\0\0"[..]),
-            (0x0102, b"list\x04\x02\x01\0\0\0\0\x40"),
-            (9, b"list\x04\x09\0\0\0\0\0\0\x02\x01\0\0\0\0\x80"),
+    fn dates_follow_the_ties_and_take_eight_bytes_unless_they_differ() {
+        for (replaced, end) in [
+            (0, &b"list\x04\x02\x01\0\0\0\0\0\0"[..]),
+            (0x0102, b"list\x04\x02\x01\0\0\0\0\0\x40"),
+            (9, b"list\x04\x09\0\0\0\0\0\0\0\x02\x01\0\0\0\0\0\x80"),
         ] {
-            let (ties, changed_us) = (Ties::Listed(b"list"), 0x0102);
-            let dates = Dates {
-                changed_us,
-                replaced_us,
-            };
+            let (ties, changed, replaced) = (Ties::Listed(b"list"), Date(0x0102), Date(replaced));
+            let dates = Dates { changed, replaced };
             let write = Write { ties, dates, ..SET };
             let mut bytes = vec![0; write.encoded_bytes()];
             write.encode(Slot::at(1), AssignmentId(7), Seq(9), true, &mut bytes);

@@ -37,7 +37,7 @@ pub struct Brief {
     pub wall_ms: u64,
     pub seed: u64,
     /// For the entries that it writes, if they get any.
-    pub date: Option<scatterback_protocol::Time>,
+    pub date: Option<scatterback_log::Date>,
     pub sizes: Sizes,
     pub bytes_max: usize,
     pub reply_bytes_max: usize,

@@ -33,7 +33,7 @@ pub struct Run {
     /// It has been run so often that it also asks for the neighbours of a page that it lacks.
     pub(super) guesses: bool,
     /// For the entries that it writes, if they get any.
-    pub(super) date: Option<scatterback_protocol::Time>,
+    pub(super) date: Option<scatterback_log::Date>,
     /// As far as earlier runs have shown. The first runs no command.
     pub has_script: bool,
     /// A script that has lacked keys so often runs as a job, and waits for each that it lacks.

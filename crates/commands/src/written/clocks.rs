@@ -4,7 +4,7 @@ use super::ring::Deed;
 use crate::host::Host;
 use scatterback_log::DATES_KEPT;
 use scatterback_probes::Mutant;
-use scatterback_protocol::stamp::{GRACE, Stamp, Undated};
+use scatterback_protocol::stamp::{Date, GRACE, Stamp, Undated};
 use scatterback_protocol::{FeatureLevel, SteadyClock, Time};
 
 /// Whatever a door claims, a reading of the clock still fits a reply.
@@ -68,12 +68,13 @@ impl Timed {
 
     /// The date for its entries. An undated write gets the time at which it runs.
     #[inline]
-    pub fn steady_date(&self, now: Time) -> Option<Time> {
+    pub fn steady_date(&self, now: Time) -> Option<Date> {
         let is_dated = self.stamp.undated.is_none() && !Mutant::RecordRunTime.is_on();
-        Some(match (self.to_steady?, is_dated) {
+        let time = match (self.to_steady?, is_dated) {
             (by, true) => shifted(self.stamp.date, by),
             (_, false) => self.steady(now),
-        })
+        };
+        Some(Date::new(time, self.stamp.writer))
     }
 
     /// None if the dates of entries cannot be held against it.

@@ -12,14 +12,16 @@ use super::named::{Class, Name, Named};
 use super::{Timed, Verdict, Written};
 use crate::commit::{self, Obstacle};
 use crate::host::{Access, Host, Writes};
-use scatterback_log::{DATES_KEPT, Dates, Entry, Intent, Kind, Log, Write, dates, hidden_tag};
+use scatterback_log::{
+    DATES_KEPT, Date, Dates, Entry, Intent, Kind, Log, Write, dates, hidden_tag,
+};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::{Seq, Slot, Time};
 
 type TraceKey = [u8; 9];
 /// What a trace takes in the log.
-const TRACE_BYTES: usize = 39;
+const TRACE_BYTES: usize = 40;
 
 /// Looking up the dates of so many keys takes about 10 ms. A request with more is late if the ring cannot tell.
 const JUDGED_MAX: usize = 1 << 15;
@@ -39,7 +41,7 @@ fn trace_key(slot: Slot, key: &[u8], replaces: bool) -> TraceKey {
 
 /// Gives the writes of named keys their request's date.
 #[inline]
-pub fn date(writes: &mut [Write], named: &Named, date: Time) {
+pub fn date(writes: &mut [Write], named: &Named, date: Date) {
     for write in writes
         .iter_mut()
         .filter(|it| it.kind.is_key() || it.kind == Kind::Tombstone)
@@ -57,7 +59,9 @@ pub fn carry(writes: &mut [Write], written: &Written, timed: &Timed, place: Plac
     for write in writes.iter_mut().filter(|it| !it.key.starts_with(&tag)) {
         let is_quiet = |name| written.is_quiet(name, timed, place.inherited_until);
         // Most overwrites need no look-up.
-        if write.dates.replaced_us == 0 || !written.named.find(write.key).is_some_and(is_quiet) {
+        if write.dates.replaced == Date::NONE
+            || !written.named.find(write.key).is_some_and(is_quiet)
+        {
             write.dates = joined(
                 write.dates,
                 earlier_dates(write.key, timed, place, log),
@@ -82,7 +86,12 @@ pub fn carry_from<'w>(before: Option<Entry>, write: Write<'w>, slot: Slot, log: 
 fn earlier_dates(key: &[u8], timed: &Timed, place: Place, log: &Log) -> (Kind, Dates) {
     stored(log, place.slot, key, place.final_above).unwrap_or_else(|| {
         let may_be_later = timed.date < place.inherited_until;
-        let bound = may_be_later.then(|| Dates::of(timed.steady(place.inherited_until), true));
+        let bound = may_be_later.then(|| {
+            Dates::of(
+                Date::new(timed.steady(place.inherited_until), timed.stamp.writer),
+                true,
+            )
+        });
         (Kind::Tombstone, bound.unwrap_or_default())
     })
 }
@@ -92,12 +101,12 @@ fn earlier_dates(key: &[u8], timed: &Timed, place: Place, log: &Log) -> (Kind, D
 fn joined(own: Dates, (kind, earlier): (Kind, Dates), log: &Log) -> Dates {
     let (now, watermark) = (dates::time(log), dates::watermark(log));
     let is_covered = kind == Kind::Tombstone || earlier == Dates::NONE;
-    let dates = match is_covered && now < watermark.changed() + DATES_KEPT {
+    let dates = match is_covered && now < watermark.changed.time() + DATES_KEPT {
         true => own.and(watermark),
         false => own,
     };
     // A date from a clock that was wrong would stay for as long as it lies ahead.
-    match earlier.changed() > now + DATES_KEPT || Mutant::DropEarlierDates.is_on() {
+    match earlier.changed.time() > now + DATES_KEPT || Mutant::DropEarlierDates.is_on() {
         true => dates,
         false => dates.and(earlier),
     }
@@ -128,7 +137,7 @@ fn stored(log: &Log, slot: Slot, key: &[u8], final_above: Option<Seq>) -> Option
 /// The traces of the running request. For more than a small record holds, the watermark rises instead.
 pub fn traces(
     named: &Named,
-    date: Time,
+    date: Date,
     timed: &Timed,
     place: Place,
     log: &mut Log,
@@ -143,8 +152,8 @@ pub fn traces(
         if traces.len() * TRACE_BYTES >= log.part_bytes() {
             dates::raise_watermark(log, own);
         } else if !Mutant::NoOpLeavesNoDate.is_on() {
-            let earlier = earlier_dates(&key, timed, place, log).1.changed();
-            let is_credible = earlier <= dates::time(log) + DATES_KEPT;
+            let earlier = earlier_dates(&key, timed, place, log).1.changed;
+            let is_credible = earlier.time() <= dates::time(log) + DATES_KEPT;
             traces.push((
                 key,
                 own.and(Dates::of(
@@ -186,7 +195,7 @@ pub fn squeeze(writes: &mut [Write], slot: Slot, log: &mut Log) -> bool {
                 dates::raise_watermark(log, full);
                 write.dates = Dates::NONE;
             }
-            Some(_) if full.replaced_us != 0 => write.dates.replaced_us = full.changed_us,
+            Some(_) if full.replaced != Date::NONE => write.dates.replaced = full.changed,
             Some(_) => {}
         }
         has_changed |= write.dates != full;
@@ -199,7 +208,7 @@ pub fn squeeze(writes: &mut [Write], slot: Slot, log: &mut Log) -> bool {
 pub(super) fn judge(
     named: &Named,
     is_touchy: impl Fn(&Name) -> bool,
-    (slot, seen): (Slot, Time),
+    (slot, seen, writer): (Slot, Time, u64),
     host: &mut dyn Host,
 ) -> Verdict {
     Mark::JudgedByDates.hit();
@@ -225,11 +234,11 @@ pub(super) fn judge(
                 dates = dates.and(dates::watermark(log));
             }
             let date = if is_touchy(name) {
-                dates.changed()
+                dates.changed
             } else {
-                dates.replaced()
+                dates.replaced
             };
-            if seen < date && date <= horizon {
+            if date.may_follow(seen, writer) && date.time() <= horizon {
                 return Verdict::Late;
             }
         }

@@ -147,7 +147,12 @@ impl Written {
             }
             _ if Mutant::RefuseWhatIsForgotten.is_on() => Verdict::Late,
             Some(_) if known_since.max(inherited_until) <= timed.since => Verdict::InTime,
-            Some(seen) => dating::judge(&self.named, is_touchy, (slot, seen), host),
+            Some(seen) => dating::judge(
+                &self.named,
+                is_touchy,
+                (slot, seen, timed.stamp.writer),
+                host,
+            ),
             None if self.may_be_late_without_dates(timed, (slot, inherited_until), host) => {
                 Verdict::Late
             }

@@ -4,8 +4,9 @@ use super::Log;
 use scatterback_format::entry::Kind;
 use scatterback_protocol::stamp::Dates;
 use scatterback_protocol::{Slot, Time};
+use std::time::Duration;
 
-const JITTER_US: u64 = 100;
+const JITTER: Duration = Duration::from_micros(100);
 
 /// Tells the log the cluster's time, by which tombstones grow old.
 pub fn set_time(log: &mut Log, now: Time) {
@@ -55,9 +56,14 @@ pub fn inherit_watermark(log: &mut Log, dates: Option<Dates>) {
 /// with dates that differ by the jitter of a clock.
 pub fn save_watermark(log: &mut Log, dates: Dates) -> bool {
     raise_watermark(log, dates);
-    let is_covered = |it: &(Dates, _)| dates.replaced_us <= it.0.replaced_us + JITTER_US;
+    let is_covered = |it: &(Dates, _)| dates.replaced.time() <= it.0.replaced.time() + JITTER;
     let saving = log.sweeper.young.saving.filter(is_covered);
     let saving = saving.unwrap_or_else(|| (dates, log.renew_digest()));
     log.sweeper.young.saving = Some(saving);
     !log.disk_log.is_pending(saving.1)
+}
+
+/// Whether a request waits for that.
+pub fn is_awaited(log: &Log) -> bool {
+    (log.sweeper.young.saving).is_some_and(|it| log.disk_log.is_pending(it.1))
 }

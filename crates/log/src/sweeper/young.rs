@@ -41,7 +41,7 @@ impl Young {
         self.left.span.is_some_and(|(_, latest)| {
             self.left.bytes > allowed_bytes
                 || latest + DATES_KEPT <= self.now
-                || latest <= self.watermark.replaced()
+                || latest <= self.watermark.replaced.time()
         })
     }
 
@@ -61,7 +61,7 @@ impl Young {
 
     /// Whether a tombstone that hides nothing is to stay. If not, the watermark now covers it.
     pub fn keeps(&mut self, dates: Dates, bytes: usize) -> bool {
-        let date = dates.changed();
+        let date = dates.changed.time();
         // A date from a clock that was wrong would stay in the watermark.
         if self.watermark.and(dates) == self.watermark || date > self.now + DATES_KEPT {
             return false;
@@ -92,7 +92,9 @@ mod tests {
     fn sweep(young: &mut Young, seconds: &[u64]) -> Vec<u64> {
         young.begin_sweep();
         let left = seconds.iter().copied();
-        let left = Vec::from_iter(left.filter(|&it| young.keeps(Dates::of(at(it), true), 1)));
+        let left = Vec::from_iter(
+            left.filter(|&it| young.keeps(Dates::of(crate::Date::new(at(it), 0), true), 1)),
+        );
         young.end_sweep();
         left
     }
@@ -105,11 +107,11 @@ mod tests {
         };
         assert!(!young.are_due(100));
         assert_eq!(sweep(&mut young, &[5, 6, 7]), [6, 7]);
-        assert_eq!(young.watermark.replaced(), at(5));
+        assert_eq!(young.watermark.replaced.time(), at(5));
         assert!(!young.are_due(100));
         young.now = at(67);
         assert!(young.are_due(100) && sweep(&mut young, &[6, 7]).is_empty());
-        assert_eq!(young.watermark.replaced(), at(7));
+        assert_eq!(young.watermark.replaced.time(), at(7));
     }
 
     #[test]
@@ -119,9 +121,9 @@ mod tests {
         young.are_due(10);
         assert_eq!(sweep(&mut young, &all), all);
         assert_eq!(sweep(&mut young, &all), [5, 6, 7, 8]);
-        assert_eq!(young.watermark.replaced(), at(4));
+        assert_eq!(young.watermark.replaced.time(), at(4));
         assert!(young.are_due(1));
         assert_eq!(sweep(&mut young, &[5, 6, 7, 8]), [7]);
-        assert_eq!(young.watermark.replaced(), at(8));
+        assert_eq!(young.watermark.replaced.time(), at(8));
     }
 }

@@ -318,7 +318,9 @@ impl Changes {
         let has_revision = parts.segments.has_ready_revision(parts.log) && chain.may_publish;
         if !has_rested {
             return head.is_disk_low() && !head.backups().all(is_eligible)
-                || has_revision && parts.log.is_too_long_on_disk();
+                || has_revision
+                    && (parts.log.is_too_long_on_disk()
+                        || scatterback_log::dates::is_awaited(parts.log));
         }
         has_revision
             || !head.jury.all().all(is_eligible)

@@ -286,6 +286,25 @@ fn a_write_is_safe_although_its_doors_clock_lags_or_the_masters_has_stood_still(
     });
 }
 
+#[test]
+fn a_new_master_allows_for_the_error_of_another_doors_clock_and_of_no_other() {
+    for (writer, earlier_us, is_late) in [
+        (DOOR + 1, 0, false),
+        (DOOR | 1 << 32, 999, true),
+        (DOOR | 1 << 32, 1000, false),
+    ] {
+        let rig = &mut Rig::new();
+        let held = begin(rig);
+        let other = Stamp::fresh(Time(held.date.0 - 1000 * earlier_us), writer);
+        assert_eq!(forward(rig, other, "SET k other"), "+OK");
+        fail_over(rig);
+        assert_eq!(
+            forward(rig, held, "SET k held").starts_with("-LATE"),
+            is_late
+        );
+    }
+}
+
 /// Both sockets were full, so either client may have closed before its write's date.
 #[test]
 fn a_write_from_a_full_socket_bars_another_from_one_and_not_its_own_next() {
@@ -421,6 +440,9 @@ fn full_memory_refuses_no_write_for_its_dates() {
     rig.host.log.set_grown_bytes_max(grown);
     assert!(rig.ask("SET new 1").starts_with("-OOM"));
     assert_eq!(rig.ask("INCR s;SET undated 2"), ":2 +OK");
-    assert_eq!(key(rig, b"s").changed(), rig.clock.now);
-    assert_eq!(dates::watermark(&rig.host.log).changed(), rig.clock.now);
+    assert_eq!(key(rig, b"s").changed.time(), rig.clock.now);
+    assert_eq!(
+        dates::watermark(&rig.host.log).changed.time(),
+        rig.clock.now
+    );
 }

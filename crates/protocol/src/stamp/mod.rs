@@ -7,7 +7,7 @@
 mod dates;
 pub mod old;
 
-pub use dates::Dates;
+pub use dates::{CLOCK_ERROR, Date, Dates};
 
 use crate::{LogId, Time};
 use std::time::Duration;
