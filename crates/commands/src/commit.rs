@@ -221,15 +221,17 @@ pub(crate) fn current<'l>(
     key: &[u8],
     final_above: Option<Seq>,
 ) -> Result<Option<Entry<'l>>, Obstacle> {
-    let entry = settled(log, slot, key, final_above)?;
+    let read = |key: &[u8]| Ok(log.unless_lost(slot, key, settled(log, slot, key, final_above)?));
+    let entry = read(key)?;
     if entry.is_some_and(|it| awaits_check(&it, log, final_above)) {
         return Err(Obstacle::Undecided);
     }
     let Some(intent) = entry.as_ref().and_then(Intent::of) else {
         return Ok(entry);
     };
-    let decision = settled(log, slot, &decision_key(slot, intent.commit), final_above)?;
+    let decision = read(&decision_key(slot, intent.commit))?;
     match decision.map(|it| it.kind) {
+        Some(Kind::Lost) => Ok(decision),
         Some(Kind::Promise) => {
             let counts = log
                 .outcome(slot, intent.commit)

@@ -125,12 +125,17 @@ pub fn run_once<'a, 'log>(
         return needed.map_or(Ok(()), |slot| Err(Stop::Held(slot, Cause::NoSlot)));
     }
     let key = receipts_key(&mut call.keys, id.client);
-    let mut receipts = match call.keys.get(key)? {
-        Some(value) => Receipts::decode(value.bytes)?,
-        None => {
+    let lead_ms_max = call.receipts_kept.as_millis() as u64 / 2;
+    let mut receipts = match call.keys.get(key) {
+        Ok(Some(value)) => Receipts::decode(value.bytes)?,
+        Err(stop) if !stop.is_torn() => return Err(stop),
+        none => {
             call.ledger.begun += 1;
+            // The lost receipts may be of requests from a fast clock (rule: scars-refuse-what-is-lost).
+            let is_lost = none.is_err() && !Mutant::LostReceiptIsAbsent.is_on();
+            let lost_ms = is_lost.then(|| wounded_until_ms(&call.keys) + lead_ms_max);
             Receipts {
-                dedup_watermark_ms: dedup_watermark_ms(&mut call.keys)?,
+                dedup_watermark_ms: dedup_watermark_ms(&mut call.keys)?.max(lost_ms.unwrap_or(0)),
                 ..Receipts::default()
             }
         }
@@ -158,7 +163,8 @@ pub fn run_once<'a, 'log>(
     }
     // An accepted loss may have taken the receipt, and left the request's writes.
     let lost_ms = (call.keys.losses()).receipts_lost_until_ms(call.slot.unwrap_or_default());
-    if id.sent_ms <= receipts.dedup_watermark_ms.max(lost_ms) {
+    let lost_ms = lost_ms.max(receipts.dedup_watermark_ms);
+    if id.sent_ms <= lost_ms {
         let least = dedup_watermark_ms(&mut call.keys)?
             .max(lost_ms)
             .saturating_add(1);
@@ -167,7 +173,6 @@ pub fn run_once<'a, 'log>(
         ));
     }
     // Its receipt would stay until that time had passed. But a doubt must be settled all the same.
-    let lead_ms_max = call.receipts_kept.as_millis() as u64 / 2;
     if !id.is_settling
         && id.sent_ms > call.keys.rough_ms().saturating_add(lead_ms_max)
         && id.sent_ms > dedup_watermark_ms(&mut call.keys)?.max(lost_ms).saturating_add(1)
@@ -241,7 +246,9 @@ fn saved_reply<'r, 'log: 'r>(
     keys.work_max = REQUEST_WORK_MAX;
     keys.gather(0..count, |keys, number| {
         let key = part_key(keys, id.client, id.seq, number);
-        parts.push(keys.get(key)?.ok_or(FORGOTTEN)?.bytes);
+        // The request has run, and -TORN would say that it has not.
+        let part = keys.get(key).map_err(|it| if it.is_torn() { FORGOTTEN } else { it });
+        parts.push(part?.ok_or(FORGOTTEN)?.bytes);
         Ok(())
     })?;
     Ok(keys.join(&parts))
@@ -352,14 +359,21 @@ impl<'v> Receipts<'v> {
 
 fn dedup_watermark_ms(keys: &mut View) -> Outcome<u64> {
     let key = dedup_watermark_key(keys);
-    let Some(value) = keys.get(key)? else {
-        return Ok(0);
+    let value = match keys.get(key) {
+        Ok(Some(value)) => value,
+        Ok(None) => return Ok(0),
+        Err(stop) if stop.is_torn() => return Ok(wounded_until_ms(keys)),
+        Err(stop) => return Err(stop),
     };
     value
         .bytes
         .try_into()
         .map(u64::from_le_bytes)
         .map_err(|_| CORRUPT)
+}
+
+fn wounded_until_ms(keys: &View) -> u64 {
+    keys.losses().wounded_until_ms(keys.slot())
 }
 
 fn receipts_key<'a>(keys: &mut View<'a, '_>, client: &[u8]) -> &'a [u8] {

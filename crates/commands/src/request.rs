@@ -376,6 +376,7 @@ impl<'a> Request<'a> {
     /// the reply waits for every write so far.
     pub fn admit_whole_slot(&mut self, slot: Slot) -> Outcome {
         self.admit_replayed(slot)?;
+        crate::families::scars::require_none(self.host.log(), slot)?;
         if (self.shared.trades).has_doubt(
             self.host.log(),
             slot,

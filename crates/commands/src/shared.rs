@@ -21,8 +21,9 @@ use crate::written::Written;
 use scatterback_keyspace::read_ahead::Hint;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::map::ClusterMap;
-use scatterback_protocol::{FeatureLevel, Seq, Time};
+use scatterback_protocol::{FeatureLevel, Seq, Slot, Time};
 use scatterback_workers::Lendable;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// What an operator can set about the client port.
@@ -81,6 +82,8 @@ pub struct Shared {
     pub(crate) written: Written,
     pub marks: crate::forgotten::Marks,
     pub(crate) new_keys: NewKeys,
+    /// How far `SCARS END` has come in each slot.
+    pub(crate) endings: BTreeMap<Slot, scatterback_keyspace::scars::Ending>,
     /// How many pages of collections were written since the sweeper last looked.
     pub(crate) pages_written: usize,
 }

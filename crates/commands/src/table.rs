@@ -4,7 +4,7 @@ use crate::arguments::{Args, Keyword, excerpt, fits_arity, subcommand};
 use crate::families::streams::{deliveries, groups, reports};
 use crate::families::{
     algebra, auth, bits, capture, channels, client, cluster, dump, expiry, field_expiry, functions,
-    geo, hashes, hyperloglog, info, keys, lcs, listing, lists, once, ranges, scans, scripts,
+    geo, hashes, hyperloglog, info, keys, lcs, listing, lists, once, ranges, scans, scars, scripts,
     server, session, sets, slowlog, sort, sorted_sets, streams, strings, transactions,
 };
 use crate::outcome::{CROSS_SLOT, Outcome, Stop, error_from, wrong_arity};
@@ -363,6 +363,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         server(2, listing::keys, "KEYS pattern"),
         server(1, scans::randomkey, "RANDOMKEY"),
         server(-2, scans::scan, "SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]"),
+        server(4, scars::scars, "SCARS key SCAN cursor | key END SERVE-OLDER|DELETE").routed_by(First).for_admins(&[]),
     ]),
     ("The connection", &[
         read(1, Keys::None, session::accept, "ASKING"),

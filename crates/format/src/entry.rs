@@ -70,6 +70,10 @@ pub enum Kind {
     Verdict = 12,
     /// How an entry differs from its key's last: see [`crate::patch`]. No index ever refers to one.
     Patch = 13,
+    /// Says which keys a lost part of a log may have held: see [`crate::scar`]. It needs level 9.
+    Scar = 16,
+    /// Stands in the place of a value that a loss has made unknown. It needs level 9 too.
+    Lost = 17,
 }
 
 /// Which other keys were written together with a key's value, or with one that it was made from.
@@ -174,23 +178,25 @@ impl Kind {
     #[inline]
     fn from_byte(byte: u8) -> Option<Kind> {
         use Kind::*;
-        const ALL: [Kind; 13] = [
-            Tombstone,
-            String,
-            Collection,
-            Root,
-            Page,
-            Anchor,
-            Receipts,
-            DedupWatermark,
-            Intent,
-            Decision,
-            Promise,
-            Verdict,
-            Patch,
-        ];
-        let kind = *ALL.get(usize::from(byte & !TIES).wrapping_sub(1))?;
-        (byte & TIES == 0 || kind.is_key() || kind == Patch).then_some(kind)
+        let kind = match byte & !TIES {
+            1 => Tombstone,
+            2 => String,
+            3 => Collection,
+            4 => Root,
+            5 => Page,
+            6 => Anchor,
+            7 => Receipts,
+            8 => DedupWatermark,
+            9 => Intent,
+            10 => Decision,
+            11 => Promise,
+            12 => Verdict,
+            13 => Patch,
+            16 => Scar,
+            17 => Lost,
+            _ => return None,
+        };
+        (byte & TIES == 0 || kind.is_key() || matches!(kind, Patch | Lost)).then_some(kind)
     }
 }
 
@@ -223,6 +229,15 @@ impl<'a> Write<'a> {
             key,
             value: &[],
             ties: Ties::None,
+        }
+    }
+
+    /// See [`Kind::Lost`].
+    pub fn lost(key: &'a [u8]) -> Write<'a> {
+        Write {
+            kind: Kind::Lost,
+            ties: Ties::Broken,
+            ..Write::tombstone(key)
         }
     }
 
@@ -262,6 +277,22 @@ impl<'a> Write<'a> {
             out[last] = u8::try_from(list.len()).expect("a longer list is left unlisted");
         }
         stamp(out, checksum(&out[KIND_AT..]), label, assignment);
+    }
+}
+
+impl Entry<'_> {
+    /// What is read in place of an entry that a scar covers. It has no key.
+    pub fn lost(slot: Slot) -> Entry<'static> {
+        Entry {
+            slot,
+            assignment: AssignmentId::default(),
+            seq: Seq(0),
+            kind: Kind::Lost,
+            expires_at_ms: None,
+            key: &[],
+            value: &[],
+            ties: Ties::Broken,
+        }
     }
 }
 

@@ -6,6 +6,7 @@
 //! | [`fields`] | when the fields of a hash expire |
 //! | [`intent`] | an entry that holds a key's versions from before and after a commit |
 //! | [`patch`] | an entry that holds only what a write has changed |
+//! | [`scar`] | an entry that says which keys a lost part of a log may have held |
 //! | [`replica`] | the file in which a backup keeps one segment |
 //! | [`directory`] | which keys may be in a segment, and where |
 
@@ -15,4 +16,5 @@ pub mod fields;
 pub mod intent;
 pub mod patch;
 pub mod replica;
+pub mod scar;
 pub mod varint;

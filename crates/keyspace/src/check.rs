@@ -75,19 +75,20 @@ pub enum Harm {
     Withheld,
 }
 
-struct Found {
+#[derive(Clone)]
+pub(crate) struct Found {
     slot: Slot,
-    key: Vec<u8>,
+    pub key: Vec<u8>,
     seq: Seq,
     /// It is a collection whose items add up to this, and whose header has another sum or none.
-    other_sum: Option<u64>,
+    pub other_sum: Option<u64>,
     /// A tombstone or a patch shows that it has gone back.
     is_behind: bool,
 }
 
 /// The way through one collection's trees, each from its first item to its last.
-struct Walk {
-    paged: Paged,
+pub(crate) struct Walk {
+    pub paged: Paged,
     /// The first is being walked.
     trees: &'static [Tree],
     /// The next is last.
@@ -102,7 +103,9 @@ struct Walk {
     deadlines: u64,
     /// Of a stream: no entry's id may be above it.
     last_id: Option<StreamId>,
-    is_torn: bool,
+    pub is_torn: bool,
+    /// A scar covers one of the pages so far.
+    pub has_met_scar: bool,
 }
 
 /// A slot, and a place in its index.
@@ -208,7 +211,8 @@ impl LossCheck {
                         || found.is_behind
                         || !ties::are_whole(entry, log, began, &mut work)
                     {
-                        let Some(seq) = withhold(log, found, may_append, &mut work) else {
+                        let withheld = may_append.then(|| rewrite(log, found, Ties::Broken, &mut work));
+                        let Some(Some(seq)) = withheld else {
                             return Checked::Waiting;
                         };
                         self.last_write = seq;
@@ -288,11 +292,8 @@ impl LossCheck {
                 false => entry.kind == Kind::Root,
             };
             let found = |it: Entry, is_behind| Found {
-                slot,
-                key: it.key.to_vec(),
-                seq: it.seq,
-                other_sum: None,
                 is_behind,
+                ..Found::of(&it)
             };
             if is_wanted {
                 self.found.push(found(entry, false));
@@ -303,6 +304,23 @@ impl LossCheck {
         });
         self.cursor = self.cursor_after(slot, next);
         work
+    }
+}
+
+impl Found {
+    pub fn of(entry: &Entry) -> Found {
+        Found {
+            slot: entry.slot,
+            key: entry.key.to_vec(),
+            seq: entry.seq,
+            other_sum: None,
+            is_behind: false,
+        }
+    }
+
+    /// None if the key has been written since.
+    pub fn entry<'l>(&self, log: &'l Log) -> Option<Entry<'l>> {
+        (log.get_current(self.slot, &self.key)).filter(|it| it.seq == self.seq)
     }
 }
 
@@ -322,10 +340,10 @@ pub fn in_doubt(slot: Slot, current: Write) -> Write {
     }
 }
 
-/// Writes the key again, so that it is not served. A collection gets the sum that it will need if
-/// it is released. Returns `None` if the log takes no write now.
-fn withhold(log: &mut Log, found: &Found, may_append: bool, work: &mut usize) -> Option<Seq> {
-    let entry = log.get(found.slot, &found.key).filter(|_| may_append)?;
+/// Writes the key again with these ties, which say whether it is served. A collection gets the sum of
+/// its items. Returns `None` if the log takes no write now.
+pub(crate) fn rewrite(log: &mut Log, found: &Found, ties: Ties, work: &mut usize) -> Option<Seq> {
+    let entry = found.entry(log)?;
     let mut value = entry.value.to_vec();
     if let Some(sum) = found.other_sum {
         if !ties::lacks_sum(entry.kind, entry.value) {
@@ -338,7 +356,7 @@ fn withhold(log: &mut Log, found: &Found, may_append: bool, work: &mut usize) ->
         expires_at_ms: entry.expires_at_ms,
         key: &found.key,
         value: &value,
-        ties: Ties::Broken,
+        ties,
     };
     *work += WITHHOLDING_WORK + write.encoded_bytes();
     log.append_removal(found.slot, &[write]).ok()
@@ -346,8 +364,8 @@ fn withhold(log: &mut Log, found: &Found, may_append: bool, work: &mut usize) ->
 
 /// The one record that settles a key's case.
 #[derive(Default)]
-struct Repair {
-    doomed: Option<Vec<u8>>,
+pub(crate) struct Repair {
+    pub doomed: Option<Vec<u8>>,
     /// The key and the value of a new anchor.
     anchor: Option<(Vec<u8>, Vec<u8>)>,
 }
@@ -356,7 +374,7 @@ impl Repair {
     /// `sound` is the collection's pages, unless it is torn. They need an anchor that names this
     /// key, or the sweeper would free them. If a `RENAME` was lost, two keys may claim them, and
     /// the one that was written later keeps them.
-    fn of(log: &Log, found: &Found, sound: Option<Pages>) -> Repair {
+    pub fn of(log: &Log, found: &Found, sound: Option<Pages>) -> Repair {
         let removal = || Repair {
             doomed: Some(found.key.clone()),
             anchor: None,
@@ -365,13 +383,13 @@ impl Repair {
             return removal();
         };
         let (anchor_key, wanted) = pages.live_anchor(found.slot, &found.key);
-        let anchor = log.get(found.slot, &anchor_key);
+        let anchor = log.get_current(found.slot, &anchor_key);
         let anchor = anchor.filter(|it| it.kind == Kind::Anchor);
         if anchor.is_some_and(|it| it.value == wanted) {
             return Repair::default();
         }
         let rival = anchor
-            .and_then(|it| log.get(found.slot, Pages::anchored_key(it.value)?))
+            .and_then(|it| log.get_current(found.slot, Pages::anchored_key(it.value)?))
             .filter(|it| it.key != found.key && pages.belong_to(it.kind, it.value));
         match rival {
             Some(rival) if rival.seq > found.seq => removal(),
@@ -382,7 +400,7 @@ impl Repair {
         }
     }
 
-    fn writes(&self) -> Vec<Write<'_>> {
+    pub fn writes(&self) -> Vec<Write<'_>> {
         let anchor = self.anchor.iter().map(|(key, value)| Write {
             kind: Kind::Anchor,
             expires_at_ms: None,
@@ -400,7 +418,7 @@ impl Repair {
 
 impl Walk {
     /// None if the header cannot be decoded.
-    fn new(entry: Entry) -> Option<Walk> {
+    pub fn new(entry: Entry) -> Option<Walk> {
         let of = Type::of(entry.kind, entry.value)?;
         let header = Header::decode(of, entry.kind, entry.value)?;
         let Shape::Paged(paged) = header.shape else {
@@ -419,19 +437,20 @@ impl Walk {
                 .is_stream()
                 .then(|| History::decode(header.metadata).last_id),
             is_torn: false,
+            has_met_scar: false,
         };
         walk.begin_tree();
         Some(walk)
     }
 
-    fn has_ended(&self) -> bool {
+    pub fn has_ended(&self) -> bool {
         self.is_torn || self.trees.is_empty()
     }
 
     /// The sum of its items, if they may not be those that it had when its key was written. One
     /// from before feature level 4 has no sum, and so is in doubt. Only tests run below that level,
     /// to check the shapes of such collections without withholding them.
-    fn other_sum(&self, level: FeatureLevel) -> Option<u64> {
+    pub fn other_sum(&self, level: FeatureLevel) -> Option<u64> {
         let found = self.first_sums?.hashes;
         let is_in_doubt = match self.paged.pages.sum {
             Some(sum) => sum != found,
@@ -472,7 +491,7 @@ impl Walk {
     }
 
     /// Visits one page, and returns the work that this took.
-    fn step(&mut self, log: &Log, slot: Slot) -> usize {
+    pub fn step(&mut self, log: &Log, slot: Slot) -> usize {
         let Some(expected) = self.unvisited.pop() else {
             self.end_tree();
             self.begin_tree();
@@ -480,10 +499,14 @@ impl Walk {
         };
         let (pages, number) = (self.paged.pages, expected.page);
         let read = |key: &[u8]| {
-            let entry = log.get(slot, key).filter(|it| it.kind == Kind::Page);
+            let entry = log.get_current(slot, key).filter(|it| it.kind == Kind::Page);
             entry.map_or(&[][..], |it| it.value)
         };
         let bytes = read(&pages.page_key(slot, number));
+        let is_branch = bytes.first().is_some_and(|&level| level > 0);
+        self.has_met_scar |= log.scars(slot).is_some()
+            && (log.is_lost(slot, &pages.page_key(slot, number))
+                || is_branch && log.is_lost(slot, &pages.tally_key(slot, number)));
         // A number that the header has yet to give out would be given to a second page.
         let fits = number < pages.next
             && self.visited.insert(number)

@@ -24,6 +24,7 @@
 //! | `plan` | the order of writes that are too many for one record |
 //! | `ties` | which keys were written together |
 //! | `check` | finding the collections and transactions that an accepted loss has torn |
+//! | `scars` | finding the keys that are refused since such a loss, and ending that |
 
 #![warn(missing_docs)]
 
@@ -42,6 +43,7 @@ pub mod plan;
 pub mod read_ahead;
 mod reader;
 mod salvage;
+pub mod scars;
 pub mod sorted_set;
 pub mod stream;
 pub mod string;

@@ -101,6 +101,11 @@ pub const TORN: Stop = refused(
     "TORN the key may hold half of a transaction, since a loss was accepted: overwrite it, delete \
      it, or rename it to itself to keep its value",
 );
+/// A scar covers the key, or one of its pages (rule: scars-refuse-what-is-lost).
+pub const LOST: Stop = refused(
+    "TORN the key's last write may be among an accepted loss: overwrite it, delete it, or see \
+     `scatterback torn`",
+);
 
 const TOO_LARGE: &str = "ERR key, value or request too large";
 
@@ -110,6 +115,11 @@ impl Stop {
         let is_same =
             |it| matches!((self, it), (Stop::Refused(own), Stop::Refused(its)) if *own == its);
         [TOO_MUCH, TOO_SLOW].into_iter().any(is_same)
+    }
+
+    /// Whether it is [`TORN`] or [`LOST`].
+    pub fn is_torn(&self) -> bool {
+        matches!(self, Stop::Refused(text) if text.starts_with("TORN"))
     }
 
     /// Whether a job might get further.

@@ -281,13 +281,14 @@ pub fn sweep(keys: &mut View, id: u64) -> Outcome<bool> {
         sum: None,
     };
     let anchor_key = pages.anchor_key(keys);
-    let Some((key, mut unfreed)) = keys.get(anchor_key)?.and_then(|it| decode_anchor(it.bytes))
-    else {
+    // Whatever a scar covers is left until that ends, when all older collections are looked at again.
+    let anchor = keys.get_even_if_torn(anchor_key)?;
+    let Some((key, mut unfreed)) = anchor.and_then(|it| decode_anchor(it.bytes)) else {
         return Ok(false);
     };
     let key = keys.keep(key);
     let owner = keys.get_even_if_torn(key)?;
-    if owner.is_some_and(|it| pages.belong_to(it.kind, it.bytes)) {
+    if owner.is_some_and(|it| pages.belong_to(it.kind, it.bytes) || it.kind == Kind::Lost) {
         return Ok(false);
     }
     Mark::PagesSwept.hit();
@@ -302,7 +303,14 @@ pub fn sweep(keys: &mut View, id: u64) -> Outcome<bool> {
                 // Most types have no second tree.
                 &[]
             } else {
-                pages.get(keys, PAGE, number)?
+                match pages.get(keys, PAGE, number) {
+                    Err(stop) if stop.is_torn() => {
+                        unfreed.push(Unfreed { number, is_leaf });
+                        pages.put_anchor(keys, key, &unfreed);
+                        return Ok(false);
+                    }
+                    bytes => bytes?,
+                }
             };
             if let Some(&level) = bytes.first() {
                 pages.delete(keys, number, level);

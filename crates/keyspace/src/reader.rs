@@ -27,7 +27,7 @@ impl<'a> Reader<'_, 'a> {
         if log.locks.forbid(key, false) {
             return Err(Stop::Held(self.slot, Cause::Locked));
         }
-        let mut entry = self.settled_entry(log, key)?;
+        let mut entry = log.unless_lost(self.slot, key, self.settled_entry(log, key)?);
         if let Some(intent) = entry.as_ref().and_then(Intent::of) {
             entry = Some(self.current_version(log, intent)?);
         }
@@ -99,6 +99,9 @@ impl<'a> Reader<'_, 'a> {
             true => log.get(self.slot, key),
             false => self.find(log, key)?,
         };
+        if let Some(lost) = decision.filter(|it| it.kind == Kind::Lost) {
+            return Ok(lost);
+        }
         if decision.is_some_and(|it| it.kind == Kind::Promise) && !Mutant::ReadPastPromise.is_on() {
             let counts = log.outcome(self.slot, intent.commit);
             return Ok(intent.current(counts.ok_or(Stop::Held(self.slot, Cause::Locked))?));

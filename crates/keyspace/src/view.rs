@@ -10,7 +10,7 @@ pub use crate::summary::{Effects, Summary};
 use crate::borrowed::{Borrowed, FIRST_NEW_ALIAS};
 use crate::collection::Hash;
 use crate::loan::{Copies, Loan};
-use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN};
+use crate::outcome::{Cause, LOST, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN};
 use crate::read_ahead::Hint;
 use crate::reader::Reader;
 use crate::supply::{PAGE_WAITS_MAX, Supply};
@@ -269,7 +269,7 @@ impl<'a, 'log> View<'a, 'log> {
     #[inline]
     pub fn get(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
         match self.get_even_if_torn(key)? {
-            Some(_) if self.has_met_torn => Err(TORN),
+            Some(it) if self.has_met_torn => Err(if it.kind == Kind::Lost { LOST } else { TORN }),
             Some(value) if FieldTimes::of(value.kind, value.bytes).is_some() => {
                 self.expire_fields(key, value).map(Some)
             }
@@ -310,7 +310,8 @@ impl<'a, 'log> View<'a, 'log> {
 
     /// If the key is torn, lets it be served again as it is.
     pub fn release_if_torn(&mut self, key: &'a [u8]) -> Outcome {
-        if let Some(value) = self.get_even_if_torn(key)?.filter(|_| self.has_met_torn) {
+        let value = self.get_even_if_torn(key)?;
+        if let Some(value) = value.filter(|it| self.has_met_torn && it.kind != Kind::Lost) {
             self.removing(|keys| keys.put_copy(key, value, value.expires_at_ms));
         }
         Ok(())
@@ -392,7 +393,11 @@ impl<'a, 'log> View<'a, 'log> {
                 None => return Ok(None),
             },
         };
-        Ok((kind == Kind::Page).then_some(bytes))
+        match kind {
+            Kind::Page => Ok(Some(bytes)),
+            Kind::Lost => Err(LOST),
+            _ => Ok(None),
+        }
     }
 
     /// Whether a collection lacks this page, if that is known without asking the slot's sources.

@@ -27,7 +27,7 @@
 //! | `replay` | entries that come from another master, and keys looked up ahead of them |
 //! | `cleaner` | compaction of memory, merging on disk, and the choice of victims |
 //! | `sweeper` | finding expired keys, and dropping tombstones |
-//! | `observers` | snapshots of a slot, orphaned collections, and the indexes of receipts and commits |
+//! | `observers` | snapshots of a slot, orphaned collections, and the indexes of receipts, commits and scars |
 //! | `locks` | the keys that are lent to requests across slots |
 //! | `reservations` | the keys that long requests are using |
 //! | `turn` | the time limit on one step of background work |
@@ -60,7 +60,7 @@ pub use log::{Config, Gap, Log, Outdated, Prefix, RunningCommit, Surveys, drop_u
 pub use memory::{AppendError, Usage};
 pub use observers::{
     CaptureStep, DueCursor, DueHashes, OrphanCandidate, OrphanCandidates, ReceiptCursor,
-    decision_key,
+    SlotScars, decision_key, scar_key,
 };
 pub use remains::Remains;
 pub use replay::{ReplayError, ReplayNeeds, Unsettled};

@@ -383,6 +383,7 @@ impl Master {
     pub fn figures(&self, map: &ClusterMap) -> Figures {
         Figures {
             has_stranded_writes: !self.takes_writes() && self.log.unsaved_bytes() > 0,
+            slots_scarred: self.log.scarred_slots(),
             ..self.replication.figures(map)
         }
     }

@@ -57,6 +57,18 @@ pub struct Consent {
     /// What the log's new owners have written, if the coordinator cannot protect that.
     #[cbor(n(3), default)]
     pub later_writes: bool,
+    /// The keys that may have lost writes are to be served as they are, and not refused.
+    #[cbor(n(4), default)]
+    pub serve_older: bool,
+}
+
+impl Consent {
+    pub fn serving_older(self) -> Consent {
+        Consent {
+            serve_older: true,
+            ..self
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -410,6 +422,9 @@ pub struct Figures {
     /// It has writes that too few machines are left to save, so some reads wait.
     #[cbor(n(67), default)]
     pub has_stranded_writes: bool,
+    /// Its slots that refuse some keys since an accepted loss.
+    #[cbor(n(90), default)]
+    pub slots_scarred: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
@@ -448,6 +463,7 @@ impl IncompleteLog {
             segments: self.missing_segments.clone(),
             master_is_off,
             later_writes: false,
+            serve_older: false,
         }
     }
 }

@@ -5,7 +5,7 @@ pub mod site;
 pub mod spelling;
 
 use crate::functions::{Functions, Receipt};
-use crate::losses::Losses;
+use crate::losses::{Losses, Wound};
 use crate::{Addr, AssignmentId, FeatureLevel, FeatureLevels, LogId, NodeId, Slot, SlotRange};
 use minicbor::{Decode, Encode};
 use serde::Serialize;
@@ -256,6 +256,9 @@ pub enum MapChange {
     /// See [`Losses::add`] and [`Losses::latest_ms`]. It needs feature level 7.
     #[n(5)]
     Losses(#[n(0)] u32, #[n(1)] Vec<SlotRange>, #[n(2)] Option<u64>),
+    /// See [`Losses::add_wound`]. It needs feature level 9.
+    #[n(90)]
+    Wound(#[n(0)] u32, #[n(1)] Wound),
     /// It needs feature level 7.
     #[n(6)]
     Functions(#[n(0)] Functions),
@@ -334,6 +337,7 @@ impl ClusterMap {
                 self.losses.add(after, &slots);
                 self.losses.latest_ms = self.losses.latest_ms.max(at_ms);
             }
+            MapChange::Wound(after, wound) => self.losses.add_wound(after, wound),
             MapChange::Functions(functions) => self.functions = functions.into(),
             MapChange::FunctionsKept(receipt) => Arc::make_mut(&mut self.functions).record(receipt),
             MapChange::Member(member) => drop(self.members.insert(member.id, member)),
@@ -358,6 +362,7 @@ impl ClusterMap {
                     MapChange::Losses(0, self.losses.since(0).into(), self.losses.latest_ms)
                 }),
             )
+            .chain(((0..).zip(self.losses.wounds())).map(|(at, it)| MapChange::Wound(at, it.clone())))
             .chain(
                 (self.functions.revision > 0)
                     .then(|| MapChange::Functions((*self.functions).clone())),

@@ -40,13 +40,17 @@ pub struct Manifest {
     pub backups: Vec<Addr>,
     #[n(1)]
     pub segments: Vec<LocatedSegment>,
-    /// An operator has accepted the loss of some of the log's segments, or of its end.
+    /// An operator has given up some of the log's segments, or its end, and wants older values served.
     #[cbor(n(2), default)]
     pub has_gap: bool,
     /// The highest number that the log had with the first end that was recorded. New owners number
     /// their writes above it, and ignore higher entries (rule: writes-outrank-sources).
     #[n(3)]
     pub seq_max: Option<Seq>,
+    /// The parts that an operator has given up, and whose keys are to stay refused. Such segments are
+    /// still listed, without holders. There are none below feature level 9.
+    #[cbor(n(4), default)]
+    pub scarred: Vec<SegmentId>,
 }
 
 impl Manifest {

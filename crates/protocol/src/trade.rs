@@ -48,6 +48,9 @@ pub struct TradeId {
     /// How many losses its home knew of.
     #[n(4)]
     pub losses: u32,
+    /// And how many wounds, if any. There are none below feature level 9.
+    #[n(5)]
+    pub wounds: Option<std::num::NonZeroU32>,
 }
 
 /// Names one unbroken hold on some keys.

@@ -95,6 +95,7 @@ listed_enum! {
         EndCopied,
         SourceRepaired,
         LossAccepted,
+        ScarMade,
         KeyFetchedOnDemand,
         KeyMayBeLost,
         DirectoryMerged,

@@ -443,6 +443,23 @@ listed_enum! {
         /// Keys are served after an accepted loss whatever became of their partners
         /// (rule: no-torn-transactions).
         ServeTornTransactions,
+        /// A key without an entry is served as absent although a lost segment may have held it
+        /// (rule: scars-refuse-what-is-lost).
+        ScarSparesAbsentKeys,
+        /// A key's deletion is forgotten, so that a scar covers it again (rule: scars-refuse-what-is-lost).
+        ScarDropsTombstones,
+        /// A key that a scar covers expires by its older deadline (rule: scars-refuse-what-is-lost).
+        ExpireUnderScar,
+        /// A commit whose decision may be lost is undone (rule: scars-refuse-what-is-lost).
+        TidyUnderScar,
+        /// A new owner reads keys before it has their slot's scars (rule: scars-refuse-what-is-lost).
+        ServeBeforeScars,
+        /// A second loss takes a scar, and its keys are served (rule: scars-refuse-what-is-lost).
+        LostScarIsForgotten,
+        /// A trade whose verdict may be lost counts as aborted (rule: scars-refuse-what-is-lost).
+        LostVerdictIsAbort,
+        /// A request whose receipt may be lost runs again (rule: scars-refuse-what-is-lost).
+        LostReceiptIsAbsent,
         /// A value that is made from one with ties has none (rule: no-torn-transactions).
         ChangeDropsTies,
         /// A woken master keeps its unsaved writes (rule: woken-memory-is-a-prefix).

@@ -38,6 +38,7 @@ pub fn dump(call: &mut Call) -> Outcome {
 pub fn restore(call: &mut Call) -> Outcome {
     let (key, options) = (call.args[1], RestoreOptions::parse(&call.args[4..])?);
     if call.keys.is_there_to_replace(key)? && !options.replaces {
+        scatterback_keyspace::scars::require_known(&mut call.keys, key)?;
         return Err(error("BUSYKEY Target key name already exists."));
     }
     let expires_at_ms = match integer(call.args[2])? {

@@ -23,6 +23,7 @@ pub(crate) mod lists;
 pub mod once;
 pub(crate) mod ranges;
 pub(crate) mod scans;
+pub(crate) mod scars;
 pub(crate) mod scripts;
 pub(crate) mod server;
 pub(crate) mod session;

@@ -477,6 +477,9 @@ fn append(
                     return fetch(host, slot, &key).map(|_| false);
                 }
             }
+            Some(Gap::Ending(_)) => {
+                return Err(refused("TRYAGAIN the scars of one of its slots are being ended"));
+            }
             // The check after a loss withholds every key that it finds in an intent.
             Some(_) => {
                 return Err(refused(
@@ -530,7 +533,7 @@ fn read(
     for Write { key, .. } in keys.iter() {
         match current(log, slot, key, final_above) {
             Ok(entry) => {
-                let mut entry = entry.map_or(Write::tombstone(key), Write::from);
+                let mut entry = entry.map_or(Write::tombstone(key), |it| Write { key, ..it.into() });
                 bytes += entry.encoded_bytes();
                 if entry.kind == Kind::String && !needs_strings {
                     entry.value = &[];

@@ -11,7 +11,7 @@ use scatterback_log::{Gap, Kind, Log, Write, decision_key, hidden_tag};
 use scatterback_probes::Mutant;
 use scatterback_protocol::message::{decode, encode};
 use scatterback_protocol::trade::{TradeId, TradeMessage, TradeStep};
-use scatterback_protocol::{Seq, Slot, SlotRange, Time};
+use scatterback_protocol::{FeatureLevel, Seq, Slot, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -109,6 +109,7 @@ impl Doubts {
             let (since, mut reminder) = known.get(&place).copied().unwrap_or_default();
             if reminder.due <= now
                 && is_served(slot, host)
+                && !host.log().is_lost(slot, &decision_key(slot, commit))
                 && let Some(trade) = promised_to(host.log(), slot, commit)
             {
                 if let Some(&until) = self.running.get(&trade) {
@@ -157,8 +158,8 @@ impl Doubts {
 
 /// Requests judge keys by the log's copy of the losses (rule: no-torn-transactions).
 pub fn follow_losses(host: &mut dyn Host) {
-    let known = host.log().losses().count();
-    if let Some(map) = host.map().filter(|it| it.losses.count() != known) {
+    let known = host.log().losses().counts();
+    if let Some(map) = host.map().filter(|it| it.losses.counts() != known) {
         let losses = map.losses.clone();
         host.log().set_losses(losses);
     }
@@ -205,6 +206,7 @@ pub fn answer(
         Kind::Verdict => TradeStep::Commit,
         // (rule: no-torn-transactions)
         _ if host.log().losses().has_struck(trade.home, trade.losses) => TradeStep::Unknown,
+        _ if may_have_lost_verdict(trade, host.log()) => TradeStep::Unknown,
         // The map that shows the loss may be yet to come.
         _ if matches!(
             host.log().gap(trade.home),
@@ -217,6 +219,22 @@ pub fn answer(
     };
     trades.send_when_safe(TradeMessage { trade, slot, step }, false, host);
     Some(())
+}
+
+/// No lost part has the verdict of a trade that began after its loss (rule: scars-refuse-what-is-lost).
+fn may_have_lost_verdict(trade: TradeId, log: &Log) -> bool {
+    let mut later = (log.losses()).wounds_of(trade.home, trade.wounds.map_or(0, u32::from));
+    later.next().is_some()
+        && log.is_lost(trade.home, &verdict_key(trade))
+        && !Mutant::LostVerdictIsAbort.is_on()
+}
+
+/// As [`in_doubt`], but a key that the trade may have made is refused too.
+fn in_doubt_or_lost(slot: Slot, current: Write) -> Write {
+    match current.kind == Kind::Tombstone && !current.key.starts_with(&hidden_tag(slot)) {
+        true => Write::lost(current.key),
+        false => in_doubt(slot, current),
+    }
 }
 
 /// Carries out what the home has said.
@@ -246,9 +264,17 @@ pub fn apply(
         // A replay may yet bring its outcome, and the home has then forgotten the trade.
         && settled_kind(slot, &key, final_above, host)? == Kind::Promise
     {
+        // So may a lost segment.
+        if !is_commit && host.log().is_lost(slot, &key) {
+            return Some(());
+        }
         if *step == TradeStep::Unknown {
             takes_removals(host).then_some(())?;
-            return (host.log().give_up_promise(slot, commit, in_doubt)).then_some(());
+            let amend = match shared.feature_level >= Some(FeatureLevel::RELEASE_0_6) {
+                true => in_doubt_or_lost,
+                false => in_doubt,
+            };
+            return (host.log().give_up_promise(slot, commit, amend)).then_some(());
         }
         let is_news = host.log().outcome(slot, commit).is_none();
         if is_news && matches!(host.writes(), Writes::Refused(_)) {

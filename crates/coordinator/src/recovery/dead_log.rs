@@ -20,6 +20,7 @@ use crate::{ConfirmDisks, Turn};
 use bytes::Bytes;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{Consent, DeadLogs, IncompleteLog, LossEstimate, RecoveryReport};
+use scatterback_protocol::losses::LOST_END;
 use scatterback_protocol::map::{Assignment, Member};
 use scatterback_protocol::message::{CopyReport, ToBackup, ToMaster};
 use scatterback_protocol::segment::{Inventory, SegmentInfo, Size};
@@ -59,8 +60,8 @@ pub struct Recovery {
 pub enum Decision {
     Record(End),
     /// An operator has given up the recorded end, whose replicas are all lost. Another is to be
-    /// found.
-    ForgetEnd(SegmentId),
+    /// found. Until then the record keeps this one, which says whether the loss leaves scars.
+    ForgetEnd(SegmentId, End),
 }
 
 impl Recovery {
@@ -93,7 +94,7 @@ impl Recovery {
             exited: None,
             copies: Copies::new(log),
             recovery_masters: RecoveryMasters::new(log),
-            loss: Loss::new(record.valid_end().is_some_and(End::has_gap)),
+            loss: Loss::new(record.valid_end().is_some_and(|it| it.unscarred_count() > 0)),
             ask_for_prefixes: Retry::default(),
             restarted: match turn.config.confirm_disks {
                 ConfirmDisks::Always => Restarted::Doubted,
@@ -179,10 +180,15 @@ impl Recovery {
         self.loss.is_pending()
     }
 
-    /// An owner may have read a part before that was lost. Until it knows that the part is given
-    /// up, it takes writes that the next owner would remove (rule: no-torn-collections).
+    /// How long ago its master was declared dead, at least.
+    pub fn age(&self, now: Time) -> Duration {
+        now - self.declared
+    }
+
+    /// An owner may have read a part before that was lost. Until it knows that older values are to be served, it
+    /// takes writes that the next owner would remove (rule: no-torn-collections). A scar removes nothing.
     fn do_owners_know(&self) -> bool {
-        self.recovery_masters.unaware_count() == 0 || Mutant::GiveUpUnannounced.is_on()
+        !self.loss.will_serve_older() || self.recovery_masters.unaware_count() == 0 || Mutant::GiveUpUnannounced.is_on()
     }
 
     /// Says how much longer a new owner may put off copying, if that differs from its own plan. It
@@ -246,6 +252,7 @@ impl Recovery {
         self.replica_map.follow_map(view, turn);
         // It may have taken writes since the operator decided, which the loss would now take too.
         if self.recovery_masters.has_unaware_died(&view.state.map)
+            && self.loss.will_serve_older()
             && self.loss.take_consent().is_some()
         {
             tracing::warn!(log = %self.log, "a new owner has died, so the loss is not accepted");
@@ -343,7 +350,7 @@ impl Recovery {
             self.replica_map.ask_again(turn);
         }
         let record = &view.state.logs[&self.log];
-        if record.valid_end().is_some_and(End::has_gap) {
+        if record.valid_end().is_some_and(|it| it.unscarred_count() > 0) {
             self.loss.note_gap();
         }
         if record.process == Process::Exited && self.exited.is_none() {
@@ -364,11 +371,15 @@ impl Recovery {
                 // An operator who has accepted an unproven end has not seen which segments it
                 // lacks. And the loss of an earlier end may have been accepted under another
                 // coordinator.
-                let is_guess = self.loss.take_consent().is_some() || record.has_lost_an_end();
+                let consent = self.loss.take_consent();
+                let is_guess = consent.is_some() || record.has_lost_an_end();
+                let was_scarred = (record.end.iter()).any(|it| it.scarred.contains(&LOST_END));
+                let is_scarred = is_guess && consent.map_or(was_scarred, |it| !it.serve_older);
                 let salvages = is_guess
                     && view.state.map.feature_level >= FeatureLevel::RELEASE_0_5
                     && !Mutant::GuessSalvagesNothing.is_on();
                 let mut end = End { is_guess, ..end };
+                end.scarred.extend(is_scarred.then_some(LOST_END));
                 if salvages {
                     let digest = |id| self.digests.of(id).expect("an end has its digest");
                     let head = end.head.map(|head| (head, digest(head.id)));
@@ -625,7 +636,7 @@ impl Recovery {
             let is_lost =
                 |it: &SegmentInfo| self.loss.covers(it.id) && !self.replica_map.has_digest(it.id);
             if let Some(head) = end.head.filter(is_lost) {
-                return self.give_up_end(head.id, turn);
+                return self.give_up_end(head.id, end, turn);
             }
             let locator = Box::new(self.list_segments(end, view, turn)?);
             self.phase.enter(Phase::Locating {
@@ -638,7 +649,7 @@ impl Recovery {
         };
         let is_early = turn.now < self.declared + turn.config.timing.failure_timeout;
         let missing_before = locator.located().map(|located| located.missing.len());
-        if locator.give_up(&end.given_up) {
+        if locator.give_up(end) {
             self.recovery_masters.tell_all_again();
         }
         let is_urgent = is_early && missing_before != Some(0);
@@ -651,15 +662,16 @@ impl Recovery {
             && let Some(consent) = self.loss.take_consent()
         {
             let lost = self.lost_segments().into_iter().map(|segment| segment.id);
-            let lost = lost.filter(|id| consent.segments.contains(id));
-            let given_up: Vec<SegmentId> = end.given_up.iter().copied().chain(lost).collect();
-            if given_up != end.given_up {
+            let lost = Vec::from_iter(lost.filter(|id| consent.segments.contains(id)));
+            if !lost.is_empty() {
                 Mark::LossAccepted.hit();
-                self.loss.note_gap();
-                return Some(Decision::Record(End {
-                    given_up,
-                    ..end.clone()
-                }));
+                let mut end = end.clone();
+                match consent.serve_older {
+                    true => self.loss.note_gap(),
+                    false => end.scarred.extend(&lost),
+                }
+                end.given_up.extend(lost);
+                return Some(Decision::Record(end));
             }
         }
         self.repair(end, view, turn);
@@ -667,14 +679,20 @@ impl Recovery {
         None
     }
 
-    fn give_up_end(&mut self, head: SegmentId, turn: &mut Turn) -> Option<Decision> {
+    fn give_up_end(&mut self, head: SegmentId, end: &End, turn: &mut Turn) -> Option<Decision> {
         if !self.do_owners_know() {
             let owners = self.recovery_masters.unaware_owners();
             self.loss.announce(self.log, owners, turn);
             return None;
         }
         self.loss.allow_another_end();
-        Some(Decision::ForgetEnd(head))
+        let mut end = End {
+            is_guess: true,
+            ..end.clone()
+        };
+        end.scarred.retain(|&it| it != LOST_END);
+        (end.scarred).extend((!self.loss.will_serve_older()).then_some(LOST_END));
+        Some(Decision::ForgetEnd(head, end))
     }
 
     /// None until the end's digest has come.
@@ -690,7 +708,7 @@ impl Recovery {
         self.report.log_bytes = segments.iter().map(|it| u64::from(it.length)).sum();
         let seq_max = (view.state.logs[&self.log].seq_max)
             .filter(|_| !Mutant::EndWithoutHighestNumber.is_on());
-        Some(Locator::new(segments, end.is_guess, seq_max))
+        Some(Locator::new(segments, end, seq_max))
     }
 
     /// Has the segments that lack a copy copied again.
@@ -732,7 +750,9 @@ impl Recovery {
         };
         if located.missing.is_empty() {
             self.report.proven.get_or_insert(turn.now - self.declared);
-        } else if is_early && self.replica_map.unanswered_count() > 0 {
+        }
+        let is_lacking = !located.missing.is_empty() || located.lacks_keeper;
+        if is_lacking && is_early && self.replica_map.unanswered_count() > 0 {
             // Keys would be called unavailable although their backups are about to answer.
             return;
         }
@@ -742,7 +762,7 @@ impl Recovery {
         self.report.fenced = Some(fence - self.declared);
         self.report.backups_read = self.report.backups_read.max(located.readers);
         let size_of = |slot| self.digests.size_of(slot);
-        let is_giving_up = self.is_giving_up();
+        let is_giving_up = self.loss.will_serve_older();
         self.recovery_masters.tell(
             located,
             (wrote_at, fence, counter),

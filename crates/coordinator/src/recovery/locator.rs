@@ -6,6 +6,7 @@
 
 use super::replica_map::ReplicaMap;
 use crate::Turn;
+use crate::store::End;
 use crate::view::View;
 use bytes::Bytes;
 use scatterback_probes::Mutant;
@@ -22,7 +23,9 @@ const SEGMENTS_PER_BEAT: usize = 1000;
 pub struct Locator {
     segments: Vec<SegmentInfo>,
     given_up: BTreeSet<SegmentId>,
-    is_end_guessed: bool,
+    /// See [`Manifest::has_gap`] and [`Manifest::scarred`].
+    has_gap: bool,
+    scarred: Vec<SegmentId>,
     seq_max: Option<Seq>,
     walk: Option<Walk>,
     located: Option<Located>,
@@ -42,6 +45,8 @@ pub struct Located {
     pub short: Vec<SegmentInfo>,
     /// How many of those are on only one. They come first.
     pub lone: usize,
+    /// Some segment is to leave scars, and no backup has said that it has its key directory.
+    pub lacks_keeper: bool,
     /// How many backups are the first holder of some segment.
     pub readers: usize,
 }
@@ -57,6 +62,7 @@ struct Walk {
     missing: Vec<SegmentInfo>,
     short: Vec<SegmentInfo>,
     lone: Vec<SegmentInfo>,
+    lacks_keeper: bool,
     /// This is worked out only if a segment is missing.
     keepers: Option<BTreeMap<SegmentId, Addr>>,
 }
@@ -69,11 +75,12 @@ struct Backup {
 }
 
 impl Locator {
-    pub fn new(segments: Vec<SegmentInfo>, is_end_guessed: bool, seq_max: Option<Seq>) -> Locator {
+    pub fn new(segments: Vec<SegmentInfo>, end: &End, seq_max: Option<Seq>) -> Locator {
         Locator {
             segments,
             given_up: BTreeSet::new(),
-            is_end_guessed,
+            has_gap: end.unscarred_count() > 0,
+            scarred: end.scarred.clone(),
             seq_max,
             walk: None,
             located: None,
@@ -98,11 +105,12 @@ impl Locator {
         kept.copied().find(|segment| segment.id == id)
     }
 
-    /// An operator has accepted the loss of these. Returns whether that is news.
-    pub fn give_up(&mut self, segments: &[SegmentId]) -> bool {
-        let is_news = segments.len() != self.given_up.len();
+    /// Leaves out the segments whose loss an operator has accepted. Returns whether those are news.
+    pub fn give_up(&mut self, end: &End) -> bool {
+        let is_news = end.given_up.len() != self.given_up.len();
         if is_news {
-            self.given_up = segments.iter().copied().collect();
+            self.given_up = end.given_up.iter().copied().collect();
+            (self.has_gap, self.scarred) = (end.unscarred_count() > 0, end.scarred.clone());
             (self.revision, self.walk, self.located) = (None, None, None);
         }
         is_news
@@ -128,11 +136,15 @@ impl Locator {
         let Some(walk) = &mut self.walk else { return };
         let step = self.segments[walk.next..].iter().take(*work_left);
         (walk.next, *work_left) = (walk.next + step.len(), *work_left - step.len());
-        for &segment in step.filter(|segment| !self.given_up.contains(&segment.id)) {
-            walk.visit(segment, replica_map, view);
+        for &segment in step {
+            if !self.given_up.contains(&segment.id) {
+                walk.visit(segment, replica_map, view);
+            } else if self.scarred.contains(&segment.id) {
+                walk.lacks_keeper |= walk.list(segment, Vec::new(), replica_map).is_none();
+            }
         }
         if let Some(mut walk) = self.walk.take_if(|walk| walk.next == self.segments.len()) {
-            walk.manifest.has_gap = self.is_end_guessed || !self.given_up.is_empty();
+            (walk.manifest.has_gap, walk.manifest.scarred) = (self.has_gap, self.scarred.clone());
             walk.manifest.seq_max = self.seq_max;
             (self.located, self.walked_at) = (Some(walk.finish()), turn.now);
         }
@@ -176,6 +188,11 @@ impl Walk {
                 }
             }
         }
+        self.list(segment, holders, replica_map);
+    }
+
+    /// Puts the segment in the manifest, and returns its keeper if it has no holders.
+    fn list(&mut self, segment: SegmentInfo, holders: Vec<u32>, replica_map: &ReplicaMap) -> Option<Addr> {
         let keepers = holders
             .is_empty()
             .then(|| self.keepers.get_or_insert_with(|| replica_map.keepers()));
@@ -185,6 +202,7 @@ impl Walk {
             holders,
             keeper,
         });
+        keeper
     }
 
     fn finish(self) -> Located {
@@ -194,6 +212,7 @@ impl Walk {
             checksum: checksum(&manifest),
             manifest,
             missing: self.missing,
+            lacks_keeper: self.lacks_keeper,
             lone: self.lone.len(),
             short: [self.lone, self.short].concat(),
             readers: readers.count(),

@@ -1,21 +1,23 @@
-//! An operator's acceptance that part of a dead log is lost (rule: no-torn-collections).
+//! An operator's acceptance that part of a dead log is lost (rule: scars-refuse-what-is-lost).
 //!
 //! A consent is good for one decision, and only for what the operator was shown.
 
 use crate::Turn;
-use crate::store::{Change, Store};
+use crate::store::{Change, End, Store};
 use scatterback_protocol::admin::Consent;
+use scatterback_protocol::losses::Wound;
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::ToMaster;
 use scatterback_protocol::segment::Digest;
-use scatterback_protocol::{Addr, FeatureLevel, LogId, Retry, SegmentId};
+use scatterback_protocol::{Addr, LogId, Retry, SegmentId};
+use std::time::Duration;
 
 const ANY_HEAD: SegmentId = SegmentId(u64::MAX);
 
 pub struct Loss {
-    /// An operator has just run `accept-loss`. The decision waits until every owner has heard of it.
+    /// An operator has just run `accept-loss`. With `--serve-older`, the decision waits until every owner has heard of it.
     consent: Option<Consent>,
-    /// The end that is recorded or proposed says that part of the log is given up.
+    /// The end that is recorded or proposed gives up part of the log without a scar.
     has_gap: bool,
     /// A guess at the end takes no later head than this.
     newest_guess: SegmentId,
@@ -24,20 +26,33 @@ pub struct Loss {
     announcement: Retry,
 }
 
-/// Adds the log's slots to the map's losses, in the commit that gives up part of it (rule: no-torn-transactions).
-pub fn publish(log: LogId, cluster_ms: u64, store: &mut Store) {
+/// Adds to the map's losses what the `new` end gives up beyond the `old` one, in the commit that records it. The
+/// cluster's time is `now_ms`, and the log's master was declared dead so long ago.
+pub fn publish(
+    log: LogId,
+    (old, new): (Option<&End>, &End),
+    (now_ms, age): (u64, Duration),
+    store: &mut Store,
+) {
     let map = &store.draft().map;
     let struck =
         (map.assignments()).filter(|it| it.log == log || it.sources.iter().any(|it| it.log == log));
-    if map.feature_level >= FeatureLevel::RELEASE_0_4 {
-        let at_ms = (map.feature_level >= FeatureLevel::RELEASE_0_5).then_some(cluster_ms);
-        let change = MapChange::Losses(
-            map.losses.count(),
-            struck.map(|it| it.slots).collect(),
-            at_ms,
-        );
-        store.propose(Change::Map(change));
-    }
+    let slots = struck.map(|it| it.slots).collect();
+    let parts = new.scarred[old.map_or(0, |it| it.scarred.len())..].to_vec();
+    let change = if parts.is_empty() {
+        MapChange::Losses(map.losses.count(), slots, Some(now_ms))
+    } else {
+        // A master whose end is not proven has not been fenced, and may have run until it was switched off.
+        let silence_ms = u64::from(!new.is_guess) * age.as_millis() as u64;
+        let wound = Wound {
+            log,
+            parts,
+            slots,
+            until_ms: now_ms.saturating_sub(silence_ms),
+        };
+        MapChange::Wound(map.losses.wounds().len() as u32, wound)
+    };
+    store.propose(Change::Map(change));
 }
 
 impl Loss {
@@ -69,9 +84,13 @@ impl Loss {
         self.has_gap = true;
     }
 
-    /// Whether the log has a gap, or is about to.
+    pub fn will_serve_older(&self) -> bool {
+        self.consent.as_ref().is_some_and(|it| it.serve_older)
+    }
+
+    /// Whether the log has a gap without a scar, or is about to.
     pub fn expects_gap(&self) -> bool {
-        self.has_gap || self.is_pending()
+        self.has_gap || self.will_serve_older()
     }
 
     /// Whether the operator has given up this segment.

@@ -32,6 +32,10 @@ pub fn check(state: &State, change: &Change) {
         Change::Map(MapChange::Losses(after, ..)) => {
             assert_eq!(*after, state.map.losses.count(), "losses are only added")
         }
+        Change::Map(MapChange::Wound(after, _)) => {
+            let count = state.map.losses.wounds().len();
+            assert_eq!(*after as usize, count, "wounds are only added")
+        }
         Change::Map(
             MapChange::Coordinator(_)
             | MapChange::Functions(_)
@@ -159,6 +163,7 @@ mod tests {
                 given_up: Vec::new(),
                 is_guess: false,
                 salvaged: Vec::new(),
+                scarred: Vec::new(),
             }),
             ..record.clone()
         };

@@ -106,6 +106,10 @@ pub struct End {
     /// (rule: guesses-keep-what-is-intact). There are none below feature level 8.
     #[cbor(n(4), default)]
     pub salvaged: Vec<SegmentInfo>,
+    /// Those parts that are given up whose keys stay refused (rule: scars-refuse-what-is-lost). There are none
+    /// below feature level 9.
+    #[cbor(n(5), default)]
+    pub scarred: Vec<SegmentId>,
 }
 
 impl End {
@@ -117,12 +121,18 @@ impl End {
             given_up: Vec::new(),
             is_guess: false,
             salvaged: Vec::new(),
+            scarred: Vec::new(),
         }
     }
 
     /// Whether an operator has given up some part of the log.
     pub fn has_gap(&self) -> bool {
         self.is_guess || !self.given_up.is_empty()
+    }
+
+    /// How many parts are given up without a scar, so that older values are served.
+    pub fn unscarred_count(&self) -> usize {
+        usize::from(self.is_guess) + self.given_up.len() - self.scarred.len()
     }
 }
 

@@ -140,6 +140,17 @@ impl View<'_, '_> {
         outcome
     }
 
+    /// Whether no scar covers this page, if a job can tell that without a copy of it.
+    pub(crate) fn is_surely_sound(&mut self, page: &[u8]) -> Outcome<bool> {
+        self.charge(LOOKUP_WORK)?;
+        match &self.source {
+            Source::Loan(loan) if self.final_above.is_none() => {
+                loan.0.with_log(|log| !log.is_lost(self.slot, page))
+            }
+            _ => Ok(false),
+        }
+    }
+
     /// For a `copy` whose original is then deleted, which writes none of its pages.
     pub fn moving(&mut self, copy: impl FnOnce(&mut Self) -> Outcome) -> Outcome {
         let earlier = self.effects.oversized.len();

@@ -12,7 +12,7 @@
 
 use super::Log;
 use crate::memory::AppendError;
-use crate::observers::{CaptureStep, CommitKey, Traces, decision_key};
+use crate::observers::{CaptureStep, CommitKey, SlotScars, Traces, decision_key};
 use crate::store::{PLACE_STEP, SlotState};
 use crate::tail::SlotAsOf;
 use scatterback_format::entry::{Encoded, Entry, Kind, Write};
@@ -128,6 +128,15 @@ impl Log {
             && self
                 .get(slot, key)
                 .is_some_and(|it| it.kind == Kind::Intent)
+    }
+
+    /// Whether the key's entry is an intent whose commit may yet be decided.
+    pub fn may_yet_change(&self, slot: Slot, key: &[u8]) -> bool {
+        let commit = (self.get(slot, key).as_ref().and_then(Intent::of)).map(|it| it.commit);
+        commit.is_some_and(|id| {
+            let is_promised = |it: &Traces| it.is_promised && !self.is_lost(slot, &decision_key(slot, id));
+            (self.observers.commits.all.get(&(slot, id))).is_some_and(|it| it.is_running() || is_promised(it))
+        })
     }
 
     /// How many look-ups [`Self::intents`] takes.
@@ -326,6 +335,50 @@ impl Log {
         self.observers.commits.losses = losses;
     }
 
+    /// None if the slot has none (rule: scars-refuse-what-is-lost).
+    #[inline]
+    pub fn scars(&self, slot: Slot) -> Option<&SlotScars> {
+        self.observers.scars.of(slot)
+    }
+
+    /// How many slots have any.
+    pub fn scarred_slots(&self) -> usize {
+        self.observers.scars.slot_count()
+    }
+
+    /// The key's `entry`, or one of [`Kind::Lost`] without a key if a scar covers it.
+    #[inline]
+    pub fn unless_lost<'a>(&self, slot: Slot, key: &[u8], entry: Option<Entry<'a>>) -> Option<Entry<'a>> {
+        match self.observers.scars.cover(slot, key, entry.map(|it| it.seq)) {
+            true => Some(Entry::lost(slot)),
+            false => entry,
+        }
+    }
+
+    /// Whether a scar covers the key, or the decision of its intent. All of the slot must be in memory.
+    pub fn is_lost(&self, slot: Slot, key: &[u8]) -> bool {
+        let entry = self.unless_lost(slot, key, self.get(slot, key));
+        let is_lost = |it: Entry| it.kind == Kind::Lost;
+        entry.is_some_and(|it| match Intent::of(&it) {
+            None => is_lost(it),
+            Some(intent) => {
+                self.is_lost(slot, &decision_key(slot, intent.commit))
+                    || is_lost(self.observers.commits.current(it))
+            }
+        })
+    }
+
+    /// Gives a slot with scars [`Gap::Ending`](super::Gap::Ending) for some seconds, under this id.
+    pub fn hold_scars(&mut self, slot: Slot, id: Seq, wall_ms: u64) {
+        self.observers.scars.hold(slot, id, wall_ms);
+    }
+
+    /// That id, for as long as the hold is unbroken.
+    #[inline]
+    pub fn hold_on_scars(&self, slot: Slot) -> Option<Seq> {
+        self.observers.scars.hold_on(slot)
+    }
+
     /// The slots and keys of all verdicts.
     pub fn verdicts(&self) -> impl Iterator<Item = &(Slot, Vec<u8>)> {
         self.observers.commits.verdicts.iter()
@@ -372,16 +425,18 @@ impl Log {
     /// Tidies up after a small commit that has just been settled, so that all its records share one sync.
     pub fn tidy_at_once(&mut self, slot: Slot, id: u64) {
         let may_tidy = |log: &Log| {
-            (log.observers.commits.all.get(&(slot, id))).is_some_and(|it| log.may_tidy(slot, it))
+            (log.observers.commits.all.get(&(slot, id))).is_some_and(|it| log.may_tidy((slot, id), it))
                 && log.has_few_unsaved()
         };
         while may_tidy(self) && self.tidy((slot, id), |_, write| write).is_ok() {}
     }
 
     /// Tidying takes room on the disks before it frees any. Full disks have that only for what frees much, as for
-    /// any removal.
-    fn may_tidy(&self, slot: Slot, commit: &Traces) -> bool {
+    /// any removal. And it makes an entry newer, which would lead it out from under a scar.
+    fn may_tidy(&self, (slot, id): CommitKey, commit: &Traces) -> bool {
+        let is_scarred = self.scars(slot).is_some_and(|it| Seq(id) < it.bound());
         !commit.is_running()
+            && (!is_scarred || Mutant::TidyUnderScar.is_on())
             && !commit.is_promised
             && (!self.observers.commits.are_disks_full || commit.holds_much_garbage())
             && self.is_whole(slot)
@@ -399,7 +454,7 @@ impl Log {
             return false;
         }
         let commits = self.observers.commits.all.iter();
-        let ended = commits.filter(|&(&(slot, _), it)| self.may_tidy(slot, it));
+        let ended = commits.filter(|&(&commit, it)| self.may_tidy(commit, it));
         let ended = Vec::from_iter(ended.map(|it| *it.0).take(COMMITS_A_TURN));
         let unsaved_max = self.unsaved_bytes() + self.part_bytes() / 2;
         for &commit in &ended {

@@ -14,6 +14,8 @@ pub enum Gap {
     /// They are checked, but this log has no copies of the entries that it has inherited, which go
     /// up to this number. It may have read some of them from the part that was given up.
     Uncopied(Seq),
+    /// The slot's scars are being ended, and its collections up to this id are being checked.
+    Ending(Seq),
 }
 
 impl Gap {
@@ -26,6 +28,7 @@ impl Gap {
             Gap::Open => (false, final_above),
             Gap::Accepted => (write.ties != Ties::None || has_read, final_above),
             Gap::Uncopied(inherited_up_to) => (write.ties != Ties::None, Some(inherited_up_to)),
+            Gap::Ending(bound) => (false, Some(bound)),
         };
         must_wait || Gap::at_risk(write, newest_at_risk).is_some()
     }

@@ -631,11 +631,12 @@ impl Log {
         }
     }
 
-    /// What [`Self::set_gaps`] has said of this slot.
+    /// What [`Self::set_gaps`] or [`Self::hold_scars`] has said of this slot.
     pub fn gap(&self, slot: Slot) -> Option<Gap> {
         let at = self.gaps.partition_point(|(slots, _)| slots.last < slot);
-        let (slots, gap) = self.gaps.get(at)?;
-        slots.contains(slot).then_some(*gap)
+        let of_source = self.gaps.get(at).filter(|it| it.0.contains(slot));
+        let held = || self.hold_on_scars(slot).and(self.scars(slot));
+        (of_source.map(|it| it.1)).or_else(|| Some(Gap::Ending(held()?.bound())))
     }
 
     /// Must be called whenever the slots that are being replayed, or their sources, have changed.
@@ -830,6 +831,7 @@ impl Log {
             self.backpressure.set_clock_max(None);
             self.budget.repay(self.store.footprint());
             self.observers.captures.forget_idle(wall_ms);
+            self.observers.scars.end_holds(Some(wall_ms));
             if self.tail.is_dropping() || self.store.release_dropped() {
                 return true;
             }

@@ -48,6 +48,7 @@ impl Prefix {
         }
         log.observers.orphans.forget_origins();
         log.observers.commits.end_all();
+        log.observers.scars.end_holds(None);
         log.locks = Default::default();
         log.forget_settled();
 

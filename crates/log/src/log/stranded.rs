@@ -25,6 +25,7 @@ pub fn drop_unsaved(log: &mut Log) -> bool {
     log.tail.begin_dropping(log.store.buffers_mut());
     log.observers.captures.forget_all();
     log.observers.commits.end_all();
+    log.observers.scars.end_holds(None);
     log.reservations.clear();
     log.sweeper.begin_anew();
     (log.merger).fold_anew(log.store.buffers(), &mut log.disk_log);

@@ -94,7 +94,7 @@ pub fn sweep_turn(log: &mut Log, wall_ms: u64, may_append: bool, write_waits: bo
     while let Some(turn) = &mut turn
         && let Some((slot, key)) = (log.sweeper).next_expired(
             (&mut log.store, &log.tail),
-            &log.observers.orphans,
+            &log.observers,
             wall_ms,
             turn,
         )

@@ -5,6 +5,7 @@ mod commits;
 mod due;
 mod orphans;
 mod receipts;
+mod scars;
 mod trail;
 
 pub use capture::CaptureStep;
@@ -13,6 +14,7 @@ pub(crate) use commits::{CommitKey, Traces};
 pub use due::{DueCursor, DueHashes};
 pub use orphans::{OrphanCandidate, OrphanCandidates};
 pub use receipts::ReceiptCursor;
+pub use scars::{SlotScars, scar_key};
 
 use crate::store::{KeyHash, Observer};
 use capture::Captures;
@@ -29,6 +31,7 @@ pub(crate) struct Observers {
     pub due: DueHashes,
     pub orphans: OrphanCandidates,
     pub receipts: ReceiptIndex,
+    pub scars: scars::Scars,
 }
 
 impl Observers {
@@ -37,6 +40,7 @@ impl Observers {
         self.captures.forget_slot(slot);
         self.commits.forget_slot(slot);
         self.due.forget_slot(slot);
+        self.scars.forget_slot(slot);
     }
 }
 
@@ -48,5 +52,6 @@ impl Observer for Observers {
         self.orphans.observe(hash, old, new);
         self.captures.observe(hash, old, new);
         self.commits.observe(hash, old, new);
+        self.scars.observe(hash, old, new);
     }
 }

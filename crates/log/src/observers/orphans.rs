@@ -111,7 +111,7 @@ impl OrphanCandidates {
     }
 
     /// Has these collections checked, as if their anchors were new.
-    pub(crate) fn add_new(&mut self, slot: Slot, collections: Vec<u64>) {
+    pub fn add_new(&mut self, slot: Slot, collections: Vec<u64>) {
         if !collections.is_empty() {
             let queue = self.queues.entry((Reason::AnchorIsNew, slot));
             queue.or_default().extend(collections);
@@ -164,9 +164,8 @@ impl OrphanCandidates {
     }
 }
 
-/// The first candidate of one queue whose id is not below `least`.
 /// The collection that a hidden key belongs to. The `keyspace` crate's `pages` makes these keys.
-fn collection_of(slot: Slot, key: &[u8]) -> Option<u64> {
+pub(super) fn collection_of(slot: Slot, key: &[u8]) -> Option<u64> {
     match key.strip_prefix(&hidden_tag(slot))? {
         [b'a', id @ ..] => Some(u64::from_le_bytes(id.try_into().ok()?)),
         [b'p' | b't', varints @ ..] => {
@@ -178,6 +177,7 @@ fn collection_of(slot: Slot, key: &[u8]) -> Option<u64> {
     }
 }
 
+/// The first candidate of one queue whose id is not below `least`.
 fn first_of(
     (&(reason, slot), queue): (&(Reason, Slot), &BTreeSet<u64>),
     least: u64,

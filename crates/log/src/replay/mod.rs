@@ -374,6 +374,8 @@ impl Replay {
                     let verdict = self.settled.get(hash, entry.key());
                     self.is_contradicted |= verdict.is_some_and(|it| match entry.kind() {
                         Kind::Patch => patch::follows(entry, it.seq),
+                        // The new owner has just made it.
+                        Kind::Scar => false,
                         // A live source may have dropped it since it sent it. The key is absent either way.
                         Kind::Tombstone if it.seq == Seq(0) => false,
                         _ => it.seq < entry.seq(),

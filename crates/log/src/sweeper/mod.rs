@@ -10,7 +10,7 @@ mod dead_keys;
 mod walk;
 
 use crate::memory::Memory;
-use crate::observers::OrphanCandidates;
+use crate::observers::Observers;
 use crate::store::{Handle, Lookup, SlotState, Store, Tally};
 use crate::tail::Tail;
 use crate::turn::Turn;
@@ -138,7 +138,7 @@ impl Sweeper {
     pub fn next_expired(
         &mut self,
         (store, tail): (&mut Store, &Tail),
-        orphans: &OrphanCandidates,
+        observers: &Observers,
         wall_ms: u64,
         turn: &mut Turn,
     ) -> Option<(Slot, Vec<u8>)> {
@@ -148,7 +148,7 @@ impl Sweeper {
                 let entry = store.entry(lookup.location);
                 let slot = lookup.hash.slot;
                 if entry.kind() == Kind::Tombstone {
-                    self.check_tombstone((store, tail), orphans, lookup);
+                    self.check_tombstone((store, tail), observers, lookup);
                 } else if store.find_live(lookup).is_some() {
                     // A newer entry may still be to come, which the tombstone would hide.
                     let is_replaying = store.index().state(slot) == Some(SlotState::Replaying);
@@ -159,8 +159,11 @@ impl Sweeper {
                         .first_chunk()
                         .filter(|_| entry.kind() == Kind::Root);
                     let is_own =
-                        id.is_some_and(|&it| orphans.is_made_here(slot, u64::from_le_bytes(it)));
-                    if !is_replaying || is_own || Mutant::ExpireDuringReplay.is_on() {
+                        id.is_some_and(|&it| observers.orphans.is_made_here(slot, u64::from_le_bytes(it)));
+                    // A lost write may have prolonged its life (rule: scars-refuse-what-is-lost).
+                    let is_lost = observers.scars.cover(slot, entry.key(), Some(entry.seq()))
+                        && !Mutant::ExpireUnderScar.is_on();
+                    if !is_lost && (!is_replaying || is_own || Mutant::ExpireDuringReplay.is_on()) {
                         return Some((slot, entry.key().to_vec()));
                     }
                     sweep.walk.leave_expired();
@@ -224,7 +227,7 @@ impl Sweeper {
     fn check_tombstone(
         &mut self,
         (store, tail): (&mut Store, &Tail),
-        orphans: &OrphanCandidates,
+        observers: &Observers,
         lookup: Lookup,
     ) {
         let sweep = self.sweep.as_mut().expect("a tombstone was just found");
@@ -237,9 +240,12 @@ impl Sweeper {
         // No source has any part of a collection that was made here (rule: writes-outrank-sources).
         let state = store.index().state(lookup.hash.slot).map(|state| {
             let is_own = state == SlotState::Owned
-                || orphans.is_key_made_here(lookup.hash.slot, entry.key());
+                || observers.orphans.is_key_made_here(lookup.hash.slot, entry.key());
             if is_own { SlotState::Owned } else { state }
         });
+        if observers.scars.need_tombstone(lookup.hash.slot, entry.key()) {
+            return;
+        }
         match Verdict::of(state, is_covered, may_hide_value) {
             Verdict::KeepForSource => Mark::TombstoneKeptForSource.hit(),
             Verdict::CheckAgain => self.should_check_tombstones = true,
@@ -346,8 +352,8 @@ mod tests {
         ];
         for state in [Replaying, Replayed] {
             let (mut it, mut sweeper) = (Fixture::new(), Sweeper::default());
-            let mut orphans = OrphanCandidates::default();
-            orphans.note_written(SLOT, scatterback_protocol::Seq(300));
+            let mut observers = Observers::default();
+            observers.orphans.note_written(SLOT, scatterback_protocol::Seq(300));
             it.store.assign(SLOT, ASSIGNMENT, state);
             it.set(&on_disk, b"page");
             (cases.iter()).for_each(|(key, _)| it.write(Write::tombstone(key)));
@@ -355,7 +361,7 @@ mod tests {
             while let Some(mut turn) =
                 sweeper.begin_turn((&it.store, &it.tail), &it.memory(), 1000, false)
             {
-                sweeper.next_expired((&mut it.store, &it.tail), &orphans, 1000, &mut turn);
+                sweeper.next_expired((&mut it.store, &it.tail), &observers, 1000, &mut turn);
             }
             for (key, is_kept) in &cases {
                 assert_eq!(it.value(key).is_some(), *is_kept, "{}", key.escape_ascii());

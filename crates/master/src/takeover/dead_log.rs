@@ -8,6 +8,7 @@ use super::locator::Locator;
 use super::lookups::{Place, Search};
 use super::pace::Pace;
 use super::reach::Reach;
+use super::scars::LostPart;
 use super::schedule::{Ask, Schedule};
 use crate::Turn;
 use bytes::Buf;
@@ -16,6 +17,7 @@ use scatterback_log::{Log, ReplayError};
 use scatterback_probes::Mutant;
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::detour::{self, Cargo};
+use scatterback_protocol::losses::Losses;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{Message, ToBackup};
@@ -78,6 +80,8 @@ pub struct DeadLog {
     reach: Reach,
     /// A segment whose holders have all left a look-up unanswered, until one of them is heard.
     overdue: Cell<Option<usize>>,
+    /// The segments that are given up, and whose scars are yet to be made.
+    unscarred: BTreeSet<usize>,
 }
 
 struct Segment {
@@ -190,6 +194,7 @@ impl DeadLog {
             pace: Pace::new(now, timing),
             reach: Reach::default(),
             overdue: Cell::new(None),
+            unscarred: BTreeSet::new(),
         }
     }
 
@@ -280,7 +285,7 @@ impl DeadLog {
         (segment.info == info).then_some(&segment.stage)
     }
 
-    /// A later manifest has other holders, and lacks the segments that an operator has given up.
+    /// A later manifest has other holders, and lacks the segments that an operator has given up without a scar.
     pub fn follow_manifest(&mut self, manifest: &Manifest, checksum: u32, map: &ClusterMap) {
         self.manifest_checksum = checksum;
         let indexes: Vec<usize> = (manifest.backups.iter())
@@ -299,12 +304,53 @@ impl DeadLog {
         for position in (0..given_up.len()).filter(|&position| given_up[position]) {
             self.set_stage(position, Stage::Replayed);
         }
+        let scarred = manifest.scarred.iter().filter_map(|id| self.positions.get(id));
+        self.unscarred = scarred.copied().collect();
         self.waiting.retain(|&(position, _)| !given_up[position]);
         self.tally.waiting_bytes = self.waiting.iter().map(|(_, it)| it.entries.len()).sum();
         self.tally.lost = self.segments.iter().filter(|it| it.is_lost()).count();
         self.backups.follow_map(map);
         self.backups.note_busy(map);
         self.tell_schedules();
+    }
+
+    /// Has the scars of each segment that is given up replayed in its place, once its directory has come or is
+    /// known to be lost too.
+    pub fn make_scars(&mut self, losses: &Losses) {
+        for position in std::mem::take(&mut self.unscarred) {
+            let segment = &self.segments[position];
+            let (id, has_keeper) = (segment.info.id, !self.backups.up(segment.keeper.as_slice()).is_empty());
+            let awaits_directory = match segment.stage {
+                Stage::Replayed => continue,
+                Stage::Unknown => has_keeper && !self.ignores_part_of(id),
+                Stage::Listed(_) | Stage::Damaged => false,
+            };
+            let has_come = self.waiting.iter().any(|it| it.0 == position);
+            if awaits_directory || has_come || !losses.has_wound(self.log, id) {
+                self.unscarred.insert(position);
+                continue;
+            }
+            let part = LostPart {
+                name: (self.log, id),
+                below: segment.info.highest_seq.min(self.highest_seq),
+                directory: segment.runs().map(|it| (self.authors[segment.author], it)),
+            };
+            let chunk = Chunk {
+                ticket: self.ticket,
+                source: self.log,
+                segment: id,
+                is_partial: false,
+                entries: part.scars(&self.slots, losses).into(),
+            };
+            self.chunks.cancel(position);
+            self.tally.waiting_bytes += chunk.entries.len();
+            self.waiting.push_back((position, chunk));
+        }
+    }
+
+    /// How many segments cannot be had.
+    pub fn lost_count(&self) -> usize {
+        self.tally.lost
     }
 
     /// The dead master answers for nothing after this.
