@@ -293,6 +293,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         write(-2, All, keys::del, "DEL key [key ...]").split(Split::Sum),
         read(2, First, dump::dump, "DUMP key"),
         read(-2, All, keys::exists, "EXISTS key [key ...]").split(Split::Sum),
+        read(2, First, scars::iftorn, "IFTORN key"),
         read(-2, Keys::Second, dump::memory, "MEMORY USAGE key [SAMPLES count]").with(dump::MEMORY_SUBCOMMANDS),
         read(-2, Keys::Second, dump::object, "OBJECT ENCODING key | REFCOUNT key").with(dump::OBJECT_SUBCOMMANDS),
         write(3, FirstTwo, keys::rename, "RENAME key new-key").split(Split::Rename),

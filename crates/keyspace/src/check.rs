@@ -357,6 +357,7 @@ pub(crate) fn rewrite(log: &mut Log, found: &Found, ties: Ties, work: &mut usize
         key: &found.key,
         value: &value,
         ties,
+        dates: entry.dates,
     };
     *work += WITHHOLDING_WORK + write.encoded_bytes();
     log.append_removal(found.slot, &[write]).ok()
@@ -407,6 +408,7 @@ impl Repair {
             key,
             value,
             ties: Ties::None,
+            dates: Default::default(),
         });
         let tombstone = self.doomed.iter().map(|key| Write {
             value: ties::REMOVED_AS_TORN,

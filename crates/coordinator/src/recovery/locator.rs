@@ -21,6 +21,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const SEGMENTS_PER_BEAT: usize = 1000;
 
 pub struct Locator {
+    /// The digest's, which the manifest passes on.
+    pub date_watermark: Option<scatterback_protocol::stamp::Dates>,
     segments: Vec<SegmentInfo>,
     given_up: BTreeSet<SegmentId>,
     /// See [`Manifest::has_gap`] and [`Manifest::scarred`].
@@ -77,6 +79,7 @@ struct Backup {
 impl Locator {
     pub fn new(segments: Vec<SegmentInfo>, end: &End, seq_max: Option<Seq>) -> Locator {
         Locator {
+            date_watermark: None,
             segments,
             given_up: BTreeSet::new(),
             has_gap: end.unscarred_count() > 0,
@@ -146,6 +149,7 @@ impl Locator {
         if let Some(mut walk) = self.walk.take_if(|walk| walk.next == self.segments.len()) {
             (walk.manifest.has_gap, walk.manifest.scarred) = (self.has_gap, self.scarred.clone());
             walk.manifest.seq_max = self.seq_max;
+            walk.manifest.date_watermark = self.date_watermark;
             (self.located, self.walked_at) = (Some(walk.finish()), turn.now);
         }
     }
