@@ -56,6 +56,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The cluster will soon refuse to grow"}
 
+      - alert: KeysTorn
+        expr: scatterback_slots_scarred > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} slots refuse some keys since an accepted loss"}
+
       - alert: RackCannotBeLost
         expr: scatterback_rack_loss_has_copies == 0 or scatterback_rack_loss_has_memory == 0 or scatterback_rack_warnings > 0
         for: 30m

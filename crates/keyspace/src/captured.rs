@@ -4,24 +4,28 @@ use crate::collection::deadlines::{self, Deadlines};
 use crate::collection::{Collection, Hash, Type};
 use crate::contents::Contents;
 use crate::item::Item;
-use crate::outcome::{CORRUPT, Outcome};
+use crate::outcome::{CORRUPT, LOST, Outcome};
 use crate::pages::parse_key;
 use crate::sorted_set::Score;
 use crate::stream::{History, StreamEntry, rows};
 use crate::string::Layout;
 use crate::tree::Branch;
 use crate::view::Value;
-use scatterback_log::{Entry, Kind};
+use scatterback_log::{Entry, FieldTimes, Kind};
 use std::collections::BTreeMap;
 
 /// The pages of one slot, by their collection's id and their number.
 #[derive(Default)]
-pub struct CapturedPages(BTreeMap<(u64, u64), Box<[u8]>>);
+pub struct CapturedPages {
+    pages: BTreeMap<(u64, u64), Box<[u8]>>,
+    /// The slot has scars, and the pages that they cover are left out.
+    pub is_scarred: bool,
+}
 
 impl CapturedPages {
     /// Keeps an entry of [`Kind::Page`]. A tally is not needed to list items, and is left out.
     pub fn add(&mut self, page: Entry) {
-        self.0
+        self.pages
             .extend(parse_key(page.key).map(|name| (name, page.value.into())));
     }
 
@@ -59,6 +63,7 @@ impl CapturedPages {
             Type::Hash => {
                 let leaves = match collection.items_or_id() {
                     Ok(_) => vec![collection.inline_deadlines()],
+                    Err(_) if FieldTimes::of(entry.kind, entry.value).is_none() => Vec::new(),
                     Err(id) => self.leaves(id, deadlines::TREE.root)?,
                 };
                 let deadlines = leaves.into_iter().flat_map(Item::decode_all);
@@ -74,13 +79,14 @@ impl CapturedPages {
     }
 
     /// The leaves of one of a collection's trees, in order. A page that is absent counts as empty, as
-    /// it does for a request.
+    /// it does for a request, unless a scar may cover it.
     fn leaves(&self, id: u64, root: u64) -> Outcome<Vec<&[u8]>> {
         let (mut leaves, mut unvisited) = (Vec::new(), vec![root]);
         // No page is visited twice in a tree, so this bounds the walk of one that is corrupt.
-        let mut pages_left = self.0.len();
+        let mut pages_left = self.pages.len();
         while let Some(number) = unvisited.pop() {
-            match self.0.get(&(id, number)).map(|page| &**page) {
+            match self.pages.get(&(id, number)).map(|page| &**page) {
+                None if self.is_scarred => return Err(LOST),
                 None | Some([]) => continue,
                 Some([0, items @ ..]) => leaves.push(items),
                 Some(branch) => {

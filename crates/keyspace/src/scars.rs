@@ -240,7 +240,11 @@ impl Ending {
         (repair.doomed.as_ref()).inspect(|key| tell(Fate::Deleted, key));
         if is_refused && repair.doomed.as_ref() != Some(&found.key) {
             match other_sum {
-                Some(_) => self.gone_back.push(Found { other_sum, ..found.clone() }),
+                Some(_) => {
+                    let mut found = found.clone();
+                    found.other_sum = other_sum;
+                    self.gone_back.push(found);
+                }
                 None if !is_lost => tell(Fate::Served, &found.key),
                 None => {}
             }

@@ -553,6 +553,12 @@ impl RecoveryReport {
 }
 
 impl Status {
+    /// How many slots refuse some keys since an accepted loss. One that is moving counts twice.
+    pub fn slots_scarred(&self) -> usize {
+        let figures = self.nodes.iter().filter_map(|it| it.health.as_ref());
+        figures.map(|it| it.slots_scarred).sum()
+    }
+
     /// A disk that has failed deletes no replicas. Its node is drained once it has no slots, and
     /// every segment has three copies elsewhere.
     pub fn is_drained_but_for_failed_disk(&self, node: &NodeStatus) -> bool {

@@ -6,6 +6,7 @@ use clap::Args;
 use scatterback_admin::status::describe_incomplete;
 use scatterback_format::entry::HEADER_BYTES;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, IncompleteLog};
+use scatterback_protocol::losses::SCARS_NEED_LEVEL;
 use scatterback_protocol::{FeatureLevel, LogId};
 use scatterback_runtime::admin::Admin;
 use std::io::Write;
@@ -16,6 +17,21 @@ const OUTCOME_TIMEOUT: Duration = Duration::from_secs(2);
 const EFFECT_TIMEOUT: Duration = Duration::from_secs(20);
 const OWNERS_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+const REFUSALS: &str = "\
+No key will be served with an older value. Each key that may have lost a write gets -TORN until it is
+overwritten or deleted, and so do scans and counts of its slot.
+`scatterback restore --torn` replaces such keys from a snapshot, and `scatterback torn` lists them or ends that.";
+const ALL_KEYS: &str = "\
+Nothing says which keys the log's end had, so that is EVERY key of these slots, even one that has never existed.
+To serve what is left instead, add --serve-older.";
+const OLDER_VALUES: &str = "\
+Any key in these slots may vanish, go back to an older value, or return after being deleted.
+A key that may be left with half of a transaction gets -TORN, and `scatterback status` names it.
+That can be most keys that transactions write, even if none of their writes is lost.
+A transaction from before feature level 4 may be served with only some of its changes.
+Keys in other slots get -TORN too, and are not named, if a request has written them together with these slots.
+A large collection that is left torn is removed whole, and `scatterback status` names it.";
 
 #[derive(Args)]
 pub struct Flags {
@@ -34,6 +50,9 @@ pub struct Flags {
     /// if a release before 0.1.0 recorded the end that is lost
     #[arg(long)]
     later_writes_too: bool,
+    /// Serve the keys that may have lost writes as they are, with no error, and not with -TORN
+    #[arg(long)]
+    serve_older: bool,
 }
 
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
@@ -44,7 +63,12 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         .iter()
         .find(|incomplete| incomplete.log == log);
     let incomplete = incomplete
-        .with_context(|| format!("log {log} is not waiting for anything that is missing"))?;
+        .with_context(|| match status.slots_scarred() {
+            0 => format!("log {log} is not waiting for anything that is missing"),
+            _ => format!("log {log} is not waiting for anything that is missing. For the keys that an earlier accept-loss has left refused, see `scatterback torn --help`"),
+        })?;
+    // A coordinator of release 0.5.0 would serve older values unasked.
+    ensure!(flags.serve_older || status.feature_level >= FeatureLevel::RELEASE_0_6, SCARS_NEED_LEVEL);
     println!("{}\n", describe_incomplete(incomplete).join("\n"));
     println!(
         "{}\n",
@@ -59,24 +83,10 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     println!(
         "Going on loses the saved writes in the missing parts for good, even if their backups return."
     );
-    println!(
-        "Any key in these slots may vanish, go back to an older value, or return after being deleted."
-    );
-    println!(
-        "A key that may be left with half of a transaction gets -TORN, and `scatterback status` names it."
-    );
-    println!(
-        "That can be most keys that transactions write, even if none of their writes is lost."
-    );
-    println!(
-        "A transaction from before feature level 4 may be served with only some of its changes."
-    );
-    println!(
-        "Keys in other slots get -TORN too, and are not named, if a request has written them together with these slots."
-    );
-    println!(
-        "A large collection that is left torn is removed whole, and `scatterback status` names it."
-    );
+    println!("{}", if flags.serve_older { OLDER_VALUES } else { REFUSALS });
+    if !flags.serve_older && !incomplete.end_proven {
+        println!("{ALL_KEYS}");
+    }
     if flags.later_writes_too {
         println!("Writes to these slots since their master died may be undone too.");
     }
@@ -91,7 +101,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         );
     }
     let mut consent = incomplete.consent(flags.master_is_off);
-    consent.later_writes = flags.later_writes_too;
+    (consent.later_writes, consent.serve_older) = (flags.later_writes_too, flags.serve_older);
     let request = AdminRequest::AcceptLoss(log, Some(consent));
     match admin.ask(&request, TIMEOUT)? {
         AdminReply::Done => await_owners(&mut admin, log)?,
@@ -257,6 +267,7 @@ mod tests {
         Status {
             incomplete: Vec::from_iter(reports.is_none().then_some(incomplete)),
             recoveries: vec![recovery],
+            feature_level: FeatureLevel::RELEASE_0_6,
             ..Status::default()
         }
     }

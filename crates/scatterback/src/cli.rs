@@ -62,9 +62,11 @@ enum Command {
     Snapshot(snapshots::take::Flags),
     /// Load a snapshot, or RDB files from Redis or Valkey, into a running cluster
     Restore(snapshots::restore::Flags),
-    /// Serve what is left of a dead node's data when some of it is gone for good. This may lose
-    /// acknowledged writes
+    /// Give up a part of a dead node's data that is gone for good. Its keys stay refused until
+    /// they are written again
     AcceptLoss(accept_loss::Flags),
+    /// List the keys that get -TORN since an accepted loss, or end that by deleting or releasing them
+    Torn(snapshots::torn::Flags),
     /// Vouch for the disks after a power cut, so that recoveries which wait because of the
     /// coordinators' --confirm-disks go on
     ConfirmDisks(confirm_disks::Flags),
@@ -154,6 +156,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Restore(flags) => snapshots::restore::run(&flags)?,
         Command::ConfirmDisks(flags) => confirm_disks::run(&flags)?,
         Command::AcceptLoss(flags) => accept_loss::run(&flags)?,
+        Command::Torn(flags) => snapshots::torn::run(&flags)?,
         Command::AcceptTime(flags) => accept_time::run(&flags)?,
         Command::RaiseFeatureLevel(flags) => raise_level::run(&flags)?,
         Command::StoreMember(flags) => store_member::run(flags)?,

@@ -460,6 +460,8 @@ listed_enum! {
         LostVerdictIsAbort,
         /// A request whose receipt may be lost runs again (rule: scars-refuse-what-is-lost).
         LostReceiptIsAbsent,
+        /// A snapshot has the older values of refused keys (rule: scars-refuse-what-is-lost).
+        SnapshotIgnoresScars,
         /// A value that is made from one with ties has none (rule: no-torn-transactions).
         ChangeDropsTies,
         /// A woken master keeps its unsaved writes (rule: woken-memory-is-a-prefix).

@@ -118,7 +118,7 @@ pub fn render(status: &Status, all: bool) -> String {
                 "Incomplete logs: {}. Each recovers by itself when its backups return.",
                 some_of(&logs)
             ),
-            "If they never will, `scatterback accept-loss LOG` serves the rest, and may lose writes.".into(),
+            "If they never will, `scatterback accept-loss LOG` gives up what is missing.".into(),
         ]);
         if status.incomplete.iter().any(|log| log.awaits_confirmation) {
             let advice = "Some only wait for an operator. One run of `scatterback confirm-disks` frees those.";
@@ -212,6 +212,12 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
         (
             "Writes",
             refusals.then(|| format!("REFUSED: {}", causes.join("; "))),
+        ),
+        (
+            "Loss",
+            Some(status.slots_scarred()).filter(|&it| it > 0).map(|count| {
+                format!("{count} slots REFUSE SOME KEYS since an accepted loss: see `scatterback torn`")
+            }),
         ),
         ("Names", super::double_names(status)),
         ("Nodes", Some(nodes_line(status))),

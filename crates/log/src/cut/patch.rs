@@ -1,9 +1,10 @@
 //! Makes one state of a slot from its copy and its later changes.
 
 use super::{Cut, each_entry};
-use crate::{FarTies, decision_key};
-use scatterback_format::entry::{Entry, Kind};
+use crate::{FarTies, SlotScars, decision_key, hidden_tag};
+use scatterback_format::entry::{Encoded, Entry, Kind};
 use scatterback_format::intent::Intent;
+use scatterback_probes::Mutant;
 use scatterback_protocol::Seq;
 use scatterback_protocol::losses::Losses;
 use scatterback_protocol::trail::CopiedAt;
@@ -34,7 +35,8 @@ impl Patch<'_> {
         }
     }
 
-    /// Takes all of the copy, and gives each key and page of the cut once. Of a withheld key, it gives the name.
+    /// Takes all of the copy, and gives each key and page of the cut once. Of a refused key, it gives the name.
+    /// It also gives the slot's scars, and leaves out the pages that they cover.
     pub fn apply<'e>(
         &'e mut self,
         copy: &'e [u8],
@@ -46,14 +48,31 @@ impl Patch<'_> {
                 .entry(entry.key().into())
                 .or_insert_with(|| entry.bytes().into());
         }
-        let unchanged = each_entry(copy).filter(|it| !self.kept.contains_key(it.key()));
-        let all = unchanged.chain(self.kept.values().flat_map(|it| each_entry(it)));
-        (all.map(|it| self.current(it.decode()))).filter_map(|it| {
-            match is_shown(&it, &self.cut.losses) {
+        let (this, mut scars) = (&*self, SlotScars::default());
+        let is_unchanged = |it: &Encoded| !this.kept.contains_key(it.key());
+        let stored_scars = each_entry(copy).filter(|it| it.kind() == Kind::Scar);
+        (stored_scars.filter(is_unchanged)).for_each(|it| scars.add(&it.decode()));
+        let unchanged = each_entry(copy).filter(is_unchanged);
+        let all = unchanged.chain(this.kept.values().flat_map(|it| each_entry(it)));
+        all.filter_map(move |stored| {
+            let it = this.current(stored.decode());
+            let is_lost = this.is_lost(stored.decode(), &scars) && !Mutant::SnapshotIgnoresScars.is_on();
+            let is_clients = it.kind.is_key() || it.kind == Kind::Lost && !it.key.starts_with(&hidden_tag(it.slot));
+            match it.kind == Kind::Scar || is_shown(&it, &this.cut.losses) && !is_lost {
                 true => Some(Ok(it)),
-                false => it.kind.is_key().then_some(Err(it.key)),
+                false => is_clients.then_some(Err(it.key)),
             }
         })
+    }
+
+    /// Whether a scar covers the entry, or the decision of its intent (rule: scars-refuse-what-is-lost).
+    fn is_lost(&self, entry: Entry, scars: &SlotScars) -> bool {
+        scars.cover(entry.slot, entry.key, Some(entry.seq))
+            || Intent::of(&entry).is_some_and(|intent| {
+                let key = decision_key(entry.slot, intent.commit);
+                let decision = self.kept.get(&key[..]).and_then(|it| each_entry(it).next());
+                scars.cover(entry.slot, &key, decision.map(Encoded::seq))
+            })
     }
 
     fn current<'e>(&self, entry: Entry<'e>) -> Entry<'e> {

@@ -26,6 +26,8 @@ pub struct Converted {
     pub keys: u64,
     /// How many keys are left out, since an accepted loss may have torn them.
     pub withheld: u64,
+    /// It may also lack keys of which nothing is left.
+    pub is_scarred: bool,
 }
 
 pub fn convert(
@@ -41,6 +43,7 @@ pub fn convert(
         keys: 0,
         version: 0,
         withheld: 0,
+        is_scarred: false,
     };
     copy.read(|copy| {
         let (mut pages, mut roots) = (CapturedPages::default(), Vec::new());
@@ -51,6 +54,7 @@ pub fn convert(
             };
             match entry.kind {
                 Kind::Page => pages.add(entry),
+                Kind::Scar => (pages.is_scarred, converted.is_scarred) = (true, true),
                 Kind::Root => roots.push(entry),
                 _ => converted.add(entry, &pages)?,
             }
@@ -65,7 +69,10 @@ pub fn convert(
 impl Converted {
     fn add(&mut self, entry: Entry, pages: &CapturedPages) -> anyhow::Result<()> {
         let unreadable = |_| anyhow!("the value of {} cannot be decoded", quoted(entry.key));
-        if let Some(contents) = pages.contents(entry).map_err(unreadable)? {
+        let contents = pages.contents(entry);
+        if contents.as_ref().is_err_and(|it| it.is_torn()) {
+            self.withheld += 1;
+        } else if let Some(contents) = contents.map_err(unreadable)? {
             let (mut record, value) = (Vec::new(), to_rdb(contents));
             write_key(&mut record, entry.key, entry.expires_at_ms, &value);
             self.records.write_all(&record)?;

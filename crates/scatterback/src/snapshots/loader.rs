@@ -33,22 +33,33 @@ const STAGING_LIFE_MS: i64 = 24 * 3600 * 1000;
 
 pub struct Loader {
     client: Patient,
-    replaces: bool,
+    replaces: Replaces,
     /// The cluster's time in milliseconds, and when it was read. This machine's may be wrong.
     time: (u64, Instant),
+}
+
+/// Which of the cluster's keys a restore overwrites.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Replaces {
+    None,
+    All,
+    /// Those that are refused since an accepted loss. It writes no other key, even if that is absent.
+    Torn,
 }
 
 pub enum Loaded {
     Written,
     /// The key was there already, and has not been changed.
     Existing,
+    /// The same, but it is refused since an accepted loss.
+    Torn,
     Expired,
     /// The fault is with this key alone. The error names it.
     Failed(anyhow::Error),
 }
 
 impl Loader {
-    pub fn new(client: Patient, replaces: bool, now_ms: u64) -> Loader {
+    pub fn new(client: Patient, replaces: Replaces, now_ms: u64) -> Loader {
         let time = (now_ms, Instant::now());
         Loader {
             client,
@@ -64,6 +75,9 @@ impl Loader {
             .map_err(|what| anyhow!("{what} are not supported"))?;
         if self.has_expired(&value, expires_at_ms) {
             return Ok(Loaded::Expired);
+        }
+        if self.replaces == Replaces::Torn && !is_torn(self.client.call(if_torn(key)).await)? {
+            return Ok(Loaded::Existing);
         }
         let loaded = match self
             .load_at_once(key, &value, expires_at_ms)
@@ -101,14 +115,21 @@ impl Loader {
             .number(expires_at_ms.unwrap_or(0) as i64)
             .arg(rdb::dump(value))
             .arg("ABSTTL");
-        let restore = if self.replaces {
-            restore.arg("REPLACE")
-        } else {
-            restore
+        let answer = match self.replaces {
+            Replaces::None => self.client.call(restore).await,
+            Replaces::All => self.client.call(restore.arg("REPLACE")).await,
+            Replaces::Torn => {
+                let commands = [if_torn(key), restore.arg("REPLACE")];
+                (self.client.transaction(&commands).await).and_then(|mut it| match it.pop() {
+                    Some(Reply::Error(why)) => Err(Error::Server(why)),
+                    last => Ok(last.unwrap_or(Reply::Nil)),
+                })
+            }
         };
-        match self.client.call(restore).await {
+        match answer {
             Ok(_) => Ok(Some(Loaded::Written)),
-            Err(Error::Server(why)) if why.starts_with("BUSYKEY") => Ok(Some(Loaded::Existing)),
+            Err(error) if has_code(&error, "BUSYKEY") || has_code(&error, "NOTTORN") => Ok(Some(Loaded::Existing)),
+            Err(error) if has_code(&error, "TORN") => Ok(Some(Loaded::Torn)),
             Err(error)
                 if is_too_much(&error)
                     && !matches!(value, Value::String(_))
@@ -128,7 +149,9 @@ impl Loader {
     ) -> anyhow::Result<Loaded> {
         let (prefix, name) = (Slot::of(key).some_key(), hex::encode(Sha256::digest(key)));
         let marker = format!("{prefix}-restoring-{name}");
-        if !self.replaces && exists(self.client.call(Command::read("EXISTS", key)).await)? {
+        if self.replaces == Replaces::None
+            && let Some(kept) = kept(self.client.call(Command::read("EXISTS", key)).await)?
+        {
             // A run may have been killed at this key, just after another had finished it.
             let earlier = self.client.call(Command::read("GET", &marker)).await;
             if let Some(earlier) = earlier.ok().and_then(Reply::into_bytes) {
@@ -137,7 +160,7 @@ impl Loader {
                     .call(Command::write("DEL", staging).arg(&marker))
                     .await?;
             }
-            return Ok(Loaded::Existing);
+            return Ok(kept);
         }
         let staging = self.begin_attempt(&marker).await?;
         let loaded = self
@@ -167,10 +190,19 @@ impl Loader {
             Some(at_ms) => Command::write("PEXPIREAT", staging).number(at_ms as i64),
             None => Command::write("PERSIST", staging),
         };
-        let rename = if self.replaces { "RENAME" } else { "RENAMENX" };
+        let rename = if self.replaces == Replaces::None { "RENAMENX" } else { "RENAME" };
         let rename = Command::write(rename, staging).arg(key);
-        let commands = [expiry, rename, Command::write("DEL", staging).arg(marker)];
-        match &self.client.transaction(&commands).await?[..] {
+        let removal = Command::write("DEL", staging).arg(marker);
+        let guard = (self.replaces == Replaces::Torn).then(|| if_torn(key));
+        let guards = guard.iter().count();
+        let commands = Vec::from_iter(guard.into_iter().chain([expiry, rename, removal.clone()]));
+        let replies = match self.client.transaction(&commands).await {
+            Err(error) if has_code(&error, "NOTTORN") => {
+                return Ok(self.client.call(removal).await.map(|_| Loaded::Existing)?);
+            }
+            replies => replies?,
+        };
+        match &replies[guards..] {
             [_, Reply::Status(_) | Reply::Integer(1), _] => Ok(Loaded::Written),
             [_, Reply::Integer(0), _] => Ok(Loaded::Existing),
             [Reply::Integer(1), Reply::Error(_), _] if expires_at_ms.is_some() => {
@@ -198,13 +230,20 @@ impl Loader {
             .number(STAGING_LIFE_MS);
         // A marker is replaced only once its staging key is gone, since this run may end at any step.
         for mark in [mark.clone().arg("NX"), mark] {
-            let Some(earlier) = self.client.call(mark).await?.into_bytes() else {
+            let mut answer = self.client.call(mark.clone()).await;
+            if answer.as_ref().is_err_and(|it| has_code(it, "TORN")) {
+                self.client.call(Command::write("DEL", marker)).await?;
+                answer = self.client.call(mark).await;
+            }
+            let Some(earlier) = answer?.into_bytes() else {
                 break;
             };
             self.client
                 .call(Command::write("DEL", staging(&earlier)))
                 .await?;
         }
+        // After the loss of a head, even a new name is refused until it is written.
+        (self.client.call(Command::write("DEL", staging(&attempt)))).await?;
         Ok(staging(&attempt))
     }
 
@@ -470,10 +509,31 @@ fn format_id((ms, seq): StreamId) -> String {
 
 /// What an answer to `EXISTS` says. A key that is withheld after a loss is there too.
 pub fn exists(answer: Result<Reply, Error>) -> Result<bool, Error> {
+    kept(answer).map(|it| it.is_some())
+}
+
+/// The same, and which of the two it is.
+fn kept(answer: Result<Reply, Error>) -> Result<Option<Loaded>, Error> {
     match answer {
-        Err(Error::Server(why)) if why.starts_with("TORN") => Ok(true),
-        answer => Ok(answer? == Reply::Integer(1)),
+        Err(error) if has_code(&error, "TORN") => Ok(Some(Loaded::Torn)),
+        answer => Ok((answer? == Reply::Integer(1)).then_some(Loaded::Existing)),
     }
+}
+
+fn if_torn(key: &[u8]) -> Command {
+    Command::read("IFTORN", key)
+}
+
+/// What an answer to `IFTORN` says.
+pub fn is_torn(answer: Result<Reply, Error>) -> Result<bool, Error> {
+    match answer {
+        Err(error) if has_code(&error, "NOTTORN") => Ok(false),
+        answer => answer.map(|_| true),
+    }
+}
+
+fn has_code(error: &Error, code: &str) -> bool {
+    matches!(error, Error::Server(why) if why.split(' ').next() == Some(code))
 }
 
 /// Whether a request was refused, without effect, for its size.

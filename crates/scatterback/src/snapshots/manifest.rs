@@ -32,6 +32,9 @@ pub struct Manifest {
     /// So many keys were left out, since an accepted loss may have torn them.
     #[serde(default)]
     pub withheld_keys: u64,
+    /// So many slots may lack further keys, of which such a loss has left nothing.
+    #[serde(default)]
+    pub scarred_slots: u64,
 }
 
 /// An RDB file, with its manifest if it is a part of a snapshot.

@@ -17,6 +17,7 @@
 //! | `patient` | waiting while one master is full |
 //! | `lanes` | how many keys of a slot are sent at once |
 //! | `loader` | writing one key, in several steps if it is large |
+//! | `torn` | `torn`: the keys that are refused since an accepted loss |
 
 mod converter;
 mod functions;
@@ -34,6 +35,7 @@ mod shutter;
 mod slot_reader;
 mod stretches;
 pub mod take;
+pub mod torn;
 
 use crate::flags::{self, ClientAccess};
 use anyhow::{Context, anyhow};

@@ -2,7 +2,7 @@
 
 use super::lanes::Lanes;
 use super::limits::{Limits, add_replaced, check_room, has_level_7};
-use super::loader::{Loaded, Loader, has_room_for_key, largest_element, stored_bytes};
+use super::loader::{Loaded, Loader, Replaces, has_room_for_key, largest_element, stored_bytes};
 use super::manifest::{Source, check_cuts, format_checksum};
 use super::patient::{Patient, is_full};
 use super::stretches::{Batch, Stretched};
@@ -44,6 +44,9 @@ pub struct Flags {
     /// Overwrite keys that exist. Otherwise they are left as they are
     #[arg(long)]
     replace: bool,
+    /// Load only the keys that get -TORN since an accepted loss, and overwrite them
+    #[arg(long, conflicts_with = "replace")]
+    torn: bool,
     /// Load the rest even if the cluster cannot hold some keys
     #[arg(long)]
     skip_unsupported: bool,
@@ -77,6 +80,7 @@ struct Counts {
     misfits: u64,
     written: u64,
     existing: u64,
+    torn: u64,
     expired: u64,
     failed: u64,
     /// The memory that the wanted keys need.
@@ -128,6 +132,9 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         check_cuts(cuts.into_iter()).context(UNCHANGED)?;
     }
     let manifests = files.iter().filter_map(|it| it.0.manifest.as_ref());
+    if let scarred @ 1.. = manifests.clone().map(|it| it.scarred_slots).sum::<u64>() {
+        println!("{scarred} of the snapshot's slots may lack keys that an accepted loss had taken.");
+    }
     if let withheld @ 1.. = manifests.map(|it| it.withheld_keys).sum::<u64>() {
         println!("The snapshot lacks {withheld} keys, which were withheld after an accepted loss.");
     }
@@ -166,11 +173,16 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     client.set_time(now_ms);
     let loader = Loader::new(
         Patient::new(client.clone(), room.is_ok()),
-        flags.replace,
+        match (flags.replace, flags.torn) {
+            (true, _) => Replaces::All,
+            (_, true) => Replaces::Torn,
+            _ => Replaces::None,
+        },
         now_ms,
     );
     let load_all = async {
-        let libraries = std::mem::take(&mut counts.libraries);
+        let mut libraries = std::mem::take(&mut counts.libraries);
+        libraries.retain(|_| !flags.torn);
         load_libraries(&client, &libraries, flags, &mut counts, &progress).await?;
         let mut left = &mut checked[..];
         while let Some(batch) = Batch::split_off(&mut left) {
@@ -195,7 +207,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         .block_on(load_all)
         .context("the restore has stopped; run the same command to go on with it")?;
     progress.finish_and_clear();
-    counts.print();
+    counts.print(flags);
     ensure!(
         counts.failed == 0,
         "{} keys could not be written; run the same command to try them again",
@@ -325,7 +337,7 @@ async fn load_libraries(
             Loaded::Written => counts.libraries_written += 1,
             Loaded::Failed(why) if !flags.skip_unsupported => bail!("cannot hold {why}"),
             Loaded::Failed(why) => counts.note_misfit(&why.to_string(), progress),
-            Loaded::Existing | Loaded::Expired => counts.libraries_existing += 1,
+            Loaded::Existing | Loaded::Torn | Loaded::Expired => counts.libraries_existing += 1,
         }
         Ok(())
     };
@@ -337,7 +349,7 @@ async fn load_libraries(
                 return outcomes.into_iter().try_for_each(note);
             }
             failed @ Loaded::Failed(_) => return note(failed),
-            Loaded::Existing | Loaded::Expired => {}
+            Loaded::Existing | Loaded::Torn | Loaded::Expired => {}
         }
     }
     for code in codes {
@@ -468,6 +480,7 @@ impl Counts {
         match loaded {
             Loaded::Written => self.written += 1,
             Loaded::Existing => self.existing += 1,
+            Loaded::Torn => self.torn += 1,
             Loaded::Expired => self.expired += 1,
             Loaded::Failed(error) => {
                 self.failed += 1;
@@ -478,12 +491,17 @@ impl Counts {
         }
     }
 
-    fn print(&self) {
+    fn print(&self, flags: &Flags) {
         println!("Restored {} keys.", self.written);
+        let existing = match flags.torn {
+            true => "keys are not refused, and were left as they are",
+            false => "keys existed already, and were kept. --replace overwrites them",
+        };
         for (count, what) in [
+            (self.existing, existing),
             (
-                self.existing,
-                "keys existed already, and were kept. --replace overwrites them",
+                self.torn,
+                "keys are refused since an accepted loss, and were kept. --torn overwrites them",
             ),
             (self.expired, "keys had expired"),
             (self.libraries_written, "libraries of functions were loaded"),

@@ -44,6 +44,7 @@ struct Written {
     file: FileWriter<BufWriter<File>>,
     keys: u64,
     withheld: u64,
+    scarred: u64,
 }
 
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
@@ -56,6 +57,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
             file,
             keys,
             withheld,
+            scarred,
         },
         end,
     ) = write_slots(flags, file).inspect_err(|_| _ = fs::remove_file(&unfinished))?;
@@ -74,6 +76,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         ended: time(SystemTime::now()),
         cut: end.name,
         withheld_keys: withheld,
+        scarred_slots: scarred,
     };
     manifest.write(folder)?;
     let size = ByteSize(manifest.bytes);
@@ -85,6 +88,9 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         println!(
             "Left out {withheld} keys that are withheld since an accepted loss, and get -TORN."
         );
+    }
+    if scarred > 0 {
+        println!("{scarred} slots may lack further keys, which a loss has taken: see `scatterback torn`.");
     }
     if let Some(cut) = manifest
         .cut
@@ -153,6 +159,7 @@ fn write_gathered(
         file,
         keys: 0,
         withheld: 0,
+        scarred: 0,
     });
     let slots_left = Mutex::new(slots);
     let write = |(slot, copy, changes)| {
@@ -164,9 +171,11 @@ fn write_gathered(
             file,
             keys,
             withheld,
+            scarred,
         } = &mut *lock(&out);
         *keys += converted.keys;
         *withheld += converted.withheld;
+        *scarred += u64::from(converted.is_scarred);
         file.version = file.version.max(converted.version);
         io::copy(&mut records, file)
             .with_context(|| format!("cannot write to {}", flags.to.display()))?;
