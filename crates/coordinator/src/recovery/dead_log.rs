@@ -26,7 +26,7 @@ use scatterback_protocol::message::{CopyReport, ToBackup, ToMaster};
 use scatterback_protocol::segment::{Inventory, SegmentInfo, Size};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
 use scatterback_protocol::{
-    Addr, AssignmentId, FeatureLevel, LogId, NodeId, Retry, SegmentId, Seq, Slot, SlotRange, Time,
+    Addr, AssignmentId, LogId, NodeId, Retry, SegmentId, Seq, Slot, SlotRange, Time,
 };
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -375,9 +375,7 @@ impl Recovery {
                 let is_guess = consent.is_some() || record.has_lost_an_end();
                 let was_scarred = (record.end.iter()).any(|it| it.scarred.contains(&LOST_END));
                 let is_scarred = is_guess && consent.map_or(was_scarred, |it| !it.serve_older);
-                let salvages = is_guess
-                    && view.state.map.feature_level >= FeatureLevel::RELEASE_0_5
-                    && !Mutant::GuessSalvagesNothing.is_on();
+                let salvages = is_guess && !Mutant::GuessSalvagesNothing.is_on();
                 let mut end = End { is_guess, ..end };
                 end.scarred.extend(is_scarred.then_some(LOST_END));
                 if salvages {

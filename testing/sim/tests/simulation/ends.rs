@@ -309,7 +309,6 @@ fn a_power_cut_without_syncs_loses_only_recent_writes() {
     );
 }
 
-/// There, an accepted loss does not keep the copies that only the lost digest named.
 pub fn in_memory_at_the_lowest_level(seed: u64) -> Setup {
     Setup {
         mixed_builds: true,
@@ -408,7 +407,7 @@ pub fn cut_power_and_accept_losses(world: &mut World, unsynced: &[Id]) {
     for _ in 0..3 {
         world.run_for(SECOND * 6);
         for lost in incomplete(world) {
-            let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true)));
+            let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true).serving_older()));
             world.operator().ask(&request);
         }
     }
@@ -473,7 +472,7 @@ fn a_new_owner_reads_the_segments_of_a_second_end() {
             panic!("one log lacks its end");
         };
         assert!(lost.end_proven);
-        let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true)));
+        let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true).serving_older()));
         assert_eq!(world.operator().ask(&request), Some(AdminReply::Done));
         world.run_for(SECOND * 2);
         world.heal_network();
@@ -550,7 +549,7 @@ fn the_loss_of_a_master_that_may_be_running_is_not_accepted() {
             .find(|it| it.log == subject.log)
             .expect("it has no end");
         assert!(lost.master_may_run);
-        let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(false)));
+        let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(false).serving_older()));
         let reply = world.operator().ask(&request);
         assert!(matches!(reply, Some(AdminReply::Refused(_))), "{reply:?}");
         world.run_for(SECOND * 5);
@@ -750,7 +749,7 @@ fn only_a_successor_with_the_masters_disk_shows_that_it_has_ended() {
                 .find(|it| it.log == subject.log);
             let lost = lost.expect("it has no end");
             assert_eq!(lost.master_may_run, is_replaced);
-            let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(false)));
+            let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(false).serving_older()));
             if is_replaced {
                 let reply = world.operator().ask(&request);
                 assert!(matches!(reply, Some(AdminReply::Refused(_))), "{reply:?}");

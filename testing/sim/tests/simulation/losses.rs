@@ -425,7 +425,7 @@ fn known_bug_a_loss_is_not_acknowledged_while_only_one_node_is_up() {
         (0..nodes_up).for_each(|node| world.start(node));
         world.run_for(SECOND * 5);
         let lost = world.operator().status().unwrap().incomplete.remove(0);
-        let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true)));
+        let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true).serving_older()));
         assert_eq!(world.operator().ask(&request), Some(AdminReply::Done));
         world.run_for(SECOND * 60);
         let recoveries = world.operator().status().unwrap().recoveries;

@@ -499,7 +499,7 @@ fn the_losses_of_one_power_cut_use_one_era() {
         let status = world.operator().status().expect("a coordinator answers");
         assert!(status.incomplete.len() > 2);
         for lost in status.incomplete {
-            let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true)));
+            let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true).serving_older()));
             world.operator().ask(&request);
             world.run_for(SECOND * 5);
         }
@@ -597,7 +597,7 @@ fn unaware_of_loss(world: &mut World) -> usize {
 fn acceptance(world: &mut World, subject: Subject) -> AdminRequest {
     let status = world.operator().status().expect("a coordinator answers");
     let lost = status.incomplete.iter().find(|it| it.log == subject.log);
-    AdminRequest::AcceptLoss(subject.log, lost.map(|it| it.consent(true)))
+    AdminRequest::AcceptLoss(subject.log, lost.map(|it| it.consent(true).serving_older()))
 }
 
 pub fn accept_loss(world: &mut World, subject: Subject) {
