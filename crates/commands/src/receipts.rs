@@ -247,7 +247,9 @@ fn saved_reply<'r, 'log: 'r>(
     keys.gather(0..count, |keys, number| {
         let key = part_key(keys, id.client, id.seq, number);
         // The request has run, and -TORN would say that it has not.
-        let part = keys.get(key).map_err(|it| if it.is_torn() { FORGOTTEN } else { it });
+        let part = keys
+            .get(key)
+            .map_err(|it| if it.is_torn() { FORGOTTEN } else { it });
         parts.push(part?.ok_or(FORGOTTEN)?.bytes);
         Ok(())
     })?;

@@ -211,7 +211,8 @@ impl LossCheck {
                         || found.is_behind
                         || !ties::are_whole(entry, log, began, &mut work)
                     {
-                        let withheld = may_append.then(|| rewrite(log, found, Ties::Broken, &mut work));
+                        let withheld =
+                            may_append.then(|| rewrite(log, found, Ties::Broken, &mut work));
                         let Some(Some(seq)) = withheld else {
                             return Checked::Waiting;
                         };
@@ -501,7 +502,9 @@ impl Walk {
         };
         let (pages, number) = (self.paged.pages, expected.page);
         let read = |key: &[u8]| {
-            let entry = log.get_current(slot, key).filter(|it| it.kind == Kind::Page);
+            let entry = log
+                .get_current(slot, key)
+                .filter(|it| it.kind == Kind::Page);
             entry.map_or(&[][..], |it| it.value)
         };
         let bytes = read(&pages.page_key(slot, number));

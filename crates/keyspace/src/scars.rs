@@ -53,11 +53,10 @@ fn require_pages(keys: &mut View, pages: Pages, number: u64, level_above: u8) ->
     }
     match pages.read(keys, number, true)? {
         Page::Leaf(_) => Ok(()),
-        Page::Branch(branch) if branch.level < level_above => {
-            keys.gather(0..branch.len(), |keys, child| {
+        Page::Branch(branch) if branch.level < level_above => keys
+            .gather(0..branch.len(), |keys, child| {
                 require_pages(keys, pages, branch.page(child), branch.level)
-            })
-        }
+            }),
         Page::Branch(_) => Err(CORRUPT),
     }
 }
@@ -232,11 +231,14 @@ impl Ending {
             return Ok(());
         }
         let is_refused = is_lost || self.walk.as_ref().is_some_and(|it| it.has_met_scar);
-        let sound = (self.walk.as_ref()).filter(|it| !it.is_torn && self.remedy == Remedy::ServeOlder);
+        let sound =
+            (self.walk.as_ref()).filter(|it| !it.is_torn && self.remedy == Remedy::ServeOlder);
         let pages = sound.or(self.walk.as_ref().filter(|_| !is_refused));
         let repair = Repair::of(log, found, pages.map(|it| it.paged.pages));
         let other_sum = sound.and_then(|it| it.other_sum(FeatureLevel::SAFEGUARDS));
-        self.last_write = self.last_write.max(append(log, self.slot, &repair.writes())?);
+        self.last_write = self
+            .last_write
+            .max(append(log, self.slot, &repair.writes())?);
         (repair.doomed.as_ref()).inspect(|key| tell(Fate::Deleted, key));
         if is_refused && repair.doomed.as_ref() != Some(&found.key) {
             match other_sum {
@@ -312,5 +314,7 @@ fn append(log: &mut Log, slot: Slot, writes: &[Write]) -> Result<Seq, Busy> {
 /// An intent that a running commit or an open promise has staged may yet replace the refused value.
 fn require_idle(log: &Log, slot: Slot, key: &[u8]) -> Result<(), Busy> {
     let is_used = log.locks.is_lent(key) || log.reservations.holder(slot, key).is_some();
-    (!is_used && !log.may_yet_change(slot, key)).then_some(()).ok_or(Busy)
+    (!is_used && !log.may_yet_change(slot, key))
+        .then_some(())
+        .ok_or(Busy)
 }

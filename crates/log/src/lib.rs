@@ -61,8 +61,8 @@ pub use log::{
 };
 pub use memory::{AppendError, Usage};
 pub use observers::{
-    CaptureStep, DueCursor, DueHashes, OrphanCandidate, OrphanCandidates, ReceiptCursor,
-    SlotScars, decision_key, scar_key,
+    CaptureStep, DueCursor, DueHashes, OrphanCandidate, OrphanCandidates, ReceiptCursor, SlotScars,
+    decision_key, scar_key,
 };
 pub use remains::Remains;
 pub use replay::{ReplayError, ReplayNeeds, Unsettled};

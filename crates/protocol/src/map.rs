@@ -362,7 +362,9 @@ impl ClusterMap {
                     MapChange::Losses(0, self.losses.since(0).into(), self.losses.latest_ms)
                 }),
             )
-            .chain(((0..).zip(self.losses.wounds())).map(|(at, it)| MapChange::Wound(at, it.clone())))
+            .chain(
+                ((0..).zip(self.losses.wounds())).map(|(at, it)| MapChange::Wound(at, it.clone())),
+            )
             .chain(
                 (self.functions.revision > 0)
                     .then(|| MapChange::Functions((*self.functions).clone())),

@@ -68,7 +68,10 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
             _ => format!("log {log} is not waiting for anything that is missing. For the keys that an earlier accept-loss has left refused, see `scatterback torn --help`"),
         })?;
     // A coordinator of release 0.5.0 would serve older values unasked.
-    ensure!(flags.serve_older || status.feature_level >= FeatureLevel::RELEASE_0_6, SCARS_NEED_LEVEL);
+    ensure!(
+        flags.serve_older || status.feature_level >= FeatureLevel::RELEASE_0_6,
+        SCARS_NEED_LEVEL
+    );
     println!("{}\n", describe_incomplete(incomplete).join("\n"));
     println!("{}\n", describe_loss(incomplete).join("\n"));
     ensure!(
@@ -80,7 +83,14 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     println!(
         "Going on loses the saved writes in the missing parts for good, even if their backups return."
     );
-    println!("{}", if flags.serve_older { OLDER_VALUES } else { REFUSALS });
+    println!(
+        "{}",
+        if flags.serve_older {
+            OLDER_VALUES
+        } else {
+            REFUSALS
+        }
+    );
     if !flags.serve_older && !incomplete.end_proven {
         println!("{ALL_KEYS}");
     }

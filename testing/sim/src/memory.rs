@@ -12,6 +12,8 @@ pub(crate) struct MemoryAudit {
     now_ms: u64,
     memory_bytes: u64,
     owned: BTreeSet<Slot>,
+    /// The slots that it owns and that the workload does not use, if any loss has left scars.
+    without_keys: BTreeSet<Slot>,
     /// In these slots, an accepted loss may have taken a collection's anchor and left its pages.
     torn: BTreeSet<Slot>,
 }
@@ -22,7 +24,19 @@ impl MemoryAudit {
             let keys = world.workload.keys.iter().filter(|key| wanted(key));
             keys.map(|key| key.slot).collect()
         };
+        let used: BTreeSet<Slot> = slots_where(&|_| true);
+        let wounded = world
+            .observer
+            .map
+            .losses
+            .wounds()
+            .iter()
+            .flat_map(|it| &it.slots);
+        let wounded = wounded.flat_map(|it| it.iter());
         MemoryAudit {
+            without_keys: wounded
+                .filter(|&it| !used.contains(&it) && world.observer.owner(it) == Some(node))
+                .collect(),
             node,
             now_ms: world.processes[node].wall_ms(world.now),
             memory_bytes: world.setup.memory_bytes + world.setup.segment_bytes as u64 / 2,
@@ -43,6 +57,8 @@ impl MemoryAudit {
                 self.torn.contains(&slot) || entries.iter().any(|it| it.kind == Kind::Root);
             for entry in &entries {
                 let fault = match entry.kind {
+                    // A lost head leaves one in each slot of its log, and the operator ends only the workload's.
+                    Kind::Scar if self.without_keys.contains(&slot) => continue,
                     _ if !self.owned.contains(&slot) => "in a slot that it does not own",
                     _ if entry.expires_at_ms.is_some_and(|at| at < self.now_ms) => {
                         "that has expired"

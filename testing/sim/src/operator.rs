@@ -1,6 +1,6 @@
 //! What an operator asks of the cluster, and demands of it once the faults have stopped.
 
-use crate::clients::{Command, Key, KeyKind, Request};
+use crate::clients::{Command, Key, KeyKind, Reply, Request};
 use crate::failure::Promise;
 use crate::health;
 use crate::memory::MemoryAudit;
@@ -13,8 +13,8 @@ use scatterback_format::replica::{Block, IDENTITY_FILE, Identity};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, IncompleteLog, Status};
 use scatterback_protocol::map::Duty;
 use scatterback_protocol::message::ToCoordinator;
-use scatterback_protocol::{COPIES, ClusterId, Time};
-use std::collections::BTreeSet;
+use scatterback_protocol::{COPIES, ClusterId, FeatureLevel, Time};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// In failure timeouts: how long a log must have been incomplete before it counts as lost.
 const LOST_AFTER: u32 = 16;
@@ -25,11 +25,21 @@ const SWEEP_TIMEOUTS: u32 = 100;
 /// while it waits.
 pub struct Operator<'a> {
     world: &'a mut World,
+    /// Where it may, it accepts a loss without `--serve-older` first.
+    keeps_scars: bool,
 }
 
 impl<'a> Operator<'a> {
     pub(crate) fn new(world: &'a mut World) -> Operator<'a> {
-        Operator { world }
+        let keeps_scars = false;
+        Operator { world, keeps_scars }
+    }
+
+    pub(crate) fn keeping_scars(self, keeps_scars: bool) -> Operator<'a> {
+        Operator {
+            keeps_scars,
+            ..self
+        }
     }
 
     /// Returns the active coordinator's answer, if it gives one.
@@ -99,6 +109,9 @@ impl<'a> Operator<'a> {
     /// Accepting their loss must then finish the job.
     pub fn demand_recovery(&mut self, may_have_lost: bool) {
         self.await_health(may_have_lost);
+        if self.keeps_scars {
+            self.check_and_end_scars();
+        }
         self.world.read_keys(|_| true);
         let crowded = self.world.setup.crowded;
         let is_ballast = |key: &Key| crowded && key.kind == KeyKind::Cold;
@@ -253,6 +266,9 @@ impl<'a> Operator<'a> {
             ranges.any(|slots| slots.contains(key.slot))
         };
         self.world.read_keys(|key| !is_lost(key));
+        if self.keeps_scars && self.world.observer.map.feature_level >= FeatureLevel::RELEASE_0_6 {
+            return self.accept_with_scars(incomplete);
+        }
         for key in self.world.keys(is_lost) {
             self.world.forfeit(key);
         }
@@ -260,8 +276,66 @@ impl<'a> Operator<'a> {
             tracing::info!("the operator accepts the loss of {lost:?}");
             self.world.observer.losses_accepted += 1;
             // All faults have ended, so no master that was declared dead is still serving.
-            let consent = lost.consent(true);
+            let consent = lost.consent(true).serving_older();
             self.ask(&AdminRequest::AcceptLoss(lost.log, Some(consent)));
+        }
+    }
+
+    /// A plain `accept-loss` of each. It forfeits no key.
+    pub fn accept_with_scars(&mut self, incomplete: &[IncompleteLog]) {
+        for lost in incomplete {
+            tracing::info!("the operator accepts the loss of {lost:?}, with scars");
+            self.world.observer.losses_accepted += 1;
+            for key in &mut self.world.workload.keys {
+                key.is_scarred |= lost.slots.iter().any(|it| it.contains(key.slot));
+            }
+            self.ask(&AdminRequest::AcceptLoss(
+                lost.log,
+                Some(lost.consent(true)),
+            ));
+        }
+    }
+
+    /// Reads and writes the keys of the scarred slots, and then has their older values served.
+    pub fn check_and_end_scars(&mut self) {
+        if self
+            .world
+            .keys(|key| key.is_scarred && !key.forfeited)
+            .is_empty()
+        {
+            return;
+        }
+        self.world.read_keys(|key| key.is_scarred);
+        if !self.world.setup.crowded {
+            self.world
+                .write_keys(|key| key.is_scarred && key.name.ends_with(['0', '3', '6']));
+            self.world.read_keys(|key| key.is_scarred);
+        }
+        self.end_scars("SERVE-OLDER");
+    }
+
+    /// As `scatterback torn` does, in the slots of the workload.
+    pub fn end_scars(&mut self, remedy: &str) {
+        let losses = self.world.observer.map.losses.clone();
+        let keys = (self.world).keys(|it| losses.wounds_of(it.slot, 0).next().is_some());
+        keys.iter().for_each(|&key| self.world.forfeit(key));
+        let slots = BTreeMap::from_iter(
+            keys.into_iter()
+                .map(|it| (self.world.workload.keys[it].slot, it)),
+        );
+        for key in slots.into_values() {
+            let step = self
+                .world
+                .workload
+                .text(key, &format!("SCARS @ END {remedy}"));
+            loop {
+                let client = self.world.begin(&[step]);
+                match self.world.finish(client, self.world.recovery_timeout()) {
+                    Some(Reply::Array(parts)) if parts[0] == Reply::Integer(1) => break,
+                    Some(Reply::Array(_)) => {}
+                    reply => Promise::Recovery.fail(format!("SCARS END got {reply:?}")),
+                }
+            }
         }
     }
 

@@ -325,6 +325,7 @@ fn new_cold_keys(
                 slot,
                 kind: KeyKind::Cold,
                 forfeited: false,
+                is_scarred: false,
             });
             world.setup.cold_keys += 1;
             let command = Command::Set(world.workload.values.issue(value_bytes));

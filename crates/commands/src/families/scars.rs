@@ -36,7 +36,10 @@ pub fn iftorn(call: &mut Call) -> Outcome {
 
 /// Its key only names the slot.
 pub fn scars(request: &mut Request) -> Outcome {
-    let (slot, [action, word]) = (Slot::of(request.args[1]), [2, 3].map(|at| Keyword::new(request.args[at])));
+    let (slot, [action, word]) = (
+        Slot::of(request.args[1]),
+        [2, 3].map(|at| Keyword::new(request.args[at])),
+    );
     match (action.as_str(), word.as_str()) {
         ("scan", _) => {
             let cursor = u32::try_from(Scan::cursor(request.args[3])?).map_err(|_| SYNTAX)?;
@@ -79,8 +82,15 @@ fn end(request: &mut Request, slot: Slot, remedy: Remedy) -> Outcome {
     if !takes_writes(true, request.host)? {
         return Err(Stop::Held(slot, Cause::Backlog));
     }
-    let (log, shared, wall_ms) = (request.host.log(), &mut *request.shared, request.clock.wall_ms);
-    if log.gap(slot).is_some_and(|it| !matches!(it, Gap::Ending(_))) {
+    let (log, shared, wall_ms) = (
+        request.host.log(),
+        &mut *request.shared,
+        request.clock.wall_ms,
+    );
+    if log
+        .gap(slot)
+        .is_some_and(|it| !matches!(it, Gap::Ending(_)))
+    {
         return Err(Stop::Held(slot, Cause::NotReady));
     }
     let begun = shared.endings.remove(&slot);

@@ -154,7 +154,9 @@ impl Attempt {
             number: request.host.log().reserve_numbers(1).0,
             home,
             losses: request.host.log().losses().count(),
-            wounds: (request.host.log().losses().wounds().len() as u32).try_into().ok(),
+            wounds: (request.host.log().losses().wounds().len() as u32)
+                .try_into()
+                .ok(),
         };
         let (now, mut progress) = (request.clock.now, Progress::default());
         progress.borrowed = Some(Borrowed::new(home, terms.naming, request.host.log()).into());

@@ -474,7 +474,9 @@ fn append(
                 }
             }
             Some(Gap::Ending(_)) => {
-                return Err(refused("TRYAGAIN the scars of one of its slots are being ended"));
+                return Err(refused(
+                    "TRYAGAIN the scars of one of its slots are being ended",
+                ));
             }
             // The check after a loss withholds every key that it finds in an intent.
             Some(_) => {
@@ -529,7 +531,8 @@ fn read(
     for Write { key, .. } in keys.iter() {
         match current(log, slot, key, final_above) {
             Ok(entry) => {
-                let mut entry = entry.map_or(Write::tombstone(key), |it| Write { key, ..it.into() });
+                let mut entry =
+                    entry.map_or(Write::tombstone(key), |it| Write { key, ..it.into() });
                 bytes += entry.encoded_bytes();
                 if entry.kind == Kind::String && !needs_strings {
                     entry.value = &[];

@@ -83,6 +83,7 @@ mod tests {
             given_up: Vec::new(),
             is_guess: false,
             salvaged: Vec::new(),
+            scarred: Vec::new(),
         });
         state.logs.remove(&LogId(3));
         assert_eq!(exits.take_due(&state, 11), [LogId(1)]);

@@ -94,7 +94,11 @@ impl Recovery {
             exited: None,
             copies: Copies::new(log),
             recovery_masters: RecoveryMasters::new(log),
-            loss: Loss::new(record.valid_end().is_some_and(|it| it.unscarred_count() > 0)),
+            loss: Loss::new(
+                record
+                    .valid_end()
+                    .is_some_and(|it| it.unscarred_count() > 0),
+            ),
             ask_for_prefixes: Retry::default(),
             restarted: match turn.config.confirm_disks {
                 ConfirmDisks::Always => Restarted::Doubted,
@@ -188,7 +192,9 @@ impl Recovery {
     /// An owner may have read a part before that was lost. Until it knows that older values are to be served, it
     /// takes writes that the next owner would remove (rule: no-torn-collections). A scar removes nothing.
     fn do_owners_know(&self) -> bool {
-        !self.loss.will_serve_older() || self.recovery_masters.unaware_count() == 0 || Mutant::GiveUpUnannounced.is_on()
+        !self.loss.will_serve_older()
+            || self.recovery_masters.unaware_count() == 0
+            || Mutant::GiveUpUnannounced.is_on()
     }
 
     /// Says how much longer a new owner may put off copying, if that differs from its own plan. It
@@ -350,7 +356,10 @@ impl Recovery {
             self.replica_map.ask_again(turn);
         }
         let record = &view.state.logs[&self.log];
-        if record.valid_end().is_some_and(|it| it.unscarred_count() > 0) {
+        if record
+            .valid_end()
+            .is_some_and(|it| it.unscarred_count() > 0)
+        {
             self.loss.note_gap();
         }
         if record.process == Process::Exited && self.exited.is_none() {

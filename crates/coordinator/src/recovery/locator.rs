@@ -196,7 +196,12 @@ impl Walk {
     }
 
     /// Puts the segment in the manifest, and returns its keeper if it has no holders.
-    fn list(&mut self, segment: SegmentInfo, holders: Vec<u32>, replica_map: &ReplicaMap) -> Option<Addr> {
+    fn list(
+        &mut self,
+        segment: SegmentInfo,
+        holders: Vec<u32>,
+        replica_map: &ReplicaMap,
+    ) -> Option<Addr> {
         let keepers = holders
             .is_empty()
             .then(|| self.keepers.get_or_insert_with(|| replica_map.keepers()));

@@ -65,7 +65,8 @@ mod tests {
     #[test]
     #[should_panic(expected = "segments are located only for the recorded end")]
     fn an_end_that_is_only_proposed_is_not_served() {
-        let (lease_until, locator) = (Time(0), Locator::new(Vec::new(), false, None).into());
+        let end = crate::store::End::proven(None, Default::default());
+        let (lease_until, locator) = (Time(0), Locator::new(Vec::new(), &end, None).into());
         Phase::Recording { lease_until }.enter(Phase::Locating {
             lease_until,
             locator,

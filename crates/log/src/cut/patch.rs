@@ -56,8 +56,10 @@ impl Patch<'_> {
         let all = unchanged.chain(this.kept.values().flat_map(|it| each_entry(it)));
         all.filter_map(move |stored| {
             let it = this.current(stored.decode());
-            let is_lost = this.is_lost(stored.decode(), &scars) && !Mutant::SnapshotIgnoresScars.is_on();
-            let is_clients = it.kind.is_key() || it.kind == Kind::Lost && !it.key.starts_with(&hidden_tag(it.slot));
+            let is_lost =
+                this.is_lost(stored.decode(), &scars) && !Mutant::SnapshotIgnoresScars.is_on();
+            let is_clients = it.kind.is_key()
+                || it.kind == Kind::Lost && !it.key.starts_with(&hidden_tag(it.slot));
             match it.kind == Kind::Scar || is_shown(&it, &this.cut.losses) && !is_lost {
                 true => Some(Ok(it)),
                 false => is_clients.then_some(Err(it.key)),

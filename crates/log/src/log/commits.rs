@@ -134,8 +134,10 @@ impl Log {
     pub fn may_yet_change(&self, slot: Slot, key: &[u8]) -> bool {
         let commit = (self.get(slot, key).as_ref().and_then(Intent::of)).map(|it| it.commit);
         commit.is_some_and(|id| {
-            let is_promised = |it: &Traces| it.is_promised && !self.is_lost(slot, &decision_key(slot, id));
-            (self.observers.commits.all.get(&(slot, id))).is_some_and(|it| it.is_running() || is_promised(it))
+            let is_promised =
+                |it: &Traces| it.is_promised && !self.is_lost(slot, &decision_key(slot, id));
+            (self.observers.commits.all.get(&(slot, id)))
+                .is_some_and(|it| it.is_running() || is_promised(it))
         })
     }
 
@@ -341,8 +343,17 @@ impl Log {
 
     /// The key's `entry`, or one of [`Kind::Lost`] without a key if a scar covers it.
     #[inline]
-    pub fn unless_lost<'a>(&self, slot: Slot, key: &[u8], entry: Option<Entry<'a>>) -> Option<Entry<'a>> {
-        match self.observers.scars.cover(slot, key, entry.map(|it| it.seq)) {
+    pub fn unless_lost<'a>(
+        &self,
+        slot: Slot,
+        key: &[u8],
+        entry: Option<Entry<'a>>,
+    ) -> Option<Entry<'a>> {
+        match self
+            .observers
+            .scars
+            .cover(slot, key, entry.map(|it| it.seq))
+        {
             true => Some(Entry::lost(slot)),
             false => entry,
         }
@@ -418,7 +429,8 @@ impl Log {
     /// Tidies up after a small commit that has just been settled, so that all its records share one sync.
     pub fn tidy_at_once(&mut self, slot: Slot, id: u64) {
         let may_tidy = |log: &Log| {
-            (log.observers.commits.all.get(&(slot, id))).is_some_and(|it| log.may_tidy((slot, id), it))
+            (log.observers.commits.all.get(&(slot, id)))
+                .is_some_and(|it| log.may_tidy((slot, id), it))
                 && log.has_few_unsaved()
         };
         while may_tidy(self) && self.tidy((slot, id), |_, write| write).is_ok() {}

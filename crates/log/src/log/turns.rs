@@ -92,12 +92,8 @@ pub fn sweep_turn(log: &mut Log, wall_ms: u64, may_append: bool, write_waits: bo
     let (parts, memory) = ((&log.store, &log.tail), log.memory());
     let mut turn = log.sweeper.begin_turn(parts, &memory, wall_ms, write_waits);
     while let Some(turn) = &mut turn
-        && let Some((slot, key)) = (log.sweeper).next_expired(
-            (&mut log.store, &log.tail),
-            &log.observers,
-            wall_ms,
-            turn,
-        )
+        && let Some((slot, key)) =
+            (log.sweeper).next_expired((&mut log.store, &log.tail), &log.observers, wall_ms, turn)
     {
         let is_free = log.reservations.holder(slot, &key).is_none();
         // (rule: trades-lock-first)

@@ -112,8 +112,7 @@ impl Scars {
 
     /// Ends the holds that were last renewed long before this time, or all of them.
     pub fn end_holds(&mut self, wall_ms: Option<u64>) {
-        let is_over =
-            |it: &mut (Seq, u64)| wall_ms.is_none_or(|now| now.abs_diff(it.1) >= HOLD_MS);
+        let is_over = |it: &mut (Seq, u64)| wall_ms.is_none_or(|now| now.abs_diff(it.1) >= HOLD_MS);
         self.held.retain(|slot| {
             let scars = self.slots[slot.index()].as_mut();
             scars.is_some_and(|it| it.hold.take_if(is_over).is_none() && it.hold.is_some())

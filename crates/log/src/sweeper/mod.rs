@@ -163,8 +163,9 @@ impl Sweeper {
                         .value
                         .first_chunk()
                         .filter(|_| entry.kind() == Kind::Root);
-                    let is_own =
-                        id.is_some_and(|&it| observers.orphans.is_made_here(slot, u64::from_le_bytes(it)));
+                    let is_own = id.is_some_and(|&it| {
+                        observers.orphans.is_made_here(slot, u64::from_le_bytes(it))
+                    });
                     // A lost write may have prolonged its life (rule: scars-refuse-what-is-lost).
                     let is_lost = observers.scars.cover(slot, entry.key(), Some(entry.seq()))
                         && !Mutant::ExpireUnderScar.is_on();
@@ -249,10 +250,15 @@ impl Sweeper {
         // No source has any part of a collection that was made here (rule: writes-outrank-sources).
         let state = store.index().state(lookup.hash.slot).map(|state| {
             let is_own = state == SlotState::Owned
-                || observers.orphans.is_key_made_here(lookup.hash.slot, entry.key());
+                || observers
+                    .orphans
+                    .is_key_made_here(lookup.hash.slot, entry.key());
             if is_own { SlotState::Owned } else { state }
         });
-        if observers.scars.need_tombstone(lookup.hash.slot, entry.key()) {
+        if observers
+            .scars
+            .need_tombstone(lookup.hash.slot, entry.key())
+        {
             return;
         }
         let bytes = Tally::of(entry).tombstone_memory_bytes();
@@ -364,7 +370,9 @@ mod tests {
         for state in [Replaying, Replayed] {
             let (mut it, mut sweeper) = (Fixture::new(), Sweeper::default());
             let mut observers = Observers::default();
-            observers.orphans.note_written(SLOT, scatterback_protocol::Seq(300));
+            observers
+                .orphans
+                .note_written(SLOT, scatterback_protocol::Seq(300));
             it.store.assign(SLOT, ASSIGNMENT, state);
             it.set(&on_disk, b"page");
             (cases.iter()).for_each(|(key, _)| it.write(Write::tombstone(key)));

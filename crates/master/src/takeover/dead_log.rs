@@ -304,7 +304,10 @@ impl DeadLog {
         for position in (0..given_up.len()).filter(|&position| given_up[position]) {
             self.set_stage(position, Stage::Replayed);
         }
-        let scarred = manifest.scarred.iter().filter_map(|id| self.positions.get(id));
+        let scarred = manifest
+            .scarred
+            .iter()
+            .filter_map(|id| self.positions.get(id));
         self.unscarred = scarred.copied().collect();
         self.waiting.retain(|&(position, _)| !given_up[position]);
         self.tally.waiting_bytes = self.waiting.iter().map(|(_, it)| it.entries.len()).sum();
@@ -319,7 +322,10 @@ impl DeadLog {
     pub fn make_scars(&mut self, losses: &Losses) {
         for position in std::mem::take(&mut self.unscarred) {
             let segment = &self.segments[position];
-            let (id, has_keeper) = (segment.info.id, !self.backups.up(segment.keeper.as_slice()).is_empty());
+            let (id, has_keeper) = (
+                segment.info.id,
+                !self.backups.up(segment.keeper.as_slice()).is_empty(),
+            );
             let awaits_directory = match segment.stage {
                 Stage::Replayed => continue,
                 Stage::Unknown => has_keeper && !self.ignores_part_of(id),

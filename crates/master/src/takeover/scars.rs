@@ -100,7 +100,9 @@ impl Known {
                 break;
             }
         }
-        let progress = awaited.first().map_or(Progress::All, |_| Progress::First(done));
+        let progress = awaited
+            .first()
+            .map_or(Progress::All, |_| Progress::First(done));
         self.0.insert(slot, progress);
         Ok(awaited.first().copied().unwrap_or(Fetch::Ended))
     }

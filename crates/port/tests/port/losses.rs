@@ -1,7 +1,7 @@
 //! What else an accepted loss can take: the origin of a copy, a receipt, or the base of a patch.
 
 use crate::rig::{Rig, START_MS};
-use crate::torn::{check, large_hash, lose, lose_all_but_a_tombstone, lose_copies, write};
+use crate::torn::{large_hash, lose, lose_copies, write};
 use scatterback_commands::Access;
 use scatterback_format::entry::Encoded;
 use scatterback_keyspace::check::{Checked, LossCheck};
@@ -176,116 +176,4 @@ fn a_value_that_the_check_will_withhold_is_not_served_before() {
     let checked = check.advance(log, final_above, level, false, &mut work, |_, _| {});
     assert_eq!(checked, Checked::Waiting);
     assert_eq!(read(rig, 4), ["", "", "$1 1"]);
-}
-
-#[test]
-#[should_panic(expected = "a copy of half of a transaction is served")]
-fn known_bug_a_clients_copy_of_half_of_a_transaction_is_served() {
-    let mut rig = Rig::new();
-    assert_eq!(rig.ask("MSET {t}x 1 {t}y 1;GET {t}y"), "+OK $1 1");
-    rig.ask("SET {t}copy 1");
-    lose_copies(&mut rig, |key| key == b"{t}x");
-    assert!(rig.ask("GET {t}y").starts_with("-TORN"));
-    assert_ne!(
-        rig.ask("GET {t}copy"),
-        "$1 1",
-        "a copy of half of a transaction is served"
-    );
-}
-
-#[test]
-#[should_panic(expected = "an intact write is lost")]
-fn known_bug_a_patch_is_lost_with_its_base() {
-    let mut rig = Rig::new();
-    let base = write(
-        &mut rig,
-        &format!("HSET {{t}} gold 100 story {}", "s".repeat(900)),
-    );
-    rig.ask("HSET {t} gold 101");
-    lose(&mut rig, base);
-    assert_eq!(
-        rig.ask("HGET {t} gold"),
-        "$3 101",
-        "an intact write is lost"
-    );
-}
-
-#[test]
-#[should_panic(expected = "a deleted key is back")]
-fn known_bug_a_key_returns_if_its_tombstone_is_lost() {
-    let mut rig = Rig::new();
-    rig.ask("SET {t} 1");
-    let deletion = write(&mut rig, "DEL {t}");
-    lose(&mut rig, deletion);
-    assert_ne!(rig.ask("GET {t}"), "$1 1", "a deleted key is back");
-}
-
-#[test]
-#[should_panic(expected = "half of a transaction is served")]
-fn known_bug_a_transaction_from_below_feature_level_4_is_left_half_applied() {
-    let mut rig = Rig::at_first_level();
-    rig.ask("MSET {t}x 1 {t}y 1");
-    lose_copies(&mut rig, |key| key == b"{t}x");
-    assert_ne!(
-        rig.ask("EXISTS {t}x {t}y"),
-        ":1",
-        "half of a transaction is served"
-    );
-}
-
-/// Nothing is left of the transaction, so no check could tell this from a log that never had it.
-#[test]
-#[should_panic(expected = "half of a transaction is served")]
-fn known_bug_a_deletion_outlasts_the_rest_of_its_transaction() {
-    let mut rig = Rig::new();
-    let uncleaned = write(&mut rig, "SET {t}gold 0");
-    rig.ask("SET {t}voucher 1;MULTI;DEL {t}voucher;INCR {t}gold;EXEC");
-    // The cleaner has copied the new gold out of the rest, and that copy is lost.
-    rig.saved.truncate(uncleaned.end);
-    rig.recover();
-    check(&mut rig);
-    assert_ne!(
-        rig.ask("MGET {t}voucher {t}gold"),
-        "*2 $-1 $1 0",
-        "half of a transaction is served"
-    );
-}
-
-/// Neither key has an entry that could be withheld.
-#[test]
-#[should_panic(expected = "half of a transaction is served")]
-fn known_bug_a_tombstone_outlasts_a_key_that_its_transaction_made() {
-    let commands = "MULTI;DEL {t}voucher;INCR {t}gold;EXEC";
-    let values = lose_all_but_a_tombstone("SET {t}voucher 1", commands);
-    assert_ne!(values, "*2 $-1 $-1", "half of a transaction is served");
-}
-
-#[test]
-#[should_panic(expected = "a sound key is withheld")]
-fn known_bug_a_key_that_was_once_traded_with_a_damaged_slot_is_withheld() {
-    let rig = &mut Rig::new();
-    trade(rig, "coins", "CALL MSET coins 0 sword 1");
-    rig.wait_ms(60_000);
-    assert_eq!(rig.ask("SET coins 5;GET sword"), "+OK $1 1");
-    announce_loss(rig, "coins");
-    assert_eq!(rig.ask("GET coins"), "$1 5");
-    let reply = rig.ask("GET sword");
-    assert!(!reply.starts_with("-TORN"), "a sound key is withheld");
-}
-
-/// A proxy whose earlier attempt went to the dead master passes this on as `-INDOUBT`.
-#[test]
-#[should_panic(expected = "a write that never ran is in doubt")]
-fn known_bug_a_write_that_waits_while_a_loss_is_accepted_is_left_in_doubt() {
-    let (rig, write) = (&mut Rig::new(), format!("ONCE me 1 0 {START_MS} INCR a"));
-    rig.host.access = Access::Unavailable("a segment is missing");
-    assert!(rig.ask(&write).starts_with("-UNAVAILABLE"));
-    rig.wait_ms(100);
-    announce_loss(rig, "a");
-    rig.host.access = Access::Open;
-    let reply = rig.ask(&write);
-    assert!(
-        !reply.starts_with("-FORGOTTEN"),
-        "a write that never ran is in doubt"
-    );
 }

@@ -32,6 +32,7 @@ mod prices;
 mod repeats;
 mod rig;
 mod saving;
+mod scars;
 mod scripts;
 mod slowlog;
 mod snapshots;

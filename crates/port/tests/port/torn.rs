@@ -8,10 +8,10 @@ use scatterback_log::{Kind, ReplayNeeds, SlotState, Ties};
 use scatterback_protocol::{FeatureLevel, Seq, Slot, SlotRange};
 use std::ops::Range;
 
-const KEYS: [&str; 5] = ["{t}hash", "{t}set", "{t}list", "{t}board", "{t}stream"];
+pub const KEYS: [&str; 5] = ["{t}hash", "{t}set", "{t}list", "{t}board", "{t}stream"];
 
 /// A change to the collection of that type, with `@` for its key. Many keep its size the same.
-fn change(of: usize, step: usize, rng: &mut Rng) -> String {
+pub fn change(of: usize, step: usize, rng: &mut Rng) -> String {
     let (name, number) = (format!("{:040}", rng.usize(..300)), rng.usize(100..400));
     let is_short = step < 100;
     match (of, if is_short { 0 } else { rng.usize(..5) }) {
@@ -31,7 +31,7 @@ fn change(of: usize, step: usize, rng: &mut Rng) -> String {
 }
 
 /// Reads that use the counts, the boundaries and every tree.
-fn reads(of: usize, rng: &mut Rng) -> String {
+pub fn reads(of: usize, rng: &mut Rng) -> String {
     let (name, rank) = (format!("{:040}", rng.usize(..300)), rng.usize(..200));
     match of {
         0 => format!("HLEN @;HGET @ {name}"),

@@ -314,6 +314,7 @@ fn a_glance_shows_every_change_of_its_keys_and_their_expiry() {
 pub fn lend(rig: &mut Rig, key: &[u8], life_ms: u32) {
     let borrow = |round| TradeMessage {
         trade: TradeId {
+            wounds: None,
             began_ms: 1,
             log: LogId(99),
             number: 1,

@@ -128,7 +128,9 @@ impl Loader {
         };
         match answer {
             Ok(_) => Ok(Some(Loaded::Written)),
-            Err(error) if has_code(&error, "BUSYKEY") || has_code(&error, "NOTTORN") => Ok(Some(Loaded::Existing)),
+            Err(error) if has_code(&error, "BUSYKEY") || has_code(&error, "NOTTORN") => {
+                Ok(Some(Loaded::Existing))
+            }
             Err(error) if has_code(&error, "TORN") => Ok(Some(Loaded::Torn)),
             Err(error)
                 if is_too_much(&error)
@@ -190,7 +192,11 @@ impl Loader {
             Some(at_ms) => Command::write("PEXPIREAT", staging).number(at_ms as i64),
             None => Command::write("PERSIST", staging),
         };
-        let rename = if self.replaces == Replaces::None { "RENAMENX" } else { "RENAME" };
+        let rename = if self.replaces == Replaces::None {
+            "RENAMENX"
+        } else {
+            "RENAME"
+        };
         let rename = Command::write(rename, staging).arg(key);
         let removal = Command::write("DEL", staging).arg(marker);
         let guard = (self.replaces == Replaces::Torn).then(|| if_torn(key));

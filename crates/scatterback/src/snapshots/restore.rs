@@ -130,7 +130,9 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     }
     let manifests = files.iter().filter_map(|it| it.0.manifest.as_ref());
     if let scarred @ 1.. = manifests.clone().map(|it| it.scarred_slots).sum::<u64>() {
-        println!("{scarred} of the snapshot's slots may lack keys that an accepted loss had taken.");
+        println!(
+            "{scarred} of the snapshot's slots may lack keys that an accepted loss had taken."
+        );
     }
     if let withheld @ 1.. = manifests.map(|it| it.withheld_keys).sum::<u64>() {
         println!("The snapshot lacks {withheld} keys, which were withheld after an accepted loss.");

@@ -90,7 +90,9 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         );
     }
     if scarred > 0 {
-        println!("{scarred} slots may lack further keys, which a loss has taken: see `scatterback torn`.");
+        println!(
+            "{scarred} slots may lack further keys, which a loss has taken: see `scatterback torn`."
+        );
     }
     if let Some(cut) = manifest
         .cut

@@ -58,7 +58,10 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let found = runtime
         .block_on(in_all_slots(|slot| end(&client, slot, remedy)))
         .context("some keys are still refused; run the same command to go on")?;
-    eprintln!("Deleted {} keys, and released {}. No key is refused any more.", found.keys, found.served);
+    eprintln!(
+        "Deleted {} keys, and released {}. No key is refused any more.",
+        found.keys, found.served
+    );
     Ok(())
 }
 
@@ -67,9 +70,12 @@ const UNNAMED: &str = "also refuse scans, counts, and some keys of which nothing
     --delete or --serve-older.";
 const SERVE_OLDER: &str = "Each refused key will be served as it is. It may be absent, have an older value, be back \
     after a delete, or hold half of a transaction. A large collection whose parts do not fit together is deleted.";
-const DELETE: &str = "Each refused key will be deleted, even a large collection of which only a part is refused.";
+const DELETE: &str =
+    "Each refused key will be deleted, even a large collection of which only a part is refused.";
 
-async fn in_all_slots<F: Future<Output = anyhow::Result<Found>>>(visit: impl Fn(Slot) -> F) -> anyhow::Result<Found> {
+async fn in_all_slots<F: Future<Output = anyhow::Result<Found>>>(
+    visit: impl Fn(Slot) -> F,
+) -> anyhow::Result<Found> {
     let visits = stream::iter(SlotRange::ALL.iter()).map(visit);
     let add = async |sum: Found, it: Found| {
         Ok(Found {
@@ -78,7 +84,10 @@ async fn in_all_slots<F: Future<Output = anyhow::Result<Found>>>(visit: impl Fn(
             served: sum.served + it.served,
         })
     };
-    visits.buffer_unordered(SLOTS_AT_ONCE).try_fold(Found::default(), add).await
+    visits
+        .buffer_unordered(SLOTS_AT_ONCE)
+        .try_fold(Found::default(), add)
+        .await
 }
 
 /// Prints the slot's refused keys.
@@ -108,7 +117,10 @@ async fn end(client: &Client, slot: Slot, remedy: &str) -> anyhow::Result<Found>
     let mut found = Found::default();
     loop {
         let (is_done, served, deleted) = step(client, slot, b"END", remedy.as_bytes()).await?;
-        (found.keys, found.served) = (found.keys + deleted.len() as u64, found.served + served as u64);
+        (found.keys, found.served) = (
+            found.keys + deleted.len() as u64,
+            found.served + served as u64,
+        );
         deleted.iter().try_for_each(|key| print_key(key))?;
         if is_done == Reply::Integer(1) {
             return Ok(found);
@@ -117,16 +129,26 @@ async fn end(client: &Client, slot: Slot, remedy: &str) -> anyhow::Result<Found>
 }
 
 /// Any step of `SCARS` may be repeated, so it is sent like a read.
-async fn step(client: &Client, slot: Slot, action: &[u8], word: &[u8]) -> anyhow::Result<(Reply, i64, Vec<Vec<u8>>)> {
-    let command = Command::read("SCARS", slot.some_key()).arg(action).arg(word);
-    let reply = (client.call(command).await).with_context(|| format!("slot {slot} does not answer"))?;
+async fn step(
+    client: &Client,
+    slot: Slot,
+    action: &[u8],
+    word: &[u8],
+) -> anyhow::Result<(Reply, i64, Vec<Vec<u8>>)> {
+    let command = Command::read("SCARS", slot.some_key())
+        .arg(action)
+        .arg(word);
+    let reply =
+        (client.call(command).await).with_context(|| format!("slot {slot} does not answer"))?;
     let Reply::Array(parts) = reply else {
         bail!("SCARS gave {reply:?}")
     };
     match <[Reply; 3]>::try_from(parts) {
-        Ok([first, Reply::Integer(count), Reply::Array(keys)]) => {
-            Ok((first, count, keys.into_iter().filter_map(Reply::into_bytes).collect()))
-        }
+        Ok([first, Reply::Integer(count), Reply::Array(keys)]) => Ok((
+            first,
+            count,
+            keys.into_iter().filter_map(Reply::into_bytes).collect(),
+        )),
         parts => bail!("SCARS gave {parts:?}"),
     }
 }

@@ -417,9 +417,14 @@ impl Client {
             }
             reply => reply,
         };
-        let is_struck =
-            (around.cx.observer.map.losses).has_struck(around.workload.keys[request.key].slot, 0);
-        let ending = call.ending(around.cx.setup, is_struck, reply.as_ref());
+        let Key {
+            slot, is_scarred, ..
+        } = around.workload.keys[request.key];
+        let is_struck = is_scarred || around.cx.observer.map.losses.has_struck(slot, 0);
+        let ending = match &reply {
+            Some(reply) if is_scarred && reply.is_error("TORN") => Ending::Refused,
+            reply => call.ending(around.cx.setup, is_struck, reply.as_ref()),
+        };
         let is_checked = !around.workload.keys[request.key].forfeited;
         if call.is_given_up && ending == Ending::Answered && is_checked {
             Promise::RightAnswers.fail(format!("{request:?} was given up, and then got {reply:?}"));
@@ -473,8 +478,11 @@ impl Client {
         let is_ballast = around.cx.setup.crowded
             && matches!(command, Command::Set(_))
             && around.workload.keys[key].kind == KeyKind::Cold;
-        let is_hopeless =
-            reply.is_some_and(|it| it.is_error("FORGOTTEN") || is_ballast && it.is_error("OOM"));
+        // A request within `ONCE` goes on, since an earlier attempt may have run.
+        let is_torn = |it: &Reply| it.is_error("TORN") && !call.is_once();
+        let is_hopeless = reply.is_some_and(|it| {
+            it.is_error("FORGOTTEN") || is_torn(it) || is_ballast && it.is_error("OOM")
+        });
         if !call.is_errand {
             self.setbacks += 1;
         } else if !is_hopeless && !matches!(self.role, Role::Pinned(_)) {

@@ -39,6 +39,8 @@ pub struct Key {
     pub kind: KeyKind,
     /// An operator has accepted that its writes may be lost, so its answers are no longer checked.
     pub forfeited: bool,
+    /// A loss has been accepted in its slot, so it may get `-TORN`. Every other answer is checked.
+    pub is_scarred: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -159,6 +161,7 @@ impl Workload {
                 name,
                 kind,
                 forfeited: false,
+                is_scarred: false,
             }
         };
         Workload {
@@ -605,7 +608,12 @@ impl Workload {
 
     fn outcomes(&self, request: Request, reply: &Reply) -> [Outcome; FIELDS as usize] {
         use Command::*;
-        let Key { name, kind, .. } = &self.keys[request.key];
+        let Key {
+            name,
+            kind,
+            is_scarred,
+            ..
+        } = &self.keys[request.key];
         let wrong = || -> ! {
             Promise::RightAnswers.fail(format!("{:?} on {name} got {reply:?}", request.command))
         };
@@ -635,7 +643,8 @@ impl Workload {
             (SetIfAbsent(_), Reply::Status(_) | Reply::Nil) => {
                 Outcome::Existed(*reply == Reply::Nil)
             }
-            (Delete, Reply::Integer(1)) if *kind == KeyKind::Hash => Outcome::Done,
+            // A refused key counts as there.
+            (Delete, Reply::Integer(1)) if *kind == KeyKind::Hash || *is_scarred => Outcome::Done,
             (Delete | DeleteField(_), Reply::Integer(count @ 0..=1)) => {
                 Outcome::Existed(*count == 1)
             }

@@ -407,7 +407,8 @@ pub fn cut_power_and_accept_losses(world: &mut World, unsynced: &[Id]) {
     for _ in 0..3 {
         world.run_for(SECOND * 6);
         for lost in incomplete(world) {
-            let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true).serving_older()));
+            let request =
+                AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true).serving_older()));
             world.operator().ask(&request);
         }
     }
@@ -565,6 +566,7 @@ fn only_what_the_operator_was_shown_is_given_up() {
         world.kill(subject.master);
         world.run_for(SECOND * 5);
         let of_another_time = Consent {
+            serve_older: true,
             end: false,
             segments: vec![SegmentId(1)],
             master_is_off: true,
@@ -749,7 +751,8 @@ fn only_a_successor_with_the_masters_disk_shows_that_it_has_ended() {
                 .find(|it| it.log == subject.log);
             let lost = lost.expect("it has no end");
             assert_eq!(lost.master_may_run, is_replaced);
-            let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(false).serving_older()));
+            let request =
+                AdminRequest::AcceptLoss(lost.log, Some(lost.consent(false).serving_older()));
             if is_replaced {
                 let reply = world.operator().ask(&request);
                 assert!(matches!(reply, Some(AdminReply::Refused(_))), "{reply:?}");

@@ -53,6 +53,7 @@ fn rare_messages() -> Vec<Message> {
         seen: 6,
     });
     let consent = Consent {
+        serve_older: true,
         end: true,
         segments: vec![segment.id],
         master_is_off: false,
@@ -139,6 +140,7 @@ fn trade_messages() -> impl Iterator<Item = Message> {
     let (log, slot, bytes) = (LogId(7), Slot::at(8), || vec![1, 2].into());
     let (trade, loan) = (
         TradeId {
+            wounds: None,
             began_ms: 1,
             log,
             number: 2,

@@ -41,23 +41,6 @@ fn stop(world: &mut World, node: Id) {
     assert!(world.run_until(SECOND * 60, |it| !it.is_running(node)));
 }
 
-#[test]
-#[should_panic = "an intact key waits for the whole replay"]
-fn known_bug_after_a_loss_no_old_key_is_read_until_the_replay_ends() {
-    play_with(races::setup, |world| {
-        world.hinder_replays(1, Fate::Lost);
-        let (subject, owner) = torn::tear_collection(world);
-        expect(world, owner, "GET @string", "1");
-        torn::accept_loss(world, subject);
-        world.run_for(SECOND * 3);
-        let meanwhile = show(ask(world, owner, "GET @string").as_ref());
-        world.heal_network();
-        world.run_for(SECOND * 5);
-        expect(world, owner, "GET @string", "1");
-        assert_eq!(meanwhile, "1", "an intact key waits for the whole replay");
-    });
-}
-
 /// Nine nodes have no copysets, so no fourth node keeps the segment's key directory.
 #[test]
 #[should_panic = "a key that the missing segment never held is withheld"]

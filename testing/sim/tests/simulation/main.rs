@@ -51,6 +51,7 @@ mod restarts;
 mod room;
 mod salvage;
 mod saturated;
+mod scars;
 mod second_ends;
 mod slow_links;
 mod stage;

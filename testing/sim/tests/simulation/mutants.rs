@@ -4,7 +4,7 @@ use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play, without_spares};
 use crate::{
     clocks, commits, cuts, ends, events, exits, functions, handovers, hidden_pauses, jobs, juries,
-    late, limits, losses, messages, old_stores, on_demand, pulses, racks, room, salvage,
+    late, limits, losses, messages, old_stores, on_demand, pulses, racks, room, salvage, scars,
     second_ends, stranded, torn, trades, woken,
 };
 use scatterback_probes::Mutant;
@@ -34,6 +34,18 @@ fn script(mutant: Mutant) -> Option<Script> {
                 hidden_pauses::roomy_without_spares,
                 hidden_pauses::backups_restart_during_a_hidden_pause,
             ));
+        }
+        ScarSparesAbsentKeys | ExpireUnderScar | SnapshotIgnoresScars => {
+            return Some((scars::setup, scars::writes_are_lost));
+        }
+        ScarDropsTombstones | ServeBeforeScars => {
+            return Some((scars::setup, scars::scarred_slot_changes_hands));
+        }
+        LostScarIsForgotten => return Some((scars::setup, scars::scar_is_lost)),
+        TidyUnderScar => return Some((scars::setup, scars::decision_is_lost)),
+        LostVerdictIsAbort => return Some((scars::setup, scars::verdict_is_lost)),
+        LostReceiptIsAbsent => {
+            return Some((scars::setup, scars::receipt_from_a_fast_clock_is_lost));
         }
         GuessSalvagesNothing => return Some((salvage::setup, salvage::head_is_lost_after_a_move)),
         Duel => return Some((events::watched, events::coordinators_lose_touch)),

@@ -653,7 +653,7 @@ pub fn write_in_own_segment(world: &mut World, subject: Subject, commands: &str)
 pub struct ReplicaFile {
     pub node: Id,
     name: FileName,
-    segment: SegmentId,
+    pub segment: SegmentId,
     bytes: Vec<u8>,
     records: Range<usize>,
 }

@@ -76,7 +76,8 @@ fn lose_head_after(world: &mut World, copy_keys: fn(&mut World, Subject)) {
     for _ in 0..2 {
         let status = world.operator().status().expect("a coordinator answers");
         for lost in status.incomplete {
-            let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true).serving_older()));
+            let request =
+                AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true).serving_older()));
             world.operator().ask(&request);
         }
         world.run_for(SECOND * 3);

@@ -1,17 +1,16 @@
-//! What an accepted loss leaves of large collections and of transactions.
+//! What `accept-loss --serve-older` leaves of large collections and of transactions.
 
 use crate::on_demand::{ask, await_missing, destroy_segment, expect, segment_with, show};
 use crate::on_demand::{segment_with_mark, write_in_own_segment};
 use crate::races;
-use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with, try_play};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
 use scatterback_protocol::SegmentId;
 use scatterback_protocol::admin::AdminRequest;
 use scatterback_protocol::message::Message::{Backup, Coordinator, Master};
 use scatterback_protocol::message::{Purpose, ToBackup, ToCoordinator, ToMaster, decode};
-use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::takeover::{Manifest, ReadPart};
+use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
-use scatterback_sim::world::{Id, WALL_ORIGIN_MS};
 use scatterback_sim::{Promise, Setup, World};
 
 #[test]
@@ -499,7 +498,8 @@ fn the_losses_of_one_power_cut_use_one_era() {
         let status = world.operator().status().expect("a coordinator answers");
         assert!(status.incomplete.len() > 2);
         for lost in status.incomplete {
-            let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true).serving_older()));
+            let request =
+                AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true).serving_older()));
             world.operator().ask(&request);
             world.run_for(SECOND * 5);
         }
@@ -631,51 +631,4 @@ fn expect_only_sound_collections(world: &mut World, subject: Subject) {
     expect(world, owner, "EXISTS @torn", "0");
     expect(world, owner, "RPUSH @torn new; LRANGE @torn 0 -1", "[new]");
     expect(world, owner, &format!("ZRANK @whole {:040}", 39), "39");
-}
-
-#[test]
-#[should_panic(expected = "the request has run again")]
-fn known_bug_a_request_from_a_fast_clock_runs_again_after_a_loss() {
-    play_with(races::setup, receipt_from_a_fast_clock_is_lost);
-}
-
-fn receipt_from_a_fast_clock_is_lost(world: &mut World) {
-    let subject = world.subject();
-    let sent_ms = WALL_ORIGIN_MS + world.now.0 / 1_000_000 + 290_000;
-    let request = format!("ONCE me 1 0 {sent_ms} SET @key only-once");
-    write_in_own_segment(world, subject, &request);
-    let lost = segment_with(world, subject.log, "only-once");
-    destroy_segment(world, subject.log, lost);
-    world.kill(subject.master);
-    let owner = world.await_recovery_master(subject);
-    await_missing(world, lost);
-    accept_loss(world, subject);
-    world.run_for(SECOND * 3);
-    let reply = show(ask(world, owner, &request).as_ref());
-    assert_ne!(reply, "OK", "the request has run again");
-}
-
-/// The check after a loss has to write to withhold a key, and every key of a transaction waits for its end.
-#[test]
-#[should_panic(expected = "sound keys are not read")]
-fn known_bug_among_three_machines_the_replay_after_a_loss_does_not_end() {
-    let control = try_play(races::setup, |it| accept_a_loss_among(it, 4));
-    assert!(control.is_ok(), "it fails among four machines too");
-    play_with(races::setup, |it| accept_a_loss_among(it, 3));
-}
-
-/// The other machines fail one by one, and so lose nothing more.
-fn accept_a_loss_among(world: &mut World, machines: usize) {
-    let (subject, owner) = tear_transfer(world);
-    let is_other = |&it: &Id| it != owner && it != subject.master;
-    for node in world.nodes().filter(is_other).skip(machines - 1) {
-        world.kill(node);
-        world.run_for(SECOND * 3);
-    }
-    accept_loss(world, subject);
-    world.run_for(SECOND * 20);
-    let status = world.operator().status().expect("a coordinator answers");
-    assert_eq!(status.slots_served, SLOT_COUNT);
-    let found = show(ask(world, owner, "MGET @left @right").as_ref());
-    assert_eq!(found, "[2 1]", "sound keys are not read");
 }
