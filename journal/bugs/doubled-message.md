@@ -9,7 +9,7 @@
 **The fix.** Each message has a stamp, of its publisher's node and a rising number, which is the same on every node. Nodes show it to the proxy, which passes on only what is later than the last from that node on that subscription.
 Our first stamp left out the cluster's id, so a proxy that outlived its cluster would have dropped the next one's messages.
 
-**The tests.** `a_message_is_passed_on_once_although_two_nodes_deliver_it` in `crates/proxy/tests/safeguards`, and the simulator's `a_message_has_the_same_stamp_on_every_node`.
+**The tests.** `a_message_is_passed_on_once_although_two_nodes_deliver_it` in `crates/proxy/tests/proxy`, and the simulator's `a_message_has_the_same_stamp_on_every_node`.
 
 **The cost.** A field in `Deliver` that release `8b5a952` ignores, 27 bytes for each message to a proxy, and about 40 bytes for each subscription and node that has published to it. Messages that pass through a node of release `8b5a952` have no stamp.
 

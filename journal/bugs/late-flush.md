@@ -9,7 +9,7 @@
 **The fix.** These commands and `PUBLISH` go on a link that has joined a series with `CLIENT FENCE`, and only once the node has answered that, so a node need remember nothing of closed connections. A later link closes the earlier ones, and so does the end of the node's incarnation.
 After a lost attempt the proxy goes on only when that very node has answered a new fence, or has left the map. Otherwise it answers `-INDOUBT`. The Rust client says `Unknown`, and does not repeat them.
 
-**The tests.** The three tests of lost attempts in `crates/proxy/tests/safeguards`, the two of fences in `messages.rs` of the tests of `scatterback-commands`, and the client's `a_flush_whose_answer_is_lost_stays_in_doubt`.
+**The tests.** The three tests of lost attempts in `crates/proxy/tests/proxy`, the two of fences in `messages.rs` of the tests of `scatterback-commands`, and the client's `a_flush_whose_answer_is_lost_stays_in_doubt`.
 
 **The cost.** A new command, and one more connection to each node that gets such commands, with one round trip when it opens. At a node of release `8b5a952`, every lost attempt ends in `-INDOUBT`. A `PUBLISH` whose node dies is answered only at the verdict.
 

@@ -8,7 +8,7 @@
 
 **The fix.** Before `CLIENT LIST` and `CLIENT KILL`, the proxy asks a node for the role, on a link that has logged in as that user.
 
-**The tests.** `an_admin_who_has_lost_that_role_cannot_list_or_close_clients` in `crates/proxy/tests/safeguards`.
+**The tests.** `an_admin_who_has_lost_that_role_cannot_list_or_close_clients` in `crates/proxy/tests/proxy`.
 
 **The cost.** In a cluster with users, these commands need a node that answers.
 

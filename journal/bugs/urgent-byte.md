@@ -10,7 +10,7 @@ Clients that wrote and closed at once lost all of 50 writes in that outage. In a
 **Fix.** The proxy sends nothing but replies. It judges a hang-up by when it came, which the kernel records. One that comes straight after the last request is the end of the input, and the commands go on, unless the client has had no reply for 250 ms.
 One that comes after a wait of 20 ms for a reply stops them. Between the two, or after a reset, they are stopped once one is held up for 250 ms. This also works behind a relay that passes on a close as a half-close.
 
-**Tests.** `a_client_that_half_closes_at_once_gets_every_reply_after_an_outage_and_nothing_else`, `a_client_that_writes_and_closes_at_once_rides_out_an_outage` and `a_client_can_give_up_straight_after_some_of_its_replies`, in [giving_up.rs](../../crates/proxy/tests/safeguards/giving_up.rs). Each was seen to fail.
+**Tests.** `a_client_that_half_closes_at_once_gets_every_reply_after_an_outage_and_nothing_else`, `a_client_that_writes_and_closes_at_once_rides_out_an_outage` and `a_client_can_give_up_straight_after_some_of_its_replies`, in [giving_up.rs](../../crates/proxy/tests/proxy/giving_up.rs). Each was seen to fail.
 On real processes, the cases above now get their exact replies and lose no write. So do `redis-cli --pipe`, `CLIENT REPLY OFF`, a blocked pop and a half-closed pipeline of 20,000, with no fault, a pause and a crash. TLS and Unix sockets were not tried there.
 
 **Two faults of the first version.** TLS sends data when it closes, so a client that timed out within 250 ms seemed to have closed at once. And a busy proxy that read a request and its close together never stopped that request.

@@ -9,7 +9,8 @@
 //! | `listener`, `clients` | accepting connections, and the memory that they hold |
 //! | `input`, `session` | one client's requests, and how each is run |
 //! | [`machine`] | the core, without I/O: the order of effects, retries, and stamps against late writes |
-//! | `pipeline`, `hang_ups`, `dated` | what that core needs of a client's socket, and of the runtime |
+//! | `pipeline`, `hang_ups` | what that core needs of a client's socket, and of the runtime |
+//! | [`kernel`] | sockets and the clock, behind traits |
 //! | `foresight`, `undeclared` | the writes in the input that a client has left by hanging up, and how long others wait for its scripts |
 //! | `output` | the order of one client's replies |
 //! | `commands` | whatever cannot simply be passed on |
@@ -24,12 +25,12 @@ mod any_node;
 mod clients;
 mod cluster;
 mod commands;
-mod dated;
 mod ending;
 mod fence;
 mod foresight;
 mod hang_ups;
 mod input;
+pub mod kernel;
 mod last_message;
 mod link;
 mod listener;
@@ -45,8 +46,7 @@ mod session;
 mod stats;
 mod undeclared;
 
-pub use commands::unfinished::UnfinishedMoves;
-pub use listener::Listener;
+pub use outlet::SendThreads;
 pub use stats::{Counter, Counters, Stats};
 
 use clients::Clients;
@@ -56,9 +56,9 @@ use commands::info::Sums;
 use commands::pubsub::Hub;
 use commands::queues::Lines;
 use commands::scripts::Scripts;
-use commands::{transit, waiters};
+use commands::waiters;
 use futures_util::future::join_all;
-use scatterback_client::routing::Follower;
+use kernel::{Kernel, Listener};
 use scatterback_client::routing::{Informants, map};
 use scatterback_client::{Host, Login, Tls};
 use scatterback_runtime::Live;
@@ -69,18 +69,15 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-/// How often a proxy that is stopping looks whether its clients have gone, and one that is starting asks for the level.
+/// How often a proxy that is stopping looks whether its clients have gone.
 const DRAIN_POLL: Duration = Duration::from_millis(5);
-/// How often a proxy asks whether the level has been raised.
-const LEVEL_POLL: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Config {
     /// The client addresses of some nodes. There must be at least one.
     pub seeds: Vec<Host>,
-    /// Whether writes may span slots. They may by default. If it is given as true, this proxy may be taking
-    /// the place of one of release 0.3 that split writes, and settles the moves that such proxies have left.
-    pub splits_writes: Option<bool>,
+    /// Whether writes may span slots.
+    pub splits_writes: bool,
     /// How long a command is tried, not counting the time that it asks to block.
     pub timeout: Duration,
     pub clients_max: usize,
@@ -94,8 +91,8 @@ pub struct Config {
 /// What the proxy needs for each new connection to a node.
 #[derive(Default)]
 pub struct Access {
-    /// For a cluster that has users. The proxy uses it for the map and for abandoned moves, and
-    /// never for a client's request.
+    /// For a cluster that has users. The proxy uses it for the map and the clocks, and never for a
+    /// client's request.
     pub login: Option<Login>,
     pub tls: Option<Tls>,
 }
@@ -116,13 +113,13 @@ pub struct Proxy {
 }
 
 impl Proxy {
-    pub fn new(config: Config) -> io::Result<Rc<Proxy>> {
+    pub fn new(config: Config, kernel: Rc<dyn Kernel>) -> io::Result<Rc<Proxy>> {
         assert!(
             !config.seeds.is_empty(),
             "a proxy needs a node to start from"
         );
         let clients = Clients::new(config.buffer_bytes_max, config.clients_max);
-        let cluster = Rc::new(Cluster::new(&config, clients.clone())?);
+        let cluster = Rc::new(Cluster::new(&config, clients.clone(), kernel)?);
         Ok(Rc::new(Proxy {
             informants: Informants::default(),
             clients,
@@ -143,22 +140,16 @@ impl Proxy {
     /// refuses its login or it refuses the cluster's certificate, at the start.
     pub async fn run(
         self: Rc<Proxy>,
-        listeners: Vec<Listener>,
+        listeners: Vec<Rc<dyn Listener>>,
         stop: impl Future<Output = ()>,
     ) -> io::Result<()> {
-        listeners.iter().for_each(Listener::note_arrivals);
         let accept = async {
             self.cluster.await_map(|map| !map.nodes().is_empty()).await;
-            // Otherwise it would cut the commands that the cluster runs whole.
-            while self.cluster.home.lacks_level() {
-                tokio::join!(self.ask_level(), sleep(DRAIN_POLL));
-            }
             tracing::info!("proxy is ready");
-            let accept = listeners.into_iter().map(|it| it.accept_for(&self));
-            tokio::select! {
-                _ = join_all(accept) => {}
-                () = self.follow_level() => {}
-            }
+            let accept = listeners
+                .into_iter()
+                .map(|it| listener::accept_for(it, &self));
+            join_all(accept).await;
         };
         let serve = async {
             tokio::select! {
@@ -182,34 +173,6 @@ impl Proxy {
             () = self.lines.claims.keep_telling(&self.cluster) => Ok(()),
             failure = follow => failure,
         }
-    }
-
-    /// Each new connection tells the cluster's level.
-    async fn ask_level(&self) {
-        if let Some(&node) = fastrand::choice(self.cluster.map().nodes()) {
-            drop(timeout(LEVEL_POLL, self.cluster.connect(node)).await);
-        }
-    }
-
-    /// It never returns.
-    async fn follow_level(&self) {
-        let (cluster, home) = (&self.cluster, &self.cluster.home);
-        let follow = async {
-            while home.is_scatterback() && !home.has_yielding_writes() {
-                sleep(LEVEL_POLL).await;
-                self.ask_level().await;
-            }
-        };
-        let settle = async {
-            while home.is_scatterback() && !home.has_trades() {
-                sleep(LEVEL_POLL).await;
-            }
-            if home.has_trades() && self.config.splits_writes == Some(true) {
-                transit::settle_abandoned(cluster).await;
-            }
-        };
-        tokio::join!(follow, settle);
-        std::future::pending().await
     }
 
     /// Returns when a client has sent something since the last call returned.

@@ -1,6 +1,6 @@
 //! What a slot answers once a scar stands for some of its records (rule: scars-refuse-what-is-lost).
 
-use crate::rig::{Rig, START_MS};
+use crate::rig::{Rig, START_MS, encode};
 use crate::torn::{KEYS, change, large_hash, reads, write};
 use fastrand::Rng;
 use scatterback_commands::Access;
@@ -307,14 +307,10 @@ fn a_long_write_that_is_undone_heals_no_key() {
     rig.ask("SET {t}0 old");
     let lost = write(rig, "SET {t}0 new;SET {t}1 new");
     lose(rig, lost);
-    let (start, pairs) = (
-        rig.saved.len(),
-        (0..3000).map(|it| format!(" {{t}}{it} {it:040}")),
-    );
-    assert_eq!(
-        rig.ask_patiently(&format!("MSET{}", String::from_iter(pairs))),
-        "+OK"
-    );
+    let pairs = (0..3000).flat_map(|it| [format!("{{t}}{it}"), format!("{it:040}")]);
+    let (start, words) = (rig.saved.len(), Vec::from_iter(["MSET".into()].into_iter().chain(pairs)));
+    rig.send_bytes(0, &encode(&words));
+    assert_eq!(rig.ask_patiently(""), "+OK");
     let first_record = whole_records(&rig.saved[start..start + rig.host.log.part_bytes() * 2]).0;
     rig.saved.truncate(start + first_record);
     assert!(entries(&rig.saved[start..]).count() > 2);
@@ -389,7 +385,7 @@ fn an_ending_that_is_given_up_holds_the_slots_collections_only_for_seconds() {
     assert!(rig.ask("SCARS {t} END DELETE").starts_with("*3 :0"));
     assert_eq!(rig.ask("INCR {t}1"), ":2");
     assert_eq!(rig.ask("HSET {t} field-0 9"), "");
-    rig.host.log.maintain(START_MS + 5000, true);
+    rig.host.log.maintain(rig.clock.wall_ms + 5000, true);
     rig.wait_ms(10);
     rig.save();
     assert_eq!(rig.read(0), ":0");

@@ -3,20 +3,21 @@
 use super::blocking::Blocking;
 use super::claims::Claims;
 use super::plan::attempts_across;
+use super::waiters;
 use crate::clients::{Client, Latch};
 use crate::cluster::{Caller, Cluster};
 use crate::machine::GIVEN_UP;
 use crate::replies::{self, unexpected, unless_error};
 use crate::request::{Attempts, Body, Kind, Origin, Request};
 use foldhash::HashMap;
-use futures_util::future::{maybe_done, select_all, try_join_all};
+use futures_util::future::{maybe_done, select_all};
 use scatterback_client::{Command, Error};
 use scatterback_commands::Command as Entry;
 use scatterback_protocol::late::GRACE;
 use scatterback_resp::frames;
 use scatterback_resp::shape::{Keys, Split};
 use scatterback_resp::slot::Slot;
-use scatterback_resp::words::{Args, Keyword};
+use scatterback_resp::words::Args;
 use std::cell::RefCell;
 use std::hash::Hash;
 use std::rc::{Rc, Weak};
@@ -43,45 +44,34 @@ pub fn is_short_pop(entry: &Entry, args: Args) -> bool {
     entry.split == Some(Split::PopFirst) && entry.keys_in(args).count() <= LISTS_MAX
 }
 
-/// Pops from the first of these lists that has an element, without locks. Of several, it can pass over one that is
-/// filled just then. None if it has popped nothing.
+/// Pops from one list, without locks. None if it has popped nothing.
 async fn pop_first(
-    (name, keys): (&[u8], Args<'_>),
+    (name, key): (&[u8], &[u8]),
     cluster: &Cluster,
     client: &Client,
     origin: Origin,
 ) -> Popped {
     let mut has_left = std::pin::pin!(maybe_done(await_departure(client, origin)));
-    let is_left = Keyword::new(name).as_str() == "blpop";
-    // A rival may empty a list between the look and the pop.
-    loop {
-        let filled = tokio::select! {
-            biased;
-            () = has_left.as_mut() => None,
-            filled = first_filled(keys, cluster, origin) => filled?,
-        };
-        let Some(key) = filled else { return Ok(None) };
-        let plain = Command::write(if is_left { "LPOP" } else { "RPOP" }, key);
-        // No claim holds up a blocking command, and in a transaction it does not block.
-        let blocking = [Command::from_words(&[name, key, b"0"])];
-        let pop = Request {
-            slot: Slot::of(key),
-            kind: Kind::Write,
-            body: match cluster.home.has_yielding_writes() {
-                true => Body::Transaction(&blocking),
-                false => Body::Command(&plain),
-            },
-        };
-        let mut reply = send(&pop, pop.attempts(cluster, origin), has_left.as_mut()).await?;
-        while let Some(last) = frames::items(&reply).and_then(Iterator::last) {
-            reply = unless_error(last.to_vec())?;
-        }
-        if let Some(element) = frames::string(&reply) {
-            return Ok(Some(replies::build(false, |it| it.bulks(&[key, element]))));
-        } else if reply.is_empty() || keys.len() == 1 {
-            return Ok(None);
-        }
+    let is_filled = tokio::select! {
+        biased;
+        () = has_left.as_mut() => false,
+        is_filled = has_elements(key, cluster, origin) => is_filled?,
+    };
+    if !is_filled {
+        return Ok(None);
     }
+    // No claim holds up a blocking command, and in a transaction it does not block.
+    let blocking = [Command::from_words(&[name, key, b"0"])];
+    let pop = Request {
+        slot: Slot::of(key),
+        kind: Kind::Write,
+        body: Body::Transaction(&blocking),
+    };
+    let mut reply = send(&pop, pop.attempts(cluster, origin), has_left.as_mut()).await?;
+    while let Some(last) = frames::items(&reply).and_then(Iterator::last) {
+        reply = unless_error(last.to_vec())?;
+    }
+    Ok(frames::string(&reply).map(|element| replies::build(false, |it| it.bulks(&[key, element]))))
 }
 
 /// After this, an element may be one that has come since the client left, and nobody would get it. A
@@ -93,21 +83,13 @@ async fn await_departure(client: &Client, origin: Origin) {
     }
 }
 
-async fn first_filled<'k>(
-    keys: Args<'k>,
-    cluster: &Cluster,
-    origin: Origin,
-) -> Result<Option<&'k [u8]>, Error> {
-    let has_elements = async |key: &&[u8]| {
-        let length = Command::read("LLEN", key);
-        let length = Request::new(Slot::of(key), Kind::Read, &length)
-            .run(cluster, origin)
-            .await?;
-        // A key of another type counts, so that its pop gives the error.
-        Ok::<_, Error>(frames::integer(&length) != Some(0))
-    };
-    let filled = try_join_all(keys.iter().map(has_elements)).await?;
-    Ok(filled.iter().position(|&it| it).map(|at| keys[at]))
+async fn has_elements(key: &[u8], cluster: &Cluster, origin: Origin) -> Result<bool, Error> {
+    let length = Command::read("LLEN", key);
+    let length = Request::new(Slot::of(key), Kind::Read, &length)
+        .run(cluster, origin)
+        .await?;
+    // A key of another type counts, so that its pop gives the error.
+    Ok(frames::integer(&length) != Some(0))
 }
 
 /// Returns when the list has an element.
@@ -167,7 +149,7 @@ struct Pool {
 
 struct Pop {
     command: Command,
-    deadline: Instant,
+    origin: Origin,
     has_left: Latch,
     reply: RefCell<Option<Result<Vec<u8>, Error>>>,
 }
@@ -193,7 +175,7 @@ impl Pool {
         let (has_left, reply) = Default::default();
         let own = Rc::new(Pop {
             command,
-            deadline: origin.arrived + cluster.timeout,
+            origin,
             has_left,
             reply,
         });
@@ -202,7 +184,7 @@ impl Pool {
         let mut answered = std::pin::pin!(async {
             let turn = Rc::new(self.turn.clone().lock_owned().await);
             if own.reply.borrow().is_none()
-                && let pops = self.unanswered()
+                && let pops = self.unanswered(cluster)
                 && pops.len() > 1
             {
                 // It outlives this session, or the others' elements would be lost with that.
@@ -233,10 +215,15 @@ impl Pool {
         answered.await
     }
 
-    fn unanswered(&self) -> Vec<Rc<Pop>> {
+    /// A shared request has only one client's stamp, so it is for none that has hung up.
+    fn unanswered(&self, cluster: &Cluster) -> Vec<Rc<Pop>> {
         let mut pops = self.pops.borrow_mut();
         pops.retain(|it| it.strong_count() > 0);
-        let is_wanted = |it: &Rc<Pop>| it.reply.borrow().is_none() && !it.has_left.is_set();
+        let is_wanted = |it: &Rc<Pop>| {
+            it.reply.borrow().is_none()
+                && !it.has_left.is_set()
+                && !waiters::is_gone(cluster, it.origin)
+        };
         Vec::from_iter(
             pops.iter()
                 .filter_map(Weak::upgrade)
@@ -263,7 +250,7 @@ async fn pop_together(home: Slot, pops: &[Rc<Pop>], cluster: &Cluster, origin: O
     for pop in pops {
         *pop.reply.borrow_mut() = match &outcome {
             Ok(_) | Err(Error::Server(_)) => items.next().map(|it| unless_error(it.to_vec())),
-            Err(Error::NoEffect(_)) if Instant::now() < pop.deadline => None,
+            Err(Error::NoEffect(_)) if pop.origin.arrived.elapsed() < cluster.timeout => None,
             Err(error) => Some(Err(error.clone())),
         };
     }
@@ -324,32 +311,28 @@ pub async fn block_across(
     });
     let mut claims = Vec::new();
     loop {
-        let is_trade = !is_pop || cluster.home.has_trades();
-        if is_pop {
-            // An element of the first list is the right one whatever the others hold.
-            let unlocked = if is_trade { &lists[..1] } else { lists };
-            if let Some(reply) = pop_first((args[0], unlocked), cluster, client, origin).await? {
-                return Ok(Some(reply));
-            }
+        // An element of the first list is the right one whatever the others hold.
+        if is_pop
+            && let Some(reply) = pop_first((args[0], keys[0]), cluster, client, origin).await?
+        {
+            return Ok(Some(reply));
         }
-        if is_trade {
-            let reply = match &pool {
-                Some(pool) => {
-                    pool.pop((home, blocking.waiting_for(POLL)), cluster, client, origin)
-                        .await?
-                }
-                None => {
-                    let attempts = attempts_across(&request, cluster, origin);
-                    send(&request, attempts, await_departure(client, origin)).await?
-                }
-            };
-            if reply.is_empty() || !frames::is_nil(&reply) {
-                return Ok(Some(reply).filter(|it| !it.is_empty()));
+        let reply = match &pool {
+            Some(pool) => {
+                pool.pop((home, blocking.waiting_for(POLL)), cluster, client, origin)
+                    .await?
             }
+            None => {
+                let attempts = attempts_across(&request, cluster, origin);
+                send(&request, attempts, await_departure(client, origin)).await?
+            }
+        };
+        if reply.is_empty() || !frames::is_nil(&reply) {
+            return Ok(Some(reply).filter(|it| !it.is_empty()));
         }
         // A stream keeps its entries when they are read, so nothing would end the wait of a trim.
         let takes_elements = entry.writes && entry.keys != Keys::Streams;
-        if claims.is_empty() && takes_elements && cluster.home.has_yielding_writes() {
+        if claims.is_empty() && takes_elements {
             // A move takes nothing from its destination.
             let sources = if lists.is_empty() { &keys } else { lists };
             claims.extend(sources.iter().map(|it| lines.claims.add(origin.caller, it)));
@@ -372,6 +355,11 @@ pub async fn block_across(
                 return Ok(Some(replies::build(origin.caller.resp3, |it| it.null_array())));
             }
             filled = filled => filled?,
+        }
+        // The proxy may have stood still, and found the element before the close.
+        if waiters::is_gone(cluster, origin) {
+            client.ending.set();
+            return Ok(None);
         }
         origin.arrived = Instant::now();
     }

@@ -2,7 +2,7 @@
 //! and only once. If that connection is lost, the watch is never renewed, and `EXEC` answers nil.
 
 use crate::cluster::{Cluster, PrivateLink};
-use crate::replies::{self, OK};
+use crate::replies;
 use crate::request::{Attempts, Kind, Origin, Request, unless_refused};
 use futures_util::future::OptionFuture;
 use scatterback_client::routing::is_lasting;
@@ -17,7 +17,7 @@ pub struct Watch {
     pub slot: Slot,
     /// None once the watch is lost.
     private: Option<PrivateLink>,
-    /// Each key with its token, if the cluster runs requests across slots.
+    /// Each key with its token.
     pub tokens: Vec<[Vec<u8>; 2]>,
     /// The watches in further slots.
     others: Vec<Watch>,
@@ -44,17 +44,12 @@ impl Watch {
     }
 
     /// Adds keys of any slots to an `earlier` watch, and takes their tokens.
-    pub async fn across(
+    pub async fn extend(
         earlier: Option<Watch>,
         cluster: &Cluster,
         origin: Origin,
         keys: Args<'_>,
     ) -> Result<Watch, Error> {
-        // One from before the level was raised has no tokens.
-        let earlier = earlier.map(|it| match it.tokens.is_empty() {
-            true => Watch::lost(it.slot),
-            false => it,
-        });
         let (mut all, mut by_slot) = (earlier, BTreeMap::<_, Vec<_>>::new());
         (keys.iter()).for_each(|&key| by_slot.entry(Slot::of(key)).or_default().push(key));
         for (slot, keys) in by_slot {
@@ -86,16 +81,6 @@ impl Watch {
         all.ok_or_else(replies::unexpected)
     }
 
-    /// Returns once the keys that `watch` names are watched at their owner.
-    pub async fn begin(
-        cluster: &Cluster,
-        origin: Origin,
-        slot: Slot,
-        watch: Command,
-    ) -> Result<Watch, Error> {
-        Ok(Watch::open(cluster, origin, slot, &[watch]).await?.0)
-    }
-
     /// Also returns the replies.
     async fn open(
         cluster: &Cluster,
@@ -120,19 +105,6 @@ impl Watch {
                 }
             }
         }
-    }
-
-    /// Watches more keys of the same slot.
-    pub async fn extend(mut self, watch: Command) -> Watch {
-        if let Some(private) = self.private.take() {
-            let is_watched = private
-                .link
-                .ask(&[watch])
-                .await
-                .is_ok_and(|reply| reply == OK);
-            self.private = is_watched.then_some(private);
-        }
-        self
     }
 
     pub fn end(self, cluster: &Cluster) {

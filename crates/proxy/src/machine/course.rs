@@ -187,13 +187,8 @@ impl Course {
             let saved = frames::items(&reply).ok_or_else(|| doubt(&error))?.next();
             return Ok(Some(saved.map_or(error, <[u8]>::to_vec)));
         }
-        let Some(why) = frames::error(&reply) else {
+        if frames::error(&reply).is_none() || !self.retries.in_doubt {
             return Ok(Some(reply));
-        };
-        if !self.retries.in_doubt {
-            // Without trades, a script whose slot may vary runs only outside `ONCE`, and cannot be repeated.
-            let unusable = self.retries.ticket.take_if(|it| it.is_unusable(&why));
-            return Ok(unusable.is_none().then_some(reply));
         }
         let ticket = self.retries.ticket.as_mut().filter(|it| !it.is_settling);
         ticket.ok_or_else(|| doubt(&reply))?.is_settling = true;

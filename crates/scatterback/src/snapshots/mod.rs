@@ -36,6 +36,7 @@ mod slot_reader;
 mod stretches;
 pub mod take;
 pub mod torn;
+mod unfinished;
 
 use crate::flags::{self, ClientAccess};
 use anyhow::{Context, anyhow};

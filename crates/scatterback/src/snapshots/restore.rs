@@ -6,6 +6,7 @@ use super::loader::{Loaded, Loader, Replaces, has_room_for_key, largest_element,
 use super::manifest::{Source, check_cuts, format_checksum};
 use super::patient::{Patient, is_full};
 use super::stretches::{Batch, Stretched};
+use super::unfinished::UnfinishedMoves;
 use super::{ClusterFlags, functions, progress_bar, quoted};
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
@@ -16,7 +17,6 @@ use memmap2::Mmap;
 use scatterback_client::{Client, Command, Reply, Slot};
 use scatterback_commands::{glob, has_too_many_fields};
 use scatterback_format::entry::KEY_BYTES_MAX;
-use scatterback_proxy::UnfinishedMoves;
 use scatterback_rdb::Value;
 use scatterback_rdb::compressed::{decompress, is_compressed};
 use scatterback_rdb::file::{KeyRecord, Record};

@@ -1,11 +1,11 @@
-//! What the proxy tells the nodes of its blocked clients (rule: waiters-are-vouched-for).
+//! What the proxy tells the nodes of its blocked clients (rule: waiters-pop-after-a-look).
 
-use crate::rig::{Request, Rig, await_that, stay_silent};
+use crate::rig::{Barrier, Request, Rig, sleep, stay_silent};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, Barrier};
 
 #[test]
-fn a_waiter_that_is_refused_as_late_waits_on_in_its_place_and_is_vouched_for() {
+fn a_waiter_that_is_refused_as_late_waits_on_in_its_place() {
     let rig = Rig::real(|_| {}, {
         let first = std::sync::Mutex::new(Some("-LATE 1 it is not vouched for".to_owned()));
         move |it| {
@@ -22,11 +22,6 @@ fn a_waiter_that_is_refused_as_late_waits_on_in_its_place_and_is_vouched_for() {
         Vec::from_iter(command.split(' ').filter_map(|it| it.parse::<u64>().ok()))
     });
     assert!(first[0] != second[0] && first[2] < second[2]);
-    // The word goes on another link, and may arrive before the waiter.
-    await_that("it is not vouched for", || {
-        let named = rig.seen(&format!(" {}", second[0]));
-        (named.iter()).any(|it| it.command.starts_with("CLIENT VOUCH"))
-    });
     rig.connect().ask("RPUSH jobs job", 1);
     assert_eq!(worker.read(1), "*2 $4 jobs $3 job");
 }
@@ -34,7 +29,7 @@ fn a_waiter_that_is_refused_as_late_waits_on_in_its_place_and_is_vouched_for() {
 /// Their shared request is in doubt and then late, during the last chance of a worker that has closed at once.
 #[test]
 fn a_worker_that_stays_gets_no_doubt_of_one_that_has_left() {
-    let barrier = Arc::new(Barrier::new(2));
+    let barrier = Arc::new(Barrier::default());
     let passed = barrier.clone();
     let has_leader = Arc::new(AtomicBool::new(false));
     let may_join = has_leader.clone();
@@ -64,7 +59,7 @@ fn a_worker_that_stays_gets_no_doubt_of_one_that_has_left() {
     // These go on the same link as the looks at the lists, and so are answered after them.
     rig.connect().ask("GET high", 1);
     has_leader.store(true, SeqCst);
-    std::thread::sleep(std::time::Duration::from_millis(50));
+    sleep(std::time::Duration::from_millis(50));
     rig.connect().ask("GET high", 1);
     barrier.wait();
     assert_eq!(stayer.read(1), "*2 $3 low $3 job");
