@@ -11,7 +11,8 @@
 //! [`jury`] adds a head's spares to both, and has leases of two lengths.
 //!
 //! [`late`] does the same for the write of a client that has given up, and [`commits`] for a request
-//! whose writes take several records. [`instants`] shows that a snapshot is of one instant.
+//! whose writes take several records. [`instants`] shows that a snapshot is of one instant, and [`scars`] that
+//! an accepted loss changes no answer.
 
 pub mod clocks;
 pub mod commits;
@@ -23,6 +24,7 @@ pub mod late;
 pub mod leases;
 pub mod quorum;
 pub mod recording;
+pub mod scars;
 pub mod trades;
 pub mod waiters;
 pub mod woken;

@@ -9,6 +9,7 @@ mod late;
 mod leases;
 mod quorum;
 mod recording;
+mod scars;
 mod trades;
 mod waiters;
 mod woken;
