@@ -2,7 +2,7 @@
 //!
 //! If all three copies are lost, the directory still says which keys the segment cannot have held, so
 //! those are served (rule: no-missing-writes). Nothing else depends on it. So it is made at leisure,
-//! and freed without any care. It is needed only with copysets, where one loss hits most masters.
+//! and freed without any care. It takes a fifth machine.
 
 use super::placement::Placement;
 use super::segments::Segments;
@@ -12,7 +12,7 @@ use scatterback_protocol::copies::{BackupId, KeepDirectory};
 use scatterback_protocol::map::Member;
 use scatterback_protocol::message::{CopyOutcome, CopyReport, ToBackup};
 use scatterback_protocol::segment::{Inventory, ReplicaState};
-use scatterback_protocol::{Addr, LogId, SegmentId, Time, Timing};
+use scatterback_protocol::{Addr, COPIES, LogId, SegmentId, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// So many directories are on their way at a time.
@@ -64,7 +64,8 @@ impl Keepers {
         turn: &mut Turn,
     ) {
         let (asked, until) = &mut self.asked;
-        if !placement.has_homes() || !asked.is_empty() && turn.now < *until {
+        let has_fifth_node = || turn.map.up().nth(COPIES + 1).is_some();
+        if !asked.is_empty() && turn.now < *until || !has_fifth_node() {
             return;
         }
         let in_turn = self

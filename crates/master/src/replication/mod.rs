@@ -398,9 +398,12 @@ impl Replication {
         for id in spreading.follow(segments, placement, turn) {
             keepers.review(id, segments, turn);
         }
-        if copying.count(Purpose::Repair) == 0 && next_chores.fire(turn.now, timing.spreading()) {
+        if next_chores.fire(turn.now, timing.spreading()) {
+            // A segment is never likelier to be lost than while others are being repaired.
             keepers.ask_some(segments, placement, *timing, turn);
-            spreading.move_some(segments, placement, turn);
+            if copying.count(Purpose::Repair) == 0 {
+                spreading.move_some(segments, placement, turn);
+            }
         }
         // The deletions that a new min open segment allows must not go ahead of its counter.
         if !chain.awaits_counter() {

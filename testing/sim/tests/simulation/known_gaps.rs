@@ -41,10 +41,9 @@ fn stop(world: &mut World, node: Id) {
     assert!(world.run_until(SECOND * 60, |it| !it.is_running(node)));
 }
 
-/// Nine nodes have no copysets, so no fourth node keeps the segment's key directory.
+/// Nine nodes have no copysets, and a fourth node keeps the segment's key directory all the same.
 #[test]
-#[should_panic = "a key that the missing segment never held is withheld"]
-fn known_bug_without_copysets_a_missing_segment_stops_the_older_keys_of_its_log() {
+fn without_copysets_a_missing_segment_stops_only_its_own_keys() {
     play_with(races::setup, |world| {
         let subject = world.subject();
         write_in_own_segment(world, subject, "SET @older 1");

@@ -15,13 +15,12 @@ use scatterback_sim::world::network::Fate;
 use scatterback_sim::world::{Id, WALL_ORIGIN_MS};
 use scatterback_sim::{Promise, Setup, World};
 
-/// So many nodes have keepers for their key directories.
 pub fn setup(seed: u64) -> Setup {
     Setup {
         slots_used: 1,
         hot_keys: 1,
         cold_keys: 4,
-        ..Setup::plain(seed, 21)
+        ..Setup::plain(seed, 7)
     }
 }
 
@@ -415,7 +414,7 @@ fn lose_writes(world: &mut World) -> Subject {
 /// Returns the new owner.
 fn lose(world: &mut World, subject: Subject, segment: SegmentId) -> Id {
     // The segment's directory reaches its keeper meanwhile.
-    world.run_for(SECOND * 10);
+    world.run_for(SECOND * 2);
     destroy_segment(world, subject.log, segment);
     world.kill(subject.master);
     let owner = world.await_recovery_master(subject);
