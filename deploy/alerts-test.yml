@@ -223,6 +223,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'scatterback_slots_scarred{job="scatterback",instance="a"}', values: 0x60 41x60}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: KeysTorn}
+      - eval_time: 110m
+        alertname: KeysTorn
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: scatterback, instance: a}
+            exp_annotations: {summary: "41 slots refuse some keys since an accepted loss"}
+
+  - interval: 1m
+    input_series:
       - {series: 'scatterback_rack_loss_has_copies{job="scatterback",instance="a"}', values: 1x120}
       - {series: 'scatterback_rack_loss_has_memory{job="scatterback",instance="a"}', values: 1x60 0x60}
       - {series: 'scatterback_rack_warnings{job="scatterback",instance="a"}', values: 0x120}

@@ -275,7 +275,7 @@ func (s *scene) tearTransfers(spansSlots bool) {
 	s.start(lost...)
 	s.sleep(4000, 4000)
 	s.forfeit(owners, s.nodes)
-	if !s.within(40*time.Second, func() bool { s.acceptLoss("--yes"); return s.status().settled() }) {
+	if !s.within(40*time.Second, func() bool { s.acceptLoss("--yes", "--serve-older"); return s.status().settled() }) {
 		s.abort("the loss could not be accepted")
 	}
 	s.settle()

@@ -3,6 +3,7 @@
 
 use crate::fixture::Fixture;
 use crate::harness::eventually;
+use crate::snapshots::{run, succeed, tool};
 use redis::{Cmd, Value};
 use rustix::process::{Signal, kill_process};
 use scatterback::local::{Role, Settings, StoreKind};
@@ -183,7 +184,7 @@ fn a_loss_is_accepted_only_when_an_operator_confirms_it() {
     assert_eq!(
         fixture
             .home
-            .run(&format!("accept-loss {log}"), &format!("{log}\n"))
+            .run(&format!("accept-loss {log} --serve-older"), &format!("{log}\n"))
             .0,
         0
     );
@@ -192,13 +193,63 @@ fn a_loss_is_accepted_only_when_an_operator_confirms_it() {
         for incomplete in fixture.cluster.status().unwrap().incomplete {
             fixture
                 .home
-                .run(&format!("accept-loss {} --yes", incomplete.log), "");
+                .run(&format!("accept-loss {} --yes --serve-older", incomplete.log), "");
         }
         Some(fixture.home.run("status", ""))
             .filter(|(code, _)| *code == 0)
             .ok_or("not yet")
     });
     fixture.check_data_with(|found, written| assert!(found.is_none_or(|found| found == written)));
+}
+
+#[test]
+fn after_a_loss_keys_are_refused_until_they_are_restored_or_released() {
+    let (folder, mut tag) = (tempfile::tempdir().unwrap(), String::new());
+    let LostTail { fixture, backups, .. } = lose_a_tail_after(|fixture| {
+        tag = format!("{{{}}}", fixture.key_on("node-0").0);
+        let write = |command: Cmd| fixture.ask::<()>("node-0", &command).unwrap();
+        write(Cmd::rpush(format!("{tag}list"), Vec::from_iter(0..2000)));
+        write(Cmd::set(format!("{tag}healed"), "old"));
+        succeed(tool("snapshot", &fixture.cluster.client_addrs(), &["--to"]).arg(folder.path()));
+        write(Cmd::set(format!("{tag}late"), "unsaved"));
+    });
+    eventually("every slot is served", || {
+        for incomplete in fixture.cluster.status().unwrap().incomplete {
+            (fixture.home).run(&format!("accept-loss {} --yes", incomplete.log), "");
+        }
+        let (code, screen) = fixture.home.run("status", "");
+        (code == 0 && screen.contains("REFUSE SOME KEYS")).then_some(()).ok_or(screen)
+    });
+    let mut nodes = fixture.cluster.nodes().iter();
+    let survivor = nodes.find(|it| it.name != "node-0" && !backups.contains(&it.name)).unwrap();
+    let (owner, addrs) = (fixture.owner(&survivor.name, &tag), [survivor.client_addr.unwrap()]);
+    let ask = |command: Cmd| match fixture.ask::<Option<String>>(&owner, &command) {
+        Ok(value) => value.unwrap_or("nil".into()),
+        Err(error) => error.code().unwrap_or_default().into(),
+    };
+    let values = || {
+        let [healed, late, never] = ["healed", "late", "never"].map(|it| Cmd::get(format!("{tag}{it}")));
+        [Cmd::lindex(format!("{tag}list"), 1999), healed, late, never].map(ask)
+    };
+    assert_eq!(values(), ["TORN"; 4]);
+    ask(Cmd::set(format!("{tag}healed"), "new"));
+    let (code, said) = run(&mut tool("torn", &addrs, &[]));
+    assert!(code == 0 && said.contains("also refuse scans") && !said.contains("}healed"), "{said}");
+    let later = tempfile::tempdir().unwrap();
+    let (code, said) = run(tool("snapshot", &addrs, &["--to"]).arg(later.path()));
+    assert!(code == 0 && said.contains("may lack further keys"), "{said}");
+
+    succeed(tool("restore", &addrs, &["--torn"]).arg(folder.path()));
+    assert_eq!(values(), ["1999", "new", "TORN", "TORN"]);
+    fixture.check_data();
+    assert_eq!(run(&mut tool("torn", &addrs, &["--delete"])).0, 1);
+    succeed(&mut tool("torn", &addrs, &["--delete", "--yes"]));
+    assert_eq!(values(), ["1999", "new", "nil", "nil"]);
+    fixture.check_data();
+    eventually("no slot has a scar", || {
+        let count = fixture.cluster.status().unwrap().slots_scarred();
+        (count == 0).then_some(()).ok_or(count)
+    });
 }
 
 #[test]
@@ -409,10 +460,15 @@ struct LostTail {
 
 /// Kills node-0 together with all the backups of its head, and sees its keys become unavailable.
 fn lose_a_tail() -> LostTail {
+    lose_a_tail_after(|_| {})
+}
+
+fn lose_a_tail_after(prepare: impl FnOnce(&Fixture)) -> LostTail {
     let mut fixture = Fixture::start_with_fixed_slots(Settings {
         nodes: 9,
         ..Settings::default()
     });
+    prepare(&fixture);
     let (key, value) = fixture.key_on("node-0");
     fixture.ask::<()>("node-0", &Cmd::set(&key, value)).unwrap();
     let heads: BTreeMap<_, _> = fixture
