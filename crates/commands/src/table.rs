@@ -4,8 +4,8 @@ use crate::arguments::{Args, Keyword, excerpt, fits_arity, subcommand};
 use crate::families::streams::{deliveries, groups, reports};
 use crate::families::{
     algebra, auth, bits, capture, channels, client, cluster, dump, expiry, field_expiry, functions,
-    geo, hashes, hyperloglog, info, keys, lcs, listing, lists, once, ranges, scans, scars, scripts,
-    server, session, sets, slowlog, sort, sorted_sets, streams, strings, transactions,
+    geo, hashes, hyperloglog, info, keys, lcs, listing, lists, once, parts, ranges, scans, scars,
+    scripts, server, session, sets, slowlog, sort, sorted_sets, streams, strings, transactions,
 };
 use crate::outcome::{CROSS_SLOT, Outcome, Stop, error_from, wrong_arity};
 use crate::request::{Call, Request};
@@ -303,6 +303,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         read(-2, First, sort::sort_ro, "SORT_RO key [BY pattern] [LIMIT offset count] [GET pattern ...] [ASC | DESC] [ALPHA]"),
         write(-4, First, dump::restore, "RESTORE key ms payload [REPLACE] [ABSTTL] [IDLETIME seconds | FREQ count]"),
         write(-4, First, dump::restore, "RESTORE-ASKING key ms payload [REPLACE] [ABSTTL] [IDLETIME seconds | FREQ count]"),
+        write(-5, First, parts::restore_part, "RESTOREPART key cut first-slot last-slot [ANYWAY]"),
         read(-2, All, keys::exists, "TOUCH key [key ...]").split(Split::Sum),
         read(2, First, keys::type_of, "TYPE key"),
         write(-2, All, keys::del, "UNLINK key [key ...]").split(Split::Sum),

@@ -12,11 +12,9 @@ use scatterback_probes::{Mutant, Stopwatch};
 use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::takeover::{Fetch, FetchId};
-use scatterback_protocol::{Addr, Slot, SteadyClock, Time, Timing};
+use scatterback_protocol::{Addr, DISKS_FULL, Slot, SteadyClock, Time, Timing};
 use scatterback_workers::Lendable;
 use std::time::Duration;
-
-const DISKS_FULL: &str = "a write needs three other machines whose disks are not nearly full";
 
 pub struct NodeHost<'a> {
     pub now: Time,

@@ -49,7 +49,7 @@ pub use average::{Average, Peak};
 pub use build::Build;
 pub use ids::{AssignmentId, ClusterId, LogId, NodeId, SegmentId, Seq};
 pub use level::{FeatureLevel, FeatureLevels};
-pub use retry::{ALONE, Backoff, Penalties, Retry};
+pub use retry::{ALONE, Backoff, DISKS_FULL, Penalties, Retry};
 pub use scatterback_resp::slot::{self, Slot, SlotRange};
 pub use steady::{Steady, SteadyClock};
 pub use time::{Clock, Time};

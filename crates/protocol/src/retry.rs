@@ -6,6 +6,8 @@ use std::time::Duration;
 
 /// What a request gets after `CLIENT SHARED ON`, if it would hold up those behind it for long.
 pub const ALONE: &str = "TRYAGAIN alone: this request needs a connection of its own";
+/// Follows `TRYAGAIN` when a write is refused for lack of room on the disks.
+pub const DISKS_FULL: &str = "a write needs three other machines whose disks are not nearly full";
 
 /// The pauses between the tries of a request: each is twice the one before, up to the longest. A
 /// plain [`Duration`] converts to a backoff that does not grow.

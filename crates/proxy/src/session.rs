@@ -450,7 +450,7 @@ impl Session {
             ("cluster", _) => {
                 return Err(mistake("ERR This instance has cluster support disabled"));
             }
-            ("inslots" | "capture" | "across", _) => return Err(not_available(name)),
+            ("inslots" | "capture" | "scars" | "across", _) => return Err(not_available(name)),
             ("watch" | "spublish" | "ssubscribe" | "sunsubscribe", _) => {
                 return self.run_alone(entry, name, args, origin).await;
             }

@@ -65,14 +65,20 @@ pub struct State {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
-    Set { expires: bool },
+    Set {
+        expires: bool,
+    },
     Delete,
     Expire,
     Rewrite,
     Clean(Entry),
     DropTombstone,
     /// The segment has the entries that these bits choose.
-    Lose { entries: u16, highest: u8, directory: Directory },
+    Lose {
+        entries: u16,
+        highest: u8,
+        directory: Directory,
+    },
     ChangeOwner,
     FetchScars,
 }
@@ -120,14 +126,22 @@ impl Scars {
     }
 
     fn lose(&self, state: &mut State, entries: u16, highest: u8, directory: Directory) {
-        let chosen = (0..).zip(&state.log).filter(|(at, _)| entries >> at & 1 == 1);
+        let chosen = (0..)
+            .zip(&state.log)
+            .filter(|(at, _)| entries >> at & 1 == 1);
         let lost = Vec::from_iter(chosen.map(|it| *it.1));
         state.log.retain(|it| !lost.contains(it));
         let has_scar = lost.iter().any(|it| matches!(it.holds, Holds::Scar(..)));
         let hits_all = directory == Directory::Lost || has_scar && !self.has(Flaw::ForgetLostScar);
         let has_key = lost.iter().any(|it| matches!(it.holds, Holds::Key(_)));
-        let holds = Holds::Scar(hits_all || has_key || directory == Directory::FalseHit, hits_all);
-        state.log.insert(Entry { seq: highest, holds });
+        let holds = Holds::Scar(
+            hits_all || has_key || directory == Directory::FalseHit,
+            hits_all,
+        );
+        state.log.insert(Entry {
+            seq: highest,
+            holds,
+        });
         (state.losses, state.is_healed) = (state.losses + 1, false);
     }
 }
@@ -149,24 +163,47 @@ impl Model for Scars {
         let may_write = state.writes < WRITES_MAX;
         let mut allow = |step, is_allowed: bool| steps.extend(is_allowed.then_some(step));
         allow(Step::ChangeOwner, true);
-        for step in [Step::Set { expires: false }, Step::Set { expires: true }, Step::Delete] {
+        for step in [
+            Step::Set { expires: false },
+            Step::Set { expires: true },
+            Step::Delete,
+        ] {
             allow(step, may_write);
         }
         let expires = matches!(newest, Some((_, Some((_, true)))));
-        allow(Step::Expire, may_write && expires && (!is_covered || self.has(Flaw::ExpireUnderScar)));
-        allow(Step::Rewrite, may_write && (!is_covered || self.has(Flaw::RewriteUnderScar)));
+        allow(
+            Step::Expire,
+            may_write && expires && (!is_covered || self.has(Flaw::ExpireUnderScar)),
+        );
+        allow(
+            Step::Rewrite,
+            may_write && (!is_covered || self.has(Flaw::RewriteUnderScar)),
+        );
         for &entry in &state.log {
-            let is_garbage = matches!(entry.holds, Holds::Key(_)) && Some(entry.seq) < newest.map(|it| it.0);
+            let is_garbage =
+                matches!(entry.holds, Holds::Key(_)) && Some(entry.seq) < newest.map(|it| it.0);
             allow(Step::Clean(entry), is_garbage);
         }
         let is_needed = state.covers(0) && !self.has(Flaw::DropTombstones);
-        allow(Step::DropTombstone, newest.is_some() && state.keys().all(|it| it.1.is_none()) && !is_needed);
+        allow(
+            Step::DropTombstone,
+            newest.is_some() && state.keys().all(|it| it.1.is_none()) && !is_needed,
+        );
         for entries in (0..1 << state.log.len()).filter(|_| state.losses < LOSSES_MAX) {
-            let chosen = (0..).zip(&state.log).filter(|(at, _)| entries >> at & 1 == 1);
+            let chosen = (0..)
+                .zip(&state.log)
+                .filter(|(at, _)| entries >> at & 1 == 1);
             // Other keys' entries have the odd numbers.
             for highest in chosen.map(|it| it.1.seq).max().unwrap_or(1)..=state.last_seq + 1 {
                 for directory in [Directory::Exact, Directory::FalseHit, Directory::Lost] {
-                    allow(Step::Lose { entries, highest, directory }, true);
+                    allow(
+                        Step::Lose {
+                            entries,
+                            highest,
+                            directory,
+                        },
+                        true,
+                    );
                 }
             }
         }
@@ -193,7 +230,11 @@ impl Model for Scars {
             }
             Step::Clean(entry) => drop(state.log.remove(&entry)),
             Step::DropTombstone => state.log.retain(|it| it.holds != Holds::Key(None)),
-            Step::Lose { entries, highest, directory } => self.lose(&mut state, entries, highest, directory),
+            Step::Lose {
+                entries,
+                highest,
+                directory,
+            } => self.lose(&mut state, entries, highest, directory),
             Step::ChangeOwner | Step::FetchScars => state.lacks_scars = step == Step::ChangeOwner,
         }
         Some(state)

@@ -21,6 +21,7 @@ pub(crate) mod lcs;
 pub(crate) mod listing;
 pub(crate) mod lists;
 pub mod once;
+pub(crate) mod parts;
 pub(crate) mod ranges;
 pub(crate) mod scans;
 pub(crate) mod scars;

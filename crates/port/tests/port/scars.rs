@@ -308,7 +308,10 @@ fn a_long_write_that_is_undone_heals_no_key() {
     let lost = write(rig, "SET {t}0 new;SET {t}1 new");
     lose(rig, lost);
     let pairs = (0..3000).flat_map(|it| [format!("{{t}}{it}"), format!("{it:040}")]);
-    let (start, words) = (rig.saved.len(), Vec::from_iter(["MSET".into()].into_iter().chain(pairs)));
+    let (start, words) = (
+        rig.saved.len(),
+        Vec::from_iter(["MSET".into()].into_iter().chain(pairs)),
+    );
     rig.send_bytes(0, &encode(&words));
     assert_eq!(rig.ask_patiently(""), "+OK");
     let first_record = whole_records(&rig.saved[start..start + rig.host.log.part_bytes() * 2]).0;

@@ -67,3 +67,28 @@ fn known_bug_a_snapshot_waits_for_an_unsaved_write_from_during_a_replay() {
     assert!(is_answered(SlotState::Owned));
     assert!(is_answered(SlotState::Replaying), "the snapshot waits");
 }
+
+#[test]
+fn parts_that_are_restored_apart_are_compared_until_one_cut_has_all_slots() {
+    let rig = &mut Rig::new();
+    for (part, answer) in [
+        ("first 0 99", "+OK"),
+        ("second 100 16383", "-MIXEDCUTS"),
+        ("first 200 16383", "+OK"),
+        ("second 0 199", "-MIXEDCUTS"),
+        ("first 100 199", "+OK"),
+        ("first 100 199", "+OK"),
+        ("second 0 99", "+OK"),
+        ("third 0 199", "+OK"),
+        ("second 200 299", "-MIXEDCUTS"),
+        ("second 200 299 ANYWAY", "+OK"),
+        ("second 300 399", "+OK"),
+        ("second 9 8", "-ERR"),
+        ("second 0 16384", "-ERR"),
+    ] {
+        let reply = rig.ask(&format!("RESTOREPART {{t}} {part}"));
+        assert!(reply.starts_with(answer), "{part}: {reply}");
+        rig.recover();
+    }
+    assert_eq!(rig.ask("DBSIZE"), ":0");
+}

@@ -120,6 +120,15 @@ impl Source {
         Ok(all)
     }
 
+    /// The slots of a snapshot's part, as its name gives them.
+    pub fn slots(&self) -> Option<SlotRange> {
+        let name = self.path.file_name()?.to_str()?.strip_prefix(PREFIX)?;
+        let (first, last) = name.split('.').next()?.split_once('-')?;
+        let slot = |it: &str| Slot::try_from(it.parse::<u16>().ok()?).ok();
+        let (first, last) = (slot(first)?, slot(last)?);
+        (first <= last).then_some(SlotRange { first, last })
+    }
+
     /// The path itself, a whole snapshot, or a folder's other RDB files.
     fn at(path: &Path) -> anyhow::Result<Vec<Source>> {
         let lone = |path| Source {
@@ -174,13 +183,20 @@ impl Source {
 
 /// Fails if parts of different cuts are among these files, each of which comes with the cut that it names itself.
 ///
-/// The parts of one snapshot may be restored by several commands, so the manifests beside a part count too.
+/// The parts of one snapshot may be restored by several commands, so the manifests beside a part count too. Parts that
+/// are kept apart are compared by the cluster, and one that names no cut cannot be compared at all.
 pub fn check_cuts<'s>(
     files: impl Iterator<Item = (&'s Source, Option<String>)>,
 ) -> anyhow::Result<()> {
     // Each folder is a snapshot of its own. The files that were named one by one make another.
     let mut snapshots = BTreeMap::<Option<&Path>, BTreeMap<Option<String>, PathBuf>>::new();
-    for (Source { path, manifest }, cut) in files {
+    for (source @ Source { path, manifest }, cut) in files {
+        ensure!(
+            cut.is_some() || source.slots().is_none_or(|it| it == SlotRange::ALL),
+            "{} is a part that names no cut, as those up to release 0.4.0 do, so with other parts it can hold half of a \
+            request across slots. If no such request ran while they were taken, give --allow-mixed-cuts",
+            path.display()
+        );
         if let Some(manifest) = manifest {
             let cuts = snapshots.entry(path.parent()).or_default();
             cuts.insert(manifest.cut.clone(), path.clone());
@@ -238,21 +254,25 @@ fn has_extension(path: &Path, extension: &str) -> bool {
 mod tests {
     use super::*;
 
-    #[test]
-    #[should_panic(expected = "parts of two cuts are restored")]
-    fn known_bug_parts_that_are_restored_apart_are_not_compared() {
-        let home = tempfile::tempdir().unwrap();
-        let parts = ["first", "second"].map(|cut| {
-            let (path, manifest) = (home.path().join(cut).join("part.rdb"), None);
-            (Source { path, manifest }, Some(cut.to_owned()))
-        });
-        let passes = |parts: &[(Source, Option<String>)]| {
-            check_cuts(parts.iter().map(|(source, cut)| (source, cut.clone()))).is_ok()
+    fn passes(name: &str, cuts: &[Option<&str>]) -> bool {
+        let source = |at| Source {
+            path: Path::new(&format!("no-such-folder-{at}")).join(name),
+            manifest: None,
         };
-        assert!(!passes(&parts));
-        assert!(
-            !parts.chunks(1).all(passes),
-            "parts of two cuts are restored"
-        );
+        let sources = Vec::from_iter((0..cuts.len()).map(source));
+        check_cuts(
+            sources
+                .iter()
+                .zip(cuts.iter().map(|it| it.map(String::from))),
+        )
+        .is_ok()
+    }
+
+    #[test]
+    fn parts_must_name_one_cut_and_other_files_need_none() {
+        assert!(passes("part.rdb", &[Some("first"), Some("first")]));
+        assert!(!passes("part.rdb", &[Some("first"), Some("second")]));
+        assert!(!passes("slots-00000-04999.rdb", &[None]));
+        assert!(passes("slots-00000-16383.rdb", &[None]) && passes("dump.rdb", &[None, None]));
     }
 }

@@ -1,6 +1,7 @@
 //! A client that waits for room. A master can be full while others are not, until the balancer has moved some slots.
 
 use scatterback_client::{Client, Command, Error, Reply};
+use scatterback_protocol::DISKS_FULL;
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
@@ -37,7 +38,7 @@ impl Patient {
             .await
     }
 
-    /// `-OOM` means that the request had no effect.
+    /// Such a refusal means that the request had no effect.
     async fn persist<T>(&self, attempt: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
         loop {
             match attempt().await {
@@ -50,8 +51,9 @@ impl Patient {
     }
 }
 
+/// Whether the memory or the disks have no room. Keys can then still be deleted.
 pub fn is_full(error: &Error) -> bool {
-    matches!(error, Error::Server(why) | Error::NoEffect(why) if why.starts_with("OOM"))
+    matches!(error, Error::Server(why) | Error::NoEffect(why) if why.starts_with("OOM") || why.ends_with(DISKS_FULL))
 }
 
 #[cfg(test)]
@@ -61,8 +63,7 @@ mod tests {
 
     /// `restore` names the lack of room, and removes its half-built keys, only after such an error.
     #[test]
-    #[should_panic(expected = "full disks pass for a silent node")]
-    fn known_bug_restore_does_not_take_full_disks_for_a_lack_of_room() {
+    fn restore_takes_full_disks_for_a_lack_of_room() {
         assert!(is_full(&error_of("OOM the memory is full".into())));
         let why = "TRYAGAIN a write needs three other machines whose disks are not nearly full";
         let refusal = error_of(why.into());

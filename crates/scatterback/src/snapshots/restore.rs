@@ -14,9 +14,10 @@ use clap::Args;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use indicatif::ProgressBar;
 use memmap2::Mmap;
-use scatterback_client::{Client, Command, Reply, Slot};
+use scatterback_client::{Client, Command, Error, Reply, Slot};
 use scatterback_commands::{glob, has_too_many_fields};
 use scatterback_format::entry::KEY_BYTES_MAX;
+use scatterback_protocol::SlotRange;
 use scatterback_rdb::Value;
 use scatterback_rdb::compressed::{decompress, is_compressed};
 use scatterback_rdb::file::{KeyRecord, Record};
@@ -81,6 +82,8 @@ struct Counts {
     torn: u64,
     expired: u64,
     failed: u64,
+    /// The slots of the present file's keys lie within these.
+    span: Option<SlotRange>,
     /// The memory that the wanted keys need.
     slot_bytes: BTreeMap<Slot, u64>,
     /// That of each slot's largest key, and its name.
@@ -117,10 +120,14 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let (mut counts, mut moves) = (Counts::default(), UnfinishedMoves::default());
 
     let progress = progress_bar(bytes, template)?.with_message("checking");
-    let (mut cuts, mut checked) = (Vec::new(), Vec::new());
+    let (mut cuts, mut checked, mut lone_parts) = (Vec::new(), Vec::new(), Vec::new());
     for (source, file) in &files {
+        counts.span = None;
         let file = check(source, file, &selector, &mut moves, &mut counts, &progress)
             .with_context(|| format!("{UNCHANGED}: {}", source.path.display()))?;
+        if source.manifest.is_none() {
+            lone_parts.extend(file.reader.cut.clone().zip(source.slots().or(counts.span)));
+        }
         cuts.push((source, file.reader.cut.clone()));
         checked.push(file);
     }
@@ -170,6 +177,10 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let progress = progress_bar(bytes, template)?.with_message("loading");
     let now_ms = runtime.block_on(cluster_time_ms(&client))?;
     client.set_time(now_ms);
+    for (cut, slots) in lone_parts {
+        let noted = note_part(&client, &cut, slots, flags.allow_mixed_cuts);
+        runtime.block_on(noted).context(UNCHANGED)?;
+    }
     let loader = Loader::new(
         Patient::new(client.clone(), room.is_ok()),
         match (flags.replace, flags.torn) {
@@ -213,6 +224,36 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         counts.failed
     );
     Ok(())
+}
+
+/// Fails if another command has restored a part of another cut, and not all of that.
+async fn note_part(
+    client: &Client,
+    cut: &str,
+    slots: SlotRange,
+    is_forced: bool,
+) -> anyhow::Result<()> {
+    let note = Command::write("RESTOREPART", Slot::default().some_key()).arg(cut);
+    let note = note
+        .arg(slots.first.to_string())
+        .arg(slots.last.to_string());
+    match client
+        .call(if is_forced { note.arg("ANYWAY") } else { note })
+        .await
+    {
+        Err(Error::Server(why)) if why.starts_with("MIXEDCUTS") => bail!(
+            "this part is of cut {cut}, but {}. Parts of different cuts can hold half of a request across slots. \
+            If no such request ran between them, or those slots are to be restored again, give --allow-mixed-cuts",
+            why.trim_start_matches("MIXEDCUTS ")
+        ),
+        Err(Error::Server(why)) if why.contains("unknown command") => {
+            tracing::warn!(
+                "a node of release 0.5.0 cannot compare this part with those that are restored apart"
+            );
+            Ok(())
+        }
+        answer => Ok(answer.map(drop)?),
+    }
 }
 
 fn open_all(paths: &[PathBuf]) -> anyhow::Result<Vec<(Source, Mmap)>> {
@@ -300,6 +341,12 @@ fn check<'v>(
     while let Some(record) = file.next_record()? {
         if let Record::Key(record) = &record {
             moves.note(record);
+            let slot = Slot::of(&record.key);
+            let span = counts.span.get_or_insert(SlotRange {
+                first: slot,
+                last: slot,
+            });
+            (span.first, span.last) = (span.first.min(slot), span.last.max(slot));
         }
         match selector.choose(record) {
             Choice::Load(KeyRecord { key, value, .. }) => {

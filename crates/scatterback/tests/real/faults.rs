@@ -184,16 +184,20 @@ fn a_loss_is_accepted_only_when_an_operator_confirms_it() {
     assert_eq!(
         fixture
             .home
-            .run(&format!("accept-loss {log} --serve-older"), &format!("{log}\n"))
+            .run(
+                &format!("accept-loss {log} --serve-older"),
+                &format!("{log}\n")
+            )
             .0,
         0
     );
     // The backups were masters too, and may have held each other's segments.
     eventually("every slot is served", || {
         for incomplete in fixture.cluster.status().unwrap().incomplete {
-            fixture
-                .home
-                .run(&format!("accept-loss {} --yes --serve-older", incomplete.log), "");
+            fixture.home.run(
+                &format!("accept-loss {} --yes --serve-older", incomplete.log),
+                "",
+            );
         }
         Some(fixture.home.run("status", ""))
             .filter(|(code, _)| *code == 0)
@@ -205,7 +209,9 @@ fn a_loss_is_accepted_only_when_an_operator_confirms_it() {
 #[test]
 fn after_a_loss_keys_are_refused_until_they_are_restored_or_released() {
     let (folder, mut tag) = (tempfile::tempdir().unwrap(), String::new());
-    let LostTail { fixture, backups, .. } = lose_a_tail_after(|fixture| {
+    let LostTail {
+        fixture, backups, ..
+    } = lose_a_tail_after(|fixture| {
         tag = format!("{{{}}}", fixture.key_on("node-0").0);
         let write = |command: Cmd| fixture.ask::<()>("node-0", &command).unwrap();
         write(Cmd::rpush(format!("{tag}list"), Vec::from_iter(0..2000)));
@@ -218,26 +224,40 @@ fn after_a_loss_keys_are_refused_until_they_are_restored_or_released() {
             (fixture.home).run(&format!("accept-loss {} --yes", incomplete.log), "");
         }
         let (code, screen) = fixture.home.run("status", "");
-        (code == 0 && screen.contains("REFUSE SOME KEYS")).then_some(()).ok_or(screen)
+        (code == 0 && screen.contains("REFUSE SOME KEYS"))
+            .then_some(())
+            .ok_or(screen)
     });
     let mut nodes = fixture.cluster.nodes().iter();
-    let survivor = nodes.find(|it| it.name != "node-0" && !backups.contains(&it.name)).unwrap();
-    let (owner, addrs) = (fixture.owner(&survivor.name, &tag), [survivor.client_addr.unwrap()]);
+    let survivor = nodes
+        .find(|it| it.name != "node-0" && !backups.contains(&it.name))
+        .unwrap();
+    let (owner, addrs) = (
+        fixture.owner(&survivor.name, &tag),
+        [survivor.client_addr.unwrap()],
+    );
     let ask = |command: Cmd| match fixture.ask::<Option<String>>(&owner, &command) {
         Ok(value) => value.unwrap_or("nil".into()),
         Err(error) => error.code().unwrap_or_default().into(),
     };
     let values = || {
-        let [healed, late, never] = ["healed", "late", "never"].map(|it| Cmd::get(format!("{tag}{it}")));
+        let [healed, late, never] =
+            ["healed", "late", "never"].map(|it| Cmd::get(format!("{tag}{it}")));
         [Cmd::lindex(format!("{tag}list"), 1999), healed, late, never].map(ask)
     };
     assert_eq!(values(), ["TORN"; 4]);
     ask(Cmd::set(format!("{tag}healed"), "new"));
     let (code, said) = run(&mut tool("torn", &addrs, &[]));
-    assert!(code == 0 && said.contains("also refuse scans") && !said.contains("}healed"), "{said}");
+    assert!(
+        code == 0 && said.contains("also refuse scans") && !said.contains("}healed"),
+        "{said}"
+    );
     let later = tempfile::tempdir().unwrap();
     let (code, said) = run(tool("snapshot", &addrs, &["--to"]).arg(later.path()));
-    assert!(code == 0 && said.contains("may lack further keys"), "{said}");
+    assert!(
+        code == 0 && said.contains("may lack further keys"),
+        "{said}"
+    );
 
     succeed(tool("restore", &addrs, &["--torn"]).arg(folder.path()));
     assert_eq!(values(), ["1999", "new", "TORN", "TORN"]);

@@ -185,6 +185,21 @@ fn parts_in_separate_folders_show_one_instant_and_do_not_mix_with_later_ones() {
     refuses(&["rest/slots-05000-16383.rdb"]);
     succeed(restore(&target, &["--dry-run", "--allow-mixed-cuts"]).arg(&rest));
 
+    // Each part is away from the other's manifest, and has a command of its own.
+    let (apart, pattern) = (empty_cluster(4), "--match=no such key");
+    let alone = |part: &str| {
+        let (folder, name) = (tempfile::tempdir().unwrap(), Path::new(part).file_name());
+        fs::copy(rest.with_file_name(part), folder.path().join(name.unwrap())).unwrap();
+        run(restore(&apart, &[pattern]).arg(folder.path().join(name.unwrap())))
+    };
+    assert_eq!(alone("later/slots-00000-04999.rdb").0, 0);
+    let (code, said) = alone("rest/slots-05000-16383.rdb");
+    assert!(code == 1 && said.contains("different cuts"), "{said}");
+    assert_eq!(alone("first/slots-00000-04999.rdb").0, 0);
+    assert_eq!(alone("rest/slots-05000-16383.rdb").0, 0);
+    assert!(keys_of(&apart).is_empty());
+    drop(apart);
+
     collect("first");
     succeed(restore(&target, &[]).arg(&rest));
     let restored = read_cluster(&target);

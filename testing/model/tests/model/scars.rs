@@ -19,6 +19,9 @@ fn each_flaw_has_a_counterexample() {
         (Flaw::ForgetLostScar, RIGHT),
     ] {
         let search = Scars { flaw: Some(flaw) }.checker().spawn_bfs().join();
-        println!("{flaw:?}: {:?}", search.assert_any_discovery(property).into_actions());
+        println!(
+            "{flaw:?}: {:?}",
+            search.assert_any_discovery(property).into_actions()
+        );
     }
 }

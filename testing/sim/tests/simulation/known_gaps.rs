@@ -5,7 +5,7 @@ use crate::bystanders::longest_write;
 use crate::ends::start_all_but;
 use crate::limits::small_memories;
 use crate::on_demand::write_in_own_segment;
-use crate::on_demand::{ask, await_missing, destroy_segment, expect, segment_with, show};
+use crate::on_demand::{ask, await_missing, destroy_replicas, expect, segment_with, show};
 use crate::racks::total;
 use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
 use crate::{failback, limits, races, room, torn};
@@ -51,7 +51,7 @@ fn without_copysets_a_missing_segment_stops_only_its_own_keys() {
         write_in_own_segment(world, subject, "SET @newer 1");
         let lost = segment_with(world, subject.log, "victims-value");
         assert_ne!(segment_with(world, subject.log, "}older"), lost);
-        destroy_segment(world, subject.log, lost);
+        destroy_replicas(world, subject.log, lost);
         world.kill(subject.master);
         let owner = world.await_recovery_master(subject);
         await_missing(world, lost);

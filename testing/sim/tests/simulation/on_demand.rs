@@ -605,8 +605,24 @@ pub fn await_missing(world: &mut World, segment: SegmentId) {
     assert_eq!(missing.collect::<Vec<_>>(), [[segment]]);
 }
 
-/// Returns its holders, and copies of their disks as they were.
+/// As [`destroy_replicas`], and its keeper's copy of its key directory goes too.
 pub fn destroy_segment(world: &mut World, log: LogId, segment: SegmentId) -> Vec<(Id, Disk)> {
+    let disks = destroy_replicas(world, log, segment);
+    let directory = Key {
+        log,
+        segment: segment.directory(),
+    };
+    for node in world.nodes() {
+        let (disk, name) = (&mut world.processes[node].disk, directory.file_name());
+        if disk.files().any(|it| *it.0 == name) {
+            disk.truncate(&name, 0);
+        }
+    }
+    disks
+}
+
+/// Returns the segment's holders, and copies of their disks as they were.
+pub fn destroy_replicas(world: &mut World, log: LogId, segment: SegmentId) -> Vec<(Id, Disk)> {
     let mut replicas = closed_replicas(world, log);
     replicas.retain(|replica| replica.segment == segment);
     let destroy = |replica: ReplicaFile| {

@@ -1,7 +1,7 @@
 //! Accepting a loss changes no answer (rule: scars-refuse-what-is-lost).
 
 use crate::on_demand::{
-    ask, await_missing, closed_replicas, crash_without_replay, destroy_segment,
+    ask, await_missing, closed_replicas, crash_without_replay, destroy_replicas,
 };
 use crate::on_demand::{expect, segment_with, show, write_in_own_segment};
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
@@ -136,7 +136,11 @@ fn a_new_owner_that_dies_before_it_has_copied_its_scars_leaves_them_to_the_next(
             world.run_for(SECOND * delay_us / 1_000_000);
             world.kill(heir.master);
             world.run_for(SECOND * 5);
-            expect_refusals(world, subject, "-TORN");
+            // It may have been the keeper, so the older keys may be refused too.
+            for key in REFUSED {
+                at_owner(world, subject, &format!("GET @{key}"), "-TORN");
+            }
+            at_owner(world, subject, "MGET @healed @newer", "[2 1]");
             end(world, "DELETE");
         });
     }
@@ -367,7 +371,7 @@ fn under_load_and_faults_every_answer_after_the_loss_of_any_segment_is_right_or_
                 .rng
                 .choice(Vec::from_iter(segments))
                 .expect("there are some");
-            destroy_segment(world, subject.log, lost);
+            destroy_replicas(world, subject.log, lost);
             world.kill(subject.master);
             world.run_for(SECOND * 3);
             let incomplete = world.operator().status().expect("one is active").incomplete;
@@ -415,7 +419,7 @@ fn lose_writes(world: &mut World) -> Subject {
 fn lose(world: &mut World, subject: Subject, segment: SegmentId) -> Id {
     // The segment's directory reaches its keeper meanwhile.
     world.run_for(SECOND * 2);
-    destroy_segment(world, subject.log, segment);
+    destroy_replicas(world, subject.log, segment);
     world.kill(subject.master);
     let owner = world.await_recovery_master(subject);
     await_missing(world, segment);

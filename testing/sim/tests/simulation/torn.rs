@@ -60,7 +60,7 @@ pub fn sound_and_torn_collections_are_written(world: &mut World) {
         );
     }
     let (subject, lost) = write_collections(world);
-    // So few nodes have no keepers, and the new owner must get the segment's directory before it goes.
+    // The keeper's copy goes too, so the new owner must get the segment's directory before it goes.
     let owner = crate::on_demand::crash_without_replay(world, subject);
     world.run_for(SECOND);
     destroy_segment(world, subject.log, lost);
