@@ -608,15 +608,12 @@ pub fn await_missing(world: &mut World, segment: SegmentId) {
 /// As [`destroy_replicas`], and its keeper's copy of its key directory goes too.
 pub fn destroy_segment(world: &mut World, log: LogId, segment: SegmentId) -> Vec<(Id, Disk)> {
     let disks = destroy_replicas(world, log, segment);
-    let directory = Key {
-        log,
-        segment: segment.directory(),
-    };
+    let is_its = |it: Key| (it.log, it.segment) == (log, segment.directory());
     for node in world.nodes() {
-        let (disk, name) = (&mut world.processes[node].disk, directory.file_name());
-        if disk.files().any(|it| *it.0 == name) {
-            disk.truncate(&name, 0);
-        }
+        let disk = &mut world.processes[node].disk;
+        let names = disk.files().map(|it| it.0.clone());
+        let names = Vec::from_iter(names.filter(|it| Key::from_file_name(it).is_some_and(is_its)));
+        names.iter().for_each(|it| disk.truncate(it, 0));
     }
     disks
 }
