@@ -34,6 +34,7 @@ impl Driver {
             absorb: 0,
             absorb_rack: false,
             absorb_zone: false,
+            cluster_name: None,
             host_racks: Default::default(),
             rebalance: true,
             raise_level_after: None,
@@ -96,6 +97,7 @@ pub fn member(node: u32) -> Member {
             client_addr: addr(node),
             memory_bytes: 0,
             boot_id: None,
+            stamp: None,
             starts_empty: false,
             feature_levels: FeatureLevels::OF_THIS_BUILD,
             rack: None,
@@ -109,6 +111,7 @@ pub fn member(node: u32) -> Member {
         trust: Default::default(),
         is_drained: false,
         load_time: None,
+        provenance: Default::default(),
     }
 }
 

@@ -43,7 +43,7 @@ fn only_a_member_can_join() {
     let join = Message::from(ToCoordinator::Join {
         disk_since: None,
         doubt: None,
-        profile,
+        profile: profile.into(),
         nonce: 1,
         replaces: None,
         counter: 0,
@@ -123,7 +123,7 @@ fn only_a_member_can_declare_a_death() {
     let usurp = Message::from(ToCoordinator::Join {
         disk_since: None,
         doubt: None,
-        profile,
+        profile: profile.into(),
         nonce: !nonce,
         replaces: Some(log),
         counter: 0,

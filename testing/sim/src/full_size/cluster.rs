@@ -302,7 +302,7 @@ impl<'a> Cluster<'a> {
         let join = ToCoordinator::Join {
             disk_since: None,
             doubt: None,
-            profile: Profile {
+            profile: Box::new(Profile {
                 feature_levels: FeatureLevels::OF_THIS_BUILD,
                 machine: name.clone(),
                 name,
@@ -310,9 +310,10 @@ impl<'a> Cluster<'a> {
                 client_addr: addr,
                 memory_bytes: self.scenario.live_bytes + self.scenario.free_bytes,
                 boot_id: None,
+                stamp: None,
                 starts_empty: false,
                 rack: None,
-            },
+            }),
             nonce,
             replaces: earlier.map(|member| member.log),
             counter: 0,
@@ -584,6 +585,7 @@ fn coordinator(scenario: &Scenario, seed: u64) -> Coordinator {
         absorb: 2,
         absorb_rack: false,
         absorb_zone: false,
+        cluster_name: None,
         host_racks: Default::default(),
         rebalance: false,
         raise_level_after: None,
