@@ -116,6 +116,7 @@ master's keys waited until its whole log had been replayed.
 - [trades.md](trades.md): atomic requests across slots, and an `MGET` in one round trip
 - [instants.md](instants.md): one instant for a whole snapshot, and how its parts agree on it
 - [cuts.md](cuts.md): no half of a request across slots in a snapshot or after a loss, and the bugs that a search for a serial order found
+- [scars.md](scars.md): keeping what the key directory knows, so that accepting a loss changes no answer
 - [nobody-tells-the-time.md](nobody-tells-the-time.md): how each node works out the cluster's time, and why machines that are down keep their votes
 - [expiry-watermark.md](expiry-watermark.md): how a key expires while writes are refused
 - [jobs.md](jobs.md): running long requests on other threads, which borrow the log

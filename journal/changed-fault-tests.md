@@ -725,3 +725,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## A right login behind many wrong ones
 
 - [shared-checks.md](changed-fault-tests/shared-checks.md)
+
+## Refusals after a loss
+
+- [scars.md](changed-fault-tests/scars.md)

@@ -60,7 +60,7 @@ Without its key directory, a lost segment may hold any key that has no newer ent
 
 The keeper stores it as an ordinary copy under another id, so start-up, scrubbing and freeing needed no change. Inventories list it apart, so no proof of an end can see it. A new owner is then in a state that it knew already: it has the directory of a segment whose holders have died.
 In a second run on 100 nodes, 44 masters lost segments, and 0.22% of the reads got `-UNAVAILABLE`, where 32% had. The lost segments held about 0.1% of the keys.
-A segment has no keeper for the first moments after it is closed, while its master has repairs to make, below feature level 7, or in a cluster without copysets.
+A segment has no keeper for the first moments after it is closed, below feature level 7, or in a cluster of [under five nodes](scars.md#keepers-in-every-cluster).
 
 ## Limits
 

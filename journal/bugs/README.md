@@ -534,7 +534,7 @@ We ran 59 of the 64 scripts with a folder again at b26302bf, in their default va
 | K21 | fixed | A stale read after a shared pause | [stale-read-by-stamp](stale-read-by-stamp.md) |
 | K22 | partly fixed | A scan of each master misses keys | [paused-scan](paused-scan.md) |
 | K23 | open | Halves after a loss. Two of three forms are shown impossible | [halves-without-a-trace](halves-without-a-trace.md) |
-| K24 | partly fixed | After a loss, `ONCE` is fixed, and deleted keys are shown impossible | [once-after-a-loss](once-after-a-loss.md) |
+| K24 | fixed | After a loss, `ONCE` runs nothing twice, and [scars](../scars.md) refuse deleted keys | [once-after-a-loss](once-after-a-loss.md) |
 | K25 | fixed | A flipped bit in the index | [index-bit-flip](index-bit-flip.md) |
 | K26 | fixed | A snapshot of no single instant | [torn-parts](torn-parts.md) |
 | K27 | fixed | `status` on losing a rack | [status-overstates](status-overstates.md) |

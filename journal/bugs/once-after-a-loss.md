@@ -1,6 +1,6 @@
 # After `accept-loss`, a request within `ONCE` could run twice, and a deleted key could return
 
-**State:** fixed for `ONCE`, from feature level 8 on, and shown impossible for deleted keys. It covers K24.
+**State:** fixed for `ONCE`, from feature level 8 on, and for fast clocks and deleted keys by [scars](../scars.md), from level 9 on. The text below is from before those. It covers K24.
 
 **Who found it.** A reading of the guarantees, which admitted both.
 

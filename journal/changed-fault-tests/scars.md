@@ -1,0 +1,13 @@
+# A plain `accept-loss` now refuses what is lost
+
+Older values now take `--serve-older`. See [scars](../scars.md). No limit, time or seed has changed.
+
+| test | change | why |
+|---|---|---|
+| The simulator's `ends`, `losses`, `salvage`, `second_ends` and `torn`, the users of `torn::accept_loss`, and its operator | They consent to older values. | They check that those are served, and that no half of a request is. |
+| The random seeds | At feature level 9, two in three accept a loss plainly. The history must then be linearizable with no write excused. The operator then ends the scars with older values, and the old checks follow. | It is stricter. A `DEL` that counts a refused key is the one excuse, as the guarantees say. |
+| The simulator's audit of memory | It allows scars in slots that the workload does not use. | A lost head scars every slot of its log. |
+| `destroy_segment` | It also destroys the segment's key directory. | Small clusters had no keepers, so that was lost with the copies. `destroy_replicas` is the old function. |
+| `a_loss_is_accepted_only…` on real processes, and the audit's scenarios with a loss | They pass `--serve-older`. | As in the first row. `after_a_loss_keys_are_refused_until_they_are_restored_or_released` checks the plain form. |
+| Eight expected failures in `port/losses.rs`, and two in the simulator's `torn.rs` | They are turned round, in the two files `scars.rs`, with a plain acceptance. | A refusal is the right answer. |
+| `known_bug_after_a_loss_no_old_key_is_read_until_the_replay_ends`, `known_bug_without_copysets_a_missing_segment_stops_the_older_keys_of_its_log`, and those for parts that are restored apart and for half-built keys | They are turned round. | The bugs are fixed. |

@@ -1,0 +1,59 @@
+# Scars: accepting a loss changes no answer
+
+Up to release 0.5.0, `accept-loss` turned refusals into wrong answers. In one scene, a lost segment had the newest values of 400 keys. Before the acceptance those got `-UNAVAILABLE`.
+After it, they were served with older values or as absent, and nothing said which they were. Ties and sums withheld some, and seven known issues listed the rest.
+The cluster knew better until the operator spoke, because the segment's key directory says which keys it may have had.
+
+So we now keep that knowledge, as an entry in each slot: a *scar*. [The rule](../docs/rules.md#scars-refuse-what-is-lost) says how it works. In that scene, the 400 keys are refused, and the 19,700 others are right.
+Of about 200,000 absent keys, fewer than 12 are refused needlessly (`port/scars.rs`).
+
+## Where a scar comes from
+
+| option | verdict |
+|---|---|
+| A mark for each key | The directory has only hashes, so a key that was made in the lost segment cannot be named. |
+| The new owner writes the scars before it serves | It would need room and three backups, and a loss is often accepted with neither. |
+| The map has the directories | It would grow by 1% of the lost bytes. |
+| **The new owner replays them, as if they were in the lost part** | Chosen. Each owner that reads the source makes the same scars, and they are copied like any entry before the source is dropped. |
+
+The map has only the scars' names. A later owner reads keys on demand, so it must know which scars to fetch before it trusts any. The names also let a second loss, which may take a scar, replace that by one that covers every older key.
+One fixed key for each slot would have spared the names, but two losses would then have to merge their directories, which have different seeds.
+
+## What would have healed a key wrongly
+
+A key is sound again once it has an entry that is newer than the scar. So nothing but a client's write may give it one, and nothing may take a newer one away.
+
+- A covered key does not expire, because its lost version may have had another lifetime.
+- A tombstone that hides no value is kept under a scar, because the key would be refused again without it.
+- A commit from before the loss is neither tidied nor undone, since both write its entries anew.
+- A commit or trade whose decision may be lost is not taken for aborted. Its keys get an entry that says *lost*. To refuse all trades on covered keys was simpler, but a blind write across slots could then heal nothing.
+
+[The model](../testing/model/src/scars.rs) finds each of the first three, and the loss of a scar. It was written after the code, and found nothing new.
+
+## Receipts
+
+A client's receipts are one key. If a scar covers it, that client's requests from before the loss get `-FORGOTTEN`, and so do those from the next five minutes, by which a clock may lead.
+We [once undid](bugs/once-after-a-loss.md) that margin, because it struck every client in every slot of the dead master. It now strikes only the clients whose receipts were in the lost part.
+
+## Ending a scar
+
+Absent keys cannot be listed, so a scan of a scarred slot is refused until an operator says what they are to be. `scatterback torn` walks each slot with `SCARS`, and then deletes its scars.
+A check in the background, as for ties, would have needed the operator's choice in the store, and a way to report on it.
+
+`DEL` heals a refused key, and counts it as one. To refuse it would be exact, but would leave a key with no way back to being absent.
+
+## What stays
+
+Ties, sums and eras are what `--serve-older` relies on to serve no half of a request, and feature level 8 has nothing else. To delete them would weaken both.
+
+## Keepers in every cluster
+
+A lost segment without its directory refuses every older key of its slots. Only clusters with copysets had [keepers](copysets.md), and none were made during repairs, when a loss is likeliest.
+Now a cluster of five nodes has them, at all times.
+
+## Two changes to `restore`
+
+**Parts that do not fit.** Each part of a snapshot is restored by its own process, so only the cluster can compare them. The notes by which the parts are taken last 30 s, which is too short.
+`RESTOREPART` keeps the cut and its slots in a hidden entry until all slots have come. A part from before cuts cannot be compared, and needs `--allow-mixed-cuts`.
+
+**Half-built keys.** `restore` removed them after `-OOM`, but took full disks for a passing failure, and gave up without tidying. It now treats both alike.
