@@ -59,7 +59,7 @@ pub struct Session {
     /// The last request, if the port has yet to answer it.
     pub inquiry: Option<Box<Inquiry>>,
     /// How far an unfinished `FLUSHALL` has come.
-    pub flush_cursor: Option<u64>,
+    pub flush_cursor: Option<Box<u64>>,
     /// That has left a key which may still hold some of what it was to delete.
     pub is_flush_partial: bool,
     pub listing: Option<Box<Listing>>,
@@ -67,11 +67,13 @@ pub struct Session {
     /// Since when `CLUSTER NEXTMAP` has been waiting.
     pub awaits_map_since: Option<Box<Time>>,
     /// The last that it was told of, if it wants to be told.
-    pub last_failover: Option<u64>,
+    pub last_failover: Option<Box<u64>>,
     /// How many requests it has finished.
     pub requests: u64,
     /// When the front request was first run, if that was in an earlier turn.
     pub began: Option<Time>,
+    /// That of its last write, on the cluster's clock, if this node is its door.
+    pub(crate) last_date: Time,
     pub freshness: Freshness,
     /// What the front request is blocked for.
     pub wait: Option<Box<Wait>>,

@@ -105,6 +105,7 @@ listed_enum! {
         EndProvenAfterRestart,
         EndBeforeReadOnlyHead,
         OldStoreRefused,
+        JudgedByDates,
         ProxyRefusedLateWrite,
         ProxyRepeatedLateWrite,
         ProxyHeldWriteInOrder,

@@ -254,7 +254,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "a key is hidden")]
-    fn known_bug_two_flipped_bits_in_a_cell_hide_its_key() {
+    fn limit_two_flipped_bits_in_a_cell_hide_its_key() {
         let (mut table, hash) = (Table::new(36), 0x9e37_79b9);
         _ = table.insert(hash, Location(1), 0);
         let (position, _) = table.find(hash, |_| true).unwrap();

@@ -196,7 +196,7 @@ fn known_bug_new_keys_are_refused_while_a_paused_node_is_taken_for_dead() {
 
 #[test]
 #[should_panic = "segments lack a copy during a restart"]
-fn known_bug_segments_have_two_copies_while_a_node_restarts() {
+fn limit_segments_have_two_copies_while_a_node_restarts() {
     play_with(failback::setup, |world| {
         let node = world.subject().backups[0];
         world.run_for(SECOND * 5);
@@ -229,7 +229,7 @@ fn segments_short_a_minute_after_a_stop(world: &mut World, load_time: Duration) 
 /// A node of 60 GB says 5 minutes.
 #[test]
 #[should_panic = "segments still lack a copy"]
-fn known_bug_repairs_wait_for_minutes_after_a_large_node_has_stopped() {
+fn limit_repairs_wait_for_minutes_after_a_large_node_has_stopped() {
     let setup = |seed| Setup {
         repair_timeouts: 43,
         cold_keys: 200,

@@ -700,7 +700,7 @@ fn a_scan_that_pauses_for_long_is_told_of_a_drain_during_its_pause() {
 
 #[test]
 #[should_panic(expected = "a scan of each master has missed keys")]
-fn known_bug_a_scan_that_leaves_out_a_drained_master_misses_its_keys() {
+fn limit_a_scan_that_leaves_out_a_drained_master_misses_its_keys() {
     play_with(setup, |world| {
         let (last, mut met) = (world.nodes().end - 1, BTreeSet::new());
         for node in 0..last {
@@ -714,7 +714,7 @@ fn known_bug_a_scan_that_leaves_out_a_drained_master_misses_its_keys() {
 
 #[test]
 #[should_panic(expected = "a scan of each master has missed keys")]
-fn known_bug_a_scan_from_the_same_address_as_one_that_was_told_misses_a_drained_masters_keys() {
+fn limit_a_scan_from_the_same_address_as_one_that_was_told_misses_a_drained_masters_keys() {
     play_with(setup, |world| {
         try_each_master(world, |world, node, _| {
             if node + 2 == world.nodes().end {
@@ -785,7 +785,7 @@ fn a_restart_between_whole_scans_costs_no_error() {
 
 #[test]
 #[should_panic(expected = "a scan of each master has missed keys")]
-fn known_bug_a_scan_that_resumes_long_after_another_was_told_misses_keys() {
+fn limit_a_scan_that_resumes_long_after_another_was_told_misses_keys() {
     play_with(setup, |world| {
         try_each_master(world, |world, node, _| {
             if node + 2 == world.nodes().end {
