@@ -85,11 +85,14 @@ impl Scars {
     }
 
     /// Whether a key would be refused without its tombstone. The requests that read receipts and
-    /// verdicts can tell by other means that theirs are from after the loss.
+    /// verdicts can tell by other means that theirs are from after the loss, and a trace has only a date.
     pub fn need_tombstone(&self, slot: Slot, key: &[u8]) -> bool {
-        let purpose = || key.strip_prefix(&hidden_tag(slot))?.first();
+        let hidden = || key.strip_prefix(&hidden_tag(slot));
         self.cover(slot, key, None)
-            && !matches!(purpose(), Some(b'r' | b'q' | b'v' | b's'))
+            && !matches!(
+                hidden(),
+                Some([b'r' | b'q' | b'v' | b's', ..] | [b'd', _, _, _, _, _])
+            )
             && !Mutant::ScarDropsTombstones.is_on()
     }
 

@@ -389,7 +389,8 @@ fn an_ending_that_is_given_up_holds_the_slots_collections_only_for_seconds() {
     assert_eq!(rig.ask("INCR {t}1"), ":2");
     assert_eq!(rig.ask("HSET {t} field-0 9"), "");
     rig.host.log.maintain(rig.clock.wall_ms + 5000, true);
-    rig.wait_ms(10);
+    // No lease is renewed here, so only the end of its hold makes the request run again.
+    rig.wait_ms(2000);
     rig.save();
     assert_eq!(rig.read(0), ":0");
     assert!(is_torn(rig, "DBSIZE"));

@@ -210,7 +210,9 @@ fn a_loss_is_accepted_only_when_an_operator_confirms_it() {
 fn after_a_loss_keys_are_refused_until_they_are_restored_or_released() {
     let (folder, mut tag) = (tempfile::tempdir().unwrap(), String::new());
     let LostTail {
-        mut fixture, backups, ..
+        mut fixture,
+        backups,
+        ..
     } = lose_a_tail_after(|fixture| {
         tag = format!("{{{}}}", fixture.key_on("node-0").0);
         let write = |command: Cmd| fixture.ask::<()>("node-0", &command).unwrap();
