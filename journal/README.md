@@ -94,12 +94,14 @@ master's keys waited until its whole log had been replayed.
 - [exactly-once.md](exactly-once.md): how a server may forget the replies that it has saved
 - [news-of-a-death.md](news-of-a-death.md): how proxies, the Rust client and stock clients hear of a new owner
 - [stock-clients.md](stock-clients.md): what stock Redis clients need to ride out a failure
-- [late-writes.md](late-writes.md): one rule for the writes of a client that has given up, and what no server can do
+- [abandoned-writes.md](abandoned-writes.md): dating each write at its door, and keeping the dates with the keys
+- [late-writes.md](late-writes.md) (replaced): one rule for the writes of a client that has given up, and what no server can do
 - [refused-pipelines.md](refused-pipelines.md): why a node holds a pipeline, and refuses its rest with the first
 - [order-of-closes.md](order-of-closes.md): connections that wait to be accepted, departed clients with much left to do, and writes that the Rust client gives up
 - [late-writes-at-the-proxy.md](late-writes-at-the-proxy.md): vouching for a client in place of judging its close, and the order that is kept
 - [interrupted-looks.md](interrupted-looks.md): the late write that two audits met, and a proxy without room
 - [late-repeats.md](late-repeats.md): keeping a hot key for a late write in place of a grace, and the proxy's other late writes
+- [node-as-a-door.md](node-as-a-door.md): dating the writes of direct clients and of the Rust client, and how long later ones wait
 - [offers-to-waiters.md](offers-to-waiters.md): popping for a proxy's blocked client only after a look, without waking all or costing it its turn
 - [refused-watches.md](refused-watches.md): go-redis's false success, and the nil after a redirected `WATCH`
 - [proxy.md](proxy.md): keeping a pipeline's order through retries, and what the proxy costs
@@ -113,12 +115,15 @@ master's keys waited until its whole log had been replayed.
 - [scripts.md](scripts.md): why Lua scripts run in an interpreter of our own
 - [functions.md](functions.md): keeping libraries in the map, and running a library's body for each call
 - [publishing.md](publishing.md): how a message finds its subscribers without going to every node
+- [kept-messages.md](kept-messages.md): how a confirmed message outlives its node, a cut link and a change of master
+- [two-feeds.md](two-feeds.md): how a proxy's subscribers outlive a node, and are counted once
 - [snapshots.md](snapshots.md): reading a slot at one instant while it is written, and moving in from Redis
 - [trades.md](trades.md): atomic requests across slots, and an `MGET` in one round trip
 - [instants.md](instants.md): one instant for a whole snapshot, and how its parts agree on it
 - [cuts.md](cuts.md): no half of a request across slots in a snapshot or after a loss, and the bugs that a search for a serial order found
 - [scars.md](scars.md): keeping what the key directory knows, so that accepting a loss changes no answer
 - [beyond-the-fault-model.md](beyond-the-fault-model.md): what no design can prevent, with two histories for each
+- [one-clock.md](one-clock.md): one steady time for lifetimes and the dates of writes, which no wall clock can step
 - [nobody-tells-the-time.md](nobody-tells-the-time.md): how each node works out the cluster's time, and why machines that are down keep their votes
 - [expiry-watermark.md](expiry-watermark.md): how a key expires while writes are refused
 - [jobs.md](jobs.md): running long requests on other threads, which borrow the log
@@ -165,6 +170,7 @@ master's keys waited until its whole log had been replayed.
 
 ## Checking
 
+- [test-run.md](test-run.md): how the tests share a machine, and what each costs
 - [simulator.md](simulator.md): whole clusters under seeded, repeatable faults
 - [seeds-after-the-fixes.md](seeds-after-the-fixes.md): the ranges of seeds, and what sweeps of them found
 - [fencing-model.md](fencing-model.md): every interleaving of the proof of a log's end, and of fencing

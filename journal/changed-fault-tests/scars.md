@@ -5,7 +5,7 @@ Older values now take `--serve-older`. See [scars](../scars.md). No limit, time 
 | test | change | why |
 |---|---|---|
 | The simulator's `ends`, `losses`, `salvage`, `second_ends` and `torn`, the users of `torn::accept_loss`, and its operator | They consent to older values. | They check that those are served, and that no half of a request is. |
-| The random seeds | At feature level 9, two in three accept a loss plainly. The history must then be linearizable with no write excused. The operator then ends the scars with older values, and the old checks follow. | It is stricter. A `DEL` that counts a refused key is the one excuse, as the guarantees say. |
+| The random seeds | At feature level 9, two in three accept a loss plainly. Scars are then made only in the workload's slots, since 16,384 of them outweigh a simulated node. The scripted scenes make all. The history must be linearizable with no write excused. The operator then ends the scars with older values, and the old checks follow. | It is stricter. A `DEL` that counts a refused key is the one excuse, as the guarantees say. |
 | The simulator's audit of memory | It allows scars in slots that the workload does not use. | A lost head scars every slot of its log. |
 | `destroy_segment` | It also destroys the segment's key directory. | Small clusters had no keepers, so that was lost with the copies. `destroy_replicas` is the old function. |
 | `a_loss_is_accepted_only…` on real processes, and the audit's scenarios with a loss | They pass `--serve-older`. | As in the first row. `after_a_loss_keys_are_refused_until_they_are_restored_or_released` checks the plain form. |

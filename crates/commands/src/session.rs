@@ -9,7 +9,7 @@ use crate::families::functions::Pending;
 use crate::families::listing::Listing;
 use crate::families::transactions::Transaction;
 use crate::jobs::{Reruns, Ticket};
-use crate::pubsub::Subscribed;
+use crate::pubsub::{Publisher, Subscribed};
 use crate::shared::{Config, Shared};
 use crate::table::Command;
 use crate::users::Role;
@@ -24,7 +24,7 @@ use std::sync::Arc;
 pub struct Session {
     pub id: u64,
     pub origin: Origin,
-    pub name: Box<[u8]>,
+    pub(crate) name: Option<Box<Box<[u8]>>>,
     /// The name and the version of the client's library.
     pub library: Option<Box<[Box<[u8]>; 2]>>,
     /// A thin pointer, to keep idle connections small.
@@ -54,8 +54,8 @@ pub struct Session {
     pub trade: Option<Arc<TradeId>>,
     pub watched: Watched,
     pub subscribed: Subscribed,
-    /// Since when a subscription has been waiting for other nodes to know of it.
-    pub subscribing_since: Option<Box<Time>>,
+    /// Its request is waiting for other nodes to know of a subscription.
+    pub subscribing: Option<Box<Subscribing>>,
     /// The last request, if the port has yet to answer it.
     pub inquiry: Option<Box<Inquiry>>,
     /// How far an unfinished `FLUSHALL` has come.
@@ -67,7 +67,7 @@ pub struct Session {
     /// Since when `CLUSTER NEXTMAP` has been waiting.
     pub awaits_map_since: Option<Box<Time>>,
     /// The last that it was told of, if it wants to be told.
-    pub last_failover: Option<Box<u64>>,
+    pub last_failover: Option<u32>,
     /// How many requests it has finished.
     pub requests: u64,
     /// When the front request was first run, if that was in an earlier turn.
@@ -92,6 +92,13 @@ pub struct Origin {
 }
 
 impl Session {
+    pub fn publisher(&self) -> Publisher {
+        Publisher {
+            client: self.origin.client,
+            is_ordered: self.is_ordered,
+        }
+    }
+
     pub fn new(id: u64, origin: Origin, config: &Config) -> Session {
         Session {
             id,
@@ -100,6 +107,11 @@ impl Session {
             role: config.users.is_empty().then_some(Role::Admin),
             ..Session::default()
         }
+    }
+
+    /// What `CLIENT SETNAME` has given, or nothing.
+    pub fn name(&self) -> &[u8] {
+        self.name.as_deref().map_or(&[], |name| name)
     }
 
     /// The name with which it has logged in, or nothing.
@@ -120,4 +132,11 @@ impl Session {
             shared.ended_subscriptions.push(ended);
         }
     }
+}
+
+/// A request that waits for other nodes to hear of subscriptions.
+pub struct Subscribing {
+    pub until: Time,
+    /// Of `CLIENT CATCHUP`.
+    pub ticket: u64,
 }

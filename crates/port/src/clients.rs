@@ -1,5 +1,7 @@
 //! All of a node's client connections, and the loop that serves them.
 
+mod messages;
+
 use crate::connection::{Connection, Context, Step};
 use crate::connections::{Connections, Visible};
 use crate::ended;
@@ -8,8 +10,10 @@ use crate::line::Lane;
 use crate::output::Output;
 use crate::retries::Overtaken;
 use crate::scheduler::Scheduler;
+use crate::scouting;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
+use scatterback_commands::Host;
 use scatterback_commands::User;
 use scatterback_commands::announcing;
 use scatterback_commands::blocking;
@@ -22,16 +26,13 @@ use scatterback_commands::session::{Origin, Session};
 use scatterback_commands::shared::{Census, Config, Shared};
 use scatterback_commands::sweeper::{self, Sweeper};
 use scatterback_commands::trades;
-use scatterback_commands::{Access, Host};
-use scatterback_keyspace::view::LOOKUP_WORK;
-use scatterback_probes::Mark;
-use scatterback_protocol::late::Sighting;
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::door::{Read, Sighting, Visitor};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::message::Heirs;
-use scatterback_protocol::pubsub::PubSubMessage;
 use scatterback_protocol::trade::TradeMessage;
 use scatterback_protocol::{Addr, Clock, Seq, Slot, Time};
-use scatterback_pubsub::{Peers, Scope, Subscribed};
+use scatterback_pubsub::Publisher;
 use scatterback_resp::parser::Parser;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -56,6 +57,8 @@ pub struct Clients {
     unauthenticated_due: Time,
     /// The time of the last call to `serve`.
     now: Time,
+    /// The driver has told of all closes until then.
+    polled_at: Time,
     /// The driver has since done something that calls for another.
     has_news: bool,
     /// The version of the map that sharded subscriptions were last checked against.
@@ -111,6 +114,7 @@ impl Clients {
                 Time(0)
             },
             now: Time(0),
+            polled_at: Time(0),
             has_news: false,
             shards_checked: None,
             moved_shards: BTreeSet::new(),
@@ -152,6 +156,9 @@ impl Clients {
             self.schedule(client);
         }
         for client in self.shared.waiters.take_due(clock.now, host) {
+            self.schedule(client);
+        }
+        while let Some(client) = self.shared.departed.next_lapsed(clock.now) {
             self.schedule(client);
         }
         announcing::go_on(host.log(), &mut self.shared);
@@ -213,12 +220,6 @@ impl Clients {
         jobs::lend(&mut self.shared);
     }
 
-    /// Takes in what another node says about subscribers and messages.
-    pub fn hear(&mut self, from: Addr, message: PubSubMessage, peers: &mut Peers) {
-        self.shared.pubsub.handle(from, message, peers);
-        self.wake_subscribing();
-    }
-
     /// It speaks for the requests that change the cluster's functions.
     pub fn functions(&mut self) -> &mut Messenger {
         &mut self.shared.functions
@@ -228,16 +229,6 @@ impl Clients {
     pub fn hear_of_trades(&mut self, messages: Vec<TradeMessage>, now: Time) {
         self.has_news = true;
         self.shared.trades.hear(messages, now);
-    }
-
-    /// Tells other nodes of this one's subscribers and messages. Returns when to be called again.
-    pub fn tell(&mut self, peers: &mut Peers) -> Time {
-        let wake = self.shared.pubsub.poll(peers);
-        if self.release_delivered() | self.wake_subscribing() | self.shared.trades.tell(peers) {
-            peers.now
-        } else {
-            wake
-        }
     }
 
     /// How long the answered requests took, by command.
@@ -302,7 +293,10 @@ impl Clients {
             if connection.is_in_doubt() {
                 Mark::ReplyAbandoned.hit();
             }
-            connection.is_in_doubt() || connection.session.fence.is_some()
+            // No node sends messages to a dead one.
+            let has_missed = !connection.session.subscribed.is_empty()
+                && !Mutant::DeadNodeKeepsSubscribers.is_on();
+            connection.is_in_doubt() || connection.session.fence.is_some() || has_missed
         });
         self.shared.pubsub.abandon_log();
         self.forget_unsaved();
@@ -334,7 +328,7 @@ impl Clients {
     /// Ends the holds of the writes that waited for departed clients, once those have moved on. Returns when
     /// to be called again.
     fn wake_behind_departed(&mut self, now: Time) -> Time {
-        let mut wake = Time::NEVER;
+        let mut wake = self.shared.departed.next_lapse();
         for client in self.shared.departed.take_waiters() {
             if self.scheduler.held_until(client).is_some() {
                 self.scheduler.schedule(client);
@@ -352,110 +346,6 @@ impl Clients {
             self.update(client, |connection| connection.output.release_saved(log));
         }
         self.shared.pubsub.release_saved(log);
-    }
-
-    /// Releases the replies whose messages have been delivered. Returns whether there were any.
-    fn release_delivered(&mut self) -> bool {
-        let mut has_released = false;
-        while let Some((client, ticket)) = self.shared.pubsub.next_delivered() {
-            self.update(client, |it| it.output.release_delivered(ticket));
-            has_released = true;
-        }
-        has_released
-    }
-
-    /// Runs again the subscriptions that wait, if they may be confirmed now. Returns whether there
-    /// were any.
-    fn wake_subscribing(&mut self) -> bool {
-        if !self.shared.pubsub.take_progress() {
-            return false;
-        }
-        let is_subscribing = |client: &ClientId| {
-            self.connections
-                .get(*client)
-                .is_some_and(|it| it.session.subscribing_since.is_some())
-        };
-        let waiting: Vec<_> = self.scheduler.held().filter(is_subscribing).collect();
-        waiting.iter().for_each(|&client| self.schedule(client));
-        !waiting.is_empty()
-    }
-
-    fn deliver_messages(&mut self) {
-        let (mut work_left, cluster) = (SERVE_WORK, self.shared.pubsub.cluster);
-        while let Some(delivery) = self.shared.pubsub.next_delivery(&mut work_left, self.now) {
-            self.close_missed();
-            self.update(delivery.client, |connection| {
-                let is_too_late = delivery.is_too_late(&connection.session.subscribed);
-                if connection.output.is_flooded() || is_too_late && !connection.session.is_ordered {
-                    connection.abort();
-                } else if !connection.session.quitting {
-                    let (session, reply) = (&connection.session, &mut connection.output.reply);
-                    reply.begin();
-                    if is_too_late {
-                        return delivery.write_miss(reply);
-                    }
-                    let stamp_for = cluster.filter(|_| session.is_ordered);
-                    delivery.write(&session.subscribed, stamp_for, reply);
-                }
-            });
-        }
-        self.close_missed();
-    }
-
-    /// A closed connection is how a subscriber learns that it has missed a message.
-    fn close_missed(&mut self) {
-        if !self.shared.pubsub.has_missed() {
-            return;
-        }
-        let missed = self.shared.pubsub.take_missed();
-        let mut is_doomed = vec![false; self.connections.ids().len()];
-        for (client, scope, name) in self.shared.pubsub.subscriptions().to(&missed) {
-            // The subscription may be a closed connection's, which had the same id.
-            let has_it = |it: &Connection| it.session.subscribed.contains(scope, name);
-            is_doomed[client.0] =
-                is_doomed[client.0] || self.connections.get(client).is_some_and(has_it);
-        }
-        for client in self.connections.ids().filter(|it| is_doomed[it.0]) {
-            self.abort(client);
-        }
-    }
-
-    /// Ends the sharded subscriptions whose slots have left, and says so. Their clients then
-    /// subscribe at the new owner. Without a lease this node cannot know, and ends those that it
-    /// redirects.
-    fn end_moved_shards(&mut self, host: &dyn Host) {
-        let subscriptions = self.shared.pubsub.subscriptions();
-        let version = host.map().map(|map| map.version);
-        if version.is_none() || version != self.shards_checked {
-            self.shards_checked = version;
-            let has_left = |slot: &Slot| matches!(host.access(*slot), Access::Moved(_));
-            self.moved_shards
-                .extend(subscriptions.slots().filter(has_left));
-        }
-        let mut work = 0;
-        while work < SERVE_WORK
-            && let Some(&slot) = self.moved_shards.first()
-        {
-            let Some((client, name)) = self.shared.pubsub.subscriptions().first_in(slot) else {
-                self.moved_shards.pop_first();
-                continue;
-            };
-            work += LOOKUP_WORK + 16 * name.len();
-            let connection = self.connections.get_mut(client);
-            let subscribed = connection.map(|it| &mut it.session.subscribed);
-            let pubsub = &mut self.shared.pubsub;
-            let Some(subscribed) = subscribed.filter(|it| it.contains(Scope::Shard, &name)) else {
-                // It was a closed connection's, which may have had the same id.
-                pubsub.unsubscribe(&mut Subscribed::default(), client, Scope::Shard, &name);
-                continue;
-            };
-            pubsub.unsubscribe(subscribed, client, Scope::Shard, &name);
-            self.update(client, |connection| {
-                let (session, reply) = (&connection.session, &mut connection.output.reply);
-                reply.begin();
-                (session.subscribed).confirm("unsubscribe", Scope::Shard, Some(&name), reply);
-            });
-        }
     }
 
     /// Answers `CLIENT LIST`, `INFO`, `KILL`, `FENCE` or `UNBLOCK`, and returns the work done.
@@ -486,8 +376,12 @@ impl Clients {
         }
         // What the fenced connections have published must not be overtaken either.
         let pubsub = &mut *self.shared.pubsub;
+        let fence = Publisher {
+            client: asker,
+            is_ordered: true,
+        };
         let ticket = (inquiry.action == Action::Fence)
-            .then(|| pubsub.await_delivery(asker, pubsub.last_awaited(), host.log()));
+            .then(|| pubsub.await_delivery(fence, pubsub.last_awaited(), host.log()));
         self.update(asker, |it| {
             inquiry.answer(selected.len(), &lines, &mut it.output.reply);
             if let Some(ticket) = ticket.flatten() {
@@ -611,6 +505,7 @@ impl Clients {
         let before = Visible::of(connection);
         let mut context = Context {
             clock,
+            polled_at: self.polled_at,
             host,
             shared: &mut self.shared,
             arena: &mut self.arena,
@@ -664,7 +559,7 @@ impl Clients {
         }
         if let Some(connection) = self.connections.get_mut(client)
             && connection.session.has_hung_up
-            && let Some(more) = connection.keep_place(work, held, &mut self.shared)
+            && let Some(more) = scouting::keep_place(connection, held, &mut self.shared)
         {
             work += more;
             self.schedule(client);
@@ -682,14 +577,19 @@ impl Clients {
     }
 
     /// Changes a connection in a way that may show that its client has hung up.
-    fn update_presence(&mut self, client: ClientId, change: impl FnOnce(&mut Connection)) {
+    fn update_presence(
+        &mut self,
+        client: ClientId,
+        now: Time,
+        change: impl FnOnce(&mut Connection),
+    ) {
         let has_hung_up = |it: &Self| it.connections.get(client).map(|it| it.session.has_hung_up);
         let before = has_hung_up(self);
         self.update(client, change);
         if has_hung_up(self) != before {
             self.has_news = true;
             self.shared.waiters.remove(client);
-            self.shared.departed.join(client, self.now);
+            self.shared.departed.join(client, now);
             self.schedule(client);
         }
     }
@@ -713,9 +613,9 @@ impl Clients {
         let Some(connection) = self.connections.get_mut(client) else {
             return false;
         };
-        let (before, had_room) = (Visible::of(connection), connection.output.has_room());
+        let (before, had_room) = (Visible::of(connection), connection.has_room());
         change(connection);
-        let got_room = !had_room && connection.output.has_room();
+        let got_room = !had_room && connection.has_room();
         if got_room {
             self.scheduler.schedule(client);
         }
@@ -782,6 +682,12 @@ impl ClientPort for Clients {
         }
     }
 
+    fn date_connection(&mut self, client: ClientId, after: Time) {
+        if let Some(connection) = self.connections.get_mut(client) {
+            connection.door.visitor = Visitor::new(after);
+        }
+    }
+
     fn awaits_login(&self, client: ClientId) -> bool {
         (self.connections.get(client)).is_some_and(|it| {
             it.session.role.is_none() && it.session.login_wait != LoginWait::Right
@@ -789,6 +695,10 @@ impl ClientPort for Clients {
     }
 
     fn receive(&mut self, client: ClientId, bytes: &[u8]) {
+        self.receive_dated(client, bytes, Read::at_once(bytes.len(), self.polled_at));
+    }
+
+    fn receive_dated(&mut self, client: ClientId, bytes: &[u8], read: Read) {
         self.has_news = true;
         self.shared.stats.input_bytes += bytes.len() as u64;
         if self
@@ -796,8 +706,7 @@ impl ClientPort for Clients {
             .get(client)
             .is_some_and(|connection| !connection.session.quitting)
         {
-            let polled_at = self.now;
-            self.update(client, |connection| connection.receive(bytes, polled_at));
+            self.update(client, |connection| connection.receive(bytes, read));
             // A blocked request that ran now could pass those that are ahead of it in line.
             if !self.shared.waiters.has(client) || self.scheduler.held_until(client).is_some() {
                 self.scheduler.end_hold(client);
@@ -813,9 +722,19 @@ impl ClientPort for Clients {
         (self.connections.get(client)).is_some_and(|it| it.wants_look(self.now))
     }
 
-    fn observe(&mut self, client: ClientId, now: Time, sighting: Sighting) {
-        let times = (self.now, now);
-        self.update_presence(client, |it| it.observe(times, sighting));
+    fn observe(&mut self, client: ClientId, now: Time, sighting: Sighting, told_until: Time) {
+        let mut is_decided = false;
+        self.update_presence(client, now, |it| {
+            is_decided = it.observe(now, sighting, told_until)
+        });
+        if is_decided {
+            self.has_news = true;
+            self.schedule(client);
+        }
+    }
+
+    fn note_poll(&mut self, at: Time) {
+        self.polled_at = at;
     }
 
     fn date_hang_up(&mut self, client: ClientId, at: Time) {
@@ -827,17 +746,14 @@ impl ClientPort for Clients {
         self.has_news |= self.shared.departed.has_moved();
     }
 
-    fn note_neglect(&mut self, client: ClientId, since: Time) {
-        self.update(client, |it| it.sender.note_neglect(since));
-    }
-
-    fn wants_no_replies(&self, client: ClientId) -> bool {
-        (self.connections.get(client)).is_some_and(Connection::wants_no_replies)
+    /// A proxy resets a link in order to stop its requests.
+    fn runs_after_reset(&self, client: ClientId) -> bool {
+        (self.connections.get(client)).is_some_and(|it| !it.session.no_hold)
     }
 
     fn end_input(&mut self, client: ClientId) {
-        let now = self.now;
-        self.update_presence(client, |it| it.end_input(now));
+        let (now, polled_at) = (self.now.max(self.polled_at), self.polled_at);
+        self.update_presence(client, now, |it| it.end_input(now, polled_at));
         self.has_news = true;
         self.schedule(client);
     }

@@ -5,6 +5,8 @@ listed_enum! {
     Mark {
         DuplicateAnswered,
         ExpiredOnAccess,
+        EraBegun,
+        OutOfStepWithJuror,
         PatchAppended,
         PatchApplied,
         CompositeFolded,
@@ -85,6 +87,9 @@ listed_enum! {
         CommitUndone,
         PublishedToAllNodes,
         RepeatedMessageDropped,
+        BatchSentAgain,
+        WitnessesStoodIn,
+        MessageSentFromReceipt,
         Outage,
         ExitProven,
         SuspectWasAlive,

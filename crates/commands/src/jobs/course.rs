@@ -4,6 +4,7 @@ use super::run::{Brief, Output, Report, Setting};
 use super::task::{Task, Words};
 use super::{Jobs, Ticket, reruns};
 use crate::commit::{Commit, Progress};
+use crate::departed::Wanted;
 use crate::host::{Access, Host, Writes};
 use crate::outcome::{Cause, Outcome, Stop, refused, too_large};
 use crate::receipts::{self, RequestId};
@@ -327,7 +328,7 @@ impl Job {
             return outcome;
         };
         if self.is_behind_departed {
-            request.await_turn(Some(slot))?;
+            request.await_turn(Wanted::Slot(slot))?;
         }
         // It goes by this turn's time to its end, so a pause must show now (rule: clocks-are-outvoted).
         if self.slot.is_some() && !request.session.freshness.confirm_beforehand(request.host) {

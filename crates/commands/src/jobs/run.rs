@@ -15,6 +15,7 @@ use crate::written::{Named, dating};
 use bumpalo::Bump;
 use scatterback_keyspace::loan::{CALLED_IN, Loan};
 use scatterback_keyspace::plan::{Plan, Sizes};
+use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::{FeatureLevel, Seq, Slot};
 use scatterback_workers::{self as workers, Borrower, Halt};
 use std::time::Duration;
@@ -55,9 +56,11 @@ pub struct Setting {
     role: Role,
     first_sent_ms: Option<u64>,
     is_map_behind: bool,
+    is_ordered: bool,
     may_tie: bool,
     may_chunk: bool,
     level: FeatureLevel,
+    calendar: Calendar,
     resp3: bool,
 }
 
@@ -102,9 +105,11 @@ impl Setting {
             role: call.role,
             first_sent_ms: call.first_sent_ms,
             is_map_behind: call.is_map_behind,
+            is_ordered: call.is_ordered,
             may_tie: call.keys.may_tie,
             may_chunk: call.keys.may_chunk,
             level: call.keys.level,
+            calendar: call.keys.calendar,
             resp3: call.reply.resp3,
         }
     }
@@ -118,6 +123,7 @@ impl Brief {
         let mut keys = View::on_loan(self.loan, slot, self.final_above, wall_ms, seed, &arena);
         (keys.may_tie, keys.bytes_max) = (setting.may_tie, self.bytes_max);
         (keys.may_chunk, keys.level) = (setting.may_chunk, setting.level);
+        keys.calendar = setting.calendar;
         let mut reply = Reply::of_at_most(self.reply_bytes_max);
         reply.resp3 = setting.resp3;
         let (mut stats, mut named) = (Stats::default(), Named::default());
@@ -138,6 +144,7 @@ impl Brief {
             publications: Vec::new(),
             is_repeated: false,
             is_map_behind: setting.is_map_behind,
+            is_ordered: setting.is_ordered,
             pubsub: Reach::Borrowed(&self.pubsub),
             scripts: Reach::Borrowed(&self.scripts),
             sandbox: &mut sandbox,

@@ -7,7 +7,7 @@
 use scatterback_format::directory::Runs;
 use scatterback_format::scar::Scar;
 use scatterback_log::{Log, scar_key};
-use scatterback_probes::{Mark, Mutant};
+use scatterback_probes::{Mark, Mutant, is_slot_unused};
 use scatterback_protocol::losses::Losses;
 use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{AssignmentId, LogId, SegmentId, Seq, Slot, SlotRange};
@@ -39,7 +39,7 @@ impl LostPart<'_> {
     pub fn scars(&self, slots: &[(SlotRange, AssignmentId)], losses: &Losses) -> Vec<u8> {
         let (mut entries, (log, part)) = (Vec::new(), self.name);
         for &(slots, epoch) in slots {
-            for slot in slots.iter() {
+            for slot in slots.iter().filter(|it| !is_slot_unused(it.index())) {
                 let (first, last) = (slot, slot);
                 let select = |runs: &Runs| runs.select(&[SlotRange { first, last }]);
                 let mut scar = Scar {

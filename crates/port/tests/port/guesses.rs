@@ -53,7 +53,7 @@ fn a_guessers_neighbour_logs_in_well_within_the_manuals_timeout() {
 fn a_guesser_that_hangs_up_learns_nothing_and_holds_up_no_write() {
     let mut rig = after_guesses();
     rig.send(2, "AUTH secret;SET k guesser");
-    rig.hang_up(2, 0, true);
+    rig.hang_up(2, true);
     assert_eq!(rig.ask("SET k user"), "+OK");
     assert!(rig.read(2).starts_with("-ERR too many wrong passwords"));
     assert!(rig.is_closed(2));

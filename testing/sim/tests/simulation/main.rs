@@ -3,6 +3,7 @@
 
 mod bystanders;
 mod calm;
+mod clock_stage;
 mod clock_steps;
 mod clocks;
 mod commits;
@@ -36,6 +37,7 @@ mod late;
 mod limits;
 mod losses;
 mod messages;
+mod messages_kept;
 mod mutants;
 mod old_stores;
 mod on_demand;
@@ -57,6 +59,7 @@ mod scars;
 mod second_ends;
 mod slow_links;
 mod stage;
+mod steady_time;
 mod stranded;
 mod torn;
 mod trade_limits;

@@ -82,6 +82,8 @@ pub fn scarred_slot_changes_hands(world: &mut World) {
         "SET @changed 7; DEL @created @payer; GET @changed",
         "7",
     );
+    // Any tombstone is kept for a minute.
+    world.run_for(SECOND * 70);
     let check = |world: &mut World| {
         at_owner(world, subject, "GET @payee", "-TORN");
         at_owner(world, subject, "GET @deleted", "-TORN");

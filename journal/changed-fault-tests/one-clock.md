@@ -1,0 +1,15 @@
+# Tests that the steady time changed
+
+[Keys now expire by the steady time](../one-clock.md), and at feature level 8 still by the wall clocks. No limit, wait or seed of a scene changed.
+
+| test | change | why |
+|---|---|---|
+| all of `clocks.rs` and `clock_steps.rs` | Each plays its twelve seeds at level 9, and three more at level 8. Their filters match the messages of both. The mutants of level 8 are hunted at that level. | Both mechanisms run in this release. |
+| `a_minority_of_clocks_that_returns_first_does_not_set_the_time`, `machines_that_are_gone_for_good_do_not_stop_expiry`, `a_node_without_the_time_serves_what_does_not_depend_on_it`, and the scenes on `only_wrong_clocks_are_left` | At level 9 the machines, and the coordinators', lose power where their processes were killed. | These need a cluster without a time, and a crash no longer causes that. The crash is now `a_minority_of_the_machines_carries_the_time_through_a_restart`. |
+| `a_minority_of_clocks_expires_nothing_however_long_it_is_alone` | After five minutes at level 9, a lifetime must be accepted where it had to be refused, and `status` may name clocks. The key must still be alive. | The time goes on from the stored one once the missing machines are given up. |
+| `the_step_is_followed_once_an_operator_vouches_for_its_time` | At level 9 the key must survive `accept-time`, where it had to expire. | That command shortens no lifetime. `a_pause_that_every_machine_hides_counts_once_an_operator_says_that_it_has_elapsed` has the other form. |
+| `key_expires_and_its_next_master_has_a_slower_clock`, `key_expires_while_writes_are_refused_and_the_clocks_go_back`, `all_clocks_but_one_run_ahead_while_writes_are_refused`, `keys_expire_again_after_the_watermark_has_run_into_the_future` | They run unchanged, with all twelve seeds, but at level 8. | They expire a key by setting wall clocks. At level 9, `no_key_comes_back_when_the_steady_time_goes_back` catches the mutants of the first two. |
+| `known_bug_a_long_step_back_leaves_the_time_behind` | It was a unit test of level 8's panel. It is now the script `a_long_step_back_and_its_return_change_no_lifetime_and_need_no_word`. | The bug stays at level 8. |
+| eight other expected failures | Turned round at level 9. Two lose their controls, which only showed that nothing else made them fail. | Fixed. |
+| the check for early expiry | At level 9 it excuses no error of a wall clock and no hidden pause, unless an era has begun after a reboot. In a cluster that reaches level 9 it now excuses the crystals' drift over the lifetime and two heartbeats, 750 millionths, and 2 ms where it was 1. | Lifetimes run by the crystals, which drift in the simulator while its wall clocks do not. |
+| a process's monotonic clock | It runs on when the process restarts, until its machine loses power. The dice are drawn as before. | A real one does. |
