@@ -730,3 +730,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## The dates of writes
 
 - [dated-writes.md](changed-fault-tests/dated-writes.md)
+
+## Refusals after a loss
+
+- [scars.md](changed-fault-tests/scars.md)

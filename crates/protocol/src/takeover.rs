@@ -40,7 +40,7 @@ pub struct Manifest {
     pub backups: Vec<Addr>,
     #[n(1)]
     pub segments: Vec<LocatedSegment>,
-    /// An operator has accepted the loss of some of the log's segments, or of its end.
+    /// An operator has given up some of the log's segments, or its end, and wants older values served.
     #[cbor(n(2), default)]
     pub has_gap: bool,
     /// The highest number that the log had with the first end that was recorded. New owners number
@@ -50,6 +50,10 @@ pub struct Manifest {
     /// As in [`crate::segment::Digest`].
     #[n(4)]
     pub date_watermark: Option<crate::stamp::Dates>,
+    /// The parts that an operator has given up, and whose keys are to stay refused. Such segments are
+    /// still listed, without holders. There are none below feature level 9.
+    #[cbor(n(5), default)]
+    pub scarred: Vec<SegmentId>,
 }
 
 impl Manifest {

@@ -11,7 +11,8 @@
 //! [`jury`] adds a head's spares to both, and has leases of two lengths.
 //!
 //! [`late`] does the same for the writes of clients that have closed, and [`commits`] for a request
-//! whose writes take several records. [`instants`] shows that a snapshot is of one instant.
+//! whose writes take several records. [`instants`] shows that a snapshot is of one instant, and [`scars`] that
+//! an accepted loss changes no answer.
 
 pub mod clocks;
 pub mod commits;
@@ -24,6 +25,7 @@ pub mod leases;
 pub mod messages;
 pub mod quorum;
 pub mod recording;
+pub mod scars;
 pub mod steady;
 pub mod trades;
 pub mod waiters;

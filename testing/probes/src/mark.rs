@@ -100,6 +100,7 @@ listed_enum! {
         EndCopied,
         SourceRepaired,
         LossAccepted,
+        ScarMade,
         KeyFetchedOnDemand,
         KeyMayBeLost,
         DirectoryMerged,
