@@ -345,7 +345,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "a disk that keeps failing counts")]
-    fn known_bug_a_disk_that_fails_one_sync_in_a_hundred_counts_as_a_copy() {
+    fn limit_a_disk_that_fails_one_sync_in_a_hundred_counts_as_a_copy() {
         let syncs = std::cell::Cell::new(0);
         let every_hundredth = |op: &DiskOp| {
             let sync = matches!(op, DiskOp::Sync(_)).then(|| syncs.replace(syncs.get() + 1));

@@ -33,6 +33,7 @@ mod prices;
 mod repeats;
 mod rig;
 mod saving;
+mod scars;
 mod scripts;
 mod slowlog;
 mod snapshots;

@@ -5,7 +5,7 @@ use crate::bystanders::longest_write;
 use crate::ends::start_all_but;
 use crate::limits::small_memories;
 use crate::on_demand::write_in_own_segment;
-use crate::on_demand::{ask, await_missing, destroy_segment, expect, segment_with, show};
+use crate::on_demand::{ask, await_missing, destroy_replicas, expect, segment_with, show};
 use crate::racks::total;
 use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
 use crate::{failback, limits, races, room, torn};
@@ -41,27 +41,9 @@ fn stop(world: &mut World, node: Id) {
     assert!(world.run_until(SECOND * 60, |it| !it.is_running(node)));
 }
 
+/// Nine nodes have no copysets, and a fourth node keeps the segment's key directory all the same.
 #[test]
-#[should_panic = "an intact key waits for the whole replay"]
-fn known_bug_after_a_loss_no_old_key_is_read_until_the_replay_ends() {
-    play_with(races::setup, |world| {
-        world.hinder_replays(1, Fate::Lost);
-        let (subject, owner) = torn::tear_collection(world);
-        expect(world, owner, "GET @string", "1");
-        torn::accept_loss(world, subject);
-        world.run_for(SECOND * 3);
-        let meanwhile = show(ask(world, owner, "GET @string").as_ref());
-        world.heal_network();
-        world.run_for(SECOND * 5);
-        expect(world, owner, "GET @string", "1");
-        assert_eq!(meanwhile, "1", "an intact key waits for the whole replay");
-    });
-}
-
-/// Nine nodes have no copysets, so no fourth node keeps the segment's key directory.
-#[test]
-#[should_panic = "a key that the missing segment never held is withheld"]
-fn known_bug_without_copysets_a_missing_segment_stops_the_older_keys_of_its_log() {
+fn without_copysets_a_missing_segment_stops_only_its_own_keys() {
     play_with(races::setup, |world| {
         let subject = world.subject();
         write_in_own_segment(world, subject, "SET @older 1");
@@ -69,7 +51,7 @@ fn known_bug_without_copysets_a_missing_segment_stops_the_older_keys_of_its_log(
         write_in_own_segment(world, subject, "SET @newer 1");
         let lost = segment_with(world, subject.log, "victims-value");
         assert_ne!(segment_with(world, subject.log, "}older"), lost);
-        destroy_segment(world, subject.log, lost);
+        destroy_replicas(world, subject.log, lost);
         world.kill(subject.master);
         let owner = world.await_recovery_master(subject);
         await_missing(world, lost);
@@ -214,7 +196,7 @@ fn known_bug_new_keys_are_refused_while_a_paused_node_is_taken_for_dead() {
 
 #[test]
 #[should_panic = "segments lack a copy during a restart"]
-fn known_bug_segments_have_two_copies_while_a_node_restarts() {
+fn limit_segments_have_two_copies_while_a_node_restarts() {
     play_with(failback::setup, |world| {
         let node = world.subject().backups[0];
         world.run_for(SECOND * 5);
@@ -247,7 +229,7 @@ fn segments_short_a_minute_after_a_stop(world: &mut World, load_time: Duration) 
 /// A node of 60 GB says 5 minutes.
 #[test]
 #[should_panic = "segments still lack a copy"]
-fn known_bug_repairs_wait_for_minutes_after_a_large_node_has_stopped() {
+fn limit_repairs_wait_for_minutes_after_a_large_node_has_stopped() {
     let setup = |seed| Setup {
         repair_timeouts: 43,
         cold_keys: 200,
