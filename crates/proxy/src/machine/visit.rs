@@ -225,7 +225,7 @@ impl Visit {
             it.seen = Time::NEVER;
         }
         if !clock.covers(dates.date) {
-            return self.undated_stamp(it, writer, master, now);
+            return self.undated_stamp(it, writer, (master, clock.is_known()), now);
         }
         it.undated = None;
         Stamp {
@@ -244,11 +244,19 @@ impl Visit {
         }
     }
 
-    /// For a cluster below feature level 9.
+    /// For a write from when the cluster had no clock, as below feature level 9. Once it `has_dates`, none may
+    /// undo a newer one, so what its master may have forgotten always counts.
     #[cold]
-    fn undated_stamp(&self, it: &mut Stamping, writer: u64, clock: &LinkClock, now: Time) -> Stamp {
+    fn undated_stamp(
+        &self,
+        it: &mut Stamping,
+        writer: u64,
+        (clock, has_dates): (&LinkClock, bool),
+        now: Time,
+    ) -> Stamp {
         let undated = match self.hang_up.get() {
             None => Undated::Open,
+            Some(_) if has_dates => Undated::Closed,
             Some(_) if self.has_left_at_once(it.dates) || !self.may_have_closed() => {
                 Undated::ClosedAtOnce
             }

@@ -14,6 +14,8 @@ const WRITES_MAX: usize = 48;
 pub(super) struct Ledger {
     pub keys: Vec<Key>,
     pub writes: Vec<Write>,
+    /// When each proxy has learnt the cluster's clock.
+    pub dated_from: BTreeMap<usize, Time>,
     /// The key that each application now writes in each slot. Without one, all share it.
     current: BTreeMap<(Option<usize>, Slot), usize>,
 }
@@ -114,13 +116,19 @@ impl Ledger {
             let keys = [write.key].into_iter().chain(write.far_key);
             let mut others = keys.flat_map(|it| &orders[it]).map(|&it| &self.writes[it]);
             let is_excused = write.end != End::Open
-                && (!has_dates || others.any(|it| it.may_be_rival_of(write, leeway)));
+                && (!has_dates
+                    || !self.was_dated(write.proxy, write.sent)
+                    || others.any(|it| it.may_be_rival_of(write, leeway)));
             if write.answer == Answer::Late && !is_excused {
                 Promise::Recovery.fail(format!(
                     "write {number} is left out for no later one (rule: no-late-writes): {write:?}"
                 ));
             }
         }
+    }
+
+    fn was_dated(&self, proxy: usize, at: Time) -> bool {
+        self.dated_from.get(&proxy).is_some_and(|&it| it < at)
     }
 
     /// The write `ahead` has run before the one `behind`.
@@ -144,6 +152,13 @@ impl Ledger {
             () if newer.connection == older.connection => is_settled.then_some("its connection's"),
             () if is_in_one_line && is_settled && newer.sent > closed => Some("its proxy's"),
             () if newer.sent < closed + leeway => None,
+            // Without dates, a master that has forgotten the overwrite lets such an addition run.
+            () if older.end == End::ClosedAtOnce
+                && !older.replaces
+                && !self.was_dated(older.proxy, older.answered) =>
+            {
+                None
+            }
             () => (newer.replaces || older.replaces).then_some("another client's"),
         };
         if let Some(whose) = broken {

@@ -231,6 +231,7 @@ impl Proxy {
         }
         around.ask_clock();
         if around.clock.is_known() {
+            ledger.dated_from.entry(self.index).or_insert(now);
             self.wariness = (self.wariness).max(around.clock.at(now) - around.clock.warily_at(now));
         }
         while let Some(ring) = around.next_due() {
