@@ -256,7 +256,9 @@ impl SteadyTime {
         if let Some(guess) = guess {
             if self.doubt.is_some() && !middle.contains(offset) {
                 offset = guess;
-            } else if (is_over || tally.silent == 0) && self.panel.is_newer_than(self.nudged_at) {
+            } else if (is_over || self.panel.is_complete())
+                && self.panel.is_newer_than(self.nudged_at)
+            {
                 let passed = now - std::mem::replace(&mut self.nudged_at, now);
                 offset = nudge(offset, guess, passed.min(self.timing.heartbeat()));
             }

@@ -1,4 +1,4 @@
-//! Whom a node asks for the steady time, and when. A round has at most nine questions, however large the cluster is.
+//! Whom a node asks for the steady time, and when. A round has eleven questions, however large the cluster is.
 
 use super::PRECISE;
 use scatterback_protocol::machine::Outbox;
@@ -10,6 +10,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 const SEATS: usize = 8;
+/// Questions that leave together delay each other, and not alike each way. So this many seats are then asked again, one
+/// at a time.
+const SECOND_QUESTIONS: usize = 3;
+/// Crystals drift no slower where the failure timeout is long.
+const BETWEEN_ROUNDS_MAX: Duration = Duration::from_millis(800);
 /// New seats cost connections, so a node that is sure of the time draws them only after so many bad rounds in a row.
 const BAD_ROUNDS_MAX: u32 = 3;
 
@@ -24,6 +29,10 @@ pub struct Panel {
     /// None if a new round is due.
     round_began: Option<Time>,
     retry_at: Time,
+    /// How many of those are left in this round, how many were ever asked, and the seat that owes an answer to one.
+    seconds_left: usize,
+    seconds_asked: usize,
+    awaited: Option<LogId>,
     has_news: bool,
 }
 
@@ -51,6 +60,9 @@ impl Panel {
             bad_rounds: 0,
             round_began: None,
             retry_at: Time(0),
+            seconds_left: 0,
+            seconds_asked: 0,
+            awaited: None,
             has_news: false,
         }
     }
@@ -67,7 +79,16 @@ impl Panel {
     }
 
     pub fn is_round_over(&self, now: Time) -> bool {
-        (self.round_began).is_some_and(|it| now >= it + self.timing.heartbeat())
+        self.round_began.is_some() && now >= self.round_ends_at()
+    }
+
+    fn round_ends_at(&self) -> Time {
+        let most = if self.is_complete() {
+            BETWEEN_ROUNDS_MAX
+        } else {
+            Duration::MAX
+        };
+        self.round_began.unwrap_or_default() + self.timing.heartbeat().min(most)
     }
 
     pub fn round_age(&self, now: Time) -> Duration {
@@ -76,6 +97,11 @@ impl Panel {
 
     pub fn is_newer_than(&self, time: Time) -> bool {
         self.round_began >= Some(time)
+    }
+
+    /// Whether no more answers are to come in this round.
+    pub fn is_complete(&self) -> bool {
+        self.seconds_left == 0 && self.awaited.is_none()
     }
 
     pub fn take_news(&mut self) -> bool {
@@ -91,6 +117,7 @@ impl Panel {
             && let Some(seat) = self.seats.get_mut(&answer.log)
         {
             self.has_news = true;
+            self.awaited.take_if(|it| *it == answer.log);
             let Some(time) = answer.time else {
                 return seat.said = Said::NoTime;
             };
@@ -139,12 +166,14 @@ impl Panel {
         let is_new = is_over || self.round_began.is_none();
         if is_new {
             (self.round_began, self.retry_at) = (Some(now), now + self.timing.retry());
+            (self.seconds_left, self.awaited) = (SECOND_QUESTIONS, None);
             for seat in self.seats.values_mut() {
                 (seat.said, seat.is_due) = (Said::Nothing, true);
             }
         }
-        let ends_at = self.round_began.expect("one has begun") + self.timing.heartbeat();
+        let ends_at = self.round_ends_at();
         if !is_new && !is_in_doubt {
+            self.ask_again(question, out);
             return ends_at;
         }
         let wanted = Some((map.version, founder));
@@ -166,6 +195,23 @@ impl Panel {
             true if self.has_news => now,
             true => ends_at.min(self.retry_at),
             false => ends_at,
+        }
+    }
+
+    fn ask_again(&mut self, question: Question, out: &mut Outbox) {
+        if self.seconds_left > 0
+            && self.awaited.is_none()
+            && !self
+                .seats
+                .values()
+                .any(|it| matches!(it.said, Said::Nothing))
+            && let Some(place) = self.seconds_asked.checked_rem(self.seats.len())
+            && let Some((&log, seat)) = self.seats.iter().nth(place)
+        {
+            (self.seconds_left, self.seconds_asked) =
+                (self.seconds_left - 1, self.seconds_asked + 1);
+            self.awaited = Some(log);
+            out.send(seat.addr, ToNode::AskSteadyTime(question));
         }
     }
 

@@ -238,11 +238,11 @@ fn a_thousand_nodes_learn_the_time_at_once_and_then_ask_only_their_panels() {
     let mut cluster = Cluster::new(1000, LAN, 1);
     cluster.run(700 * MS);
     assert!(cluster.are_all_sure() && cluster.spread() < 2 * MS);
-    assert!(cluster.messages.len() < 1000 * 50);
+    assert!(cluster.messages.len() < 1000 * 60);
     cluster.run(SECOND);
     let before = cluster.messages.len();
     cluster.run(4 * SECOND);
-    assert!(cluster.messages.len() - before <= 1000 * 5 * 17);
+    assert!(cluster.messages.len() - before <= 1000 * 5 * 23);
 }
 
 #[test]
