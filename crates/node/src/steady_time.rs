@@ -136,6 +136,7 @@ impl SteadyTime {
     pub fn heard_juror(&mut self, juror: Addr, asked_at: Option<Time>, reading: Time, now: Time) {
         if !self.jurors.keeps_step(juror, asked_at, reading, now) && !Mutant::IgnoreJurors.is_on() {
             Mark::OutOfStepWithJuror.hit();
+            tracing::debug!(%juror, "its clock or this one has stood still, leapt or restarted");
             self.doubt(now);
         }
     }
@@ -201,6 +202,7 @@ impl SteadyTime {
             self.clock = (era.founder == me).then(|| SteadyClock::new(era.offset));
             (self.doubt, self.shown_ms, self.sure_since) = (None, 0, now);
             self.doubt(now);
+            self.show(now);
             for question in std::mem::take(&mut self.early) {
                 self.asked(question, me, now, out);
             }
