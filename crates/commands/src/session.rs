@@ -24,7 +24,7 @@ use std::sync::Arc;
 pub struct Session {
     pub id: u64,
     pub origin: Origin,
-    pub name: Box<[u8]>,
+    pub(crate) name: Option<Box<Box<[u8]>>>,
     /// The name and the version of the client's library.
     pub library: Option<Box<[Box<[u8]>; 2]>>,
     /// A thin pointer, to keep idle connections small.
@@ -67,7 +67,7 @@ pub struct Session {
     /// Since when `CLUSTER NEXTMAP` has been waiting.
     pub awaits_map_since: Option<Box<Time>>,
     /// The last that it was told of, if it wants to be told.
-    pub last_failover: Option<Box<u64>>,
+    pub last_failover: Option<u32>,
     /// How many requests it has finished.
     pub requests: u64,
     /// When the front request was first run, if that was in an earlier turn.
@@ -107,6 +107,11 @@ impl Session {
             role: config.users.is_empty().then_some(Role::Admin),
             ..Session::default()
         }
+    }
+
+    /// What `CLIENT SETNAME` has given, or nothing.
+    pub fn name(&self) -> &[u8] {
+        self.name.as_deref().map_or(&[], |name| name)
     }
 
     /// The name with which it has logged in, or nothing.

@@ -461,7 +461,7 @@ fn a_trade_whose_client_has_given_up_ends_once_another_request_waits_for_it() {
     let script = "redis.call('INCR', 'a') redis.call('INCR', 'b') while true do end";
     receive(rig, 0, &format!("{ACROSS} CALL EVAL SCRIPT 2 a b"), script);
     rig.wait_ms(1000);
-    rig.hang_up(0, 1000, false);
+    rig.hang_up(0, false);
     rig.clients.end_input(ClientId(0));
     rig.wait_ms(1000);
     assert_eq!(rig.clients.stats().jobs, 1);
@@ -484,7 +484,7 @@ fn a_proxys_abandoned_script_is_ended_only_by_a_write_to_its_own_keys() {
             "redis.call('INCR', 'a') while true do end",
         );
         rig.wait_ms(1000);
-        rig.hang_up(0, 1000, false);
+        rig.hang_up(0, false);
         rig.clients.end_input(ClientId(0));
         rig.send(1, "INCR {a}other");
         assert_eq!(reply_within(rig, 1, 500), ":1");
@@ -501,7 +501,7 @@ fn a_trade_ends_a_proxys_abandoned_script() {
     let endless = "redis.call('INCR', 'a') while true do end";
     receive(rig, 0, "EVAL SCRIPT 1 a", endless);
     rig.wait_ms(1000);
-    rig.hang_up(0, 1000, false);
+    rig.hang_up(0, false);
     rig.clients.end_input(ClientId(0));
     rig.send(1, &format!("{ACROSS} CALL MSET a 1 b 1"));
     let reply = reply_within(rig, 1, 500);
