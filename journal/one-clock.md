@@ -30,6 +30,8 @@ The *steady time* is a machine's `CLOCK_MONOTONIC_RAW`, plus the time that it wa
 | | **The coordinator, by one pace.** | Chosen. No wall clock is in the nodes' messages. |
 | How far does a node move towards its guess? | Half way (built). | With 100 nodes on quick links the widest spread was 306 µs. |
 | | **All the way.** | 191 µs. Where only answers are 2 ms late it is worse, 2.0 ms against 1.7. |
+| How are the seats asked? | All at once (built, c969ee76). | The questions delay each other unevenly. On eight real nodes the median spread was 285 µs. |
+| | **And then three again, one at a time.** | 102 µs, for 22 messages in a round where there were 16. |
 | What do the jurors say? | Their steady time. | Their thread does not have it, and expiry would wait for a round trip. |
 | | **Their own clocks, as before.** | Chosen. Reads pay nothing new. |
 | What about a crystal that is far off? | Learn its rate. | Two hidden pauses in a row would then make a sound clock run fast (argued). |
@@ -41,7 +43,32 @@ The *steady time* is a machine's `CLOCK_MONOTONIC_RAW`, plus the time that it wa
 
 ## How close the clocks are
 
-The table is printed by `no_two_clocks_differ_by_as_much_as_a_write_takes_on_those_links`.
+A newer write can count at once only if no two clocks differ by as much as it takes to confirm a write. All figures are in µs.
+
+**Real processes.** Five nodes and three followers shared three cores of a busy machine, in a development build, with disks in memory. [`errors.rs`](../crates/uptime/examples/errors.rs) took 60 samples of the widest gap. The kernel had no `netem`, so a relay delayed each connection.
+All had one crystal, so these leave out drift.
+
+| links | nodes, median and worst | with the doors | a door's own bound, median | the quickest write |
+|---|---|---|---|---|
+| loopback | 61, 138 | 92, 193 | 122 | 401 |
+| the same, with the cores full of writes | 198, 518 | 239, 764 | 577 | 1,189 |
+| 1 ms each way | 92, 175 | 136, 353 | 1,317 | 4,970 |
+| and up to 2 ms of jitter | 197, 475 | 475, 779 | 2,085 | 7,029 |
+| 2 ms, one way only | 1,141, 1,249 | 1,165, 1,405 | 1,263 | 6,930 |
+| 5 ms, and up to 1 ms of jitter | 185, 325 | 321, 722 | 5,893 | 22,463 |
+
+**Simulated links.** These run the real code with crystals of ±50 millionths, and one message in a hundred up to a second late. Each is the widest gap in a minute, and `no_two_clocks_differ_by_as_much_as_a_write_takes_on_those_links` prints them. A write is two round trips, with no sync.
+
+| links | 5 nodes | 100 nodes | ten doors of those | a write |
+|---|---|---|---|---|
+| 50 to 100 µs | 112 | 197 | 133 | 300 |
+| 0.5 to 0.6 ms | 115 | 204 | 135 | 2,200 |
+| 0.5 to 2.5 ms | 604 | 798 | 1,123 | 6,000 |
+| 2 ms more in one direction | 2,100 | 2,810 | 2,532 | 4,500 |
+| 2 ms more for every answer | 1,098 | 1,828 | 1,181 | 4,500 |
+| 5 to 6 ms | 427 | 546 | 779 | 22,000 |
+
+So the gap stays below a write everywhere, but by less than twice on the quickest links and on the most uneven. Two events that are closer than that, such as a close and another door's next write, have no certain order.
 
 ## What stays impossible
 
@@ -58,11 +85,14 @@ So the wall clocks decide, but only as a majority of all machines, only if fewer
 
 **One cost is new.** A stored deadline does not say whether it was given as a date. When the calendar steps, `EXPIRETIME` moves with it. A bit in each deadline would mend that, but every index of deadlines would need two orders. `accept-time --elapsed` serves the one case in which the old dates are the right ones.
 
+If most crystals are wrong by over 500 millionths, the pace cannot keep up. Fast ones then step the calendar back now and then, and slow ones leave it behind until `accept-time`. ntpd has the same limit.
+
 ## Wrong guesses
 
 - **A founder was assumed to be heard.** An old test loses one node's answers. When that was the founder, no other node ever learnt the time, and the coordinator saw no need to act. It now hands the time to another node after 0.4 s.
 - **Fixed panels were assumed to converge.** Twelve nodes on four machines drifted apart, since each group was a majority in its own panels. Now all hear the same node of a machine, and a node draws new seats after three rounds of disagreement.
 - **One answer with a time was assumed to do** once the silent were given up. The model found a joining node that took a wrong clock's. It now does only if most machines lack the time.
+- **A round was a heartbeat,** like every timer. With a failure timeout of 5 s that is 11 s, and nodes stayed 385 µs apart. Crystals do not know the timeout, so a complete round is now followed by the next within 0.8 s.
 - **Every era after a restart waited for the standbys,** which kept the 0.8 s in a cluster that had only just been created. A carrier that agrees with the wall clocks needs no further witness.
 
 ## What can go
