@@ -23,7 +23,7 @@ A table into which a script itself assigns holes may still have another length t
 
 ## What is open
 
-Closed clients are counted for some turns after a mass hang-up (`known_bug_subscribers_are_counted_for_some_turns_after_many_have_closed`). No fix was built for that.
+Closed clients are counted for some turns after a mass hang-up (`limit_subscribers_are_counted_for_some_turns_after_many_have_closed`). No fix was built for that.
 The [count of patterns](publish-counts-patterns.md) and the [times of restored consumers](restored-consumers.md) were fixed later.
 
 The order of a geo search without `ASC` or `DESC` stays as it is. Valkey promises none either.

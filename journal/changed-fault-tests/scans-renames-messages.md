@@ -2,7 +2,7 @@
 
 | test | change | why it is as strict |
 |---|---|---|
-| `known_bug_a_scan_that_leaves_out_a_drained_master_misses_its_keys`, `known_bug_a_scan_that_pauses_for_long_misses_a_drained_masters_keys`, `known_bug_a_scan_from_the_same_address_as_one_that_was_told_misses_a_drained_masters_keys` | Replaced by `a_cluster_scan_that_leaves_out_a_drained_master_misses_none_of_its_keys` and the two after it. | It is no fix for `SCAN`: [no master can know](../direct-scans.md#what-no-master-can-know). The twins have the same faults and demand every key, with `CLUSTERSCAN`. |
+| `limit_a_scan_that_leaves_out_a_drained_master_misses_its_keys`, `known_bug_a_scan_that_pauses_for_long_misses_a_drained_masters_keys`, `limit_a_scan_from_the_same_address_as_one_that_was_told_misses_a_drained_masters_keys` | Replaced by `a_cluster_scan_that_leaves_out_a_drained_master_misses_none_of_its_keys` and the two after it. | It is no fix for `SCAN`: [no master can know](../direct-scans.md#what-no-master-can-know). The twins have the same faults and demand every key, with `CLUSTERSCAN`. |
 | `known_bug_a_node_that_has_just_joined_cannot_be_scanned_without_a_coordinator` | It passes. | Only its name has changed, as for the other scripts of `walks.rs` nothing has. |
 | `known_bug_an_element_stays_in_transit_if_a_loss_takes_its_note` | It passes, and also checks that the element is back in its source. | It demands more. |
 | The client port's `maps.rs` | Its tests play the coordinator, and now say the new numbers. A plain change of the map comes with a ping that says that nothing was walked. | No assertion is dropped. One is new: a loss still counts for 30 s after the walks seem to have ended. The test of an old coordinator is now of 0.1.0, and its wait of 1 s comes after a first step, which must get the error too. |

@@ -27,6 +27,8 @@ pub struct Converted {
     pub keys: u64,
     /// How many keys are left out, since an accepted loss may have torn them.
     pub withheld: u64,
+    /// It may also lack keys of which nothing is left.
+    pub is_scarred: bool,
 }
 
 pub fn convert(
@@ -43,6 +45,7 @@ pub fn convert(
         keys: 0,
         version: 0,
         withheld: 0,
+        is_scarred: false,
     };
     copy.read(|copy| {
         let (mut pages, mut roots) = (CapturedPages::default(), Vec::new());
@@ -53,6 +56,7 @@ pub fn convert(
             };
             match entry.kind {
                 Kind::Page => pages.add(entry),
+                Kind::Scar => (pages.is_scarred, converted.is_scarred) = (true, true),
                 Kind::Root => roots.push(entry),
                 _ => converted.add(entry, &pages, calendar)?,
             }
@@ -72,7 +76,10 @@ impl Converted {
         calendar: Calendar,
     ) -> anyhow::Result<()> {
         let unreadable = |_| anyhow!("the value of {} cannot be decoded", quoted(entry.key));
-        if let Some(contents) = pages.contents(entry).map_err(unreadable)? {
+        let contents = pages.contents(entry);
+        if contents.as_ref().is_err_and(|it| it.is_torn()) {
+            self.withheld += 1;
+        } else if let Some(contents) = contents.map_err(unreadable)? {
             let (mut record, value) = (Vec::new(), to_rdb(contents, calendar));
             let date_ms = (entry.expires_at_ms).map(|it| calendar.date_ms(it).min(i64::MAX as u64));
             write_key(&mut record, entry.key, date_ms, &value);

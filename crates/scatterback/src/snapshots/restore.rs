@@ -2,7 +2,7 @@
 
 use super::lanes::Lanes;
 use super::limits::{Limits, add_replaced, check_room};
-use super::loader::{Loaded, Loader, has_room_for_key, largest_element, stored_bytes};
+use super::loader::{Loaded, Loader, Replaces, has_room_for_key, largest_element, stored_bytes};
 use super::manifest::{Source, check_cuts, format_checksum};
 use super::patient::{Patient, is_full};
 use super::stretches::{Batch, Stretched};
@@ -14,9 +14,10 @@ use clap::Args;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use indicatif::ProgressBar;
 use memmap2::Mmap;
-use scatterback_client::{Client, Command, Reply, Slot};
+use scatterback_client::{Client, Command, Error, Reply, Slot};
 use scatterback_commands::{glob, has_too_many_fields};
 use scatterback_format::entry::KEY_BYTES_MAX;
+use scatterback_protocol::SlotRange;
 use scatterback_rdb::Value;
 use scatterback_rdb::compressed::{decompress, is_compressed};
 use scatterback_rdb::file::{KeyRecord, Record};
@@ -43,6 +44,9 @@ pub struct Flags {
     /// Overwrite keys that exist. Otherwise they are left as they are
     #[arg(long)]
     replace: bool,
+    /// Load only the keys that get -TORN since an accepted loss, and overwrite them
+    #[arg(long, conflicts_with = "replace")]
+    torn: bool,
     /// Load the rest even if the cluster cannot hold some keys
     #[arg(long)]
     skip_unsupported: bool,
@@ -75,8 +79,11 @@ struct Counts {
     misfits: u64,
     written: u64,
     existing: u64,
+    torn: u64,
     expired: u64,
     failed: u64,
+    /// The slots of the present file's keys lie within these.
+    span: Option<SlotRange>,
     /// The memory that the wanted keys need.
     slot_bytes: BTreeMap<Slot, u64>,
     /// That of each slot's largest key, and its name.
@@ -113,10 +120,14 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let (mut counts, mut moves) = (Counts::default(), UnfinishedMoves::default());
 
     let progress = progress_bar(bytes, template)?.with_message("checking");
-    let (mut cuts, mut checked) = (Vec::new(), Vec::new());
+    let (mut cuts, mut checked, mut lone_parts) = (Vec::new(), Vec::new(), Vec::new());
     for (source, file) in &files {
+        counts.span = None;
         let file = check(source, file, &selector, &mut moves, &mut counts, &progress)
             .with_context(|| format!("{UNCHANGED}: {}", source.path.display()))?;
+        if source.manifest.is_none() {
+            lone_parts.extend(file.reader.cut.clone().zip(source.slots().or(counts.span)));
+        }
         cuts.push((source, file.reader.cut.clone()));
         checked.push(file);
     }
@@ -125,6 +136,11 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         check_cuts(cuts.into_iter()).context(UNCHANGED)?;
     }
     let manifests = files.iter().filter_map(|it| it.0.manifest.as_ref());
+    if let scarred @ 1.. = manifests.clone().map(|it| it.scarred_slots).sum::<u64>() {
+        println!(
+            "{scarred} of the snapshot's slots may lack keys that an accepted loss had taken."
+        );
+    }
     if let withheld @ 1.. = manifests.map(|it| it.withheld_keys).sum::<u64>() {
         println!("The snapshot lacks {withheld} keys, which were withheld after an accepted loss.");
     }
@@ -161,13 +177,22 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let progress = progress_bar(bytes, template)?.with_message("loading");
     let now_ms = runtime.block_on(cluster_time_ms(&client))?;
     client.set_time(now_ms);
+    for (cut, slots) in lone_parts {
+        let noted = note_part(&client, &cut, slots, flags.allow_mixed_cuts);
+        runtime.block_on(noted).context(UNCHANGED)?;
+    }
     let loader = Loader::new(
         Patient::new(client.clone(), room.is_ok()),
-        flags.replace,
+        match (flags.replace, flags.torn) {
+            (true, _) => Replaces::All,
+            (_, true) => Replaces::Torn,
+            _ => Replaces::None,
+        },
         now_ms,
     );
     let load_all = async {
-        let libraries = std::mem::take(&mut counts.libraries);
+        let mut libraries = std::mem::take(&mut counts.libraries);
+        libraries.retain(|_| !flags.torn);
         load_libraries(&client, &libraries, flags, &mut counts, &progress).await?;
         let mut left = &mut checked[..];
         while let Some(batch) = Batch::split_off(&mut left) {
@@ -192,13 +217,43 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         .block_on(load_all)
         .context("the restore has stopped; run the same command to go on with it")?;
     progress.finish_and_clear();
-    counts.print();
+    counts.print(flags);
     ensure!(
         counts.failed == 0,
         "{} keys could not be written; run the same command to try them again",
         counts.failed
     );
     Ok(())
+}
+
+/// Fails if another command has restored a part of another cut, and not all of that.
+async fn note_part(
+    client: &Client,
+    cut: &str,
+    slots: SlotRange,
+    is_forced: bool,
+) -> anyhow::Result<()> {
+    let note = Command::write("RESTOREPART", Slot::default().some_key()).arg(cut);
+    let note = note
+        .arg(slots.first.to_string())
+        .arg(slots.last.to_string());
+    match client
+        .call(if is_forced { note.arg("ANYWAY") } else { note })
+        .await
+    {
+        Err(Error::Server(why)) if why.starts_with("MIXEDCUTS") => bail!(
+            "this part is of cut {cut}, but {}. Parts of different cuts can hold half of a request across slots. \
+            If no such request ran between them, or those slots are to be restored again, give --allow-mixed-cuts",
+            why.trim_start_matches("MIXEDCUTS ")
+        ),
+        Err(Error::Server(why)) if why.contains("unknown command") => {
+            tracing::warn!(
+                "a node of release 0.5.0 cannot compare this part with those that are restored apart"
+            );
+            Ok(())
+        }
+        answer => Ok(answer.map(drop)?),
+    }
 }
 
 fn open_all(paths: &[PathBuf]) -> anyhow::Result<Vec<(Source, Mmap)>> {
@@ -286,6 +341,12 @@ fn check<'v>(
     while let Some(record) = file.next_record()? {
         if let Record::Key(record) = &record {
             moves.note(record);
+            let slot = Slot::of(&record.key);
+            let span = counts.span.get_or_insert(SlotRange {
+                first: slot,
+                last: slot,
+            });
+            (span.first, span.last) = (span.first.min(slot), span.last.max(slot));
         }
         match selector.choose(record) {
             Choice::Load(KeyRecord { key, value, .. }) => {
@@ -322,7 +383,7 @@ async fn load_libraries(
             Loaded::Written => counts.libraries_written += 1,
             Loaded::Failed(why) if !flags.skip_unsupported => bail!("cannot hold {why}"),
             Loaded::Failed(why) => counts.note_misfit(&why.to_string(), progress),
-            Loaded::Existing | Loaded::Expired => counts.libraries_existing += 1,
+            Loaded::Existing | Loaded::Torn | Loaded::Expired => counts.libraries_existing += 1,
         }
         Ok(())
     };
@@ -334,7 +395,7 @@ async fn load_libraries(
                 return outcomes.into_iter().try_for_each(note);
             }
             failed @ Loaded::Failed(_) => return note(failed),
-            Loaded::Existing | Loaded::Expired => {}
+            Loaded::Existing | Loaded::Torn | Loaded::Expired => {}
         }
     }
     for code in codes {
@@ -451,6 +512,7 @@ impl Counts {
         match loaded {
             Loaded::Written => self.written += 1,
             Loaded::Existing => self.existing += 1,
+            Loaded::Torn => self.torn += 1,
             Loaded::Expired => self.expired += 1,
             Loaded::Failed(error) => {
                 self.failed += 1;
@@ -461,12 +523,17 @@ impl Counts {
         }
     }
 
-    fn print(&self) {
+    fn print(&self, flags: &Flags) {
         println!("Restored {} keys.", self.written);
+        let existing = match flags.torn {
+            true => "keys are not refused, and were left as they are",
+            false => "keys existed already, and were kept. --replace overwrites them",
+        };
         for (count, what) in [
+            (self.existing, existing),
             (
-                self.existing,
-                "keys existed already, and were kept. --replace overwrites them",
+                self.torn,
+                "keys are refused since an accepted loss, and were kept. --torn overwrites them",
             ),
             (self.expired, "keys had expired"),
             (self.libraries_written, "libraries of functions were loaded"),

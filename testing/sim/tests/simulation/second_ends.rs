@@ -192,7 +192,7 @@ fn tear_a_transaction(
     expect_at_owner(world, "INCR @credit", "2");
     lose_end(world, subject.log, end);
     let lost = incomplete(world).expect("its end is lost");
-    let mut consent = lost.consent(true);
+    let mut consent = lost.consent(true).serving_older();
     consent.later_writes = mutant.is_some();
     (world.operator()).tell(AdminRequest::AcceptLoss(lost.log, Some(consent)));
     world.await_sent(|it| matches!(it.message, Message::Backup(ToBackup::ReadDigest { .. })));
@@ -248,7 +248,7 @@ fn incomplete(world: &mut World) -> Option<IncompleteLog> {
 
 fn expect_refusal(world: &mut World, reason: &str) {
     let lost = incomplete(world).expect("its end is lost");
-    let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true)));
+    let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true).serving_older()));
     let reply = world.operator().ask(&request);
     let is_refused = matches!(&reply, Some(AdminReply::Refused(why)) if why.contains(reason));
     assert!(is_refused, "{reply:?}");
@@ -368,7 +368,7 @@ fn accept(world: &mut World, log: LogId, later_writes: bool) {
     // A later head's digest names the lost one, which is then shown again.
     for _ in 0..2 {
         if let Some(lost) = incomplete(world) {
-            let mut consent = lost.consent(true);
+            let mut consent = lost.consent(true).serving_older();
             consent.later_writes = later_writes;
             let request = AdminRequest::AcceptLoss(log, Some(consent));
             world.operator().ask(&request);
