@@ -24,7 +24,6 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::Slot;
 use scatterback_protocol::pubsub::MADE_UP_NAME;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 const FORGOTTEN: Stop =
@@ -45,39 +44,12 @@ const PARTS_MAX: usize = 64;
 const WITH_MESSAGES: u8 = 1;
 /// Of longer messages only the channels are kept. The less room the receipts have left, the nearer it is to the least.
 const MESSAGE_BYTES: RangeInclusive<usize> = 512..=64 << 10;
-const WITHDRAWN_MAX: usize = 1 << 16;
 
 /// What the node keeps about `ONCE` outside its log.
 #[derive(Default)]
 pub struct Ledger {
     /// How many requests found no receipts of their client in their slot, since the sweeper last looked.
     pub begun: usize,
-    pub withdrawn: Withdrawn,
-}
-
-/// The requests that were last named in `CLIENT WITHDRAW`. They may be waiting on any connection.
-/// Settling one would be a write, and would wait for the same backlog.
-#[derive(Default)]
-pub struct Withdrawn {
-    ids: BTreeSet<(Vec<u8>, u64)>,
-    oldest_first: VecDeque<(Vec<u8>, u64)>,
-}
-
-impl Withdrawn {
-    pub fn add(&mut self, client: &[u8], seq: u64) {
-        if self.ids.insert((client.to_vec(), seq)) {
-            self.oldest_first.push_back((client.to_vec(), seq));
-        }
-        if self.ids.len() > WITHDRAWN_MAX
-            && let Some(oldest) = self.oldest_first.pop_front()
-        {
-            self.ids.remove(&oldest);
-        }
-    }
-
-    fn contains(&self, id: RequestId) -> bool {
-        !self.ids.is_empty() && self.ids.contains(&(id.client.to_vec(), id.seq))
-    }
 }
 
 /// The arguments of `ONCE`.
@@ -133,12 +105,17 @@ pub fn run_once<'a, 'log>(
         return needed.map_or(Ok(()), |slot| Err(Stop::Held(slot, Cause::NoSlot)));
     }
     let key = receipts_key(&mut call.keys, id.client);
-    let mut receipts = match call.keys.get(key)? {
-        Some(value) => Receipts::decode(value.bytes)?,
-        None => {
+    let lead_ms_max = call.receipts_kept.as_millis() as u64 / 2;
+    let mut receipts = match call.keys.get(key) {
+        Ok(Some(value)) => Receipts::decode(value.bytes)?,
+        Err(stop) if !stop.is_torn() => return Err(stop),
+        none => {
             call.ledger.begun += 1;
+            // The lost receipts may be of requests from a fast clock (rule: scars-refuse-what-is-lost).
+            let is_lost = none.is_err() && !Mutant::LostReceiptIsAbsent.is_on();
+            let lost_ms = is_lost.then(|| wounded_until_ms(&call.keys) + lead_ms_max);
             Receipts {
-                dedup_watermark_ms: dedup_watermark_ms(&mut call.keys)?,
+                dedup_watermark_ms: dedup_watermark_ms(&mut call.keys)?.max(lost_ms.unwrap_or(0)),
                 ..Receipts::default()
             }
         }
@@ -165,7 +142,8 @@ pub fn run_once<'a, 'log>(
     }
     // An accepted loss may have taken the receipt, and left the request's writes.
     let lost_ms = (call.keys.losses()).receipts_lost_until_ms(call.slot.unwrap_or_default());
-    if id.sent_ms <= receipts.dedup_watermark_ms.max(lost_ms) {
+    let lost_ms = lost_ms.max(receipts.dedup_watermark_ms);
+    if id.sent_ms <= lost_ms {
         let least = dedup_watermark_ms(&mut call.keys)?
             .max(lost_ms)
             .saturating_add(1);
@@ -174,7 +152,6 @@ pub fn run_once<'a, 'log>(
         ));
     }
     // Its receipt would stay until that time had passed. But a doubt must be settled all the same.
-    let lead_ms_max = call.receipts_kept.as_millis() as u64 / 2;
     let calendar = call.keys.calendar;
     if !id.is_settling
         && id.sent_ms > calendar.date_max_ms(call.keys.rough_ms()).saturating_add(lead_ms_max)
@@ -191,8 +168,6 @@ pub fn run_once<'a, 'log>(
     let reply = if id.is_settling {
         answer_settling(call, GIVEN_UP);
         GIVEN_UP
-    } else if call.ledger.withdrawn.contains(id) {
-        return Err(refused("TRYAGAIN this request was withdrawn"));
     } else {
         body(call)?;
         // A client that has named its own request may ask twice, and must get the counts that the receipt has.
@@ -310,7 +285,11 @@ fn saved_reply<'r, 'log: 'r>(
     keys.work_max = REQUEST_WORK_MAX;
     keys.gather(0..count, |keys, number| {
         let key = part_key(keys, id.client, id.seq, number);
-        parts.push(keys.get(key)?.ok_or(FORGOTTEN)?.bytes);
+        // The request has run, and -TORN would say that it has not.
+        let part = keys
+            .get(key)
+            .map_err(|it| if it.is_torn() { FORGOTTEN } else { it });
+        parts.push(part?.ok_or(FORGOTTEN)?.bytes);
         Ok(())
     })?;
     Ok(keys.join(&parts))
@@ -422,14 +401,21 @@ impl<'v> Receipts<'v> {
 
 fn dedup_watermark_ms(keys: &mut View) -> Outcome<u64> {
     let key = dedup_watermark_key(keys);
-    let Some(value) = keys.get(key)? else {
-        return Ok(0);
+    let value = match keys.get(key) {
+        Ok(Some(value)) => value,
+        Ok(None) => return Ok(0),
+        Err(stop) if stop.is_torn() => return Ok(wounded_until_ms(keys)),
+        Err(stop) => return Err(stop),
     };
     value
         .bytes
         .try_into()
         .map(u64::from_le_bytes)
         .map_err(|_| CORRUPT)
+}
+
+fn wounded_until_ms(keys: &View) -> u64 {
+    keys.losses().wounded_until_ms(keys.slot())
 }
 
 fn receipts_key<'a>(keys: &mut View<'a, '_>, client: &[u8]) -> &'a [u8] {

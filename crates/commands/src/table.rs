@@ -4,8 +4,8 @@ use crate::arguments::{Args, Keyword, excerpt, fits_arity, subcommand};
 use crate::families::streams::{deliveries, groups, reports};
 use crate::families::{
     algebra, auth, bits, capture, channels, client, cluster, dump, expiry, field_expiry, functions,
-    geo, hashes, hyperloglog, info, keys, lcs, listing, lists, once, ranges, scans, scripts,
-    server, session, sets, slowlog, sort, sorted_sets, streams, strings, transactions,
+    geo, hashes, hyperloglog, info, keys, lcs, listing, lists, once, parts, ranges, scans, scars,
+    scripts, server, session, sets, slowlog, sort, sorted_sets, streams, strings, transactions,
 };
 use crate::outcome::{CROSS_SLOT, Outcome, Stop, error_from, wrong_arity};
 use crate::request::{Call, Request};
@@ -121,8 +121,8 @@ static FAMILIES: &[(&str, &[Command])] = &[
     ("Hashes", &[
         write(-3, First, Sets(From(2, 1)), hashes::hdel, "HDEL key field [field ...]"),
         read(3, First, hashes::hexists, "HEXISTS key field"),
-        write(-6, First, Changes, field_expiry::hexpire, "HEXPIRE key seconds [NX | XX | GT | LT] FIELDS count field [field ...]"),
-        write(-6, First, Changes, field_expiry::hexpireat, "HEXPIREAT key unix-s [NX | XX | GT | LT] FIELDS count field [field ...]"),
+        write(-6, First, Sets(AfterCount(1)), field_expiry::hexpire, "HEXPIRE key seconds [NX | XX | GT | LT] FIELDS count field [field ...]"),
+        write(-6, First, Sets(AfterCount(1)), field_expiry::hexpireat, "HEXPIREAT key unix-s [NX | XX | GT | LT] FIELDS count field [field ...]"),
         read(-5, First, field_expiry::hexpiretime, "HEXPIRETIME key FIELDS count field [field ...]"),
         read(3, First, hashes::hget, "HGET key field"),
         read(2, First, hashes::hgetall, "HGETALL key"),
@@ -135,9 +135,9 @@ static FAMILIES: &[(&str, &[Command])] = &[
         read(2, First, hashes::hlen, "HLEN key"),
         read(-3, First, hashes::hmget, "HMGET key field [field ...]"),
         write(-4, First, Sets(From(2, 2)), hashes::hmset, "HMSET key field value [field value ...]"),
-        write(-5, First, Changes, field_expiry::hpersist, "HPERSIST key FIELDS count field [field ...]"),
-        write(-6, First, Changes, field_expiry::hpexpire, "HPEXPIRE key ms [NX | XX | GT | LT] FIELDS count field [field ...]"),
-        write(-6, First, Changes, field_expiry::hpexpireat, "HPEXPIREAT key unix-ms [NX | XX | GT | LT] FIELDS count field [field ...]"),
+        write(-5, First, Sets(AfterCount(1)), field_expiry::hpersist, "HPERSIST key FIELDS count field [field ...]"),
+        write(-6, First, Sets(AfterCount(1)), field_expiry::hpexpire, "HPEXPIRE key ms [NX | XX | GT | LT] FIELDS count field [field ...]"),
+        write(-6, First, Sets(AfterCount(1)), field_expiry::hpexpireat, "HPEXPIREAT key unix-ms [NX | XX | GT | LT] FIELDS count field [field ...]"),
         read(-5, First, field_expiry::hpexpiretime, "HPEXPIRETIME key FIELDS count field [field ...]"),
         read(-5, First, field_expiry::hpttl, "HPTTL key FIELDS count field [field ...]"),
         read(-2, First, hashes::hrandfield, "HRANDFIELD key [count [WITHVALUES]]"),
@@ -299,6 +299,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         write(-2, All, Deletes, keys::del, "DEL key [key ...]").split(Split::Sum),
         read(2, First, dump::dump, "DUMP key"),
         read(-2, All, keys::exists, "EXISTS key [key ...]").split(Split::Sum),
+        read(2, First, scars::iftorn, "IFTORN key"),
         read(-2, Keys::Second, dump::memory, "MEMORY USAGE key [SAMPLES count]").with(dump::MEMORY_SUBCOMMANDS),
         read(-2, Keys::Second, dump::object, "OBJECT ENCODING key | REFCOUNT key").with(dump::OBJECT_SUBCOMMANDS),
         write(3, FirstTwo, Replaces, keys::rename, "RENAME key new-key"),
@@ -308,6 +309,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         read(-2, First, sort::sort_ro, "SORT_RO key [BY pattern] [LIMIT offset count] [GET pattern ...] [ASC | DESC] [ALPHA]"),
         write(-4, First, Replaces, dump::restore, "RESTORE key ms payload [REPLACE] [ABSTTL] [IDLETIME seconds | FREQ count]"),
         write(-4, First, Replaces, dump::restore, "RESTORE-ASKING key ms payload [REPLACE] [ABSTTL] [IDLETIME seconds | FREQ count]"),
+        write(-5, First, Changes, parts::restore_part, "RESTOREPART key cut first-slot last-slot [ANYWAY]"),
         read(-2, All, keys::exists, "TOUCH key [key ...]").split(Split::Sum),
         read(2, First, keys::type_of, "TYPE key"),
         write(-2, All, Deletes, keys::del, "UNLINK key [key ...]").split(Split::Sum),
@@ -369,12 +371,13 @@ static FAMILIES: &[(&str, &[Command])] = &[
         server(2, listing::keys, "KEYS pattern"),
         server(1, scans::randomkey, "RANDOMKEY"),
         server(-2, scans::scan, "SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]"),
+        server(4, scars::scars, "SCARS key SCAN cursor | key END SERVE-OLDER|DELETE").routed_by(First).for_admins(&[]),
     ]),
     ("The connection", &[
         read(1, Keys::None, session::accept, "ASKING"),
         server(-2, auth::auth, "AUTH [user] password").for_unauthenticated(),
         server(-2, client::client,
-            "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | STAMP boot-id now-us until-us | MAINT_NOTIFICATIONS ON|OFF | NO-HOLD ON|OFF | FORESEE command [arg ...] | SHARED ON|OFF | ORDERED ON|OFF [map-version] | SHARE NEW|JOIN [scope name id clients is-first ...] | CATCHUP | FENCE name generation log-id | WITHDRAW client seq | WAITER name until-ns waited-ns | VOUCH until-ns [name ...] | CLAIM ON|OFF [key ...] | CLOCK | ROLE [READ-ONLY] | INFO | LIST [filter ...] | KILL filter [filter ...] | UNBLOCK id [TIMEOUT | ERROR]"),
+            "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | STAMP boot-id now-us until-us | MAINT_NOTIFICATIONS ON|OFF | NO-HOLD ON|OFF | FORESEE command [arg ...] | SHARED ON|OFF | ORDERED ON|OFF [map-version] | SHARE NEW|JOIN [scope name id clients is-first ...] | CATCHUP | FENCE name generation log-id | WAITER name until-ns waited-ns | VOUCH until-ns [name ...] | CLAIM ON|OFF [key ...] | CLOCK | ROLE [READ-ONLY] | INFO | LIST [filter ...] | KILL filter [filter ...] | UNBLOCK id [TIMEOUT | ERROR]"),
         read(2, Keys::None, session::echo, "ECHO message"),
         server(-1, session::hello, "HELLO [2 | 3 [AUTH user password] [SETNAME name]]").for_unauthenticated(),
         read(-1, Keys::None, session::ping, "PING [message]"),

@@ -100,6 +100,7 @@ listed_enum! {
         EndCopied,
         SourceRepaired,
         LossAccepted,
+        ScarMade,
         KeyFetchedOnDemand,
         KeyMayBeLost,
         DirectoryMerged,
@@ -134,5 +135,11 @@ impl Mark {
     #[cfg(feature = "enabled")]
     pub fn take_hits(self) -> u64 {
         HITS.with_borrow_mut(|hits| std::mem::take(&mut hits[self as usize]))
+    }
+
+    /// The same, but the count goes on.
+    #[cfg(feature = "enabled")]
+    pub fn hits(self) -> u64 {
+        HITS.with_borrow(|hits| hits[self as usize])
     }
 }

@@ -6,6 +6,7 @@
 
 use super::replica_map::ReplicaMap;
 use crate::Turn;
+use crate::store::End;
 use crate::view::View;
 use bytes::Bytes;
 use scatterback_probes::Mutant;
@@ -24,7 +25,9 @@ pub struct Locator {
     pub date_watermark: Option<scatterback_protocol::stamp::Dates>,
     segments: Vec<SegmentInfo>,
     given_up: BTreeSet<SegmentId>,
-    is_end_guessed: bool,
+    /// See [`Manifest::has_gap`] and [`Manifest::scarred`].
+    has_gap: bool,
+    scarred: Vec<SegmentId>,
     seq_max: Option<Seq>,
     walk: Option<Walk>,
     located: Option<Located>,
@@ -44,6 +47,8 @@ pub struct Located {
     pub short: Vec<SegmentInfo>,
     /// How many of those are on only one. They come first.
     pub lone: usize,
+    /// Some segment is to leave scars, and no backup has said that it has its key directory.
+    pub lacks_keeper: bool,
     /// How many backups are the first holder of some segment.
     pub readers: usize,
 }
@@ -59,6 +64,7 @@ struct Walk {
     missing: Vec<SegmentInfo>,
     short: Vec<SegmentInfo>,
     lone: Vec<SegmentInfo>,
+    lacks_keeper: bool,
     /// This is worked out only if a segment is missing.
     keepers: Option<BTreeMap<SegmentId, Addr>>,
 }
@@ -71,12 +77,13 @@ struct Backup {
 }
 
 impl Locator {
-    pub fn new(segments: Vec<SegmentInfo>, is_end_guessed: bool, seq_max: Option<Seq>) -> Locator {
+    pub fn new(segments: Vec<SegmentInfo>, end: &End, seq_max: Option<Seq>) -> Locator {
         Locator {
             date_watermark: None,
             segments,
             given_up: BTreeSet::new(),
-            is_end_guessed,
+            has_gap: end.unscarred_count() > 0,
+            scarred: end.scarred.clone(),
             seq_max,
             walk: None,
             located: None,
@@ -101,11 +108,12 @@ impl Locator {
         kept.copied().find(|segment| segment.id == id)
     }
 
-    /// An operator has accepted the loss of these. Returns whether that is news.
-    pub fn give_up(&mut self, segments: &[SegmentId]) -> bool {
-        let is_news = segments.len() != self.given_up.len();
+    /// Leaves out the segments whose loss an operator has accepted. Returns whether those are news.
+    pub fn give_up(&mut self, end: &End) -> bool {
+        let is_news = end.given_up.len() != self.given_up.len();
         if is_news {
-            self.given_up = segments.iter().copied().collect();
+            self.given_up = end.given_up.iter().copied().collect();
+            (self.has_gap, self.scarred) = (end.unscarred_count() > 0, end.scarred.clone());
             (self.revision, self.walk, self.located) = (None, None, None);
         }
         is_news
@@ -131,11 +139,15 @@ impl Locator {
         let Some(walk) = &mut self.walk else { return };
         let step = self.segments[walk.next..].iter().take(*work_left);
         (walk.next, *work_left) = (walk.next + step.len(), *work_left - step.len());
-        for &segment in step.filter(|segment| !self.given_up.contains(&segment.id)) {
-            walk.visit(segment, replica_map, view);
+        for &segment in step {
+            if !self.given_up.contains(&segment.id) {
+                walk.visit(segment, replica_map, view);
+            } else if self.scarred.contains(&segment.id) {
+                walk.lacks_keeper |= walk.list(segment, Vec::new(), replica_map).is_none();
+            }
         }
         if let Some(mut walk) = self.walk.take_if(|walk| walk.next == self.segments.len()) {
-            walk.manifest.has_gap = self.is_end_guessed || !self.given_up.is_empty();
+            (walk.manifest.has_gap, walk.manifest.scarred) = (self.has_gap, self.scarred.clone());
             walk.manifest.seq_max = self.seq_max;
             walk.manifest.date_watermark = self.date_watermark;
             (self.located, self.walked_at) = (Some(walk.finish()), turn.now);
@@ -180,6 +192,16 @@ impl Walk {
                 }
             }
         }
+        self.list(segment, holders, replica_map);
+    }
+
+    /// Puts the segment in the manifest, and returns its keeper if it has no holders.
+    fn list(
+        &mut self,
+        segment: SegmentInfo,
+        holders: Vec<u32>,
+        replica_map: &ReplicaMap,
+    ) -> Option<Addr> {
         let keepers = holders
             .is_empty()
             .then(|| self.keepers.get_or_insert_with(|| replica_map.keepers()));
@@ -189,6 +211,7 @@ impl Walk {
             holders,
             keeper,
         });
+        keeper
     }
 
     fn finish(self) -> Located {
@@ -198,6 +221,7 @@ impl Walk {
             checksum: checksum(&manifest),
             manifest,
             missing: self.missing,
+            lacks_keeper: self.lacks_keeper,
             lone: self.lone.len(),
             short: [self.lone, self.short].concat(),
             readers: readers.count(),

@@ -408,7 +408,8 @@ pub fn cut_power_and_accept_losses(world: &mut World, unsynced: &[Id]) {
     for _ in 0..3 {
         world.run_for(SECOND * 6);
         for lost in incomplete(world) {
-            let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true)));
+            let request =
+                AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true).serving_older()));
             world.operator().ask(&request);
         }
     }
@@ -473,7 +474,7 @@ fn a_new_owner_reads_the_segments_of_a_second_end() {
             panic!("one log lacks its end");
         };
         assert!(lost.end_proven);
-        let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true)));
+        let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true).serving_older()));
         assert_eq!(world.operator().ask(&request), Some(AdminReply::Done));
         world.run_for(SECOND * 2);
         world.heal_network();
@@ -550,7 +551,7 @@ fn the_loss_of_a_master_that_may_be_running_is_not_accepted() {
             .find(|it| it.log == subject.log)
             .expect("it has no end");
         assert!(lost.master_may_run);
-        let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(false)));
+        let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(false).serving_older()));
         let reply = world.operator().ask(&request);
         assert!(matches!(reply, Some(AdminReply::Refused(_))), "{reply:?}");
         world.run_for(SECOND * 5);
@@ -566,6 +567,7 @@ fn only_what_the_operator_was_shown_is_given_up() {
         world.kill(subject.master);
         world.run_for(SECOND * 5);
         let of_another_time = Consent {
+            serve_older: true,
             end: false,
             segments: vec![SegmentId(1)],
             master_is_off: true,
@@ -770,7 +772,8 @@ fn only_a_successor_with_the_masters_disk_shows_that_it_has_ended() {
                 .find(|it| it.log == subject.log);
             let lost = lost.expect("it has no end");
             assert_eq!(lost.master_may_run, is_replaced);
-            let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(false)));
+            let request =
+                AdminRequest::AcceptLoss(lost.log, Some(lost.consent(false).serving_older()));
             if is_replaced {
                 let reply = world.operator().ask(&request);
                 assert!(matches!(reply, Some(AdminReply::Refused(_))), "{reply:?}");

@@ -2,8 +2,8 @@
 
 use super::port::Port;
 use super::socket::Socket;
-use super::world::{Instant, sleep, spawn};
-use super::{read_more, stay_silent};
+use super::world::{sleep, spawn};
+use super::{SETTING, Setting, read_more, stay_silent};
 use scatterback_resp::parser::{Parsed, Parser};
 use scatterback_resp::slot::SLOT_COUNT;
 use std::io::{self, Write};
@@ -32,7 +32,6 @@ pub struct Nodes {
     pub map: Arc<Mutex<Map>>,
     /// In the order in which they arrived.
     pub seen: Mutex<Vec<Request>>,
-    pub clock_read_at: Mutex<Option<Instant>>,
 }
 
 #[derive(Clone, Default)]
@@ -93,10 +92,9 @@ impl Nodes {
         Arc::new(Nodes {
             layout,
             script,
-            port: Port::start().into(),
+            port: Port::start(SETTING.get() == Setting::OldLevel).into(),
             map: Arc::default(),
             seen: Mutex::default(),
-            clock_read_at: Mutex::default(),
         })
     }
 
@@ -153,13 +151,7 @@ impl Nodes {
                     *queued += &format!("{command},");
                     "+QUEUED".into()
                 }
-                _ if command.starts_with("CLIENT CLOCK") && !self.layout.is_real => {
-                    "-ERR unknown subcommand".into()
-                }
-                _ if command.starts_with("CLIENT CLOCK") => {
-                    *self.clock_read_at.lock().unwrap() = Some(Instant::now());
-                    request(command).run()
-                }
+                _ if command.starts_with("CLIENT CLOCK") => request(command).run(),
                 (_, None) => match command.strip_prefix("CLUSTER NEXTMAP ") {
                     Some(digest) => self.next_map(node, digest.parse().unwrap()),
                     None => self.answer(request(command)),
