@@ -13,3 +13,4 @@
 | eight other expected failures | Turned round at level 9. Two lose their controls, which only showed that nothing else made them fail. | Fixed. |
 | the check for early expiry | At level 9 it excuses no error of a wall clock and no hidden pause, unless an era has begun after a reboot. In a cluster that reaches level 9 it now excuses the crystals' drift over the lifetime and two heartbeats, 750 millionths, and 2 ms where it was 1. | Lifetimes run by the crystals, which drift in the simulator while its wall clocks do not. |
 | a process's monotonic clock | It runs on when the process restarts, until its machine loses power. The dice are drawn as before. | A real one does. |
+| the audit's `clocks` | It runs unchanged, but at level 8. The new `steady-clocks` has steps ahead of any clocks and steps back of a few at level 9, and allows 5 ms where `clocks` allows any error. | At level 9 it failed. It makes the date step, and its model demands that `PEXPIRETIME` stays, which [is no longer so](../one-clock.md#what-stays-impossible). No audit covers such steps at level 9. |

@@ -204,6 +204,37 @@ func (s *scene) wrongMinority(seconds, nodes int) (wrong []*proc, mend func()) {
 	return wrong, func() { s.say("mend the clocks"); set(0) }
 }
 
+// jumpClocks makes only the steps that the cluster's date does not follow, so each key must expire on time.
+func (s *scene) jumpClocks() {
+	s.skewed.Store(true)
+	for round, jump := range []int64{3, -3, 100, -100, 700, -86400, 86400} {
+		jumpers := s.some(2, s.nodes)
+		if jump > 0 {
+			jumpers = s.some(len(s.all)-s.rng.IntN(3), s.all)
+		}
+		set := func(seconds int64) {
+			s.fault(fmt.Sprintf("wall clock %+d s", seconds), jumpers...)
+			for _, p := range jumpers {
+				p.control.clockSeconds = seconds
+			}
+		}
+		set(jump)
+		s.sleep(1000, 2000)
+		hit := []*proc{s.master()}
+		if round == 4 {
+			hit = s.servers()
+			s.crash(hit...)
+		} else {
+			s.kill(hit...)
+		}
+		s.sleep(300, 1000)
+		s.start(hit...)
+		s.sleep(2000, 3000)
+		set(0)
+		s.settle()
+	}
+}
+
 func (s *scene) outvoteClocks() {
 	for round := range 6 {
 		wrong, mend := s.wrongMinority([]int{7200, -7200}[round/4], 4)
