@@ -213,7 +213,7 @@ func (s *scene) jumpClocks() {
 			jumpers = s.some(len(s.all)-s.rng.IntN(3), s.all)
 		}
 		set := func(seconds int64) {
-			s.fault(fmt.Sprintf("wall clock %+d s", seconds), jumpers...)
+			s.fault(fmt.Sprintf("wall clock %+d s on %v", seconds, jumpers))
 			for _, p := range jumpers {
 				p.control.clockSeconds = seconds
 			}
