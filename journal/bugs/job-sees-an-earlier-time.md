@@ -17,4 +17,7 @@ it shows a time, and never runs again for this. A job that has not used the time
 
 **The cost** is one more look-up for each key of a job, and a second run for a long script that uses the time and loses a race for a key.
 
-**The test** is `a_long_script_sees_no_time_before_the_write_of_a_key_that_it_comes_to_late`.
+**An independent test** found that scripts with one fixed key took the slot too. An older script took the key from a younger one, which then met it too late a second time.
+With four such scripts on real processes, another key of the slot waited for up to 2.2 s. A job that is broken now forgets its first late run. Each older request can break it only for as long as that runs, so it still ends.
+
+**The tests** are `a_long_script_sees_no_time_before_the_write_of_a_key_that_it_comes_to_late` and `long_scripts_that_take_a_busy_key_from_each_other_hold_up_no_other_key`.

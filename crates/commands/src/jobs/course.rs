@@ -45,7 +45,8 @@ pub struct Job {
     kept_for: Option<KeptFor>,
     /// It runs again only after the writes of some clients that have hung up.
     is_behind_departed: bool,
-    /// How many of its runs have gone by a time from before a write to one of their keys.
+    /// How many of its runs have gone by a time from before a write to one of their keys. The first counts only
+    /// until the job is broken, since it would then meet the same key too late again.
     outdated_runs: u8,
     /// With since when.
     awaited: Option<(Awaited, Time)>,
@@ -267,7 +268,7 @@ impl Job {
     }
 
     /// Whether something that it has read may have changed (rule: reserved-keys-stay).
-    pub fn is_broken(&self, host: &mut dyn Host) -> bool {
+    pub fn is_broken(&mut self, host: &mut dyn Host) -> bool {
         let Some((run, slot)) = self.run().zip(self.slot) else {
             return false;
         };
@@ -277,6 +278,9 @@ impl Job {
             || !run.terms.hold(host.log());
         if is_broken {
             Mark::JobBroken.hit();
+            if self.outdated_runs == 1 {
+                self.outdated_runs = 0;
+            }
         }
         is_broken
     }

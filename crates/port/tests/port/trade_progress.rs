@@ -445,6 +445,34 @@ fn a_long_script_sees_no_time_before_the_write_of_a_key_that_it_comes_to_late() 
 }
 
 #[test]
+fn long_scripts_that_take_a_busy_key_from_each_other_hold_up_no_other_key() {
+    let rig = &mut rig_with_slow_jobs();
+    let (hot, other) = (2, 3);
+    // The older one comes to the key while the younger one has it for its second run.
+    for (client, steps, last) in [(0, 30_000, "EXISTS"), (1, 20_000, "PTTL")] {
+        let script = format!(
+            "for i = 1, {steps} do redis.call('GET', '{{b}}{client}:' .. i) end return redis.call('{last}', 'b')"
+        );
+        receive(rig, client, "EVAL SCRIPT 1 b", &script);
+    }
+    receive(rig, hot, "SET b 1 PX 60000", "");
+    (0..10).for_each(|_| turn(rig, 1));
+    let mut running = vec![0, 1];
+    for _ in 0..50_000 {
+        if rig.read(hot) == "+OK" {
+            receive(rig, hot, "SET b 1 PX 60000", "");
+        }
+        receive(rig, other, "SET {b}other 1", "");
+        assert_eq!(reply_within(rig, other, 3), "+OK", "beside {running:?}");
+        running.retain(|&it| !rig.read(it).starts_with(':'));
+        if running.is_empty() {
+            return;
+        }
+    }
+    panic!("{running:?} have not ended");
+}
+
+#[test]
 fn script_kill_ends_a_script_that_is_still_finding_its_keys() {
     let rig = &mut Rig::new();
     let script = "redis.call('SET', 'a', 1) for i = 1, 500 do redis.call('INCR', i) end";
