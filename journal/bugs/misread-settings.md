@@ -14,6 +14,7 @@
 | A password's file with a leading space, or a second line | Both became part of the password. | Refused. |
 
 Looking for more of the kind, we found four in `generate`. It took a host with two addresses, a relative `data-dir`, one `data-dir` for two roles of a host, and an exception for a role that none of its hosts runs.
+An independent test found the last again without the role's name: `raise-level-after = "never"` for a host with no coordinator held nothing. That is refused too.
 
 **The cause of the first.** `generate` merged all general keys, and then all tables, so a table beat any general key, however late. It now applies the blocks in order.
 

@@ -194,6 +194,12 @@ fn check_settings(command: &str, file: &Path) -> anyhow::Result<()> {
     }
 }
 
+/// Whether a file of settings can give this command this key.
+pub(crate) fn has_setting(command: &str, key: &str) -> bool {
+    config::settings_of(&config::extend(Cli::command()), command)
+        .any(|it| it.get_long() == Some(key))
+}
+
 /// The complaint and any tip, without the usage that follows them.
 fn one_line(error: &clap::Error) -> String {
     let text = error.to_string();

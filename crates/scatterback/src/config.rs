@@ -188,7 +188,7 @@ fn words(arg: &Arg, value: &Value) -> Result<Vec<String>> {
     Ok(words)
 }
 
-fn settings_of<'a>(program: &'a Command, command: &str) -> impl Iterator<Item = &'a Arg> {
+pub fn settings_of<'a>(program: &'a Command, command: &str) -> impl Iterator<Item = &'a Arg> {
     let own = program
         .find_subcommand(command)
         .into_iter()

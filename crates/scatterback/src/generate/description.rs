@@ -1,6 +1,7 @@
 //! The file that describes a cluster. `deploy/cluster.toml` is an example that explains each key.
 
 use super::ranges::{check_name, expand, expand_all};
+use crate::cli::has_setting;
 use anyhow::{Context, Result, anyhow, ensure};
 use scatterback_protocol::map::spelling;
 use serde::Deserialize;
@@ -198,16 +199,23 @@ impl Description {
             host.machine.get_or_insert(host.name.clone());
         }
         for exception in &self.exceptions {
-            let mut unused = Vec::from(Role::ALL);
-            unused.retain(|role| exception.settings.contains_key(role.command()));
+            let mut roles = BTreeSet::<Role>::new();
             for name in expand_all(&exception.hosts)? {
                 let host = find(&mut hosts, &name, "[[exceptions]]")?;
                 host.exceptions.push(exception.settings.clone());
-                unused.retain(|&role| !host.has(role));
+                roles.extend(&host.roles);
             }
-            if let Some(role) = unused.first().map(|it| it.command()) {
-                let hosts = &exception.hosts;
-                anyhow::bail!("[[exceptions]] has settings for a {role}, but {hosts:?} runs none");
+            for key in exception.settings.keys() {
+                let is_for =
+                    |role: &Role| role.command() == key || has_setting(role.command(), key);
+                if let Some(role) = Role::ALL.into_iter().find(is_for) {
+                    ensure!(
+                        roles.iter().any(is_for),
+                        "in [[exceptions]], {key} is for a {}, but {:?} runs none",
+                        role.command(),
+                        exception.hosts
+                    );
+                }
             }
         }
         let hosts: Vec<Host> = hosts.into_values().collect();

@@ -86,6 +86,7 @@ fn the_example_gives_each_of_400_nodes_its_files() {
         ("absorb-rack =", "cluster-name =", "need one cluster-name"),
         ("/mnt/nvme", "~", "the ~ in ~/scatterback"),
         ("node.disk-rate", "proxy.timeout", "runs none"),
+        ("node.disk-rate", "raise-level-after", "runs none"),
         ("[settings]", "[settings]\ndata-dir = '/a'", "two roles"),
         ("settings.node", "settings.nodes", "unknown table nodes"),
         ("metrics = true", "metric = true", "unknown field `metric`"),
