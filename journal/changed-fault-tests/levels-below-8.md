@@ -14,3 +14,11 @@ No cluster runs below level 8 any more, so these scenes cannot occur.
 | The tests that release 0.2.0 is refused | They run 0.4.0. | |
 | `each_read_of_the_rust_client_is_confirmed` | It runs once, since the flag is gone. | The same count. |
 | `known_bug_a_coordinators_fast_clock_makes_the_replay_pass_for_the_freeze` | The drill now dates a death by its own sighting of the new owner, so the scene has moved up to the report. | `a_coordinators_wrong_clock_does_not_make_the_replay_pass_for_the_freeze`. |
+
+## A second reading
+
+As strict, with one exception. The removed `an_earlier_release_is_refused_once_its_snapshot_could_be_torn` had scenes at level 8, which can still occur, since an old copy of the program may take the snapshots.
+The `snapshot` of 0.4.0 is still refused, whole or in part, though only with a syntax error. Those scenes are back as `an_earlier_release_is_refused_since_its_snapshot_could_be_torn`.
+
+Not listed above, and harmless: `a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_on` now compares with level 8, the tests in `commits.rs` run at the newest level and not at 6,
+and `known_bug_a_member_that_restarts_without_a_quorum_is_called_silent` is turned round, with a stricter check. This reading leaves out the tests of the proxy and of late writes.

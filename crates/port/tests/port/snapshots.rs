@@ -5,6 +5,14 @@ use scatterback_log::SlotState;
 use scatterback_protocol::SlotRange;
 
 #[test]
+fn an_earlier_release_is_refused_since_its_snapshot_could_be_torn() {
+    for request in ["0", "CHANGES 0 0 0 8191"] {
+        let reply = Rig::new().ask(&format!("CAPTURE k {request}"));
+        assert!(reply.starts_with("-ERR"), "{request}: {reply}");
+    }
+}
+
+#[test]
 fn a_snapshot_gets_what_is_saved_and_waits_for_nothing_else() {
     let mut rig = Rig::new();
     let follow = format!("CAPTURE k FOLLOW {} 0 0 16383", rig.host.myself.log);
