@@ -23,7 +23,7 @@ An independent test of that fix, `blips_stop_writes`, gave all five disks errors
 The usual run was measured in syncs under load, but a condemned disk could earn it back only by probes. And nothing limited how many disks were out at once.
 
 Runs could be measured in time, but eight such errors ten minutes apart would then still stop all writes for an hour. A sound fix lets the coordinator take out only as many disks as writes can spare. That was not built.
-So the code of 07090025 was removed in e4cc03a0, and `known_bug_a_disk_that_fails_one_sync_in_a_hundred_counts_as_a_copy` is back. `brief_errors_of_a_busy_disk_do_not_keep_it_out` guards the next attempt.
+So the code of 07090025 was removed in e4cc03a0, and `limit_a_disk_that_fails_one_sync_in_a_hundred_counts_as_a_copy` is back. `brief_errors_of_a_busy_disk_do_not_keep_it_out` guards the next attempt.
 
 ## What such a disk can harm
 

@@ -34,7 +34,7 @@ A node's report has three new fields, the map's message has one and the ping two
 
 **What remains, and why.** Master B loses slots to A. In one history, client X is told so at B, begins again at A, and comes to B on a new connection. In the other, X is told and goes away, another process of its machine starts a scan at A,
 and that connection to B is from Y, of the same machine, which had finished A before the move. Every node sees the same requests from the same addresses. B must answer in the first history, or no scan could ever end, and so Y misses keys in the second.
-`known_bug_a_scan_from_the_same_address_as_one_that_was_told_misses_a_drained_masters_keys` shows it.
+`limit_a_scan_from_the_same_address_as_one_that_was_told_misses_a_drained_masters_keys` shows it.
 
 No other rule for errors helps. Whatever the rule, X's retries end with a visit that B answers. Give that visit and X's first one at A to Y, and the nodes see the same. So B could only return the keys that it has lost.
 But the same visit may come from an operator who asks B alone whether it is empty, and for whom those keys are a wrong answer. `KEYS` would show them twice to X, and `FLUSHALL` would delete what was written at A after its flush.

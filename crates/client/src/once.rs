@@ -8,8 +8,8 @@
 use crate::{Command, Slot};
 use foldhash::HashMap;
 use scatterback_protocol::clocks::TOLERANCE_MS;
-use scatterback_protocol::late::Stamp;
 use scatterback_protocol::slot::SLOT_COUNT;
+use scatterback_protocol::stamp::Stamp;
 use smallvec::SmallVec;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -38,10 +38,8 @@ pub struct Ticket {
     /// The write is not to run any more. The node is asked what became of it instead, and answers
     /// with an array: of the saved reply, or of nothing if the write has not run and never will.
     pub is_settling: bool,
-    /// For the next attempt: until when the write's sender vouches for its client.
+    /// For the next attempt.
     pub stamp: Option<Stamp>,
-    /// The same for the Rust client.
-    pub dated: Option<scatterback_protocol::stamp::Stamp>,
     /// The four words of a `ONCE` that a proxy's client has chosen, in place of this sender's.
     given: Option<Box<[Vec<u8>; 4]>>,
 }
@@ -117,7 +115,6 @@ impl Senders {
             seq,
             sent_ms,
             is_settling: false,
-            dated: None,
             stamp: None,
             given: None,
         }
@@ -212,12 +209,6 @@ impl Ticket {
         true
     }
 
-    /// Has a node of release 0.1 refuse the write, if that is still waiting there.
-    pub fn withdrawal(&self) -> Command {
-        let command = Command::keyless("CLIENT").arg("WITHDRAW");
-        command.arg(self.name()).number(self.seq)
-    }
-
     /// Each slot has its own numbers. So the name holds the slot, in case the write turns out to be on
     /// another one, as a script's can.
     fn name(&self) -> [u8; 18] {
@@ -246,9 +237,6 @@ impl Ticket {
         let acked = if self.is_settling { b"SETTLE" } else { acked };
         let mut time = SmallVec::<[u8; 64]>::from_slice(sent_ms);
         if let Some(stamp) = &self.stamp {
-            stamp.encode(|bytes| time.extend_from_slice(bytes));
-        }
-        if let Some(stamp) = &self.dated {
             stamp.encode(|bytes| time.extend_from_slice(bytes));
         }
         command.encode_after(&[b"ONCE", name, seq, acked, &time], wire);

@@ -136,6 +136,7 @@ impl SteadyTime {
     pub fn heard_juror(&mut self, juror: Addr, asked_at: Option<Time>, reading: Time, now: Time) {
         if !self.jurors.keeps_step(juror, asked_at, reading, now) && !Mutant::IgnoreJurors.is_on() {
             Mark::OutOfStepWithJuror.hit();
+            tracing::debug!(%juror, "its clock or this one has stood still, leapt or restarted");
             self.doubt(now);
         }
     }
@@ -201,6 +202,7 @@ impl SteadyTime {
             self.clock = (era.founder == me).then(|| SteadyClock::new(era.offset));
             (self.doubt, self.shown_ms, self.sure_since) = (None, 0, now);
             self.doubt(now);
+            self.show(now);
             for question in std::mem::take(&mut self.early) {
                 self.asked(question, me, now, out);
             }
@@ -256,7 +258,9 @@ impl SteadyTime {
         if let Some(guess) = guess {
             if self.doubt.is_some() && !middle.contains(offset) {
                 offset = guess;
-            } else if (is_over || tally.silent == 0) && self.panel.is_newer_than(self.nudged_at) {
+            } else if (is_over || self.panel.is_complete())
+                && self.panel.is_newer_than(self.nudged_at)
+            {
                 let passed = now - std::mem::replace(&mut self.nudged_at, now);
                 offset = nudge(offset, guess, passed.min(self.timing.heartbeat()));
             }

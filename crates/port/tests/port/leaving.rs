@@ -97,7 +97,7 @@ fn a_late_write_that_is_held_after_a_reset_does_not_keep_the_driver_busy() {
 
 #[test]
 #[should_panic(expected = "closed subscribers are counted")]
-fn known_bug_subscribers_are_counted_for_some_turns_after_many_have_closed() {
+fn limit_subscribers_are_counted_for_some_turns_after_many_have_closed() {
     let mut rig = Rig::new();
     CLIENTS.for_each(|client| register(&mut rig, client, "SSUBSCRIBE", None));
     assert_eq!(rig.ask("SPUBLISH {t}1:9999 hello"), ":1");

@@ -25,9 +25,12 @@ use crate::world::context::Context;
 use application::Application;
 use ledger::Ledger;
 use proxy::Proxy;
+use scatterback_probes::Mark;
 use std::time::Duration;
 
 const PROXIES: usize = 2;
+/// Another door's write from so little earlier may count as a later one.
+const JUST_BEFORE: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(crate) struct Proxies {
@@ -121,6 +124,7 @@ pub fn storm_of_trades_through_proxies(world: &mut World) {
 pub fn through_proxies(world: &mut World, faults: impl FnOnce(&mut World)) {
     world.operator().await_service();
     world.with_proxies(Proxies::start);
+    let gaps = Mark::LogIncomplete.hits();
     let lead = world.rng.up_to(world.timeout());
     world.run_for(lead);
     faults(world);
@@ -137,6 +141,10 @@ pub fn through_proxies(world: &mut World, faults: impl FnOnce(&mut World)) {
         Promise::Recovery.fail("keys cannot be read through a proxy");
     }
     if world.observer.losses_accepted == 0 {
-        world.proxies.ledger.check();
+        let (proxies, has_dates) = (&world.proxies.proxies, !world.setup.mixed_builds);
+        let had_gap = Mark::LogIncomplete.hits() > gaps || proxies.iter().any(|it| it.has_met_gap);
+        let wariness: Duration = proxies.iter().map(|it| it.wariness * 2).sum();
+        let leeway = JUST_BEFORE + world.time_lost + wariness;
+        world.proxies.ledger.check(has_dates && !had_gap, leeway);
     }
 }

@@ -226,7 +226,7 @@ fn one_confirmation_brings_all_back_after_a_power_cut() {
 
 #[test]
 #[should_panic(expected = "no order explains")]
-fn known_bug_the_last_write_vanishes_if_an_operator_vouches_for_disks_that_went_back() {
+fn limit_the_last_write_vanishes_if_an_operator_vouches_for_disks_that_went_back() {
     play(9, |world| {
         let subject = world.subject();
         let old_disks = Vec::from_iter(world.nodes().map(|it| (it, world.copy_disk(it))));
@@ -249,7 +249,7 @@ fn known_bug_the_last_write_vanishes_if_an_operator_vouches_for_disks_that_went_
 /// Of four machines, two fail. The other two recover the log, and then lose their disks.
 #[test]
 #[should_panic(expected = "two more failures have lost a log")]
-fn known_bug_a_shrunken_cluster_loses_a_log_with_two_more_disks() {
+fn limit_a_shrunken_cluster_loses_a_log_with_two_more_disks() {
     play(4, |world| {
         let Subject {
             master,
@@ -425,7 +425,7 @@ fn known_bug_a_loss_is_not_acknowledged_while_only_one_node_is_up() {
         (0..nodes_up).for_each(|node| world.start(node));
         world.run_for(SECOND * 5);
         let lost = world.operator().status().unwrap().incomplete.remove(0);
-        let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true)));
+        let request = AdminRequest::AcceptLoss(lost.log, Some(lost.consent(true).serving_older()));
         assert_eq!(world.operator().ask(&request), Some(AdminReply::Done));
         world.run_for(SECOND * 60);
         let recoveries = world.operator().status().unwrap().recoveries;

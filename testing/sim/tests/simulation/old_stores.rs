@@ -380,7 +380,7 @@ fn coordinator_misses_a_restart_of_the_store(keep_away: fn(&mut World) -> (Id, O
 
 #[test]
 #[should_panic = "a coordinator accepts an old store"]
-fn known_bug_a_store_that_goes_back_within_seconds_is_trusted_while_its_witnesses_are_away() {
+fn limit_a_store_that_goes_back_within_seconds_is_trusted_while_its_witnesses_are_away() {
     play_with(with_one_master, |world| {
         world.run_for(SECOND * 5);
         let standby = world.await_sent(is_leading).to;

@@ -605,8 +605,21 @@ pub fn await_missing(world: &mut World, segment: SegmentId) {
     assert_eq!(missing.collect::<Vec<_>>(), [[segment]]);
 }
 
-/// Returns its holders, and copies of their disks as they were.
+/// As [`destroy_replicas`], and its keeper's copy of its key directory goes too.
 pub fn destroy_segment(world: &mut World, log: LogId, segment: SegmentId) -> Vec<(Id, Disk)> {
+    let disks = destroy_replicas(world, log, segment);
+    let is_its = |it: Key| (it.log, it.segment) == (log, segment.directory());
+    for node in world.nodes() {
+        let disk = &mut world.processes[node].disk;
+        let names = disk.files().map(|it| it.0.clone());
+        let names = Vec::from_iter(names.filter(|it| Key::from_file_name(it).is_some_and(is_its)));
+        names.iter().for_each(|it| disk.truncate(it, 0));
+    }
+    disks
+}
+
+/// Returns the segment's holders, and copies of their disks as they were.
+pub fn destroy_replicas(world: &mut World, log: LogId, segment: SegmentId) -> Vec<(Id, Disk)> {
     let mut replicas = closed_replicas(world, log);
     replicas.retain(|replica| replica.segment == segment);
     let destroy = |replica: ReplicaFile| {
@@ -653,7 +666,7 @@ pub fn write_in_own_segment(world: &mut World, subject: Subject, commands: &str)
 pub struct ReplicaFile {
     pub node: Id,
     name: FileName,
-    segment: SegmentId,
+    pub segment: SegmentId,
     bytes: Vec<u8>,
     records: Range<usize>,
 }
