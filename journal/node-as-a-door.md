@@ -20,7 +20,7 @@ The driver gives the port the kernel's date of each read, and the time of its la
 | A job still ends if its client has closed after a wait, and a write needs its key. | Otherwise the retry of a client that has timed out would wait for an endless script. |
 | Without memory to search for a close, a contested write gets `-LATE`. | It used to run within 250 ms of a reply. A loader that acknowledges the refusal loses no other. |
 
-Under gVisor the kernel gives no dates. Input then counts from its read while its socket is open, and otherwise from the last poll, so the node need not refuse to start.
+Under gVisor the kernel gives no dates. Input then counts from its read while its socket is open, and otherwise from the last poll. That needs a kernel that reports a close. Debian 12's gVisor does not, and a paused node there undid 12 of 40 newer values, so it now refuses to start.
 
 At a paused node, of ten each:
 
@@ -30,6 +30,8 @@ At a paused node, of ten each:
 | newer values that are undone, in four scenes | 0 | 0 |
 
 A loader that closes without reading 20,000 replies still loses 11,999 writes, as it does at Valkey. Its own kernel drops what is unsent when the first reply meets the closed socket.
+
+Writes cost the node more, with the master's dates and the new clock included. On a busy machine, in two alternate runs, a pipelined `SET` took 1.9 and 1.7 µs of the serving thread in 0.5.0, and 2.1 and 2.5 µs now. A lone one took 9.9 and 9.5 µs, and now 10.3 and 10.1. Reads showed no difference beyond the noise.
 
 ## Two wrong guesses about dates
 

@@ -27,7 +27,18 @@ The model `waiters` checks one waiter and a newcomer, and catches five planted f
 
 ## What it costs
 
-A job reaches a blocked worker one round trip later, and its pop is no longer saved together with its push. Behind a silent proxy, the first job waits 20 ms.
+A job reaches a blocked worker one round trip later, and its pop is no longer saved together with its push. These are release builds on three cores of a busy machine, one run each, with four nodes and a driver in Python.
+
+| | 0.5.0 | now |
+|---|---|---|
+| from a push to one of 64 blocked workers, median | 0.78 ms | 1.07 ms |
+| the same with one worker | 0.75 ms | 1.34 ms |
+| the longest, with the first 32 workers at a proxy that has long been paused | 1.9 ms | 22 ms |
+| jobs a second in bursts of 16, for 64 workers that are all blocked: a list | 4,400 | 2,600 |
+| a group | 3,200 | 2,100 |
+| a group on a stream that each `XADD` trims | 1,070 | 980 |
+
+A queue with a backlog blocks nobody, and pays nothing.
 
 ## What remains
 

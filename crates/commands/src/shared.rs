@@ -96,6 +96,7 @@ pub struct Census {
     pub connections_ever: u64,
     pub connections_held: usize,
     pub requests: u64,
+    pub writes_left_out: u64,
     pub buffer_bytes: usize,
     /// When a write was last refused for lack of memory.
     pub last_out_of_memory: Option<Time>,

@@ -87,6 +87,8 @@ pub struct ClientStats {
     pub requests: u64,
     /// How many of those entered the slow log.
     pub slow_requests: u64,
+    /// How many writes of direct clients were left out as late.
+    pub writes_left_out: u64,
     /// The work that all requests have been charged, in bytes copied.
     pub work: u64,
     /// The memory that counts against [`Config::buffer_bytes_max`].
@@ -277,6 +279,7 @@ impl Clients {
             connections_held,
             requests,
             slow_requests,
+            writes_left_out: self.shared.census.writes_left_out,
             work: self.work,
             jobs: self.shared.jobs.count(),
             job_bytes: self.shared.jobs.bytes(),

@@ -231,6 +231,12 @@ impl Connection {
         self.door.appeal()
     }
 
+    fn leave_out(&mut self, tally: Tally, context: &mut Context) {
+        // A proxy counts its own.
+        context.shared.census.writes_left_out += u64::from(!self.session.is_ordered);
+        self.refuse(&request::late(context.clock.now), tally, context)
+    }
+
     fn prospect(&self) -> Prospect {
         Prospect {
             has_replies_due: !self.output.is_empty(),
@@ -276,7 +282,7 @@ impl Connection {
                 return Some(Step::Worked(work));
             }
             Stop::Held(_, Cause::Late) if !self.appeal(now, context.shared) => {
-                self.refuse(&request::late(now), tally, context)
+                self.leave_out(tally, context)
             }
             // Otherwise the later writes of its keys would wait for a client that has timed out.
             Stop::Held(_, Cause::OwnJob | Cause::Reserved)
@@ -289,7 +295,7 @@ impl Connection {
                     && !self.door.is_hasty()
                     && self.is_in_the_way(context.shared, context.host.log()) =>
             {
-                self.refuse(&request::late(now), tally, context)
+                self.leave_out(tally, context)
             }
             // The keys that it lacked were settled on the spot, so it runs again at once.
             Stop::Held(_, cause @ Cause::NotReady)

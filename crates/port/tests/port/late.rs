@@ -219,6 +219,7 @@ fn a_late_write_takes_no_other_with_it() {
         rig.discard_output(1);
     }
     assert_eq!(rig.ask("MGET k {k}n"), "*2 $1 5 $1 1");
+    assert_eq!(rig.clients.stats().writes_left_out, 2);
 }
 
 #[test]
