@@ -13,7 +13,7 @@ use foldhash::HashMap;
 use futures_util::future::{maybe_done, select_all};
 use scatterback_client::{Command, Error};
 use scatterback_commands::Command as Entry;
-use scatterback_protocol::late::GRACE;
+use scatterback_protocol::stamp::GRACE;
 use scatterback_resp::frames;
 use scatterback_resp::shape::{Keys, Split};
 use scatterback_resp::slot::Slot;
@@ -371,6 +371,7 @@ async fn send(
     mut attempts: Attempts<'_>,
     cancelled: impl Future<Output = ()>,
 ) -> Result<Vec<u8>, Error> {
+    attempts.stamping.has_no_grace = true;
     tokio::select! {
         biased;
         () = cancelled => {}
