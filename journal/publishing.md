@@ -7,6 +7,8 @@ wants the message. If the home is silent or new, the message goes to all nodes. 
 order, and a home's crash loses none. On seven real nodes, of which one was killed and another paused, two subscribers
 each got all 12,000 messages in order, after 0.5 ms in the median and 110 ms at worst.
 
+Since 0.6.0 messages are also [kept until they have arrived](kept-messages.md), and a roll call has replaced the 3 s for which a new home sent to all.
+
 ## What clients rely on
 
 - They subscribe on one node and publish on any other. For example, ioredis picks a random node for each `PUBLISH`.

@@ -3,11 +3,14 @@
 use super::record::Record;
 use super::{Lines, say, topics};
 use crate::clients::Surroundings;
+use crate::world::Id;
+use crate::world::network::id_of;
 use crate::world::sockets::SocketEvent;
 use scatterback_client::Command;
 use scatterback_client::routing::map::{Map, Node};
 use scatterback_commands::next_map::EncodedMap;
 use scatterback_proxy::feeds::{FeedId, Feeds, Key, News, Outside};
+use scatterback_pubsub::Scope;
 use scatterback_resp::frames;
 use scatterback_resp::reply::Reply;
 use std::collections::BTreeMap;
@@ -51,6 +54,14 @@ impl Hub {
 
     pub fn has_spares(&self) -> bool {
         keys().all(|key| self.feeds.spares(&key) > 0)
+    }
+
+    pub fn nodes_of(&self, channel: &str) -> Vec<Id> {
+        let key = (Scope::Channel, channel.into(), ());
+        self.feeds
+            .feeds_of(&key)
+            .map(|it| id_of(it.1.addr))
+            .collect()
     }
 
     /// The first topic whose clients it has closed.
@@ -114,7 +125,7 @@ impl Hub {
 
 impl Outside<()> for Driver<'_, '_> {
     fn open(&mut self, feed: FeedId, node: Node, (): ()) {
-        let id = crate::world::network::id_of(node.addr);
+        let id = id_of(node.addr);
         tracing::debug!("feed {feed} is at n{id}");
         let socket = self.lines.open(self.around, id);
         say(self.around, socket, &["CLIENT", "ORDERED", "ON"]);

@@ -142,6 +142,11 @@ impl Chatter {
     }
 }
 
+/// The nodes at which one of the proxies holds one of its channels.
+pub fn feeds_of_a_channel(world: &World) -> Vec<Id> {
+    world.chatter.hubs[0].nodes_of(CHANNELS[2])
+}
+
 /// The story of an ordinary seed.
 pub(crate) fn storm_of_messages(world: &mut World) {
     amid_messages(world, |world| {

@@ -11,7 +11,9 @@ use scatterback_protocol::pubsub::PubSubMessage;
 use scatterback_sim::clients::Reply;
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::world::{Id, WALL_ORIGIN_MS};
-use scatterback_sim::{Promise, Setup, World, amid_messages, one_fault_after_another};
+use scatterback_sim::{
+    Promise, Setup, World, amid_messages, feeds_of_a_channel, one_fault_after_another,
+};
 
 pub fn setup(seed: u64) -> Setup {
     Setup::plain(seed, 6)
@@ -522,19 +524,16 @@ fn feeds_change_while_messages_are_late(world: &mut World, late_node_crashes: bo
     amid_messages(world, |world| {
         for _ in 0..4 {
             world.run_for(SECOND);
-            let lost = world.observer.owner(Slot::of(b"chat2")).unwrap();
-            let is_feed = |it: &Packet| {
-                let is_chat = |it: &[u8]| it.windows(5).any(|it| it == b"chat2");
-                it.to != lost
-                    && matches!(content(it), Some(PubSubMessage::Deliver { messages, .. }) if is_chat(&messages))
+            let [lost, late] = feeds_of_a_channel(world)[..] else {
+                Promise::Recovery.fail("a proxy has found no second feed");
             };
-            let late = world.await_sent(is_feed).to;
             world.obstruct(Fate::Held, SECOND / 2, move |it| {
                 it.to == late && is_delivery(it)
             });
-            world.run_for(SECOND / 5);
+            // Until the new feed is known, messages go only to the late one.
+            world.obstruct(Fate::Held, SECOND / 5, is_announcement);
             world.kill(lost);
-            world.run_for(SECOND / 4);
+            world.run_for(SECOND * 9 / 20);
             if late_node_crashes {
                 world.kill(late);
             }
