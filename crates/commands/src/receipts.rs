@@ -24,7 +24,6 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::Slot;
 use scatterback_protocol::pubsub::MADE_UP_NAME;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 const FORGOTTEN: Stop =
@@ -45,39 +44,12 @@ const PARTS_MAX: usize = 64;
 const WITH_MESSAGES: u8 = 1;
 /// Of longer messages only the channels are kept. The less room the receipts have left, the nearer it is to the least.
 const MESSAGE_BYTES: RangeInclusive<usize> = 512..=64 << 10;
-const WITHDRAWN_MAX: usize = 1 << 16;
 
 /// What the node keeps about `ONCE` outside its log.
 #[derive(Default)]
 pub struct Ledger {
     /// How many requests found no receipts of their client in their slot, since the sweeper last looked.
     pub begun: usize,
-    pub withdrawn: Withdrawn,
-}
-
-/// The requests that were last named in `CLIENT WITHDRAW`. They may be waiting on any connection.
-/// Settling one would be a write, and would wait for the same backlog.
-#[derive(Default)]
-pub struct Withdrawn {
-    ids: BTreeSet<(Vec<u8>, u64)>,
-    oldest_first: VecDeque<(Vec<u8>, u64)>,
-}
-
-impl Withdrawn {
-    pub fn add(&mut self, client: &[u8], seq: u64) {
-        if self.ids.insert((client.to_vec(), seq)) {
-            self.oldest_first.push_back((client.to_vec(), seq));
-        }
-        if self.ids.len() > WITHDRAWN_MAX
-            && let Some(oldest) = self.oldest_first.pop_front()
-        {
-            self.ids.remove(&oldest);
-        }
-    }
-
-    fn contains(&self, id: RequestId) -> bool {
-        !self.ids.is_empty() && self.ids.contains(&(id.client.to_vec(), id.seq))
-    }
 }
 
 /// The arguments of `ONCE`.
@@ -196,8 +168,6 @@ pub fn run_once<'a, 'log>(
     let reply = if id.is_settling {
         answer_settling(call, GIVEN_UP);
         GIVEN_UP
-    } else if call.ledger.withdrawn.contains(id) {
-        return Err(refused("TRYAGAIN this request was withdrawn"));
     } else {
         body(call)?;
         // A client that has named its own request may ask twice, and must get the counts that the receipt has.

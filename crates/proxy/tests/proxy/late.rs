@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 pub const PATIENCE: Duration = Duration::from_millis(200);
 pub const NEW: &str = "$3 new";
 
-/// A node that holds back the requests with `old` in them, until its fault ends.
+/// A node that holds back the requests with `old` in them, until its fault ends. Those that end in `slow` take a while.
 pub struct Node {
     pub rig: Rig,
     pub is_over: Arc<AtomicBool>,
@@ -40,6 +40,7 @@ impl Node {
             adjust(it)
         };
         let rig = Rig::real(adjust, move |it| {
+            it.command.ends_with("slow").then(|| sleep(PATIENCE));
             while it.command.contains("old") && !is_ready.load(SeqCst) {
                 if fault == Fault::Refuses {
                     return Some("-TRYAGAIN later".into());
@@ -86,7 +87,7 @@ impl Node {
     }
 
     /// `newer` has sent its write. If that does not wait, it is answered before the fault ends.
-    fn assert_newer_value_stays(&self, mut newer: Connection) {
+    pub fn assert_newer_value_stays(&self, mut newer: Connection) {
         sleep(PATIENCE);
         self.is_over.store(true, SeqCst);
         assert_eq!(newer.read(1), "+OK");
@@ -94,7 +95,7 @@ impl Node {
         assert_eq!(self.finally("GET k"), NEW, "an older value has come back");
     }
 
-    fn write_newer_value(&self) -> Connection {
+    pub fn write_newer_value(&self) -> Connection {
         let mut newer = self.rig.connect();
         newer.ask("SET k new", 0);
         newer
@@ -114,7 +115,7 @@ pub fn once(seq: u64, command: &str) -> String {
 }
 
 #[test]
-fn no_kind_of_write_replaces_what_its_client_has_since_written_at_another_proxy() {
+pub fn no_kind_of_write_replaces_what_its_client_has_since_written_at_another_proxy() {
     let script = "\"return redis.call('SET', ARGV[1], ARGV[2])\"";
     let cases = [
         "SET k old".into(),
@@ -143,7 +144,7 @@ fn no_kind_of_write_replaces_what_its_client_has_since_written_at_another_proxy(
 }
 
 #[test]
-fn nor_does_one_whose_client_has_said_quit_or_whose_proxy_is_stopping() {
+pub fn nor_does_one_whose_client_has_said_quit_or_whose_proxy_is_stopping() {
     let node = Node::new(Fault::Refuses);
     node.waiting("SET k old").ask("QUIT", 0);
     sleep(PATIENCE / 10);
@@ -162,7 +163,7 @@ fn nor_does_one_whose_client_has_said_quit_or_whose_proxy_is_stopping() {
 }
 
 #[test]
-fn nor_does_one_whose_client_has_timed_out_while_the_proxy_was_paused() {
+pub fn nor_does_one_whose_client_has_timed_out_while_the_proxy_was_paused() {
     for is_accepted in [true, false] {
         let node = Node::new(Fault::Refuses);
         node.is_over.store(true, SeqCst);
@@ -181,7 +182,7 @@ fn nor_does_one_whose_client_has_timed_out_while_the_proxy_was_paused() {
 }
 
 #[test]
-fn nor_does_one_whose_client_closes_just_after_reading_a_late_reply() {
+pub fn nor_does_one_whose_client_closes_just_after_reading_a_late_reply() {
     let (has_read, is_over) = (
         Arc::new(AtomicBool::new(false)),
         Arc::new(AtomicBool::new(false)),
@@ -237,7 +238,7 @@ fn nor_does_one_that_has_been_late_twice_and_has_left_just_before_the_close() {
 
 /// Another's write reaches the node during each of its attempts.
 #[test]
-fn a_hot_key_does_not_starve_the_write_of_a_distant_proxy() {
+pub fn a_hot_key_does_not_starve_the_write_of_a_distant_proxy() {
     let rig = Rig::real(
         |_| {},
         |it| {
@@ -260,7 +261,7 @@ fn a_hot_key_does_not_starve_the_write_of_a_distant_proxy() {
 
 /// The transaction leaves the proxy when its client has waited long, and is then delayed.
 #[test]
-fn nor_does_a_watched_transaction_that_has_left_just_before_the_close() {
+pub fn nor_does_a_watched_transaction_that_has_left_just_before_the_close() {
     let is_over = Arc::new(AtomicBool::new(false));
     let is_ready = is_over.clone();
     let rig = Rig::real(
@@ -285,7 +286,7 @@ fn nor_does_a_watched_transaction_that_has_left_just_before_the_close() {
 }
 
 #[test]
-fn nor_does_one_whose_close_is_still_on_the_clients_machine() {
+pub fn nor_does_one_whose_close_is_still_on_the_clients_machine() {
     for commands in ["SET k old", "MULTI;SET k old;EXEC"] {
         let node = Node::new(Fault::Refuses);
         let mut client = node.waiting(commands);
@@ -297,7 +298,7 @@ fn nor_does_one_whose_close_is_still_on_the_clients_machine() {
 }
 
 #[test]
-fn nor_does_a_pipeline_whose_close_got_stuck_while_the_proxy_was_paused() {
+pub fn nor_does_a_pipeline_whose_close_got_stuck_while_the_proxy_was_paused() {
     for (first, ends_input) in [
         ("SET k later", false),
         ("SET k old", false),
@@ -323,15 +324,26 @@ fn nor_does_a_pipeline_whose_close_got_stuck_while_the_proxy_was_paused() {
 }
 
 #[test]
-fn a_trade_that_was_given_up_has_no_effect_if_any_of_its_keys_has_since_been_written() {
+pub fn a_trade_that_was_given_up_has_no_effect_if_any_of_its_keys_has_since_been_replaced() {
     for (newer, other) in [("k", "a"), ("a", "k")] {
         for fault in [Fault::Refuses, Fault::Delays] {
             let node = Node::new(fault);
             drop(node.waiting("MULTI;RPUSH k old;RPUSH a old;EXEC"));
-            node.write_elsewhere(&format!("RPUSH {newer} new"));
+            node.write_elsewhere(&format!("DEL {newer};RPUSH {newer} new"));
             assert_eq!(node.finally(&format!("LRANGE {newer} 0 -1")), "*1 $3 new");
             assert_eq!(node.finally(&format!("LLEN {other}")), ":0");
         }
+    }
+}
+
+#[test]
+fn but_it_runs_whole_if_others_have_only_added_to_them() {
+    for fault in [Fault::Refuses, Fault::Delays] {
+        let node = Node::new(fault);
+        drop(node.waiting("MULTI;RPUSH k old;RPUSH a old;EXEC"));
+        node.write_elsewhere("RPUSH k new;RPUSH a new");
+        let lists = ["LRANGE k 0 -1", "LRANGE a 0 -1"].map(|it| node.finally(it));
+        assert_eq!(lists, ["*2 $3 new $3 old"; 2]);
     }
 }
 
@@ -356,7 +368,7 @@ fn a_departed_clients_trade_holds_up_only_the_keys_that_it_writes() {
 }
 
 #[test]
-fn no_write_overtakes_those_of_a_client_that_has_closed_at_once() {
+pub fn no_write_overtakes_those_of_a_client_that_has_closed_at_once() {
     let script = "EVAL \"return redis.call('SET', 'k', ARGV[1])\" 1 {k}other";
     let olders = [
         "SET k old".into(),
@@ -385,7 +397,7 @@ fn no_write_overtakes_those_of_a_client_that_has_closed_at_once() {
 }
 
 #[test]
-fn no_write_overtakes_those_of_a_client_that_has_closed_while_it_was_not_being_read() {
+pub fn no_write_overtakes_those_of_a_client_that_has_closed_while_it_was_not_being_read() {
     let deep = ["SET a 1"; 2000].join(";");
     for (rest, is_pooled) in [("WATCH a", false), (&deep, false), (&deep, true)] {
         let node = Node::new(Fault::Refuses);
@@ -399,7 +411,7 @@ fn no_write_overtakes_those_of_a_client_that_has_closed_while_it_was_not_being_r
 }
 
 #[test]
-fn no_write_overtakes_those_of_a_client_whose_close_a_busy_proxy_has_yet_to_read() {
+pub fn no_write_overtakes_those_of_a_client_whose_close_a_busy_proxy_has_yet_to_read() {
     let node = Node::new(Fault::Refuses);
     let mut pooled = node.rig.connect();
     pooled.ask("PING", 1);
@@ -413,12 +425,15 @@ fn no_write_overtakes_those_of_a_client_whose_close_a_busy_proxy_has_yet_to_read
     node.assert_newer_value_stays(pooled);
 }
 
-/// What a client has left cannot be told from a loader's input, behind which a stranger waits. If that
-/// stranger then ends its input, it is like any client that does so after a wait.
+/// A script's undeclared keys are not waited for. The script is then left out, since it would undo the others.
 #[test]
-fn a_write_waits_for_input_that_has_not_been_taken_and_is_late_if_its_client_hangs_up_meanwhile() {
+fn a_write_waits_for_input_that_has_not_been_taken_and_runs_although_its_client_hangs_up_meanwhile()
+{
     let script = "EVAL \"return redis.call('SET', 'k', 'left')\" 0";
-    for left in ["WATCH k;MULTI;SET k left;EXEC", script] {
+    for (left, expected) in [
+        ("WATCH k;MULTI;SET k left;EXEC", "$6 left12"),
+        (script, "$2 12"),
+    ] {
         let node = Node::new(Fault::Refuses);
         node.close_at_once(&format!("CLIENT REPLY OFF;GET old;{left}"));
         let [mut patient, mut hasty] = ["APPEND k 1", "APPEND k 2"].map(|command| {
@@ -430,8 +445,9 @@ fn a_write_waits_for_input_that_has_not_been_taken_and_is_late_if_its_client_han
         hasty.0.shutdown(Shutdown::Write);
         sleep(PATIENCE);
         node.is_over.store(true, SeqCst);
-        assert_eq!(patient.read(1), ":5");
-        assert!(hasty.read(1).starts_with("-LATE"));
+        assert!(patient.read(1).starts_with(':') && hasty.read(1).starts_with(':'));
+        drop(patient);
+        assert_eq!(node.finally("GET k"), expected);
     }
 }
 
@@ -451,7 +467,7 @@ fn a_crowd_that_has_left_keeps_its_order_loses_no_write_and_holds_up_no_other_ke
 
 /// All of the crowd is on its way when the node comes to the write that it refuses.
 #[test]
-fn nor_does_a_refusal_of_one_of_them_change_that_order() {
+pub fn nor_does_a_refusal_of_one_of_them_change_that_order() {
     for refused in ["SET k old", "APPEND k 0", "APPEND k 5"] {
         let is_over = Arc::new(AtomicBool::new(false));
         let is_ready = is_over.clone();
@@ -615,40 +631,42 @@ fn a_deep_pipeline_that_has_timed_out_behind_a_departed_client_replaces_no_newer
     assert_eq!(node.finally("GET k"), NEW);
 }
 
+/// If it reads on, it is there, and its write comes last with an answer that says so.
 #[test]
-fn a_departed_client_that_reads_late_loses_only_the_write_that_another_has_passed() {
-    let node = Node::with(Fault::Refuses, |it| it.buffer_bytes_max = 16 << 20);
-    node.rig.connect().ask("SETRANGE a 60000 v", 1);
-    let reads = ["GET a"; 400].join(";");
-    let stuck = half_close(
-        node.rig.connect(),
-        &format!("{reads};INCR {{k}}n;SET k 1;INCR n"),
-    );
-    node.rig.await_request("GET a", 0);
-    assert_eq!(node.write_newer_value().read(1), "+OK");
-    let replies = std::io::read_to_string(stuck.0).unwrap();
-    let last = Vec::from_iter(replies.lines().rev().take(3).map(|it| &it[..2]));
-    assert_eq!(last, [":1", "-U", ":1"]);
-    assert_eq!(node.finally("GET k"), NEW);
-}
-
-#[test]
-fn so_does_one_whose_script_without_keys_has_held_up_all_writes_in_an_outage() {
-    for (key, expected) in [("a", "$-1 :1 :1"), ("k", "$-1 -UNAVAILABLE")] {
-        let node = Node::new(Fault::Refuses);
-        let script = format!("EVAL \"return redis.call('APPEND', '{key}', 1)\" 0");
-        let mut departed = half_close(node.rig.connect(), &format!("GET old;{script};INCR n"));
-        node.rig.await_request("old", 0);
+fn a_departed_client_that_leaves_its_replies_unread_loses_only_the_write_that_another_has_passed() {
+    for (reads_on, expected) in [(false, "*3 $1 1 $3 new $1 1"), (true, "*3 $1 1 $1 1 $1 1")] {
+        let node = Node::with(Fault::Refuses, |it| it.buffer_bytes_max = 16 << 20);
+        node.rig.connect().ask("SETRANGE a 60000 v", 1);
+        let reads = ["GET a"; 400].join(";");
+        let stuck = half_close(
+            node.rig.connect(),
+            &format!("{reads};INCR {{k}}n;SET k 1;INCR n"),
+        );
+        node.rig.await_request("GET a", 0);
         assert_eq!(node.write_newer_value().read(1), "+OK");
-        node.is_over.store(true, SeqCst);
-        let replies = departed.read(3);
-        assert!(replies.starts_with(expected), "{replies}");
-        assert_eq!(node.finally("MGET k n"), "*2 $3 new $1 1");
+        if reads_on {
+            let replies = std::io::read_to_string(stuck.0).unwrap();
+            assert!(replies.ends_with(":1\r\n+OK\r\n:1\r\n"));
+        } else {
+            drop(stuck);
+        }
+        assert_eq!(node.finally("MGET {k}n k n"), expected);
     }
 }
 
 #[test]
-fn a_client_that_is_still_connected_is_never_refused() {
+fn so_does_one_whose_script_without_keys_was_passed_in_an_outage() {
+    for (key, expected) in [("a", "*3 $3 new $1 1 $1 1"), ("k", "*3 $3 new $-1 $1 1")] {
+        let node = Node::new(Fault::Refuses);
+        let script = format!("EVAL \"return redis.call('APPEND', '{key}', 1)\" 0");
+        node.close_at_once(&format!("GET old;{script};INCR n"));
+        assert_eq!(node.write_newer_value().read(1), "+OK");
+        assert_eq!(node.finally("MGET k a n"), expected);
+    }
+}
+
+#[test]
+pub fn a_client_that_is_still_connected_is_never_refused() {
     for is_full in [false, true] {
         let node = Node::new(Fault::Delays);
         let mut client = node.waiting("SET k old");
@@ -690,7 +708,7 @@ fn clients_that_time_out_in_a_long_outage_do_not_take_every_seat() {
 }
 
 #[test]
-fn a_worker_that_has_timed_out_takes_no_later_job() {
+pub fn a_worker_that_has_timed_out_takes_no_later_job() {
     for command in [
         "LPOP old",
         "LMOVE old taken LEFT RIGHT",
@@ -712,7 +730,7 @@ fn set_large(client: &mut Connection, word: &str) {
 }
 
 #[test]
-fn a_large_value_that_was_given_up_at_a_paused_proxy_replaces_no_newer_one() {
+pub fn a_large_value_that_was_given_up_at_a_paused_proxy_replaces_no_newer_one() {
     let node = Node::new(Fault::Refuses);
     let mut client = node.rig.connect();
     client.ask("SET k first", 1);

@@ -8,7 +8,7 @@ mod world;
 
 pub use nodes::{Layout, Request};
 pub use socket::Socket;
-pub use world::{Barrier, Instant, for_each, sleep, spawn};
+pub use world::{Barrier, Instant, now, sleep, spawn};
 
 use nodes::Nodes;
 use process::Process;
@@ -16,6 +16,7 @@ use scatterback_client::Login;
 use scatterback_proxy::{Access, Config, Stats};
 use scatterback_resp::frames::Scanner;
 use scatterback_resp::slot::{SLOT_COUNT, Slot};
+use std::cell::Cell;
 use std::io::{Read, Write};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -31,6 +32,33 @@ pub struct Rig {
 }
 
 pub struct Connection(pub Socket);
+
+/// Where a scene is set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Setting {
+    Usual,
+    /// The cluster is at feature level 8, which has no common clock and no dates in entries.
+    OldLevel,
+    /// The proxies' kernel dates no packet, like gVisor.
+    BlindKernel,
+}
+
+thread_local! {
+    pub static SETTING: Cell<Setting> = const { Cell::new(Setting::Usual) };
+}
+
+/// Runs each case in a world of its own.
+pub fn for_each<T: Send>(cases: impl IntoIterator<Item = T>, test: impl Fn(T) + Sync) {
+    let setting = SETTING.get();
+    for case in cases {
+        let run = || {
+            SETTING.set(setting);
+            test(case)
+        };
+        let result = std::thread::scope(|scope| scope.spawn(run).join());
+        result.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+    }
+}
 
 impl Rig {
     pub fn new(
@@ -91,7 +119,7 @@ impl Rig {
         adjust(&mut config);
         let proxy = Process::start(config, nodes.clone());
         // In this time it is ready, unless the script is in its way.
-        sleep(Duration::from_millis(2));
+        sleep(Duration::from_millis(3));
         Rig { proxy, nodes }
     }
 
@@ -169,14 +197,6 @@ impl Rig {
             self.seen(text).len() > earlier
         });
         self.seen(text).swap_remove(earlier)
-    }
-
-    /// Waits until a node has sent another reading of its clock. Returns a time from before it was taken.
-    pub fn await_clock_reading(&self) -> Instant {
-        let last = || self.nodes.clock_read_at.lock().unwrap();
-        last().take();
-        await_that("no clock was read", || last().is_some());
-        last().unwrap()
     }
 
     /// Waits until the real port has answered so many.

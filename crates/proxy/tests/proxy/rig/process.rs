@@ -3,6 +3,7 @@
 use super::nodes::Nodes;
 use super::socket::{Events, Handle, Socket};
 use super::world::{self, now};
+use super::{SETTING, Setting};
 use futures_util::future::BoxFuture;
 use scatterback_client::routing::{Network, Stream};
 use scatterback_protocol::Time;
@@ -60,7 +61,8 @@ thread_local! {
 impl Process {
     pub fn start(config: Config, nodes: Arc<Nodes>) -> Rc<Process> {
         count_panics();
-        let (events, sockets) = Default::default();
+        let (events, sockets): (Arc<Mutex<Events>>, _) = Default::default();
+        events.lock().unwrap().lacks_dates = SETTING.get() == Setting::BlindKernel;
         let machine = Arc::new(Machine {
             nodes,
             events,
@@ -211,6 +213,8 @@ impl Kernel for Fake {
     fn now(&self) -> Time {
         Time(0) + now()
     }
+
+    fn compare_clocks(&self, _: Time) {}
 
     fn network(&self) -> Arc<dyn Network> {
         self.0.clone()
