@@ -14,3 +14,8 @@
 | the simulator's audit of memory | It counts the bytes of dates. | Entries have them. |
 | `a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_on` | Its second half runs at level 8. | It compares bytes with those of level 1, which have no dates. |
 | the model `late` | It is new. | The old one had one write and no dates. |
+| `known_bug_it_does_if_the_masters_backups_hide_the_pause_too`, `known_bug_it_does_replace_one_that_its_master_has_inherited_since`, `known_bug_a_write_that_has_given_way_follows_a_flush_through_its_own_proxy` | They are turned round with dated stamps, as `so_it_is_although_all_nodes_have_hidden_a_pause`, `a_newer_value_is_safe_although_its_slot_has_moved_since` and `a_write_that_its_door_has_passed_does_not_follow_that_doors_flush`. | They are fixed from feature level 9 on. |
+| `known_bug_a_write_that_has_left_its_proxy_before_the_close_runs_for_20_ms` | It is turned round in `pairs.rs`, which also shows what is left of it. | It is fixed for a newer overwrite. The rest is pair B. |
+| the expected failures of the network's delay, a small step of the wall clock, an ended input, and a pipeline in another order | They now assert the result that they used to show by failing. | They are pairs A, C, D and F of the guarantees. |
+| `known_bug_an_unread_write_yields_to_one_from_just_before_its_close` | It now asserts that error. | Only feature level 8 uses that estimate. |
+| the other tests that play a proxy of 0.5.0 | They build the same bytes from the new type. | The old type is gone. |

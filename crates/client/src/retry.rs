@@ -4,7 +4,7 @@
 use crate::once::Ticket;
 use crate::{Command, Error};
 use scatterback_protocol::ALONE;
-use scatterback_protocol::late::LATE;
+use scatterback_protocol::stamp::LATE;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;

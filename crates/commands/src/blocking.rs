@@ -24,8 +24,9 @@ use scatterback_keyspace::collection::{Collection, Type};
 use scatterback_keyspace::stream::{self, StreamId};
 use scatterback_log::{Kind, Log, Write};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::late::{GRACE, earlier, sender_of};
 use scatterback_protocol::machine::ClientId;
+use scatterback_protocol::stamp::{GRACE, door_of};
+use scatterback_protocol::time::earlier;
 use scatterback_protocol::{AssignmentId, Seq, Slot, Time};
 use scatterback_resp::shape::{Keys, hexadecimal_seconds, stream_option};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -187,7 +188,7 @@ pub fn run<'a>(
     let waiters = &mut request.shared.waiters;
     let this = (request.session.id, request.session.requests);
     let proxied = (waiters.announced.get(&client).copied()).filter(|it| it.request == this);
-    let door = proxied.map(|_| sender_of(request.standing.stamp.writer));
+    let door = proxied.map(|_| door_of(request.standing.stamp.writer));
     if let Some(door) = door.filter(|_| request.session.wait.is_none()) {
         (waiters.offers.hear(door, now).iter()).for_each(|key| waiters.offer(key));
     }

@@ -10,8 +10,8 @@
 use crate::claims::{Owed, TERM};
 use crate::written::hash;
 use scatterback_protocol::Time;
-use scatterback_protocol::late::GRACE;
 use scatterback_protocol::machine::ClientId;
+use scatterback_protocol::stamp::GRACE;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Stands for a proxy.

@@ -21,7 +21,6 @@ pub mod health;
 pub mod history;
 pub mod ids;
 pub mod image;
-pub mod late;
 pub mod latency;
 pub mod lease;
 pub mod level;

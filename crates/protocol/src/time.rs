@@ -50,6 +50,11 @@ impl Sub for Time {
     }
 }
 
+/// The time so long before another, on the same clock.
+pub fn earlier(time: Time, by: Duration) -> Time {
+    Time(time.0.saturating_sub(by.as_nanos() as u64))
+}
+
 /// Another machine's clock is taken to measure any duration to within this much.
 pub fn drift(duration: Duration) -> Duration {
     duration / 64

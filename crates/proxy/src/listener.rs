@@ -6,7 +6,7 @@ use crate::kernel::{Accepted, Listener};
 use crate::machine::Routes;
 use crate::pipeline::{Pipeline, Seat};
 use crate::session::{self, UNAUTHENTICATED_TIMEOUT};
-use scatterback_protocol::late::earlier;
+use scatterback_protocol::time::earlier;
 use scatterback_runtime::tls::Acceptor;
 use std::future::poll_fn;
 use std::io;

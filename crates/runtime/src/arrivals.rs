@@ -191,18 +191,14 @@ mod tests {
         assert_eq!([fast, slow], [[120, 445, 550], [145, 420, 549]]);
     }
 
-    /// Nothing tells on which side of so small a step a date lies.
+    /// Nothing tells on which side of so small a step a date lies (pair C of the guarantees).
     #[test]
-    #[should_panic(expected = "the later close counts first")]
-    fn known_bug_a_small_step_of_the_wall_clock_reverses_two_closes() {
+    fn a_small_step_of_the_wall_clock_reverses_two_closes() {
         let mut almanac = Almanac::default();
         almanac.note(LEAD, Time(100 * MS));
         almanac.note(LEAD - 2 * MS, Time(500 * MS));
         let date =
             |ms, lead| almanac.translate(Arrival(ms * MS + lead), Time(100 * MS), Time(500 * MS));
-        assert!(
-            date(300, LEAD) < date(301, LEAD - 2 * MS),
-            "the later close counts first"
-        );
+        assert!(date(300, LEAD) > date(301, LEAD - 2 * MS));
     }
 }

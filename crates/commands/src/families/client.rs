@@ -13,7 +13,7 @@ use crate::session::Session;
 use crate::table::Command;
 use crate::users::Role;
 use crate::view::LOOKUP_WORK;
-use scatterback_protocol::late::STAMP_VERSION;
+use scatterback_protocol::stamp::STAMP_VERSION;
 use scatterback_protocol::{Addr, LogId, Time};
 use std::collections::BTreeSet;
 

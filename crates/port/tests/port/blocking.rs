@@ -4,8 +4,8 @@ use crate::rig::{Rig, START_MS, addr, encode};
 use scatterback_commands::{Access, Writes};
 use scatterback_protocol::Time;
 use scatterback_protocol::door::Socket;
-use scatterback_protocol::late::Stamp;
 use scatterback_protocol::machine::{ClientId, ClientPort};
+use scatterback_protocol::stamp::Stamp;
 use std::ops::RangeInclusive;
 
 #[test]
@@ -291,9 +291,9 @@ fn a_proxys_wait_for_an_element_breaks_no_watch() {
 /// A proxy's client sends this on a link of its own.
 fn wait_at(rig: &mut Rig, proxy: u64, link: usize, take: &str) {
     let stamp = Stamp {
-        until: Time::NEVER,
+        seen: Time::NEVER,
         writer: proxy << 48 | link as u64,
-        ..Stamp::default()
+        ..crate::late::UNDATED
     };
     let mut sent_ms = START_MS.to_string().into_bytes();
     stamp.encode(|bytes| sent_ms.extend(bytes));

@@ -107,7 +107,7 @@ fn forward_words(rig: &mut Rig, stamp: Stamp, words: Vec<Vec<u8>>) -> String {
     rig.read(1)
 }
 
-fn forward(rig: &mut Rig, stamp: Stamp, command: &str) -> String {
+pub fn forward(rig: &mut Rig, stamp: Stamp, command: &str) -> String {
     forward_words(rig, stamp, words_of(command))
 }
 
@@ -413,6 +413,18 @@ fn a_flush_that_has_been_left_spares_what_is_newer() {
     assert!(rig.read(1).contains("some keys are left"));
     assert_eq!(rig.ask("DBSIZE;GET s;LLEN l"), ":2 $3 new :4");
     assert_eq!(forward(rig, stamp, "SET next 1"), "+OK");
+}
+
+#[test]
+fn a_write_that_its_door_has_passed_does_not_follow_that_doors_flush() {
+    let rig = &mut Rig::new();
+    let older = begin(rig);
+    let mut words = words_of("INSLOTS 0 16383 YIELD  FLUSHALL");
+    Stamp::fresh(rig.clock.now, DOOR + 1).encode(|bytes| words[4].extend(bytes));
+    rig.send_bytes(2, &encode(&words));
+    rig.save();
+    assert_eq!(rig.read(2), "+OK");
+    assert!(forward(rig, older, "SET k old").starts_with("-LATE"));
 }
 
 #[test]

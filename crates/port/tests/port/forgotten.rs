@@ -3,7 +3,7 @@
 
 use crate::late::{expiring_stamp, forward, rig};
 use crate::rig::{Rig, encode};
-use scatterback_protocol::late::{Stamp, Yield};
+use scatterback_protocol::stamp::{Stamp, Undated};
 
 /// Returns the stamp of a client that has closed before the `newer` write.
 fn forget(newer: &str) -> (Rig, Stamp) {
@@ -12,7 +12,7 @@ fn forget(newer: &str) -> (Rig, Stamp) {
     rig.wait_ms(5);
     let stamp = Stamp {
         writer: 1 << 60,
-        yields: Some(Yield::ToKnown),
+        undated: Some(Undated::ClosedAtOnce),
         ..expiring_stamp(&mut rig)
     };
     rig.ask(newer);
@@ -59,7 +59,7 @@ fn it_does_not_yield_to_forgotten_writes_of_its_own_door() {
     let mut rig = rig();
     let stamp = Stamp {
         writer: 1 << 60,
-        yields: Some(Yield::ToKnown),
+        undated: Some(Undated::ClosedAtOnce),
         ..expiring_stamp(&mut rig)
     };
     let pairs = String::from_iter((0..1000).map(|it| format!(" {{x}}{it} 1")));

@@ -5,8 +5,8 @@ use scatterback_commands::jobs::{Limits, Pace};
 use scatterback_commands::{Access, Config, Writes, jobs};
 use scatterback_log::Kind;
 use scatterback_probes::Mutant;
-use scatterback_protocol::late::Stamp;
 use scatterback_protocol::machine::{ClientId, ClientPort};
+use scatterback_protocol::stamp::Stamp;
 use std::time::Duration;
 
 /// It takes some 20 steps.
@@ -107,10 +107,10 @@ fn a_job_whose_stamp_has_expired_commits_under_a_new_one_without_running_again()
     let attempt = |rig: &mut Rig, client| {
         let (sent, until) = (rig.clock.now, rig.clock.now + Duration::from_millis(1));
         let stamp = Stamp {
-            until,
+            seen: until,
             sent,
             writer: 77,
-            ..Stamp::default()
+            ..crate::late::UNDATED
         };
         let mut sent_ms = b"1000000000".to_vec();
         stamp.encode(|it| sent_ms.extend(it));

@@ -4,8 +4,8 @@
 use crate::rig::{Rig, START_MS, encode};
 use scatterback_commands::{Access, Config, Writes};
 use scatterback_protocol::door::{READ_ON_BYTES, Read, Sighting, Socket};
-use scatterback_protocol::late::{Stamp, reading_in};
 use scatterback_protocol::machine::{ClientId, ClientPort};
+use scatterback_protocol::stamp::{Stamp, Undated, reading_in};
 use scatterback_protocol::{FeatureLevel, Time};
 use std::time::Duration;
 
@@ -35,6 +35,15 @@ const CHANGES: [(&str, &str); 8] = [
     ("SET k new", "MULTI;SET {k}2 old;SET k old;EXEC"),
     ("SET k new", "FLUSHALL"),
 ];
+
+/// As a proxy of release 0.5.0 stamps a write, and a later one below feature level 9.
+pub const UNDATED: Stamp = Stamp {
+    date: Time::NEVER,
+    seen: Time(0),
+    deadline: Time(0),
+    undated: Some(Undated::Open),
+    ..Stamp::NEVER_LATE
+};
 
 pub fn rig() -> Rig {
     let mut rig = Rig::new();
@@ -86,10 +95,10 @@ pub fn expiring_stamp(rig: &mut Rig) -> Stamp {
     let until = Time(rig.ask("CLIENT CLOCK")[1..].parse().unwrap());
     rig.wait_ms(1);
     Stamp {
-        until,
+        seen: until,
         sent: until,
         writer: 77,
-        ..Stamp::default()
+        ..UNDATED
     }
 }
 
@@ -112,7 +121,15 @@ fn an_expired_stamp_is_refused_only_if_another_has_written_its_key() {
     assert_eq!(forward(&mut rig, 4, stamp, "GET k"), "$3 new");
     let until = rig.clock.now + Duration::from_millis(20);
     assert_eq!(
-        forward(&mut rig, 3, Stamp { until, ..stamp }, "APPEND k 3"),
+        forward(
+            &mut rig,
+            3,
+            Stamp {
+                seen: until,
+                ..stamp
+            },
+            "APPEND k 3"
+        ),
         ":4"
     );
 }
@@ -121,9 +138,9 @@ fn an_expired_stamp_is_refused_only_if_another_has_written_its_key() {
 fn or_if_the_slots_earlier_owner_may_have() {
     let mut rig = rig();
     let stamp = expiring_stamp(&mut rig);
-    rig.host.inherited_until = stamp.until;
+    rig.host.inherited_until = stamp.seen;
     assert_eq!(forward(&mut rig, 1, stamp, "INCR a"), ":1");
-    rig.host.inherited_until = Time(stamp.until.0 + 1);
+    rig.host.inherited_until = Time(stamp.seen.0 + 1);
     assert!(forward(&mut rig, 2, stamp, "INCR b").starts_with("-LATE"));
 }
 

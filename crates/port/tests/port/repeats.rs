@@ -4,15 +4,16 @@
 use crate::late::{expiring_stamp, forward, rig};
 use crate::rig::Rig;
 use scatterback_protocol::Time;
-use scatterback_protocol::late::Stamp;
+use scatterback_protocol::stamp::Stamp;
 
 /// The stamp for the next attempt, after a look that finds the client still there.
 fn repeat(rig: &Rig, first: Stamp) -> Stamp {
     let sent = rig.clock.now;
     Stamp {
-        until: sent,
+        seen: sent,
         sent,
-        waited: sent - first.sent,
+        date: first.sent,
+        is_repeat: true,
         ..first
     }
 }
@@ -62,8 +63,8 @@ fn the_repeats_on_a_hot_key_all_run_in_one_round_while_newer_writes_wait() {
     let firsts = late_twice(&mut rig, 8, "INCR k");
     let repeats = Vec::from_iter(firsts.iter().map(|&it| repeat(&rig, it)));
     let fresh = Stamp {
-        until: Time::NEVER,
-        ..Stamp::default()
+        seen: Time::NEVER,
+        ..crate::late::UNDATED
     };
     for (count, stamp) in (1..).zip(repeats) {
         rig.wait_ms(1);
@@ -99,7 +100,7 @@ fn a_write_that_follows_a_refused_one_is_refused_too() {
     let mut rig = rig();
     let late = expiring_stamp(&mut rig);
     let following = |rig: &Rig| Stamp {
-        until: Time::NEVER,
+        seen: Time::NEVER,
         follows: Some(rig.clock.now),
         ..late
     };

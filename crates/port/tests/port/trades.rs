@@ -8,9 +8,9 @@ use scatterback_format::entry::Encoded;
 use scatterback_log::{Gap, Kind, entries};
 use scatterback_log::{Write, WriteList};
 use scatterback_probes::Mutant;
-use scatterback_protocol::late::Stamp;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::map::{MapChange, Source};
+use scatterback_protocol::stamp::Stamp;
 use scatterback_protocol::trade::{Borrow, Claim, TradeId, TradeMessage, TradeStep};
 use scatterback_protocol::{LogId, Slot, SlotRange};
 use std::time::Duration;
@@ -202,14 +202,26 @@ fn keys_are_kept_for_the_repeat_of_a_trade_and_against_a_trade() {
     ] {
         let rig = &mut late::rig();
         let stamp = Stamp {
-            waited: Duration::from_millis(30),
+            date: scatterback_protocol::Time(rig.clock.now.0 - 29_000_000),
+            is_repeat: true,
             ..expiring_stamp(rig)
         };
         rig.ask("DEL b");
         assert!(forward(rig, 1, stamp, repeated).starts_with("-LATE"));
-        let until = expiring_stamp(rig).until;
+        let until = expiring_stamp(rig).seen;
         assert_eq!(ask(rig, 2, later), "");
-        assert!(!forward(rig, 1, Stamp { until, ..stamp }, repeated).starts_with('-'));
+        assert!(
+            !forward(
+                rig,
+                1,
+                Stamp {
+                    seen: until,
+                    ..stamp
+                },
+                repeated
+            )
+            .starts_with('-')
+        );
         rig.wait_ms(5);
         rig.save();
         assert_eq!(rig.ask("LRANGE b 0 -1"), format!("*2 {order}"));

@@ -5,7 +5,6 @@
 //! If that is still there, it repeats the write with `seen` raised to `t` or more, and otherwise leaves it out.
 
 mod dates;
-pub mod old;
 
 pub use dates::{CLOCK_ERROR, Date, Dates};
 
@@ -216,6 +215,31 @@ mod tests {
             assert!((4..word.len()).all(|it| it == 45 || Stamp::split(&word[..it]).is_none()));
         }
         assert_eq!(Stamp::split(b"123"), Some((&b"123"[..], None)));
+    }
+
+    #[test]
+    fn an_undated_stamp_has_the_bytes_of_release_0_5() {
+        let stamp = Stamp {
+            date: Time(1),
+            seen: Time(4),
+            sent: Time(4),
+            writer: 7,
+            is_repeat: true,
+            follows: Some(Time(2)),
+            ..Stamp::default()
+        };
+        let numbers = [4u64, 4, 7, 3, 2].map(u64::to_le_bytes).concat();
+        for (undated, mode) in [
+            (Undated::Open, 0),
+            (Undated::ClosedAtOnce, 2),
+            (Undated::Closed, 3),
+        ] {
+            let undated = Some(undated);
+            assert_eq!(
+                word_of(Stamp { undated, ..stamp }),
+                [b"123:", &[mode][..], &numbers].concat()
+            );
+        }
     }
 
     #[test]

@@ -7,9 +7,9 @@
 use super::request::encode_one;
 use super::{Link, Node};
 use scatterback_client::Command;
-use scatterback_protocol::late::earlier;
 use scatterback_protocol::stamp::GRACE;
 use scatterback_protocol::steady::{Follower, QUESTION};
+use scatterback_protocol::time::earlier;
 use scatterback_protocol::{Steady, Time};
 use scatterback_resp::frames;
 use std::cell::{Cell, RefCell};

@@ -12,8 +12,9 @@ use crate::world::network::id_of;
 use crate::world::sockets::{Caller, SocketEvent};
 use scatterback_client::routing::{Departures, Senders, Ticket};
 use scatterback_client::{Command, Error};
-use scatterback_protocol::late::{GRACE, earlier};
 use scatterback_protocol::map::Member;
+use scatterback_protocol::stamp::GRACE;
+use scatterback_protocol::time::earlier;
 use scatterback_protocol::{Slot, Time};
 use scatterback_proxy::Counters;
 use scatterback_proxy::machine::{

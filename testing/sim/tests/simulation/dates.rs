@@ -4,8 +4,8 @@
 //! write that is left out has a later one that has really run, and that it would undo.
 
 use crate::hidden_pauses::settled_subject;
-use crate::late::{await_replies, flood};
-use crate::stage::{SECOND, play};
+use crate::late::{await_replies, flood, without_pulses};
+use crate::stage::{FOREVER, SECOND, play, play_with};
 use scatterback_protocol::stamp::{GRACE, Stamp};
 use scatterback_protocol::{Slot, Time};
 use scatterback_sim::clients::Reply;
@@ -277,6 +277,39 @@ pub fn client_goes_on_at_once_at_a_door_that_lags(world: &mut World) {
 #[test]
 fn a_newer_overwrite_counts_at_once_whatever_its_doors_clock_shows() {
     play(7, client_goes_on_at_once_at_a_door_that_lags);
+}
+
+#[test]
+fn a_newer_value_is_safe_although_its_slot_has_moved_since() {
+    play(7, |world| {
+        let mut scene = Scene::new(world);
+        let [older, newer] = scene.apart([Op::Set; 2]);
+        scene.expect(newer, None);
+        scene.inflict(Fault::Restart);
+        scene.expect(older, Some(newer));
+    });
+}
+
+/// The older write leaves its door as the pause begins, or in its middle. The newer one comes directly.
+#[test]
+fn so_it_is_although_all_nodes_have_hidden_a_pause() {
+    let pause = GRACE * 5;
+    for sent_after in [Duration::ZERO, pause / 2] {
+        play_with(without_pulses, |world| {
+            let mut scene = Scene::new(world);
+            let older = Stamp::fresh(scene.time() + sent_after, 1 << 63);
+            let nodes = Vec::from_iter(scene.world.nodes());
+            nodes.iter().for_each(|&it| scene.world.freeze(it, FOREVER));
+            scene.world.run_for(pause);
+            (nodes.iter()).for_each(|&it| scene.world.resume_unaware(it, pause));
+            let (key, sent_ms) = (scene.tag.clone(), older.sent.0 / 1_000_000);
+            scene.until(|it| it.try_once(&format!("SET {key} new"), older));
+            let once = format!("ONCE older 1 0 {sent_ms}@ SET {key} old");
+            if !scene.until(|it| it.try_once(&once, older)).is_error("LATE") {
+                Promise::RightAnswers.fail("the older write has run last");
+            }
+        });
+    }
 }
 
 /// Another client writes the key while each attempt is on its way.

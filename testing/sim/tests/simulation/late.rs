@@ -3,8 +3,8 @@
 
 use crate::hidden_pauses::settled_subject;
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
-use scatterback_protocol::late::{GRACE, Stamp, Yield};
 use scatterback_protocol::message::{Message, ToBackup, ToNode};
+use scatterback_protocol::stamp::{GRACE, Stamp, Undated};
 use scatterback_protocol::{Slot, Time};
 use scatterback_sim::clients::Reply;
 use scatterback_sim::world::Id;
@@ -14,6 +14,15 @@ use scatterback_sim::{Promise, Setup, World};
 use std::time::Duration;
 
 const MS: Duration = Duration::from_millis(1);
+
+/// As a proxy of release 0.5.0 stamps a write, and a later one below feature level 9.
+const UNDATED: Stamp = Stamp {
+    date: Time::NEVER,
+    seen: Time(0),
+    deadline: Time(0),
+    undated: Some(Undated::Open),
+    ..Stamp::NEVER_LATE
+};
 
 /// A key outside the workload, in the subject's slot.
 fn key_beside(world: &World, subject: Subject) -> String {
@@ -70,12 +79,12 @@ fn forward(world: &mut World, subject: Subject, key: &str, stamps: &[Time]) {
         .owner(world.workload.keys[subject.key].slot)
         .unwrap();
     let link = ProxyLink::open(world, owner);
-    for (replies, yields) in [(2, None), (3, Some(Yield::ToPossible))] {
+    for (replies, undated) in [(2, Undated::Open), (3, Undated::Closed)] {
         let stamp = Stamp {
-            until: stamps[owner],
+            seen: stamps[owner],
             sent: stamps[owner],
-            yields,
-            ..Stamp::default()
+            undated: Some(undated),
+            ..UNDATED
         };
         link.set_old(world, key, stamp);
         let reply = await_replies(world, link.listener, replies).unwrap();
@@ -162,19 +171,16 @@ impl ProxyLink {
 
 /// A write leaves its proxy as the master's pause begins. Its client gives up, and writes again directly. The
 /// master comes to that write first, and so much later to the older one.
-fn master_hides_a_pause(world: &mut World, lag: Duration, are_all_paused: bool) {
+fn master_hides_a_pause(world: &mut World, lag: Duration) {
     let subject @ Subject { master, .. } = settled_subject(world);
     let (key, link) = (key_beside(world, subject), ProxyLink::open(world, master));
     let direct = world.listen(master, "CLIENT CLOCK");
     let Some(Reply::Integer(reading)) = await_replies(world, direct, 1) else {
         panic!("the master does not tell its clock");
     };
-    let paused = Vec::from_iter(world.nodes().filter(|&it| it == master || are_all_paused));
-    paused.iter().for_each(|&it| world.freeze(it, FOREVER));
+    world.freeze(master, FOREVER);
     world.run_for(MS * 100);
-    paused
-        .iter()
-        .for_each(|&it| world.resume_unaware(it, MS * 100));
+    world.resume_unaware(master, MS * 100);
     world.say(direct, &format!("SET {key} new"));
     world.await_sent(|it| {
         matches!(&it.message, Message::Backup(ToBackup::Append(append)) if it.from == master && !append.records.is_empty())
@@ -185,9 +191,9 @@ fn master_hides_a_pause(world: &mut World, lag: Duration, are_all_paused: bool) 
         world,
         &key,
         Stamp {
-            until,
+            seen: until,
             sent,
-            ..Stamp::default()
+            ..UNDATED
         },
     );
     await_replies(world, link.listener, 2).unwrap();
@@ -201,7 +207,7 @@ fn master_hides_a_pause(world: &mut World, lag: Duration, are_all_paused: bool) 
 pub fn older_write_comes_before_the_backups_show_a_pause(world: &mut World) {
     let master = settled_subject(world).master;
     world.obstruct(Fate::Delayed(MS * 3), FOREVER, move |it| it.to == master);
-    master_hides_a_pause(world, Duration::ZERO, false);
+    master_hides_a_pause(world, Duration::ZERO);
 }
 
 #[test]
@@ -210,13 +216,7 @@ fn a_masters_hidden_pause_lets_no_write_on_its_way_replace_a_direct_one() {
         without_pulses,
         older_write_comes_before_the_backups_show_a_pause,
     );
-    play_with(without_pulses, |it| master_hides_a_pause(it, MS * 5, false));
-}
-
-#[test]
-#[should_panic(expected = "should hold new")]
-fn known_bug_it_does_if_the_masters_backups_hide_the_pause_too() {
-    play_with(without_pulses, |it| master_hides_a_pause(it, MS * 5, true));
+    play_with(without_pulses, |it| master_hides_a_pause(it, MS * 5));
 }
 
 fn write_is_overtaken(world: &mut World, meanwhile: impl Fn(&mut World, Subject)) {
@@ -278,9 +278,9 @@ fn yielding_write_is_overtaken(world: &mut World, meanwhile: impl Fn(&mut World,
     let owner = meanwhile(world, subject);
     ask(world, subject, &format!("GET {key}"));
     let stamp = Stamp {
-        until: stamps[owner],
-        yields: Some(Yield::ToKnown),
-        ..Stamp::default()
+        seen: stamps[owner],
+        undated: Some(Undated::ClosedAtOnce),
+        ..UNDATED
     };
     for (key, value) in [(format!("{key}absent"), "old"), (key, "new")] {
         let link = ProxyLink::open(world, owner);
@@ -300,17 +300,6 @@ pub fn yielding_write_is_overtaken_long_ago(world: &mut World) {
 #[test]
 fn a_write_that_yields_replaces_no_value_that_its_master_has_forgotten() {
     play(6, yielding_write_is_overtaken_long_ago);
-}
-
-#[test]
-#[should_panic(expected = "should hold new")]
-fn known_bug_it_does_replace_one_that_its_master_has_inherited_since() {
-    play(6, |world| {
-        yielding_write_is_overtaken(world, |world, subject| {
-            world.stop(subject.master);
-            world.await_recovery_master(subject)
-        })
-    });
 }
 
 /// A trade writes a key at each master. Then an older write with this stamp reaches the far one.
@@ -342,9 +331,9 @@ fn an_addition_yields_to_a_trade_whose_home_is_another_master() {
         let mut subjects = (0..world.workload.keys.len()).map(|it| world.subject_of(it));
         let far = subjects.find(|it| it.master != home.master).unwrap();
         let stamp = Stamp {
-            until: stamps(world, None)[far.master],
-            yields: Some(Yield::ToKnown),
-            ..Stamp::default()
+            seen: stamps(world, None)[far.master],
+            undated: Some(Undated::ClosedAtOnce),
+            ..UNDATED
         };
         expect_a_trade_to_outlast(world, (home, far), b"APPEND", stamp);
     });
@@ -490,8 +479,8 @@ fn a_write_does_not_follow_a_newer_trade_that_has_waited_at_a_home_with_a_fast_c
         subjects.sort_by_key(|it| after[it.master] - before[it.master]);
         let (far, home) = (subjects[0], subjects[subjects.len() - 1]);
         let stamp = Stamp {
-            until: stamps(world, None)[far.master],
-            ..Stamp::default()
+            seen: stamps(world, None)[far.master],
+            ..UNDATED
         };
         world.obstruct(Fate::Lost, SECOND / 2, |it| {
             matches!(
