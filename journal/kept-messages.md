@@ -61,7 +61,7 @@ Six subscribers got every confirmed message for their channels, of 54,424 in all
 
 ## What it costs
 
-Release builds of add62693 and a57abb67, with six nodes, two proxies and the client on three cores of a busy machine, without spinning. Each figure is the middle of three runs, and the payload is 100 bytes. Processor time is that of all nodes and proxies.
+Release builds of 0.5.0 and of this change, with six nodes, two proxies and the client on three cores of a busy machine, without spinning. Each figure is the middle of three runs, and the payload is 100 bytes. Processor time is that of all nodes and proxies.
 
 | | time before | after | processor before | after | pipelined, before | after |
 |---|---|---|---|---|---|---|

@@ -17,7 +17,7 @@ Only the last option was built.
 A feed shows each node's messages in order and skips none, so the last stamp from each node is all that the proxy keeps. A message that was confirmed before another was published comes first on both feeds, and so in the merge too.
 
 Only a new feed is dangerous. It begins in the middle, and may show message 7 while 5 is still on its way to the old one. So its messages are held until the old feed's node has called the roll, and every node has had its earlier messages confirmed there.
-Thinking through the model added two conditions, each of which has a counterexample without it. A witness does not answer while it knows of a debt to the caller. And the call begins again if a node dies without an answer, since it may have made witnesses of nodes that had answered.
+The model has a counterexample without either of two more conditions. A witness does not answer while it knows of a debt to the caller. And the call begins again if a node dies without an answer, since it may have made witnesses of nodes that had answered.
 
 All subscriptions of one node take the same second node, so a death costs a few roll calls, whatever the number of channels and proxies. A crash of the remaining node before that has ended closes the subscribers.
 A roll must not depend on such a race, so a node that is asked to stop tells the proxies, and waits up to 2 s for them to leave.
