@@ -10,17 +10,23 @@ use std::time::Duration;
 /// [`Config::raise_level_after`](crate::Config). Until then an upgrade can be rolled back.
 pub struct Probation {
     since: Time,
+    /// A standby that objects keeps saying so, and counts until then.
+    held_until: Time,
 }
 
 impl Probation {
     pub fn new(now: Time) -> Probation {
-        Probation { since: now }
+        Probation {
+            since: now,
+            held_until: now,
+        }
     }
 
     /// A standby has said up to which level it lets the cluster rise.
     pub fn hear_standby(&mut self, consent: Option<FeatureLevel>, turn: &Turn) {
         if consent < turn.config.level_consent() {
-            self.since = turn.now;
+            (self.since, self.held_until) =
+                (turn.now, turn.now + turn.config.timing.failure_timeout * 4);
         }
     }
 
@@ -33,11 +39,13 @@ impl Probation {
         }
     }
 
-    /// None if the level is the highest, or is held back by a node or by this coordinator's setting.
+    /// None if the level is the highest, or is held back by a node, a standby or this coordinator's setting.
     pub fn time_left(&self, map: &ClusterMap, turn: &Turn) -> Option<Duration> {
         let (own, after) = (turn.config.feature_levels, turn.config.raise_level_after?);
-        (map.feature_level < own.highest && check(map, own, own.highest).is_ok())
-            .then(|| self.since + after - turn.now)
+        (map.feature_level < own.highest
+            && self.held_until <= turn.now
+            && check(map, own, own.highest).is_ok())
+        .then(|| self.since + after - turn.now)
     }
 }
 

@@ -93,6 +93,7 @@ fn the_level_rises_by_itself_once_no_process_has_held_it_back_for_the_stated_tim
         restart(world, standby, Builds::Old);
         restart(world, 2, Builds::New);
         assert!(stays_for(world, PROBATION * 2), "beside an old standby");
+        assert_eq!(world.operator().status().unwrap().level_rises_in, None);
         restart(world, standby, Builds::New);
         assert!(stays_for(world, PROBATION - SECOND), "too soon");
         assert!(!stays_for(world, SECOND * 5), "it does not rise");
