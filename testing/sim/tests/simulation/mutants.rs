@@ -250,6 +250,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         | BatchesAreSentOnce
         | BatchesSkipGaps
         | NoWitnesses
+        | WitnessesNeverDie
         | DeadNodeKeepsSubscribers
         | ReceiptLacksMessages
         | ResentMessagesRepeat
