@@ -104,12 +104,12 @@ pub struct Ballot {
     pub asked: usize,
     /// Those are all that are up.
     pub is_census: bool,
-    /// See [`machine_count`].
+    /// See `machine_count`.
     pub machines: usize,
     /// The times to which the wall clocks may step, by an operator's word.
     pub accepted: Option<RangeInclusive<i64>>,
     /// Clocks from here on have stepped ahead, by a time that the asker has heard earlier, or else by
-    /// [`ClusterMap::clock_step_ms`].
+    /// [`crate::map::ClusterMap::clock_step_ms`].
     pub recorded_step: Option<i64>,
     /// The clocks have been behind the asker's time for [`LASTING_STEP`].
     pub has_step_lasted: bool,
