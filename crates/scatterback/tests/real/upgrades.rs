@@ -294,12 +294,14 @@ fn roll(program: &str, cap: Option<FeatureLevel>) {
     assert_eq!((code, upgrade.level()), (0, LEVELS.highest), "{text}");
     upgrade.traffic.await_writes();
     upgrade.crash(&["node-3"]);
-    for name in ["node-0", "coordinator-0"] {
-        upgrade.expect_to_stop(
-            name,
-            Build::Old,
-            &format!("feature level {}", LEVELS.highest),
-        );
+    // An old release's coordinator meets a record that it cannot read before it learns the level.
+    let level = format!("feature level {}", LEVELS.highest);
+    let in_store = match program {
+        PROGRAM => &level,
+        _ => "a record of a higher feature level: run a later build",
+    };
+    for (name, reason) in [("node-0", &*level), ("coordinator-0", in_store)] {
+        upgrade.expect_to_stop(name, Build::Old, reason);
         upgrade.start_as(name, Build::New);
         upgrade.fixture.wait_until_ready();
     }
