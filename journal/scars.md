@@ -34,6 +34,8 @@ A key is sound again once it has an entry that is newer than the scar. So nothin
 
 A client's receipts are one key. If a scar covers it, that client's requests from before the loss get `-FORGOTTEN`, and so do those from the next five minutes, by which a clock may lead.
 We [once undid](bugs/once-after-a-loss.md) that margin, because it struck every client in every slot of the dead master. It now strikes only the clients whose receipts were in the lost part.
+That was not enough: on real processes, 9 of 3,000 watched transactions at the proxy got a needless nil, and a lost head would have struck all.
+So the margin is left out for a name that a door has made up, if its stamp is from after the node heard of the loss. No wall clock has a part in that.
 
 ## Ending a scar
 

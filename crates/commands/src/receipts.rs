@@ -21,8 +21,9 @@ use crate::request::Call;
 use crate::view::{REQUEST_WORK_MAX, View};
 use scatterback_log::Kind;
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::Slot;
+use scatterback_protocol::losses::Losses;
 use scatterback_protocol::pubsub::MADE_UP_NAME;
+use scatterback_protocol::{Slot, Time};
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 
@@ -50,6 +51,17 @@ const MESSAGE_BYTES: RangeInclusive<usize> = 512..=64 << 10;
 pub struct Ledger {
     /// How many requests found no receipts of their client in their slot, since the sweeper last looked.
     pub begun: usize,
+    /// How many losses have left scars, and since when this node knows of them all.
+    pub wounds: (usize, Time),
+}
+
+impl Ledger {
+    #[inline]
+    pub fn follow_losses(&mut self, now: Time, losses: &Losses) {
+        if self.wounds.0 != losses.wounds().len() {
+            self.wounds = (losses.wounds().len(), now);
+        }
+    }
 }
 
 /// The arguments of `ONCE`.
@@ -64,6 +76,19 @@ pub struct RequestId<'a> {
     pub sent_ms: u64,
     /// The request is not to run any more, and the client asks what became of it.
     pub is_settling: bool,
+    /// Its stamp shows that it reached its door after so many losses with scars.
+    pub wounds_before: usize,
+}
+
+impl RequestId<'_> {
+    /// Whether no attempt can have run before a loss. A door knows that only of the names that it has made up, which
+    /// end in their slot. Such a request also acknowledges all earlier ones.
+    fn is_newer_than_losses(&self, keys: &View) -> bool {
+        let [low, high] = u16::from(keys.slot()).to_le_bytes();
+        self.client.get(16..) == Some(&[low, high | MADE_UP_NAME])
+            && self.acked + 1 == self.seq
+            && self.wounds_before == keys.losses().wounds().len()
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -113,7 +138,8 @@ pub fn run_once<'a, 'log>(
             call.ledger.begun += 1;
             // The lost receipts may be of requests from a fast clock (rule: scars-refuse-what-is-lost).
             let is_lost = none.is_err() && !Mutant::LostReceiptIsAbsent.is_on();
-            let lost_ms = is_lost.then(|| wounded_until_ms(&call.keys) + lead_ms_max);
+            let lead_ms = || u64::from(!id.is_newer_than_losses(&call.keys)) * lead_ms_max;
+            let lost_ms = is_lost.then(|| wounded_until_ms(&call.keys) + lead_ms());
             Receipts {
                 dedup_watermark_ms: dedup_watermark_ms(&mut call.keys)?.max(lost_ms.unwrap_or(0)),
                 ..Receipts::default()

@@ -114,6 +114,7 @@ impl Shared {
     /// To be called before requests are run, after [`Self::follow_map`].
     #[inline]
     pub fn follow_clocks(&mut self, now: Time, host: &mut dyn Host) {
+        self.ledger.follow_losses(now, host.log().losses());
         self.written.clocks.follow(host, self.feature_level);
         if let Some(time) = self.written.clocks.steady_time(now) {
             scatterback_log::dates::set_time(host.log(), time);

@@ -64,8 +64,15 @@ fn parse_id<'a>(request: &mut Request<'a>) -> Outcome<RequestId<'a>> {
         number.ok_or(NOT_NUMBERS)
     };
     let (sent_ms, stamp) = Stamp::split(request.args[4]).ok_or(NOT_NUMBERS)?;
+    let mut wounds_before = 0;
     if let Some(stamp) = stamp {
         admission::adopt(request, stamp);
+        if let (count @ 1.., known_since) = request.shared.ledger.wounds
+            && stamp.undated.is_none()
+        {
+            let timed = admission::timed(request);
+            wounds_before = count * usize::from(known_since < timed.date.min(timed.sent_by()));
+        }
         let (stamp, written) = (&request.standing.stamp, &request.shared.written);
         if written.is_out_of_turn(request.session.id, stamp) {
             return Err(OUT_OF_TURN);
@@ -83,6 +90,7 @@ fn parse_id<'a>(request: &mut Request<'a>) -> Outcome<RequestId<'a>> {
             _ => number(acked)?,
         },
         is_settling,
+        wounds_before,
         sent_ms: number(sent_ms)?,
     };
     if !(1..=CLIENT_BYTES_MAX).contains(&id.client.len()) {

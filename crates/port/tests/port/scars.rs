@@ -11,7 +11,9 @@ use scatterback_log::{Kind, entries, scar_key};
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::losses::Wound;
 use scatterback_protocol::map::MapChange;
+use scatterback_protocol::pubsub::MADE_UP_NAME;
 use scatterback_protocol::segment::SegmentInfo;
+use scatterback_protocol::stamp::Stamp;
 use scatterback_protocol::{AssignmentId, LogId, SegmentId, Slot, SlotRange};
 use std::ops::Range;
 
@@ -266,6 +268,38 @@ fn a_write_that_waits_while_a_loss_is_accepted_runs_unless_its_clients_receipts_
         rig.ask(&once("struck", 1, START_MS))
             .starts_with("-FORGOTTEN")
     );
+}
+
+#[test]
+fn a_doors_own_write_from_after_a_loss_runs_although_its_receipts_are_lost() {
+    let [low, high] = u16::from(slot()).to_le_bytes();
+    let made_up = [&[7; 16][..], &[low, high | MADE_UP_NAME]].concat();
+    for (name, is_new, expected) in [
+        (&made_up[..], true, ":1"),
+        (&made_up[..], false, "-FORGOTTEN"),
+        (b"a-clients-own-name", true, "-FORGOTTEN"),
+    ] {
+        let rig = &mut Rig::new();
+        rig.wait_ms(1000);
+        let old = Stamp::fresh(rig.clock.now, 1 << 63);
+        let lost = write(rig, "SET {t}other 1");
+        let lost = rig.saved[lost].to_vec();
+        rig.wait_ms(1000);
+        scar(rig, &lost, false);
+        rig.wait_ms(10);
+        let sent = rig.clock.now;
+        let stamp = match is_new {
+            true => Stamp::fresh(sent, old.writer),
+            false => Stamp { sent, ..old },
+        };
+        let mut time = (rig.clock.wall_ms + 60_000).to_string().into_bytes();
+        stamp.encode(|bytes| time.extend(bytes));
+        let words: [&[u8]; 7] = [b"ONCE", name, b"2", b"1", &time, b"DEL", b"{t}other"];
+        rig.send_bytes(1, &encode(&words));
+        rig.save();
+        let reply = rig.read(1);
+        assert!(reply.starts_with(expected), "{reply}");
+    }
 }
 
 #[test]
