@@ -35,11 +35,13 @@ impl Errand {
         match self {
             Errand::Send { mut order, author } => {
                 order.bytes = [&author.0.to_le_bytes(), &bytes[..]].concat().into();
-                let is_sound = parse(order.segment, &order.bytes).is_some();
-                if is_sound {
-                    out.send(order.keeper, ToBackup::KeepDirectory(order.into()));
-                }
-                is_sound
+                let Some(directory) = parse(order.segment, &order.bytes) else {
+                    return false;
+                };
+                // A read of a head's directory goes on to the end of its file.
+                order.bytes.truncate(AUTHOR_BYTES + directory.bytes().len());
+                out.send(order.keeper, ToBackup::KeepDirectory(order.into()));
+                true
             }
             Errand::Answer { owner, read } => {
                 let directory = parse(read.segment, &bytes.into());
