@@ -16,7 +16,7 @@ use crate::map::Node;
 use crate::pipeline::Pipeline;
 use crate::replies::{self, unless_error};
 use crate::request::{Attempts, Origin};
-use futures_util::future::join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use scatterback_client::{Command, Error};
 use scatterback_commands::families::channels::{CHANNEL_BYTES_MAX, NAME_TOO_LONG};
 use scatterback_commands::{NO_KEYSPACE_EVENTS, asks_for_keyspace_events, glob};
@@ -32,7 +32,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Notify, watch};
 use tokio::task::{spawn_local, yield_now};
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 pub use scatterback_pubsub::Scope as Family;
 
@@ -40,7 +40,7 @@ pub const MESSAGE_LOST: &str =
     "its node did not answer, so the message has gone out once or never will";
 /// What a subscription costs besides its name.
 const SUBSCRIPTION_BYTES: usize = 2 << 10;
-/// How long `PUBSUB` waits for each node, and a client until the nodes count it.
+/// How long `PUBSUB` waits for each node, and a client until a second node counts it.
 const NODE_TIMEOUT: Duration = Duration::from_millis(500);
 /// The most pairs of bytes that are compared to count the patterns that one request matches.
 const MATCH_WORK_MAX: usize = 64 << 10;
@@ -307,21 +307,32 @@ impl Hub {
         result
     }
 
-    /// Returns when the nodes of these topics count their present listeners, unless they are silent.
+    /// Returns when the nodes of these topics count their present listeners. One node of each is enough if the other is
+    /// slow. Both can be, since a feed answers nothing while an earlier subscription waits for a silent node.
     async fn await_counted(self: &Rc<Hub>, keys: impl Iterator<Item = TopicKey>) {
         if !has_shares(&self.cluster.map()) {
             return;
         }
-        let mut asked = BTreeSet::new();
-        for key in keys {
-            asked.extend(self.feeds.borrow().feeds_of(&key).map(|it| it.0));
-        }
+        let feeds_of = |key| Vec::from_iter(self.feeds.borrow().feeds_of(&key).map(|it| it.0));
+        let mut uncounted = BTreeSet::from_iter(keys.map(feeds_of).filter(|it| !it.is_empty()));
         while self.poll().is_zero() {
             yield_now().await;
         }
         self.has_news.notify_one();
-        let ping = |id| Some((self.links.borrow().get(id)?).ask(&[Command::keyless("PING")]));
-        _ = timeout(NODE_TIMEOUT, join_all(asked.iter().filter_map(ping))).await;
+        let ping = |id| {
+            let answer = (self.links.borrow().get(&id)?).ask(&[Command::keyless("PING")]);
+            Some(async move { (id, answer.await.is_ok()) })
+        };
+        let asked = BTreeSet::from_iter(uncounted.iter().flatten().copied());
+        let mut answers = FuturesUnordered::from_iter(asked.into_iter().filter_map(ping));
+        let began = Instant::now();
+        let mut until = began + self.cluster.timeout;
+        while let Ok(Some((id, has_answered))) = timeout_at(until, answers.next()).await {
+            uncounted.retain(|it| !(has_answered && it.contains(&id)));
+            if uncounted.is_empty() {
+                until = began + NODE_TIMEOUT;
+            }
+        }
     }
 }
 

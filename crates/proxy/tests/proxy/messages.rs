@@ -520,3 +520,19 @@ fn a_transaction_publishes_in_two_shards_within_its_step() {
         "its messages go out in a later step"
     );
 }
+
+/// A node does that while another subscription on the same feed waits for a silent node.
+#[test]
+fn a_subscriber_is_counted_once_it_is_confirmed_although_its_feed_was_held_up() {
+    let hold_up_count = |it: &Request| {
+        if it.command.starts_with("CLIENT SHARE") && it.command.ends_with(" 1 1") {
+            sleep(Duration::from_millis(800));
+        }
+        None
+    };
+    let rig = Rig::real(|_| {}, hold_up_count);
+    let mut subscriber = rig.connect();
+    subscriber.ask("SUBSCRIBE news", 1);
+    let counts = rig.connect().ask("PUBSUB NUMSUB news;PUBLISH news 1", 2);
+    assert_eq!(counts, "*2 $4 news :1 :1");
+}
