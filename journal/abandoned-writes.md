@@ -49,6 +49,7 @@ None of that breaks linearizability, and Valkey promises less. But a stock libra
 - **The dates in entries must allow for the clocks' error** (7 bytes each at 78843790). On a busy machine, two proxies' clocks differed by up to 0.4 ms. A `SET` that followed a close within 0.1 ms then got the earlier date, and after a failover 7 to 10 of 10 were undone in some runs.
   To record the later time that the ring has would drop a client's own next write, and so would a margin for all. So each date has a byte for its door, and another door's counts from 1 ms before.
 - **A stamp from the future gives only the least length of a master's hidden pause.** A write that was sent in the middle of one passed for newer than a direct write from its end. For 20 ms, such a pause now counts as 20 ms longer.
+- **The table left out removals that find their members.** A trial of 131 pairs on real processes showed an abandoned `ZADD` bring back a job that `ZPOPMIN` had taken. To count any pop against any member would drop the unread jobs of a busy queue, so pops now note the members that they take.
 - **A flush waited 100 ms for its digest,** since changes of head are spaced out, and 1.4 s at a `failure-timeout` of 5 s. That change now goes at once.
 - **`-LATE` needs no time from the future.** We meant to return the rival's date, in case the master's clock lay behind it. But a repeat with a new sign of life is covered by the ring, and never reads an entry.
 - **Dates shortened the chains of [patches](patches.md)**, since those may take half of their value. A test's scene stopped folding. The dates no longer count towards that half.
@@ -62,7 +63,7 @@ So the ring and its table serve both, and about 100 lines exist for level 8 alon
 ## The evidence
 
 [The model](../testing/model/src/late.rs) has three writes, two doors, a failover and a clock that stops. The rule holds in 250 scenes with 48 million states. All 17 planted flaws have counterexamples, and so has each of the four limits that its promises state.
-The simulator's [script](../testing/sim/tests/simulation/dates.rs) delivers 24 abandoned writes in a random order around crashes, restarts, wrong verdicts and floods, and demands the rule exactly. The port's test has 44 pairs of writes, each alone, in a script and in a trade, before the deadline, after it, and after a failover.
+The simulator's [script](../testing/sim/tests/simulation/dates.rs) delivers 24 abandoned writes in a random order around crashes, restarts, wrong verdicts and floods, and demands the rule exactly. The port's test has over 50 pairs of writes, each alone, in a script and in a trade, before the deadline, after it, and after a failover.
 
 ## The last step
 

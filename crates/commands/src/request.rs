@@ -702,6 +702,7 @@ impl<'a> Call<'a, '_> {
                 self.named,
                 (command, args),
                 (has_put, has_failed),
+                &self.reply.written()[before..],
                 &self.keys,
             );
         }

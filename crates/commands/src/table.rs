@@ -11,7 +11,7 @@ use crate::outcome::{CROSS_SLOT, Outcome, Stop, error_from, wrong_arity};
 use crate::request::{Call, Request};
 use crate::users::Role;
 use crate::written::effect::Effect::{
-    self, Adds, Changes, Counts, Deletes, Expires, Nothing, Replaces, Sets, Stores, Takes,
+    self, Adds, Changes, Counts, Deletes, Expires, MaySet, Nothing, Replaces, Sets, Stores, Takes,
 };
 use crate::written::effect::Fields::{AfterCount, AfterOptions, At, From};
 use Keys::{All, Counted, First, FirstTwo, NumKeys, Pairs};
@@ -87,7 +87,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         write(3, First, Deletes, strings::delifeq, "DELIFEQ key value"),
         read(2, First, strings::get, "GET key"),
         write(2, First, Deletes, strings::getdel, "GETDEL key"),
-        write(-2, First, Takes, strings::getex, "GETEX key [EX s | PX ms | EXAT unix-s | PXAT unix-ms | PERSIST]"),
+        write(-2, First, Expires, strings::getex, "GETEX key [EX s | PX ms | EXAT unix-s | PXAT unix-ms | PERSIST]"),
         read(4, First, strings::getrange, "GETRANGE key start end"),
         write(3, First, Replaces, strings::getset, "GETSET key value"),
         write(2, First, Adds, strings::incr, "INCR key"),
@@ -110,7 +110,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
     ]),
     ("Bits", &[
         read(-2, First, bits::bitcount, "BITCOUNT key [start [end [BYTE | BIT]]]"),
-        write(-2, First, Takes, bits::bitfield,
+        write(-2, First, MaySet, bits::bitfield,
             "BITFIELD key [GET type offset | SET type offset value | INCRBY type offset increment | OVERFLOW WRAP|SAT|FAIL ...]"),
         read(-2, First, bits::bitfield_ro, "BITFIELD_RO key [GET type offset ...]"),
         write(-4, Keys::AllButFirst, Stores, bits::bitop, "BITOP AND|OR|XOR|NOT destination key [key ...]"),

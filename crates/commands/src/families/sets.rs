@@ -72,6 +72,7 @@ pub fn spop(call: &mut Call) -> Outcome {
     let drawn = draw(call, &set, count.unwrap_or(1) as i64)?;
     let names: Vec<_> = drawn.iter().map(|item| item.name).collect();
     set.remove_all(&mut call.keys, &names)?;
+    call.named.note_taken(call.args[1], names.iter().copied());
     match count {
         None => call.reply.optional(names.first().copied()),
         Some(_) => reply_with_set(call, drawn),

@@ -259,10 +259,9 @@ fn pop(call: &mut Call, end: End) -> Outcome {
         return Err(SYNTAX);
     }
     let (count, mut set) = (collections::pop_count(call.args)?, open(call)?);
-    match (
-        count,
-        &end.pop(call, &mut set.items, count.unwrap_or(1))?[..],
-    ) {
+    let popped = end.pop(call, &mut set.items, count.unwrap_or(1))?;
+    (call.named).note_taken(call.args[1], popped.iter().map(|it| it.name));
+    match (count, &popped[..]) {
         (None, &[member]) => reply_with_pair(call, member),
         (_, popped) => reply_with_members(call, popped, true)?,
     }
@@ -279,6 +278,7 @@ fn pop_or_block(call: &mut Call, end: End) -> Outcome {
         return blocking::block(call, keys, timeout, Vec::new());
     };
     let popped = end.pop(call, &mut set, 1)?;
+    call.named.note_taken(key, popped.iter().map(|it| it.name));
     call.reply.array(1 + 2 * popped.len());
     call.reply.bulk(key);
     for member in popped {
@@ -294,6 +294,7 @@ fn pop_many<'a>(call: &mut Call<'a, '_>, pop: &MultiPop<'a>) -> Outcome<bool> {
         return Ok(false);
     };
     let popped = pop.end.pop(call, &mut set, pop.count)?;
+    call.named.note_taken(key, popped.iter().map(|it| it.name));
     call.keys.charge(popped.len() * SCORE_WORK)?;
     call.reply.array(2);
     call.reply.bulk(key);

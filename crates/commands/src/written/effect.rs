@@ -2,7 +2,7 @@
 
 use super::named::{Class, Named};
 use crate::arguments::{Args, Keyword};
-use crate::table::Command;
+use crate::table::{Command, Keys};
 use crate::view::View;
 use scatterback_log::Kind;
 
@@ -27,6 +27,8 @@ pub enum Effect {
     Expires,
     /// As `Changes`, but only where it writes, as a pop that finds something. It only adds to a destination.
     Takes,
+    /// As `Changes` if an argument says `SET` or `INCRBY`. Otherwise it only reads.
+    MaySet,
     /// Anything else.
     Changes,
 }
@@ -80,16 +82,25 @@ pub fn note(
     named: &mut Named,
     (command, args): (&Command, Args),
     (has_put, has_failed): (bool, bool),
+    reply: &[u8],
     view: &View,
 ) {
     let is_destination =
         |key| command.destination(args) == Some(key) && command.keys_in(args).nth(1).is_some();
+    let is_setting = |it: &&[u8]| matches!(Keyword::new(it).as_str(), "set" | "incrby");
     for key in command.keys_in(args) {
         let written = view.written(key);
         let is_written = has_put && written.is_some();
         let class = match command.effect {
             _ if has_failed => Class::Reads,
-            Effect::Replaces if is_written => Class::Replaces,
+            // A value whose time is over leaves an absent key as it is.
+            Effect::Replaces
+                if is_written || reply == b"+OK\r\n" && matches!(command.keys, Keys::First) =>
+            {
+                Class::Replaces
+            }
+            Effect::Expires if args.len() == 2 => Class::Reads,
+            Effect::MaySet if args[2..].iter().any(is_setting) => Class::Changes,
             Effect::Deletes => Class::Replaces,
             Effect::Stores if is_destination(key) => Class::Replaces,
             Effect::Expires if is_written && written == Some(Kind::Tombstone) => Class::Replaces,
@@ -97,7 +108,11 @@ pub fn note(
             Effect::Takes if is_written && key != args[1] && is_destination(key) => Class::Adds,
             Effect::Takes if is_written => Class::Changes,
             Effect::Expires | Effect::Changes => Class::Changes,
-            Effect::Nothing | Effect::Replaces | Effect::Stores | Effect::Takes => Class::Reads,
+            Effect::Nothing
+            | Effect::Replaces
+            | Effect::Stores
+            | Effect::Takes
+            | Effect::MaySet => Class::Reads,
         };
         named.add(key, class, written.is_some());
         if let (Effect::Sets(fields) | Effect::Counts(fields), false) = (command.effect, has_failed)

@@ -26,7 +26,7 @@ pub use named::{Class, Named, hash};
 
 use crate::host::Host;
 use clocks::Clocks;
-use named::{ANY_FIELD, Fields, MARKS, Name, REPLACED};
+use named::{ANY_FIELD, Fields, MARKS, Name, REPLACED, TAKEN};
 use ring::{Deed, ENTRIES_MAX, Ring};
 use scatterback_probes::Mutant;
 use scatterback_protocol::stamp::{GRACE, Stamp, Undated, door_of};
@@ -128,7 +128,10 @@ impl Written {
                 || is_overdue && field & REPLACED != 0 && of_fields(field & !MARKS)
         };
         if self.named.counted().any(has_rival)
-            || self.named.fields().any(has_rival_field)
+            || self
+                .named
+                .fields()
+                .any(|it| it & TAKEN == 0 && has_rival_field(it))
             || self.flushed_at >= Some(timed.since) && self.meets_flush(timed)
         {
             return Verdict::Late;
@@ -213,7 +216,7 @@ impl Written {
         let named = &self.named;
         // More would only pass through the ring.
         let fields = named.fields().rev().take(ENTRIES_MAX + 1);
-        fields.for_each(|it| self.fields.add(it, deed, now));
+        fields.for_each(|it| self.fields.add(it & !TAKEN, deed, now));
         for name in named.counted().rev().take(ENTRIES_MAX + 1) {
             let mark = match (name.class, name.fields) {
                 (Class::Replaces, _) => REPLACED,

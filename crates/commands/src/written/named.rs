@@ -12,6 +12,9 @@ pub const REPLACED: u64 = 1;
 /// Some of the key's fields were written, and it is not known which.
 pub const ANY_FIELD: u64 = 2;
 
+/// On a field: it was taken by a command that did not name it. That makes others late, and not the command itself.
+pub const TAKEN: u64 = 2;
+
 /// From so many bytes on, repeats are weeded out as they come. A script may name one key a million times.
 const TIDY_BYTES: usize = 1 << 20;
 
@@ -40,7 +43,7 @@ pub struct Name {
 pub enum Fields {
     None,
     Listed,
-    /// A trade's home has not told them.
+    /// They are too many, or a trade's home has not told them.
     Unknown,
 }
 
@@ -84,7 +87,7 @@ impl Name {
 impl Named {
     #[inline]
     pub fn clear(&mut self) {
-        if !self.names.is_empty() {
+        if !self.names.is_empty() || !self.fields.is_empty() {
             if self.bytes() > TIDY_BYTES {
                 *self = Named::default();
             }
@@ -129,6 +132,19 @@ impl Named {
             )
         };
         self.fields.extend(fields.map(of));
+    }
+
+    /// A command has found these members of a key, and has removed them.
+    pub fn note_taken<'a>(&mut self, key: &[u8], members: impl Iterator<Item = &'a [u8]>) {
+        let key = hash(key);
+        self.fields
+            .extend(members.map(|it| (key, hash((key, it)) | TAKEN)));
+    }
+
+    /// The same for too many to list.
+    pub fn note_many_taken(&mut self, key: &[u8]) {
+        self.add(key, Class::Changes, true);
+        self.names.last_mut().expect("it was just added").fields = Fields::Unknown;
     }
 
     pub fn note_removal(&mut self, key: &[u8], removal: Removal) {
@@ -275,7 +291,7 @@ impl Named {
             };
             named.add(key, class, !has(mark::NO_ENTRY));
             if has(mark::HAS_FIELDS) || bits == mark::FIELDS {
-                let are_listed = !named.fields_of(key).is_empty();
+                let are_listed = named.fields_of(key).iter().any(|it| it.1 & TAKEN == 0);
                 let name = named.names.last_mut().expect("it was just added");
                 name.fields = if are_listed {
                     Fields::Listed

@@ -10,7 +10,8 @@ use scatterback_protocol::{FeatureLevel, Seq, Slot, Time};
 use std::time::Duration;
 
 /// What each case begins with.
-const START: &str = "SET s 1;RPUSH l a b c;HSET h f 1 g 1;SADD m x;ZADD z 1 x;SET {s}2 2";
+const START: &str =
+    "SET s 1;RPUSH l a b c;HSET h f 1 g 1;SADD m x;ZADD z 1 x 5 w;SETBIT b 9 0;SET {s}2 2";
 
 /// An abandoned write, a later one, and whether the first is late for that after its deadline, and before.
 #[rustfmt::skip]
@@ -37,6 +38,11 @@ const CASES: &[(&str, &str, bool, bool)] = &[
     ("INCR s", "DEL s;INCR s", true, true),
     ("INCR s", "FLUSHALL;INCR s", true, true),
     ("INCR absent", "DEL absent;INCR absent", true, true),
+    ("INCR s", "GETEX s PXAT 1", true, true),
+    ("SET s old", "GETEX s", false, false),
+    ("INCR absent", "SET absent 3 PXAT 1", true, true),
+    ("BITFIELD b SET u4 0 5", "BITFIELD b SET u4 0 0", true, false),
+    ("BITFIELD b SET u4 0 5", "BITFIELD b GET u4 0", false, false),
     ("RPUSH l old", "LTRIM l 0 99", false, false),
     ("RPUSH l old", "LPOP l 3", false, false),
     ("LTRIM l 0 0", "RPUSH l new", true, false),
@@ -63,6 +69,20 @@ const OTHER_FIELDS: &[(&str, &str)] = &[
     ("HEXPIRE h 1000 FIELDS 1 f", "HSETEX h EX 9 FIELDS 1 g f"),
     ("ZADD z 2 x", "ZADD z 2 y"),
     ("HSET h f old", "ACROSS 0 EXEC 4 HSET h g new 2 INCR far"),
+];
+
+/// The later one removes the member that the first would bring back, and no other.
+const REMOVALS: &[(&str, &str, &str)] = &[
+    ("SADD m x", "SADD m y", "SPOP m"),
+    ("ZADD z 1 x", "ZADD z 1 y", "ZPOPMIN z"),
+    ("ZADD z 1 x", "ZADD z 1 y", "BZPOPMIN z 0"),
+    ("ZADD z 5 w", "ZADD z 1 y", "ZMPOP 1 z MAX"),
+    ("ZADD z 1 x", "ZADD z 1 w", "ZREMRANGEBYSCORE z 0 2"),
+    (
+        "ZADD z 1 x",
+        "ZADD z 1 y",
+        "ACROSS 0 CALL ZMPOP 2 far z MIN",
+    ),
 ];
 
 const DOOR: u64 = 1 << 63;
@@ -189,6 +209,24 @@ fn a_new_master_finds_the_same_in_the_log() {
         ForgottenFieldsRun,
     ];
     catching(&mutants, |_| check_table(Meanwhile::Failover));
+}
+
+#[test]
+fn a_member_that_a_later_write_has_found_and_removed_does_not_come_back() {
+    for &(same, other, newer) in REMOVALS {
+        for (older, expected) in [(same, true), (other, false)] {
+            for form in forms_of(older) {
+                assert_eq!(
+                    is_late(form, newer, Meanwhile::Time),
+                    expected,
+                    "{older}, for {newer}"
+                );
+            }
+        }
+    }
+    let many = String::from_iter((0..200).map(|it| format!(" 0 {it}")));
+    let newer = format!("ZADD z{many};ZREMRANGEBYSCORE z 0 2");
+    assert!(is_late(words_of("ZADD z 1 x"), &newer, Meanwhile::Time));
 }
 
 #[test]
