@@ -67,4 +67,25 @@ The simulator's [script](../testing/sim/tests/simulation/dates.rs) delivers 24 a
 
 ## The last step
 
+The design's last step lets a newer overwrite count before the deadline too. It closes the first case above, and is safe only if two clocks differ by less than it takes to confirm a write. Otherwise an unread write would be dropped, with no fault, for one that was confirmed just before it.
+[The measurements](one-clock.md#how-close-the-clocks-are) allow it, so it is built. The widest gap was 0.19 ms against a write of 0.40 ms on loopback, 0.35 against 5.0 with 1 ms each way, and 1.4 against 6.9 with 2 ms in one direction.
+
+A close can be followed by a write sooner than that, so the master does not rely on the clocks there. It counts the newer write by its own clock. And no stamp can have been sent after it arrived, which bounds the lead of the older write's door by its time on the way.
+
 ## What it costs
+
+These are from release builds on three cores of a busy machine, so single runs vary by a tenth. A node's processor time is for pipelines of 500 over 200,000 keys, with values of 100 bytes. Each figure is the median of three to five runs for direct requests, and the others are two runs.
+
+| | 0.5.0 | now |
+|---|---|---|
+| `SET`, ns at its master | 2,990 | 3,250 |
+| `INCR` | 3,070 | 3,190 |
+| `HSET` | 4,320 | 4,600 |
+| `DEL` of an absent key | 1,420 | 4,150 |
+| the same alone, in ms, with disks in memory | 0.13, 0.15 | 0.52, 0.60 |
+| scattered `SET`s through a proxy, ns at all nodes | 17,950, 19,520 | 18,770, 19,650 |
+| `SET`s of one key a second, 16 clients at one proxy | 11,500, 13,100 | 11,500, 12,100 |
+| the same at two proxies | 10,300, 12,800 | 8,000, 10,300 |
+| `FLUSHALL` of an empty node, in ms | 0.5, 0.7 | 1.3, 2.8 |
+
+An entry grows by 8 or 16 bytes. The dearest change is that a deletion or overwrite which finds nothing to do is now a write, and waits for the backups' disks. Through a proxy it always was, for its receipt.
