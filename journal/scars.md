@@ -34,6 +34,8 @@ A key is sound again once it has an entry that is newer than the scar. So nothin
 
 A client's receipts are one key. If a scar covers it, that client's requests from before the loss get `-FORGOTTEN`, and so do those from the next five minutes, by which a clock may lead.
 We [once undid](bugs/once-after-a-loss.md) that margin, because it struck every client in every slot of the dead master. It now strikes only the clients whose receipts were in the lost part.
+That was not enough: on real processes, 9 of 3,000 watched transactions at the proxy got a needless nil, and a lost head would have struck all.
+So the margin is left out for a name that a door has made up, if its stamp is from after the node heard of the loss. No wall clock has a part in that.
 
 ## Ending a scar
 
@@ -50,6 +52,7 @@ Ties, sums and eras are what `--serve-older` relies on to serve no half of a req
 
 A lost segment without its directory refuses every older key of its slots. Only clusters with copysets had [keepers](copysets.md), and none were made during repairs, when a loss is likeliest.
 Now a cluster of five nodes has them, at all times.
+The tests of overload then showed an old bug. A directory that was read from a head's file was sent with the rest of that file, so a keeper could store it twice, and once as large as a segment.
 
 ## Two changes to `restore`
 
