@@ -120,7 +120,7 @@ fn remove(call: &mut Call, by: By) -> Outcome {
     call.reply.integer(ranks.end - ranks.start);
     match ranks.end - ranks.start {
         0 => {}
-        ..=LISTED_MAX => {
+        1..=LISTED_MAX => {
             let members = set.items.range(&mut call.keys, ranks.clone())?;
             (call.named).note_taken(call.args[1], members.iter().map(|it| it.name));
         }

@@ -165,7 +165,8 @@ impl Stamp {
             (0 | 2 | 3, 3 | 5) => {
                 let (until, sent, waited) = (time(0)?, time(1)?, time(3).unwrap_or_default());
                 Stamp {
-                    date: until.min(Time(sent.0.saturating_sub(waited.0))),
+                    // Its `until` may be far earlier, and a write counts against others from its date.
+                    date: Time(sent.0.saturating_sub(waited.0)),
                     seen: until,
                     deadline: until,
                     sent,
@@ -251,7 +252,8 @@ mod tests {
         let read = |stamp| Stamp::split(&word_of(stamp)).unwrap().1.unwrap();
         assert_eq!(read(first).seen, first.deadline);
         let sent = first.deadline;
-        assert_eq!(read(Stamp { sent, ..first }).seen, first.date);
+        let held = read(Stamp { sent, ..first });
+        assert_eq!((held.seen, held.date), (first.date, sent));
         let repeat = read(Stamp {
             seen: Time(200),
             sent: Time(201),
