@@ -11,3 +11,4 @@ Older values now take `--serve-older`. See [scars](../scars.md). No limit, time 
 | `a_loss_is_accepted_only…` on real processes, and the audit's scenarios with a loss | They pass `--serve-older`. | As in the first row. `after_a_loss_keys_are_refused_until_they_are_restored_or_released` checks the plain form. |
 | Eight expected failures in `port/losses.rs`, and two in the simulator's `torn.rs` | They are turned round, in the two files `scars.rs`, with a plain acceptance. | A refusal is the right answer. |
 | `known_bug_after_a_loss_no_old_key_is_read_until_the_replay_ends`, `known_bug_without_copysets_a_missing_segment_stops_the_older_keys_of_its_log`, and those for parts that are restored apart and for half-built keys | They are turned round. | The bugs are fixed. |
+| `every_reply_is_valkeys…` | `IFTORN`, `RESTOREPART` and `SCARS` are among the commands that it does not compare. | Valkey has none of them. |

@@ -28,6 +28,8 @@ pub struct Keepers {
     next: SegmentId,
     /// The last batch, and when to give it up.
     asked: (Vec<SegmentId>, Time),
+    /// Since when the master has had repairs to make.
+    repairs_since: Option<Time>,
 }
 
 impl Keepers {
@@ -39,6 +41,7 @@ impl Keepers {
             wanted: BTreeSet::new(),
             next: SegmentId(0),
             asked: (Vec::new(), Time(0)),
+            repairs_since: None,
         }
     }
 
@@ -54,6 +57,12 @@ impl Keepers {
             true => self.wanted.insert(id),
             false => self.wanted.remove(&id),
         };
+    }
+
+    /// Short repairs go first, since a busy cluster has many. Long ones follow a failure, when a loss is likeliest.
+    pub fn yield_to_repairs(&mut self, has_repairs: bool, timing: Timing, now: Time) -> bool {
+        self.repairs_since = has_repairs.then(|| self.repairs_since.unwrap_or(now));
+        (self.repairs_since).is_some_and(|since| now < since + timing.copy_order_kept() * 4)
     }
 
     pub fn ask_some(

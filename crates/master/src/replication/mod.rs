@@ -399,9 +399,11 @@ impl Replication {
             keepers.review(id, segments, turn);
         }
         if next_chores.fire(turn.now, timing.spreading()) {
-            // A segment is never likelier to be lost than while others are being repaired.
-            keepers.ask_some(segments, placement, *timing, turn);
-            if copying.count(Purpose::Repair) == 0 {
+            let has_repairs = copying.count(Purpose::Repair) > 0;
+            if !keepers.yield_to_repairs(has_repairs, *timing, turn.now) {
+                keepers.ask_some(segments, placement, *timing, turn);
+            }
+            if !has_repairs {
                 spreading.move_some(segments, placement, turn);
             }
         }

@@ -22,8 +22,27 @@ const EPISODES: usize = 10_000;
 
 /// These speak of the server itself, so the two are meant to differ.
 const NOT_COMPARED: &[&str] = &[
-    "auth", "capture", "client", "cluster", "command", "config", "hello", "info", "inslots",
-    "quit", "reset", "slowlog", "time", "wait", "waitaof", "memory", "across", "object",
+    "auth",
+    "capture",
+    "client",
+    "cluster",
+    "command",
+    "config",
+    "hello",
+    "info",
+    "inslots",
+    "quit",
+    "reset",
+    "slowlog",
+    "time",
+    "wait",
+    "waitaof",
+    "memory",
+    "across",
+    "object",
+    "iftorn",
+    "restorepart",
+    "scars",
 ];
 
 #[test]
