@@ -304,13 +304,14 @@ fn a_power_cut_without_syncs_loses_only_recent_writes() {
     play_with(in_memory, power_is_lost_as_segments_are_freed);
     play_with(in_memory, power_is_lost_as_a_head_is_closed);
     play_with(in_memory, power_is_lost_as_a_takeover_ends);
+    play_with(in_memory, power_takes_a_write_that_a_replay_has_met);
     play_with(
         in_memory_at_the_lowest_level,
         power_is_lost_as_a_takeover_ends,
     );
 }
 
-pub fn in_memory_at_the_lowest_level(seed: u64) -> Setup {
+fn in_memory_at_the_lowest_level(seed: u64) -> Setup {
     Setup {
         mixed_builds: true,
         ..in_memory(seed)
@@ -318,7 +319,7 @@ pub fn in_memory_at_the_lowest_level(seed: u64) -> Setup {
 }
 
 /// The backups are slow to sync the digest that lists the new owner's copies.
-pub fn power_is_lost_as_a_takeover_ends(world: &mut World) {
+fn power_is_lost_as_a_takeover_ends(world: &mut World) {
     let subject = world.subject();
     let old_key = world.keys(|key| key.kind == KeyKind::Cold)[0];
     let old = world.subject_of(old_key);
@@ -335,6 +336,34 @@ pub fn power_is_lost_as_a_takeover_ends(world: &mut World) {
     }
     world.run_for(SECOND / 2);
     lose_only_recent_writes(world, subject, &slow);
+}
+
+/// The new owner's copies lack the old value of a key that it has overwritten. Until that write is
+/// synced, only the dead log keeps the key from vanishing.
+pub fn power_takes_a_write_that_a_replay_has_met(world: &mut World) {
+    let old = world.subject_of(0);
+    for key in ["@overwritten", "@copied"] {
+        expect(world, old.master, &format!("SET {key} old"), "OK");
+    }
+    world.run_for(SECOND * 6);
+    world.hinder_replays(1, Fate::Held);
+    world.kill(old.master);
+    let heir = world.await_recovery_master(old);
+    world.run_for(SECOND * 6);
+    let subject = world.subject_of(old.key);
+    expect(world, heir, "SET @overwritten new", "OK");
+    world.heal_network();
+    world.await_sent(|it| {
+        it.from == heir && matches!(it.message, Message::Backup(ToBackup::Open(_)))
+    });
+    for backup in subject.backups {
+        world.trouble_disk(backup, DiskTrouble::Stuck(DiskLane::Background), SECOND * 2);
+    }
+    world.run_for(SECOND);
+    cut_power_and_accept_losses(world, &subject.backups);
+    world.read_keys(|_| true);
+    let owner = world.subject_of(old.key).master;
+    expect(world, owner, "EXISTS @overwritten @copied", "2");
 }
 
 /// The backups of each new head are slow to sync it, and the others are quick to delete.

@@ -363,8 +363,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         DropSourcesUnmarked => ends::disks_go_back_to_before_a_takeover_ended,
         FreeBeforeSynced => {
             return Some((
-                ends::in_memory_at_the_lowest_level,
-                ends::power_is_lost_as_a_takeover_ends,
+                losses::in_memory,
+                ends::power_takes_a_write_that_a_replay_has_met,
             ));
         }
         ReadBeforeCounterIsHeard => {
