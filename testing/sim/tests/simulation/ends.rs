@@ -41,7 +41,7 @@ pub fn in_memory(seed: u64) -> Setup {
     }
 }
 
-fn incomplete(world: &mut World) -> Vec<IncompleteLog> {
+pub fn incomplete(world: &mut World) -> Vec<IncompleteLog> {
     let status = world.operator().status();
     status.expect("a coordinator answers").incomplete
 }
@@ -351,6 +351,9 @@ pub fn power_takes_a_write_that_a_replay_has_met(world: &mut World) {
     let heir = world.await_recovery_master(old);
     world.run_for(SECOND * 6);
     let subject = world.subject_of(old.key);
+    // A backup syncs its first write after a rest at once, and then none for a second.
+    expect(world, heir, "SET @first new", "OK");
+    world.run_for(SECOND / 20);
     expect(world, heir, "SET @overwritten new", "OK");
     world.heal_network();
     world.await_sent(|it| {
