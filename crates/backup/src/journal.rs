@@ -114,6 +114,28 @@ impl Journal {
         ]
     }
 
+    /// The same for a sound journal of this length. It is sound after each of them, so a crash meanwhile
+    /// does not cost the disk its word on what it has never held (rule: proof-of-end).
+    pub fn empty(&self) -> Vec<DiskOp> {
+        let write = |offset: usize, bytes: &Bytes| DiskOp::Write {
+            file: self.file.clone(),
+            offset: offset as u64,
+            bytes: bytes.clone(),
+        };
+        let first = seal(encode_record(&[]), self.pass.rotate_left(1));
+        let rest = Bytes::from(vec![0; self.half_bytes - first.len()]);
+        vec![
+            write(0, &first),
+            write(self.half_bytes, &first),
+            DiskOp::Sync(self.file.clone()),
+            DiskOp::StopOnFailure,
+            write(first.len(), &rest),
+            write(self.half_bytes + first.len(), &rest),
+            DiskOp::Sync(self.file.clone()),
+            DiskOp::SyncFolder,
+        ]
+    }
+
     pub fn created(&mut self, succeeded: bool) {
         self.is_in_use = succeeded;
     }
@@ -148,8 +170,7 @@ impl Journal {
         if !self.is_in_use || writes.is_empty() {
             return None;
         }
-        let mut record = vec![0; HEADER_BYTES];
-        encode_into(&writes, &mut record);
+        let record = encode_record(writes);
         if self.offset + record.len() > self.half_bytes {
             if record.len() > self.half_bytes
                 || self.wants_checkpointing() && !Mutant::ReuseDirtyJournal.is_on()
@@ -160,13 +181,8 @@ impl Journal {
             (self.half, self.offset, self.pass, self.last_in_other) =
                 (1 - self.half, 0, self.rng.u64(..), self.records);
         }
-        let (length, mut header) = (record.len() - HEADER_BYTES, &mut record[4..HEADER_BYTES]);
-        header.put_u32_le(length as u32);
-        header.put_u64_le(self.pass);
-        let sum = checksum(&record[4..]);
-        record[..4].copy_from_slice(&sum.to_le_bytes());
         let offset = (self.half * self.half_bytes + self.offset) as u64;
-        let (record, mut ops) = (Bytes::from(record), Vec::with_capacity(2));
+        let (record, mut ops) = (seal(record, self.pass), Vec::with_capacity(2));
         let mut write = |bytes| {
             let file = self.file.clone();
             ops.push(DiskOp::Write {
@@ -193,6 +209,22 @@ impl Journal {
             self.offset = self.half_bytes;
         }
     }
+}
+
+/// Its header is left for [`seal`].
+fn encode_record(writes: &[Write]) -> Vec<u8> {
+    let mut record = vec![0; HEADER_BYTES];
+    encode_into(&writes, &mut record);
+    record
+}
+
+fn seal(mut record: Vec<u8>, pass: u64) -> Bytes {
+    let (length, mut header) = (record.len() - HEADER_BYTES, &mut record[4..HEADER_BYTES]);
+    header.put_u32_le(length as u32);
+    header.put_u64_le(pass);
+    let sum = checksum(&record[4..]);
+    record[..4].copy_from_slice(&sum.to_le_bytes());
+    record.into()
 }
 
 /// What restores the writes that a loss of power may have taken from the heads.

@@ -177,6 +177,8 @@ listed_enum! {
         AnyProcessConfirms,
         /// Half of the journal is overwritten before the files that it names are synced.
         ReuseDirtyJournal,
+        /// Each start-up cuts the journal down to nothing before it fills it again.
+        TruncateJournal,
         /// A damaged record of the journal hides all those after it.
         JournalEndsAtDamage,
         /// A head keeps the name of its spare file after a loss of power.

@@ -13,6 +13,7 @@ use crate::catalog::Catalog;
 use crate::housekeeping::IdentityFile;
 use crate::journal::{self, JOURNAL_BYTES_MAX, Journal};
 use scatterback_format::replica::{Block, Closing, Header, Key, Kind, Unread, Watermark};
+use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_protocol::disk::{DiskOp, DiskResult, DiskValue, Durability, FileName};
 use scatterback_protocol::segment::{Custody, ReplicaState};
@@ -30,6 +31,8 @@ pub struct Startup {
     failed_redos: u32,
     /// Some of its records, or all, are missing.
     is_journal_lost: bool,
+    /// Its file is as long as this process wants it.
+    journal_fits: bool,
     /// The heads whose open may have lost its blanking of the closing block.
     from_spares: BTreeSet<Key>,
     /// Those for which that has to be done again.
@@ -73,6 +76,7 @@ impl Startup {
             failed_reads: 0,
             failed_redos: 0,
             is_journal_lost: false,
+            journal_fits: false,
             from_spares: BTreeSet::new(),
             to_blank: BTreeSet::new(),
             stage: Stage::Listing {
@@ -132,6 +136,7 @@ impl Startup {
             self.failed_reads += 1;
             return self.start_over(now);
         };
+        self.journal_fits = bytes.len() == journal.bytes();
         let is_short = bytes.len() < journal.bytes();
         if is_short {
             bytes.resize(journal.bytes(), 0);
@@ -248,7 +253,11 @@ impl Startup {
         }
         ops.extend(identity.before_journal());
         ops.push(DiskOp::StopOnFailure);
-        ops.extend(journal.create());
+        let is_reused = self.journal_fits && !self.is_journal_lost;
+        ops.extend(match is_reused && !Mutant::TruncateJournal.is_on() {
+            true => journal.empty(),
+            false => journal.create(),
+        });
         self.stage = Stage::CreatingJournal;
         Step::Write(ops)
     }
