@@ -10,7 +10,7 @@ use scatterback_protocol::map::{ClusterMap, MapChange};
 use scatterback_protocol::message::{
     Message, Open, ToBackup, ToCoordinator, ToMaster, ToNode, decode,
 };
-use scatterback_protocol::segment::{Digest, Inventory, ReplicaState};
+use scatterback_protocol::segment::{Custody, Digest, Inventory, ReplicaState};
 use scatterback_protocol::{COPIES, LogId, NodeId, SegmentId, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -64,6 +64,12 @@ struct Close {
 pub struct Head {
     pub open: Open,
     pub opened_at: Time,
+    /// The backups that have confirmed its file.
+    made_by: BTreeSet<Id>,
+    /// Those that never did, and list the file as damaged.
+    torn_at: BTreeSet<Id>,
+    /// Those that list it as open, and as having lost its power unsynced.
+    unsynced_at: BTreeSet<Id>,
 }
 
 /// The machines that were up at one moment, and those of them that could store a replica.
@@ -150,7 +156,7 @@ impl Observer {
         members.map(|it| id_of(it.profile.peer_addr)).collect()
     }
 
-    /// The two cases in which the design lets a log stay incomplete although only two disks were
+    /// The cases in which the design lets a log stay incomplete although only two disks were
     /// harmed. In each, at least four machines have failed in some way.
     pub fn is_known_limit(&self, lost: &IncompleteLog) -> bool {
         let mut heads = self.heads.get(&lost.log).into_iter().flatten();
@@ -173,13 +179,86 @@ impl Observer {
                 let backups = self.backups(head);
                 let damaged = backups
                     .iter()
-                    .filter(|&&id| self.damaged[id].max(self.journal_lost[id]) >= head.opened_at)
+                    .filter(|&&id| self.is_harmed(id, head))
                     .count();
                 damaged >= 2
                     && backups
                         .iter()
                         .all(|&id| self.damaged[id].max(self.ended[id]) >= head.opened_at)
+                    || self.has_three_blind_jurors(head)
+                    || (self.heads[&lost.log].iter()).any(|it| self.may_only_look_empty(head, it))
             })
+    }
+
+    fn is_harmed(&self, id: Id, head: &Head) -> bool {
+        self.damaged[id].max(self.journal_lost[id]) >= head.opened_at
+    }
+
+    /// Whether three jurors of `earlier` have restarted, and all who had this head have lost it unsynced. Its other
+    /// backups would look the same if they had lost their power with its writes, unless they hold `earlier` or
+    /// have run all along (rule: proof-of-end).
+    fn may_only_look_empty(&self, head: &Head, earlier: &Head) -> bool {
+        let restarted = |of: &Head| {
+            let jurors = self.jury(of).into_iter();
+            let has_restarted = |&id: &Id| self.ended[id] >= earlier.opened_at;
+            jurors.filter(has_restarted).count()
+        };
+        let can_show = |id: Id| {
+            (head.made_by.contains(&id) || self.backups(earlier).contains(&id))
+                && !self.is_harmed(id, head)
+        };
+        earlier.open.segment < head.open.segment
+            && (head.unsynced_at.iter()).any(|&id| self.lost_power[id] >= head.opened_at)
+            && !self.backups(head).into_iter().any(can_show)
+            && restarted(earlier) >= COPIES
+            && (restarted(head) >= COPIES || earlier.open.segment.next() < head.open.segment)
+    }
+
+    /// Whether crashes have left a head's file half made, so that three of its jurors cannot show that the log
+    /// ends there. Had those files been closed and then damaged, the disks would look the same, and a later head
+    /// could have saved writes (rule: proof-of-end).
+    fn has_three_blind_jurors(&self, head: &Head) -> bool {
+        let is_torn = |id: Id| head.torn_at.contains(&id) && self.ended[id] >= head.opened_at;
+        let is_harmed = |id: Id| self.is_harmed(id, head);
+        let jurors = self.jury(head).into_iter();
+        let blind = Vec::from_iter(jurors.filter(|&id| is_torn(id) || is_harmed(id)));
+        blind.len() >= COPIES && blind.into_iter().any(is_torn)
+    }
+
+    /// Whether a master had its lease from fewer than three backups, and all their disks and its own have been
+    /// replaced since. They may then be other machines, beside which it still runs (rule: lease-without-writes).
+    pub(crate) fn has_lost_its_fence(&self, lost: &IncompleteLog) -> bool {
+        let mut members = self.map.members.values();
+        let master = members.find(|it| it.profile.name == lost.node);
+        let master = master.map(|it| id_of(it.profile.peer_addr));
+        let mut heads = self.heads.get(&lost.log).into_iter().flatten();
+        lost.master_may_run
+            && heads.any(|head| {
+                let mut parties = self.backups(head).into_iter().chain(master);
+                head.open.backups.len() < COPIES && parties.all(|id| self.is_harmed(id, head))
+            })
+    }
+
+    fn head_mut(&mut self, log: LogId, segment: SegmentId) -> Option<&mut Head> {
+        let mut heads = self.heads.get_mut(&log)?.iter_mut();
+        heads.rfind(|it| it.open.segment == segment)
+    }
+
+    fn note_files(&mut self, backup: Id, inventory: &Inventory) {
+        for replica in &inventory.replicas {
+            let Some(head) = self.head_mut(inventory.log, replica.segment.id) else {
+                continue;
+            };
+            match &replica.state {
+                ReplicaState::Damaged if !head.made_by.contains(&backup) => {
+                    head.torn_at.insert(backup);
+                }
+                ReplicaState::Open(it) if it.custody == Custody::Rebooted => {
+                    head.unsynced_at.insert(backup);
+                }
+                _ => {}
+            }
+        }
     }
 
     /// Notes the dead logs that await their ends while fewer than three machines can store them.
@@ -274,7 +353,18 @@ impl Observer {
             }
             Message::Master(ToMaster::Inventory(inventory))
             | Message::Coordinator(ToCoordinator::Inventory(inventory)) => {
-                self.check_closes(packet.from, inventory)
+                self.check_closes(packet.from, inventory);
+                self.note_files(packet.from, inventory);
+            }
+            &Message::Master(ToMaster::Ack {
+                log,
+                segment,
+                held: Some(_),
+                ..
+            }) => {
+                if let Some(head) = self.head_mut(log, segment) {
+                    head.made_by.insert(packet.from);
+                }
             }
             Message::Backup(ToBackup::Open(open)) => {
                 let heads = self.heads.entry(open.log).or_default();
@@ -285,6 +375,9 @@ impl Observer {
                     heads.push(Head {
                         open: open.clone(),
                         opened_at: now,
+                        made_by: BTreeSet::new(),
+                        torn_at: BTreeSet::new(),
+                        unsynced_at: BTreeSet::new(),
                     });
                 }
             }

@@ -207,6 +207,8 @@ impl<'a> Operator<'a> {
                     self.world.observer.known_limits_met += incomplete.len() as u64;
                 }
                 (deadline, complete_at) = (self.world.now + limit, self.world.now);
+            } else if self.world.now - complete_at > self.world.timeout() * LOST_AFTER {
+                self.vouch_for_exits(&incomplete);
             }
             if self.world.now > deadline {
                 Promise::Recovery.fail(complaint);
@@ -262,6 +264,18 @@ impl<'a> Operator<'a> {
         if !logs.is_empty() {
             self.world.observer.confirmations += 1;
             self.tell(AdminRequest::ConfirmDisks(logs));
+        }
+    }
+
+    /// Says that the masters are off which nothing else can fence. That gives up no end and no key.
+    fn vouch_for_exits(&mut self, incomplete: &[IncompleteLog]) {
+        for lost in incomplete {
+            if self.world.observer.has_lost_its_fence(lost) {
+                self.world.observer.known_limits_met += 1;
+                let mut consent = lost.consent(true);
+                consent.end = false;
+                self.ask(&AdminRequest::AcceptLoss(lost.log, Some(consent)));
+            }
         }
     }
 

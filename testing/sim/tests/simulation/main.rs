@@ -65,6 +65,7 @@ mod torn;
 mod trade_limits;
 mod trades;
 mod trust;
+mod unproven;
 mod upgrades;
 mod walks;
 mod woken;

@@ -265,6 +265,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         MigrateBeforeSaved => races::slot_is_migrated_with_an_unsaved_write_and_both_sides_die,
         ForgetRenaming => races::power_is_lost_while_only_the_journal_names_the_head,
         ReuseDirtyJournal => races::power_is_lost_while_only_the_journal_is_synced,
+        TruncateJournal => crate::unproven::power_fails_during_start_ups,
         JournalEndsAtDamage => races::power_is_lost_after_the_journals_have_rotted,
         LeaveFailedSync => crate::failed_disks::backups_restart_after_failed_syncs,
         DisksNeverFail => {
