@@ -190,7 +190,10 @@ impl Clocks {
         let is_credible =
             |it: SteadyClock| shown.saturating_sub(it.offset()) <= DATES_KEPT.as_nanos() as i64;
         if shown > self.offset(now) && self.steady.is_none_or(is_credible) {
-            self.shown = (shown, now + GRACE);
+            // So much is no error of a clock. It is a pause, which may have ended well after the stamp was sent.
+            let grace_ns = GRACE.as_nanos() as i64;
+            let is_pause = (self.steady).is_some_and(|it| shown - it.offset() > grace_ns / 4);
+            self.shown = (shown + if is_pause { grace_ns } else { 0 }, now + GRACE);
         }
     }
 
