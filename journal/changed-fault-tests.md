@@ -734,3 +734,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## Refusals after a loss
 
 - [scars.md](changed-fault-tests/scars.md)
+
+## Ends that rightly wait
+
+- [unproven-ends.md](changed-fault-tests/unproven-ends.md)

@@ -175,6 +175,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [inventories-starve-logs](inventories-starve-logs.md): Repeated inventories of one dead log kept other logs from being recovered
 - [job-revives-expired-key](job-revives-expired-key.md): A long script brought back a key that a client had found expired
 - [job-starved-by-trades](job-starved-by-trades.md): Two writers across slots starved a long request
+- [journal-cut-at-start-up](journal-cut-at-start-up.md): A crash during start-up made a sound disk pass for a new one
 - [journal-replaced-too-soon](journal-replaced-too-soon.md): A disk that filled up during start-up made the next process doubt sound heads
 - [key-directory-false-alarm](key-directory-false-alarm.md): A node logged that a key directory was wrong
 - [keyless-function-twice](keyless-function-twice.md): An `FCALL` without keys ran twice

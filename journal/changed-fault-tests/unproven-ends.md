@@ -1,0 +1,23 @@
+# Ends that rightly wait
+
+The simulator demanded that every log be recovered unaided after any crashes and two lost disks, unless two of a head's three backups were harmed. Five seeds failed that with "has no proven end", two of them among seeds 0 to 1,999 of 844941b0.
+Every change of timing draws new runs, so most commits would have failed the sweep. We suspected the new rules on [copied disks](../copied-disks.md), and were wrong: in none of the five had a disk moved or returned.
+
+One seed showed [a bug](../bugs/journal-cut-at-start-up.md), which is fixed and has no excuse. In the other four, the disks look just as they would in a history in which serving the log gives a wrong answer. There the check was wrong.
+[An earlier entry](../bugs/ends-needlessly-unproven.md) had met such seeds and left them, since the next commit no longer drew them.
+
+| seeds | what had happened | the other history | what the simulator now demands |
+|---|---|---|---|
+| 1427 of 844941b0, 298 of 2a5cbead | A master had its lease from one backup. Both got empty disks, and no coordinator heard of an exit. | Both were replaced by other machines, and still run. This is the stated limit `end-has-few-copies`. | The operator says only that the master is off, and consents to no loss. Every key must then be right. |
+| 1477 of 844941b0 | Two jurors lost their disks. All processes crashed, a third juror's while it made the head's file. | That file was closed and then damaged, and those three had let a later head count. | `accept-loss` is allowed if three jurors of one head are harmed or have such a file. A file that its backup has confirmed never counts as half made. |
+| 17 of 027944ca | With `durability = "memory"`, one new backup got the next heads and lost its power. All others crashed. | The other new backups lost their power too, with writes. This is a known issue, whose line now says so. | `accept-loss` is allowed if three jurors of the earlier head have restarted, and no unharmed backup of the later one has either head. |
+
+No fault, limit, workload or seed has changed, and no wrong answer is excused. A script that meets one of these excuses unawares still fails.
+
+[`unproven.rs`](../../testing/sim/tests/simulation/unproven.rs) plays each scene. It plays the last two also without the half-made file and without the power cut: the log must then be served, and the excuse must not apply.
+
+We did not try to serve these logs. A backup could write a head's header before it names the file, but a power cut would still tear it. A disk could record since when its machine has had power, but [a like fix](../bugs/close-is-not-synced.md) once lost writes.
+
+## `FreeBeforeSynced`
+
+Its script relied on level 6, at which `accept-loss` salvaged nothing. That script still runs. The mutant has a new one, `power_takes_a_write_that_a_replay_has_met`, in which a key vanishes if the dead log is dropped before the new owner's overwrite is synced.
