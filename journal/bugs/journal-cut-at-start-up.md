@@ -14,6 +14,6 @@ One of the head's spares had joined as if its disk were new, and so could not sh
 | Fill a second file, and rename it | It needs room on a disk that may be full, and can leave a stray file. |
 | Blank the old file in one go | A blank first sector before sound records is just what proves damage. |
 
-**The test.** `a_disk_does_not_pass_for_a_new_one_after_its_start_up_was_interrupted` cuts the power at 99 moments of a start-up. It catches the mutant `TruncateJournal`, which is the old way.
+**The test.** `a_disk_does_not_pass_for_a_new_one_after_its_start_up_was_interrupted` kills the process or cuts the power at 100 moments of a start-up. It catches the mutant `TruncateJournal`, which is the old way.
 
 **The cost.** One more sync at each start.

@@ -53,7 +53,10 @@ fn a_disk_does_not_pass_for_a_new_one_after_its_start_up_was_interrupted() {
 pub fn power_fails_during_start_ups(world: &mut World) {
     let node = world.subject().backups[0];
     let restart = |world: &mut World, limit| {
-        world.cut_power(world.processes[node].machine);
+        match world.rng.bool() {
+            true => world.cut_power(world.processes[node].machine),
+            false => world.kill(node),
+        }
         world.start(node);
         let is_join = |it: &Packet| {
             it.from == node
@@ -68,8 +71,11 @@ pub fn power_fails_during_start_ups(world: &mut World) {
         }
     };
     world.run_for(SECOND * 6);
-    for step in 1..100 {
-        restart(world, SECOND / 5000 * step);
+    let began = world.now;
+    restart(world, SECOND);
+    let start_up = world.now - began;
+    for percent in 1..=100 {
+        restart(world, start_up * percent / 100);
     }
     restart(world, SECOND);
 }
