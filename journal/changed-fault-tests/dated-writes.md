@@ -19,3 +19,4 @@
 | the expected failures of the network's delay, a small step of the wall clock, an ended input, and a pipeline in another order | They now assert the result that they used to show by failing. | They are pairs A, C, D and F of the guarantees. |
 | `known_bug_an_unread_write_yields_to_one_from_just_before_its_close` | It now asserts that error. | Only feature level 8 uses that estimate. |
 | the other tests that play a proxy of 0.5.0 | They build the same bytes from the new type. | The old type is gone. |
+| `a_write_asks_for_no_confirmation_and_one_that_changes_nothing_does` | A second `DEL` now asks for none, and an `LPOP` of nothing takes its place as the write that does. | That `DEL` appends a trace, and its reply waits until that is saved. |

@@ -25,3 +25,16 @@ A closed client's write [now runs unless it would undo a newer one](../the-proxy
 
 Removed with their code: five tests in which an older proxy has left a move, three in which the level has just been raised, `a_part_that_is_refused_is_tried_again_if_another_part_was_applied` and `a_script_whose_slot_may_vary_runs_without_once_and_is_never_repeated`.
 `a_proxy_takes_no_client_until_a_node_has_told_it_the_level` now shows that it need not wait. `a_watch_that_is_lost_is_not_renewed` looks for the token in place of a second `WATCH`.
+
+## What the simulator's two checks allow
+
+The check of 0.5.0 compared only one client's writes, and did not ask why a write was left out. The new ones compare all, and make these allowances. All were added after seeds had failed.
+
+| check | allowance | why |
+|---|---|---|
+| A write that is left out has a later rival. | The rival may be 1 ms earlier. | Another door's date in an entry counts from that much before (pair C). The check allows it for any rival, which is looser than the product. |
+| | It may be earlier by the hidden pauses so far, and by twice a proxy's doubt about the clock. | Each makes a sign of life count from earlier. The first is a known issue. |
+| | None is needed if a log has been incomplete, the cluster's clock has gone back, the builds are mixed, or the write came before its proxy knew the clock. | The dates could not be had, or there were none. |
+| | Any write that it would undo will do for a loader's. | A full socket hides when its input was sent (pair C). |
+| No write runs after a later one. | The write of a client that closed at once may, at another proxy, within 20 ms. | That is pair B. The check allows it for a newer overwrite too, which [the script of dates](../../testing/sim/tests/simulation/dates.rs) forbids. |
+| | So may such a write that has no date. | Below feature level 9 it runs at a new owner, as in 0.5.0, whose check left it out too. This first held only for additions, until wide seed 2000000000035 showed it for an overwrite at level 8. |

@@ -4,7 +4,7 @@ use super::ring::Deed;
 use crate::host::Host;
 use scatterback_log::DATES_KEPT;
 use scatterback_probes::Mutant;
-use scatterback_protocol::stamp::{Date, GRACE, Stamp, Undated};
+use scatterback_protocol::stamp::{CLOCK_ERROR, Date, GRACE, Stamp, Undated};
 use scatterback_protocol::{FeatureLevel, SteadyClock, Time};
 
 /// Whatever a door claims, a reading of the clock still fits a reply.
@@ -34,6 +34,8 @@ pub struct Timed {
     pub to_steady: Option<i64>,
     /// The same for this node's own times.
     pub offset: i64,
+    /// Its date lies before this node's clock began, as after a reboot. The ring cannot place such times.
+    pub is_before_clock: bool,
     /// Its client has closed at once, and so wants no reply. That matters only without dates.
     pub is_hasty: bool,
 }
@@ -56,6 +58,7 @@ impl Timed {
             arrived: stamp.sent,
             to_steady: None,
             offset: 0,
+            is_before_clock: false,
             is_hasty: stamp.undated == Some(Undated::ClosedAtOnce),
         }
     }
@@ -81,7 +84,16 @@ impl Timed {
     #[inline]
     pub fn steady_seen(&self) -> Option<Time> {
         let by = self.to_steady.filter(|_| self.stamp.undated.is_none())?;
-        Some(shifted(self.stamp.seen, by))
+        // Or else the date of its client's own last write could make it late.
+        let Stamp { date, seen, .. } = self.stamp;
+        Some(shifted(
+            if date - seen < CLOCK_ERROR {
+                date.max(seen)
+            } else {
+                seen
+            },
+            by,
+        ))
     }
 
     /// The cluster's time at one of this node's.
@@ -210,6 +222,8 @@ impl Clocks {
             deadline: shifted(stamp.deadline, by),
             arrived,
             to_steady: self.steady.map(|_| to_steady),
+            is_before_clock: (stamp.date.min(stamp.seen).0.checked_add_signed(by)).is_none()
+                && by < 0,
             offset,
             ..Timed::local(stamp)
         }

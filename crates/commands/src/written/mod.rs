@@ -97,13 +97,20 @@ impl Written {
         {
             return Verdict::InTime;
         }
+        // The cluster's clock has gone back since its date, which only a reboot of all machines can cause.
+        if undated.is_none()
+            && !timed.stamp.is_repeat
+            && timed.stamp.sent + GRACE < timed.stamp.date
+        {
+            return Verdict::Late;
+        }
         let is_overdue = timed.deadline <= now && !Mutant::NoDeadline.is_on();
         if !is_overdue && Mutant::OverwriteHasGrace.is_on() {
             return Verdict::InTime;
         }
         let inherited_until = match Mutant::IgnoreEarlierOwner.is_on() {
             true => Time(0),
-            false => host.inherited_until(),
+            false => (host.inherited_until()).max(Time(timed.is_before_clock.into())),
         };
         let are_fields_lost = timed.since < self.fields.known_since.max(inherited_until)
             && undated.is_none()
@@ -202,7 +209,8 @@ impl Written {
     #[inline]
     fn is_quiet(&self, name: &Name, timed: &Timed, inherited_until: Time) -> bool {
         let is_quiet = |mark| (self.keys.since(name.hash | mark, timed.date).next()).is_none();
-        self.keys.known_since.max(inherited_until) <= timed.date
+        !timed.is_before_clock
+            && self.keys.known_since.max(inherited_until) <= timed.date
             && [0, REPLACED, ANY_FIELD].into_iter().all(is_quiet)
     }
 

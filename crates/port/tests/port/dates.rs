@@ -119,8 +119,13 @@ fn words_of(command: &str) -> Vec<Vec<u8>> {
 
 /// Sends these words as a proxy would, which has held them until now.
 fn forward_words(rig: &mut Rig, stamp: Stamp, words: Vec<Vec<u8>>) -> String {
-    let (mut sent_ms, sent) = (START_MS.to_string().into_bytes(), rig.clock.now);
-    Stamp { sent, ..stamp }.encode(|bytes| sent_ms.extend(bytes));
+    let sent = rig.clock.now;
+    forward_as_sent(rig, Stamp { sent, ..stamp }, words)
+}
+
+fn forward_as_sent(rig: &mut Rig, stamp: Stamp, words: Vec<Vec<u8>>) -> String {
+    let mut sent_ms = START_MS.to_string().into_bytes();
+    stamp.encode(|bytes| sent_ms.extend(bytes));
     let prefix = words_of(&format!("ONCE proxy-{} 1 0", rig.host.log.last_seq().0));
     rig.send_bytes(1, &encode(&[prefix, vec![sent_ms], words].concat()));
     rig.save();
@@ -341,6 +346,36 @@ fn a_new_master_allows_for_the_error_of_another_doors_clock_and_of_no_other() {
             is_late
         );
     }
+}
+
+/// Its machine has just been booted, so all of that happened before its clock's zero.
+#[test]
+fn a_master_keeps_the_order_of_writes_that_are_older_than_its_own_clock() {
+    let rig = &mut Rig::new();
+    rig.host.steady_offset = 3_600_000_000_000;
+    let at = |seconds: u64, writer| Stamp {
+        sent: Time(3_600_000_000_000),
+        ..Stamp::fresh(Time(seconds * 1_000_000_000), writer)
+    };
+    for (stamp, reply) in [
+        (at(3590, DOOR), "+OK"),
+        (at(3589, DOOR | 1 << 32), "-LATE"),
+        (at(3591, DOOR | 2 << 32), "+OK"),
+    ] {
+        assert!(forward_as_sent(rig, stamp, words_of("SET k v")).starts_with(reply));
+    }
+}
+
+#[test]
+fn a_write_from_before_the_clock_went_back_runs_only_if_its_client_is_there() {
+    let rig = &mut Rig::new();
+    let stamp = Stamp::fresh(begin(rig).date + Duration::from_secs(5), DOOR);
+    assert!(forward(rig, stamp, "SET s old").starts_with("-LATE"));
+    let is_repeat = true;
+    assert_eq!(
+        forward(rig, Stamp { is_repeat, ..stamp }, "SET s old"),
+        "+OK"
+    );
 }
 
 /// Both sockets were full, so either client may have closed before its write's date.

@@ -42,6 +42,8 @@ pub struct Scripted {
     /// Writes are backlogged once the log has gone beyond this.
     pub backlogged_after: Option<Seq>,
     pub inherited_until: Time,
+    /// How far the cluster's clock is ahead of the node's.
+    pub steady_offset: i64,
     pub knows_time_since: Option<Time>,
     pub requests: u64,
     /// How often it has been asked about a slot.
@@ -112,6 +114,7 @@ impl Rig {
             writes: Writes::Open,
             backlogged_after: None,
             inherited_until: Time(0),
+            steady_offset: 0,
             knows_time_since: Some(Time(0)),
             requests: 0,
             accesses: Default::default(),
@@ -456,6 +459,12 @@ impl Host for Scripted {
             Some(seq) if self.log.last_seq() > seq => Writes::Backlogged,
             _ => self.writes,
         }
+    }
+
+    fn steady_clock(&self) -> Option<scatterback_protocol::SteadyClock> {
+        let has_one =
+            self.map.as_ref()?.feature_level >= scatterback_protocol::FeatureLevel::RELEASE_0_6;
+        has_one.then(|| scatterback_protocol::SteadyClock::new(self.steady_offset))
     }
 
     fn inherited_until(&self) -> Time {

@@ -42,7 +42,8 @@ pub struct Stamping {
     is_repeat: bool,
     /// A pop must not take an element that has come since its client closed, however soon.
     pub has_no_grace: bool,
-    /// A watched transaction cannot be repeated, so nothing makes it late before its deadline.
+    /// A watched transaction cannot be repeated, so nothing makes it late before its deadline, unless its client has
+    /// hung up.
     pub is_sent_once: bool,
 }
 
@@ -219,7 +220,7 @@ impl Visit {
         }
         let (clock, dates) = (host.routes().clock(), it.dates);
         it.seen = it.seen.max(self.visitor.borrow().seen(dates));
-        if it.is_sent_once && now < dates.deadline {
+        if it.is_sent_once && now < dates.deadline && !self.visitor.borrow().has_hung_up() {
             it.seen = it.seen.max(dates.deadline);
         } else if Mutant::ProxyVouchesForEver.is_on() {
             it.seen = Time::NEVER;

@@ -152,11 +152,8 @@ impl Ledger {
             () if newer.connection == older.connection => is_settled.then_some("its connection's"),
             () if is_in_one_line && is_settled && newer.sent > closed => Some("its proxy's"),
             () if newer.sent < closed + leeway => None,
-            // Without dates, a master that has forgotten the overwrite lets such an addition run.
-            () if older.end == End::ClosedAtOnce
-                && !older.replaces
-                && !self.was_dated(older.proxy, older.answered) =>
-            {
+            // Without dates, such a write runs at a new owner, and such an addition wherever the overwrite is forgotten.
+            () if older.end == End::ClosedAtOnce && !self.was_dated(older.proxy, older.sent) => {
                 None
             }
             () => (newer.replaces || older.replaces).then_some("another client's"),

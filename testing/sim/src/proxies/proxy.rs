@@ -48,6 +48,7 @@ pub(super) struct Proxy {
     odds: u32,
     /// A master has told it of segments that cannot be found.
     pub has_met_gap: bool,
+    last_steady: Time,
     /// The most by which it has put a time early, for not knowing the cluster's clock well.
     pub wariness: Duration,
 }
@@ -139,6 +140,7 @@ impl Proxy {
             turn_at: Time::NEVER,
             odds: cx.rng.pick(&[8, 30, 1000]),
             has_met_gap: false,
+            last_steady: Time(0),
             wariness: Duration::ZERO,
         }
     }
@@ -233,6 +235,9 @@ impl Proxy {
         around.ask_clock();
         if around.clock.is_known() {
             ledger.dated_from.entry(self.index).or_insert(now);
+            let steady = around.clock.at(now);
+            // Dates from before the clock has gone back say nothing.
+            self.has_met_gap |= steady + GRACE < std::mem::replace(&mut self.last_steady, steady);
             self.wariness = (self.wariness).max(around.clock.at(now) - around.clock.warily_at(now));
         }
         while let Some(ring) = around.next_due() {

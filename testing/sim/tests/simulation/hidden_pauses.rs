@@ -272,7 +272,9 @@ fn a_write_asks_for_no_confirmation_and_one_that_changes_nothing_does() {
             ("EVAL return(redis.call('INCR',KEYS[1])) 1 KEY", false),
             ("DBSIZE", true),
             ("DEL KEY", false),
-            ("DEL KEY", true),
+            // It leaves a trace, which is a write.
+            ("DEL KEY", false),
+            ("LPOP KEY", true),
         ] {
             let name = command.replace("KEY ", &format!("{other} "));
             let words = name.strip_suffix("KEY").map(|it| format!("{it}{other}"));
@@ -284,7 +286,7 @@ fn a_write_asks_for_no_confirmation_and_one_that_changes_nothing_does() {
             assert_eq!(asked.is_some(), is_read, "{command}");
             world.run_for(MS * 20);
         }
-        assert_eq!(world.heard(client).len(), 10);
+        assert_eq!(world.heard(client).len(), 11);
     });
 }
 
