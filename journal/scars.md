@@ -51,7 +51,7 @@ Ties, sums and eras are what `--serve-older` relies on to serve no half of a req
 ## Keepers in every cluster
 
 A lost segment without its directory refuses every older key of its slots. Only clusters with copysets had [keepers](copysets.md), and none were made during repairs, when a loss is likeliest.
-Now a cluster of five nodes has them, and they wait only for the first 6 s of repairs. Without that wait, a read in the test of slow processors took 236 ms, where 200 are allowed.
+Now a cluster of five nodes has them, and they wait only for the first 6 s of a master's other copies, so that they add less to a burst.
 The tests of overload then showed an old bug. A directory that was read from a head's file was sent with the rest of that file, so a keeper could store it twice, and once as large as a segment.
 
 ## Two changes to `restore`

@@ -28,8 +28,8 @@ pub struct Keepers {
     next: SegmentId,
     /// The last batch, and when to give it up.
     asked: (Vec<SegmentId>, Time),
-    /// Since when the master has had repairs to make.
-    repairs_since: Option<Time>,
+    /// Since when the master has had copies to make, and when it last had.
+    busy: Option<(Time, Time)>,
 }
 
 impl Keepers {
@@ -41,7 +41,7 @@ impl Keepers {
             wanted: BTreeSet::new(),
             next: SegmentId(0),
             asked: (Vec::new(), Time(0)),
-            repairs_since: None,
+            busy: None,
         }
     }
 
@@ -59,10 +59,15 @@ impl Keepers {
         };
     }
 
-    /// Short repairs go first, since a busy cluster has many. Long ones follow a failure, when a loss is likeliest.
-    pub fn yield_to_repairs(&mut self, has_repairs: bool, timing: Timing, now: Time) -> bool {
-        self.repairs_since = has_repairs.then(|| self.repairs_since.unwrap_or(now));
-        (self.repairs_since).is_some_and(|since| now < since + timing.copy_order_kept() * 4)
+    /// A short spell of copies goes first, and many of its segments are soon freed. A long one may follow a
+    /// failure, when a loss is likeliest.
+    pub fn yield_to_copies(&mut self, has_copies: bool, timing: Timing, now: Time) -> bool {
+        let pause = timing.copy_order_kept() / 2;
+        self.busy = match self.busy {
+            busy if has_copies => Some((busy.map_or(now, |it| it.0), now)),
+            busy => busy.filter(|it| now < it.1 + pause),
+        };
+        self.busy.is_some_and(|it| now < it.0 + pause * 8)
     }
 
     pub fn ask_some(

@@ -400,7 +400,8 @@ impl Replication {
         }
         if next_chores.fire(turn.now, timing.spreading()) {
             let has_repairs = copying.count(Purpose::Repair) > 0;
-            if !keepers.yield_to_repairs(has_repairs, *timing, turn.now) {
+            let others = copying.count(Purpose::Replayed) + copying.count(Purpose::Merged);
+            if !keepers.yield_to_copies(has_repairs || others > 0, *timing, turn.now) {
                 keepers.ask_some(segments, placement, *timing, turn);
             }
             if !has_repairs {
