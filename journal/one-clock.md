@@ -85,6 +85,8 @@ So the wall clocks decide, but only as a majority of all machines, only if fewer
 
 **One cost is new.** A stored deadline does not say whether it was given as a date. When the calendar steps, `EXPIRETIME` moves with it. A bit in each deadline would mend that, but every index of deadlines would need two orders. `accept-time --elapsed` serves the one case in which the old dates are the right ones.
 
+The audit showed what that costs. All servers' clocks stepped back by an hour for 9 s, and a client with a right clock set a key to expire 5 s later, by date. It lived an hour longer, where 0.5.0 had kept its time for two minutes and expired it on time. We could wait two minutes again. But a client whose clock has stepped with the servers' sends the same bytes for the opposite meaning, and would then lose its key at once. We kept the side that loses nothing, and list the other as a known issue until deadlines have that bit.
+
 If most crystals are wrong by over 500 millionths, the pace cannot keep up. Fast ones then step the calendar back now and then, and slow ones leave it behind until `accept-time`. ntpd has the same limit.
 
 ## Wrong guesses

@@ -99,6 +99,23 @@ fn dates_follow_a_step_back_and_a_return_but_no_step_ahead() {
 }
 
 /// Every machine but these is off for half a minute.
+/// The client's clock is right throughout.
+#[test]
+#[should_panic(expected = "the key has outlived its date")]
+fn known_bug_a_date_that_is_named_while_most_clocks_are_behind_comes_late() {
+    let mut world = World::new(scatterback_sim::Setup::plain(0, 5));
+    world.operator().await_service();
+    world.run_for(SECOND * 2);
+    stray_all(&mut world, -HOUR_MS);
+    world.run_for(SECOND * 2);
+    let at_ms = date_ms(&world) + 5000;
+    call(&mut world, &format!("SET KEY 1 PXAT {at_ms}"));
+    stray_all(&mut world, 0);
+    world.run_for(SECOND * 10);
+    let count = number(&mut world, "EXISTS KEY");
+    assert_eq!(count, 0, "the key has outlived its date");
+}
+
 fn power_off(world: &mut World, spared: &[Id], error_ms: i64) {
     world.run_for(SECOND * 2);
     world.everyone().for_each(|id| world.kill(id));
