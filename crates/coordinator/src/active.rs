@@ -348,7 +348,11 @@ impl Active {
         self.detector
             .review_detours(is_late, self.store.committed(), turn);
         self.keep_sight_of_store(turn);
-        (self.timekeeper).tick(&mut self.store, &mut self.detector, turn);
+        (self.timekeeper).tick(
+            (&mut self.store, self.is_store_slow),
+            &mut self.detector,
+            turn,
+        );
         duty::announce_moves(&self.store, turn.out);
         self.start_recoveries(turn);
         let (assigner, store, inputs) = self.assigning();

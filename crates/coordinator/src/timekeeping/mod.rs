@@ -80,7 +80,12 @@ impl Timekeeper {
         self.word = Some((lead_ms, now + Duration::from_millis(WORD_MS)));
     }
 
-    pub fn tick(&mut self, store: &mut Store, detector: &mut Detector, turn: &mut Turn) {
+    pub fn tick(
+        &mut self,
+        (store, is_slow): (&mut Store, bool),
+        detector: &mut Detector,
+        turn: &mut Turn,
+    ) {
         let (map, now) = (&store.committed().map, turn.now);
         if map.feature_level < FeatureLevel::RELEASE_0_6 || store.draft().map.era != map.era {
             return;
@@ -100,7 +105,7 @@ impl Timekeeper {
                 detector.set_pace(self.keep_calendar(store, turn));
             }
             if turn.is_due(Timing::heartbeat) {
-                self.keep_anchors(store, turn);
+                self.keep_anchors(store, is_slow, turn);
             }
         } else if let Some(founding) = match map.era {
             None => self.found_by_wall_time(map, detector),
@@ -203,7 +208,7 @@ impl Timekeeper {
         calendar.pace_ppm(&walls)
     }
 
-    fn keep_anchors(&self, store: &mut Store, turn: &Turn) {
+    fn keep_anchors(&self, store: &mut Store, is_slow: bool, turn: &Turn) {
         let (map, old) = (&store.draft().map, &store.draft().time);
         let keepers = self.keepers(map);
         let Some(own) = own_offset(&keepers) else {
@@ -220,7 +225,9 @@ impl Timekeeper {
             same.is_some_and(|it| it.offset.abs_diff(new.offset) <= ANCHOR_ERROR_MAX)
         };
         let wall_lead_ms = walls(&keepers, map).median().unwrap_or(0) / MS;
-        if at < old.at + (ANCHORS_RENEWED - turn.config.timing.heartbeat().min(ANCHORS_RENEWED))
+        // Each write to a slow store can cost this coordinator its place. The anchors' error stays bounded meanwhile.
+        let period = ANCHORS_RENEWED * if is_slow { 10 } else { 1 };
+        if at < old.at + (period - turn.config.timing.heartbeat().min(ANCHORS_RENEWED))
             && anchors.iter().all(is_stored)
             && agree(wall_lead_ms, old.wall_lead_ms)
         {

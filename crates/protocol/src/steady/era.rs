@@ -11,7 +11,7 @@ use crate::{COPIES, LogId, Time};
 use minicbor::{Decode, Encode};
 use std::time::Duration;
 
-/// No anchor of a running node gets older than this.
+/// No anchor of a running node gets older than this, unless the store is slow or down.
 pub const ANCHORS_RENEWED: Duration = Duration::from_secs(60);
 /// A clock that shows so much less than when it was anchored is not the same clock.
 const BEFORE_ANCHOR_MAX: Duration = Duration::from_secs(1);

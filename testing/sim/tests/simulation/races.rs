@@ -606,6 +606,8 @@ pub fn slot_moves_away_loses_keys_and_returns(world: &mut World) {
         .keys(|key| key.kind == KeyKind::Cold)
         .into_iter()
         .for_each(|key| world.delete(key));
+    // Only then can the tombstones go.
+    world.run_for(scatterback_log::DATES_KEPT + SECOND);
     world.operator().drain(first.master, true);
     world.run_for(SECOND);
     while owner != first.master {

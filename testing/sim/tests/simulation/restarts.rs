@@ -48,7 +48,8 @@ pub fn key_was_deleted_before_a_restart(world: &mut World) {
     expect(world, subject.master, "DEL @deleted24", "1");
     write_in_own_segment(world, subject, "SET @later 1");
     restart(world, subject, |_, _| ());
-    world.run_for(SECOND * 2);
+    // Until then the tombstone stays for its date.
+    world.run_for(scatterback_log::DATES_KEPT + SECOND * 2);
     for number in 40..48 {
         expect(world, subject.master, &format!("DEL @filler{number}"), "1");
     }
