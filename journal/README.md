@@ -184,6 +184,7 @@ master's keys waited until its whole log had been replayed.
 - [cost-of-0.2.0.md](cost-of-0.2.0.md): release 0.2.0 beside 0.1.0, with every run
 - [cost-of-0.3.0.md](cost-of-0.3.0.md): release 0.3.0 beside 0.1.0, with every run
 - [cost-of-0.5.0.md](cost-of-0.5.0.md): the fixes of release 0.5.0 beside 0.4.0, with every run
+- [cost-of-0.6.0.md](cost-of-0.6.0.md): what dated writes, the steady time and kept messages cost
 - [workloads-after-the-fixes.md](workloads-after-the-fixes.md): the 28 workloads and seven applications, run again after the fixes
 - [second-hunt.md](second-hunt.md): a second hunt on real processes, and what held
 - [hunt-for-0.5.0.md](hunt-for-0.5.0.md): independent tests of 0.4.0 and of its fixes, and what held

@@ -13,6 +13,7 @@ No cluster runs below level 8 any more, so these scenes cannot occur.
 | Mixed seeds demanded a recovery and upgraded their processes just after their traders had begun, whom the old level refused. | Trades now run at the old level, so the logs never rested for that audit, and 2% of the seeds failed. Both come just before the traders begin. | The level is still raised under the traders, and the audit after the storm is unchanged. |
 | The roll demanded that a coordinator of the old release stops at the new level and names it. | The store of level 9 has the clock's anchors, so 0.5.0 stops sooner, at a record "of a higher feature level". The test demands that message of it. | It must still stop, and say to run a later build. Nodes, and this build when capped, must still name the level. |
 | `slot_moves_away_loses_keys_and_returns` and `key_was_deleted_before_a_restart` | Tombstones now stay for 60 s, which hid three mutants. Both scenes wait that long. | The same checks, and the same mutants. |
+| Five tests of the port with over 131,072 writes | They spun for ever, since their clock stood still and a forgotten write of the same instant counts as a rival. The clock now moves by 10 µs between requests. | The same assertions. |
 | The tests that release 0.2.0 is refused | They run 0.4.0. | |
 | `each_read_of_the_rust_client_is_confirmed` | It runs once, since the flag is gone. | The same count. |
 | `known_bug_a_coordinators_fast_clock_makes_the_replay_pass_for_the_freeze` | The drill now dates a death by its own sighting of the new owner, so the scene has moved up to the report. | `a_coordinators_wrong_clock_does_not_make_the_replay_pass_for_the_freeze`. |

@@ -302,6 +302,7 @@ fn a_new_score_on_a_large_board_appends_less_than_1_kb() {
             );
             *bytes += rig.save();
             rig.discard_output(0);
+            rig.tick();
         }
     }
     assert!(

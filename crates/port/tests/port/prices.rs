@@ -174,6 +174,7 @@ fn for_all(rig: &mut Rig, command: &str, names: &[String], after: &[&str]) {
         let words = names.iter().flat_map(|it| [&[&**it], after].concat());
         let reply = ask(rig, &request(command, &words.collect::<Vec<_>>(), 1));
         assert!(!reply.starts_with('-'), "{reply}");
+        rig.tick();
     }
 }
 

@@ -276,6 +276,11 @@ impl Rig {
         self.clients.note_poll(end);
     }
 
+    /// For a scene with more writes than a master remembers. At one instant, each would be the others' rival for ever.
+    pub fn tick(&mut self) {
+        self.clock.now = self.clock.now + Duration::from_micros(10);
+    }
+
     /// The log dies, and a new one is made of what was saved.
     pub fn recover(&mut self) {
         self.recover_with_segments_of(SEGMENT_BYTES);
