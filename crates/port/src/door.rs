@@ -122,9 +122,11 @@ impl Door {
     }
 
     /// A poll shows enough of most clients. A loader's socket is looked at so that its writes are seldom late.
+    /// Before a refusal leaves, the look `is_urgent`: it tells whether the next input is from before that.
     #[inline]
     pub fn wants_look(&self, is_urgent: bool, now: Time) -> bool {
         self.awaits_look()
+            || is_urgent && self.is_backed_up
             || self.visitor.may_hide_close(now) && (is_urgent || self.visitor.wants_look(now))
             || self.visitor.has_hung_up() && self.visitor.wants_look(now)
     }

@@ -1,6 +1,6 @@
 //! Requests that cannot be answered yet.
 
-use crate::rig::{Rig, addr, catching};
+use crate::rig::{Rig, addr, catching, encode};
 use scatterback_commands::{Access, Writes};
 use scatterback_probes::Mutant;
 use scatterback_protocol::Slot;
@@ -188,6 +188,18 @@ fn nor_by_the_part_of_a_long_pipeline_that_is_still_in_the_socket() {
     // The socket is empty now, so what comes next was sent after the refusals.
     rig.send_bytes(0, &batch);
     assert!(rig.ask("PING").ends_with(":5000 +PONG"));
+}
+
+#[test]
+fn the_retry_of_a_large_write_that_was_held_is_not_taken_for_a_part_of_its_pipeline() {
+    let (mut rig, request) = (Rig::new(), encode(&["SET", "a", &"v".repeat(40_000)]));
+    rig.host.access = Access::Wait;
+    rig.send_bytes(0, &request);
+    rig.wait_ms(10_000);
+    assert_eq!(rig.read(0), TRY_AGAIN);
+    rig.host.access = Access::Open;
+    rig.send_bytes(0, &request);
+    assert_eq!(rig.ask("STRLEN a"), "+OK :40000");
 }
 
 #[test]
