@@ -16,3 +16,16 @@ The [mechanism](../node-as-a-door.md) has changed. No seed changed. In the port'
 | `a_late_write_that_is_held_after_a_reset_does_not_keep_the_driver_busy` | The write is late for a real rival. | A new owner alone makes none late. |
 | the mutant `OvertakeDeparted` | A new scene catches it by a write that is left out. The old scene stays. | Dates keep it from undoing anything. |
 | `a_script_without_keys_is_never_repeated_where_its_slot_may_vary`, and the end of `a_refusal_across_slots_that_may_concern_one_attempt_settles_nothing` | Deleted. | They were for clusters below feature level 7. |
+
+## A second reading
+
+It compared each test with that of add62693. No check that a newer value stays has gone. The tests are weaker only where the rule is: on refusals without memory, on the order after 20 ms, and by the driver's 20 ms for a full socket.
+
+Not listed above:
+
+- Three tests of `sys.rs` on the kernel's ticks went with that code.
+- The driver's two tests of a full socket both pause for 40 ms, where one paused for 20 and the other for 150.
+- `nor_one_that_cannot_be_scouted_for_lack_of_memory` expects a wait of 199 turns, where it was over 200. That is the limit of 20 ms.
+- Five expected failures are turned round with their scenes: a job that holds its slot, a script without keys at a node and in the Rust client, a silent loader, and the Rust client's dropped write.
+
+No test had a large write that is held, refused and sent again. So none saw that its retry had come to get `-UNAVAILABLE`: the node no longer looked at a socket that it had emptied, and took the retry for input from before the refusal. `the_retry_of_a_large_write_that_was_held_is_not_taken_for_a_part_of_its_pipeline` now does.

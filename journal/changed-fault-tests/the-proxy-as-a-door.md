@@ -25,3 +25,15 @@ A closed client's write [now runs unless it would undo a newer one](../the-proxy
 
 Removed with their code: five tests in which an older proxy has left a move, three in which the level has just been raised, `a_part_that_is_refused_is_tried_again_if_another_part_was_applied` and `a_script_whose_slot_may_vary_runs_without_once_and_is_never_repeated`.
 `a_proxy_takes_no_client_until_a_node_has_told_it_the_level` now shows that it need not wait. `a_watch_that_is_lost_is_not_renewed` looks for the token in place of a second `WATCH`.
+
+## A second reading
+
+It compared each test with that of add62693. The move to virtual time has loosened no limit, and the scenes that no longer repeat are stricter. Where the rule has changed, the newer value is still checked, and now also that a write without a rival runs.
+
+Two checks are weaker.
+
+- In a world with mixed builds or an incomplete log, the simulator excuses any refusal of a client that has hung up. It used to demand that one which closed at once, and is no loader, is never refused.
+- `a_step_of_the_wall_clock_does_not_reverse_two_closes` passed for steps of 15 ms. Its heir accepts that such a step during a pause dates input 15 ms early. That is pair C.
+
+Not listed above: `a_pop_whose_element_a_rival_has_taken_tries_its_other_lists_however_late_it_is` has lost its run without trades, which no level has any more.
+`commands_that_run_alone_neither_overtake_nor_are_overtaken` has lost its flush to `a_flush_through_the_same_proxy_neither_deletes_a_newer_write_nor_is_undone`.

@@ -180,8 +180,8 @@ fn a_script_that_others_have_passed_runs_after_many_unrelated_writes() {
     let node = Node::new(Fault::Refuses);
     node.close_at_once(&format!("{SET} 1 a k old"));
     assert_eq!(node.rig.connect().ask("SET x 1", 1), "+OK");
-    let (port, writes) = (&node.rig.nodes.port, format!("DEL{}", " x".repeat(100)));
-    (0..1400).for_each(|_| drop(port.ask(&writes)));
+    let pairs = String::from_iter((0..1000).map(|it| format!(" {{x}}{it} 1")));
+    (0..140).for_each(|_| assert_eq!(node.rig.nodes.port.ask(&format!("MSET{pairs}")), "+OK"));
     assert_eq!(node.finally("GET k"), "$3 old", "the script is dropped");
 }
 
