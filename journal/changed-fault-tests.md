@@ -711,6 +711,15 @@ Each file lists the changes and their verdicts. Their second and third readers a
 
 - [hasty-client.md](changed-fault-tests/hasty-client.md)
 
+## Further changes for 0.6.0
+
+- [levels-below-8.md](changed-fault-tests/levels-below-8.md)
+- [test-run.md](changed-fault-tests/test-run.md)
+- [kept-messages.md](changed-fault-tests/kept-messages.md)
+- [node-as-a-door.md](changed-fault-tests/node-as-a-door.md)
+- [offers-to-waiters.md](changed-fault-tests/offers-to-waiters.md)
+- [the-proxy-as-a-door.md](changed-fault-tests/the-proxy-as-a-door.md)
+
 ## Found by a later check
 
 - [unrecorded.md](changed-fault-tests/unrecorded.md)
