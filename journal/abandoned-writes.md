@@ -49,6 +49,8 @@ None of that breaks linearizability, and Valkey promises less. But a stock libra
 - **The dates in entries must allow for the clocks' error** (7 bytes each at 78843790). On a busy machine, two proxies' clocks differed by up to 0.4 ms. A `SET` that followed a close within 0.1 ms then got the earlier date, and after a failover 7 to 10 of 10 were undone in some runs.
   To record the later time that the ring has would drop a client's own next write, and so would a margin for all. So each date has a byte for its door, and another door's counts from 1 ms before.
 - **A stamp from the future gives only the least length of a master's hidden pause.** A write that was sent in the middle of one passed for newer than a direct write from its end. For 20 ms, such a pause now counts as 20 ms longer.
+- **The table left out removals that find their members.** A trial of 131 pairs on real processes showed an abandoned `ZADD` bring back a job that `ZPOPMIN` had taken. To count any pop against any member would drop the unread jobs of a busy queue, so pops now note the members that they take.
+- **We took an undated stamp's `until` for its date.** A new proxy sends zero there, so its trade seemed as old as its master, and made no older write late. Wide seed 2000000000036 showed it.
 - **A flush waited 100 ms for its digest,** since changes of head are spaced out, and 1.4 s at a `failure-timeout` of 5 s. That change now goes at once.
 - **`-LATE` needs no time from the future.** We meant to return the rival's date, in case the master's clock lay behind it. But a repeat with a new sign of life is covered by the ring, and never reads an entry.
 - **Dates shortened the chains of [patches](patches.md)**, since those may take half of their value. A test's scene stopped folding. The dates no longer count towards that half.
@@ -62,8 +64,29 @@ So the ring and its table serve both, and about 100 lines exist for level 8 alon
 ## The evidence
 
 [The model](../testing/model/src/late.rs) has three writes, two doors, a failover and a clock that stops. The rule holds in 250 scenes with 48 million states. All 17 planted flaws have counterexamples, and so has each of the four limits that its promises state.
-The simulator's [script](../testing/sim/tests/simulation/dates.rs) delivers 24 abandoned writes in a random order around crashes, restarts, wrong verdicts and floods, and demands the rule exactly. The port's test has 44 pairs of writes, each alone, in a script and in a trade, before the deadline, after it, and after a failover.
+The simulator's [script](../testing/sim/tests/simulation/dates.rs) delivers 24 abandoned writes in a random order around crashes, restarts, wrong verdicts and floods, and demands the rule exactly. The port's test has over 50 pairs of writes, each alone, in a script and in a trade, before the deadline, after it, and after a failover.
 
 ## The last step
 
+The design's last step lets a newer overwrite count before the deadline too. It closes the first case above, and is safe only if two clocks differ by less than it takes to confirm a write. Otherwise an unread write would be dropped, with no fault, for one that was confirmed just before it.
+[The measurements](one-clock.md#how-close-the-clocks-are) allow it, so it is built. The widest gap was 0.19 ms against a write of 0.40 ms on loopback, 0.35 against 5.0 with 1 ms each way, and 1.4 against 6.9 with 2 ms in one direction.
+
+A close can be followed by a write sooner than that, so the master does not rely on the clocks there. It counts the newer write by its own clock. And no stamp can have been sent after it arrived, which bounds the lead of the older write's door by its time on the way.
+
 ## What it costs
+
+These are from release builds on three cores of a busy machine, so single runs vary by a tenth. A node's processor time is for pipelines of 500 over 200,000 keys, with values of 100 bytes. Each figure is the median of three to five runs for direct requests, and the others are two runs.
+
+| | 0.5.0 | now |
+|---|---|---|
+| `SET`, ns at its master | 2,990 | 3,250 |
+| `INCR` | 3,070 | 3,190 |
+| `HSET` | 4,320 | 4,600 |
+| `DEL` of an absent key | 1,420 | 4,150 |
+| the same alone, in ms, with disks in memory | 0.13, 0.15 | 0.52, 0.60 |
+| scattered `SET`s through a proxy, ns at all nodes | 17,950, 19,520 | 18,770, 19,650 |
+| `SET`s of one key a second, 16 clients at one proxy | 11,500, 13,100 | 11,500, 12,100 |
+| the same at two proxies | 10,300, 12,800 | 8,000, 10,300 |
+| `FLUSHALL` of an empty node, in ms | 0.5, 0.7 | 1.3, 2.8 |
+
+An entry grows by 8 or 16 bytes. The dearest change is that a deletion or overwrite which finds nothing to do is now a write, and waits for the backups' disks. Through a proxy it always was, for its receipt.
