@@ -157,6 +157,10 @@ impl Written {
             }
             _ if Mutant::RefuseWhatIsForgotten.is_on() => Verdict::Late,
             Some(_) if known_since.max(inherited_until) <= timed.since => Verdict::InTime,
+            // What it has forgotten may all be the writer's own.
+            Some(_) if inherited_until <= timed.since && !self.keys.may_have_lost_rival(timed) => {
+                Verdict::InTime
+            }
             Some(seen) => dating::judge(
                 &self.named,
                 is_touchy,
