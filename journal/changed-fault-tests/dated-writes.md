@@ -19,9 +19,7 @@
 | the expected failures of the network's delay, a small step of the wall clock, an ended input, and a pipeline in another order | They now assert the result that they used to show by failing. | They are pairs A, C, D and F of the guarantees. |
 | `known_bug_an_unread_write_yields_to_one_from_just_before_its_close` | It now asserts that error. | Only feature level 8 uses that estimate. |
 | the other tests that play a proxy of 0.5.0 | They build the same bytes from the new type. | The old type is gone. |
-<<<<<<< HEAD
 | `a_write_asks_for_no_confirmation_and_one_that_changes_nothing_does` | A second `DEL` now asks for none, and an `LPOP` of nothing takes its place as the write that does. | That `DEL` appends a trace, and its reply waits until that is saved. |
-=======
 
 ## A second reading
 
@@ -30,4 +28,3 @@ It compared each test with that of add62693. For dated stamps they are as strict
 The first row missed one flood. The proxy's `a_script_that_others_have_passed_runs_after_many_unrelated_writes` still named one key 100 times in each request, so its master forgot nothing and it passed for no reason. It now names different keys.
 
 Not listed above: the four unit tests of `written.rs` went with its index, and the model's `a_deadline_alone_drops_writes_that_nobody_contests` with the old model. `a_held_write_that_is_withdrawn_does_not_run` is in [the proxy's list](the-proxy-as-a-door.md).
->>>>>>> next

@@ -26,7 +26,6 @@ A closed client's write [now runs unless it would undo a newer one](../the-proxy
 Removed with their code: five tests in which an older proxy has left a move, three in which the level has just been raised, `a_part_that_is_refused_is_tried_again_if_another_part_was_applied` and `a_script_whose_slot_may_vary_runs_without_once_and_is_never_repeated`.
 `a_proxy_takes_no_client_until_a_node_has_told_it_the_level` now shows that it need not wait. `a_watch_that_is_lost_is_not_renewed` looks for the token in place of a second `WATCH`.
 
-<<<<<<< HEAD
 ## What the simulator's two checks allow
 
 The check of 0.5.0 compared only one client's writes, and did not ask why a write was left out. The new ones compare all, and make these allowances. All were added after seeds had failed.
@@ -39,7 +38,6 @@ The check of 0.5.0 compared only one client's writes, and did not ask why a writ
 | | Any write that it would undo will do for a loader's. | A full socket hides when its input was sent (pair C). |
 | No write runs after a later one. | The write of a client that closed at once may, at another proxy, within 20 ms. | That is pair B. The check allows it for a newer overwrite too, which [the script of dates](../../testing/sim/tests/simulation/dates.rs) forbids. |
 | | So may such a write that has no date. | Below feature level 9 it runs at a new owner, as in 0.5.0, whose check left it out too. This first held only for additions, until wide seed 2000000000035 showed it for an overwrite at level 8. |
-=======
 ## A second reading
 
 It compared each test with that of add62693. The move to virtual time has loosened no limit, and the scenes that no longer repeat are stricter. Where the rule has changed, the newer value is still checked, and now also that a write without a rival runs.
@@ -51,4 +49,3 @@ Two checks are weaker.
 
 Not listed above: `a_pop_whose_element_a_rival_has_taken_tries_its_other_lists_however_late_it_is` has lost its run without trades, which no level has any more.
 `commands_that_run_alone_neither_overtake_nor_are_overtaken` has lost its flush to `a_flush_through_the_same_proxy_neither_deletes_a_newer_write_nor_is_undone`.
->>>>>>> next
