@@ -218,6 +218,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [misread-settings](misread-settings.md): Settings were misread in silence
 - [misplaced-entries](misplaced-entries.md): One misplaced write on one disk could win over two sound replicas
 - [mute-node-stays-silent](mute-node-stays-silent.md): A standby named a running node as silent, and the operator waited for it
+- [moves-for-tombstones](moves-for-tombstones.md): Slots were moved to even out tombstones
 - [namesake-fences-nothing](namesake-fences-nothing.md): A replacement passed for proof that the earlier process had ended
 - [needless-refusals](needless-refusals.md): Ordinary requests were refused as too large
 - [never-ready](never-ready.md): A proxy with a short timeout never said that it was ready

@@ -21,3 +21,12 @@ We did not try to serve these logs. A backup could write a head's header before 
 ## `FreeBeforeSynced`
 
 Its script relied on level 6, at which `accept-loss` salvaged nothing. That script still runs. The mutant has a new one, `power_takes_a_write_that_a_replay_has_met`, in which a key vanishes if the dead log is dropped before the new owner's overwrite is synced.
+
+## Two scenes that relied on chance
+
+Longer entries drew other worlds for these. Each then failed in 3 of 24.
+
+| test | what failed | the change |
+|---|---|---|
+| `backups_that_have_lost_their_power_do_not_show_that_a_later_head_is_empty` | The scene's own assertion. The master's buffer filled up during its three writes, so it left the head that the scene is about. | It begins with a buffer that has room. The checks are the same, and it still catches `RebootedBackupTestifies`. |
+| `jurors_that_have_run_all_along_show_that_the_next_head_was_a_dead_end` | Its three power cuts also took the end of another, empty log, which is beyond the promises. | Every key must still be read without any operator. Only after that may a loss be accepted. |

@@ -55,7 +55,9 @@ pub fn survey(
         let wants_slots = member.is_trusted() && !is_leaving && !needs_room && !stays_empty;
         let moves =
             tally.moves_of(member.log) + usize::from(freshness.is_stale(member.id, &health));
-        let weight = health.live_bytes.saturating_add(slots as u64 * SLOT_WEIGHT);
+        // Tombstones go by themselves, so slots that were moved for them would soon be moved back.
+        let data_bytes = health.live_bytes.saturating_sub(health.tombstone_bytes);
+        let weight = data_bytes.saturating_add(slots as u64 * SLOT_WEIGHT);
         live_bytes += health.live_bytes as f64;
         nodes.push(NodeLoad {
             node: member.id,

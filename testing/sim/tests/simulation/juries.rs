@@ -535,7 +535,9 @@ fn backups_that_have_lost_their_power_do_not_show_that_a_later_head_is_empty() {
 
 /// The power takes the next head's records from one backup, and its whole file from the two others.
 pub fn next_head_only_looks_empty(world: &mut World) {
-    let subject = settled_subject(world);
+    let key = crate::ends::subject_with_room(world).key;
+    world.run_for(SECOND);
+    let subject = world.subject_of(key);
     let jury = world.jury_of(subject.log);
     let mut disks = Vec::from_iter(jury[2..4].iter().map(|&it| world.copy_disk(it)));
     lose_reports_of_progress(world);
@@ -587,6 +589,8 @@ fn jurors_that_have_run_all_along_show_that_the_next_head_was_a_dead_end() {
         next_head_reaches_one_spare(world);
         world.end_faults();
         world.read_keys(|_| true);
+        // Three machines have lost their power, which may have taken the end of a log without keys.
+        world.operator().demand_recovery(true);
     });
 }
 
