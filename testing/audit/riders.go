@@ -138,7 +138,7 @@ func (c *client) otherKey(kind string) (key string, slot int) {
 }
 
 // impatientClient writes "old" to one key after another. If no reply comes in time, it closes its connection and writes "new"
-// at the same process or at another. Now and then it closes at once, and goes on at the same process. If its requests span slots,
+// at the same process or at another. Now and then it closes at once. If its requests span slots,
 // it sends them to the traders' proxies.
 func (s *scene) impatientClient(spansSlots bool) func(*client) {
 	const setOld = "return redis.call('SET', KEYS[1], 'old')"
@@ -160,6 +160,11 @@ func (s *scene) impatientClient(spansSlots bool) func(*client) {
 		addr, timeout := place(first), time.Duration([]int{22, 30, 50, 80, 150, 300}[c.rng.IntN(6)])*time.Millisecond
 		if c.rng.IntN(12) == 0 {
 			timeout, second, shape = 0, first, c.rng.IntN(3)
+		}
+		// From feature level 9 on, neither the wait nor the place of the newer write matters.
+		isAnywhere := !s.isAtLowLevel() && s.proxies[0].bin == s.bin && s.proxies[1].bin == s.bin
+		if isAnywhere && c.rng.IntN(8) == 0 {
+			timeout, second = time.Duration([]int{0, 0, 1, 5}[c.rng.IntN(4)])*time.Millisecond, c.rng.IntN(4)
 		}
 		set := []string{"SET", key, "old"}
 		requests := [][][]string{
@@ -229,7 +234,7 @@ func (s *scene) impatientClient(spansSlots bool) func(*client) {
 					s.riders.meet("of those, within one tick") // the manual excuses them, and the audit does not
 				}
 				s.riders.expectAtEnd(lastValue{key, "new", promises, why})
-			} else if next == addr && !s.isMortal(addr) { // a proxy that has restarted is another process
+			} else if isAnywhere || next == addr && !s.isMortal(addr) { // a proxy that has restarted is another process
 				s.riders.meet("clients that closed at once")
 				s.riders.expectAtEnd(lastValue{key, "new", promises, why})
 			}
@@ -316,16 +321,17 @@ func (s *scene) renameTwice(c *client) {
 	}
 }
 
-// checkLifetime expects a relative lifetime to be counted from the right time, to within the 2 s on which clocks must agree.
+// checkLifetime expects a relative lifetime to be counted from the right time, to within the errors that the scenario excuses.
 func (s *scene) checkLifetime(c *client) {
 	key, _ := c.otherKey("hour")
 	from := now()
 	if c.raw(c.fixed, "SET", key, "x", "EX", "3600").text != "OK" {
 		return
 	}
-	slack := 2*time.Second + time.Duration(count(s.hidesPauses))*longestHiddenPauses
-	earliest, latest := unixMilli(from+time.Hour-slack), unixMilli(now()+time.Hour+slack)
+	set := now()
 	if r := c.raw(c.fixed, "PEXPIRETIME", key); !r.isError() {
+		slack := max(s.clockError.early, s.clockError.late)
+		earliest, latest := unixMilli(from+time.Hour)-slack, unixMilli(set+time.Hour)+slack
 		s.expect(earliest <= r.number() && r.number() <= latest, "P85", "%s got an hour to live at %.3f, and its PEXPIRETIME is %s, not about %d", key, from.Seconds(), r.text, unixMilli(from+time.Hour))
 	}
 	c.raw(c.fixed, "DEL", key)

@@ -18,10 +18,65 @@ import (
 // A machine that wakes from a hidden pause is behind by its length until it has heard from the others.
 const longestHiddenPauses = 15 * time.Second
 
+func (s *scene) isAtLowLevel() bool { return int64(now()) < s.lowLevelUntil.Load() }
+
+// excuseClocks lets keys expire so many milliseconds early or late, but only below feature level 9.
+func (s *scene) excuseClocks(ms int) {
+	if s.isAtLowLevel() {
+		s.clockError = clockError{max(s.clockError.early, ms), max(s.clockError.late, ms)}
+	}
+}
+
+// holdLock gives a key a short lifetime, and reads it until it is gone. From feature level 9 on, no wall clock may shorten that.
+func (s *scene) holdLock(c *client) {
+	key, _ := c.otherKey("lock")
+	lifetime, from := time.Duration(200+c.rng.IntN(2800))*time.Millisecond, now()
+	if s.isAtLowLevel() || c.raw(c.fixed, "SET", key, "x", "PX", fmt.Sprint(lifetime.Milliseconds())).text != "OK" {
+		return
+	}
+	for set := now(); !s.stopped.Load(); time.Sleep(5 * time.Millisecond) {
+		asked := now()
+		r := c.raw(c.fixed, "GET", key)
+		if r.isError() || s.lossExpected.Load() || s.sharedPause.Load() {
+			return
+		} else if r.kind == '_' {
+			s.expect(now()-from >= lifetime-lifetime/1000-5*time.Millisecond, "P23 P183", "%s was given %v from %.4f to %.4f, and was gone at %.4f", key, lifetime, from.Seconds(), set.Seconds(), now().Seconds())
+			return
+		} else if asked-set > lifetime+lifetime/1000+5*time.Millisecond {
+			s.broke("P23", "%s was given %v from %.4f to %.4f, and was there at %.4f", key, lifetime, from.Seconds(), set.Seconds(), asked.Seconds())
+			return
+		}
+	}
+}
+
+// stepClocks makes any clocks jump either way, and has an operator vouch for each step.
+func (s *scene) stepClocks() {
+	for _, jump := range []int{3, -3, 100, -100, -700, -700, -86400, 700, 86400} {
+		m, jumpers := s.master(), s.some(1+s.rng.IntN(len(s.all)), s.all)
+		if jump == -700 { // a retry then meets another clock than the first attempt did
+			jumpers = without(s.nodes, m)
+		}
+		s.setClock(jump, jumpers...)
+		s.acceptTime(jumpers[0])
+		s.sleep(300, 1000)
+		s.kill(m)
+		s.sleep(300, 1000)
+		s.setClock(0, jumpers...)
+		s.start(m)
+		s.sleep(500, 1000)
+		s.acceptTime(jumpers[0])
+	}
+	s.settle()
+}
+
 // hiddenPause stops processes while something happens, and takes that time off all their clocks.
 // It returns the function that steps their wall clocks to the right time again, as NTP would.
 func (s *scene) hiddenPause(ps []*proc, meanwhile func()) (stepClocks func()) {
-	s.clockError = max(s.clockError, int(longestHiddenPauses.Milliseconds()))
+	s.excuseClocks(int(longestHiddenPauses.Milliseconds()))
+	if len(without(ps, slices.Concat(s.proxies, s.coordinators)...)) > 1 { // a master's jurors may share the pause
+		s.clockError.late = max(s.clockError.late, int(longestHiddenPauses.Milliseconds()))
+		s.sharedPause.Store(true)
+	}
 	signal(syscall.SIGSTOP, ps...)
 	s.fault("hidden pause", ps...)
 	for slices.ContainsFunc(ps, (*proc).hasRunningThread) { // its clock would go back
@@ -195,7 +250,7 @@ func (s *scene) wrongMinority(seconds, nodes int) (wrong []*proc, mend func()) {
 		}
 	}
 	s.fault(fmt.Sprintf("wall clock %+d s on the coordinators and %v", seconds, wrong))
-	s.clockError = max(s.clockError, 2000)
+	s.excuseClocks(2000)
 	set(seconds)
 	s.expect(s.within(20*time.Second, func() bool {
 		output, _ := s.tool(5*time.Second, "status")

@@ -393,7 +393,6 @@ func (s *scene) upgradeToTrades() {
 	}
 	s.settle()
 	output, code := s.raiseLevel()
-	s.lowLevelUntil.Store(0) // in this order, no write across slots may be refused
 	if !s.expect(code == 0, "P74", "raise-feature-level ended with %d: %s", code, output) {
 		return
 	}

@@ -349,3 +349,33 @@ func (s *scene) interruptRestores() {
 	s.expect(code == 0 && whole("after a third") == len(keys), "P99", "a restore after two others ended with %d: %s", code, output)
 	s.revive(m)
 }
+
+// refuseLoss accepts the loss of some disks without --serve-older. Their masters' keys may get -TORN, but every history must stay legal.
+func (s *scene) refuseLoss(lost []*proc) {
+	owners := s.owners.Load()
+	s.lossExpected.Store(true)
+	s.crash(lost...)
+	s.wipe(lost...)
+	s.start(lost...)
+	s.sleep(4000, 4000)
+	s.onlyRefuses.Store(true)
+	s.forfeit(owners, lost)
+	if !s.within(40*time.Second, func() bool { s.acceptLoss("--yes"); return len(s.status().Incomplete) == 0 }) {
+		s.abort("the loss could not be accepted")
+	}
+	if s.settle(); s.errorsSeen("-TORN") == 0 {
+		s.abort("no key got -TORN")
+	}
+	m := s.master()
+	s.drain(m)
+	s.undrain(m)
+	s.settle()
+	for _, end := range []func(...*proc){s.kill, s.terminate} {
+		m = s.master()
+		end(m)
+		s.sleep(500, 1500)
+		s.revive(m)
+	}
+	s.crash(s.servers()...)
+	s.revive(s.servers()...)
+}
