@@ -14,3 +14,25 @@
 | the check for early expiry | At level 9 it excuses no error of a wall clock and no hidden pause, unless an era has begun after a reboot. In a cluster that reaches level 9 it now excuses the crystals' drift over the lifetime and two heartbeats, 750 millionths, and 2 ms where it was 1. | Lifetimes run by the crystals, which drift in the simulator while its wall clocks do not. |
 | a process's monotonic clock | It runs on when the process restarts, until its machine loses power. The dice are drawn as before. | A real one does. |
 | the audit's `clocks` | It runs unchanged, but at level 8. The new `steady-clocks` has steps ahead of any clocks and steps back of a few at level 9, and allows 5 ms where `clocks` allows any error. | At level 9 it failed. It makes the date step, and its model demands that `PEXPIRETIME` stays, which [is no longer so](../one-clock.md#what-stays-impossible). No audit covers such steps at level 9. |
+
+## A second reading
+
+A model that wrote none of the clock's code judged the last row. **The audit's `clocks` was not wrong. It had found a real change, which breaks a promise of release 0.5.0, and `steady-clocks` was not as strict.**
+
+**What a user sees.** Five nodes, a coordinator and a proxy ran with the audit's shim, once as add62693 and once as 3ec9243f. All their wall clocks stepped by an hour.
+
+| scene | 0.5.0 | level 9 |
+|---|---|---|
+| A key has a date, and the clocks then step back. | `PEXPIRETIME` stays. The key goes on time. | `PEXPIRETIME` and `TIME` go back an hour. The key goes on time, which is an hour before `TIME` shows its date. |
+| During that step, which lasts 9 s, a client with a right clock sets a date 5 s ahead. | The key goes on time. | **It lives an hour longer**, and after the return `PEXPIRETIME` says so. |
+| The clocks step ahead, a client that shares the step sets a date 3 s ahead, and an operator runs `accept-time`. | The key goes at its date. | It lives an hour longer. The manual offers `--elapsed` for that. |
+
+No write was lost, and no key went early in real time. But a lock or a session can outlive its date by the whole step.
+
+**The promise.** The manual of add62693 says: "If most clocks step back, the cluster keeps its time for two minutes, so a brief error changes no lifetime. Deadlines such as those of `EXPIREAT` go by the old time meanwhile." The second scene breaks that.
+It also gave `EXPIRETIME` no exception from Valkey's replies, which all three scenes now need. The new manual states the rule, so this is an admitted weakening.
+Waiting two minutes before the date follows a step back would mend the second scene. That was declined, since a client whose clock has stepped too would then lose its key at once, as in 0.5.0.
+
+**The replacement.** `steady-clocks` is stricter in what it allows, which is 5 ms. But it leaves out every step that the date follows, and `accept-time`. So at the default level nothing checked exactly-once writes, retries or linearizability across such a step, although only `PEXPIRETIME` had failed.
+The new `stepped-dates` plays the unchanged faults of `clocks` at level 9. It is weaker in one point: `PEXPIRETIME` must say rightly whether a key has a deadline, but may name any date. It is stricter in another: a lifetime must be kept to 5 ms and a thousandth, where `clocks` allows any error.
+P184 in [the promises](../../testing/audit/PROMISES.md) records the point that is given up.
