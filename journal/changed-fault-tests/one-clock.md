@@ -34,5 +34,5 @@ It also gave `EXPIRETIME` no exception from Valkey's replies, which all three sc
 Waiting two minutes before the date follows a step back would mend the second scene. That was declined, since a client whose clock has stepped too would then lose its key at once, as in 0.5.0.
 
 **The replacement.** `steady-clocks` is stricter in what it allows, which is 5 ms. But it leaves out every step that the date follows, and `accept-time`. So at the default level nothing checked exactly-once writes, retries or linearizability across such a step, although only `PEXPIRETIME` had failed.
-The new `stepped-dates` plays the unchanged faults of `clocks` at level 9. It is weaker in one point: `PEXPIRETIME` must say rightly whether a key has a deadline, but may name any date. It is stricter in another: a lifetime must be kept to 5 ms and a thousandth, where `clocks` allows any error.
+The new `stepped-dates` plays the unchanged faults of `clocks` at level 9. It is weaker in one point: `PEXPIRETIME` must say rightly whether a key has a deadline, but may name any date, and two dates need not pass in their order. Its first run showed the latter: a key whose date had been set during a step back was alive when a later date had passed. It is stricter in another: a lifetime must be kept to 5 ms and a thousandth, where `clocks` allows any error.
 P184 in [the promises](../../testing/audit/PROMISES.md) records the point that is given up.
