@@ -266,6 +266,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         MigrateBeforeSaved => races::slot_is_migrated_with_an_unsaved_write_and_both_sides_die,
         ForgetRenaming => races::power_is_lost_while_only_the_journal_names_the_head,
         ReuseDirtyJournal => races::power_is_lost_while_only_the_journal_is_synced,
+        TruncateJournal => crate::unproven::power_fails_during_start_ups,
         JournalEndsAtDamage => races::power_is_lost_after_the_journals_have_rotted,
         LeaveFailedSync => crate::failed_disks::backups_restart_after_failed_syncs,
         DisksNeverFail => {
@@ -364,8 +365,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         DropSourcesUnmarked => ends::disks_go_back_to_before_a_takeover_ended,
         FreeBeforeSynced => {
             return Some((
-                ends::in_memory_at_the_lowest_level,
-                ends::power_is_lost_as_a_takeover_ends,
+                losses::in_memory,
+                ends::power_takes_a_write_that_a_replay_has_met,
             ));
         }
         ReadBeforeCounterIsHeard => {
