@@ -56,6 +56,8 @@ We had thought of both, and judged them too unlikely.
 - **A publisher died with both its witnesses** (two seeds of 240). That is not three independent faults: one partition makes the receiver silent, and leaves only the publisher's own side to bear witness while its lease still runs.
   A fresh lease would not do, since that side may hold three jurors. Witnesses are now in other racks, and every node closes its subscribers when three nodes fail together that do not share one. Losing one rack still closes nobody, and losing a zone closes everybody.
 
+An audit on real processes then found a third: [slots that returned to a restarted node skipped the roll call](bugs/returned-slots-skip-the-roll.md).
+
 On six real nodes, four clients of two proxies ran a script that counts and publishes, beside plain and sharded publishers. The masters concerned were killed 11 times, restarted 6 times and paused twice until they were declared dead.
 Six subscribers got every confirmed message for their channels, of 54,424 in all, once and in order. None was closed.
 

@@ -56,6 +56,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
 - [room-for-failures-missing](room-for-failures-missing.md): The room for two failures, or for a restart's copies, can be missing
 - [rust-transaction-unrouted](rust-transaction-unrouted.md): A Rust transaction whose commands share a first argument follows redirections until its timeout
+- [returned-slots-skip-the-roll](returned-slots-skip-the-roll.md): A confirmed message was lost while slots returned to a restarted node
 - [script-time-goes-back](script-time-goes-back.md): A script can see an earlier time than the request before it
 - [second-cut-off-master-stays](second-cut-off-master-stays.md): A second master that reached too few backups kept its slots
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number

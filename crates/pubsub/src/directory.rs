@@ -9,8 +9,9 @@ use super::subscriptions::MATCHING_WORK_MAX;
 use bytes::Bytes;
 use scatterback_keyspace::glob::Budget;
 use scatterback_probes::Mutant;
+use scatterback_protocol::map::Assignment;
 use scatterback_protocol::pubsub::{ChannelId, Demand, Topic};
-use scatterback_protocol::{AssignmentId, LogId, NodeId, Slot, Time};
+use scatterback_protocol::{AssignmentId, LogId, NodeId, Slot, SlotRange, Time};
 use std::collections::{BTreeMap, VecDeque};
 
 /// Beyond so many entries, or bytes of patterns, announcements are dropped.
@@ -28,17 +29,27 @@ pub struct Directory {
     pattern_bytes: usize,
     /// Until then, announcements may be missing because this node has dropped some.
     overflowed_until: Time,
-    /// From when it is *settled* as the home of its slots, by their epochs, and under None as a node that knows
-    /// all patterns. Every node has then told it of its subscribers, and asks no earlier home.
-    settled_at: BTreeMap<Option<AssignmentId>, Time>,
-    /// The roll call that will settle those.
-    settling: Option<(RollCall, Vec<Option<AssignmentId>>)>,
+    /// This node's assignments, in the order of their slots.
+    homes: Vec<Home>,
+    /// From when it knows all patterns.
+    patterns_settled_at: Option<Time>,
+    /// The roll call that will settle those, and the homes that this node had in the map of that version.
+    settling: Option<(RollCall, u64)>,
     roll_calls: u64,
     /// Somebody has published or subscribed since the last poll. Only then is a roll call worth its cost.
     pub is_in_use: bool,
     /// A roll call has ended since this node's own announcements last looked.
     pub has_settled: bool,
     followed: Option<(u64, LogId)>,
+}
+
+struct Home {
+    slots: SlotRange,
+    epoch: AssignmentId,
+    /// The version of the map that gave this node the last of those slots.
+    since: u64,
+    /// From when it is *settled*. Every node has then told it of its subscribers, and asks no earlier home.
+    settled_at: Time,
 }
 
 impl Directory {
@@ -48,33 +59,67 @@ impl Directory {
         let before = self.followed.replace(version);
         if before != Some(version) {
             if before.is_none_or(|(_, log)| log != peers.myself.log) {
-                (self.settled_at, self.settling) = Default::default();
+                (self.homes, self.patterns_settled_at, self.settling) = Default::default();
             }
             let fresh = match peers.is_reliable() {
                 true => Time::NEVER,
                 false => peers.now + peers.timing.resubscription(),
             };
             let mine = (peers.map.assignments()).filter(|it| it.log == peers.myself.log);
-            let duties = mine.map(|it| Some(it.epoch)).chain([None]);
-            let since = |duty| (duty, self.settled_at.get(&duty).copied().unwrap_or(fresh));
-            self.settled_at = duties.map(since).collect();
+            let homes = mine.map(|it| {
+                let (since, settled_at) = self.standing(it).unwrap_or((peers.map.version, fresh));
+                Home {
+                    slots: it.slots,
+                    epoch: it.epoch,
+                    since,
+                    settled_at,
+                }
+            });
+            self.homes = homes.collect();
+            self.patterns_settled_at.get_or_insert(fresh);
         }
         self.forget_lapsed(peers);
     }
 
+    /// The latest `since` and `settled_at` of an assignment's slots, if this node has had them all. Its epoch alone
+    /// does not tell that, since the slots of one epoch return to a restarted node in several maps.
+    fn standing(&self, assignment: &Assignment) -> Option<(u64, Time)> {
+        let (SlotRange { first, last }, epoch) = (assignment.slots, assignment.epoch);
+        if Mutant::EpochSettlesAtOnce.is_on() {
+            let home = self.homes.iter().find(|it| it.epoch == epoch);
+            return home.map(|it| (it.since, it.settled_at));
+        }
+        let (mut next, mut latest) = (first, (0, Time(0)));
+        for home in self.homes_from(first) {
+            if home.epoch != epoch || !home.slots.contains(next) {
+                break;
+            }
+            latest = (latest.0.max(home.since), latest.1.max(home.settled_at));
+            if last <= home.slots.last {
+                return Some(latest);
+            }
+            next = Slot::at(home.slots.last.index() + 1);
+        }
+        None
+    }
+
+    /// The home of that slot, if there is one, and those of later slots.
+    fn homes_from(&self, slot: Slot) -> &[Home] {
+        &self.homes[self.homes.partition_point(|it| it.slots.last < slot)..]
+    }
+
     /// Calls the roll if that is needed (rule: homes-call-the-roll). Returns when to be called again.
     pub fn settle(&mut self, members: &Members, peers: &mut Peers) -> Time {
-        if std::mem::take(&mut self.is_in_use) && self.settling.is_none() {
-            let unsettled = self.settled_at.iter().filter(|it| *it.1 == Time::NEVER);
-            let duties = Vec::from_iter(unsettled.map(|it| *it.0));
-            if !duties.is_empty() {
-                self.roll_calls += 1;
-                let demand = Demand::Subscribers(peers.map.version);
-                let call = RollCall::new(self.roll_calls, demand, members, peers);
-                self.settling = Some((call, duties));
-            }
+        if std::mem::take(&mut self.is_in_use)
+            && self.settling.is_none()
+            && self.times_up_to(u64::MAX).any(|it| *it == Time::NEVER)
+        {
+            self.roll_calls += 1;
+            let demand = Demand::Subscribers(peers.map.version);
+            let call = RollCall::new(self.roll_calls, demand, members, peers);
+            self.settling = Some((call, peers.map.version));
         }
-        let Some((call, duties)) = &mut self.settling else {
+        let Some((ref mut call, version)) = self.settling else {
             return Time::NEVER;
         };
         if let Some(wake) = call.poll(members, peers) {
@@ -84,11 +129,15 @@ impl Directory {
         if peers.now < members.fenced_at() {
             return members.fenced_at();
         }
-        for &duty in &*duties {
-            (self.settled_at.entry(duty)).and_modify(|it| *it = peers.now);
-        }
+        (self.times_up_to(version)).for_each(|it| *it = peers.now.min(*it));
         (self.settling, self.has_settled) = (None, true);
         peers.now
+    }
+
+    /// When the patterns are settled, and each home that this node has had since that map.
+    fn times_up_to(&mut self, version: u64) -> impl Iterator<Item = &mut Time> {
+        let homes = self.homes.iter_mut().filter(move |it| it.since <= version);
+        (homes.map(|it| &mut it.settled_at)).chain(&mut self.patterns_settled_at)
     }
 
     pub fn roll_call(&mut self) -> Option<&mut RollCall> {
@@ -120,15 +169,9 @@ impl Directory {
         }
     }
 
-    fn is_settled(&self, duty: Option<AssignmentId>, now: Time) -> bool {
-        (self.settled_at.get(&duty)).is_some_and(|&at| at <= now || Mutant::NewHomeKnowsAll.is_on())
-    }
-
     fn is_home_of(&self, slot: Slot, peers: &Peers) -> bool {
-        let assignment = peers.map.assignment_of(slot);
-        assignment.is_some_and(|it| {
-            it.log == peers.myself.log && self.is_settled(Some(it.epoch), peers.now)
-        })
+        let home = (self.homes_from(slot).first()).filter(|it| it.slots.contains(slot));
+        is_settled(home.map(|it| it.settled_at), peers.now)
     }
 
     /// The other nodes with subscribers to a channel. None unless this node is its settled home.
@@ -152,7 +195,7 @@ impl Directory {
         peers: &Peers,
         work: &mut usize,
     ) -> Option<Vec<NodeId>> {
-        if !self.is_settled(None, peers.now) || peers.now < self.overflowed_until {
+        if !is_settled(self.patterns_settled_at, peers.now) || peers.now < self.overflowed_until {
             return None;
         }
         let channel = publication.channel();
@@ -188,6 +231,10 @@ impl Directory {
             }
         }
     }
+}
+
+fn is_settled(at: Option<Time>, now: Time) -> bool {
+    at.is_some_and(|at| at <= now || Mutant::NewHomeKnowsAll.is_on())
 }
 
 /// A pattern counts for more than its bytes, which bounds their number too.

@@ -123,6 +123,8 @@ listed_enum! {
         AwaitsBeyondLease,
         /// A channel's new home takes the subscribers that it has heard of for all that there are.
         NewHomeKnowsAll,
+        /// Slots that return to a node count as settled if others of their epoch are (rule: homes-call-the-roll).
+        EpochSettlesAtOnce,
         /// A subscription is confirmed although some node may not have heard of its node (rule: homes-call-the-roll).
         NoIntroduction,
         /// A node without a lease confirms messages (rule: homes-call-the-roll).

@@ -4,6 +4,7 @@ use crate::messages::{
     cast, content, expect_messages, is_announcement, is_delivery, publish, subscribe,
 };
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
+use crate::woken::{put_to_sleep, wake};
 use scatterback_probes::Mutant;
 use scatterback_protocol::Slot;
 use scatterback_protocol::message::{Message, ToNode};
@@ -22,6 +23,7 @@ pub fn setup(seed: u64) -> Setup {
 pub fn script_for(mutant: Mutant) -> fn(&mut World) {
     match mutant {
         Mutant::NoIntroduction => publisher_has_not_heard_of_the_subscribers_node,
+        Mutant::EpochSettlesAtOnce => slots_return_from_one_heir_after_another,
         Mutant::ConfirmWithoutLease => dead_nodes_confirm_to_each_other,
         Mutant::ConfirmBeforeDelivery => publishers_node_dies_after_its_answer,
         Mutant::BatchesAreSentOnce => link_is_cut,
@@ -551,4 +553,47 @@ fn a_new_feed_counts_only_when_the_old_one_has_shown_all_earlier_messages() {
             feeds_change_while_messages_are_late(world, crashes)
         });
     }
+}
+
+#[test]
+fn no_message_is_lost_when_the_slots_of_one_epoch_return_in_several_maps() {
+    play_with(setup, slots_return_from_one_heir_after_another);
+}
+
+/// The woken master has called the roll for its first slots when the channel's slot follows, and is slow to hear of
+/// the subscriber.
+fn slots_return_from_one_heir_after_another(world: &mut World) {
+    let subject = world.subject();
+    let (before, first_slot) = (
+        world.observer.map.clone(),
+        world.workload.keys[subject.key].slot,
+    );
+    let first_heir = put_to_sleep(world, subject);
+    world.run_for(SECOND);
+    let epoch = |slot| before.assignment_of(slot).map(|it| it.epoch);
+    let (channel, slot, last_heir) = (0..10_000)
+        .find_map(|number| {
+            let channel = format!("news{number}");
+            let slot = Slot::of(channel.as_bytes());
+            let heir = world.observer.owner(slot)?;
+            (epoch(slot) == epoch(first_slot) && heir != first_heir)
+                .then_some((channel, slot, heir))
+        })
+        .expect("the slots have several heirs");
+    let listener = subscribe(world, first_heir, &format!("SUBSCRIBE {channel}"));
+    let publisher = subscribe(world, last_heir, "PING");
+    world.obstruct(Fate::Lost, SECOND * 2, move |it| {
+        it.to == last_heir && matches!(it.message, Message::Node(ToNode::WantLoads { .. }))
+    });
+    world.obstruct(Fate::Lost, SECOND * 5, is_announcement);
+    wake(world, subject);
+    subscribe(world, subject.master, "PUBLISH other 0");
+    assert_eq!(world.observer.owner(slot), Some(last_heir));
+    for number in 0..200 {
+        publish(world, publisher, &format!("{channel} {number}"));
+        world.run_for(SECOND / 50);
+    }
+    let returned = world.observer.map.assignment_of(slot);
+    assert_eq!(returned.map(|it| it.epoch), epoch(slot));
+    expect_messages(world, listener, 0..200);
 }

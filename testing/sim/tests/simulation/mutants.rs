@@ -245,6 +245,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         AwaitsBeyondLease => messages::dead_node_sends_after_a_pause,
         NewHomeKnowsAll | RollCallAsksNobody => messages::home_dies_while_messages_flow,
         NoIntroduction
+        | EpochSettlesAtOnce
         | ConfirmWithoutLease
         | ConfirmBeforeDelivery
         | BatchesAreSentOnce
