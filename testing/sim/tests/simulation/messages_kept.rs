@@ -581,7 +581,10 @@ fn slots_return_from_one_heir_after_another(world: &mut World) {
         })
         .expect("the slots have several heirs");
     let listener = subscribe(world, first_heir, &format!("SUBSCRIBE {channel}"));
-    let publisher = subscribe(world, last_heir, "PING");
+    // The last home would still know of the subscriber.
+    let cast = [subject.master, first_heir, last_heir];
+    let other = world.nodes().find(|it| !cast.contains(it));
+    let publisher = subscribe(world, other.expect("there are six nodes"), "PING");
     world.obstruct(Fate::Lost, SECOND * 2, move |it| {
         it.to == last_heir && matches!(it.message, Message::Node(ToNode::WantLoads { .. }))
     });
