@@ -28,4 +28,4 @@ Not listed above:
 - `nor_one_that_cannot_be_scouted_for_lack_of_memory` expects a wait of 199 turns, where it was over 200. That is the limit of 20 ms.
 - Five expected failures are turned round with their scenes: a job that holds its slot, a script without keys at a node and in the Rust client, a silent loader, and the Rust client's dropped write.
 
-No test had a large write that is held, refused and sent again. So none saw that its retry had come to get `-UNAVAILABLE`: the node no longer looked at a socket that it had emptied, and took the retry for input from before the refusal. `the_retry_of_a_large_write_that_was_held_is_not_taken_for_a_part_of_its_pipeline` now does.
+No test had a large write that is held, refused and sent again. So none saw that its retry had come to get `-UNAVAILABLE`: the node took it for input from before the refusal. It no longer looked at a socket that it had emptied, and after a busy turn it looked at one that the retry itself had filled. We first found only the former, and a real cluster still failed one run of two. `the_retry_of_a_large_write_that_was_held_is_not_taken_for_a_part_of_its_pipeline` has both.

@@ -496,6 +496,11 @@ impl Connection {
         if sent > 0 {
             self.door.visitor.note_reply(now);
         }
+        // Whatever fills the socket from now on may be the retry itself.
+        if let Some(refusals) = &mut self.refusals {
+            refusals.is_read_up |=
+                self.output.ends().0 >= refusals.output_end && !self.door.is_backed_up;
+        }
     }
 
     /// Ends the connection after the replies to the requests before the front one.

@@ -190,16 +190,23 @@ fn nor_by_the_part_of_a_long_pipeline_that_is_still_in_the_socket() {
     assert!(rig.ask("PING").ends_with(":5000 +PONG"));
 }
 
+/// A node that has been busy looks at the socket before it reads, and the retry alone fills that.
 #[test]
 fn the_retry_of_a_large_write_that_was_held_is_not_taken_for_a_part_of_its_pipeline() {
-    let (mut rig, request) = (Rig::new(), encode(&["SET", "a", &"v".repeat(40_000)]));
-    rig.host.access = Access::Wait;
-    rig.send_bytes(0, &request);
-    rig.wait_ms(10_000);
-    assert_eq!(rig.read(0), TRY_AGAIN);
-    rig.host.access = Access::Open;
-    rig.send_bytes(0, &request);
-    assert_eq!(rig.ask("STRLEN a"), "+OK :40000");
+    for is_seen_full in [false, true] {
+        let (mut rig, request) = (Rig::new(), encode(&["SET", "a", &"v".repeat(40_000)]));
+        rig.host.access = Access::Wait;
+        rig.send_bytes(0, &request);
+        rig.wait_ms(10_000);
+        assert_eq!(rig.read(0), TRY_AGAIN);
+        rig.host.access = Access::Open;
+        if is_seen_full {
+            rig.show(0, Socket::Full);
+            rig.sockets.clear();
+        }
+        rig.send_bytes(0, &request);
+        assert_eq!(rig.ask("STRLEN a"), "+OK :40000", "{is_seen_full}");
+    }
 }
 
 #[test]
