@@ -56,6 +56,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
 - [room-for-failures-missing](room-for-failures-missing.md): The room for two failures, or for a restart's copies, can be missing
 - [rust-transaction-unrouted](rust-transaction-unrouted.md): A Rust transaction whose commands share a first argument follows redirections until its timeout
+- [returned-slots-skip-the-roll](returned-slots-skip-the-roll.md): A confirmed message was lost while slots returned to a restarted node
 - [script-time-goes-back](script-time-goes-back.md): A script can see an earlier time than the request before it
 - [second-cut-off-master-stays](second-cut-off-master-stays.md): A second master that reached too few backups kept its slots
 - [short-heads-pile-up](short-heads-pile-up.md): Changes of head filled the disks as the square of their number
@@ -175,6 +176,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [inventories-starve-logs](inventories-starve-logs.md): Repeated inventories of one dead log kept other logs from being recovered
 - [job-revives-expired-key](job-revives-expired-key.md): A long script brought back a key that a client had found expired
 - [job-starved-by-trades](job-starved-by-trades.md): Two writers across slots starved a long request
+- [journal-cut-at-start-up](journal-cut-at-start-up.md): A crash during start-up made a sound disk pass for a new one
 - [journal-replaced-too-soon](journal-replaced-too-soon.md): A disk that filled up during start-up made the next process doubt sound heads
 - [key-directory-false-alarm](key-directory-false-alarm.md): A node logged that a key directory was wrong
 - [keyless-function-twice](keyless-function-twice.md): An `FCALL` without keys ran twice
@@ -217,6 +219,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [misread-settings](misread-settings.md): Settings were misread in silence
 - [misplaced-entries](misplaced-entries.md): One misplaced write on one disk could win over two sound replicas
 - [mute-node-stays-silent](mute-node-stays-silent.md): A standby named a running node as silent, and the operator waited for it
+- [moves-for-tombstones](moves-for-tombstones.md): Slots were moved to even out tombstones
 - [namesake-fences-nothing](namesake-fences-nothing.md): A replacement passed for proof that the earlier process had ended
 - [needless-refusals](needless-refusals.md): Ordinary requests were refused as too large
 - [never-ready](never-ready.md): A proxy with a short timeout never said that it was ready

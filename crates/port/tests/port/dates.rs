@@ -10,7 +10,8 @@ use scatterback_protocol::{FeatureLevel, Seq, Slot, Time};
 use std::time::Duration;
 
 /// What each case begins with.
-const START: &str = "SET s 1;RPUSH l a b c;HSET h f 1 g 1;SADD m x;ZADD z 1 x;SET {s}2 2";
+const START: &str =
+    "SET s 1;RPUSH l a b c;HSET h f 1 g 1;SADD m x;ZADD z 1 x 5 w;SETBIT b 9 0;SET {s}2 2";
 
 /// An abandoned write, a later one, and whether the first is late for that after its deadline, and before.
 #[rustfmt::skip]
@@ -37,6 +38,11 @@ const CASES: &[(&str, &str, bool, bool)] = &[
     ("INCR s", "DEL s;INCR s", true, true),
     ("INCR s", "FLUSHALL;INCR s", true, true),
     ("INCR absent", "DEL absent;INCR absent", true, true),
+    ("INCR s", "GETEX s PXAT 1", true, true),
+    ("SET s old", "GETEX s", false, false),
+    ("INCR absent", "SET absent 3 PXAT 1", true, true),
+    ("BITFIELD b SET u4 0 5", "BITFIELD b SET u4 0 0", true, false),
+    ("BITFIELD b SET u4 0 5", "BITFIELD b GET u4 0", false, false),
     ("RPUSH l old", "LTRIM l 0 99", false, false),
     ("RPUSH l old", "LPOP l 3", false, false),
     ("LTRIM l 0 0", "RPUSH l new", true, false),
@@ -63,6 +69,20 @@ const OTHER_FIELDS: &[(&str, &str)] = &[
     ("HEXPIRE h 1000 FIELDS 1 f", "HSETEX h EX 9 FIELDS 1 g f"),
     ("ZADD z 2 x", "ZADD z 2 y"),
     ("HSET h f old", "ACROSS 0 EXEC 4 HSET h g new 2 INCR far"),
+];
+
+/// The later one removes the member that the first would bring back, and no other.
+const REMOVALS: &[(&str, &str, &str)] = &[
+    ("SADD m x", "SADD m y", "SPOP m"),
+    ("ZADD z 1 x", "ZADD z 1 y", "ZPOPMIN z"),
+    ("ZADD z 1 x", "ZADD z 1 y", "BZPOPMIN z 0"),
+    ("ZADD z 5 w", "ZADD z 1 y", "ZMPOP 1 z MAX"),
+    ("ZADD z 1 x", "ZADD z 1 w", "ZREMRANGEBYSCORE z 0 2"),
+    (
+        "ZADD z 1 x",
+        "ZADD z 1 y",
+        "ACROSS 0 CALL ZMPOP 2 far z MIN",
+    ),
 ];
 
 const DOOR: u64 = 1 << 63;
@@ -99,8 +119,13 @@ fn words_of(command: &str) -> Vec<Vec<u8>> {
 
 /// Sends these words as a proxy would, which has held them until now.
 fn forward_words(rig: &mut Rig, stamp: Stamp, words: Vec<Vec<u8>>) -> String {
-    let (mut sent_ms, sent) = (START_MS.to_string().into_bytes(), rig.clock.now);
-    Stamp { sent, ..stamp }.encode(|bytes| sent_ms.extend(bytes));
+    let sent = rig.clock.now;
+    forward_as_sent(rig, Stamp { sent, ..stamp }, words)
+}
+
+fn forward_as_sent(rig: &mut Rig, stamp: Stamp, words: Vec<Vec<u8>>) -> String {
+    let mut sent_ms = START_MS.to_string().into_bytes();
+    stamp.encode(|bytes| sent_ms.extend(bytes));
     let prefix = words_of(&format!("ONCE proxy-{} 1 0", rig.host.log.last_seq().0));
     rig.send_bytes(1, &encode(&[prefix, vec![sent_ms], words].concat()));
     rig.save();
@@ -189,6 +214,24 @@ fn a_new_master_finds_the_same_in_the_log() {
         ForgottenFieldsRun,
     ];
     catching(&mutants, |_| check_table(Meanwhile::Failover));
+}
+
+#[test]
+fn a_member_that_a_later_write_has_found_and_removed_does_not_come_back() {
+    for &(same, other, newer) in REMOVALS {
+        for (older, expected) in [(same, true), (other, false)] {
+            for form in forms_of(older) {
+                assert_eq!(
+                    is_late(form, newer, Meanwhile::Time),
+                    expected,
+                    "{older}, for {newer}"
+                );
+            }
+        }
+    }
+    let many = String::from_iter((0..200).map(|it| format!(" 0 {it}")));
+    let newer = format!("ZADD z{many};ZREMRANGEBYSCORE z 0 2");
+    assert!(is_late(words_of("ZADD z 1 x"), &newer, Meanwhile::Time));
 }
 
 #[test]
@@ -303,6 +346,36 @@ fn a_new_master_allows_for_the_error_of_another_doors_clock_and_of_no_other() {
             is_late
         );
     }
+}
+
+/// Its machine has just been booted, so all of that happened before its clock's zero.
+#[test]
+fn a_master_keeps_the_order_of_writes_that_are_older_than_its_own_clock() {
+    let rig = &mut Rig::new();
+    rig.host.steady_offset = 3_600_000_000_000;
+    let at = |seconds: u64, writer| Stamp {
+        sent: Time(3_600_000_000_000),
+        ..Stamp::fresh(Time(seconds * 1_000_000_000), writer)
+    };
+    for (stamp, reply) in [
+        (at(3590, DOOR), "+OK"),
+        (at(3589, DOOR | 1 << 32), "-LATE"),
+        (at(3591, DOOR | 2 << 32), "+OK"),
+    ] {
+        assert!(forward_as_sent(rig, stamp, words_of("SET k v")).starts_with(reply));
+    }
+}
+
+#[test]
+fn a_write_from_before_the_clock_went_back_runs_only_if_its_client_is_there() {
+    let rig = &mut Rig::new();
+    let stamp = Stamp::fresh(begin(rig).date + Duration::from_secs(5), DOOR);
+    assert!(forward(rig, stamp, "SET s old").starts_with("-LATE"));
+    let is_repeat = true;
+    assert_eq!(
+        forward(rig, Stamp { is_repeat, ..stamp }, "SET s old"),
+        "+OK"
+    );
 }
 
 /// Both sockets were full, so either client may have closed before its write's date.
