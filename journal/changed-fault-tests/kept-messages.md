@@ -11,3 +11,11 @@ Messages are now kept until they have arrived ([why](../kept-messages.md)), and 
 | `known_bug_a_script_that_is_answered_from_its_receipt_has_lost_its_message` | It is now `..._sends_its_message_again`, and a new subscriber must get the message. | The old one is closed with its node, which would have passed the test by itself. |
 | `a_pipelined_script_that_hides_its_message_keeps_it_in_its_receipt` | The last attempt must be under `ONCE` and withhold nothing. | The node now keeps messages in receipts, which `scripts_that_are_answered_from_their_receipts_publish_once_and_in_order` tests. |
 | the proxy's rig | Real nodes name feature level 9 in their maps. | The proxy goes by that. |
+
+## A second reading
+
+As strict or stricter. The three expected failures keep their faults and times, and now demand the message. `a_script_in_once_…` still demands each message once. `a_pipelined_script_that_hides_its_message_…` alone checks less, since it now shows only that the script went out within `ONCE`. The simulator's scene and `ReceiptLacksMessages` check the rest.
+
+Four more expected failures were turned round with their scenes unchanged, and are not in the table: `a_subscriber_stays_while_every_node_restarts`, `a_pipelined_script_that_hides_its_messages_publishes_within_its_step`, `a_transaction_publishes_in_two_shards_within_its_step` and `a_script_across_slots_can_publish_in_the_shard_of_its_second_key`.
+
+No test had a count held up behind a silent node. On real processes, a new subscriber of a proxy then counted as nobody in three runs of three. `a_subscriber_is_counted_once_it_is_confirmed_although_its_feed_was_held_up` came with the fix.

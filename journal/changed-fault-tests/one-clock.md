@@ -36,3 +36,9 @@ Waiting two minutes before the date follows a step back would mend the second sc
 **The replacement.** `steady-clocks` is stricter in what it allows, which is 5 ms. But it leaves out every step that the date follows, and `accept-time`. So at the default level nothing checked exactly-once writes, retries or linearizability across such a step, although only `PEXPIRETIME` had failed.
 The new `stepped-dates` plays the unchanged faults of `clocks` at level 9. It is weaker in one point: `PEXPIRETIME` must say rightly whether a key has a deadline, but may name any date, and two dates need not pass in their order. Its first run showed the latter: a key whose date had been set during a step back was alive when a later date had passed. It is stricter in another: a lifetime must be kept to 5 ms and a thousandth, where `clocks` allows any error.
 P184 in [the promises](../../testing/audit/PROMISES.md) records the point that is given up.
+
+**The simulator's rows** had a second reading too. The scenes keep their faults and waits, their filters match both levels' messages, and every mutant is still hunted. Three things are weaker.
+
+- Level 8 still ships, and its scenes now play three seeds where they had twelve. That is a loss with no reason but time. With all twelve put back, the first 29 of the 53 tests passed, and the rest were not run. The change is not in yet.
+- The check for early expiry allows 2 ms, and the crystals' drift, where it allowed 1 ms. The design needs that, and the manual says so. It excuses far fewer wrong clocks in return.
+- The bugs that remain at level 8 have no expected failures any more.

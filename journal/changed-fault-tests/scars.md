@@ -12,3 +12,11 @@ Older values now take `--serve-older`. See [scars](../scars.md). No limit, time 
 | Eight expected failures in `port/losses.rs`, and two in the simulator's `torn.rs` | They are turned round, in the two files `scars.rs`, with a plain acceptance. | A refusal is the right answer. |
 | `known_bug_after_a_loss_no_old_key_is_read_until_the_replay_ends`, `known_bug_without_copysets_a_missing_segment_stops_the_older_keys_of_its_log`, and those for parts that are restored apart and for half-built keys | They are turned round. | The bugs are fixed. |
 | `every_reply_is_valkeys…` | `IFTORN`, `RESTOREPART` and `SCARS` are among the commands that it does not compare. | Valkey has none of them. |
+
+## A second reading
+
+As strict. The older scenes only add the consent, and keep their checks. The random seeds are stricter before the scars end, and run the old checks afterwards. The audit of memory excuses only scars, and only in unused slots that the node owns.
+
+Two things are not in the table. The simulator's clients now take `-TORN` on a scarred key for a refusal that had no effect, which the history then checks. And several of the ten expected failures showed what `--serve-older` still does, so the halves and returning keys that the guarantees admit for that form no longer have tests of their own.
+
+On real processes, about 190,000 answers of a proxy were compared with Valkey's, around ten accepted losses, with crashes, drains, cleaning, stops, `restore --torn` and `torn --delete`. None differed, other than by a refusal or by `DEL` counting a refused key.
