@@ -34,10 +34,12 @@ The check of 0.5.0 compared only one client's writes, and did not ask why a writ
 |---|---|---|
 | A write that is left out has a later rival. | The rival may be 1 ms earlier. | Another door's date in an entry counts from that much before (pair C). The check allows it for any rival, which is looser than the product. |
 | | It may be earlier by the hidden pauses so far, and by twice a proxy's doubt about the clock. | Each makes a sign of life count from earlier. The first is a known issue. |
+| | It may be earlier by the largest measured difference between the proxies' clocks, up to 20 ms. | That is pair C. In seed 802 of 156af7a5, messages took 6 ms, the clocks differed by 9.3 ms, and the rival was 4.6 ms earlier. |
 | | None is needed if a log has been incomplete, the cluster's clock has gone back, the builds are mixed, or the write came before its proxy knew the clock. | The dates could not be had, or there were none. |
 | | Any write that it would undo will do for a loader's. | A full socket hides when its input was sent (pair C). |
 | No write runs after a later one. | The write of a client that closed at once may, at another proxy, within 20 ms. | That is pair B. The check allows it for a newer overwrite too, which [the script of dates](../../testing/sim/tests/simulation/dates.rs) forbids. |
 | | So may such a write that has no date. | Below feature level 9 it runs at a new owner, as in 0.5.0, whose check left it out too. This first held only for additions, until wide seed 2000000000035 showed it for an overwrite at level 8. |
+| | A write without a date may, behind one through the same proxy, if they meet at a trade's second key. | Masters leave that order to the proxy's session, which claims all of a trade's slots. The simulated session claims only the first (seeds 297, 386 and 836 of 156af7a5). The check of 0.5.0 left this out only after a close at once, so it is looser for a client that has timed out, until its proxy knows the clock. |
 ## A second reading
 
 It compared each test with that of add62693. The move to virtual time has loosened no limit, and the scenes that no longer repeat are stricter. Where the rule has changed, the newer value is still checked, and now also that a write without a rival runs.

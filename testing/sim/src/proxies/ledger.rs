@@ -16,6 +16,9 @@ pub(super) struct Ledger {
     pub writes: Vec<Write>,
     /// When each proxy has learnt the cluster's clock.
     pub dated_from: BTreeMap<usize, Time>,
+    /// The most by which the proxies' readings of that clock have differed, from each other or from their last.
+    pub clock_error: Duration,
+    offsets: BTreeMap<usize, u64>,
     /// The key that each application now writes in each slot. Without one, all share it.
     current: BTreeMap<(Option<usize>, Slot), usize>,
 }
@@ -127,6 +130,15 @@ impl Ledger {
         }
     }
 
+    /// The proxy's reading of the cluster's clock is so far ahead of the true time.
+    pub fn note_offset(&mut self, proxy: usize, offset: u64) {
+        let errors = (self.offsets.values()).map(|it| Duration::from_nanos(it.abs_diff(offset)));
+        // A larger one is a step of the clock, or a doubt that the proxy knows of.
+        let errors = errors.filter(|&it| it <= GRACE);
+        self.clock_error = errors.fold(self.clock_error, Duration::max);
+        self.offsets.insert(proxy, offset);
+    }
+
     fn was_dated(&self, proxy: usize, at: Time) -> bool {
         self.dated_from.get(&proxy).is_some_and(|&it| it < at)
     }
@@ -152,6 +164,13 @@ impl Ledger {
             () if newer.connection == older.connection => is_settled.then_some("its connection's"),
             () if is_in_one_line && is_settled && newer.sent > closed => Some("its proxy's"),
             () if newer.sent < closed + leeway => None,
+            // Without dates, a master leaves the order of one proxy's writes to that proxy.
+            () if newer.proxy == older.proxy
+                && (newer.key, older.key) != (key, key)
+                && !self.was_dated(older.proxy, older.sent) =>
+            {
+                None
+            }
             // Without dates, such a write runs at a new owner, and such an addition wherever the overwrite is forgotten.
             () if older.end == End::ClosedAtOnce && !self.was_dated(older.proxy, older.sent) => {
                 None

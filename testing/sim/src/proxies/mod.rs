@@ -144,7 +144,7 @@ pub fn through_proxies(world: &mut World, faults: impl FnOnce(&mut World)) {
         let (proxies, has_dates) = (&world.proxies.proxies, !world.setup.mixed_builds);
         let had_gap = Mark::LogIncomplete.hits() > gaps || proxies.iter().any(|it| it.has_met_gap);
         let wariness: Duration = proxies.iter().map(|it| it.wariness * 2).sum();
-        let leeway = JUST_BEFORE + world.time_lost + wariness;
+        let leeway = JUST_BEFORE + world.time_lost + wariness + world.proxies.ledger.clock_error;
         world.proxies.ledger.check(has_dates && !had_gap, leeway);
     }
 }

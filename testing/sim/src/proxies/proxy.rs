@@ -236,6 +236,7 @@ impl Proxy {
         if around.clock.is_known() {
             ledger.dated_from.entry(self.index).or_insert(now);
             let steady = around.clock.at(now);
+            ledger.note_offset(self.index, steady.0.wrapping_sub(now.0));
             // Dates from before the clock has gone back say nothing.
             self.has_met_gap |= steady + GRACE < std::mem::replace(&mut self.last_steady, steady);
             self.wariness = (self.wariness).max(around.clock.at(now) - around.clock.warily_at(now));
