@@ -68,6 +68,8 @@ So the ring and its table serve both, and about 100 lines exist for level 8 alon
 [The model](../testing/model/src/late.rs) has three writes, two doors, a failover and a clock that stops. The rule holds in 250 scenes with 48 million states. All 17 planted flaws have counterexamples, and so has each of the four limits that its promises state.
 The simulator's [script](../testing/sim/tests/simulation/dates.rs) delivers 24 abandoned writes in a random order around crashes, restarts, wrong verdicts and floods, and demands the rule exactly. The port's test has over 50 pairs of writes, each alone, in a script and in a trade, before the deadline, after it, and after a failover.
 
+Of 400 wide seeds, 2000000000322 still left out an addition with no rival that had run, just after a power cut (78f7b0fa). It was no failed fetch of the key's dates. We suspect a trade that voted and then failed, since a lender notes its writes when it votes.
+
 ## The last step
 
 The design's last step lets a newer overwrite count before the deadline too. It closes the first case above, and is safe only if two clocks differ by less than it takes to confirm a write. Otherwise an unread write would be dropped, with no fault, for one that was confirmed just before it.
