@@ -25,3 +25,5 @@ The `snapshot` of 0.4.0 is still refused, whole or in part, though only with a s
 
 Not listed above, and harmless: `a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_on` now compares with level 8, the tests in `commits.rs` run at the newest level and not at 6,
 and `known_bug_a_member_that_restarts_without_a_quorum_is_called_silent` is turned round, with a stricter check. This reading leaves out the tests of the proxy and of late writes.
+
+The later rows were read too. The two scenes that wait for tombstones only gain a wait, which restores what they test. The five tests of the port keep their assertions, and no real node's own clock stands still for 131,072 writes. The roll still demands that the old coordinator stops. All are as strict.

@@ -51,3 +51,9 @@ Two checks are weaker.
 
 Not listed above: `a_pop_whose_element_a_rival_has_taken_tries_its_other_lists_however_late_it_is` has lost its run without trades, which no level has any more.
 `commands_that_run_alone_neither_overtake_nor_are_overtaken` has lost its flush to `a_flush_through_the_same_proxy_neither_deletes_a_newer_write_nor_is_undone`.
+
+**The simulator's allowances** had a second reading later, of the code alone. It found no bug behind them, but three are wider than their reasons.
+
+- The real session does claim every slot of a trade, and `a_departed_clients_trade_holds_up_only_the_keys_that_it_writes` checks it. But that order holds only until the older write is settled. The allowance for a trade's second key also covers one that ended in doubt, and a client that has timed out, which 0.5.0 checked. So it is weaker than the old check. The simulated session should claim all slots instead.
+- The clocks' error is measured on the code under test, as the greatest of the whole run. So a fault that makes clocks differ by under 20 ms excuses itself here, and only the tests of the clock would show it. The 9.3 ms of seed 802 is ten times [the figure for such links](../one-clock.md#how-close-the-clocks-are) without faults.
+- One step back of the clock excuses every needless refusal of that run.

@@ -30,3 +30,11 @@ Longer entries drew other worlds for these. Each then failed in 3 of 24.
 |---|---|---|
 | `backups_that_have_lost_their_power_do_not_show_that_a_later_head_is_empty` | The scene's own assertion. The master's buffer filled up during its three writes, so it left the head that the scene is about. | It begins with a buffer that has room. The checks are the same, and it still catches `RebootedBackupTestifies`. |
 | `jurors_that_have_run_all_along_show_that_the_next_head_was_a_dead_end` | Its three power cuts also took the end of another, empty log, which is beyond the promises. | Every key must still be read without any operator. Only after that may a loss be accepted. |
+
+## A second reading
+
+It read the code, and ran nothing. No excuse covers a wrong answer, each is as narrow as the table says, and a script that leans on one fails.
+
+- The first excuse gives nothing up, and the third is a known issue.
+- **The second excuses a real loss of service, with the default settings.** Two lost disks and a crash of all processes, with no power cut, can need `accept-loss`, and that then refuses every key of the log. Writing the header first would mend the crash, as said above, and was not tried. The guarantees did not name this case, and now do.
+- The two scenes of juries are as strict for their subjects. The first only gets its scene set. The second still fails if any key cannot be read unaided, and no longer demands that logs without keys recover.
