@@ -68,7 +68,7 @@ So the ring and its table serve both, and about 100 lines exist for level 8 alon
 [The model](../testing/model/src/late.rs) has three writes, two doors, a failover and a clock that stops. The rule holds in 250 scenes with 48 million states. All 17 planted flaws have counterexamples, and so has each of the four limits that its promises state.
 The simulator's [script](../testing/sim/tests/simulation/dates.rs) delivers 24 abandoned writes in a random order around crashes, restarts, wrong verdicts and floods, and demands the rule exactly. The port's test has over 50 pairs of writes, each alone, in a script and in a trade, before the deadline, after it, and after a failover.
 
-Of 400 wide seeds, 2000000000322 still left out an addition with no rival that had run, just after a power cut (78f7b0fa). It was no failed fetch of the key's dates. We suspect a trade that voted and then failed, since a lender notes its writes when it votes.
+Of 400 wide seeds, 2000000000322 left out an addition with no rival that had run (78f7b0fa). We first suspected a failed fetch of the key's dates. The cause was a trade that one master had voted for, and another had found late: a lender notes its writes when it votes. Noting them only at the verdict would let a blind write slip in between. So the ring now marks a vote with its trade, and disregards it once the promise is aborted. The traces of a share that changes nothing are stored at the vote, and still count.
 
 ## The last step
 

@@ -461,7 +461,7 @@ pub fn prepare(
     }
     loan.round = part.round;
     let written = &mut shared.written;
-    written.end_request(&timed, Some(sent_by(heard, part.claim)), now);
+    written.note_vote(trade, &timed, sent_by(heard, part.claim), now);
     if let Some(date) = timed.steady_date(now) {
         let inherited_until = host.inherited_until();
         let place = Place {

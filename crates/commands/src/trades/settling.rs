@@ -276,6 +276,9 @@ pub fn apply(
             };
             return (host.log().give_up_promise(slot, commit, amend)).then_some(());
         }
+        if !is_commit {
+            shared.written.retract(trade);
+        }
         let is_news = host.log().outcome(slot, commit).is_none();
         if is_news && matches!(host.writes(), Writes::Refused(_)) {
             host.log().note_outcome(slot, commit, is_commit);

@@ -122,6 +122,7 @@ impl Timed {
             at,
             date,
             is_vague,
+            trade: 0,
         }
     }
 }

@@ -30,7 +30,7 @@ use named::{ANY_FIELD, Fields, MARKS, Name, REPLACED, TAKEN};
 use ring::{Deed, ENTRIES_MAX, Ring};
 use scatterback_probes::Mutant;
 use scatterback_protocol::stamp::{GRACE, Stamp, Undated, door_of};
-use scatterback_protocol::trade::Removal;
+use scatterback_protocol::trade::{Removal, TradeId};
 use scatterback_protocol::{Slot, Time};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -73,6 +73,10 @@ pub enum Verdict {
     Late,
     /// These entries must be fetched first.
     Unsettled(Vec<Vec<u8>>),
+}
+
+fn tag_of(trade: TradeId) -> u64 {
+    hash(&scatterback_protocol::message::encode(&trade)) | 1
 }
 
 impl Written {
@@ -221,7 +225,30 @@ impl Written {
     /// The running request has taken effect. If it has waited for its keys, it counts from when it was `sent_by`.
     #[inline]
     pub fn end_request(&mut self, timed: &Timed, sent_by: Option<Time>, now: Time) {
-        let mut deed = timed.deed(now);
+        self.note_deed(timed.deed(now), sent_by, now);
+    }
+
+    /// The same for a trade's share, which counts unless it is [retracted](Self::retract).
+    pub fn note_vote(&mut self, trade: TradeId, timed: &Timed, sent_by: Time, now: Time) {
+        let trade = tag_of(trade);
+        self.note_deed(
+            Deed {
+                trade,
+                ..timed.deed(now)
+            },
+            Some(sent_by),
+            now,
+        );
+    }
+
+    /// The trade has failed after this master's vote, and so makes no other write late.
+    pub fn retract(&mut self, trade: TradeId) {
+        self.keys.retract(tag_of(trade));
+        self.fields.retract(tag_of(trade));
+    }
+
+    #[inline]
+    fn note_deed(&mut self, mut deed: Deed, sent_by: Option<Time>, now: Time) {
         deed.at = sent_by
             .or(self.sent_by)
             .map_or(deed.at, |it| it.min(deed.at));

@@ -13,8 +13,12 @@ pub const ENTRIES_MAX: usize = 1 << 17;
 const BUCKETS: usize = 1 << 12;
 /// So many of the latest entries do too. A write that repeats one of them takes its place in the bucket.
 const NEAR_ENTRIES: u64 = 1024;
+/// So many failed trades are remembered. The votes of earlier ones count as writes again.
+const FAILED_MAX: usize = 1 << 12;
 
 pub struct Ring {
+    /// The same trades, the latest last.
+    failed: (foldhash::HashSet<u64>, VecDeque<u64>),
     entries: VecDeque<Entry>,
     /// How many have left it, all of them from before `known_since`.
     dropped: u64,
@@ -34,6 +38,8 @@ pub struct Deed {
     pub date: Time,
     /// Its client may have closed before that date.
     pub is_vague: bool,
+    /// Stands for the trade whose vote this is, which may yet fail. Zero for any other write.
+    pub trade: u64,
 }
 
 /// One more than the number of all earlier entries, or zero for none.
@@ -73,6 +79,7 @@ impl Deed {
 impl Default for Ring {
     fn default() -> Ring {
         Ring {
+            failed: Default::default(),
             // Its pages are taken from the system only as they are used.
             entries: VecDeque::with_capacity(ENTRIES_MAX),
             dropped: 0,
@@ -94,7 +101,7 @@ impl Ring {
         let mut previous = std::mem::replace(bucket, (link, ran_at)).0;
         if link - previous <= NEAR_ENTRIES
             && let Some(last) = self.entry(previous)
-            && last.name == name
+            && (last.name, last.deed.trade) == (name, deed.trade)
             && (last.deed.writer == deed.writer
                 || door_of(last.deed.writer) == door_of(deed.writer)
                     && (last.deed.date..Time::NEVER).contains(&deed.date)
@@ -149,12 +156,28 @@ impl Ring {
             let latest = self.entries.iter().rev();
             let rivals = latest.take_while(|it| it.ran_at >= timed.since);
             foldhash::HashSet::from_iter(
-                rivals.filter(|it| it.deed.follows(timed)).map(|it| it.name),
+                rivals
+                    .filter(|it| self.is_rival(&it.deed, timed))
+                    .map(|it| it.name),
             )
         });
         move |name| match &listed {
-            None => (self.since(name, timed.since)).any(|it| it.0.follows(timed)),
+            None => (self.since(name, timed.since)).any(|it| self.is_rival(it.0, timed)),
             Some(all) => all.contains(&name),
+        }
+    }
+
+    #[inline]
+    fn is_rival(&self, deed: &Deed, timed: &Timed) -> bool {
+        deed.follows(timed) && (deed.trade == 0 || !self.failed.0.contains(&deed.trade))
+    }
+
+    /// This trade has written nothing after all.
+    pub fn retract(&mut self, trade: u64) {
+        let (set, queue) = &mut self.failed;
+        queue.extend(set.insert(trade).then_some(trade));
+        if queue.len() > FAILED_MAX {
+            set.remove(&queue.pop_front().expect("it is full"));
         }
     }
 
@@ -211,6 +234,7 @@ mod tests {
                 let is_vague = rng.u8(..8) == 0;
                 let date = date + std::time::Duration::from_nanos(3 * u64::from(is_vague));
                 let deed = Deed {
+                    trade: 0,
                     writer,
                     at,
                     date,
@@ -230,6 +254,7 @@ mod tests {
             ring.add(
                 at.0,
                 Deed {
+                    trade: 0,
                     writer,
                     at,
                     date,
@@ -249,6 +274,27 @@ mod tests {
                 ring.may_have_lost_rival(&timed(asker, seen, undated)),
                 is_lost
             );
+        }
+    }
+
+    #[test]
+    fn a_failed_trade_is_no_rival_and_hides_none() {
+        let (mut ring, older) = (Ring::default(), timed(1, 5, None));
+        let deed = |trade| Deed {
+            writer: 2,
+            at: Time(9),
+            date: Time(9),
+            is_vague: false,
+            trade,
+        };
+        for (name, trade) in [(10, 7), (11, 0), (11, 7), (12, 8)] {
+            ring.add(name, deed(trade), Time(9));
+        }
+        let rivals = |ring: &Ring, count| [10, 11, 12].map(ring.rivals(&older, count));
+        assert_eq!(rivals(&ring, 3), [true; 3]);
+        ring.retract(7);
+        for count in [3, BUCKETS] {
+            assert_eq!(rivals(&ring, count), [false, true, true]);
         }
     }
 }
