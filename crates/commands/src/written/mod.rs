@@ -76,7 +76,7 @@ pub enum Verdict {
 }
 
 fn tag_of(trade: TradeId) -> u64 {
-    hash(&scatterback_protocol::message::encode(&trade)) | 1
+    hash(scatterback_protocol::message::encode(&trade)) | 1
 }
 
 impl Written {
