@@ -12,6 +12,7 @@ Older values now take `--serve-older`. See [scars](../scars.md). No limit, time 
 | Eight expected failures in `port/losses.rs`, and two in the simulator's `torn.rs` | They are turned round, in the two files `scars.rs`, with a plain acceptance. | A refusal is the right answer. |
 | `known_bug_after_a_loss_no_old_key_is_read_until_the_replay_ends`, `known_bug_without_copysets_a_missing_segment_stops_the_older_keys_of_its_log`, and those for parts that are restored apart and for half-built keys | They are turned round. | The bugs are fixed. |
 | `every_reply_is_valkeys…` | `IFTORN`, `RESTOREPART` and `SCARS` are among the commands that it does not compare. | Valkey has none of them. |
+| The operations' check for leaked files | It counts key directories apart: three copies of each segment exactly, and one directory of it at most. | Clusters of five nodes have keepers now. The second reading below came before this change. |
 
 ## A second reading
 

@@ -215,7 +215,7 @@ mod tests {
     fn the_buckets_agree_with_a_search_of_all_writes() {
         for undated in [None, Some(Undated::Open), Some(Undated::Closed)] {
             let (mut rng, mut ring) = (fastrand::Rng::with_seed(1), Ring::default());
-            let mut all = Vec::<(u64, Deed)>::new();
+            let mut all = Vec::<(u64, Deed, Time)>::new();
             let mut last_seen = std::collections::BTreeMap::new();
             for now in (0..6000u64).map(|step| 12 + step / 3) {
                 let name = rng.u64(..4) + rng.u64(..2) * BUCKETS as u64;
@@ -223,7 +223,10 @@ mod tests {
                 let seen = last_seen.entry(writer).or_insert(0);
                 *seen = (now - rng.u64(..12)).max(*seen);
                 let timed = timed(writer, *seen, undated);
-                let is_rival = |it: &(u64, Deed)| it.0 == name && it.1.follows(&timed);
+                // A vague date may lie ahead, but what ran before a write was sent is not later than it.
+                let is_rival = |it: &(u64, Deed, Time)| {
+                    it.0 == name && it.2 >= timed.since && it.1.follows(&timed)
+                };
                 let expected = all.iter().rev().take(60).any(is_rival);
                 assert_eq!(
                     [1, BUCKETS].map(|it| ring.rivals(&timed, it)(name)),
@@ -240,7 +243,7 @@ mod tests {
                     date,
                     is_vague,
                 };
-                all.push((name, deed));
+                all.push((name, deed, Time(now)));
                 ring.add(name, deed, Time(now));
             }
         }

@@ -162,7 +162,7 @@ impl Operator<'_> {
         let incarnation = self.incarnation(&name)?;
         drain(self.cluster.admin(), &name, false)?;
         let took = began.elapsed();
-        let files = survey::replica_files(&self.cluster.nodes()[index])?;
+        let files = survey::stored_keys(&self.cluster.nodes()[index])?.len();
         ensure!(
             files == 0,
             "{name} was said to be empty, and has {files} replicas"

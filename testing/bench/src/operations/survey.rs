@@ -141,32 +141,29 @@ pub fn await_no_leaks(cluster: &mut Cluster) -> Result<(u64, u64)> {
             "copying goes on without any load"
         );
         let segments: u64 = healths(status).map(|health| health.segments).sum();
-        let files = cluster
-            .nodes()
-            .iter()
-            .map(replica_files)
-            .sum::<Result<u64>>()?;
+        let (mut files, mut directories) = (0, 0);
+        for node in cluster.nodes() {
+            for key in stored_keys(node)? {
+                match key.segment.described() {
+                    None => files += 1,
+                    Some(_) => directories += 1,
+                }
+            }
+        }
         ensure!(
-            files == segments * COPIES as u64,
-            "the disks hold {files} files for {segments} segments"
+            files == segments * COPIES as u64 && directories <= segments,
+            "the disks hold {files} copies and {directories} key directories for {segments} segments"
         );
         Ok((segments, files))
     })
 }
 
-pub fn replica_files(node: &Process) -> Result<u64> {
-    let entries = std::fs::read_dir(&node.data_dir)?;
-    entries
-        .map(|entry| {
-            Ok(u64::from(
-                entry?
-                    .file_name()
-                    .to_str()
-                    .and_then(Key::from_file_name)
-                    .is_some(),
-            ))
-        })
-        .sum()
+pub fn stored_keys(node: &Process) -> Result<Vec<Key>> {
+    let mut keys = Vec::new();
+    for entry in std::fs::read_dir(&node.data_dir)? {
+        keys.extend(entry?.file_name().to_str().and_then(Key::from_file_name));
+    }
+    Ok(keys)
 }
 
 pub fn shape(status: &Status) -> Shape {
