@@ -32,7 +32,7 @@ pub fn play(nodes: usize, script: impl Fn(&mut World)) {
 
 pub fn play_with(setup: impl Fn(u64) -> Setup, script: impl Fn(&mut World)) {
     stage::play_with(&setup, &script);
-    if let Err((seed, failure)) = stage::try_play_seeds(3, |it| at_level_8(setup(it)), script) {
+    if let Err((seed, failure)) = stage::try_play(|it| at_level_8(setup(it)), script) {
         panic!("at feature level 8, with seed {seed}: {failure}");
     }
 }

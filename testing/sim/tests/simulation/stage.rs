@@ -50,14 +50,6 @@ pub fn try_play(
     setup: impl Fn(u64) -> Setup,
     script: impl Fn(&mut World),
 ) -> Result<(), (u64, Failure)> {
-    try_play_seeds(SEEDS, setup, script)
-}
-
-pub fn try_play_seeds(
-    seeds: u64,
-    setup: impl Fn(u64) -> Setup,
-    script: impl Fn(&mut World),
-) -> Result<(), (u64, Failure)> {
     let run = |seed| {
         let result = run_script(setup(seed), |world| {
             world.operator().await_service();
@@ -76,7 +68,7 @@ pub fn try_play_seeds(
         Ok(seed) => traced(tracing::Level::DEBUG, || {
             run(seed.parse().expect("a number"))
         }),
-        Err(_) => (0..seeds).try_for_each(run),
+        Err(_) => (0..SEEDS).try_for_each(run),
     }
 }
 
