@@ -53,6 +53,7 @@ None of that breaks linearizability, and Valkey promises less. But a stock libra
 - **We took an undated stamp's `until` for its date.** A new proxy sends zero there, so its trade seemed as old as its master, and made no older write late. Wide seed 2000000000036 showed it.
 - **Times from before a master's own clock began all became zero,** and so equal. That takes a reboot, or a hidden pause soon after one, and wide seed 2000000000089 showed it. Such a write now goes by the entries.
 - **After all machines had rebooted, the cluster's clock could go back,** and a held write then lay in the future of every rival (wide seed 2000000000361). A write that is dated after its own sending is now late.
+- **The ring kept writes only on the node's own clock,** and an old stamp was put on that by the offset of the moment. A crystal that had gained 26 ms in 2 s hid a rival (seed 1222 of 113a1cfa), and so did a node that was 8 ms behind the proxies (1847). The ring now also has each write's date on the cluster's clock, which costs 1 MB, and looks back a 64th further.
 - **A flush waited 100 ms for its digest,** since changes of head are spaced out, and 1.4 s at a `failure-timeout` of 5 s. That change now goes at once.
 - **`-LATE` needs no time from the future.** We meant to return the rival's date, in case the master's clock lay behind it. But a repeat with a new sign of life is covered by the ring, and never reads an entry.
 - **Dates shortened the chains of [patches](patches.md)**, since those may take half of their value. A test's scene stopped folding. The dates no longer count towards that half.

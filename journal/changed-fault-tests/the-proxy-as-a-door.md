@@ -40,6 +40,7 @@ The check of 0.5.0 compared only one client's writes, and did not ask why a writ
 | No write runs after a later one. | The write of a client that closed at once may, at another proxy, within 20 ms. | That is pair B. The check allows it for a newer overwrite too, which [the script of dates](../../testing/sim/tests/simulation/dates.rs) forbids. |
 | | So may such a write that has no date. | Below feature level 9 it runs at a new owner, as in 0.5.0, whose check left it out too. This first held only for additions, until wide seed 2000000000035 showed it for an overwrite at level 8. |
 | | A write without a date may, behind one through the same proxy, if they meet at a trade's second key. | Masters leave that order to the proxy's session, which claims all of a trade's slots. The simulated session claims only the first (seeds 297, 386 and 836 of 156af7a5). The check of 0.5.0 left this out only after a close at once, so it is looser for a client that has timed out, until its proxy knows the clock. |
+| | So may a write whose client has timed out, if the other went through a proxy whose clock was then behind by more than the time since the close. | The dates are then in the wrong order, and no process knows it. In seed 1872 of 113a1cfa the gap was zero, and the proxies followed nodes that were about 10 ms apart. This is looser than the check of 0.5.0, and is a known issue. |
 ## A second reading
 
 It compared each test with that of add62693. The move to virtual time has loosened no limit, and the scenes that no longer repeat are stricter. Where the rule has changed, the newer value is still checked, and now also that a write without a rival runs.

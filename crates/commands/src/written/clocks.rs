@@ -121,6 +121,7 @@ impl Timed {
             writer,
             at,
             date,
+            steady: (self.steady_seen()).map_or(Time(0), |_| self.steady(self.date.min(at))),
             is_vague,
             trade: 0,
         }

@@ -7,7 +7,7 @@ use scatterback_protocol::Time;
 use scatterback_protocol::stamp::{Undated, door_of};
 use std::collections::VecDeque;
 
-/// So many take 7 MB.
+/// So many take 8 MB.
 pub const ENTRIES_MAX: usize = 1 << 17;
 /// So many stay in the cache.
 const BUCKETS: usize = 1 << 12;
@@ -36,6 +36,8 @@ pub struct Deed {
     pub at: Time,
     /// On its door's clock. That counts against the door's other writes. `NEVER` if it has none.
     pub date: Time,
+    /// Its date on the cluster's clock, or zero. This node's own drifts from that, so an old stamp is judged by both.
+    pub steady: Time,
     /// Its client may have closed before that date.
     pub is_vague: bool,
     /// Stands for the trade whose vote this is, which may yet fail. Zero for any other write.
@@ -69,7 +71,7 @@ impl Deed {
         match stamp.undated {
             _ if self.writer == stamp.writer => false,
             None if is_same_door && self.date != Time::NEVER => self.date > stamp.seen,
-            None => self.at > since,
+            None => self.at > since || self.steady > timed.steady(since),
             Some(Undated::Open) => self.at >= since,
             Some(_) => !is_same_door && self.at >= since,
         }
@@ -108,6 +110,7 @@ impl Ring {
                     && !deed.is_vague)
         {
             (deed.at, deed.date) = (deed.at.max(last.deed.at), deed.date.max(last.deed.date));
+            deed.steady = deed.steady.max(last.deed.steady);
             previous = last.previous;
         }
         self.entries.push_back(Entry {
@@ -152,9 +155,11 @@ impl Ring {
     /// Tells which names a later write than the stamp's has had. It is to be asked about so many.
     #[inline]
     pub fn rivals(&self, timed: &Timed, count: usize) -> impl Fn(u64) -> bool {
+        // Since then, this node's clock may have gained a 64th on the cluster's.
+        let from = (timed.since).back_by((timed.arrived - timed.since) / 64);
         let listed = (count > BUCKETS / 4).then(|| {
             let latest = self.entries.iter().rev();
-            let rivals = latest.take_while(|it| it.ran_at >= timed.since);
+            let rivals = latest.take_while(|it| it.ran_at >= from);
             foldhash::HashSet::from_iter(
                 rivals
                     .filter(|it| self.is_rival(&it.deed, timed))
@@ -162,7 +167,7 @@ impl Ring {
             )
         });
         move |name| match &listed {
-            None => (self.since(name, timed.since)).any(|it| self.is_rival(it.0, timed)),
+            None => (self.since(name, from)).any(|it| self.is_rival(it.0, timed)),
             Some(all) => all.contains(&name),
         }
     }
@@ -241,11 +246,35 @@ mod tests {
                     writer,
                     at,
                     date,
+                    steady: Time(0),
                     is_vague,
                 };
                 all.push((name, deed, Time(now)));
                 ring.add(name, deed, Time(now));
             }
+        }
+    }
+
+    /// The node's crystal gains 25 ms in the 2 s for which the stamp is held up.
+    #[test]
+    fn a_rival_counts_although_the_nodes_clock_has_since_run_ahead() {
+        let ms = |it: u64| Time(it * 1_000_000);
+        let at_node = |writer: u64, date: u64, arrived: u64, gained: u64| Timed {
+            date: ms(date + gained),
+            since: ms(date + gained),
+            arrived: ms(arrived + gained),
+            to_steady: Some(0),
+            offset: -(ms(gained).0 as i64),
+            ..timed(writer, ms(date).0, None)
+        };
+        let mut ring = Ring::default();
+        ring.add(7, at_node(1 << 48, 1000, 1001, 0).deed(ms(1001)), ms(1001));
+        for (seen, is_late) in [(995, true), (1005, false)] {
+            let held = at_node(2 << 48, seen, 3000, 25);
+            assert_eq!(
+                [1, BUCKETS].map(|it| ring.rivals(&held, it)(7)),
+                [is_late; 2]
+            );
         }
     }
 
@@ -261,6 +290,7 @@ mod tests {
                     writer,
                     at,
                     date,
+                    steady: Time(0),
                     is_vague,
                 },
                 at,
@@ -287,6 +317,7 @@ mod tests {
             writer: 2,
             at: Time(9),
             date: Time(9),
+            steady: Time(0),
             is_vague: false,
             trade,
         };

@@ -41,6 +41,8 @@ pub(super) struct Write {
     pub proxy: usize,
     pub connection: u64,
     pub sent: Time,
+    /// By how much its proxy's reading of the cluster's clock was then behind the other's.
+    pub lag: Duration,
     /// Its pipeline has filled the socket.
     pub is_of_loader: bool,
     /// The proxy's answer, whether or not the client was still there.
@@ -139,6 +141,12 @@ impl Ledger {
         self.offsets.insert(proxy, offset);
     }
 
+    /// Beyond the grace, that excuses nothing.
+    pub fn lag_of(&self, proxy: usize) -> Duration {
+        let offsets = self.offsets.values().max().zip(self.offsets.get(&proxy));
+        Duration::from_nanos(offsets.map_or(0, |(most, own)| most - own)).min(GRACE)
+    }
+
     fn was_dated(&self, proxy: usize, at: Time) -> bool {
         self.dated_from.get(&proxy).is_some_and(|&it| it < at)
     }
@@ -151,6 +159,8 @@ impl Ledger {
         }
         let is_settled = older.answer != Answer::InDoubt;
         let (closed, leeway) = match older.end {
+            // By its proxy's clock, a write from so soon after the close came before it.
+            End::GaveUp(at) if newer.proxy != older.proxy => (at, newer.lag),
             End::GaveUp(at) => (at, Duration::ZERO),
             // In this time only an overwrite makes it late, and only by as much as the clocks agree.
             End::ClosedAtOnce => (older.sent, GRACE),

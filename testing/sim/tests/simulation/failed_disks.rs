@@ -430,8 +430,10 @@ pub fn backups_restart_after_failed_syncs(world: &mut World) {
         let mut replicas = shown
             .files()
             .filter(|it| Key::from_file_name(it.0).is_some());
-        if !replicas.all(|file| disk.files().any(|it| it == file)) {
-            Promise::ThreeCopies.fail("a replica is only in the page cache");
+        if let Some((name, _)) = replicas.find(|&file| disk.files().all(|it| it != file)) {
+            Promise::ThreeCopies.fail(format!(
+                "the replica {name} of node {node} is only in the page cache"
+            ));
         }
     }
 }

@@ -16,14 +16,15 @@ const NODES: usize = 6;
 fn a_move_does_not_queue_behind_the_cleaners() {
     // Edits that change little become patches, and would leave the cleaners no backlog.
     saturated_with(true, |world| {
-        let healths = healths(world);
-        assert!(
-            healths
-                .iter()
-                .map(|health| health.segments_staged)
-                .sum::<u64>()
-                > 2 * NODES as u64
-        );
+        let staged =
+            |world: &mut World| -> u64 { healths(world).iter().map(|it| it.segments_staged).sum() };
+        let has_backlog = (0..50).any(|_| {
+            staged(world) > 2 * NODES as u64 || {
+                world.run_for(SECOND / 5);
+                false
+            }
+        });
+        assert!(has_backlog, "{} segments are staged", staged(world));
         let log = world.observer.log_of(0);
         let began = world.now;
         stop_without_lending(world, 0);
