@@ -4,7 +4,7 @@
 
 | test | change | why |
 |---|---|---|
-| all of `clocks.rs` and `clock_steps.rs` | Each plays its twelve seeds at level 9, and three more at level 8. Their filters match the messages of both. The mutants of level 8 are hunted at that level. | Both mechanisms run in this release. |
+| all of `clocks.rs` and `clock_steps.rs` | Each plays its twelve seeds at level 9, and again at level 8. Their filters match the messages of both. The mutants of level 8 are hunted at that level. | Both mechanisms run in this release. |
 | `a_minority_of_clocks_that_returns_first_does_not_set_the_time`, `machines_that_are_gone_for_good_do_not_stop_expiry`, `a_node_without_the_time_serves_what_does_not_depend_on_it`, and the scenes on `only_wrong_clocks_are_left` | At level 9 the machines, and the coordinators', lose power where their processes were killed. | These need a cluster without a time, and a crash no longer causes that. The crash is now `a_minority_of_the_machines_carries_the_time_through_a_restart`. |
 | `a_minority_of_clocks_expires_nothing_however_long_it_is_alone` | After five minutes at level 9, a lifetime must be accepted where it had to be refused, and `status` may name clocks. The key must still be alive. | The time goes on from the stored one once the missing machines are given up. |
 | `the_step_is_followed_once_an_operator_vouches_for_its_time` | At level 9 the key must survive `accept-time`, where it had to expire. | That command shortens no lifetime. `a_pause_that_every_machine_hides_counts_once_an_operator_says_that_it_has_elapsed` has the other form. |
@@ -39,6 +39,6 @@ P184 in [the promises](../../testing/audit/PROMISES.md) records the point that i
 
 **The simulator's rows** had a second reading too. The scenes keep their faults and waits, their filters match both levels' messages, and every mutant is still hunted. Three things are weaker.
 
-- Level 8 still ships, and its scenes now play three seeds where they had twelve. That is a loss with no reason but time. With all twelve put back, the first 29 of the 53 tests passed, and the rest were not run. The change is not in yet.
+- Level 8 still ships, and its scenes played three seeds where they had twelve. That was a loss with no reason but time, so all twelve are back.
 - The check for early expiry allows 2 ms, and the crystals' drift, where it allowed 1 ms. The design needs that, and the manual says so. It excuses far fewer wrong clocks in return.
 - The bugs that remain at level 8 have no expected failures any more.

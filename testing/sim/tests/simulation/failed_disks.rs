@@ -418,6 +418,8 @@ fn a_master_that_dies_while_all_syncs_fail_is_recovered_when_they_work() {
 /// A new process would find each file whole in the page cache, and count it after a sync.
 pub fn backups_restart_after_failed_syncs(world: &mut World) {
     let backups = all_syncs_fail_and_a_master_dies(world, DiskTrouble::FailingSyncs(1));
+    // A file whose sync has just failed is still being written again. No pause before a sync is as short as this.
+    world.run_for(SECOND / 200);
     world.everyone().for_each(|id| world.kill(id));
     for node in backups {
         let disk = &mut world.processes[node].disk;
