@@ -17,10 +17,11 @@ Some earlier runs broke P81 too, and P5 beside a slow disk.**
 [The runs for release 0.2.0](#the-runs-for-release-020) have 23 more promises. They found no illegal history that was the product's fault, but seven newer values that a departed client's write had replaced, and P5 is still broken. [The last runs](#the-last-runs-for-release-020) found one more such value.
 [The runs for release 0.3.0](#the-runs-for-release-030) kept P5 and found no illegal history, but two more such values and one panic.
 [The runs for release 0.4.0](#the-runs-for-release-040) found six bugs, among them a cause of such values. On the last code, they found none.
+[The runs for release 0.6.0](#the-runs-for-release-060) found no illegal history, but a lost message, which is fixed, and more such values. **P81 is broken at 113a1cfa**, in one case that 0.5.0 got right.
 
 ## The audit in this repository
 
-[testing/audit](../testing/audit/README.md) has the program and its [137 promises](../testing/audit/PROMISES.md). It checks 127 of them, in 115 scenarios. For release 0.3.0, it checked 114 of 121, in 100. For release 0.2.0, it checked 100 of 105, in 87. Up to release 0.1.0, it checked 80 of 82, in 70. Up to 954f715, it checked 76 of 80, in 58.
+[testing/audit](../testing/audit/README.md) has the program and its [150 promises](../testing/audit/PROMISES.md). It checks 131 of them, in 124 scenarios. For release 0.4.0, it checked 127 of 137, in 115. For release 0.3.0, it checked 114 of 121, in 100. For release 0.2.0, it checked 100 of 105, in 87. Up to release 0.1.0, it checked 80 of 82, in 70. Up to 954f715, it checked 76 of 80, in 58.
 [Some scenarios had to change](changed-fault-tests.md) with the fixes. Every whole run is listed here. The machine had 32 cores. In all but [the run at 6737967](#the-run-at-6737967) it was overloaded with other work, so the audit ran at a
 raised priority. Before 6737967, two timed scenarios ran at once, beside untimed ones. No history in these runs was illegal, apart from the losses that a scenario accepts on purpose.
 
@@ -462,6 +463,42 @@ No other fault, load or limit of an older scenario changed. A second reader read
 | P81 and P89 | A departing client shuts down both sides of its socket. | Until its close, it would acknowledge a reply, as a client that still reads does. |
 | all but the upgrades | The proxies no longer have `--split-writes`. | The default now allows those writes. |
 | P81, in `gone-clients` | UDP is blocked, so a verdict takes 350 ms, as when the scenario was written. | With pulses, the freeze ended before any client gave up. The riders cover short freezes. |
+
+### The runs for release 0.6.0
+
+A model that wrote none of the release brought the promises up to date, made the checks as strict as those, and added four scenarios. It read some of the code of publishing after it had found the lost message.
+All builds were release builds, and the old program was add62693. Two to five scenarios shared 11 cores with other work, at a load of 50 to 185. So **no timed scenario ran**, and nothing here checks P5 or P6.
+
+| commit | seed | scenarios | requests | faults | kept | broken | undecided | not checked |
+|---|---|---|---|---|---|---|---|---|
+| 3ec9243f, with the former checks | 60109 | 4, and two that starved. We stopped the rest, to use the stricter checks. | 1.2 million | 70 | | P51 in those two | | |
+| 3ec9243f | 60113 | 8, one of them in error | 3,659,783 | 130 | 39 | **P33, P81, P89**; P3, P23, P60 and P183 through our fault | 0 | 98 |
+| 3ec9243f | 60121 | 20, with three upgrades | 10,907,134 | 350 | 53 | **P81, P89**; the same four through our fault | 0 | 91 |
+| 3ec9243f | 60126 | `stepped-dates`, mended | 679,774 | 27 | 29 | none | 0 | 121 |
+| 3ec9243f | 60132 | 8 | 7,386,731 | 136 | 54 | **P81, P89** | 0 | 94 |
+| **113a1cfa**, after the fixes | 60138 | 22, in two commands | 12,666,940 | 328 | 65 | **P81** | 0 | 84 |
+
+The last run had `subscribers`, `messages`, `hasty-clients`, `stalls`, `stutter`, `hidden-pauses`, `upgrade-by-manual`, `trades`, `cuts`, `snapshot`, `accept-loss`, `refused-end`, `refused-segments`, `stepped-dates`, `steady-clocks`, `minority-clocks`, `reused-address`, `spellings`, `failing-disks`, `lost-tail`, `blackout` and `chaos`.
+No history was illegal, and all 567 forgeries were caught. The rollback in `upgrade` ran only on 3ec9243f. Nothing from b284ee95 on was audited.
+A separate script had 0.5.0 store 1,385 keys of every type, stopped it cleanly and by a kill, and opened its folder with 113a1cfa. No key differed, nor did any after the level was raised, all were changed, and the cluster was killed.
+
+| finding | what is known |
+|---|---|
+| **P81: a script's undeclared key, at a proxy that hides a pause.** During the pause a client sends `MULTI`, a script without keys that sets `k`, and `EXEC`. It waits 80 ms, closes, and sends `SET k` to the same proxy. That is confirmed, and the script's value stays. | **Open at 113a1cfa, and new.** The audit met it there once. Alone, with pauses of 0.25 s and no other fault, it undid 28 of 80 values, where 0.5.0 undid none. A plain `SET` undid none, and nor did a visible pause. We have not found the cause. The same request was undone once on 3ec9243f, 0.7 s after such a pause. |
+| P81 and P89: a watched transaction at a proxy, whose client closed within 20 ms, undid a newer write at another door. | It happened 17 times on 3ec9243f. Alone and with no fault, it undid 106 of 300 values there, and **3 of 300 at 113a1cfa**. The guarantees now admit it in case B. The audit does not excuse it, and did not meet it in the last run. |
+| P89: a plain `SET` and a plain transaction, each once, whose clients closed at once. | Both were on 3ec9243f, and neither is explained. The first met a master whose wall clock the shim had moved, which does not move the kernel's dates of packets. The second was in `stutter`. Neither came again in the last run, which proves little. |
+| P33: one confirmed message of about 40,000 never reached three subscribers, which stayed open. | Slots were returning to a restarted node, and the later ones skipped the roll call. 15a83ef6 fixed it. `subscribers` passed afterwards, but it also passed once without the fix. We first blamed the 150 ms after which a silent node is given up. |
+| A key that gets a right date during a brief step back of most clocks outlives it by the step. | It is open, and 0.5.0 got it right. [The second reading](changed-fault-tests/one-clock.md#a-second-reading) has the figures. |
+| P51, before any fault: two clusters did not settle within 90 s. | The load was 180, and the one whose logs we read waited over 100 ms for a core at each turn. Both scenarios settled in later runs. |
+| P3, P23, P60 and P183 in the new `stepped-dates`, twice. | Our faults. The model first assumed that dates pass in their order, and then masked them only from the first step on. |
+| The new `refused-end` was in error. | It gave the acceptance and all the copies 40 s together, and the starved copies took 45 s. The copies now have the 90 s of every other scenario. |
+
+| check | change |
+|---|---|
+| P33, P41 | A subscriber must get every confirmed message or be closed. Before, any fault of its node or the publisher's excused a gap. Sharded channels and scripts through the proxy are new. |
+| P23, P85 | At level 9, wrong clocks and one node's hidden pause no longer excuse 2 s and 15 s. A client also times short lifetimes. |
+| P81, P89 | At level 9, some riders wait only 0 to 5 ms, and write the newer value at any door. All but one of the undone values above came from those. |
+| P40 | No `MSET` may be refused during an upgrade, and its proxies have default settings. |
 
 ## The audit of the second version
 
