@@ -471,7 +471,7 @@ All builds were release builds, and the old program was add62693. Two to five sc
 
 | commit | seed | scenarios | requests | faults | kept | broken | undecided | not checked |
 |---|---|---|---|---|---|---|---|---|
-| 3ec9243f, with the former checks | 60109 | 4, and two that starved. We stopped the rest, to use the stricter checks. | 1.2 million | 70 | | P51 in those two, and **P81** in one of them | | |
+| 3ec9243f, with the former checks | 60109 | 4, and two that starved. We stopped the rest, to use the stricter checks. | 1.2 million | 70 | | P51 in those two, and **P81 and P124** in one of them | | |
 | 3ec9243f | 60113 | 8, one of them in error | 3,659,783 | 130 | 39 | **P33, P81, P89**; P3, P23, P60 and P183 through our fault | 0 | 98 |
 | 3ec9243f | 60121 | 20, with three upgrades | 10,907,134 | 350 | 53 | **P81, P89**; the same four through our fault | 0 | 91 |
 | 3ec9243f | 60126 | `stepped-dates`, mended | 679,774 | 27 | 29 | none | 0 | 121 |
@@ -486,11 +486,11 @@ A separate script had 0.5.0 store 1,385 keys of every type, stopped it cleanly a
 |---|---|
 | **P81: a script's undeclared key, at a proxy that hides a pause.** During the pause a client sends `MULTI`, a script without keys that sets `k`, and `EXEC`. It waits 80 ms, closes, and sends `SET k` to the same proxy. That is confirmed, and the script's value stays. | **Open at 113a1cfa, and new.** The audit met it there once. Alone, with pauses of 0.25 s and no other fault, it undid 28 of 80 values, where 0.5.0 undid none. A plain `SET` undid none, and nor did a visible pause. We have not found the cause. The same request was undone once on 3ec9243f, 0.7 s after such a pause. |
 | P81 and P89: a watched transaction at a proxy, whose client closed within 20 ms, undid a newer write at another door. | It happened 17 times on 3ec9243f. Alone and with no fault, it undid 106 of 300 values there, and **3 of 300 at 113a1cfa**. The guarantees now admit it in case B. The audit does not excuse it, and did not meet it in the last run. |
-| P81, in the starved `trades`, with no fault at all: two such scripts and one watched transaction across slots undid newer writes at the same proxy. Their clients had waited 22 to 80 ms, and the newer writes took 1 to 4 s. | That was on 3ec9243f, and we noticed it only afterwards. So a stalled cluster may do what the hidden pause does. We did not starve 113a1cfa or 0.5.0, and **know of no fix**. |
+| P81 and P124, in the starved `trades`, a minute after one crash and with no hidden pause: two such scripts and one watched transaction across slots undid newer writes at the same proxy. Their clients had waited 22 to 80 ms, and the newer writes took 1 to 4 s. | That was on 3ec9243f, and we noticed it only afterwards. So a stalled cluster may do what the hidden pause does. We did not starve 113a1cfa or 0.5.0, and **know of no fix**. |
 | P89: a plain `SET` and a plain transaction, each once, whose clients closed at once. | Both were on 3ec9243f, and neither is explained. The first met a master whose wall clock the shim had moved, which does not move the kernel's dates of packets. The second was in `stutter`. Neither came again in the last run, which proves little. |
 | P33: one confirmed message of about 40,000 never reached three subscribers, which stayed open. | Slots were returning to a restarted node, and the later ones skipped the roll call. 15a83ef6 fixed it. `subscribers` passed afterwards, but it also passed once without the fix. We first blamed the 150 ms after which a silent node is given up. |
 | A key that gets a right date during a brief step back of most clocks outlives it by the step. | It is open, and 0.5.0 got it right. [The second reading](changed-fault-tests/one-clock.md#a-second-reading) has the figures. |
-| P51, before any fault: two clusters did not settle within 90 s. | The load was 180, and the one whose logs we read waited over 100 ms for a core at each turn. Both scenarios settled in later runs. |
+| P51: two clusters did not settle within 90 s, one before any fault and one after a crash. | The load was 180, and the one whose logs we read waited over 100 ms for a core at each turn. Both scenarios settled in later runs. |
 | P3, P23, P60 and P183 in the new `stepped-dates`, twice. | Our faults. The model first assumed that dates pass in their order, and then masked them only from the first step on. |
 | The new `refused-end` was in error. | It gave the acceptance and all the copies 40 s together, and the starved copies took 45 s. The copies now have the 90 s of every other scenario. |
 
