@@ -53,13 +53,15 @@ impl FeatureLevel {
     pub const RELEASE_0_5: FeatureLevel = FeatureLevel(8);
     /// Every message, record and kind of entry that release 0.5.0 cannot read.
     pub const RELEASE_0_6: FeatureLevel = FeatureLevel(9);
+    /// What shortens a read or a recovery, and whatever else a build of level 9 cannot read.
+    pub const SHORT_PATHS: FeatureLevel = FeatureLevel(10);
 }
 
 impl FeatureLevels {
     /// `lowest` is the highest level of [`OLDEST_PEER`].
     pub const OF_THIS_BUILD: FeatureLevels = FeatureLevels {
         lowest: FeatureLevel::RELEASE_0_5,
-        highest: FeatureLevel::RELEASE_0_6,
+        highest: FeatureLevel::SHORT_PATHS,
     };
 
     /// The levels of a process of this build that acts like an older one.
