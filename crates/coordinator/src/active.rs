@@ -153,7 +153,7 @@ impl Active {
             }
             ToCoordinator::LinkTested(_) => self.detector.link_tests.answered(from, turn),
             // Only nodes ask for the time.
-            ToCoordinator::Clock(_) => {}
+            ToCoordinator::Clock(_) | ToCoordinator::Standing(_) => {}
             ToCoordinator::Suspect { log } => self.detector.suspect(log, store.committed(), turn),
             ToCoordinator::Exited { .. } if Mutant::ExitEndsSuccessor.is_on() => {
                 self.membership.presume_exit(from, &mut self.store);

@@ -43,6 +43,7 @@ pub mod time;
 mod timeouts;
 pub mod trade;
 pub mod trail;
+pub mod will;
 
 pub use average::{Average, Peak};
 pub use build::Build;

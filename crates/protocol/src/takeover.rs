@@ -54,6 +54,10 @@ pub struct Manifest {
     /// still listed, without holders. There are none below feature level 9.
     #[cbor(n(5), default)]
     pub scarred: Vec<SegmentId>,
+    /// This is only the log's *end*, which goes to standing heirs ahead of the whole manifest. It lists the head unless
+    /// that is empty, and this stands for the head's digest. Such a log has no gap or scar. It needs feature level 10.
+    #[n(6)]
+    pub rest: Option<crate::will::ListSum>,
 }
 
 impl Manifest {

@@ -174,6 +174,10 @@ impl Replication {
             })
     }
 
+    pub fn head_id(&self) -> Option<scatterback_protocol::SegmentId> {
+        self.chain.head().map(Head::id)
+    }
+
     pub fn head_backups(&self) -> impl Iterator<Item = NodeId> {
         let backups = self.chain.head().into_iter().flat_map(Head::backups);
         backups.map(|backup| backup.node)

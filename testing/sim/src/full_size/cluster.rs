@@ -454,6 +454,7 @@ impl<'a> Cluster<'a> {
                         last_inquiry: Default::default(),
                         inquiry: None,
                         postmark: None,
+                        standing: None,
                         doubt: None,
                         fence: 0,
                         node,
