@@ -27,9 +27,7 @@ use crate::segment::{Inventory, SEGMENT_BYTES_MAX, SegmentInfo, Size};
 use crate::takeover::{Chunk, DirectoryRuns, MigrationChunk, Pull, Read, Ticket};
 use crate::trade::TradeMessage;
 use crate::will::Will;
-use crate::{
-    Addr, AssignmentId, FeatureLevel, LogId, NodeId, SegmentId, Slot, blob, steady,
-};
+use crate::{Addr, AssignmentId, FeatureLevel, LogId, NodeId, SegmentId, Slot, blob, steady};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use std::time::Duration;
