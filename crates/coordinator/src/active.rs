@@ -12,7 +12,7 @@ use crate::membership::{
 };
 use crate::operator::{self, EventLog, Severity, Standbys};
 use crate::publisher::Publisher;
-use crate::recovery::Recoveries;
+use crate::recovery::{Recoveries, Recovery};
 use crate::store::{Change, Store};
 use crate::timekeeping::{Timekeeper, hearsay};
 use crate::view::View;
@@ -22,7 +22,7 @@ use scatterback_protocol::exit::ExitHash;
 use scatterback_protocol::map::{MapChange, Profile};
 use scatterback_protocol::message::{ToCoordinator, ToNode};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
-use scatterback_protocol::{Addr, Build, Time, Timing};
+use scatterback_protocol::{Addr, Build, LogId, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub struct Active {
@@ -41,6 +41,8 @@ pub struct Active {
     source_drops: SourceDrops,
     balancer: Balancer,
     publisher: Publisher,
+    /// Until then, the nodes that a death does not concern may go without its map, and get it with the heirs'.
+    map_held_until: Time,
     event_log: EventLog,
     standbys: Standbys,
     functions: Registrar,
@@ -68,6 +70,7 @@ impl Active {
             source_drops: SourceDrops::default(),
             balancer: Balancer::default(),
             publisher: Publisher::default(),
+            map_held_until: Time(0),
             event_log,
             standbys: Standbys::default(),
             functions: Registrar::default(),
@@ -134,6 +137,7 @@ impl Active {
                 incarnation,
                 figures,
                 counter,
+                standing,
                 ..
             } => {
                 self.newcomers.ponged(node, counter);
@@ -150,10 +154,16 @@ impl Active {
                     self.detector.ping(node, store.committed(), turn);
                 }
                 duty::note_drained(node, &self.detector, &mut self.store);
+                if let Some(standing) = standing {
+                    let view = View::new(&self.store, &self.detector);
+                    self.assigner.wills.hear(&standing, view);
+                    self.assigner.wills.review(&standing, view, turn);
+                }
             }
+            ToCoordinator::Standing(standing) => self.assigner.wills.hear(&standing, view),
             ToCoordinator::LinkTested(_) => self.detector.link_tests.answered(from, turn),
             // Only nodes ask for the time.
-            ToCoordinator::Clock(_) | ToCoordinator::Standing(_) => {}
+            ToCoordinator::Clock(_) => {}
             ToCoordinator::Suspect { log } => self.detector.suspect(log, store.committed(), turn),
             ToCoordinator::Exited { .. } if Mutant::ExitEndsSuccessor.is_on() => {
                 self.membership.presume_exit(from, &mut self.store);
@@ -268,9 +278,28 @@ impl Active {
         if round.is_none() || self.store.next_write().iter().any(is_death) {
             self.write(turn);
         }
+        let bystanders = self.tell_bystanders(turn);
         match has_work_left {
             true => turn.now,
-            false => round.unwrap_or(Time::NEVER),
+            false => round.unwrap_or(Time::NEVER).min(bystanders),
+        }
+    }
+
+    /// Sends a slice of the maps and of the seals for which no key waits. Returns when the next is due.
+    fn tell_bystanders(&mut self, turn: &mut Turn) -> Time {
+        let view = View::new(&self.store, &self.detector);
+        let is_held = turn.now < self.map_held_until && self.recoveries.is_any_narrow();
+        if !is_held {
+            self.publisher.tell_slice(&view.state.map, turn.out);
+        }
+        let has_widened = self
+            .recoveries
+            .widen(!self.publisher.owes_any(), view, turn);
+        match self.publisher.owes_any() {
+            _ if has_widened => turn.now,
+            true if is_held => self.map_held_until,
+            true => turn.now,
+            false => Time::NEVER,
         }
     }
 
@@ -285,7 +314,7 @@ impl Active {
         } else {
             0
         };
-        let (mut map_changes, sent) = (Vec::new(), turn.out.messages.len());
+        let mut map_changes = Vec::new();
         for change in self.store.commit() {
             let state = self.store.committed();
             match change {
@@ -294,6 +323,7 @@ impl Active {
                     min_open_segment::confirm(log, &record, state, turn.out)
                 }
                 Change::Retire(log) => {
+                    self.assigner.wills.forget(log);
                     if let Some(report) = self.recoveries.retired(log, &state.map, turn) {
                         self.event_log.follow([report]);
                     }
@@ -305,25 +335,49 @@ impl Active {
             }
         }
         if !map_changes.is_empty() {
-            let map = &self.store.committed().map;
-            (self.publisher).publish(map, since, &map_changes, turn.out);
-            self.follow_map(turn);
-            self.tell_heirs_first(&map_changes, sent, turn);
+            self.publish(since, &map_changes, turn);
         }
     }
 
-    /// Sending to a thousand nodes takes tens of milliseconds, and clients wait only for the new
-    /// owners. So their maps and manifests go before the other messages from `sent` on.
-    fn tell_heirs_first(&mut self, changes: &[MapChange], sent: usize, turn: &mut Turn) {
-        let map = &self.store.committed().map;
-        let heirs = changes.iter().filter_map(|change| match change {
-            MapChange::Assignment(it) if !it.sources.is_empty() => map.owner(it),
-            _ => None,
-        });
-        let heirs = BTreeSet::from_iter(heirs.map(|it| it.profile.peer_addr));
-        if !heirs.is_empty() {
-            (self.recoveries).poll(false, &mut self.store, &self.detector, turn);
-            turn.out.messages[sent..].sort_by_cached_key(|(to, _)| !heirs.contains(to));
+    /// Acts on a new map in the order in which clients need that: for the new owners of slots, then for the dead logs'
+    /// jurors and heirs, and then for the masters that have lost a juror.
+    fn publish(&mut self, since: u64, changes: &[MapChange], turn: &mut Turn) {
+        let state = self.store.committed();
+        let (mut dead, mut movers) = (BTreeMap::new(), Vec::new());
+        for change in changes {
+            match change {
+                MapChange::Member(it) if !it.up => drop(dead.insert(it.id, it.log)),
+                MapChange::Assignment(it) if !it.sources.is_empty() => {
+                    let sources = it.sources.iter().filter_map(|it| state.live_log(it.log));
+                    movers.extend([it.node].into_iter().chain(sources.map(|it| it.node)));
+                }
+                _ => {}
+            }
+        }
+        let was_behind = self.publisher.owes_any();
+        self.publisher.publish(&state.map, since, changes, turn.out);
+        let has_movers = !movers.is_empty();
+        self.publisher.tell(movers, &state.map, turn.out);
+        if dead.is_empty() && turn.now >= self.map_held_until && !has_movers {
+            self.publisher.tell_slice(&state.map, turn.out);
+        }
+        self.follow_map(turn);
+
+        let is_narrow = |log: &LogId| self.recoveries.get(*log).is_some_and(Recovery::is_narrow);
+        if has_movers || !dead.values().all(is_narrow) {
+            self.map_held_until = Time(0);
+        } else if !dead.is_empty() {
+            if !was_behind {
+                self.map_held_until = turn.now + turn.config.timing.round_max();
+            }
+            let (state, wills) = (self.store.committed(), &self.assigner.wills);
+            let records = dead.values().filter_map(|&log| wills.get(log));
+            let heirs = records.flat_map(|it| &it.will.shares).map(|it| it.node);
+            let nodes = dead.keys().copied().collect();
+            let judged = wills
+                .judged_by(&nodes)
+                .filter_map(|log| state.live_log(log));
+            (self.publisher).tell(heirs.chain(judged.map(|it| it.node)), &state.map, turn.out);
         }
     }
 
@@ -478,7 +532,7 @@ impl Active {
     fn start_recoveries(&mut self, turn: &mut Turn) {
         let nodes_are_returning = self.assigner.nodes_are_returning(turn);
         let view = View::new(&self.store, &self.detector);
-        self.recoveries.start(nodes_are_returning, view, turn);
+        (self.recoveries).start(nodes_are_returning, &self.assigner.wills, view, turn);
     }
 
     fn takeover_reported(&mut self, from: Addr, report: TakeoverReport, turn: &mut Turn) {

@@ -3,8 +3,8 @@
 //! The coordinator draws it up, and the master keeps it, so that a new coordinator can learn it. It is in no store and
 //! no map, since nothing but speed depends on it (rule: a-will-is-a-cache). All of this needs feature level 10.
 
-use crate::segment::SegmentInfo;
-use crate::{LogId, NodeId, SegmentId, SlotRange};
+use crate::segment::{SegmentInfo, Size};
+use crate::{LogId, NodeId, SegmentId, Slot, SlotRange};
 use minicbor::{Decode, Encode};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -37,6 +37,23 @@ pub struct Standing {
     pub jurors: Vec<NodeId>,
     #[n(3)]
     pub will: Will,
+    /// The live data of each of its shares, and of the whole log.
+    #[n(4)]
+    pub sizes: Vec<Size>,
+    #[n(5)]
+    pub size: Size,
+}
+
+impl Will {
+    /// The place in `shares` of the one that has this slot.
+    pub fn place_of(&self, slot: Slot) -> Option<usize> {
+        let place = self.shares.partition_point(|it| it.slots.last < slot);
+        (self.shares.get(place)?.slots.contains(slot)).then_some(place)
+    }
+
+    pub fn share_of(&self, slot: Slot) -> Option<&Share> {
+        Some(&self.shares[self.place_of(slot)?])
+    }
 }
 
 /// Stands for a digest's list of segments, in any order. Empty segments do not count.

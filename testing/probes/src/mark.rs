@@ -98,6 +98,7 @@ listed_enum! {
         CoordinatorDeposed,
         DeadMinOpenSegmentRefused,
         EndCopied,
+        EndSentAhead,
         SourceRepaired,
         LossAccepted,
         ScarMade,

@@ -6,8 +6,9 @@ use crate::store::{State, Store};
 use scatterback_probes::Mutant;
 use scatterback_protocol::map::{Assignment, Source};
 use scatterback_protocol::segment::Size;
-use scatterback_protocol::{Slot, SlotRange};
+use scatterback_protocol::{NodeId, Slot, SlotRange};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// Some assignments of one log, cut up among new owners.
 pub struct Division {
@@ -22,15 +23,7 @@ pub struct Division {
 
 impl Division {
     pub fn new(old: Vec<Assignment>, candidates: Vec<Candidate>, estimator: Estimator) -> Division {
-        let slots_of = |(place, assignment): (usize, &Assignment)| {
-            assignment.slots.iter().map(move |slot| (place, slot))
-        };
-        let slots: Vec<_> = old.iter().enumerate().flat_map(slots_of).collect();
-        let average = estimator.average_slot();
-        let sizes: Vec<Size> = old
-            .iter()
-            .flat_map(|it| estimator.sizes(it, average))
-            .collect();
+        let (slots, sizes) = slots_and_sizes(&old, estimator, estimator.average_slot());
         let (runs, fit) = partition::divide(&sizes, candidates);
         let given: usize = runs.iter().map(|(run, _)| run.len()).sum();
         assert_eq!(given, slots.len(), "every slot gets an owner");
@@ -43,6 +36,25 @@ impl Division {
         }
     }
 
+    /// All of these go to one heir. Their sizes must be known.
+    pub fn whole(old: Vec<Assignment>, heir: NodeId, estimator: Estimator) -> Division {
+        let (slots, sizes) = slots_and_sizes(&old, estimator, Size::default());
+        Division {
+            runs: vec![(0..slots.len(), heir)],
+            fit: Fit::All,
+            old,
+            slots,
+            sizes,
+        }
+    }
+
+    /// Each new owner, and the memory that it needs for one of its runs.
+    pub fn needs(&self) -> impl Iterator<Item = (NodeId, u64)> {
+        let bytes =
+            |run: &Range<usize>| sizes::memory_bytes(self.sizes[run.clone()].iter().copied());
+        self.runs.iter().map(move |(run, node)| (*node, bytes(run)))
+    }
+
     pub fn fit(&self) -> Fit {
         self.fit
     }
@@ -51,11 +63,9 @@ impl Division {
     /// slot epoch, with one assignment for each of its runs in each of the old assignments.
     pub fn propose(self, free: &mut FreeBytes, store: &mut Store) {
         let mut epochs = BTreeMap::new();
+        self.needs()
+            .for_each(|(node, bytes)| free.take(node, bytes));
         for (run, node) in self.runs {
-            free.take(
-                node,
-                sizes::memory_bytes(self.sizes[run.clone()].iter().copied()),
-            );
             let epoch = *epochs.entry(node).or_insert(store.next_epoch());
             for stretch in self.slots[run].chunk_by(|(one, _), (other, _)| one == other) {
                 let ((place, first), (_, last)) = (stretch[0], stretch[stretch.len() - 1]);
@@ -64,6 +74,21 @@ impl Division {
             }
         }
     }
+}
+
+fn slots_and_sizes(
+    old: &[Assignment],
+    estimator: Estimator,
+    average: Size,
+) -> (Vec<(usize, Slot)>, Vec<Size>) {
+    let slots_of = |(place, assignment): (usize, &Assignment)| {
+        assignment.slots.iter().map(move |slot| (place, slot))
+    };
+    let sizes = old.iter().flat_map(|it| estimator.sizes(it, average));
+    (
+        old.iter().enumerate().flat_map(slots_of).collect(),
+        sizes.collect(),
+    )
 }
 
 /// The sources of an assignment that follows this one, oldest first. A log without a min open

@@ -8,6 +8,7 @@
 //! | [`heirless`] | orphans that every node is a source of, and how one gets a new log for them |
 //! | [`sizes`] | how much memory slots will need, and how much each node will have left |
 //! | [`partition`], [`division`] | cutting slots up among new owners, and proposing the result |
+//! | [`wills`], [`succession`] | naming standing heirs, and giving them their shares |
 //! | [`source_drops`] | the end of a takeover, when its owner has its own copies |
 
 mod division;
@@ -17,8 +18,11 @@ mod outage;
 mod partition;
 mod sizes;
 mod source_drops;
+mod succession;
+mod wills;
 
 pub use source_drops::SourceDrops;
+pub use wills::{Record as WillRecord, Wills};
 
 use crate::Turn;
 use crate::membership::{Detector, Membership};
@@ -58,6 +62,7 @@ pub struct Assigner {
     complaints: Complaints,
     heirless: Heirless,
     forecast: Forecast,
+    pub wills: Wills,
 }
 
 impl Assigner {
@@ -144,6 +149,15 @@ impl Assigner {
         let mut free = (self.forecast).free_bytes(Estimator::new(store.draft(), inputs));
         for (log, orphans) in orphans {
             let dead = store.draft().map.members[&store.draft().logs[&log].node].clone();
+            let will = self.wills.get(log).filter(|_| !is_outage);
+            let divisions = will.and_then(|it| {
+                succession::by_will(&it.will, &dead, &orphans, &free, store, inputs, turn)
+            });
+            if let Some(divisions) = divisions {
+                (divisions.into_iter()).for_each(|it| it.propose(&mut free, store));
+                self.orphaned.remove(&log);
+                continue;
+            }
             // Each orphan may have heirs of its own, although no node can inherit them all.
             let groups = match eligible_nodes(&dead, &orphans, is_outage, store, inputs)[..] {
                 [] if is_tick && !is_outage => by_live_sources(orphans, store.draft()),
@@ -280,10 +294,10 @@ fn divide_orphans(
         true => candidates.clone(),
         false => outside,
     };
-    let has_answered = |it: &Candidate| !inputs.recoveries.awaits_seal(orphans[0].log, it.node);
+    let log = orphans[0].log;
+    let has_answered = |it: &Candidate| !inputs.recoveries.awaits_seal(log, it.node);
     let answered = Vec::from_iter(outside.iter().copied().filter(has_answered));
-    // If most are silent they are only slow, and the first few must not get everything.
-    let are_most = answered.len() * 2 > outside.len() && !Mutant::HeirsUnheard.is_on();
+    let are_most = have_most_answered(log, outside.iter().map(|it| it.node), inputs);
     let choices = are_most.then_some(answered).into_iter().chain([outside]);
     for preferred in choices.filter(|it| it.len() < candidates.len()) {
         let division = Division::new(orphans.clone(), preferred, estimator);
@@ -292,6 +306,15 @@ fn divide_orphans(
         }
     }
     Division::new(orphans, candidates, estimator)
+}
+
+/// Of those among these nodes that were asked to seal the log. If most are silent they are only slow, and the first few
+/// must not get everything.
+fn have_most_answered(log: LogId, nodes: impl Iterator<Item = NodeId>, inputs: Inputs) -> bool {
+    let asked = nodes.filter(|&it| inputs.recoveries.get(log).is_none_or(|one| one.asks(it)));
+    let (silent, answered): (Vec<_>, Vec<_>) =
+        asked.partition(|&it| inputs.recoveries.awaits_seal(log, it));
+    answered.len() > silent.len() && !Mutant::HeirsUnheard.is_on()
 }
 
 #[cfg(test)]

@@ -20,7 +20,7 @@ const SMALL_PARTITIONS_MIN: u128 = 4;
 const SMALL_PARTITIONS_MAX: u128 = 8;
 /// Clients that rewrite large values are held up by how fast one master can save them. Such a log
 /// has small directories, and is cut finer still.
-const LARGE_ENTRY_BYTES: u128 = 8 << 10;
+const LARGE_ENTRY_BYTES: u64 = 8 << 10;
 const LARGE_ENTRY_PARTITIONS_MAX: u128 = 32;
 /// Indexing an entry takes about as long as receiving and copying this many bytes.
 const ENTRY_COST_BYTES: u64 = 100;
@@ -51,10 +51,10 @@ pub fn divide(slots: &[Size], mut candidates: Vec<Candidate>) -> (Runs, Fit) {
     candidates.sort_by_key(|candidate| Reverse(candidate.free_bytes));
     let needs: Vec<u64> = slots.iter().map(|size| size.memory_bytes()).collect();
     let runs = equal_runs(slots, candidates.clone());
-    let has_margin = |((run, _), candidate): (&(Range<usize>, NodeId), &Candidate)| {
-        sum(&needs[run.clone()]) <= candidate.free_bytes / 4 * 3
+    let fits = |((run, _), candidate): (&(Range<usize>, NodeId), &Candidate)| {
+        has_margin(sum(&needs[run.clone()]), candidate.free_bytes)
     };
-    if runs.iter().zip(&candidates).all(has_margin) {
+    if runs.iter().zip(&candidates).all(fits) {
         return (runs, Fit::All);
     }
     let attempts = [
@@ -86,6 +86,32 @@ pub fn divide(slots: &[Size], mut candidates: Vec<Candidate>) -> (Runs, Fit) {
     };
     let owners: Vec<usize> = owners.iter().map(|it| it.unwrap_or(last)).collect();
     (runs_of(&owners, &candidates), fit)
+}
+
+/// Whether a master can take so much, and still have room for its own clients.
+pub fn has_margin(bytes: u64, free_bytes: u64) -> bool {
+    bytes <= free_bytes / 4 * 3
+}
+
+/// Among how many masters a log of this size is best divided.
+pub fn runs_wanted(total: Size) -> usize {
+    let most = match total.bytes.checked_div(total.entries) {
+        Some(LARGE_ENTRY_BYTES..) => LARGE_ENTRY_PARTITIONS_MAX,
+        _ => SMALL_PARTITIONS_MAX,
+    };
+    let parts = |bytes: u64| cost(&total) / u128::from(bytes);
+    let small = parts(SMALL_PARTITION_BYTES).clamp(SMALL_PARTITIONS_MIN, most);
+    parts(PARTITION_BYTES).max(small) as usize
+}
+
+/// Whether a run is worth cutting in two, in a log that is to have so many.
+pub fn is_too_heavy(run: Size, total: Size, runs: usize) -> bool {
+    cost(&run) > (2 * cost(&total) / runs as u128).max(SMALL_PARTITION_BYTES.into())
+}
+
+/// How long a replay takes, as a number of bytes.
+fn cost(size: &Size) -> u128 {
+    u128::from(size.bytes) + u128::from(size.entries) * u128::from(ENTRY_COST_BYTES) + 1
 }
 
 /// Which of the candidates that have room for a slot gets it.
@@ -140,9 +166,6 @@ fn sum(needs: &[u64]) -> u64 {
 /// Cuts `slots` into at most one run for each candidate. Both the candidates and the runs have the
 /// largest first.
 fn equal_runs(slots: &[Size], mut candidates: Vec<Candidate>) -> Runs {
-    let cost = |size: &Size| {
-        u128::from(size.bytes) + u128::from(size.entries) * u128::from(ENTRY_COST_BYTES) + 1
-    };
     let bytes = |run: &Range<usize>| {
         slots[run.clone()]
             .iter()
@@ -153,15 +176,11 @@ fn equal_runs(slots: &[Size], mut candidates: Vec<Candidate>) -> Runs {
         bytes(&(0..slots.len())),
     );
 
-    let entries: u128 = slots.iter().map(|size| u128::from(size.entries)).sum();
-    let most = match u128::from(total_bytes).checked_div(entries) {
-        Some(LARGE_ENTRY_BYTES..) => LARGE_ENTRY_PARTITIONS_MAX,
-        _ => SMALL_PARTITIONS_MAX,
-    };
-    let small = (total_cost / u128::from(SMALL_PARTITION_BYTES)).clamp(SMALL_PARTITIONS_MIN, most);
-    let for_speed = (total_cost / u128::from(PARTITION_BYTES)).max(small);
+    let mut total = Size::default();
+    slots.iter().for_each(|&size| total += size);
+    let for_speed = runs_wanted(total);
     let (mut count, mut room) = (0, 0);
-    while count < candidates.len() && ((count as u128) < for_speed || room < total_bytes) {
+    while count < candidates.len() && (count < for_speed || room < total_bytes) {
         room = room.saturating_add(candidates[count].free_bytes / MEMORY_SLACK);
         count += 1;
     }

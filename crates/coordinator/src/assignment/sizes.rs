@@ -113,9 +113,14 @@ impl Forecast {
 }
 
 /// What each node will have free once it has all the slots that it is taking over.
+#[derive(Clone)]
 pub struct FreeBytes(BTreeMap<NodeId, u64>);
 
 impl FreeBytes {
+    pub fn of(&self, node: NodeId) -> u64 {
+        self.0.get(&node).copied().unwrap_or(0)
+    }
+
     pub fn take(&mut self, node: NodeId, bytes: u64) {
         let free = self.0.entry(node).or_default();
         *free = free.saturating_sub(bytes);
@@ -126,7 +131,7 @@ impl FreeBytes {
         rng.shuffle(&mut nodes);
         let candidate = |node| Candidate {
             node,
-            free_bytes: self.0.get(&node).copied().unwrap_or(0),
+            free_bytes: self.of(node),
         };
         nodes.into_iter().map(candidate).collect()
     }

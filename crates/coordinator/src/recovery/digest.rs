@@ -5,7 +5,7 @@ use crate::Turn;
 use bytes::Bytes;
 use scatterback_protocol::message::{ToBackup, decode};
 use scatterback_protocol::segment::{Digest, Size};
-use scatterback_protocol::{LogId, SegmentId, Slot, Time};
+use scatterback_protocol::{Addr, LogId, SegmentId, Slot, Time};
 
 pub struct DigestFetcher {
     log: LogId,
@@ -64,19 +64,24 @@ impl DigestFetcher {
             |(asked, at)| asked == head && turn.now < at + turn.config.timing.renewal();
         if !self.asked.is_some_and(is_awaited) {
             let replicas = replica_map.replicas_of(head);
-            for (backup, _) in replicas.filter(|(_, replica)| replica.has_digest) {
-                self.asked = Some((head, turn.now));
-                let (log, segment) = (self.log, head);
-                turn.out
-                    .send(backup.addr, ToBackup::ReadDigest { log, segment });
-            }
+            let holders = replicas.filter(|(_, replica)| replica.has_digest);
+            self.ask(head, holders.map(|(backup, _)| backup.addr), turn);
         }
         None
+    }
+
+    pub fn ask(&mut self, head: SegmentId, backups: impl Iterator<Item = Addr>, turn: &mut Turn) {
+        for backup in backups {
+            self.asked = Some((head, turn.now));
+            let (log, segment) = (self.log, head);
+            turn.out.send(backup, ToBackup::ReadDigest { log, segment });
+        }
     }
 
     /// Returns whether this is the digest that was asked for, and can be read.
     pub fn arrived(&mut self, head: SegmentId, bytes: Bytes) -> bool {
         if self.asked.is_some_and(|(asked, _)| asked == head)
+            && self.of(head).is_none()
             && let Ok(digest) = decode(&bytes)
         {
             self.latest = Some(HeadDigest {

@@ -14,6 +14,7 @@ use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::message::encode;
 use scatterback_protocol::segment::{ReplicaState, SegmentInfo};
 use scatterback_protocol::takeover::{LocatedSegment, Manifest};
+use scatterback_protocol::will::ListSum;
 use scatterback_protocol::{Addr, COPIES, NodeId, SegmentId, Seq, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,6 +24,8 @@ const SEGMENTS_PER_BEAT: usize = 1000;
 pub struct Locator {
     /// The digest's, which the manifest passes on.
     pub date_watermark: Option<scatterback_protocol::stamp::Dates>,
+    /// See [`Manifest::rest`].
+    pub rest: Option<ListSum>,
     segments: Vec<SegmentInfo>,
     given_up: BTreeSet<SegmentId>,
     /// See [`Manifest::has_gap`] and [`Manifest::scarred`].
@@ -41,6 +44,8 @@ pub struct Located {
     /// An encoded [`Manifest`].
     pub manifest: Bytes,
     pub checksum: u32,
+    /// It is not only the end.
+    pub is_whole: bool,
     /// The segments that no backup holds.
     pub missing: Vec<SegmentInfo>,
     /// Those that are on too few machines.
@@ -80,6 +85,7 @@ impl Locator {
     pub fn new(segments: Vec<SegmentInfo>, end: &End, seq_max: Option<Seq>) -> Locator {
         Locator {
             date_watermark: None,
+            rest: None,
             segments,
             given_up: BTreeSet::new(),
             has_gap: end.unscarred_count() > 0,
@@ -94,6 +100,10 @@ impl Locator {
 
     pub fn located(&self) -> Option<&Located> {
         self.located.as_ref()
+    }
+
+    pub fn into_located(self) -> Option<Located> {
+        self.located
     }
 
     pub fn is_walking(&self) -> bool {
@@ -148,7 +158,7 @@ impl Locator {
         }
         if let Some(mut walk) = self.walk.take_if(|walk| walk.next == self.segments.len()) {
             (walk.manifest.has_gap, walk.manifest.scarred) = (self.has_gap, self.scarred.clone());
-            walk.manifest.seq_max = self.seq_max;
+            (walk.manifest.seq_max, walk.manifest.rest) = (self.seq_max, self.rest);
             walk.manifest.date_watermark = self.date_watermark;
             (self.located, self.walked_at) = (Some(walk.finish()), turn.now);
         }
@@ -219,6 +229,7 @@ impl Walk {
         let readers = self.backups.iter().filter(|it| it.bytes_to_read > 0);
         Located {
             checksum: checksum(&manifest),
+            is_whole: self.manifest.rest.is_none(),
             manifest,
             missing: self.missing,
             lacks_keeper: self.lacks_keeper,

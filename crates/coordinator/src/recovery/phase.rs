@@ -45,6 +45,23 @@ impl Phase {
         *self = next;
     }
 
+    pub fn seeks_end(&self) -> bool {
+        matches!(
+            self,
+            Phase::Proving | Phase::ReadingDigest | Phase::CopyingEnd
+        )
+    }
+
+    /// None until the end is recorded.
+    pub fn lease_until(&self) -> Option<Time> {
+        match *self {
+            Phase::Recorded { lease_until } | Phase::Locating { lease_until, .. } => {
+                Some(lease_until)
+            }
+            _ => None,
+        }
+    }
+
     pub fn locator(&self) -> Option<&Locator> {
         match self {
             Phase::Locating { locator, .. } => Some(locator),

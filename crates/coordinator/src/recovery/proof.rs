@@ -606,7 +606,7 @@ mod tests {
     fn proven(backups: [Says; 3], min_open: u32, mark: u32, restarted: Restarted) -> Option<u32> {
         let (store, mut driver) = (testing::store(4), Driver::new());
         let (detector, log, id) = (driver.detector(&store, healthy), LogId(4), SegmentId(5));
-        let mut replica_map = ReplicaMap::new(log, driver.now);
+        let mut replica_map = ReplicaMap::new(log, driver.now, None);
         for (node, says) in (1..).zip(backups) {
             let open = |custody| OpenHead {
                 backups: [1, 2, 3].map(NodeId).into(),
@@ -672,7 +672,7 @@ mod tests {
         ] {
             let (store, mut driver) = (testing::store(6), Driver::new());
             let (detector, log) = (driver.detector(&store, healthy), LogId(6));
-            let mut replica_map = ReplicaMap::new(log, driver.now);
+            let mut replica_map = ReplicaMap::new(log, driver.now, None);
             replica_map.take(
                 inventory(log, 5),
                 View::new(&store, &detector),
@@ -751,7 +751,7 @@ mod tests {
     fn end_beside(files: &[(u32, Replica)], told: &[u32]) -> Option<(u64, Duration)> {
         let (store, mut driver) = (testing::store(7), Driver::new());
         let (detector, log) = (driver.detector(&store, healthy), LogId(7));
-        let mut replica_map = ReplicaMap::new(log, driver.now);
+        let mut replica_map = ReplicaMap::new(log, driver.now, None);
         let first = [(1, empty_head(5, [1, 2, 3], [4, 5], Duration::ZERO))];
         for node in 1..=6 {
             let own = first.iter().chain(files).filter(|it| it.0 == node);

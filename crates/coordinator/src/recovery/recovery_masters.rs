@@ -20,6 +20,8 @@ pub struct RecoveryMasters {
     tally: BTreeMap<Progress, usize>,
     /// The owners that are to be sent the manifest as soon as there is one.
     untold: BTreeSet<Addr>,
+    /// Those that have not been sent the end either.
+    lack_end: BTreeSet<Addr>,
     /// The segments in which some owner has found damaged entries.
     damaged: BTreeSet<SegmentId>,
 }
@@ -40,6 +42,7 @@ impl RecoveryMasters {
             assignments: BTreeMap::new(),
             tally: BTreeMap::new(),
             untold: BTreeSet::new(),
+            lack_end: BTreeSet::new(),
             damaged: BTreeSet::new(),
         }
     }
@@ -96,6 +99,7 @@ impl RecoveryMasters {
             };
             let heard = old.remove(&assignment.id).unwrap_or_else(|| {
                 self.untold.insert(owner);
+                self.lack_end.insert(owner);
                 Heard {
                     owner,
                     owners_log: assignment.log,
@@ -108,6 +112,7 @@ impl RecoveryMasters {
             self.assignments.insert(assignment.id, heard);
         }
         self.untold = &self.untold & &self.owners();
+        self.lack_end = &self.lack_end & &self.untold;
     }
 
     /// `manifest` is the checksum of the newest. Returns whether the report is a live owner's that
@@ -144,10 +149,14 @@ impl RecoveryMasters {
 
     /// Something in the manifest, or the fence, has changed that no owner should wait for.
     pub fn tell_all_again(&mut self) {
-        self.untold = self.owners();
+        (self.untold, self.lack_end) = (self.owners(), self.owners());
     }
 
-    /// Sends the manifest to those who lack it. The dead master last `wrote_at` that time at the latest,
+    pub fn does_any_lack_end(&self) -> bool {
+        !self.lack_end.is_empty()
+    }
+
+    /// Sends the manifest, or the end, to those who lack it. The dead master last `wrote_at` that time at the latest,
     /// and may answer until `fence`. The store has its end at `counter`.
     pub fn tell(
         &mut self,
@@ -157,7 +166,11 @@ impl RecoveryMasters {
         size_of: impl Fn(Slot) -> Option<Size>,
         turn: &mut Turn,
     ) {
-        for owner in std::mem::take(&mut self.untold) {
+        let mut owners = std::mem::take(&mut self.lack_end);
+        if located.is_whole {
+            owners = std::mem::take(&mut self.untold);
+        }
+        for owner in owners {
             if !located.missing.is_empty() {
                 Mark::LogIncomplete.hit();
             }

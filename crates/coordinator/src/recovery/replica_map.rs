@@ -1,13 +1,20 @@
 //! Sealing a dead log on every backup, and keeping track of what each holds of it.
+//!
+//! The proof of its end needs only its last head's jurors, and standing heirs need only that end. So a log with a will is
+//! first sealed only in that *circle*, which then widens in slices. A proof never rests on who has not answered, so
+//! this is no different from the others being slow (rule: proof-of-end).
 
 use crate::Turn;
+use crate::publisher::SLICE;
 use crate::view::View;
 use scatterback_probes::Mutant;
+use scatterback_protocol::map::Member;
 use scatterback_protocol::map::provenance::Provenance;
 use scatterback_protocol::message::ToBackup;
 use scatterback_protocol::segment::{Inventory, Replica, ReplicaState, Seat, SegmentInfo};
 use scatterback_protocol::{Addr, LogId, NodeId, SegmentId, Time};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// Among many nodes some are always late. They are not awaited once so many have answered for each.
 const ANSWERS_PER_STRAGGLER: usize = 7;
@@ -21,7 +28,16 @@ pub struct ReplicaMap {
     unanswered: BTreeMap<LogId, (Addr, Time)>,
     /// Changes whenever the answers do.
     revision: u64,
+    /// When the first seals were sent, and later when the circle had widened to all.
     began: Time,
+    /// None once all backups are asked.
+    circle: Option<Circle>,
+}
+
+struct Circle {
+    first: BTreeSet<NodeId>,
+    /// All nodes below this one are asked too.
+    widened_to: NodeId,
 }
 
 /// What one backup said after it had sealed the log.
@@ -75,7 +91,7 @@ impl Answer {
 }
 
 impl ReplicaMap {
-    pub fn new(log: LogId, began: Time) -> ReplicaMap {
+    pub fn new(log: LogId, began: Time, first: Option<BTreeSet<NodeId>>) -> ReplicaMap {
         ReplicaMap {
             log,
             answers: BTreeMap::new(),
@@ -83,7 +99,43 @@ impl ReplicaMap {
             unanswered: BTreeMap::new(),
             revision: 0,
             began,
+            circle: first.map(|first| Circle {
+                first,
+                widened_to: NodeId(0),
+            }),
         }
+    }
+
+    /// None while some backups have not been asked.
+    pub fn all_asked_at(&self) -> Option<Time> {
+        self.circle.is_none().then_some(self.began)
+    }
+
+    /// Whether every backup has had so long to answer.
+    pub fn has_waited(&self, time: Duration, now: Time) -> bool {
+        self.all_asked_at().is_some_and(|it| now >= it + time)
+    }
+
+    pub fn is_widening(&self) -> bool {
+        (self.circle.as_ref()).is_some_and(|it| it.widened_to > NodeId(0))
+    }
+
+    pub fn asks(&self, node: NodeId) -> bool {
+        let circle = self.circle.as_ref();
+        circle.is_none_or(|it| node < it.widened_to || it.first.contains(&node))
+    }
+
+    /// Asks a slice of the backups that are outside the circle.
+    pub fn widen(&mut self, view: View, turn: &mut Turn) {
+        let Some(circle) = &mut self.circle else {
+            return;
+        };
+        let mut later = view.state.map.members.range(circle.widened_to..);
+        match later.nth(SLICE) {
+            Some((&node, _)) => circle.widened_to = node,
+            None => (self.circle, self.began) = (None, turn.now),
+        }
+        self.follow_map(view, turn);
     }
 
     pub fn log(&self) -> LogId {
@@ -119,16 +171,18 @@ impl ReplicaMap {
         self.unanswered.len()
     }
 
-    /// Nodes that are in doubt are not expected to answer.
+    /// Nodes that are in doubt are not expected to answer. All others of a circle are.
     pub fn has_nearly_all_answers(&self, view: View) -> bool {
         let silent = self
             .unanswered
             .keys()
             .filter_map(|&it| view.state.live_log(it));
         let mut expected = silent.filter(|it| !view.detector.is_in_doubt(it.node));
-        expected
-            .nth(self.answers.len() / ANSWERS_PER_STRAGGLER)
-            .is_none()
+        let stragglers = match self.circle {
+            Some(_) => 0,
+            None => self.answers.len() / ANSWERS_PER_STRAGGLER,
+        };
+        expected.nth(stragglers).is_none()
     }
 
     /// Whether this would be its backup's first answer to the seal.
@@ -200,10 +254,19 @@ impl ReplicaMap {
             self.revision += u64::from(answer.is_disk_failed != is_disk_failed);
             answer.is_disk_failed = is_disk_failed;
         }
-        let unanswered = map
-            .up()
-            .filter(|member| !self.answers.contains_key(&member.id));
-        let ask = |member: &scatterback_protocol::map::Member| {
+        let asked: Vec<&Member> = match &self.circle {
+            Some(Circle { first, widened_to }) => {
+                let first = first
+                    .range(widened_to..)
+                    .filter_map(|it| map.members.get(it));
+                first
+                    .chain(map.members.range(..widened_to).map(|it| it.1))
+                    .collect()
+            }
+            None => map.members.values().collect(),
+        };
+        let unanswered = (asked.into_iter()).filter(|it| it.up && !self.has_answered(it.id));
+        let ask = |member: &Member| {
             (
                 member.log,
                 self.unanswered

@@ -90,7 +90,7 @@ mod tests {
             directories: Vec::new(),
             replicas: held.iter().chain(&[(5, 50)]).map(replica).collect(),
         };
-        let mut replica_map = ReplicaMap::new(log, driver.now);
+        let mut replica_map = ReplicaMap::new(log, driver.now, None);
         replica_map.take(inventory, View::new(&store, &detector), &driver.turn());
         let mut record = store.committed().logs[&log].clone();
         record.durable_mark.head = SegmentId(reached);

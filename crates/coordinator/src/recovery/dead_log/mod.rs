@@ -4,31 +4,33 @@
 //! coordinator simply starts again, and a recovery that is stuck goes on by itself when a backup
 //! returns.
 
+mod report;
+
 use super::copies::Copies;
 use super::digest::DigestFetcher;
-use super::locator::Locator;
+use super::locator::{Located, Locator};
 use super::loss::Loss;
 use super::phase::Phase;
 use super::proof::{self, Restarted};
 use super::recovery_masters::RecoveryMasters;
 use super::replica_map::ReplicaMap;
 use super::salvage::salvage;
-use crate::membership::Timeline;
+use crate::assignment::WillRecord;
 use crate::store::{End, LogRecord, Process};
 use crate::view::View;
 use crate::{ConfirmDisks, Turn};
 use bytes::Bytes;
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::admin::{Consent, DeadLogs, IncompleteLog, LossEstimate, RecoveryReport};
+use scatterback_protocol::admin::{Consent, RecoveryReport};
 use scatterback_protocol::losses::LOST_END;
 use scatterback_protocol::map::{Assignment, Member};
 use scatterback_protocol::message::{CopyReport, ToBackup, ToMaster};
 use scatterback_protocol::segment::{Inventory, SegmentInfo, Size};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
+use scatterback_protocol::will::ListSum;
 use scatterback_protocol::{
-    Addr, AssignmentId, LogId, NodeId, Retry, SegmentId, Seq, Slot, SlotRange, Time,
+    Addr, AssignmentId, COPIES, LogId, NodeId, Retry, SegmentId, Seq, Slot, SlotRange, Time,
 };
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// So many of the segments that lack a copy are considered for repair, until the next walk.
@@ -41,6 +43,8 @@ pub struct Recovery {
     declared: Time,
     phase: Phase,
     replica_map: ReplicaMap,
+    /// Some new owners may need only its end.
+    has_will: bool,
     /// Something has been learned since the last poll.
     has_news: bool,
     digests: DigestFetcher,
@@ -65,7 +69,14 @@ pub enum Decision {
 }
 
 impl Recovery {
-    pub fn new(log: LogId, view: View, turn: &Turn) -> Recovery {
+    /// Sends the first seals. `dependents` are the assignments that need the log.
+    pub fn begin(
+        log: LogId,
+        dependents: &[&Assignment],
+        will: Option<&WillRecord>,
+        view: View,
+        turn: &mut Turn,
+    ) -> Recovery {
         let record = &view.state.logs[&log];
         assert!(
             view.state.live_log(log).is_none() && record.has_min_open_segment(),
@@ -78,11 +89,14 @@ impl Recovery {
         } else {
             member.load_time
         };
-        Recovery {
-            is_lent: load_time.is_some() && map.assignments().all(|it| it.log != log),
+        let circle = will.filter(|_| record.end.is_none());
+        let circle = circle.and_then(|it| it.circle(dependents, map));
+        let mut recovery = Recovery {
+            is_lent: load_time.is_some() && dependents.iter().all(|it| it.log != log),
             log,
             declared: turn.now,
-            replica_map: ReplicaMap::new(log, turn.now),
+            replica_map: ReplicaMap::new(log, turn.now, circle),
+            has_will: will.is_some_and(|it| !it.will.shares.is_empty()),
             has_news: true,
             digests: DigestFetcher::new(log),
             // Whoever recorded the end had sealed the log before, and that is all that is known.
@@ -112,7 +126,19 @@ impl Recovery {
                 declared_wall_ms: turn.wall_ms,
                 ..RecoveryReport::default()
             },
+        };
+        recovery.follow_map(dependents, view, turn);
+        // The last head that the master has named is likely to be the end.
+        if let Some(will) = will.filter(|_| record.end.is_none()) {
+            let backups = will
+                .jurors
+                .iter()
+                .take(COPIES)
+                .filter_map(|it| map.members.get(it));
+            let backups = backups.filter(|it| it.up).map(|it| it.profile.peer_addr);
+            recovery.digests.ask(will.head, backups, turn);
         }
+        recovery
     }
 
     pub fn log(&self) -> LogId {
@@ -126,15 +152,50 @@ impl Recovery {
 
     /// A backup that has not answered within a heartbeat is probably not about to.
     pub fn seals_awaited(&self, turn: &Turn) -> usize {
-        if turn.now < self.declared + turn.config.timing.heartbeat() {
-            self.replica_map.unanswered_count()
-        } else {
-            0
+        let asked_at = self.replica_map.all_asked_at().unwrap_or(self.declared);
+        match turn.now < asked_at + turn.config.timing.heartbeat() {
+            true => self.replica_map.unanswered_count(),
+            false => 0,
         }
     }
 
     pub fn awaits(&self, inventory: &Inventory) -> bool {
         self.replica_map.awaits(inventory)
+    }
+
+    pub fn asks(&self, node: NodeId) -> bool {
+        self.replica_map.asks(node)
+    }
+
+    /// Whether some backups have not been asked to seal the log yet.
+    pub fn is_narrow(&self) -> bool {
+        self.replica_map.all_asked_at().is_none()
+    }
+
+    /// If it is time to ask those, how soon, the lowest first. While new owners have what they need, it waits until
+    /// the nodes have the map that leads clients to them.
+    pub fn need_of_all(
+        &self,
+        is_map_out: bool,
+        view: View,
+        turn: &Turn,
+    ) -> Option<Option<Progress>> {
+        let (age, timing) = (self.age(turn.now), turn.config.timing);
+        let is_due = || match self.phase {
+            _ if age >= timing.probe() => true,
+            Phase::Proving => {
+                age >= timing.round_max() || self.replica_map.has_nearly_all_answers(view)
+            }
+            Phase::Recorded { .. } => is_map_out && self.recovery_masters.progress().is_some(),
+            _ => false,
+        };
+        let progress = self.recovery_masters.progress();
+        let is_pressed = self.phase.seeks_end() || self.replica_map.is_widening();
+        (self.is_narrow() && is_due()).then(|| progress.filter(|_| !is_pressed))
+    }
+
+    pub fn widen(&mut self, view: View, turn: &mut Turn) {
+        self.replica_map.widen(view, turn);
     }
 
     pub fn is_sealed_by(&self, node: NodeId) -> bool {
@@ -143,11 +204,7 @@ impl Recovery {
 
     /// Whether its end is found, and it is known who lives to inherit its slots.
     pub fn is_ready(&self, view: View) -> bool {
-        let seeks_end = matches!(
-            self.phase,
-            Phase::Proving | Phase::ReadingDigest | Phase::CopyingEnd
-        );
-        !seeks_end && self.replica_map.has_nearly_all_answers(view)
+        !self.phase.seeks_end() && self.replica_map.has_nearly_all_answers(view)
     }
 
     /// Whether some of its keys should have been answered by now, and cannot be.
@@ -254,7 +311,7 @@ impl Recovery {
         (self.restarted, self.has_news) = (Restarted::Confirmed, true);
     }
 
-    pub fn follow_map(&mut self, view: View, turn: &mut Turn) {
+    pub fn follow_map(&mut self, dependents: &[&Assignment], view: View, turn: &mut Turn) {
         self.replica_map.follow_map(view, turn);
         // It may have taken writes since the operator decided, which the loss would now take too.
         if self.recovery_masters.has_unaware_died(&view.state.map)
@@ -264,7 +321,7 @@ impl Recovery {
             tracing::warn!(log = %self.log, "a new owner has died, so the loss is not accepted");
         }
         self.recovery_masters
-            .follow_map(self.dependents(view), &view.state.map);
+            .follow_map(dependents.iter().copied(), &view.state.map);
         let count = self.recovery_masters.count();
         self.report.recovery_masters = self.report.recovery_masters.max(count);
         self.has_news = true;
@@ -401,142 +458,6 @@ impl Recovery {
         }
     }
 
-    /// What is missing, once there has been time for the backups to answer.
-    pub fn incomplete(&self, view: View, turn: &Turn) -> Option<IncompleteLog> {
-        let record = &view.state.logs[&self.log];
-        let missing: Vec<SegmentInfo> = match (self.phase.locator(), record.valid_end()) {
-            (Some(_), _) => self.lost_segments(),
-            (None, Some(end)) => end
-                .head
-                .filter(|head| !self.replica_map.has_digest(head.id))
-                .into_iter()
-                .collect(),
-            (None, None) => Vec::new(),
-        };
-        let has_end = |restarted| {
-            record.valid_end().is_some()
-                || proof::prove(&self.replica_map, record, restarted, turn.now).is_some()
-        };
-        let end_proven = has_end(self.restarted);
-        let is_needed = self.recovery_masters.progress() != Some(Progress::Replayed);
-        if end_proven && missing.is_empty()
-            || !is_needed
-            || turn.now < self.declared + turn.config.timing.failure_timeout
-        {
-            return None;
-        }
-        let silent = self.silent_backups(view);
-        let awaits_confirmation = !end_proven && has_end(Restarted::Confirmed);
-        // Backups that have restarted grant no leases, but their images show nothing (rule: copies-are-not-originals).
-        let mut holders = self.replica_map.answers().filter(|it| it.holds_any());
-        let is_fenced =
-            awaits_confirmation && holders.all(|it| it.has_stayed_since(|since| since <= self.log));
-        let end = record.valid_end();
-        let salvaged = || end.into_iter().flat_map(|it| &it.salvaged);
-        let unnamed = salvaged().chain(end.and_then(|it| it.head.as_ref()));
-        let unnamed = BTreeSet::from_iter(unnamed.map(|it| it.id));
-        let length = |segment: &SegmentInfo| u64::from(segment.length);
-        Some(IncompleteLog {
-            log: self.log,
-            node: self.report.node.clone(),
-            slots: self
-                .dependents(view)
-                .map(|assignment| assignment.slots)
-                .collect(),
-            end_proven,
-            awaits_confirmation,
-            master_may_run: !end_proven && !is_fenced && !self.is_gone(record, view),
-            missing_segments: missing.iter().map(|segment| segment.id).collect(),
-            missing_bytes: missing.iter().map(length).sum(),
-            silent_backups: silent.map(|member| member.profile.name.clone()).collect(),
-            loss: LossEstimate {
-                uncounted_bytes: (missing.iter().filter(|it| unnamed.contains(&it.id)))
-                    .map(length)
-                    .sum(),
-                salvaged_bytes: salvaged().map(length).sum(),
-                ..LossEstimate::default()
-            },
-        })
-    }
-
-    /// What doing without the missing parts would cost, as far as the newest digest tells.
-    pub fn estimate_loss(&self, log: &IncompleteLog, timeline: Option<&Timeline>) -> LossEstimate {
-        let sizes = || {
-            self.digests
-                .latest()
-                .into_iter()
-                .flat_map(|it| &it.digest.slots)
-        };
-        let entries: u64 = sizes().map(|(_, size)| size.entries).sum();
-        let bytes: u64 = sizes().map(|(_, size)| size.bytes).sum();
-        let missing = u128::from(log.missing_bytes.min(bytes)) * u128::from(entries)
-            / u128::from(bytes.max(1));
-        let (mut first, mut last) = (
-            log.missing_segments.iter().min().copied(),
-            log.missing_segments.iter().max().copied(),
-        );
-        if !log.end_proven {
-            // The loss may begin in the newest head that is known, and goes on to the death.
-            let head = self.digests.latest().map(|it| it.head);
-            (first, last) = (head.map(|head| first.unwrap_or(head).min(head)), None);
-        }
-        let died_ms = self.report.declared_wall_ms;
-        LossEstimate {
-            entries: self.digests.latest().is_some().then_some(entries),
-            missing_entries: self.digests.latest().is_some().then_some(missing as u64),
-            stored_after_ms: first.and_then(|first| timeline?.last_before(first)),
-            stored_before_ms: last
-                .and_then(|last| timeline?.first_after(last))
-                .unwrap_or(died_ms),
-            ..log.loss
-        }
-    }
-
-    /// Adds its segments to these counts.
-    pub fn count_copies(&self, counts: &mut DeadLogs) {
-        let Some(located) = self.phase.located() else {
-            return counts.in_doubt += 1;
-        };
-        let missing = located.missing.len();
-        counts.in_doubt += u64::from(missing > 0);
-        counts.segments += self.report.segments as u64;
-        counts.segments_short += (located.short.len() + missing) as u64;
-        counts.segments_lone += (located.lone + missing) as u64;
-    }
-
-    pub fn report(&self) -> RecoveryReport {
-        let mut report = self.report.clone();
-        if self.loss.expects_gap() {
-            report.unaware_of_loss = self.recovery_masters.unaware_count();
-        }
-        report
-    }
-
-    /// The log has been retired.
-    pub fn conclude(self, now: Time) -> RecoveryReport {
-        let report = RecoveryReport {
-            copied: Some(now - self.declared),
-            unaware_of_loss: 0,
-            ..self.report()
-        };
-        let ms = |phase: Option<Duration>| phase.map(|time| time.as_millis() as u64);
-        tracing::info!(
-            node = report.node,
-            log = report.log.0,
-            proven_ms = ms(report.proven),
-            fenced_ms = ms(report.fenced),
-            answering_ms = ms(report.answering),
-            replayed_ms = ms(report.replayed),
-            copied_ms = ms(report.copied),
-            log_bytes = report.log_bytes,
-            segments = report.segments,
-            backups_read = report.backups_read,
-            recovery_masters = report.recovery_masters,
-            "recovered"
-        );
-        report
-    }
-
     /// Returns an end only when it can no longer be lost (rule: end-recorded-first), together with the
     /// end of its master's lease. Otherwise it says what is awaited.
     fn find_end(
@@ -553,9 +474,12 @@ impl Recovery {
             None if may_guess => {
                 proof::best_guess(&self.replica_map, self.loss.newest_guess(), turn.now, lease)
             }
-            Some(newest) if turn.now >= self.declared + turn.config.timing.failure_timeout => Some(
-                proof::with_most_copies(&self.replica_map, record, self.restarted, newest),
-            ),
+            Some(newest) if !self.is_early(turn) => Some(proof::with_most_copies(
+                &self.replica_map,
+                record,
+                self.restarted,
+                newest,
+            )),
             proven => proven,
         };
         let Some(proven) = proven else {
@@ -643,7 +567,15 @@ impl Recovery {
         if let Phase::Recording { lease_until } = self.phase {
             self.phase.enter(Phase::Recorded { lease_until });
         }
+        self.tell_end(end, view, turn);
+        let is_early = self.is_early(turn);
         if let Phase::Recorded { lease_until } = self.phase {
+            let (answers, round) = (&self.replica_map, turn.config.timing.round());
+            if self.is_narrow()
+                || !answers.has_nearly_all_answers(view) && !answers.has_waited(round, turn.now)
+            {
+                return None;
+            }
             let is_lost =
                 |it: &SegmentInfo| self.loss.covers(it.id) && !self.replica_map.has_digest(it.id);
             if let Some(head) = end.head.filter(is_lost) {
@@ -658,7 +590,6 @@ impl Recovery {
         let Phase::Locating { locator, .. } = &mut self.phase else {
             unreachable!("only this recovery records an end");
         };
-        let is_early = turn.now < self.declared + turn.config.timing.failure_timeout;
         let missing_before = locator.located().map(|located| located.missing.len());
         if locator.give_up(end) {
             self.recovery_masters.tell_all_again();
@@ -708,21 +639,49 @@ impl Recovery {
 
     /// None until the end's digest has come.
     fn list_segments(&mut self, end: &End, view: View, turn: &mut Turn) -> Option<Locator> {
-        let (mut segments, mut date_watermark) = (Vec::from_iter(end.head), None);
+        let mut segments = Vec::from_iter(end.head);
         if let Some(head) = end.head {
             let fetched = self.digests.fetch(head.id, &self.replica_map, turn)?;
             segments.extend(&fetched.digest.segments);
-            date_watermark = fetched.digest.date_watermark;
         }
         segments.extend(&end.salvaged);
         segments.retain(|segment| segment.length > 0);
         self.report.segments = segments.len();
         self.report.log_bytes = segments.iter().map(|it| u64::from(it.length)).sum();
+        Some(self.locator_of(segments, end, view))
+    }
+
+    fn locator_of(&self, segments: Vec<SegmentInfo>, end: &End, view: View) -> Locator {
         let seq_max = (view.state.logs[&self.log].seq_max)
             .filter(|_| !Mutant::EndWithoutHighestNumber.is_on());
         let mut locator = Locator::new(segments, end, seq_max);
-        locator.date_watermark = date_watermark;
-        Some(locator)
+        locator.date_watermark = end
+            .head
+            .and_then(|it| self.digests.of(it.id)?.date_watermark);
+        locator
+    }
+
+    /// Sends only the recorded end, while there is no manifest. A standing heir has the rest (rule: a-will-is-a-cache).
+    fn tell_end(&mut self, end: &End, view: View, turn: &mut Turn) {
+        let is_plain = !end.has_gap() && end.scarred.is_empty() && !self.loss.is_pending();
+        let has_manifest = self.phase.located().is_some_and(|it| it.missing.is_empty());
+        if self.has_will
+            && is_plain
+            && !has_manifest
+            && self.recovery_masters.does_any_lack_end()
+            && let Some(head) = end.head
+            && let Some(digest) = self.digests.of(head.id)
+        {
+            let heads = Vec::from_iter(Some(head).filter(|it| it.length > 0));
+            let mut locator = self.locator_of(heads, end, view);
+            locator.rest = Some(ListSum::of(&digest.segments));
+            locator.poll(&self.replica_map, true, &mut 1, view, turn);
+            if let Some(located) = locator.into_located().filter(|it| it.missing.is_empty()) {
+                Mark::EndSentAhead.hit();
+                self.report.proven.get_or_insert(self.age(turn.now));
+                self.tell(Some(&located), end, view.state.counter, turn);
+            }
+        }
     }
 
     /// Has the segments that lack a copy copied again.
@@ -755,11 +714,9 @@ impl Recovery {
         }
     }
 
-    /// Sends the manifest, with which the new owners may serve once the fence has passed.
+    /// Sends the manifest, unless more of it is about to be found.
     fn tell_recovery_masters(&mut self, end: &End, is_early: bool, counter: u64, turn: &mut Turn) {
-        let (&Phase::Locating { lease_until, .. }, Some(located)) =
-            (&self.phase, self.phase.located())
-        else {
+        let Some(located) = self.phase.located() else {
             return;
         };
         if located.missing.is_empty() {
@@ -770,20 +727,29 @@ impl Recovery {
             // Keys would be called unavailable although their backups are about to answer.
             return;
         }
+        self.report.backups_read = self.report.backups_read.max(located.readers);
+        self.tell(None, end, counter, turn);
+    }
+
+    /// Sends the manifest, or `only_end`. With either, the new owners may serve once the fence has passed.
+    fn tell(&mut self, only_end: Option<&Located>, end: &End, counter: u64, turn: &mut Turn) {
+        let located = only_end.or(self.phase.located());
+        let Some((located, lease_until)) = located.zip(self.phase.lease_until()) else {
+            return;
+        };
         let fence = lease_until.min(self.exited.unwrap_or(Time::NEVER));
         // Saving a later write would have renewed the lease (rule: no-late-writes).
         let wrote_at = fence.min(lease_until.back_by(end.lease));
         self.report.fenced = Some(fence - self.declared);
-        self.report.backups_read = self.report.backups_read.max(located.readers);
         let size_of = |slot| self.digests.size_of(slot);
         let is_giving_up = self.loss.will_serve_older();
-        self.recovery_masters.tell(
-            located,
-            (wrote_at, fence, counter),
-            is_giving_up,
-            size_of,
-            turn,
-        );
+        let times = (wrote_at, fence, counter);
+        (self.recovery_masters).tell(located, times, is_giving_up, size_of, turn);
+    }
+
+    /// Whether some backups may still be about to answer.
+    fn is_early(&self, turn: &Turn) -> bool {
+        !(self.replica_map).has_waited(turn.config.timing.failure_timeout, turn.now)
     }
 
     /// The end is slow to be proven, and the slots will soon be divided without it. The newest

@@ -1,0 +1,283 @@
+//! Draws up each master's [will](scatterback_protocol::will), and remembers its jury.
+//!
+//! A heir that gains slots has to load all of the log's directories again. So a will is amended, and never drawn anew:
+//! a heir keeps its share for as long as it is fit, and a share that has grown too large is halved.
+
+use super::partition;
+use crate::Turn;
+use crate::view::View;
+use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::map::{Assignment, ClusterMap, Member};
+use scatterback_protocol::message::ToMaster;
+use scatterback_protocol::segment::Size;
+use scatterback_protocol::will::{Share, Standing, Will};
+use scatterback_protocol::{LogId, NodeId, SegmentId, Slot, SlotRange};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Each heir is chosen among so many nodes, so that the work does not grow with the cluster.
+const CANDIDATES: usize = 16;
+/// Each heir costs the master a message for every head.
+const HEIRS_WANTED_MAX: usize = 64;
+
+/// A node, and its incarnation.
+type Heir = (NodeId, LogId);
+
+#[derive(Default)]
+pub struct Wills {
+    records: BTreeMap<LogId, Record>,
+    /// What each node stands for.
+    stakes: BTreeMap<NodeId, Vec<Stake>>,
+    survey: Survey,
+}
+
+#[derive(Default)]
+pub struct Record {
+    pub will: Will,
+    /// The newest head that its master has named, and that head's jury.
+    pub head: SegmentId,
+    pub jurors: Vec<NodeId>,
+    /// The jury before that, whose head is the end if the newest was never opened.
+    earlier_jurors: Vec<NodeId>,
+    /// The version of the map that the will agrees with.
+    covers: Option<u64>,
+}
+
+struct Stake {
+    ward: LogId,
+    rack: Option<u32>,
+    slots: usize,
+}
+
+/// What is worked out once for each version of the map.
+#[derive(Default)]
+struct Survey {
+    version: Option<u64>,
+    /// Each log's slots that have no sources. Others may soon go back, and would need their sources too.
+    settled: BTreeMap<LogId, Vec<SlotRange>>,
+    /// In a random order.
+    nodes: Vec<NodeId>,
+}
+
+impl Record {
+    /// The nodes that the log's recovery needs before keys can answer, unless that may be any node.
+    pub fn circle(&self, dependents: &[&Assignment], map: &ClusterMap) -> Option<BTreeSet<NodeId>> {
+        let has_heir = |slot| {
+            let share = self.will.share_of(slot);
+            share.is_some_and(|it| map.alive(it.node, it.heir).is_some())
+        };
+        let is_willed = |it: &&Assignment| it.sources.is_empty() && it.slots.iter().all(has_heir);
+        let heirs = self.will.shares.iter().map(|it| it.node);
+        let jurors = self.jurors.iter().chain(&self.earlier_jurors);
+        (dependents.iter().all(is_willed)).then(|| heirs.chain(jurors.copied()).collect())
+    }
+}
+
+impl Wills {
+    pub fn get(&self, log: LogId) -> Option<&Record> {
+        self.records.get(&log)
+    }
+
+    /// The logs whose heads have one of these nodes in their juries.
+    pub fn judged_by(&self, nodes: &BTreeSet<NodeId>) -> impl Iterator<Item = LogId> {
+        let is_judged = |record: &Record| record.jurors.iter().any(|it| nodes.contains(it));
+        (self.records.iter()).filter_map(move |(&log, it)| is_judged(it).then_some(log))
+    }
+
+    pub fn forget(&mut self, log: LogId) {
+        self.replace(log, None, Will::default());
+        self.records.remove(&log);
+    }
+
+    /// A coordinator takes over the will that the master has, and from then on goes by its own.
+    pub fn hear(&mut self, standing: &Standing, view: View) {
+        let Some(ward) = master_of(standing.log, view) else {
+            return;
+        };
+        if !self.records.contains_key(&ward.log) {
+            self.replace(ward.log, rack_of(ward), standing.will.clone());
+        }
+        let record = self.records.entry(ward.log).or_default();
+        if standing.head > record.head {
+            record.head = standing.head;
+            record.earlier_jurors = std::mem::replace(&mut record.jurors, standing.jurors.clone());
+        }
+    }
+
+    /// Amends the will of a master that has just been heard, and sends it if the master has another.
+    pub fn review(&mut self, standing: &Standing, view: View, turn: &mut Turn) {
+        let (Some(ward), Some(record)) = (master_of(standing.log, view), self.get(standing.log))
+        else {
+            return;
+        };
+        // The sizes go with the master's will.
+        if record.will == standing.will {
+            self.survey.renew(&view.state.map, turn.rng);
+            self.amend(ward, standing, view, turn.rng);
+        }
+        let (log, will) = (ward.log, &self.records[&ward.log].will);
+        if *will != standing.will {
+            let will = will.clone();
+            (turn.out).send(ward.profile.peer_addr, ToMaster::Will { log, will });
+        }
+    }
+
+    fn amend(&mut self, ward: &Member, standing: &Standing, view: View, rng: &mut fastrand::Rng) {
+        let mut sizes = BTreeMap::<Heir, Size>::new();
+        for (share, &size) in standing.will.shares.iter().zip(&standing.sizes) {
+            *sizes.entry((share.node, share.heir)).or_default() += size;
+        }
+        let wanted = partition::runs_wanted(standing.size).min(HEIRS_WANTED_MAX);
+        let may_add = sizes.len() < 2 * wanted;
+        let is_heavy = |size| may_add && partition::is_too_heavy(size, standing.size, wanted);
+        let is_troubled = |(&(node, _), &size): (&Heir, &Size)| {
+            is_heavy(size) || !has_room(node, size.memory_bytes(), view)
+        };
+        let is_current = self.records[&ward.log].covers == self.survey.version;
+        if is_current && !sizes.iter().any(is_troubled) {
+            return;
+        }
+
+        let settled = self.survey.settled.get(&ward.log).into_iter().flatten();
+        let settled = Vec::from_iter(settled.flat_map(|it| it.iter()));
+        let (mut shares, mut loose) = (BTreeMap::<Heir, Vec<Slot>>::new(), Vec::new());
+        let is_fit = |&&(node, log): &&Heir| {
+            (view.state.map.alive(node, log)).is_some_and(Member::is_in_service)
+        };
+        let fit = BTreeSet::from_iter(sizes.keys().filter(is_fit));
+        for &slot in &settled {
+            match standing.will.share_of(slot).map(|it| (it.node, it.heir)) {
+                Some(heir) if fit.contains(&heir) => shares.entry(heir).or_default().push(slot),
+                _ => loose.push(slot),
+            }
+        }
+        // The first nodes to report would get all of it.
+        let needs_heirs = !loose.is_empty() || sizes.iter().any(is_troubled);
+        if needs_heirs && !view.detector.has_all_healths() {
+            return;
+        }
+
+        for (heir, &size) in sizes.iter().filter(|&it| is_troubled(it)) {
+            let bytes = size.memory_bytes();
+            let found = self.choose(ward, bytes, |it| shares.contains_key(it), view, rng);
+            let found = found.filter(|it| !shares.contains_key(it) && has_room(it.0, bytes, view));
+            if let (Some(other), Some(slots)) = (found, shares.get_mut(heir)) {
+                let kept = match has_room(heir.0, bytes, view) {
+                    true => slots.len().div_ceil(2),
+                    false => 0,
+                };
+                let moved = slots.split_off(kept);
+                shares.insert(other, moved);
+            }
+        }
+        shares.retain(|_, slots| !slots.is_empty());
+
+        let mut is_whole = true;
+        for slots in loose.chunks(settled.len().div_ceil(wanted).max(1)) {
+            let bytes = standing.size.memory_bytes() / settled.len() as u64 * slots.len() as u64;
+            let is_full = shares.len() >= 2 * wanted;
+            let fewest = || shares.iter().min_by_key(|it| it.1.len()).map(|it| *it.0);
+            let chosen = (!is_full)
+                .then(|| self.choose(ward, bytes, |it| shares.contains_key(it), view, rng));
+            match chosen.unwrap_or_else(fewest) {
+                Some(heir) => shares.entry(heir).or_default().extend(slots),
+                None => is_whole = false,
+            }
+        }
+        self.replace(ward.log, rack_of(ward), will_of(shares));
+        let record = self.records.entry(ward.log).or_default();
+        record.covers = self.survey.version.filter(|_| is_whole);
+    }
+
+    /// The best heir is far from the ward, has room, and would get nothing else if the ward's rack failed.
+    fn choose(
+        &self,
+        ward: &Member,
+        bytes: u64,
+        is_heir: impl Fn(&Heir) -> bool,
+        view: View,
+        rng: &mut fastrand::Rng,
+    ) -> Option<Heir> {
+        let nodes = &self.survey.nodes;
+        let (before, after) = nodes.split_at(rng.usize(..=nodes.len()));
+        let members = (after.iter().chain(before)).map(|it| &view.state.map.members[it]);
+        let may_inherit = |it: &&Member| {
+            it.profile.machine != ward.profile.machine && view.detector.is_responsive(it.id)
+        };
+        let rack = rack_of(ward);
+        let rank = |it: &&Member| {
+            let stakes = self.stakes.get(&it.id).map_or(&[][..], Vec::as_slice);
+            let neighbours = stakes.iter().filter(|it| rack.is_some() && it.rack == rack);
+            let slots: u128 = stakes.iter().map(|it| it.slots as u128).sum();
+            (
+                !has_room(it.id, bytes, view),
+                it.profile.site().crowding(ward.profile.site()),
+                is_heir(&(it.id, it.log)),
+                neighbours.count(),
+                ((slots + 1) << 64) / u128::from(it.profile.memory_bytes.max(1)),
+            )
+        };
+        let best = members
+            .filter(may_inherit)
+            .take(CANDIDATES)
+            .min_by_key(rank);
+        best.map(|it| (it.id, it.log))
+    }
+
+    fn replace(&mut self, ward: LogId, rack: Option<u32>, will: Will) {
+        let record = self.records.entry(ward).or_default();
+        if record.will == will {
+            return;
+        }
+        for share in &record.will.shares {
+            let stakes = self.stakes.entry(share.node).or_default();
+            stakes.retain(|it| it.ward != ward);
+        }
+        for share in &will.shares {
+            let slots = share.slots.count();
+            (self.stakes.entry(share.node).or_default()).push(Stake { ward, rack, slots });
+        }
+        record.will = will;
+    }
+}
+
+impl Survey {
+    fn renew(&mut self, map: &ClusterMap, rng: &mut fastrand::Rng) {
+        if self.version.replace(map.version) == Some(map.version) {
+            return;
+        }
+        self.settled.clear();
+        for assignment in map.assignments().filter(|it| it.sources.is_empty()) {
+            (self.settled.entry(assignment.log).or_default()).push(assignment.slots);
+        }
+        self.nodes = Vec::from_iter(map.up().filter(|it| it.is_in_service()).map(|it| it.id));
+        rng.shuffle(&mut self.nodes);
+    }
+}
+
+fn master_of(log: LogId, view: View<'_>) -> Option<&Member> {
+    view.state.map.alive(view.state.live_log(log)?.node, log)
+}
+
+fn rack_of(member: &Member) -> Option<u32> {
+    Some(checksum(member.profile.rack.as_ref()?.as_bytes()))
+}
+
+/// A node that has not said is taken to have it.
+fn has_room(node: NodeId, bytes: u64, view: View) -> bool {
+    let health = view.detector.health(node);
+    health.is_none_or(|it| partition::has_margin(bytes, it.free_bytes()))
+}
+
+fn will_of(heirs: BTreeMap<Heir, Vec<Slot>>) -> Will {
+    let mut shares = Vec::new();
+    for ((node, heir), mut slots) in heirs {
+        slots.sort_unstable();
+        for run in slots.chunk_by(|one, next| one.index() + 1 == next.index()) {
+            let (first, last) = (run[0], run[run.len() - 1]);
+            let slots = SlotRange { first, last };
+            shares.push(Share { slots, node, heir });
+        }
+    }
+    shares.sort_unstable_by_key(|it| it.slots.first);
+    Will { shares }
+}
