@@ -108,7 +108,7 @@ impl Publisher {
     pub fn tell_slice(&mut self, map: &ClusterMap, out: &mut Outbox) {
         let owed = (self.owed.range(self.next..)).chain(self.owed.range(..self.next));
         let slice = Vec::from_iter(owed.take(SLICE).map(|(&node, _)| node));
-        self.next = slice.last().copied().unwrap_or_default();
+        self.next = slice.last().map_or(self.next, |last| last.next());
         self.tell(slice, map, out);
     }
 
