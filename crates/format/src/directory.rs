@@ -27,17 +27,17 @@ use scatterback_protocol::checksum;
 use scatterback_protocol::segment::{SEGMENT_BYTES_MAX, SegmentInfo};
 use scatterback_protocol::{LogId, Slot, SlotRange};
 use std::hint::black_box;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 pub const PAGE_BYTES: usize = 4096;
-const BLOCK_BITS: u32 = 12;
+pub const BLOCK_BITS: u32 = 12;
+pub const FINGERPRINT_BITS: u32 = u32::BITS - BLOCK_BITS;
 const BLOCK_MASK: u32 = (1 << BLOCK_BITS) - 1;
-const BUCKET_BITS: u32 = 18;
+/// So many bits of a hash choose its bucket.
+pub const BUCKET_BITS: u32 = 18;
 const CELLS_PER_BUCKET: usize = 16;
 /// So many runs are searched side by side.
 const BATCH_RUNS: usize = 32;
-/// Grains are multiples of this, since a look-up tries each that occurs.
-const GRAIN_STEP: u32 = 3;
 const HEADER_BYTES: usize = 8;
 const BOUNDARY_BYTES: usize = 8;
 const ROW_BYTES: usize = 6;
@@ -55,16 +55,13 @@ pub struct KeyHash {
     fingerprint: u32,
 }
 
-/// A hash of what a cell says about its key, by which the cells of many directories can share a table.
-///
-/// A long run has many cells with one fingerprint, so the signature also has the first bits of the
-/// bucket. How many is the run's *grain*, which depends on its length.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Signature(pub u64);
-
-/// A set of grains, with one bit for each.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Grains(u32);
+/// One bucket of a run.
+pub struct Bucket<'a> {
+    pub slot: Slot,
+    /// Which one it is, and of how many.
+    place: (usize, usize),
+    cells: &'a [Word],
+}
 
 /// Builds a directory from a segment's bytes, as they arrive.
 pub struct Builder {
@@ -123,16 +120,16 @@ impl KeyHash {
         }
     }
 
-    /// Any cell of the key has one of these signatures, if its run has one of these grains.
-    pub fn signatures(self, grains: Grains) -> impl Iterator<Item = Signature> {
-        let all = (0..=BUCKET_BITS).step_by(GRAIN_STEP as usize);
-        all.filter(move |grain| grains.0 >> grain & 1 == 1)
-            .flat_map(move |grain| {
-                // A cell goes by where its bucket begins, and no bucket is wider than a part.
-                let part = self.bucket >> (BUCKET_BITS - grain);
-                (part.saturating_sub(1)..=part)
-                    .map(move |part| Signature::new(self.slot, grain, part, self.fingerprint))
-            })
+    pub fn slot(self) -> Slot {
+        self.slot
+    }
+
+    pub fn bucket_bits(self) -> u32 {
+        self.bucket
+    }
+
+    pub fn fingerprint(self) -> u32 {
+        self.fingerprint >> BLOCK_BITS
     }
 
     fn bucket_among(self, buckets: usize) -> usize {
@@ -140,13 +137,19 @@ impl KeyHash {
     }
 }
 
-impl Signature {
-    /// `part` is the first `grain` bits of the bucket.
+impl Bucket<'_> {
+    /// Its keys' [`KeyHash::bucket_bits`] are among these.
+    pub fn bits(&self) -> RangeInclusive<u32> {
+        let (index, buckets) = self.place;
+        let start_of = |index: usize| (index << BUCKET_BITS).div_ceil(buckets) as u32;
+        start_of(index)..=start_of(index + 1) - 1
+    }
+
+    /// Each cell's fingerprint and block. The cells of one key are neighbours, and in the order of their blocks.
     #[inline]
-    fn new(slot: Slot, grain: u32, part: u32, cell: u32) -> Signature {
-        let place = (slot.index() as u64) << (BUCKET_BITS + 1) | u64::from(1 << grain | part);
-        let known = place << (32 - BLOCK_BITS) | u64::from(cell >> BLOCK_BITS);
-        Signature(known.wrapping_mul(0x9E37_79B9_7F4A_7C15))
+    pub fn cells(&self) -> impl ExactSizeIterator<Item = (u32, u16)> {
+        let cells = self.cells.iter().map(|&cell| u32::from_le_bytes(cell));
+        cells.map(|cell| (cell >> BLOCK_BITS, (cell & BLOCK_MASK) as u16))
     }
 }
 
@@ -409,32 +412,21 @@ impl Runs {
         parts[..count].iter().take_while(has_none).count()
     }
 
-    /// Tells of each key's signature, and adds the runs' grains to `grains`.
+    /// All the buckets of all the runs.
     #[inline]
-    pub fn signatures(&self, grains: &mut Grains, mut each: impl FnMut(Signature)) {
+    pub fn buckets(&self) -> impl Iterator<Item = Bucket<'_>> {
         let (rows, words) = self.sections();
-        for (index, row) in rows.iter().enumerate() {
-            let Ok(slot) = Slot::try_from(row_slot(row)) else {
-                continue;
-            };
-            let (ends, cells) = split_run(&words[run_start(rows, index)..row_end(row)]);
-            let buckets = ends.len() + 1;
-            let grain = buckets.ilog2().min(BUCKET_BITS) / GRAIN_STEP * GRAIN_STEP;
-            grains.0 |= 1 << grain;
-            let ends = ends.iter().map(|&end| to_usize(end)).chain([cells.len()]);
-            let mut start = 0;
-            for (bucket, end) in ends.enumerate() {
-                let part = ((bucket << grain) / buckets) as u32;
-                let mut last = None;
-                for &cell in &cells[std::mem::replace(&mut start, end)..end] {
-                    let signature = Signature::new(slot, grain, part, u32::from_le_bytes(cell));
-                    // The cells of one key are neighbours.
-                    if last.replace(signature) != Some(signature) {
-                        each(signature);
-                    }
-                }
-            }
-        }
+        let runs = rows.iter().enumerate().filter_map(move |(index, row)| {
+            let slot = Slot::try_from(row_slot(row)).ok()?;
+            Some((slot, split_run(&words[run_start(rows, index)..row_end(row)])))
+        });
+        runs.flat_map(|(slot, (ends, cells))| {
+            (0..=ends.len()).map(move |index| Bucket {
+                slot,
+                place: (index, ends.len() + 1),
+                cells: cells_of((ends, cells), index),
+            })
+        })
     }
 
     /// Empty if the slot has no entries.
@@ -518,7 +510,11 @@ fn split_run(run: &[Word]) -> (&[Word], &[Word]) {
 #[inline]
 fn bucket_of(run: &[Word], key: KeyHash) -> &[Word] {
     let (ends, cells) = split_run(run);
-    let bucket = key.bucket_among(ends.len() + 1);
+    cells_of((ends, cells), key.bucket_among(ends.len() + 1))
+}
+
+#[inline]
+fn cells_of<'a>((ends, cells): (&[Word], &'a [Word]), bucket: usize) -> &'a [Word] {
     let end_of = |bucket| ends.get(bucket).map_or(cells.len(), |&end| to_usize(end));
     &cells[bucket.checked_sub(1).map_or(0, end_of)..end_of(bucket)]
 }

@@ -3,7 +3,7 @@
 //! The fuzz target `key_directories` uses the public items too.
 
 use bytes::Bytes;
-use scatterback_format::directory::{Builder, Directory, Grains, KeyHash, PAGE_BYTES, Runs};
+use scatterback_format::directory::{Builder, Directory, KeyHash, PAGE_BYTES, Runs};
 use scatterback_format::entry::{Encoded, Kind, Ties, Write};
 use scatterback_protocol::checksum::{self, checksum};
 use scatterback_protocol::segment::SegmentInfo;
@@ -202,7 +202,8 @@ fn fuzz_arbitrary_runs() {
 }
 
 pub fn use_runs(runs: &Runs) {
-    runs.signatures(&mut Grains::default(), |_| {});
+    let cells = runs.buckets().map(|it| (it.bits(), it.cells().len()).1);
+    assert!(cells.sum::<usize>() <= runs.words());
     for key in 0..100u16 {
         let hash = KeyHash::new(LOG, Slot::at(usize::from(key) % 4), &key.to_le_bytes());
         let has_none = runs.last_candidate(hash, u16::MAX).is_none();
@@ -214,15 +215,20 @@ pub fn use_runs(runs: &Runs) {
 
 pub fn check_every_entry_is_found(records: &[u8], directory: &Directory) {
     let (runs, table) = (directory.runs(), directory.block_table());
-    let (none, mut grains, mut signatures) = (runs.select(&[]), Grains::default(), BTreeSet::new());
-    runs.signatures(&mut grains, |it| _ = signatures.insert(it.0));
+    let (none, mut cells) = (runs.select(&[]), BTreeSet::new());
+    for bucket in runs.buckets() {
+        let (first, last) = bucket.bits().into_inner();
+        cells.extend(bucket.cells().map(|it| (bucket.slot, it.0, first, last)));
+    }
     for (offset, entry) in entries(records) {
         let hash = KeyHash::new(LOG, entry.slot(), entry.key());
         assert_eq!(
             Runs::count_without(hash, [&none, &runs, &none].into_iter()),
             1
         );
-        assert!(hash.signatures(grains).any(|it| signatures.contains(&it.0)));
+        let (slot, print, bits) = (hash.slot(), hash.fingerprint(), hash.bucket_bits());
+        let mut alike = cells.range((slot, print, 0, 0)..=(slot, print, bits, u32::MAX));
+        assert!(alike.any(|it| it.3 >= bits));
         let next = |&before: &u16| runs.last_candidate(hash, before);
         let candidates = std::iter::successors(next(&u16::MAX), next);
         let mut spans = candidates.map(|block| table.span(block).unwrap());
