@@ -256,6 +256,7 @@ impl Backup {
             }
             // The serving half checks this, and gives an order.
             ToBackup::Retired { .. } => {}
+            ToBackup::KeepOpen => {}
         }
     }
 
@@ -420,7 +421,9 @@ impl Backup {
 
     fn serve_read(&mut self, now: Time, owner: Addr, read: Read, out: &mut Outbox) {
         // Keys are looked up for as long as a replay is stuck, and it may be stuck for a copy.
-        if !matches!(read.part, ReadPart::Key { .. }) || Mutant::CopiesAlwaysGiveWay.is_on() {
+        // A log that is not sealed is read only by its standing heirs.
+        let is_replay = !matches!(read.part, ReadPart::Key { .. }) && self.seals.is_sealed(read.source);
+        if is_replay || Mutant::CopiesAlwaysGiveWay.is_on() {
             self.copies.give_way_to_replay(now);
         }
         let Some(place) = self.catalog.place_of(read.source, &read.segment) else {

@@ -441,6 +441,13 @@ pub struct Figures {
     /// Its slots that refuse some keys since an accepted loss.
     #[cbor(n(90), default)]
     pub slots_scarred: usize,
+    /// Other masters' slots of which it is the standing heir, those of them that it keeps warm, and what that takes.
+    #[cbor(n(91), default)]
+    pub slots_willed: usize,
+    #[cbor(n(92), default)]
+    pub slots_warm: usize,
+    #[cbor(n(93), default)]
+    pub warm_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]

@@ -26,7 +26,7 @@ use crate::pulse::PulseMessage;
 use crate::segment::{Inventory, SEGMENT_BYTES_MAX, SegmentInfo, Size};
 use crate::takeover::{Chunk, DirectoryRuns, MigrationChunk, Pull, Read, Ticket};
 use crate::trade::TradeMessage;
-use crate::will::Will;
+use crate::will::{Brief, Will};
 use crate::{Addr, AssignmentId, FeatureLevel, LogId, NodeId, SegmentId, Slot, blob, steady};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
@@ -374,6 +374,19 @@ pub enum ToMaster {
         #[n(1)]
         will: Will,
     },
+    /// From a master to one of its standing heirs.
+    #[n(130)]
+    Brief(#[n(0)] Box<Brief>),
+    /// A standing heir asks for the page of this log's list that begins with `first`.
+    #[n(131)]
+    WantList {
+        #[n(0)]
+        log: LogId,
+        #[n(1)]
+        heir: LogId,
+        #[n(2)]
+        first: SegmentId,
+    },
     /// The assignment's slots may soon fail back, so copying them can wait for so much longer.
     #[n(16)]
     Postpone {
@@ -460,6 +473,9 @@ pub enum ToBackup {
         #[n(1)]
         segment: SegmentInfo,
     },
+    /// From a standing heir. It only keeps their connection from being closed as idle.
+    #[n(130)]
+    KeepOpen,
     /// The log is dead: refuse its master from now on, and send an inventory.
     #[n(8)]
     Seal {

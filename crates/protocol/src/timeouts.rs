@@ -142,6 +142,12 @@ impl Timing {
         read_kept = 40;
         /// How long it keeps a block table that is not used.
         block_table_kept = 600;
+        /// Between briefs that have no news, and between a standing heir's attempts to get what it lacks.
+        will_repeat = 4..=256;
+        /// How long a standing heir keeps a ward whose master sends no brief.
+        ward_kept = 1200;
+        /// It uses its connection to each of its wards' backups so often, which is well before that counts as idle.
+        connections_touched = 400;
     }
 
     // Changing heads.

@@ -4,7 +4,7 @@
 //! no map, since nothing but speed depends on it (rule: a-will-is-a-cache). All of this needs feature level 10.
 
 use crate::segment::SegmentInfo;
-use crate::{LogId, NodeId, SegmentId, SlotRange};
+use crate::{Addr, LogId, NodeId, SegmentId, SlotRange};
 use minicbor::{Decode, Encode};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -37,6 +37,46 @@ pub struct Standing {
     pub jurors: Vec<NodeId>,
     #[n(3)]
     pub will: Will,
+}
+
+/// Tells a standing heir how a living log's list of segments has changed, or what one page of that list is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Brief {
+    #[n(0)]
+    pub log: LogId,
+    /// One more than the last brief's. A page has the number of the brief before it.
+    #[n(1)]
+    pub number: u64,
+    /// The heir's share, in order. It is no heir without one.
+    #[n(2)]
+    pub slots: Vec<SlotRange>,
+    /// Of the whole list.
+    #[n(3)]
+    pub sum: ListSum,
+    /// Those that have joined the log, or have other holders now, by id.
+    #[n(4)]
+    pub segments: Vec<BriefedSegment>,
+    #[n(5)]
+    pub left: Vec<SegmentId>,
+    #[n(6)]
+    pub page: Option<Page>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct BriefedSegment {
+    #[n(0)]
+    pub info: SegmentInfo,
+    #[n(1)]
+    pub holders: Vec<Addr>,
+}
+
+/// The brief lists all segments from the id `first` on, and before `next`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Page {
+    #[n(0)]
+    pub first: SegmentId,
+    #[n(1)]
+    pub next: Option<SegmentId>,
 }
 
 /// Stands for a digest's list of segments, in any order. Empty segments do not count.

@@ -420,6 +420,14 @@ listed_enum! {
         /// A segment whose directory has not come is taken not to hold the key
         /// (rule: only-settled-keys-are-read).
         LateDirectoryIsEmpty,
+        /// A standing heir takes its own list of segments for the one in the end's digest (rule: a-will-is-a-cache).
+        HeirTrustsItsList,
+        /// A warm directory is matched by its segment's id alone (rule: a-will-is-a-cache).
+        WarmDirectoryById,
+        /// A standing heir uses its table for slots that it has loaded nothing of (rule: a-will-is-a-cache).
+        WarmForAnySlot,
+        /// A standing heir keeps its tables when its own data needs the memory.
+        WardsKeepTheirMemory,
         /// A look-up goes through the segments by their ids, and not by their newest entries
         /// (rule: newest-segment-first).
         SegmentsInOrderOfId,

@@ -34,6 +34,7 @@ kinds! {
     Seal: Message::Backup(ToBackup::Seal { .. }),
     Inventory: Message::Coordinator(ToCoordinator::Inventory(_)),
     Manifest: Message::Master(ToMaster::Manifest { .. }),
+    Brief: Message::Master(ToMaster::Brief(_)),
     Report: Message::Coordinator(ToCoordinator::Takeover(_)),
     ReadDirectory: Message::Backup(ToBackup::Read(Read { part: ReadPart::Directory(_), .. })),
     ReadEntries: Message::Backup(ToBackup::Read(Read { part: ReadPart::Entries(_), .. })),

@@ -174,6 +174,15 @@ impl Replication {
             })
     }
 
+    pub fn segments(&self) -> &Segments {
+        &self.segments
+    }
+
+    /// The segments that have joined or left the log, or have other holders, since the last call.
+    pub fn take_changed(&mut self) -> Vec<scatterback_protocol::SegmentId> {
+        self.segments.take_changed()
+    }
+
     pub fn head_id(&self) -> Option<scatterback_protocol::SegmentId> {
         self.chain.head().map(Head::id)
     }

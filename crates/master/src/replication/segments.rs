@@ -42,6 +42,8 @@ pub struct Segments {
     awaited: BTreeMap<NodeId, BTreeSet<SegmentId>>,
     /// Segments whose holders have changed, or that have joined or left the log.
     moved: Vec<SegmentId>,
+    /// The same, for the standing heirs.
+    changed: Vec<SegmentId>,
 }
 
 pub struct Segment {
@@ -114,6 +116,7 @@ impl Segments {
             news: Vec::new(),
             awaited: BTreeMap::new(),
             moved: Vec::new(),
+            changed: Vec::new(),
         }
     }
 
@@ -155,6 +158,16 @@ impl Segments {
 
     pub fn take_moved(&mut self) -> Vec<SegmentId> {
         std::mem::take(&mut self.moved)
+    }
+
+    pub fn take_changed(&mut self) -> Vec<SegmentId> {
+        std::mem::take(&mut self.changed)
+    }
+
+    /// Those that a recovery would read, from this id on.
+    pub fn listed_from(&self, first: SegmentId) -> impl Iterator<Item = &Segment> {
+        let all = self.all.range(first..).map(|(_, it)| it);
+        all.filter(|it| it.is_in_log() && it.info.length > 0)
     }
 
     pub fn min_open_segment_wanted(&self) -> SegmentId {
@@ -236,7 +249,7 @@ impl Segments {
                 backup,
                 since_stamp,
             });
-            self.moved.push(id);
+            self.note_moved(id);
         }
     }
 
@@ -409,12 +422,12 @@ impl Segments {
             }
             for id in &staged.added {
                 (self.all.entry(*id)).and_modify(|it| it.kind = Kind::Published);
-                self.moved.push(*id);
+                self.note_moved(*id);
             }
             let is_removed = |_: &SegmentId, it: &mut Segment| staged.removed.contains(&it.buffer);
             for (id, segment) in self.all.extract_if(.., is_removed).collect::<Vec<_>>() {
                 self.news.push((id, News::LeftTheLog));
-                self.moved.push(id);
+                self.note_moved(id);
                 self.retire(id, segment.holders(), head);
             }
             self.published.push(staged.revision);
@@ -467,6 +480,11 @@ impl Segments {
         }
     }
 
+    fn note_moved(&mut self, id: SegmentId) {
+        self.moved.push(id);
+        self.changed.push(id);
+    }
+
     fn lose_dead_holders(&mut self, id: SegmentId, map: &ClusterMap) {
         let is_dead = |it: &Holder| !it.backup.is_alive(map);
         let dead = self.all[&id].holders.iter().find(|it| is_dead(it));
@@ -482,10 +500,11 @@ impl Segments {
                 self.awaited.entry(lost.backup.node).or_default().insert(id);
             }
         }
-        self.moved.push(id);
-        if segment.holders.len() < before.min(COPIES) {
+        let (after, kind) = (segment.holders.len(), segment.kind);
+        self.note_moved(id);
+        if after < before.min(COPIES) {
             self.news.push((id, news));
-            if segment.kind == Kind::EndedHead {
+            if kind == Kind::EndedHead {
                 // The lost replica was evidence that this head is not the end, and a copy will not
                 // be.
                 self.want_min_open_segment(id.next());

@@ -32,6 +32,15 @@ pub struct Locator {
     probes: Cell<usize>,
 }
 
+impl Listing {
+    pub fn loose_bytes(&self) -> usize {
+        match self {
+            Listing::Loose(runs) => runs.bytes().len(),
+            Listing::Merged(_) => 0,
+        }
+    }
+}
+
 impl Locator {
     /// The table has all segments but the `loose` ones.
     pub fn new(table: Table, loose: impl Iterator<Item = usize>) -> Locator {
@@ -65,11 +74,15 @@ impl Locator {
         self.loose.insert(position);
     }
 
-    /// Forgets the segment, and the directory that it had.
-    pub fn remove(&mut self, position: usize, listing: Option<&Listing>) {
+    /// No look-up is to search the segment by itself.
+    pub fn remove(&mut self, position: usize) {
         self.loose.remove(&position);
         self.listed.remove(&position);
-        if let Some(Listing::Merged(number)) = listing {
+    }
+
+    /// Nor is any to find this directory in the table.
+    pub fn discard(&mut self, listing: &Listing) {
+        if let Listing::Merged(number) = listing {
             self.table.remove(*number);
         }
     }
@@ -149,11 +162,11 @@ mod tests {
         locator.note_probes(100);
         let runs_of = |position| (position == 1).then_some((SegmentId(1), &runs));
         let (position, listing) = locator.merge(runs_of, &mut { usize::MAX }).unwrap();
-        locator.remove(position, None);
+        locator.remove(position);
         locator.list(position, &listing);
         assert!(locator.loose(0).eq([0, 2]) && !locator.is_merging());
         assert_eq!(locator.first(hash_of(5), 0..3).0, Some(1));
-        locator.remove(position, Some(&listing));
+        locator.discard(&listing);
         assert_eq!(locator.first(hash_of(5), 0..3).0, None);
     }
 }

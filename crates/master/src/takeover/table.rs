@@ -44,8 +44,8 @@ pub struct Table {
     removed: (Vec<Number>, usize),
     sweep: Option<Sweep>,
     merging: Option<Merging>,
-    /// What the segments' earlier blocks take.
-    earlier_bytes: usize,
+    /// What the parts and the segments' earlier blocks take.
+    bytes: usize,
 }
 
 #[derive(Default)]
@@ -81,6 +81,7 @@ struct Sweep {
 }
 
 /// The cells of one slot.
+#[derive(Default)]
 struct Parts {
     parts: Vec<Vec<Cell>>,
     cells: usize,
@@ -103,8 +104,7 @@ struct Window(u32);
 
 impl Table {
     pub fn bytes(&self) -> usize {
-        let parts = self.slots.values().map(Parts::bytes).sum::<usize>();
-        parts + self.segments.capacity() * size_of::<Segment>() + self.earlier_bytes
+        self.bytes + self.segments.capacity() * size_of::<Segment>()
     }
 
     /// Takes in more of this segment's directory, until that has used up `cells_left`. Returns the segment's number
@@ -125,7 +125,11 @@ impl Table {
             if *cells_left == 0 {
                 return None;
             }
-            let parts = self.slots.entry(bucket.slot).or_insert_with(Parts::new);
+            let parts = self.slots.entry(bucket.slot).or_default();
+            self.bytes -= parts.bytes();
+            if parts.parts.is_empty() {
+                parts.parts = vec![Vec::new()];
+            }
             let window = Window::around(bucket.bits(), parts.parts.len().ilog2());
             let (mut cells, before) = (bucket.cells().peekable(), parts.cells);
             *cells_left = cells_left.saturating_sub(cells.len() + 2);
@@ -139,12 +143,13 @@ impl Table {
             self.segments[number.index()].cells += (parts.cells - before) as u32;
             merging.buckets_done += 1;
             parts.split_if_crowded();
+            self.bytes += parts.bytes();
         }
         Mark::DirectoryMerged.hit();
         earlier.sort_unstable();
         let segment = &mut self.segments[number.index()];
         (segment.state, segment.earlier) = (State::At(0), earlier.as_slice().into());
-        self.earlier_bytes += size_of_val(&*segment.earlier);
+        self.bytes += size_of_val(&*segment.earlier);
         self.merging = None;
         Some(number)
     }
@@ -171,13 +176,14 @@ impl Table {
         let segment = &mut self.segments[number.index()];
         assert!(segment.state != State::Removed, "a number has one owner");
         segment.state = State::Removed;
-        self.earlier_bytes -= size_of_val(&*std::mem::take(&mut segment.earlier));
+        self.bytes -= size_of_val(&*std::mem::take(&mut segment.earlier));
         self.removed.0.push(number);
         self.removed.1 += segment.cells as usize;
     }
 
     pub fn retain_slots(&mut self, is_kept: impl Fn(Slot) -> bool) {
-        self.slots.retain(|&slot, _| is_kept(slot));
+        let gone = self.slots.extract_if(.., |&slot, _| !is_kept(slot));
+        self.bytes -= gone.map(|it| it.1.bytes()).sum::<usize>();
     }
 
     /// Frees the cells of removed segments, if there are enough. Returns whether more is to be done at once.
@@ -199,7 +205,9 @@ impl Table {
                 }
                 let scanned = parts.parts[index].len();
                 *cells_left = cells_left.saturating_sub(scanned / SCANNED_PER_MERGED + 4);
+                self.bytes -= parts.bytes();
                 parts.change(index, |part| part.retain(is_needed));
+                self.bytes += parts.bytes();
             }
         }
         Mark::TableSwept.hit();
@@ -280,17 +288,9 @@ impl Number {
 }
 
 impl Parts {
-    fn new() -> Parts {
-        Parts {
-            parts: vec![Vec::new()],
-            cells: 0,
-            capacity: 0,
-        }
-    }
-
     fn bytes(&self) -> usize {
         let lists = self.parts.capacity() * (size_of::<Vec<Cell>>() + ALLOCATION_BYTES);
-        size_of::<Parts>() + lists + self.capacity * size_of::<Cell>()
+        lists + self.capacity * size_of::<Cell>()
     }
 
     /// The part for this fingerprint, and how many of its low bits have chosen that.

@@ -1,0 +1,184 @@
+//! Learning what a dead source consists of: from its manifest, or as a standing heir from its end alone.
+
+use super::Takeovers;
+use super::assignment::{Source, SourceState, Takeover};
+use super::dead_log::DeadLog;
+use super::ward::{Ward, Warmth};
+use crate::Turn;
+use scatterback_log::Log;
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::losses::LOST_END;
+use scatterback_protocol::message::decode;
+use scatterback_protocol::segment::Size;
+use scatterback_protocol::takeover::{Manifest, Ticket};
+use scatterback_protocol::time::drift;
+use scatterback_protocol::{LogId, Seq, Slot, SlotRange, Time};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// For a smaller share, a thread that prepares memory would only take a core from others.
+const LARGE_SHARE_BYTES: u64 = 96 << 20;
+
+/// What the coordinator has said of a dead log.
+struct News<'a> {
+    source: LogId,
+    /// It lists all the log's segments.
+    manifest: &'a Manifest,
+    checksum: u32,
+    fence_at: Time,
+    sizes: &'a [(Slot, Size)],
+}
+
+impl Takeovers {
+    /// `fence` is how long after `told_at` the dead master may answer, and `sizes` how much of its
+    /// data is to come here.
+    pub fn take_manifest(
+        &mut self,
+        (source, encoded): (LogId, &[u8]),
+        (told_at, fence): (Time, Duration),
+        sizes: &[(Slot, Size)],
+        log: &mut Log,
+        turn: &Turn,
+    ) {
+        let Ok(manifest) = decode::<Manifest>(encoded) else {
+            return;
+        };
+        scatterback_log::dates::inherit_watermark(log, manifest.date_watermark);
+        let fence_at = match Mutant::NoWaitForLease.is_on() {
+            true => turn.now,
+            false => told_at + fence.saturating_add(drift(fence)),
+        };
+        let news = News {
+            source,
+            manifest: &manifest,
+            checksum: checksum(encoded),
+            fence_at,
+            sizes,
+        };
+        let warm = self.warm_takeovers(source);
+        if manifest.rest.is_none() {
+            self.take_whole(&news, &warm, log, turn);
+        } else if let Some(ward) = self.wards.get(source).filter(|_| !warm.is_empty())
+            && let Some(manifest) = &ward.complete(&manifest)
+        {
+            Mark::StartedFromEnd.hit();
+            self.begin_warm(&News { manifest, ..news }, &warm, log, turn);
+        }
+        for it in self.assignments.values_mut().flat_map(Takeover::sources_mut) {
+            if it.log == source && !is_unread(it) && (manifest.rest.is_none() || it.ticket().is_some()) {
+                it.fence_at(fence_at);
+            }
+        }
+        (self.dead_logs.values_mut().filter(|it| it.log() == source)).for_each(|it| it.fence_at(fence_at));
+        self.note_fences(log);
+        self.lookups.forget_unavailable();
+        self.progress += 1;
+    }
+
+    /// The first slots of the takeovers that wait for this log, and for which its ward has directories.
+    fn warm_takeovers(&self, source: LogId) -> BTreeSet<Slot> {
+        let is_warm = |it: &&Takeover| {
+            let covers = |ward: &Ward| ward.covers(it.slots()) || Mutant::WarmForAnySlot.is_on();
+            it.sources().iter().any(|it| it.log == source && is_unread(it)) && self.wards.get(source).is_some_and(covers)
+        };
+        self.assignments.values().filter(is_warm).map(|it| it.slots().first).collect()
+    }
+
+    fn take_whole(&mut self, news: &News, warm: &BTreeSet<Slot>, log: &mut Log, turn: &Turn) {
+        let (source, manifest) = (news.source, news.manifest);
+        for takeover in self.assignments.values_mut() {
+            if manifest.has_gap {
+                takeover.note_gap(source);
+            }
+            if manifest.scarred.contains(&LOST_END) {
+                takeover.note_lost_end(source);
+            }
+        }
+        let mut has_new_segments = false;
+        for dead_log in self.dead_logs.values_mut().filter(|it| it.log() == source) {
+            has_new_segments |= dead_log.take_up_new_segments(manifest, turn.now, self.timing);
+            dead_log.follow_manifest(manifest, news.checksum, turn.map);
+        }
+        if has_new_segments {
+            self.forget_lookups(log);
+        }
+        if !warm.is_empty() {
+            self.begin_warm(news, warm, log, turn);
+        }
+        self.begin(news, Warmth::default(), |_| true, log, turn);
+    }
+
+    fn begin_warm(&mut self, news: &News, warm: &BTreeSet<Slot>, log: &mut Log, turn: &Turn) {
+        let ward = self.wards.take(news.source).expect("it covers them");
+        self.begin(news, ward.into_warmth(), |it| warm.contains(&it.first), log, turn);
+    }
+
+    /// Has the chosen takeovers read the log together, unless they do so already.
+    fn begin(&mut self, news: &News, warmth: Warmth, is_chosen: impl Fn(SlotRange) -> bool, log: &mut Log, turn: &Turn) {
+        let (source, manifest) = (news.source, news.manifest);
+        self.last_ticket += 1;
+        let (owner, number) = (self.owner, self.last_ticket);
+        let ticket = Ticket { owner, number };
+        let (mut slots, mut was_live) = (Vec::new(), false);
+        // Slots that return to a woken master are in its memory already, up to some number.
+        let (mut absent, mut in_memory) = (Vec::new(), Seq(u64::MAX));
+        let highest_seq = Some(manifest.highest_seq()).filter(|_| !Mutant::ReuseSequenceNumbers.is_on());
+        for takeover in self.assignments.values_mut().filter(|it| is_chosen(it.slots())) {
+            takeover.lose_shortcut(source);
+            let range = takeover.slots();
+            let is_kept = takeover.is_return() && takeover.sources()[0].log == source;
+            for it in (takeover.sources_mut().iter_mut()).filter(|it| it.log == source && is_unread(it)) {
+                was_live |= it.migration().is_some();
+                it.state = SourceState::Dead(ticket);
+                it.outrank(highest_seq.unwrap_or_default(), log);
+                slots.push((range, it.epoch));
+                absent.extend((!is_kept).then_some(range));
+                in_memory = in_memory.min(if is_kept { self.kept.of(range) } else { Seq(0) });
+            }
+        }
+        if was_live {
+            // The disks have older entries than the master had, which a settled key must not show.
+            self.forget_lookups(log);
+        }
+        if !slots.is_empty() {
+            let total_bytes = self.expect(&absent, news.sizes, log);
+            self.expect_head(manifest);
+            let mut dead_log = DeadLog::new((source, ticket), slots, (manifest, warmth), turn.now, self.timing);
+            dead_log.total_bytes = total_bytes;
+            dead_log.skip_up_to(in_memory);
+            dead_log.follow_manifest(manifest, news.checksum, turn.map);
+            self.dead_logs.insert(ticket, dead_log);
+            self.has_news_of_death = true;
+        }
+    }
+
+    /// Notes what a dead log is going to bring, and returns that.
+    fn expect(&mut self, slots: &[SlotRange], sizes: &[(Slot, Size)], log: &mut Log) -> u64 {
+        let mut bytes: u64 = 0;
+        for &(slot, size) in sizes {
+            let range = slots.partition_point(|range| range.last < slot);
+            if slots.get(range).is_some_and(|it| it.contains(slot)) {
+                log.expect_entries(slot, size.entries);
+                bytes = bytes.saturating_add(Log::live_bytes_of(size));
+            }
+        }
+        let present = self.expected_bytes.max(log.replayed_bytes());
+        self.expected_bytes = present.saturating_add(bytes);
+        self.has_large_share |= bytes >= LARGE_SHARE_BYTES;
+        bytes
+    }
+
+    /// The sizes are from when the head was opened, and any of its entries may be for these slots.
+    fn expect_head(&mut self, manifest: &Manifest) {
+        let head = manifest.segments.iter().max_by_key(|it| it.info.id);
+        if let Some(head) = head.filter(|_| !Mutant::NoRoomKeptForHead.is_on()) {
+            self.head_bytes += u64::from(head.info.length);
+        }
+    }
+}
+
+/// Its log's end is not known here yet.
+pub fn is_unread(source: &Source) -> bool {
+    matches!(source.state, SourceState::Unknown | SourceState::Live(_))
+}

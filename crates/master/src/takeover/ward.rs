@@ -1,0 +1,381 @@
+//! A living log of which this master is a standing heir: its list of segments, and their directories in one table.
+//!
+//! The list follows its master's briefs. If one is missed, the list is asked for anew, and the directories that it
+//! still names are kept. None of this is believed until a recorded end confirms it (rule: a-will-is-a-cache).
+
+use super::locator::Listing;
+use super::table::{Number, Table};
+use crate::Turn;
+use scatterback_format::directory::Runs;
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::message::{ToBackup, ToMaster};
+use scatterback_protocol::segment::SegmentInfo;
+use scatterback_protocol::takeover::{DirectoryRuns, LocatedSegment, Manifest, Read, ReadPart, Ticket};
+use scatterback_protocol::will::{Brief, BriefedSegment, ListSum};
+use scatterback_protocol::{Addr, COPIES, LogId, Retry, SegmentId, SlotRange, Time, Timing};
+use std::collections::{BTreeMap, VecDeque};
+
+/// So many directories may be on their way, or waiting to be merged.
+const UNMERGED_MAX: usize = 8;
+/// With more directories than these to load, a ward is no longer called warm.
+const LACKING_MAX: usize = 64;
+/// Fills up a list of holders.
+const NOBODY: u16 = u16::MAX;
+
+pub struct Ward {
+    log: LogId,
+    ticket: Ticket,
+    slots: Vec<SlotRange>,
+    /// The number of the last brief.
+    brief: u64,
+    /// Where the list goes on, unless it is whole.
+    unlisted: Option<(SegmentId, Retry)>,
+    /// By id.
+    segments: Vec<Segment>,
+    sum: ListSum,
+    backups: Vec<Addr>,
+    backup_indexes: BTreeMap<Addr, u16>,
+    /// The logs that first wrote the segments.
+    authors: Vec<LogId>,
+    table: Table,
+    /// Each segment that is not merged is in one of these three, and some that have left the list are too.
+    wanted: VecDeque<Want>,
+    asked: Vec<Want>,
+    come: VecDeque<(SegmentId, Runs)>,
+    is_warm: bool,
+}
+
+struct Segment {
+    info: SegmentInfo,
+    /// Indexes into the ward's backups.
+    holders: [u16; COPIES],
+    /// These two are known once its directory has come.
+    author: u16,
+    entry_bytes: u32,
+    number: Option<Number>,
+}
+
+#[derive(Clone, Copy)]
+struct Want {
+    id: SegmentId,
+    /// When to ask, or to give up waiting.
+    due: Time,
+    attempts: u32,
+}
+
+/// What a standing heir brings to a takeover. A cold one brings the default.
+#[derive(Default)]
+pub struct Warmth {
+    pub table: Table,
+    pub directories: Vec<WarmDirectory>,
+}
+
+pub struct WarmDirectory {
+    pub segment: SegmentInfo,
+    pub author: LogId,
+    pub entry_bytes: u32,
+    pub listing: Listing,
+}
+
+impl Ward {
+    pub fn new(log: LogId, ticket: Ticket, slots: Vec<SlotRange>) -> Ward {
+        Ward {
+            log,
+            ticket,
+            slots,
+            brief: 0,
+            unlisted: Some((SegmentId(0), Retry::default())),
+            segments: Vec::new(),
+            sum: ListSum::default(),
+            backups: Vec::new(),
+            backup_indexes: BTreeMap::new(),
+            authors: Vec::new(),
+            table: Table::default(),
+            wanted: VecDeque::new(),
+            asked: Vec::new(),
+            come: VecDeque::new(),
+            is_warm: false,
+        }
+    }
+
+    pub fn ticket(&self) -> Ticket {
+        self.ticket
+    }
+
+    pub fn backups(&self) -> &[Addr] {
+        &self.backups
+    }
+
+    pub fn bytes(&self) -> usize {
+        let come = self.come.iter().map(|it| it.1.bytes().len()).sum::<usize>();
+        let lists = self.segments.capacity() * size_of::<Segment>() + self.wanted.capacity() * size_of::<Want>();
+        self.table.bytes() + come + lists + self.backups.len() * 3 * size_of::<Addr>()
+    }
+
+    /// How many slots would answer after only a few directories more.
+    pub fn warm_slots(&self) -> usize {
+        let slots = self.slots.iter().filter(|_| self.is_warm);
+        slots.map(|it| it.count()).sum()
+    }
+
+    /// Whether its directories are for all of these slots.
+    pub fn covers(&self, slots: SlotRange) -> bool {
+        let mut rest = slots.first.index();
+        for it in &self.slots {
+            if (it.first.index()..=it.last.index()).contains(&rest) {
+                rest = it.last.index() + 1;
+            }
+        }
+        rest > slots.last.index()
+    }
+
+    /// It must [cover](Self::covers) the brief's slots.
+    pub fn take_brief(&mut self, brief: Brief, now: Time, timing: Timing) {
+        if brief.number < self.brief + u64::from(brief.page.is_none()) {
+            return;
+        }
+        if self.slots != brief.slots {
+            self.table.retain_slots(|slot| brief.slots.iter().any(|it| it.contains(slot)));
+            self.slots = brief.slots;
+        }
+        if brief.number > self.brief + u64::from(brief.page.is_none()) {
+            self.list_anew();
+        }
+        self.brief = brief.number;
+        let mut left = brief.left;
+        if let Some(page) = brief.page {
+            if self.unlisted.is_none_or(|it| it.0 != page.first) {
+                return;
+            }
+            self.unlisted = page.next.map(|next| (next, Retry::default()));
+            let start = self.segments.partition_point(|it| it.info.id < page.first);
+            let ids = self.segments[start..].iter().map(|it| it.info.id);
+            let covered = ids.take_while(|&id| page.next.is_none_or(|next| id < next));
+            left.extend(covered.filter(|id| brief.segments.binary_search_by_key(id, |it| it.info.id).is_err()));
+        }
+        self.remove(left);
+        // By then the backups have closed an ended head, and made its directory.
+        let due = now + timing.renewal();
+        brief.segments.iter().for_each(|it| self.list(it, due));
+        if self.unlisted.is_none() && self.sum != brief.sum {
+            self.list_anew();
+        }
+    }
+
+    /// Returns about how large the whole directory was, which its backup may have had to read.
+    pub fn take_directory(&mut self, answer: DirectoryRuns, now: Time, timing: Timing) -> usize {
+        let is_intact = checksum(&answer.runs) == answer.checksum;
+        let Some(runs) = Runs::parse(answer.runs).filter(|_| is_intact) else {
+            self.note_unreadable(answer.segment, now, timing);
+            return 0;
+        };
+        let Some((_, index)) = self.take_asked(answer.segment).zip(self.index_of(answer.segment).ok()) else {
+            return 0;
+        };
+        let author = answer.author.unwrap_or(self.log);
+        let known = self.authors.iter().position(|&it| it == author);
+        let segment = &mut self.segments[index];
+        (segment.author, segment.entry_bytes) = (known.unwrap_or(self.authors.len()) as u16, answer.entry_bytes);
+        self.authors.extend(known.is_none().then_some(author));
+        let length = segment.info.length as usize;
+        let whole = (runs.words() * size_of::<u32>() * length).checked_div(answer.entry_bytes as usize);
+        self.come.push_back((answer.segment, runs));
+        whole.unwrap_or(length / 64)
+    }
+
+    pub fn note_unreadable(&mut self, id: SegmentId, now: Time, timing: Timing) {
+        if let Some(want) = self.take_asked(id) {
+            self.want_again(want, now, timing);
+        }
+    }
+
+    /// Asks for what it lacks, but for no directory before `not_before`. Returns when to be called again.
+    pub fn ask(&mut self, not_before: Time, timing: Timing, turn: &mut Turn) -> Time {
+        let mut deadline = Time::NEVER;
+        if let Some((first, retry)) = &mut self.unlisted {
+            if retry.fire(turn.now, timing.will_repeat())
+                && let Some(master) = turn.map.master_of(self.log)
+            {
+                let (log, heir, first) = (self.log, self.ticket.owner, *first);
+                turn.out.send(master.profile.peer_addr, ToMaster::WantList { log, heir, first });
+            }
+            deadline = retry.due();
+        }
+        for late in Vec::from_iter(self.asked.extract_if(.., |it| turn.now >= it.due)) {
+            self.want_again(late, turn.now, timing);
+        }
+        while self.asked.len() + self.come.len() < UNMERGED_MAX
+            && let Some(&want) = self.wanted.front()
+        {
+            if turn.now < want.due.max(not_before) {
+                deadline = deadline.min(want.due.max(not_before));
+                break;
+            }
+            self.wanted.pop_front();
+            self.ask_for(want, timing, turn);
+        }
+        let lacking = self.wanted.len() + self.asked.len() + self.come.len();
+        self.is_warm = self.unlisted.is_none() && lacking <= if self.is_warm { LACKING_MAX } else { 0 };
+        self.asked.iter().map(|it| it.due).fold(deadline, Time::min)
+    }
+
+    /// Merges and sweeps until that has used up `cells_left`. Returns whether more is to be done at once.
+    pub fn work(&mut self, cells_left: &mut usize) -> bool {
+        while *cells_left > 0
+            && let Some((id, runs)) = self.come.front()
+        {
+            if let Ok(index) = self.index_of(*id) {
+                let Some(number) = self.table.merge(*id, runs, cells_left) else {
+                    break;
+                };
+                if let Some(earlier) = self.segments[index].number.replace(number) {
+                    self.table.remove(earlier);
+                }
+            }
+            self.table.stop_merging();
+            self.come.pop_front();
+        }
+        self.table.sweep(cells_left) || !self.come.is_empty() && self.table.has_room()
+    }
+
+    /// The manifest of a log that has this end, with the briefs' holders as hints. There is none unless this list is
+    /// the one in the end's digest (rule: a-will-is-a-cache).
+    pub fn complete(&self, end: &Manifest) -> Option<Manifest> {
+        let is_unheld = |it: &Segment| it.holders[0] == NOBODY;
+        if end.rest != Some(self.sum) && !Mutant::HeirTrustsItsList.is_on()
+            || self.segments.iter().any(is_unheld)
+            || end.segments.iter().any(|it| it.holders.is_empty() || self.index_of(it.info.id).is_ok())
+        {
+            return None;
+        }
+        let (mut manifest, offset) = (end.clone(), end.backups.len() as u32);
+        manifest.backups.extend(&self.backups);
+        manifest.segments.retain(|it| it.info.length > 0);
+        manifest.segments.extend(self.segments.iter().map(|it| LocatedSegment {
+            info: it.info,
+            holders: it.holders().map(|it| offset + it as u32).collect(),
+            keeper: None,
+        }));
+        Some(manifest)
+    }
+
+    pub fn into_warmth(mut self) -> Warmth {
+        self.table.stop_merging();
+        let mut come = BTreeMap::from_iter(self.come);
+        let warm = |it: &Segment| {
+            let loose = || come.remove(&it.info.id).map(Listing::Loose);
+            Some(WarmDirectory {
+                listing: it.number.map(Listing::Merged).or_else(loose)?,
+                segment: it.info,
+                author: self.authors[usize::from(it.author)],
+                entry_bytes: it.entry_bytes,
+            })
+        };
+        Warmth {
+            directories: self.segments.iter().filter_map(warm).collect(),
+            table: self.table,
+        }
+    }
+
+    fn list_anew(&mut self) {
+        if self.unlisted.is_none_or(|it| it.0 != SegmentId(0)) {
+            Mark::BriefMissed.hit();
+            self.unlisted = Some((SegmentId(0), Retry::default()));
+        }
+    }
+
+    fn list(&mut self, briefed: &BriefedSegment, due: Time) {
+        let mut holders = [NOBODY; COPIES];
+        let indexes = briefed.holders.iter().filter_map(|&it| self.backup_index(it));
+        holders.iter_mut().zip(indexes).for_each(|(place, index)| *place = index);
+        let (info, id) = (briefed.info, briefed.info.id);
+        match self.index_of(id) {
+            // A segment never changes once it is listed. If one did, the sums would differ.
+            Ok(index) => self.segments[index].holders = holders,
+            Err(index) => {
+                let segment = Segment {
+                    info,
+                    holders,
+                    author: 0,
+                    entry_bytes: 0,
+                    number: None,
+                };
+                super::table::push_sparingly(&mut self.segments, segment);
+                self.segments[index..].rotate_right(1);
+                self.sum.add(&info);
+                self.want(Want { id, due, attempts: 0 });
+            }
+        }
+    }
+
+    fn remove(&mut self, mut ids: Vec<SegmentId>) {
+        if ids.is_empty() {
+            return;
+        }
+        ids.sort_unstable();
+        for gone in (self.segments).extract_if(.., |it| ids.binary_search(&it.info.id).is_ok()) {
+            self.sum.remove(&gone.info);
+            gone.number.into_iter().for_each(|it| self.table.remove(it));
+        }
+    }
+
+    /// All heirs turn to the same holder first, so that one read of its disk serves them all.
+    fn ask_for(&mut self, want: Want, timing: Timing, turn: &mut Turn) {
+        let Ok(index) = self.index_of(want.id) else {
+            return;
+        };
+        let segment = &self.segments[index];
+        let holders = Vec::from_iter(segment.holders());
+        let Some(turn_of) = (want.id.0 as usize + want.attempts as usize).checked_rem(holders.len()) else {
+            return self.want_again(want, turn.now, timing);
+        };
+        let read = Read {
+            ticket: self.ticket,
+            source: self.log,
+            segment: segment.info,
+            part: ReadPart::Directory(self.slots.clone()),
+        };
+        turn.out.send(self.backups[holders[turn_of]], ToBackup::Read(read));
+        let due = turn.now + timing.failure_timeout.max(timing.will_repeat().pause(want.attempts));
+        self.asked.push(Want { due, ..want });
+    }
+
+    fn want_again(&mut self, want: Want, now: Time, timing: Timing) {
+        self.want(Want {
+            id: want.id,
+            due: now + timing.will_repeat().pause(want.attempts / COPIES as u32),
+            attempts: want.attempts.saturating_add(1),
+        });
+    }
+
+    fn want(&mut self, want: Want) {
+        let place = self.wanted.partition_point(|it| it.due <= want.due);
+        self.wanted.insert(place, want);
+    }
+
+    fn take_asked(&mut self, id: SegmentId) -> Option<Want> {
+        let place = self.asked.iter().position(|it| it.id == id)?;
+        if self.wanted.is_empty() {
+            self.wanted.shrink_to(UNMERGED_MAX);
+        }
+        Some(self.asked.remove(place))
+    }
+
+    fn backup_index(&mut self, addr: Addr) -> Option<u16> {
+        let next = u16::try_from(self.backups.len()).ok().filter(|&it| it != NOBODY)?;
+        let index = *self.backup_indexes.entry(addr).or_insert(next);
+        self.backups.extend((index == next).then_some(addr));
+        Some(index)
+    }
+
+    fn index_of(&self, id: SegmentId) -> Result<usize, usize> {
+        self.segments.binary_search_by_key(&id, |it| it.info.id)
+    }
+}
+
+impl Segment {
+    fn holders(&self) -> impl Iterator<Item = usize> {
+        self.holders.into_iter().filter(|&it| it != NOBODY).map(usize::from)
+    }
+}
