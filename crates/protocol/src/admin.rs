@@ -582,6 +582,14 @@ impl Status {
         figures.map(|it| it.slots_scarred).sum()
     }
 
+    /// How many slots have a standing heir that keeps them warm, and the memory that this takes.
+    pub fn warmth(&self) -> (usize, u64) {
+        let figures = || self.nodes.iter().filter_map(|it| it.health.as_ref());
+        // A slot that changes its heir may be counted by both.
+        let slots = figures().map(|it| it.slots_warm).sum::<usize>().min(crate::slot::SLOT_COUNT);
+        (slots, figures().map(|it| it.warm_bytes).sum())
+    }
+
     /// A disk that has failed deletes no replicas. Its node is drained once it has no slots, and
     /// every segment has three copies elsewhere.
     pub fn is_drained_but_for_failed_disk(&self, node: &NodeStatus) -> bool {

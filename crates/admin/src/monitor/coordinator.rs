@@ -39,6 +39,7 @@ impl Snapshot for (Option<Status>, StoreStatus) {
         let own_clock = status.clocks.wrong.iter().find(|it| it.name == status.coordinator);
         metrics.gauge("clock_ahead_seconds", own_clock.map_or(0, |it| it.ahead_ms) as f64 / 1000.0, "How far its wall clock is ahead of the cluster's time, or 0 if they agree");
 
+        metrics.gauge("slots_warm", status.warmth().0, "Slots whose standing heir has their key directories in memory");
         metrics.gauge("slots_scarred", status.slots_scarred(), "Slots that refuse some keys since an accepted loss");
         metrics.gauge("segments", summary.segments, "Segments of live masters");
         metrics.gauge("segments_short", summary.segments_short, "Those of them that lack a copy");

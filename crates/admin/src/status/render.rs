@@ -149,6 +149,14 @@ pub fn render(status: &Status, all: bool) -> String {
         .join("\n\n")
 }
 
+fn heirs_line(status: &Status) -> Option<String> {
+    let (slots, bytes) = status.warmth();
+    let mut figures = status.nodes.iter().filter_map(|it| it.health.as_ref());
+    figures.any(|it| it.slots_willed > 0).then(|| {
+        format!("{slots} of {SLOT_COUNT} slots are warm at their standing heirs, which takes {}", ByteSize(bytes))
+    })
+}
+
 fn balance_line(status: &Status) -> Option<String> {
     let mut nodes = status.nodes.iter();
     let walked = nodes.find(|node| node.health.as_ref().is_some_and(|it| it.is_walked))?;
@@ -226,6 +234,7 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
         ("Names", super::double_names(status)),
         ("Nodes", Some(nodes_line(status, summary))),
         ("Copies", Some(copies)),
+        ("Heirs", heirs_line(status)),
         (
             "Odds",
             (summary.segments > 0).then(|| summary.loss_odds.describe()),

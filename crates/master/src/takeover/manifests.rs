@@ -26,7 +26,6 @@ struct News<'a> {
     /// It lists all the log's segments.
     manifest: &'a Manifest,
     checksum: u32,
-    fence_at: Time,
     sizes: &'a [(Slot, Size)],
 }
 
@@ -53,7 +52,6 @@ impl Takeovers {
             source,
             manifest: &manifest,
             checksum: checksum(encoded),
-            fence_at,
             sizes,
         };
         let warm = self.warm_takeovers(source);
@@ -66,7 +64,7 @@ impl Takeovers {
             self.begin_warm(&News { manifest, ..news }, &warm, log, turn);
         }
         for it in self.assignments.values_mut().flat_map(Takeover::sources_mut) {
-            if it.log == source && !is_unread(it) && (manifest.rest.is_none() || it.ticket().is_some()) {
+            if it.log == source && !is_unread(it) {
                 it.fence_at(fence_at);
             }
         }
