@@ -12,7 +12,7 @@
 //!
 //! [`late`] does the same for the writes of clients that have closed, and [`commits`] for a request
 //! whose writes take several records. [`instants`] shows that a snapshot is of one instant, and [`scars`] that
-//! an accepted loss changes no answer.
+//! an accepted loss changes no answer, and [`will`] that nothing which a standing heir has loaded does.
 
 pub mod clocks;
 pub mod commits;
@@ -29,4 +29,5 @@ pub mod scars;
 pub mod steady;
 pub mod trades;
 pub mod waiters;
+pub mod will;
 pub mod woken;
