@@ -422,7 +422,8 @@ impl Backup {
     fn serve_read(&mut self, now: Time, owner: Addr, read: Read, out: &mut Outbox) {
         // Keys are looked up for as long as a replay is stuck, and it may be stuck for a copy.
         // A log that is not sealed is read only by its standing heirs.
-        let is_replay = !matches!(read.part, ReadPart::Key { .. }) && self.seals.is_sealed(read.source);
+        let is_replay =
+            !matches!(read.part, ReadPart::Key { .. }) && self.seals.is_sealed(read.source);
         if is_replay || Mutant::CopiesAlwaysGiveWay.is_on() {
             self.copies.give_way_to_replay(now);
         }

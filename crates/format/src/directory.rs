@@ -418,7 +418,10 @@ impl Runs {
         let (rows, words) = self.sections();
         let runs = rows.iter().enumerate().filter_map(move |(index, row)| {
             let slot = Slot::try_from(row_slot(row)).ok()?;
-            Some((slot, split_run(&words[run_start(rows, index)..row_end(row)])))
+            Some((
+                slot,
+                split_run(&words[run_start(rows, index)..row_end(row)]),
+            ))
         });
         runs.flat_map(|(slot, (ends, cells))| {
             (0..=ends.len()).map(move |index| Bucket {

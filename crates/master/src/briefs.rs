@@ -62,9 +62,16 @@ impl Briefs {
             self.tell_heirs(will, replication.segments(), turn);
         }
         if let Some((heir, (addr, first))) = self.requests.pop_first() {
-            turn.out.send(addr, ToMaster::Brief(Box::new(self.page(heir, first, replication.segments()))));
+            turn.out.send(
+                addr,
+                ToMaster::Brief(Box::new(self.page(heir, first, replication.segments()))),
+            );
         }
-        if self.requests.is_empty() { self.next.due() } else { turn.now }
+        if self.requests.is_empty() {
+            self.next.due()
+        } else {
+            turn.now
+        }
     }
 
     /// A former heir gets a last brief, without slots.
@@ -84,13 +91,21 @@ impl Briefs {
         let mut brief = self.brief(segments);
         for id in changed {
             match segments.get(id) {
-                Some(_) => brief.segments.extend(briefed(segments, id).next().filter(|it| it.info.id == id)),
+                Some(_) => brief
+                    .segments
+                    .extend(briefed(segments, id).next().filter(|it| it.info.id == id)),
                 None => brief.left.push(id),
             }
         }
-        for heir in heirs.into_iter().filter_map(|(node, log)| turn.map.alive(node, log)) {
+        for heir in heirs
+            .into_iter()
+            .filter_map(|(node, log)| turn.map.alive(node, log))
+        {
             brief.slots = self.slots_of(heir.log);
-            turn.out.send(heir.profile.peer_addr, ToMaster::Brief(Box::new(brief.clone())));
+            turn.out.send(
+                heir.profile.peer_addr,
+                ToMaster::Brief(Box::new(brief.clone())),
+            );
         }
     }
 

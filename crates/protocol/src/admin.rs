@@ -586,7 +586,10 @@ impl Status {
     pub fn warmth(&self) -> (usize, u64) {
         let figures = || self.nodes.iter().filter_map(|it| it.health.as_ref());
         // A slot that changes its heir may be counted by both.
-        let slots = figures().map(|it| it.slots_warm).sum::<usize>().min(crate::slot::SLOT_COUNT);
+        let slots = figures()
+            .map(|it| it.slots_warm)
+            .sum::<usize>()
+            .min(crate::slot::SLOT_COUNT);
         (slots, figures().map(|it| it.warm_bytes).sum())
     }
 

@@ -10,7 +10,8 @@ use std::collections::BTreeSet;
 
 pub const RIGHT: &str = "the heir waits, or answers with the key's last write up to the end";
 pub const KEPT: &str = "each segment of the end has a copy";
-pub const FROM_END: &str = "a heir answers from the end alone, with a directory that it has loaded before";
+pub const FROM_END: &str =
+    "a heir answers from the end alone, with a directory that it has loaded before";
 
 const WRITES_MAX: u8 = 3;
 const HEADS_MAX: usize = 3;
@@ -99,8 +100,13 @@ impl State {
 
     /// The shortest end of this head that has all its saved writes.
     fn saved_of(&self, head: usize) -> u8 {
-        let ended = self.heads.get(head + 1).map(|next| next.digest.iter().find(|it| usize::from(it.0) == head));
-        ended.map_or(self.saved, |it| it.map_or(self.heads[head].entries.len() as u8, |it| it.1))
+        let ended = self
+            .heads
+            .get(head + 1)
+            .map(|next| next.digest.iter().find(|it| usize::from(it.0) == head));
+        ended.map_or(self.saved, |it| {
+            it.map_or(self.heads[head].entries.len() as u8, |it| it.1)
+        })
     }
 
     fn open(&mut self, merges: bool) {
@@ -114,7 +120,10 @@ impl State {
             digest = [(SIDE, live.len() as u8)].into();
             self.side = Some(live);
         }
-        self.heads.push(Head { entries: unsaved, digest });
+        self.heads.push(Head {
+            entries: unsaved,
+            digest,
+        });
         self.saved = 0;
     }
 }
@@ -136,7 +145,12 @@ impl Will {
         let mut names = if is_from_end { &state.list } else { digest }.clone();
         names.insert(head);
         if self.has(Flaw::KeepDropped) {
-            names.extend(state.loaded.iter().filter(|it| !state.freed.contains(&it.0)));
+            names.extend(
+                state
+                    .loaded
+                    .iter()
+                    .filter(|it| !state.freed.contains(&it.0)),
+            );
         }
         let mut best = (0, false);
         for name in names {
@@ -148,7 +162,8 @@ impl Will {
                 None if name != head && self.has(Flaw::ColdIsEmpty) => &[],
                 None => state.entries(name),
             };
-            let is_out_of_reach = state.freed.contains(&name.0) || is_from_end && state.has_moved && name.0 == 0;
+            let is_out_of_reach =
+                state.freed.contains(&name.0) || is_from_end && state.has_moved && name.0 == 0;
             match listed.last() {
                 Some(_) if is_out_of_reach && self.has(Flaw::HintIsProof) => {}
                 Some(_) if is_out_of_reach => return None,
@@ -179,20 +194,36 @@ impl Model for Will {
         let (head, counts) = (&state.heads[newest], state.counted == newest);
         let is_all_saved = usize::from(state.saved) == head.entries.len();
         for is_value in [true, false] {
-            allow(Step::Write { is_value }, state.writes.len() < WRITES_MAX.into());
+            allow(
+                Step::Write { is_value },
+                state.writes.len() < WRITES_MAX.into(),
+            );
         }
         allow(Step::Save, counts && !is_sealed && !is_all_saved);
         let may_open = counts && state.heads.len() < HEADS_MAX;
         allow(Step::Open { merges: false }, may_open);
-        allow(Step::Open { merges: true }, may_open && is_all_saved && state.side.is_none());
+        allow(
+            Step::Open { merges: true },
+            may_open && is_all_saved && state.side.is_none(),
+        );
         allow(Step::Count, !counts && !is_sealed);
         allow(Step::Move, newest > 0);
-        let binding = if self.has(Flaw::FreeOnOpen) { newest } else { state.counted };
+        let binding = if self.has(Flaw::FreeOnOpen) {
+            newest
+        } else {
+            state.counted
+        };
         for id in 0..binding as u8 {
-            allow(Step::Free(id), state.heads[binding].digest.iter().all(|it| it.0 != id));
+            allow(
+                Step::Free(id),
+                state.heads[binding].digest.iter().all(|it| it.0 != id),
+            );
         }
         (0..=newest).for_each(|head| allow(Step::Brief(head), true));
-        state.list.iter().for_each(|&it| allow(Step::Load(it), !state.freed.contains(&it.0)));
+        state
+            .list
+            .iter()
+            .for_each(|&it| allow(Step::Load(it), !state.freed.contains(&it.0)));
         allow(Step::Sweep, true);
         for head in state.counted..=newest {
             for length in state.saved_of(head)..=state.heads[head].entries.len() as u8 {
@@ -220,7 +251,9 @@ impl Model for Will {
             Step::RecordEnd((head, length)) => {
                 // It goes by the heads, and not by what the cleaner has made of them.
                 let earlier = (0..head).map(|it| (it, state.saved_of(it.into())));
-                let entries = earlier.chain([(head, length)]).flat_map(|it| state.entries(it));
+                let entries = earlier
+                    .chain([(head, length)])
+                    .flat_map(|it| state.entries(it));
                 state.end = Some(((head, length), entries.map(|it| it.0).max().unwrap_or(0)));
             }
         }
@@ -230,20 +263,30 @@ impl Model for Will {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(RIGHT, |model: &Will, state: &State| {
-                let last = state.end.and_then(|(_, last)| state.writes.iter().find(|it| it.0 == last));
+                let last = state
+                    .end
+                    .and_then(|(_, last)| state.writes.iter().find(|it| it.0 == last));
                 let truth = last.filter(|it| it.1).map(|it| it.0);
-                let mut answers = [true, false].into_iter().filter_map(|it| model.answer(state, it));
+                let mut answers = [true, false]
+                    .into_iter()
+                    .filter_map(|it| model.answer(state, it));
                 answers.all(|it| it == truth)
             }),
             Property::always(KEPT, |_: &Will, state: &State| {
                 state.end.is_none_or(|(head, _)| {
-                    let mut names = state.heads[usize::from(head.0)].digest.iter().chain([&head]);
+                    let mut names = state.heads[usize::from(head.0)]
+                        .digest
+                        .iter()
+                        .chain([&head]);
                     names.all(|it| !state.freed.contains(&it.0))
                 })
             }),
             Property::sometimes(FROM_END, |model: &Will, state: &State| {
                 model.answer(state, true).flatten().is_some_and(|seq| {
-                    state.loaded.iter().any(|&it| it.0 == SIDE && state.entries(it).contains(&(seq, true)))
+                    state
+                        .loaded
+                        .iter()
+                        .any(|&it| it.0 == SIDE && state.entries(it).contains(&(seq, true)))
                 })
             }),
         ]

@@ -153,7 +153,10 @@ fn heirs_line(status: &Status) -> Option<String> {
     let (slots, bytes) = status.warmth();
     let mut figures = status.nodes.iter().filter_map(|it| it.health.as_ref());
     figures.any(|it| it.slots_willed > 0).then(|| {
-        format!("{slots} of {SLOT_COUNT} slots are warm at their standing heirs, which takes {}", ByteSize(bytes))
+        format!(
+            "{slots} of {SLOT_COUNT} slots are warm at their standing heirs, which takes {}",
+            ByteSize(bytes)
+        )
     })
 }
 

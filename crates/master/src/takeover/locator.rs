@@ -112,7 +112,9 @@ impl Locator {
 
     /// Whether [`Self::merge`] has anything to do.
     pub fn is_merging(&self) -> bool {
-        !self.listed.is_empty() && self.probes.get() > self.came.1 / CELLS_PER_PROBE && self.table.has_room()
+        !self.listed.is_empty()
+            && self.probes.get() > self.came.1 / CELLS_PER_PROBE
+            && self.table.has_room()
     }
 
     /// Whether so many look-ups would end sooner if they waited for the merging. A probe costs as much

@@ -63,12 +63,17 @@ impl Takeovers {
             Mark::StartedFromEnd.hit();
             self.begin_warm(&News { manifest, ..news }, &warm, log, turn);
         }
-        for it in self.assignments.values_mut().flat_map(Takeover::sources_mut) {
+        for it in self
+            .assignments
+            .values_mut()
+            .flat_map(Takeover::sources_mut)
+        {
             if it.log == source && !is_unread(it) {
                 it.fence_at(fence_at);
             }
         }
-        (self.dead_logs.values_mut().filter(|it| it.log() == source)).for_each(|it| it.fence_at(fence_at));
+        (self.dead_logs.values_mut().filter(|it| it.log() == source))
+            .for_each(|it| it.fence_at(fence_at));
         self.note_fences(log);
         self.lookups.forget_unavailable();
         self.progress += 1;
@@ -78,9 +83,16 @@ impl Takeovers {
     fn warm_takeovers(&self, source: LogId) -> BTreeSet<Slot> {
         let is_warm = |it: &&Takeover| {
             let covers = |ward: &Ward| ward.covers(it.slots()) || Mutant::WarmForAnySlot.is_on();
-            it.sources().iter().any(|it| it.log == source && is_unread(it)) && self.wards.get(source).is_some_and(covers)
+            it.sources()
+                .iter()
+                .any(|it| it.log == source && is_unread(it))
+                && self.wards.get(source).is_some_and(covers)
         };
-        self.assignments.values().filter(is_warm).map(|it| it.slots().first).collect()
+        self.assignments
+            .values()
+            .filter(is_warm)
+            .map(|it| it.slots().first)
+            .collect()
     }
 
     fn take_whole(&mut self, news: &News, warm: &BTreeSet<Slot>, log: &mut Log, turn: &Turn) {
@@ -109,11 +121,24 @@ impl Takeovers {
 
     fn begin_warm(&mut self, news: &News, warm: &BTreeSet<Slot>, log: &mut Log, turn: &Turn) {
         let ward = self.wards.take(news.source).expect("it covers them");
-        self.begin(news, ward.into_warmth(), |it| warm.contains(&it.first), log, turn);
+        self.begin(
+            news,
+            ward.into_warmth(),
+            |it| warm.contains(&it.first),
+            log,
+            turn,
+        );
     }
 
     /// Has the chosen takeovers read the log together, unless they do so already.
-    fn begin(&mut self, news: &News, warmth: Warmth, is_chosen: impl Fn(SlotRange) -> bool, log: &mut Log, turn: &Turn) {
+    fn begin(
+        &mut self,
+        news: &News,
+        warmth: Warmth,
+        is_chosen: impl Fn(SlotRange) -> bool,
+        log: &mut Log,
+        turn: &Turn,
+    ) {
         let (source, manifest) = (news.source, news.manifest);
         self.last_ticket += 1;
         let (owner, number) = (self.owner, self.last_ticket);
@@ -121,12 +146,19 @@ impl Takeovers {
         let (mut slots, mut was_live) = (Vec::new(), false);
         // Slots that return to a woken master are in its memory already, up to some number.
         let (mut absent, mut in_memory) = (Vec::new(), Seq(u64::MAX));
-        let highest_seq = Some(manifest.highest_seq()).filter(|_| !Mutant::ReuseSequenceNumbers.is_on());
-        for takeover in self.assignments.values_mut().filter(|it| is_chosen(it.slots())) {
+        let highest_seq =
+            Some(manifest.highest_seq()).filter(|_| !Mutant::ReuseSequenceNumbers.is_on());
+        for takeover in self
+            .assignments
+            .values_mut()
+            .filter(|it| is_chosen(it.slots()))
+        {
             takeover.lose_shortcut(source);
             let range = takeover.slots();
             let is_kept = takeover.is_return() && takeover.sources()[0].log == source;
-            for it in (takeover.sources_mut().iter_mut()).filter(|it| it.log == source && is_unread(it)) {
+            for it in
+                (takeover.sources_mut().iter_mut()).filter(|it| it.log == source && is_unread(it))
+            {
                 was_live |= it.migration().is_some();
                 it.state = SourceState::Dead(ticket);
                 it.outrank(highest_seq.unwrap_or_default(), log);
@@ -142,7 +174,13 @@ impl Takeovers {
         if !slots.is_empty() {
             let total_bytes = self.expect(&absent, news.sizes, log);
             self.expect_head(manifest);
-            let mut dead_log = DeadLog::new((source, ticket), slots, (manifest, warmth), turn.now, self.timing);
+            let mut dead_log = DeadLog::new(
+                (source, ticket),
+                slots,
+                (manifest, warmth),
+                turn.now,
+                self.timing,
+            );
             dead_log.total_bytes = total_bytes;
             dead_log.skip_up_to(in_memory);
             dead_log.follow_manifest(manifest, news.checksum, turn.map);

@@ -109,7 +109,12 @@ impl Table {
 
     /// Takes in more of this segment's directory, until that has used up `cells_left`. Returns the segment's number
     /// once all is in. What was merged of any other unfinished directory is dropped.
-    pub fn merge(&mut self, segment: SegmentId, runs: &Runs, cells_left: &mut usize) -> Option<Number> {
+    pub fn merge(
+        &mut self,
+        segment: SegmentId,
+        runs: &Runs,
+        cells_left: &mut usize,
+    ) -> Option<Number> {
         if self.merging.as_ref().is_none_or(|it| it.segment != segment) {
             self.stop_merging();
             self.merging = Some(Merging {
@@ -168,7 +173,10 @@ impl Table {
     /// Look-ups go through the segments in the order of their positions.
     pub fn set_position(&mut self, number: Number, position: usize) {
         let state = &mut self.segments[number.index()].state;
-        assert!(matches!(state, State::At(_)), "only a whole directory is searched");
+        assert!(
+            matches!(state, State::At(_)),
+            "only a whole directory is searched"
+        );
         *state = State::At(position as u32);
     }
 
@@ -234,7 +242,8 @@ impl Table {
         last.peek()?;
         let earlier = &self.segments[number.index()].earlier;
         let start = earlier.partition_point(|it| it >> BLOCK_BITS < key.fingerprint());
-        let earlier = (earlier[start..].iter()).take_while(|&it| it >> BLOCK_BITS == key.fingerprint());
+        let earlier =
+            (earlier[start..].iter()).take_while(|&it| it >> BLOCK_BITS == key.fingerprint());
         let blocks = last.chain(earlier.map(|&it| block_of(it)));
         blocks.filter(|&block| block < before).max()
     }
@@ -248,7 +257,8 @@ impl Table {
         let (rest, rest_bits) = (key.fingerprint() >> depth, FINGERPRINT_BITS - depth);
         let is_hit = move |cell: &Cell| {
             let known = cell.bits >> BLOCK_BITS;
-            known % (1 << rest_bits) == rest && Window(known >> rest_bits).contains(key.bucket_bits())
+            known % (1 << rest_bits) == rest
+                && Window(known >> rest_bits).contains(key.bucket_bits())
         };
         (cells.len(), cells.iter().copied().filter(is_hit))
     }
@@ -425,7 +435,10 @@ pub mod tests {
         let (mut table, mut rng) = (Table::default(), fastrand::Rng::with_seed(1));
         let mut present = Vec::new();
         for position in 0..150 {
-            let (first, length) = (rng.usize(..50_000), [0, 1, 30, 300, 3000, 20_000][position % 6]);
+            let (first, length) = (
+                rng.usize(..50_000),
+                [0, 1, 30, 300, 3000, 20_000][position % 6],
+            );
             let keys = Vec::from_iter((0..length).map(|_| first + rng.usize(..length)));
             let runs = runs_of(keys.iter().copied());
             table.merge(SegmentId(u64::MAX), &runs_of(0..100), &mut 10);
@@ -459,7 +472,11 @@ pub mod tests {
             present.push((add(&mut table, position, &runs), runs));
             if position >= SEGMENTS {
                 table.remove(present.swap_remove(rng.usize(..SEGMENTS)).0);
-                assert!(table.bytes() < SEGMENTS * KEYS * 68 / 10, "{}", table.bytes());
+                assert!(
+                    table.bytes() < SEGMENTS * KEYS * 68 / 10,
+                    "{}",
+                    table.bytes()
+                );
             }
         }
         let (mut in_table, mut in_directories) = (0, 0);
@@ -467,20 +484,35 @@ pub mod tests {
             let (first, probes) = table.first(hash, 0..SEGMENTS * 2);
             assert!(probes <= 5);
             in_table += usize::from(first.is_some());
-            in_directories += present.iter().filter_map(|it| it.1.last_candidate(hash, u16::MAX)).count();
+            in_directories += present
+                .iter()
+                .filter_map(|it| it.1.last_candidate(hash, u16::MAX))
+                .count();
         }
-        println!("{} bytes, {in_table} against {in_directories} false hits", table.bytes());
-        assert!(in_table < in_directories * 2, "{in_table} against {in_directories}");
+        println!(
+            "{} bytes, {in_table} against {in_directories} false hits",
+            table.bytes()
+        );
+        assert!(
+            in_table < in_directories * 2,
+            "{in_table} against {in_directories}"
+        );
     }
 
     #[test]
     fn a_key_that_is_in_every_block_takes_one_cell_for_each_segment() {
         let (mut table, runs) = (Table::default(), runs_of((0..20).cycle().take(4000)));
         let numbers = Vec::from_iter((0..300).map(|it| add(&mut table, it, &runs)));
-        assert_eq!(table.slots.values().map(|it| it.cells).sum::<usize>(), 20 * 300);
+        assert_eq!(
+            table.slots.values().map(|it| it.cells).sum::<usize>(),
+            20 * 300
+        );
         let named = blocks(|before| table.last_candidate(numbers[7], hash_of(3), before));
         assert!(named.len() > 20);
-        assert_eq!(named, blocks(|before| runs.last_candidate(hash_of(3), before)));
+        assert_eq!(
+            named,
+            blocks(|before| runs.last_candidate(hash_of(3), before))
+        );
     }
 
     #[test]

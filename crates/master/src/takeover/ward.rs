@@ -11,7 +11,9 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::message::{ToBackup, ToMaster};
 use scatterback_protocol::segment::SegmentInfo;
-use scatterback_protocol::takeover::{DirectoryRuns, LocatedSegment, Manifest, Read, ReadPart, Ticket};
+use scatterback_protocol::takeover::{
+    DirectoryRuns, LocatedSegment, Manifest, Read, ReadPart, Ticket,
+};
 use scatterback_protocol::will::{Brief, BriefedSegment, ListSum};
 use scatterback_protocol::{Addr, COPIES, LogId, Retry, SegmentId, SlotRange, Time, Timing};
 use std::collections::{BTreeMap, VecDeque};
@@ -109,7 +111,8 @@ impl Ward {
 
     pub fn bytes(&self) -> usize {
         let come = self.come.iter().map(|it| it.1.bytes().len()).sum::<usize>();
-        let lists = self.segments.capacity() * size_of::<Segment>() + self.wanted.capacity() * size_of::<Want>();
+        let lists = self.segments.capacity() * size_of::<Segment>()
+            + self.wanted.capacity() * size_of::<Want>();
         self.table.bytes() + come + lists + self.backups.len() * 3 * size_of::<Addr>()
     }
 
@@ -136,7 +139,8 @@ impl Ward {
             return;
         }
         if self.slots != brief.slots {
-            self.table.retain_slots(|slot| brief.slots.iter().any(|it| it.contains(slot)));
+            self.table
+                .retain_slots(|slot| brief.slots.iter().any(|it| it.contains(slot)));
             self.slots = brief.slots;
         }
         if brief.number > self.brief + u64::from(brief.page.is_none()) {
@@ -152,7 +156,12 @@ impl Ward {
             let start = self.segments.partition_point(|it| it.info.id < page.first);
             let ids = self.segments[start..].iter().map(|it| it.info.id);
             let covered = ids.take_while(|&id| page.next.is_none_or(|next| id < next));
-            left.extend(covered.filter(|id| brief.segments.binary_search_by_key(id, |it| it.info.id).is_err()));
+            left.extend(covered.filter(|id| {
+                brief
+                    .segments
+                    .binary_search_by_key(id, |it| it.info.id)
+                    .is_err()
+            }));
         }
         self.remove(left);
         // By then the backups have closed an ended head, and made its directory.
@@ -170,16 +179,23 @@ impl Ward {
             self.note_unreadable(answer.segment, now, timing);
             return 0;
         };
-        let Some((_, index)) = self.take_asked(answer.segment).zip(self.index_of(answer.segment).ok()) else {
+        let Some((_, index)) = self
+            .take_asked(answer.segment)
+            .zip(self.index_of(answer.segment).ok())
+        else {
             return 0;
         };
         let author = answer.author.unwrap_or(self.log);
         let known = self.authors.iter().position(|&it| it == author);
         let segment = &mut self.segments[index];
-        (segment.author, segment.entry_bytes) = (known.unwrap_or(self.authors.len()) as u16, answer.entry_bytes);
+        (segment.author, segment.entry_bytes) = (
+            known.unwrap_or(self.authors.len()) as u16,
+            answer.entry_bytes,
+        );
         self.authors.extend(known.is_none().then_some(author));
         let length = segment.info.length as usize;
-        let whole = (runs.words() * size_of::<u32>() * length).checked_div(answer.entry_bytes as usize);
+        let whole =
+            (runs.words() * size_of::<u32>() * length).checked_div(answer.entry_bytes as usize);
         self.come.push_back((answer.segment, runs));
         whole.unwrap_or(length / 64)
     }
@@ -198,7 +214,10 @@ impl Ward {
                 && let Some(master) = turn.map.master_of(self.log)
             {
                 let (log, heir, first) = (self.log, self.ticket.owner, *first);
-                turn.out.send(master.profile.peer_addr, ToMaster::WantList { log, heir, first });
+                turn.out.send(
+                    master.profile.peer_addr,
+                    ToMaster::WantList { log, heir, first },
+                );
             }
             deadline = retry.due();
         }
@@ -216,7 +235,8 @@ impl Ward {
             self.ask_for(want, timing, turn);
         }
         let lacking = self.wanted.len() + self.asked.len() + self.come.len();
-        self.is_warm = self.unlisted.is_none() && lacking <= if self.is_warm { LACKING_MAX } else { 0 };
+        self.is_warm =
+            self.unlisted.is_none() && lacking <= if self.is_warm { LACKING_MAX } else { 0 };
         self.asked.iter().map(|it| it.due).fold(deadline, Time::min)
     }
 
@@ -245,18 +265,23 @@ impl Ward {
         let is_unheld = |it: &Segment| it.holders[0] == NOBODY;
         if end.rest != Some(self.sum) && !Mutant::HeirTrustsItsList.is_on()
             || self.segments.iter().any(is_unheld)
-            || end.segments.iter().any(|it| it.holders.is_empty() || self.index_of(it.info.id).is_ok())
+            || end
+                .segments
+                .iter()
+                .any(|it| it.holders.is_empty() || self.index_of(it.info.id).is_ok())
         {
             return None;
         }
         let (mut manifest, offset) = (end.clone(), end.backups.len() as u32);
         manifest.backups.extend(&self.backups);
         manifest.segments.retain(|it| it.info.length > 0);
-        manifest.segments.extend(self.segments.iter().map(|it| LocatedSegment {
-            info: it.info,
-            holders: it.holders().map(|it| offset + it as u32).collect(),
-            keeper: None,
-        }));
+        manifest
+            .segments
+            .extend(self.segments.iter().map(|it| LocatedSegment {
+                info: it.info,
+                holders: it.holders().map(|it| offset + it as u32).collect(),
+                keeper: None,
+            }));
         Some(manifest)
     }
 
@@ -287,8 +312,14 @@ impl Ward {
 
     fn list(&mut self, briefed: &BriefedSegment, due: Time) {
         let mut holders = [NOBODY; COPIES];
-        let indexes = briefed.holders.iter().filter_map(|&it| self.backup_index(it));
-        holders.iter_mut().zip(indexes).for_each(|(place, index)| *place = index);
+        let indexes = briefed
+            .holders
+            .iter()
+            .filter_map(|&it| self.backup_index(it));
+        holders
+            .iter_mut()
+            .zip(indexes)
+            .for_each(|(place, index)| *place = index);
         let (info, id) = (briefed.info, briefed.info.id);
         match self.index_of(id) {
             // A segment never changes once it is listed. If one did, the sums would differ.
@@ -304,7 +335,11 @@ impl Ward {
                 super::table::push_sparingly(&mut self.segments, segment);
                 self.segments[index..].rotate_right(1);
                 self.sum.add(&info);
-                self.want(Want { id, due, attempts: 0 });
+                self.want(Want {
+                    id,
+                    due,
+                    attempts: 0,
+                });
             }
         }
     }
@@ -327,7 +362,9 @@ impl Ward {
         };
         let segment = &self.segments[index];
         let holders = Vec::from_iter(segment.holders());
-        let Some(turn_of) = (want.id.0 as usize + want.attempts as usize).checked_rem(holders.len()) else {
+        let Some(turn_of) =
+            (want.id.0 as usize + want.attempts as usize).checked_rem(holders.len())
+        else {
             return self.want_again(want, turn.now, timing);
         };
         let read = Read {
@@ -336,8 +373,12 @@ impl Ward {
             segment: segment.info,
             part: ReadPart::Directory(self.slots.clone()),
         };
-        turn.out.send(self.backups[holders[turn_of]], ToBackup::Read(read));
-        let due = turn.now + timing.failure_timeout.max(timing.will_repeat().pause(want.attempts));
+        turn.out
+            .send(self.backups[holders[turn_of]], ToBackup::Read(read));
+        let due = turn.now
+            + timing
+                .failure_timeout
+                .max(timing.will_repeat().pause(want.attempts));
         self.asked.push(Want { due, ..want });
     }
 
@@ -363,7 +404,9 @@ impl Ward {
     }
 
     fn backup_index(&mut self, addr: Addr) -> Option<u16> {
-        let next = u16::try_from(self.backups.len()).ok().filter(|&it| it != NOBODY)?;
+        let next = u16::try_from(self.backups.len())
+            .ok()
+            .filter(|&it| it != NOBODY)?;
         let index = *self.backup_indexes.entry(addr).or_insert(next);
         self.backups.extend((index == next).then_some(addr));
         Some(index)
@@ -376,6 +419,9 @@ impl Ward {
 
 impl Segment {
     fn holders(&self) -> impl Iterator<Item = usize> {
-        self.holders.into_iter().filter(|&it| it != NOBODY).map(usize::from)
+        self.holders
+            .into_iter()
+            .filter(|&it| it != NOBODY)
+            .map(usize::from)
     }
 }

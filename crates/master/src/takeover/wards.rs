@@ -53,7 +53,10 @@ struct Entry {
 impl Wards {
     pub fn new(owner: LogId, margin_bytes: usize, timing: Timing) -> Wards {
         Wards {
-            last_ticket: Ticket { owner, number: FIRST_TICKET },
+            last_ticket: Ticket {
+                owner,
+                number: FIRST_TICKET,
+            },
             timing,
             all: BTreeMap::new(),
             bytes: 0,
@@ -71,7 +74,11 @@ impl Wards {
 
     /// How many slots it is the standing heir of, and how many of those are warm.
     pub fn slots(&self) -> (usize, usize) {
-        let slots = self.all.values().flat_map(|it| &it.slots).map(|it| it.count());
+        let slots = self
+            .all
+            .values()
+            .flat_map(|it| &it.slots)
+            .map(|it| it.count());
         (slots.sum(), self.wards().map(Ward::warm_slots).sum())
     }
 
@@ -93,7 +100,9 @@ impl Wards {
         });
         (entry.slots, entry.briefed_at) = (brief.slots.clone(), turn.now);
         // The directories that it has lack the new slots.
-        entry.ward.take_if(|ward| !brief.slots.iter().all(|&it| ward.covers(it)));
+        entry
+            .ward
+            .take_if(|ward| !brief.slots.iter().all(|&it| ward.covers(it)));
         let needed = self.margin_bytes * 2 + entry.dropped_bytes * 2;
         if entry.ward.is_none() && log.has_room_beside_replays(needed) {
             self.last_ticket.number += 1;
@@ -110,7 +119,10 @@ impl Wards {
 
     pub fn take_directory(&mut self, answer: DirectoryRuns, now: Time) {
         let (ticket, timing) = (answer.ticket, self.timing);
-        if let Some(bytes) = self.ward_mut(ticket).map(|it| it.take_directory(answer, now, timing)) {
+        if let Some(bytes) = self
+            .ward_mut(ticket)
+            .map(|it| it.take_directory(answer, now, timing))
+        {
             let cost = Duration::from_secs_f64(bytes.max(READ_BYTES_MIN) as f64 / BYTES_PER_SECOND);
             // A timer is coarser than the pause that a small directory earns.
             let earliest = now.back_by(timing.lookup_hedge());
@@ -139,14 +151,19 @@ impl Wards {
 
     /// A dead log stays a ward while its slots have no owner, or while this master `awaits` its end.
     pub fn follow_map(&mut self, map: &ClusterMap, awaits: impl Fn(LogId) -> bool) {
-        let is_needed = |log| map.master_of(log).is_some() || awaits(log) || map.assignments().any(|it| it.log == log);
+        let is_needed = |log| {
+            map.master_of(log).is_some() || awaits(log) || map.assignments().any(|it| it.log == log)
+        };
         self.all.retain(|&log, _| is_needed(log));
         self.count_bytes();
     }
 
     /// Drops the largest ward if the log, which counts them as used, may need their memory. Returns whether it has.
     pub fn make_room(&mut self, log: &Log) -> bool {
-        if self.bytes == 0 || log.has_room_beside_replays(self.margin_bytes) || Mutant::WardsKeepTheirMemory.is_on() {
+        if self.bytes == 0
+            || log.has_room_beside_replays(self.margin_bytes)
+            || Mutant::WardsKeepTheirMemory.is_on()
+        {
             return false;
         }
         let bytes_of = |it: &Entry| it.ward.as_ref().map_or(0, Ward::bytes);
@@ -173,7 +190,11 @@ impl Wards {
             due = due.min(ward.ask(self.next_read, self.timing, turn));
         }
         self.count_bytes();
-        self.due = if self.all.is_empty() { Time::NEVER } else { due };
+        self.due = if self.all.is_empty() {
+            Time::NEVER
+        } else {
+            due
+        };
         self.due
     }
 
@@ -183,7 +204,10 @@ impl Wards {
             if self.untouched.0.is_empty() {
                 let backups = BTreeSet::from_iter(self.wards().flat_map(Ward::backups));
                 let up = turn.map.up().filter(|it| it.log != self.last_ticket.owner);
-                let up = Vec::from_iter(up.map(|it| it.profile.peer_addr).filter(|it| backups.contains(it)));
+                let up = Vec::from_iter(
+                    up.map(|it| it.profile.peer_addr)
+                        .filter(|it| backups.contains(it)),
+                );
                 let batches = up.len().div_ceil(TOUCHED_MAX).max(1);
                 self.untouched = (up, self.timing.connections_touched() / batches as u32);
             }

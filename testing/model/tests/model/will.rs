@@ -20,7 +20,10 @@ fn each_flaw_has_a_counterexample() {
         (Flaw::FreeOnOpen, KEPT),
     ] {
         let checker = Will { flaw: Some(flaw) }.checker();
-        let search = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+        let search = checker
+            .finish_when(HasDiscoveries::AnyFailures)
+            .spawn_bfs()
+            .join();
         let steps = search.assert_any_discovery(property).into_actions();
         println!("{flaw:?}: {steps:?}");
     }
