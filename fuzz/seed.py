@@ -92,6 +92,6 @@ for target, seeds in SEEDS.items():
         (folder / f"seed-{number}").write_bytes(seed)
 
 # The words that the parsers look for. libFuzzer splices them into the inputs.
-sources = "\n".join(lines("crates/commands/src/**/*.rs") + lines("crates/lua/src/**/*.rs"))
+sources = "\n".join(line for it in ["spec", "datatypes", "commands", "lua"] for line in lines(f"crates/{it}/src/**/*.rs"))
 words = set(re.findall(r'"([A-Za-z_.-]{2,20})"', sources)) | set(COMMAND_NAMES + NUMBERS)
 (ROOT / "fuzz/corpus/words.dict").write_text("".join(f'"{word}"\n' for word in sorted(words)))

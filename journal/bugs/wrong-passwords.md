@@ -4,7 +4,7 @@
 
 **Who found it.** The manual admitted it. One connection to a node of ef12d6f9 tried 55,209 passwords in 2 s, and the log had no line. It now tries 18.
 
-**Fix.** [`Guesses`](../../crates/commands/src/guesses.rs) counts and logs them by address. After ten, each login from there waits 250 ms for its answer, right or wrong, at nodes and at the web page. A proxy logs its client's address, and its clients wait at the node.
+**Fix.** [`Guesses`](../../crates/spec/src/guesses.rs) counts and logs them by address. After ten, each login from there waits 250 ms for its answer, right or wrong, at nodes and at the web page. A proxy logs its client's address, and its clients wait at the node.
 A held login whose client has hung up is refused, or all writes would wait behind it.
 
 | design | verdict |

@@ -7,28 +7,29 @@
 //!
 //! The close of a proxy's client does not show here. So its waiter gets an offer in place of an element.
 
-use crate::arguments::{Args, Keyword, parse_integer};
-use crate::claims::{Claims, Owed, removal_by};
-use crate::families::streams::deliveries;
+use crate::arguments::{Args, Keyword};
+use crate::claims::{Claims, removal_by};
 use crate::host::{Access, Host};
 use crate::jobs::{self, Task};
-use crate::offers::{Door, Offers, Stock};
-use crate::outcome::{Blocked, Outcome, Stop, error};
+use crate::offers::{Door, Offers};
+use crate::outcome::{Blocked, Outcome, Stop};
 use crate::receipts::RequestId;
 use crate::request::{Call, Request, late};
-use crate::score::parse_double;
 use crate::session::Session;
-use crate::table::Command;
 use crate::view::LOOKUP_WORK;
+pub use scatterback_datatypes::blocking::Attempt;
+use scatterback_datatypes::blocking::{Owed, Stock};
+use scatterback_datatypes::streams::deliveries;
 use scatterback_keyspace::collection::{Collection, Type};
-use scatterback_keyspace::stream::{self, StreamId};
+use scatterback_keyspace::stream::{self};
 use scatterback_log::{Kind, Log, Write};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::stamp::{GRACE, door_of};
 use scatterback_protocol::time::earlier;
 use scatterback_protocol::{AssignmentId, Seq, Slot, Time};
-use scatterback_resp::shape::{Keys, hexadecimal_seconds, stream_option};
+use scatterback_resp::shape::{Keys, stream_option};
+use scatterback_spec::Command;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -40,20 +41,6 @@ const SLOT_CHECK_PERIOD: Duration = Duration::from_millis(20);
 const TIMEOUT_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 /// What a key that is waited for takes beyond its three copies. Most of it is its line of clients.
 const KEY_OVERHEAD_BYTES: usize = 512;
-
-/// What a command needs to know of its own waiting. The default is for a transaction or a script,
-/// in which nothing blocks.
-#[derive(Clone, Copy, Default)]
-pub struct Attempt<'a> {
-    may_block: bool,
-    ends_with_error: bool,
-    /// All that it could take is set aside for others.
-    pub finds_nothing: bool,
-    /// It has blocked before.
-    pub is_resumed: bool,
-    /// What it noted when it first blocked.
-    pub last_ids: &'a [StreamId],
-}
 
 /// What a connection's front request is blocked for.
 pub struct Wait {
@@ -352,84 +339,6 @@ fn enrol<'a>(request: &mut Request<'a>, args: Args<'a>, slot: Option<Slot>) {
 pub fn interrupt(session: &mut Session, with_error: bool) {
     if let Some(wait) = &mut session.wait {
         (wait.until, wait.ends_with_error) = (Time(0), with_error);
-    }
-}
-
-/// For a command that has found nothing in its keys. It blocks if it may, and otherwise answers
-/// nil.
-pub fn block(
-    call: &mut Call,
-    keys: &[&[u8]],
-    timeout: Option<Duration>,
-    last_ids: Vec<StreamId>,
-) -> Outcome {
-    if call.attempt.ends_with_error {
-        return Err(error("UNBLOCKED client unblocked via CLIENT UNBLOCK"));
-    }
-    if !call.attempt.may_block {
-        call.reply.null_array();
-        return Ok(());
-    }
-    call.keys
-        .charge(keys.iter().map(|key| LOOKUP_WORK + 16 * key.len()).sum())?;
-    Err(Stop::Blocked(Box::new(Blocked {
-        keys: keys.iter().map(|key| key.to_vec()).collect(),
-        timeout,
-        last_ids,
-    })))
-}
-
-/// Opens a key that a command would wait for. Once it waits, it goes on waiting while the key has a
-/// value of another type.
-pub fn open<'a, 'log>(
-    call: &mut Call<'a, 'log>,
-    key: &'a [u8],
-    of: Type,
-) -> Outcome<Collection<'a, 'log>> {
-    match Collection::open(&mut call.keys, key, of) {
-        Err(Stop::Error(_)) if call.attempt.is_resumed => Ok(Collection::blank(key, of, None)),
-        Ok(_) if call.attempt.finds_nothing => Ok(Collection::blank(key, of, None)),
-        outcome => outcome,
-    }
-}
-
-/// None means for ever.
-pub fn timeout_in_seconds(call: &mut Call, text: &[u8]) -> Outcome<Option<Duration>> {
-    let seconds = parse_double(&mut call.keys, text)?.or_else(|| hexadecimal_seconds(text));
-    let seconds = seconds.ok_or(error("ERR timeout is not a float or out of range"))?;
-    timeout(call, (seconds * 1000.0).ceil() as i64)
-}
-
-pub fn timeout_in_ms(call: &Call, text: &[u8]) -> Outcome<Option<Duration>> {
-    let ms = parse_integer(text).ok_or(error("ERR timeout is not an integer or out of range"))?;
-    timeout(call, ms)
-}
-
-fn timeout(call: &Call, ms: i64) -> Outcome<Option<Duration>> {
-    match ms {
-        ..0 => Err(error("ERR timeout is negative")),
-        0 => Ok(None),
-        _ if ms.checked_add_unsigned(call.keys.rough_ms()).is_none() => {
-            Err(error("ERR timeout is out of range"))
-        }
-        _ => Ok(Some(Duration::from_millis(ms as u64))),
-    }
-}
-
-impl Attempt<'_> {
-    pub(crate) fn with_ids(self, last_ids: &[StreamId]) -> Attempt<'_> {
-        Attempt {
-            may_block: self.may_block,
-            ends_with_error: self.ends_with_error,
-            finds_nothing: self.finds_nothing,
-            is_resumed: self.is_resumed,
-            last_ids,
-        }
-    }
-
-    /// Whether the command is in a transaction or a script.
-    pub fn is_nested(self) -> bool {
-        !self.may_block && !self.is_resumed
     }
 }
 

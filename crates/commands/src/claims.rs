@@ -8,15 +8,16 @@
 //! A dead proxy is as silent as a paused one, so no claim holds for ever.
 
 use crate::arguments::{Args, Keyword};
-use crate::table::Command;
 use crate::written::{Written, hash};
+use scatterback_datatypes::blocking::Owed;
 use scatterback_keyspace::collection::Type;
-use scatterback_keyspace::stream::{self, StreamId};
+use scatterback_keyspace::stream::{self};
 use scatterback_log::{Log, Write};
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::trade::Removal;
 use scatterback_protocol::{Slot, Time};
+use scatterback_spec::Command;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -28,17 +29,6 @@ const ROUTINE_WAIT: Duration = Duration::from_secs(1);
 const BYTES_MAX: usize = 32 << 20;
 /// What a claim takes beyond its key.
 const OVERHEAD_BYTES: usize = 512;
-
-/// What a claim is for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Owed {
-    /// Whatever may come, for a client that waits for several slots.
-    Any,
-    /// An element of a list or a sorted set that has been offered.
-    Element,
-    /// The entries of a stream after this id. So many had been added before them.
-    Entries(StreamId, u64),
-}
 
 /// What is known of a request that would remove elements.
 pub struct Remover<'a> {

@@ -1,9 +1,8 @@
-//! Every command of the Redis Cluster protocol, and the running of one request.
+//! The running of one request, and the commands that concern the node or the connection.
 //!
-//! The `port` crate cuts a client's bytes into requests, and the `table` names the function that runs
-//! each. Those functions, in `families`, know nothing of leases, recovery or replication. They see keys only through a
-//! `View`, which notes what they read and collects what they write, and `Request::on_slot` applies
-//! the rules to that:
+//! The `port` crate cuts a client's bytes into requests, and `handlers` has the function that runs each. Those
+//! of the `datatypes` crate see keys only through a `View`, which notes what they read and collects what they write,
+//! and `Request::on_slot` applies the rules to that:
 //!
 //! - A request has no effect, or is appended as one record. Once appended it gets its result or a
 //!   closed connection, never a reply that denies its effect (rule: appended-is-never-refused).
@@ -23,25 +22,22 @@
 //! | `trades` | requests on the keys of several slots |
 //! | `lookahead` | dry runs of queued requests, to fetch their keys early in a recovery |
 //! | `blocking`, `offers`, `claims` | requests that wait for a key to be written, and keeping its elements for them |
-//! | `table`, `families` | the commands |
+//! | `handlers`, `families` | the commands |
 //! | `receipts`, `sweeper` | data that takes hidden entries, and cleaning those up |
 //! | `walks` | keeping moves from cutting scans and flushes short |
 //! | `next_map`, `failovers` | pushing the map to proxies, and news of a death to stock clients |
 //! | `script_cache`, `stats` | compiled scripts, and the counters of `INFO` |
-//! | `watches`, `users`, `guesses` | what `WATCH` and `AUTH` check |
-//! | `arguments`, `decimal`, `score` | Redis's numbers |
+//! | `watches` | what `WATCH` checks |
 //! | `sizes` | the sizes and rates of settings |
 
 pub mod announcing;
-pub mod arguments;
 pub mod blocking;
 mod claims;
 pub mod commit;
-mod decimal;
 mod departed;
 mod failovers;
 pub mod families;
-pub mod guesses;
+mod handlers;
 mod host;
 pub mod jobs;
 pub mod lookahead;
@@ -50,7 +46,6 @@ pub mod next_map;
 mod offers;
 mod receipts;
 pub mod request;
-pub mod score;
 mod script_cache;
 pub mod session;
 pub mod shared;
@@ -58,10 +53,8 @@ pub mod sizes;
 pub mod snapshots;
 mod stats;
 pub mod sweeper;
-mod table;
 mod timer;
 pub mod trades;
-mod users;
 pub mod waits;
 mod walks;
 mod watches;
@@ -69,19 +62,12 @@ mod written;
 
 use scatterback_keyspace::{outcome, view};
 use scatterback_pubsub as pubsub;
-use scatterback_resp::{parser, reply};
+use scatterback_resp::{glob, parser, reply};
 
-pub use families::channels::{HAS_MESSAGES, NO_KEYSPACE_EVENTS, asks_for_keyspace_events};
-pub use families::dump::{has_too_many_fields, to_rdb};
-pub use families::scans::FLUSH_LEFT_KEYS;
-pub use families::server::REDIS_VERSION;
-pub use families::transactions::{END_OF_BATCH, not_in_transaction};
 pub use host::{Access, Conditions, Host, Writes};
-pub use receipts::GIVEN_UP as SETTLED_UNRUN;
-pub use scatterback_keyspace::glob;
+pub use scatterback_datatypes::arguments;
 pub use scatterback_protocol::trade::UNREPEATABLE;
+pub use scatterback_spec::{Command, PasswordHash, Role, User, guesses};
 pub use scatterback_workers::Lendable;
 pub use shared::Config;
-pub use table::{Command, Keys, reference};
 pub use timer::TimeLimit;
-pub use users::{PasswordHash, Role, User, role_of};

@@ -19,10 +19,10 @@ use crate::reply::Reply;
 use crate::request::{Request, Standing, Tally};
 use crate::session::Session;
 use crate::sweeper::Context;
-use crate::table::Command;
-use crate::users::Role;
 use scatterback_protocol::takeover::{Fetch, FetchId};
 use scatterback_protocol::{Slot, Time, checksum};
+use scatterback_spec::Command;
+use scatterback_spec::Role;
 use std::collections::{BTreeSet, VecDeque};
 
 /// About a millisecond of dry runs. They go on in a later turn.

@@ -7,8 +7,9 @@
 //! An offer that is not taken up within [`GRACE`] *lapses*, and its proxy counts as silent until it is heard again.
 //! A silent proxy's offers keep elements only from its own waiters, or one element would wake them all.
 
-use crate::claims::{Owed, TERM};
+use crate::claims::TERM;
 use crate::written::hash;
+use scatterback_datatypes::blocking::Stock;
 use scatterback_protocol::Time;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::stamp::GRACE;
@@ -16,15 +17,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Stands for a proxy.
 pub type Door = u32;
-
-/// What a blocking command would find in one of its keys.
-pub struct Stock<'a> {
-    pub key: &'a [u8],
-    /// Each group of a stream has its own entries to give.
-    pub group: Option<&'a [u8]>,
-    pub count: u64,
-    pub owed: Owed,
-}
 
 #[derive(Default)]
 pub struct Offers {

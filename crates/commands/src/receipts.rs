@@ -24,6 +24,7 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::losses::Losses;
 use scatterback_protocol::pubsub::MADE_UP_NAME;
 use scatterback_protocol::{Slot, Time};
+use scatterback_spec::SETTLED_UNRUN;
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 
@@ -33,8 +34,6 @@ const REPLIES_MAX: usize = 512;
 /// The most that the encoding adds to a list of replies, and to each of them.
 const OVERHEAD_BYTES: usize = 42;
 const REPLY_OVERHEAD_BYTES: usize = 14;
-/// The saved reply of a request that was settled before it had run.
-pub const GIVEN_UP: &[u8] = b"-ERR this request was given up before it had run\r\n";
 /// A request that runs this long after it was first sent has that time noted in its receipt.
 const LATE_MS: u64 = 10_000;
 /// No reply begins with this. In a receipt, it is followed by the number of the reply's parts.
@@ -125,7 +124,7 @@ pub fn run_once<'a, 'log>(
         let needed = call.publications.first().map(|it| Slot::of(it.channel()));
         if id.is_settling {
             call.reply.rewind(0);
-            answer_settling(call, GIVEN_UP);
+            answer_settling(call, SETTLED_UNRUN);
         }
         return needed.map_or(Ok(()), |slot| Err(Stop::Held(slot, Cause::NoSlot)));
     }
@@ -192,8 +191,8 @@ pub fn run_once<'a, 'log>(
         ));
     }
     let reply = if id.is_settling {
-        answer_settling(call, GIVEN_UP);
-        GIVEN_UP
+        answer_settling(call, SETTLED_UNRUN);
+        SETTLED_UNRUN
     } else {
         body(call)?;
         // A client that has named its own request may ask twice, and must get the counts that the receipt has.
@@ -202,19 +201,19 @@ pub fn run_once<'a, 'log>(
         }
         match with_messages(call, &receipts)? {
             Some(held) => held,
-            None => call.reply.written(),
+            None => call.data.reply.written(),
         }
     };
     receipts.replies.insert(place, (id.seq, reply));
-    let date_ms = calendar.date_ms(call.keys.rough_ms());
+    let date_ms = calendar.date_ms(call.data.keys.rough_ms());
     if date_ms > id.sent_ms.saturating_add(LATE_MS) {
         receipts.ran_late_ms = date_ms;
     }
     receipts.last_sent_ms = receipts.last_sent_ms.max(id.sent_ms);
     receipts.acked = receipts.acked.max(id.acked);
-    receipts.trim(call.keys.value_bytes_max());
-    receipts.drop_acknowledged(&mut call.keys, id.client);
-    let encoded = call.keys.keep(&receipts.encode()?);
+    receipts.trim(call.data.keys.value_bytes_max());
+    receipts.drop_acknowledged(&mut call.data.keys, id.client);
+    let encoded = call.data.keys.keep(&receipts.encode()?);
     call.keys.put(key, Kind::Receipts, None, encoded);
     Ok(())
 }
@@ -264,9 +263,9 @@ fn with_messages<'a>(call: &mut Call<'a, '_>, earlier: &Receipts) -> Outcome<Opt
         &[WITH_MESSAGES][..],
         &length,
         &messages,
-        call.reply.written(),
+        call.data.reply.written(),
     ];
-    Ok(Some(call.keys.join(&parts)))
+    Ok(Some(call.data.keys.join(&parts)))
 }
 
 /// The messages, and the rest.
@@ -333,7 +332,7 @@ fn part_key<'a>(keys: &mut View<'a, '_>, client: &[u8], seq: u64, number: u8) ->
 /// An array of the request's saved reply, or an empty one if it has not run and never will. No
 /// refusal can pass for either.
 fn answer_settling(call: &mut Call, saved: &[u8]) {
-    if saved == GIVEN_UP {
+    if saved == SETTLED_UNRUN {
         call.reply.array(0);
     } else {
         call.reply.array(1);

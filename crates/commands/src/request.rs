@@ -6,6 +6,7 @@ use crate::claims::{Remover, is_removed_from, removal_by};
 use crate::departed::Wanted;
 use crate::failovers;
 use crate::families::{auth, channels, transactions};
+use crate::handlers::Run;
 use crate::host::{Access, Host, Writes};
 use crate::jobs::{self, Jobs, Reach, Task};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused, too_large};
@@ -17,18 +18,20 @@ use crate::session::Session;
 use crate::session::refusals::Refusals;
 use crate::shared::Shared;
 use crate::stats::Stats;
-use crate::table::{Command, Run};
 use crate::trades::Trades;
-use crate::users::Role;
 use crate::view::{Effects, FRESH_BYTE_WORK, STEP_WORK, View};
 pub use crate::written::admission::late;
-use crate::written::{Named, Timed, admission, dating, effect};
+use crate::written::{Timed, admission, dating, effect};
 use bumpalo::Bump;
+use scatterback_datatypes as datatypes;
 use scatterback_log::{AppendError, Kind, Log, Rank, Write};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::stamp;
 use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, SlotRange, Time};
+use scatterback_spec::Command;
+use scatterback_spec::Role;
+use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 const TIME_UNKNOWN: &str =
@@ -108,12 +111,9 @@ pub struct Tally {
     pub may_have_published: bool,
 }
 
-/// All that a command on keys is given. Most need only the first three fields.
+/// What the commands on data are given, and what scripts, messages and `ONCE` need besides.
 pub struct Call<'a: 'log, 'log> {
-    pub args: Args<'a>,
-    pub keys: View<'a, 'log>,
-    pub reply: &'log mut Reply,
-    pub attempt: Attempt<'a>,
+    pub data: datatypes::Call<'a, 'log>,
     /// None if the request has named no key. The view must then not be used.
     pub slot: Option<Slot>,
     /// Its slot, if it has one, is that of the first key that a script of it has touched.
@@ -121,14 +121,8 @@ pub struct Call<'a: 'log, 'log> {
     /// For the next script's random numbers, if every attempt must draw the same ones.
     pub script_seed: Option<u64>,
     pub role: Role,
-    /// Only under `ONCE`, when its reply will be kept as a receipt.
-    pub first_sent_ms: Option<u64>,
     /// Its `ONCE` says `SETTLE`, so it runs only to find its slot.
     pub is_settling: bool,
-    /// Its client has sent `CLIENT NO-HOLD ON`, as the proxy and the Rust client do.
-    pub is_no_hold: bool,
-    /// A script is running this command.
-    pub is_scripted: bool,
     /// These go out if the request takes effect, once that is saved.
     pub publications: Vec<Publication>,
     /// It was answered from its receipt.
@@ -148,12 +142,11 @@ pub struct Call<'a: 'log, 'log> {
     /// For `ONCE`.
     pub(crate) ledger: &'log mut Ledger,
     pub(crate) receipts_kept: Duration,
-    pub(crate) named: &'log mut Named,
 }
 
 impl<'a> Request<'a> {
     pub fn run(&mut self) -> Outcome {
-        let command = Command::find(self.args).map_err(|error| self.reject(error))?;
+        let command = Command::find(self.args).map_err(|error| self.reject(error.into()))?;
         self.tally.command = Some(command);
         if self.session.role != Some(Role::Admin) {
             auth::permit(self, command)?;
@@ -181,11 +174,11 @@ impl<'a> Request<'a> {
     }
 
     fn dispatch(&mut self, command: &'static Command) -> Outcome {
-        match command.run {
+        match Run::of(command) {
             Run::Control(run) => run(self),
             _ if self.session.transaction.is_some() => transactions::queue(self, command),
             Run::Server(run) => run(self),
-            Run::Keys(_) => {
+            Run::Data(_) | Run::Node(_) => {
                 let (args, slot) = (self.args, command.slot(self.args)?);
                 if command.may_block(args) {
                     return blocking::run(self, command, args, slot, None);
@@ -247,7 +240,7 @@ impl<'a> Request<'a> {
         });
         let (first_sent_ms, is_repeated) = (call.first_sent_ms, call.is_repeated);
         let has_used_time = call.keys.has_used_time();
-        let (mut effects, publications) = (call.keys.into_effects(), call.publications);
+        let (mut effects, publications) = (call.data.keys.into_effects(), call.publications);
         self.tally.work += effects.work;
         self.tally.has_used_time |= has_used_time;
         if has_used_time && !self.host.knows_time() {
@@ -348,10 +341,16 @@ impl<'a> Request<'a> {
             keys.hints = self.arena.alloc_slice_copy(&self.shared.hints);
         }
         Call {
-            args: self.args,
-            keys,
-            reply: self.reply,
-            attempt: Attempt::default(),
+            data: datatypes::Call {
+                args: self.args,
+                keys,
+                reply: self.reply,
+                attempt: Attempt::default(),
+                named: &mut self.shared.written.named,
+                first_sent_ms: None,
+                is_no_hold: self.session.no_hold,
+                is_scripted: false,
+            },
             pubsub: Reach::Here(&mut self.shared.pubsub),
             scripts: Reach::Here(&mut self.shared.scripts),
             sandbox: &mut self.shared.sandbox,
@@ -359,15 +358,11 @@ impl<'a> Request<'a> {
             stats: &mut self.shared.stats,
             ledger: &mut self.shared.ledger,
             receipts_kept: self.shared.config.receipts_kept,
-            named: &mut self.shared.written.named,
             slot,
             names_no_key: slot.is_none() || self.tally.found_slot.is_some(),
             script_seed: None,
             role: self.session.role.unwrap_or(Role::ReadOnly),
-            first_sent_ms: None,
             is_settling: false,
-            is_no_hold: self.session.no_hold,
-            is_scripted: false,
             publications: Vec::new(),
             is_repeated: false,
             is_map_behind,
@@ -458,7 +453,7 @@ impl<'a> Request<'a> {
         let mut call = self.call(slot, final_above);
         call.keys.is_of_saved = true;
         let outcome = call.run(command, args);
-        let effects = call.keys.into_effects();
+        let effects = call.data.keys.into_effects();
         self.tally.work += effects.work;
         // It writes if it finds a key expired, and that may be shown only once it is saved.
         if outcome.is_ok() && effects.writes.is_empty() && !self.reply.overflowed() {
@@ -672,19 +667,37 @@ impl<'a> Request<'a> {
     }
 }
 
+impl<'a, 'log> Deref for Call<'a, 'log> {
+    type Target = datatypes::Call<'a, 'log>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.data
+    }
+}
+
+impl DerefMut for Call<'_, '_> {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.data
+    }
+}
+
 impl<'a> Call<'a, '_> {
     /// Runs one command, whose own error is a reply like any other. So a command must not write
     /// before it has checked all that can fail.
     pub fn run(&mut self, command: &Command, args: Args<'a>) -> Outcome {
-        let Run::Keys(run) = command.run else {
-            unreachable!("only a command on keys is given a view")
-        };
         self.keys.charge(STEP_WORK)?;
         self.args = args;
         let is_write = command.writes && self.role != Role::ReadOnly;
         let before = self.reply.written().len();
         let puts = self.keys.puts();
-        let has_failed = match run(self) {
+        let outcome = match Run::of(command) {
+            Run::Data(run) => run(&mut self.data),
+            Run::Node(run) => run(self),
+            Run::Server(_) | Run::Control(_) => {
+                unreachable!("only a command on keys is given a view")
+            }
+        };
+        let has_failed = match outcome {
             Err(Stop::Error(text)) => {
                 self.reply.rewind(before);
                 self.reply.error(&text);
@@ -699,11 +712,11 @@ impl<'a> Call<'a, '_> {
         }
         if is_write {
             effect::note(
-                self.named,
+                self.data.named,
                 (command, args),
                 (has_put, has_failed),
-                &self.reply.written()[before..],
-                &self.keys,
+                &self.data.reply.written()[before..],
+                &self.data.keys,
             );
         }
         if is_write

@@ -11,13 +11,13 @@ use crate::families::transactions::Transaction;
 use crate::jobs::{Reruns, Ticket};
 use crate::pubsub::{Publisher, Subscribed};
 use crate::shared::{Config, Shared};
-use crate::table::Command;
-use crate::users::Role;
 use crate::watches::Watched;
 use freshness::Freshness;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::trade::TradeId;
 use scatterback_protocol::{Addr, Time};
+use scatterback_spec::Command;
+use scatterback_spec::Role;
 use std::sync::Arc;
 
 #[derive(Default)]

@@ -1,7 +1,7 @@
 //! The counters that `INFO` shows, and `CONFIG RESETSTAT` clears.
 
-use crate::table::Command;
 use scatterback_protocol::LogId;
+use scatterback_spec::Command;
 use std::collections::BTreeMap;
 
 /// Scripts can make up codes of their own without end.

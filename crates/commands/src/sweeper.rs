@@ -202,8 +202,9 @@ impl FieldSweeper {
                     let mut cost = 0;
                     // Several long fields may be too much for one request.
                     let has_swept = [false, true].into_iter().any(|is_wary| {
-                        let sweep =
-                            |call: &mut Call| Hash::sweep(&mut call.keys, call.args[0], is_wary);
+                        let sweep = |call: &mut Call| {
+                            Hash::sweep(&mut call.data.keys, call.data.args[0], is_wary)
+                        };
                         run(context, slot, &key, &mut cost, sweep).is_some()
                     });
                     // One hash that always fails must not keep the sweeper from the others.
@@ -264,7 +265,7 @@ impl ReceiptSweeper {
             let is_open = context.host.access(cursor.slot) == Access::Open;
             for key in keys.into_iter().filter(|_| is_open) {
                 run(context, cursor.slot, &key, &mut work, |call| {
-                    let (keys, key) = (&mut call.keys, call.args[0]);
+                    let (keys, key) = (&mut call.data.keys, call.data.args[0]);
                     match keys.get(key)? {
                         Some(value) if value.kind == Kind::Receipts => {
                             receipts::sweep(keys, key, value.bytes, kept_ms)

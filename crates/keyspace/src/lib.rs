@@ -19,7 +19,6 @@
 //! | `read_ahead` | overlapping the cache misses of pipelined requests |
 //! | `contents` | reading and writing a whole value of any type |
 //! | `captured` | the same from a copy of a slot's entries, away from the log |
-//! | `glob` | the patterns that match keys and channels |
 //! | `borrowed` | the copies on which a request across slots runs |
 //! | `plan` | the order of writes that are too many for one record |
 //! | `ties` | which keys were written together |
@@ -33,7 +32,6 @@ pub mod captured;
 pub mod check;
 pub mod collection;
 pub mod contents;
-pub mod glob;
 mod item;
 pub mod loan;
 mod order;

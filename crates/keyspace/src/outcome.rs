@@ -2,6 +2,7 @@
 
 use crate::stream::StreamId;
 use scatterback_protocol::Slot;
+use scatterback_resp::errors::{self, Mistake};
 use std::borrow::Cow;
 use std::time::Duration;
 
@@ -76,16 +77,14 @@ pub enum Cause {
 }
 
 /// An option is unknown, or is not allowed with another.
-pub const SYNTAX: Stop = error("ERR syntax error");
+pub const SYNTAX: Stop = error(errors::SYNTAX);
 /// An argument or a stored value should have been a 64-bit integer.
-pub const NOT_AN_INTEGER: Stop = error("ERR value is not an integer or out of range");
+pub const NOT_AN_INTEGER: Stop = error(errors::NOT_AN_INTEGER);
 /// An argument or a stored value should have been a decimal number.
 pub const NOT_A_FLOAT: Stop = error("ERR value is not a valid float");
 /// The key has another type than the command works on.
 pub const WRONG_TYPE: Stop =
     error("WRONGTYPE Operation against a key holding the wrong kind of value");
-/// The keys of one request are in several slots.
-pub const CROSS_SLOT: Stop = error("CROSSSLOT Keys in request don't hash to the same slot");
 /// The node has no lease, or has not joined.
 pub const NO_MAP: Stop = refused("TRYAGAIN this node has no current map of the cluster");
 /// The request is beyond a limit on work or size. Most then run again as a job.
@@ -128,6 +127,12 @@ impl Stop {
     }
 }
 
+impl From<Mistake> for Stop {
+    fn from(text: Mistake) -> Stop {
+        Stop::Error(text)
+    }
+}
+
 /// Makes a [`Stop::Error`]. The text begins with the error's code, and has no leading `-`.
 pub const fn error(text: &'static str) -> Stop {
     Stop::Error(Cow::Borrowed(text))
@@ -155,9 +160,7 @@ pub fn too_large(value_bytes_max: usize) -> Stop {
 
 /// The error for too few or too many arguments, in Redis's words.
 pub fn wrong_arity(command: &str) -> Stop {
-    error_from(format!(
-        "ERR wrong number of arguments for '{command}' command"
-    ))
+    errors::wrong_arity(command).into()
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use bumpalo::collections::Vec as ArenaVec;
 use scatterback_commands::arguments::Args;
 use scatterback_commands::arguments::Keyword;
 use scatterback_commands::families::once::PREFIX_ARGS;
-use scatterback_commands::score;
+use scatterback_datatypes::score;
 use scatterback_keyspace::read_ahead::Wanted;
 use scatterback_protocol::Time;
 use scatterback_protocol::door::READ_ON_BYTES;

@@ -5,10 +5,10 @@
 //! start and a fate are only counted, and the clock is read once for all of them, at the turn's
 //! end.
 
-use scatterback_commands::{Command, Keys};
 use scatterback_probes::Stopwatch;
 use scatterback_protocol::latency::Histogram;
 use scatterback_protocol::{Seq, Time};
+use scatterback_spec::{Command, Keys};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 

@@ -11,8 +11,8 @@
 
 use crate::ending::Ending;
 use scatterback_client::Error;
-use scatterback_commands::Command as Entry;
 use scatterback_runtime::lobby::Lobby;
+use scatterback_spec::Command as Entry;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::net::IpAddr;

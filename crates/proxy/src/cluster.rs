@@ -16,10 +16,10 @@ use scatterback_client::Login;
 use scatterback_client::routing::{
     Departures, Follower, Home, OVERDUE, SILENCE_MAX, Senders, Stream, Ticket, survey_seeds,
 };
-use scatterback_commands::guesses::Guesses;
 use scatterback_protocol::Time;
 use scatterback_resp::slot::{Slot, SlotRange};
 use scatterback_runtime::Live;
+use scatterback_spec::guesses::Guesses;
 use std::cell::{Cell, RefCell};
 use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;

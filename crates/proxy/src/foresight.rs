@@ -3,11 +3,11 @@
 use crate::clients::Charge;
 use crate::machine::Keys;
 use crate::pipeline::Pipeline;
-use scatterback_commands::Command as Entry;
 use scatterback_resp::parser::{Parsed, Parser};
 use scatterback_resp::shape::ONCE_PREFIX_ARGS;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
+use scatterback_spec::Command as Entry;
 use smallvec::SmallVec;
 use std::rc::Rc;
 use tokio::task::yield_now;
@@ -37,7 +37,7 @@ pub fn changes_of(entry: &Entry, args: Args, note: &mut dyn FnMut(Change)) {
     match name.as_str() {
         "once" => {
             let wrapped = &args[ONCE_PREFIX_ARGS..];
-            if let Ok(entry) = Entry::find_or_explain(wrapped)
+            if let Ok(entry) = Entry::find(wrapped)
                 && !wrapped[0].eq_ignore_ascii_case(b"once")
             {
                 changes_of(entry, wrapped, note);
@@ -94,7 +94,7 @@ impl Foresight {
         let Some(name) = args.first().map(|it| Keyword::new(it)) else {
             return true;
         };
-        if let (true, Ok(entry)) = (self.may_write, Entry::find_or_explain(&args)) {
+        if let (true, Ok(entry)) = (self.may_write, Entry::find(&args)) {
             changes_of(entry, &args, &mut |(slot, keys)| {
                 pipeline.foresee(self.request, slot, &keys)
             });

@@ -25,12 +25,12 @@ use crate::{Proxy, any_node};
 use futures_util::FutureExt;
 use futures_util::future::FusedFuture;
 use scatterback_client::{Command, Error};
-use scatterback_commands::{Command as Entry, Role, not_in_transaction};
 use scatterback_protocol::stamp::GRACE;
 use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
+use scatterback_spec::{Command as Entry, Role, not_in_transaction};
 use smallvec::SmallVec;
 use std::pin::pin;
 use std::rc::Rc;
@@ -369,7 +369,7 @@ impl Session {
 
     /// The nodes check the role again, for all that reaches them.
     fn admit(&mut self, args: Args) -> Result<&'static Entry, Error> {
-        let entry = Entry::find_or_explain(args).map_err(|text| {
+        let entry = Entry::find(args).map_err(|text| {
             // A web page can make a browser post to this port. What follows must not be run.
             if matches!(Keyword::new(args[0]).as_str(), "post" | "host:") {
                 self.client.ending.set();

@@ -7,11 +7,11 @@ use super::publication::{Publication, channel_id};
 use super::roll_call::RollCall;
 use super::subscriptions::MATCHING_WORK_MAX;
 use bytes::Bytes;
-use scatterback_keyspace::glob::Budget;
 use scatterback_probes::Mutant;
 use scatterback_protocol::map::Assignment;
 use scatterback_protocol::pubsub::{ChannelId, Demand, Topic};
 use scatterback_protocol::{AssignmentId, LogId, NodeId, Slot, SlotRange, Time};
+use scatterback_resp::glob::Budget;
 use std::collections::{BTreeMap, VecDeque};
 
 /// Beyond so many entries, or bytes of patterns, announcements are dropped.

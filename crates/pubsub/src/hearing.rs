@@ -264,7 +264,7 @@ impl PubSub {
                 if work < MATCHING_WORK_MAX {
                     work += (subscriptions.count_some(&publication, &mut None, &mut count)).1;
                 } else {
-                    let scope = super::Scope::of(&publication);
+                    let scope = publication.scope();
                     subscriptions.count(scope, publication.channel(), &mut count);
                 }
                 room = room.saturating_sub(1 + count.shared.len());

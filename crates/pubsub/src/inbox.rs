@@ -4,7 +4,7 @@ use super::order::Deliveries;
 use super::peers::{Members, Peers};
 use super::publication::{Publication, Stamp};
 use super::roll_call::RollCall;
-use super::subscriptions::{Addressing, Delivery, Missed, Scope, Subscriptions};
+use super::subscriptions::{Addressing, Delivery, Missed, Subscriptions};
 use bytes::Bytes;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::pubsub::Demand;
@@ -81,7 +81,7 @@ impl Inbox {
     /// pattern may have missed it.
     pub fn miss(&mut self, publication: &Publication) {
         let channel = Bytes::copy_from_slice(publication.channel());
-        self.missed.names.insert((Scope::of(publication), channel));
+        self.missed.names.insert((publication.scope(), channel));
         self.missed.has_all_patterns |= !publication.is_sharded();
         self.missed.has_all |= publication.is_for_everybody();
     }

@@ -98,7 +98,7 @@ impl PubSub {
 
     /// Has the cluster told of a subscription that is about to be made. None if this node has too many.
     pub fn prepare(&mut self, scope: Scope, name: &[u8]) -> Option<Known> {
-        self.announcer.announce(scope.topic(name))
+        self.announcer.announce(subscriptions::topic(scope, name))
     }
 
     /// Returns whether the cluster knows of it. If not, the name's subscribers are closed when it does.
@@ -109,7 +109,7 @@ impl PubSub {
         scope: Scope,
         name: &[u8],
     ) -> bool {
-        let topic = scope.topic(name);
+        let topic = subscriptions::topic(scope, name);
         let is_known = self.announcer.announce(topic.clone()) > Some(Known::NotYet);
         if !is_known {
             self.announcer.doubt(topic.clone());
@@ -127,7 +127,8 @@ impl PubSub {
         name: &[u8],
     ) {
         if self.subscriptions.remove(subscribed, client, scope, name) {
-            self.announcer.release(&scope.topic(name), scope, name);
+            self.announcer
+                .release(&subscriptions::topic(scope, name), scope, name);
         }
     }
 

@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use scatterback_protocol::pubsub::{ChannelId, Count};
-use scatterback_protocol::{ClusterId, LogId, NodeId, Slot, Time};
+use scatterback_protocol::{ClusterId, Slot, Time};
+pub use scatterback_spec::messages::Stamp;
+use scatterback_spec::messages::{STAMP_BYTES, Scope};
 use siphasher::sip::SipHasher13;
 use std::collections::BTreeSet;
 
@@ -16,7 +18,6 @@ const HAS_ORIGIN: u8 = 2;
 const NOTICE: u8 = 4;
 /// A notice for all channels.
 const FOR_EVERYBODY: u8 = 8;
-const STAMP_BYTES: usize = 20;
 /// What a message takes in the queues, beyond its frame.
 const OVERHEAD_BYTES: usize = 128;
 
@@ -33,16 +34,6 @@ pub struct Publication {
     pub awaited_until: Option<Time>,
     /// Only until it goes out, and if no script has seen its count.
     pub tally: Option<Box<Tally>>,
-}
-
-/// Names a message on every node that delivers it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Stamp {
-    /// Where it was published.
-    pub node: NodeId,
-    pub incarnation: LogId,
-    /// It rises with each message of that incarnation.
-    pub number: u64,
 }
 
 /// The reply to a `PUBLISH`, which other nodes' subscribers may be added to before it is sent.
@@ -74,6 +65,13 @@ impl Publication {
             stamp: None,
             awaited_until: None,
             tally: None,
+        }
+    }
+
+    pub(super) fn scope(&self) -> Scope {
+        match self.is_sharded() {
+            true => Scope::Shard,
+            false => Scope::Channel,
         }
     }
 
@@ -162,28 +160,6 @@ impl Publication {
 
     pub fn footprint(&self) -> usize {
         self.frame.len() + OVERHEAD_BYTES
-    }
-}
-
-impl Stamp {
-    /// Big-endian, so that one node's stamps can be compared as bytes. A cluster that is made anew
-    /// numbers its nodes and logs from the start, so the cluster's id is part of the node's name.
-    pub fn to_bytes(self, cluster: ClusterId) -> [u8; STAMP_BYTES] {
-        let mut bytes = [0; STAMP_BYTES];
-        bytes[..4].copy_from_slice(&(self.node.0 ^ cluster.0 as u32).to_be_bytes());
-        bytes[4..12].copy_from_slice(&self.incarnation.0.to_be_bytes());
-        bytes[12..].copy_from_slice(&self.number.to_be_bytes());
-        bytes
-    }
-
-    /// The node's name keeps the cluster's id.
-    pub fn from_bytes(bytes: &[u8; STAMP_BYTES]) -> Stamp {
-        let number = |bytes: &[u8]| bytes.iter().fold(0, |sum, &it| sum << 8 | u64::from(it));
-        Stamp {
-            node: NodeId(number(&bytes[..4]) as u32),
-            incarnation: LogId(number(&bytes[4..12])),
-            number: number(&bytes[12..]),
-        }
     }
 }
 

@@ -2,12 +2,13 @@
 
 use super::publication::{Publication, channel_id};
 use bytes::Bytes;
-use scatterback_keyspace::glob::Budget;
 use scatterback_keyspace::view::STEP_WORK;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::pubsub::{Count, Topic};
 use scatterback_protocol::{ClusterId, Slot};
+use scatterback_resp::glob::Budget;
 use scatterback_resp::reply::Reply;
+pub use scatterback_spec::messages::Scope;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
@@ -16,14 +17,6 @@ use std::ops::Bound;
 const OVERHEAD_BYTES: usize = 256;
 /// For the matching that is done in one go: a few milliseconds.
 pub const MATCHING_WORK_MAX: usize = 8 << 20;
-
-/// The three kinds of subscription, whose names are apart from each other's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Scope {
-    Channel,
-    Pattern,
-    Shard,
-}
 
 #[derive(Default)]
 pub struct Subscriptions {
@@ -89,44 +82,6 @@ pub struct Delivery {
     publication: Publication,
 }
 
-impl Scope {
-    pub const ALL: [Scope; 3] = [Scope::Channel, Scope::Pattern, Scope::Shard];
-
-    /// What the names of its commands and messages begin with.
-    pub fn prefix(self) -> &'static str {
-        ["", "p", "s"][self as usize]
-    }
-
-    /// Its name in `CLIENT SHARE`.
-    pub fn word(self) -> &'static str {
-        ["channel", "pattern", "shard"][self as usize]
-    }
-
-    /// Tells a proxy that one of its subscriptions has missed a message.
-    /// With the message's origin, it can see whether it has had that from elsewhere.
-    pub fn write_miss(self, name: &[u8], origin: Option<&[u8]>, reply: &mut Reply) {
-        reply.push(2 + usize::from(origin.is_some()));
-        reply.bulk([self.prefix(), "missed"].concat());
-        reply.bulk(name);
-        origin.into_iter().for_each(|it| reply.bulk(it));
-    }
-
-    pub(super) fn of(publication: &Publication) -> Scope {
-        match publication.is_sharded() {
-            true => Scope::Shard,
-            false => Scope::Channel,
-        }
-    }
-
-    /// What other nodes need to know of such a subscription.
-    pub(super) fn topic(self, name: &[u8]) -> Topic {
-        match self {
-            Scope::Channel | Scope::Shard => Topic::Channel(channel_id(name)),
-            Scope::Pattern => Topic::Pattern(Bytes::copy_from_slice(name)),
-        }
-    }
-}
-
 impl Subscribers {
     fn all(&self) -> impl Iterator<Item = ClientId> {
         self.direct.iter().chain(self.shares.keys()).copied()
@@ -142,6 +97,14 @@ impl Subscribers {
         (count.shared).extend(self.shares.values().map(|it| (it.id, it.clients)));
         let first = self.shares.values().filter(|it| it.is_first);
         self.direct.len() as u64 + first.map(|it| u64::from(it.clients)).sum::<u64>()
+    }
+}
+
+/// What other nodes need to know of such a subscription.
+pub(super) fn topic(scope: Scope, name: &[u8]) -> Topic {
+    match scope {
+        Scope::Channel | Scope::Shard => Topic::Channel(channel_id(name)),
+        Scope::Pattern => Topic::Pattern(Bytes::copy_from_slice(name)),
     }
 }
 
@@ -203,7 +166,7 @@ impl Subscriptions {
         after: &mut Option<Bytes>,
         all: &mut Count,
     ) -> (u64, usize) {
-        let (channel, scope) = (publication.channel(), Scope::of(publication));
+        let (channel, scope) = (publication.channel(), publication.scope());
         let (mut count, start) = match after.take() {
             None => (self.count(scope, channel, all), Bound::Unbounded),
             Some(pattern) => (0, Bound::Excluded(pattern)),
@@ -236,7 +199,7 @@ impl Subscriptions {
         missed: &mut Missed,
     ) -> Option<Addressing> {
         let publication = &addressing.publication;
-        let (channel, scope) = (publication.channel(), Scope::of(publication));
+        let (channel, scope) = (publication.channel(), publication.scope());
         let mut deliver = |scope, name: &Bytes, subscribers: &Subscribers| {
             deliveries.extend(subscribers.all().map(|client| Delivery {
                 client,

@@ -4,9 +4,9 @@ use super::transactions;
 use crate::guesses::{Attempt, Guesser, LoginWait, NOT_CHECKED};
 use crate::outcome::{Cause, Outcome, SYNTAX, Stop, error, error_from, refused};
 use crate::request::Request;
-use crate::table::Command;
-use crate::users;
 use scatterback_protocol::Slot;
+use scatterback_spec::Command;
+use scatterback_spec::role_of;
 
 /// Until it has authenticated, a connection is closed for a larger request, or for more requests
 /// than this. So an unauthenticated client can make a node hold next to nothing.
@@ -42,7 +42,7 @@ pub fn log_in(request: &mut Request, name: &[u8], password: &[u8]) -> Outcome {
         ip: session.origin.addr.map(|it| it.ip()),
         is_logged_in: session.role.is_some(),
     };
-    let role = users::role_of(users, name, password);
+    let role = role_of(users, name, password);
     if guesses.are_many_from(guesser, now) && session.login_wait != LoginWait::Over {
         request.session.login_wait = role.map_or(LoginWait::Wrong, |_| LoginWait::Right);
         return Err(Stop::Held(Slot::default(), Cause::Guessing));

@@ -1,13 +1,13 @@
 //! `CAPTURE`, with which `scatterback snapshot` reads a slot as it was at one instant, and what has changed since.
 //! Its key only names the slot.
 
-use super::scans::Scan;
 use crate::arguments::Keyword;
 use crate::host::Access;
 use crate::outcome::{Outcome, SYNTAX, error, refused};
 use crate::request::Request;
 use crate::trades::trade_of_verdict;
 use crate::view::LOOKUP_WORK;
+use scatterback_datatypes::scan::Scan;
 use scatterback_protocol::message::encode;
 use scatterback_protocol::trail::{Changes, CopiedAt, Still};
 use scatterback_protocol::{AssignmentId, LogId, Seq, Slot, SlotRange};

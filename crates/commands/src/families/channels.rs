@@ -1,44 +1,26 @@
 //! The commands of publish and subscribe. How messages travel is in `pubsub`.
 
-use super::server::help;
 use super::session;
+use crate::arguments::help;
 use crate::arguments::{Args, Keyword, integer};
 use crate::glob::Budget;
 use crate::outcome::{Cause, Outcome, SYNTAX, Stop, TOO_MUCH, error_from, refused, wrong_arity};
 use crate::pubsub::{Known, Publication, Scope, Share, Tally};
 use crate::request::{Call, Request};
 use crate::session::Subscribing;
-use crate::table::{Command, common_slot};
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, STEP_WORK};
 use scatterback_protocol::pubsub::Count;
 use scatterback_protocol::{FeatureLevel, Slot};
+use scatterback_spec::{
+    CHANNEL_BYTES_MAX, HAS_MESSAGES, NAME_TOO_LONG, NO_KEYSPACE_EVENTS, asks_for_keyspace_events,
+};
+use scatterback_spec::{Command, common_slot};
 
-/// Those of `PUBSUB`.
-pub const SUBCOMMANDS: &[(&str, i8)] = &[
-    ("channels", -2),
-    ("help", 2),
-    ("numpat", 2),
-    ("numsub", -2),
-    ("patterns", 2),
-    ("shardchannels", -2),
-    ("shardnumsub", -2),
-    ("shardshares", -2),
-    ("shares", -2),
-    ("withhold", -2),
-];
-
-pub const CHANNEL_BYTES_MAX: usize = 4096;
 /// Of one connection's subscriptions, which one request can end: about 50,000.
 const SUBSCRIBED_BYTES_MAX: usize = 16 << 20;
 const NAMES_PER_REQUEST_MAX: usize = 10_000;
 
-/// The error for a subscription that [`asks_for_keyspace_events`].
-pub const NO_KEYSPACE_EVENTS: &str =
-    "ERR keyspace notifications are not supported, so this subscription would get no events";
-/// The refusal of a transaction that has published before its `PUBSUB WITHHOLD NONE`.
-pub const HAS_MESSAGES: &str = "ERR the transaction would publish, and has had no effect";
 pub(crate) const NO_ROOM: Stop = refused("TRYAGAIN too many messages are waiting to be delivered");
-pub const NAME_TOO_LONG: &str = "ERR a channel or pattern may have 4096 bytes";
 const TOO_MANY: Stop = refused("ERR there are too many subscriptions");
 
 pub fn publish(call: &mut Call) -> Outcome {
@@ -108,8 +90,8 @@ pub fn pubsub(call: &mut Call) -> Outcome {
                     let is_match = budget.matches(pattern, name).ok_or(TOO_MUCH)?;
                     names.extend(is_match.then_some(name));
                 }
-                call.reply.bulks(&names);
-                Ok(())
+                call.data.reply.bulks(&names);
+                Outcome::Ok(())
             })??;
             call.keys.charge(budget.spent())?;
         }
@@ -133,35 +115,22 @@ pub fn pubsub(call: &mut Call) -> Outcome {
                 call.reply.array(1 + 2 * all.shared.len());
                 call.reply.integer(all.direct);
                 for (id, clients) in all.shared {
-                    call.reply.integer(id as i64);
-                    call.reply.integer(clients);
+                    call.data.reply.integer(id as i64);
+                    call.data.reply.integer(clients);
                 }
             }
         }
         ("patterns", []) if scope == Scope::Channel => call.pubsub.with(|it| {
             let patterns = it.subscriptions().names_in_use(Scope::Pattern);
-            call.reply.bulks(&Vec::from_iter(patterns))
+            call.data.reply.bulks(&Vec::from_iter(patterns))
         })?,
-        ("numpat", []) if scope == Scope::Channel => call.reply.integer(
+        ("numpat", []) if scope == Scope::Channel => call.data.reply.integer(
             call.pubsub
                 .with(|it| it.subscriptions().names(Scope::Pattern).len())?,
         ),
-        _ => return help(call.args, call.reply),
+        _ => return help(call.args, call.data.reply),
     }
     Ok(())
-}
-
-/// Whether one of these channels or patterns is meant for keyspace events, which its subscriber would
-/// await in vain. A pattern that is as good for other channels, such as `*`, is not.
-pub fn asks_for_keyspace_events(names: Args, are_patterns: bool) -> bool {
-    names.iter().any(|name| {
-        let is_wildcard = |byte: &u8| are_patterns && b"*?[".contains(byte);
-        let fixed = name.split(is_wildcard).next().unwrap_or_default();
-        let is_cut_short = fixed.len() < name.len() && fixed.starts_with(b"__key");
-        [b"__keyspace@", b"__keyevent@"]
-            .iter()
-            .any(|prefix| fixed.starts_with(*prefix) || is_cut_short && prefix.starts_with(fixed))
-    })
 }
 
 /// Takes back the messages of the transaction so far, and returns the commands that would publish

@@ -1,27 +1,25 @@
 //! `CLIENT`.
 
-use super::server::help;
 use super::session::checked_name;
+use crate::arguments::help;
 use crate::arguments::{Args, Keyword, excerpt, integer, parse_integer};
 use crate::blocking::Proxied;
-use crate::claims::Owed;
 use crate::outcome::{NO_MAP, Outcome, SYNTAX, error, error_from, refused};
 use crate::pubsub::Scope;
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::session::Session;
-use crate::table::Command;
-use crate::users::Role;
 use crate::view::LOOKUP_WORK;
+use scatterback_datatypes::blocking::Owed;
 use scatterback_protocol::stamp::STAMP_VERSION;
 use scatterback_protocol::{Addr, LogId, Time};
+use scatterback_spec::Command;
+use scatterback_spec::Role;
+use scatterback_spec::VOUCHED_MAX;
 use std::collections::BTreeSet;
 
 /// For `CLIENT CLUSTER`.
 const ADDRESSES_MAX: usize = 16_384;
-
-/// One `CLIENT VOUCH` names at most so many waiters, and one `CLIENT CLAIM` so many keys.
-pub const VOUCHED_MAX: usize = 256;
 
 /// One `CLIENT LIST` shows, and one `CLIENT KILL` closes, at most so many connections.
 pub const SELECTED_MAX: usize = 10_000;

@@ -6,8 +6,8 @@
 //! node's, which holds requests.
 
 use super::scans;
-use super::server::help;
 use crate::arguments::Keyword;
+use crate::arguments::help;
 use crate::host::Host;
 use crate::next_map::next_map;
 use crate::outcome::{NO_MAP, Outcome};

@@ -1,12 +1,12 @@
 //! `INFO`. Its lines have Redis's names, so that monitoring tools can read them.
 
-use super::server::REDIS_VERSION;
 use crate::arguments::Keyword;
 use crate::outcome::Outcome;
 use crate::pubsub::Scope;
 use crate::request::Request;
 use bytesize::ByteSize;
 use scatterback_protocol::Build;
+use scatterback_spec::REDIS_VERSION;
 use std::fmt::Write;
 
 type Lines = Vec<(String, String)>;

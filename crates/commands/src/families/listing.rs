@@ -4,11 +4,12 @@
 //! instant at which its walk ends.
 
 use super::cluster::my_slots;
-use super::scans::{self, SCAN_OUTRUN, Scan};
+use super::scans::{self, SCAN_OUTRUN};
 use crate::outcome::{Outcome, Stop, TOO_MUCH, error, refused};
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::view::{FRESH_BYTE_WORK, REQUEST_WORK_MAX, STEP_WORK};
+use scatterback_datatypes::scan::Scan;
 use scatterback_protocol::Slot;
 use std::collections::{BTreeMap, VecDeque};
 

@@ -1,37 +1,18 @@
-//! The commands themselves. Replies and errors are Valkey's, down to the order of the checks.
+//! The commands that need more than their keys. Replies and errors are Valkey's, down to the order of the checks.
 
-pub(crate) mod algebra;
 pub mod auth;
-pub(crate) mod bits;
 pub(crate) mod capture;
 pub mod channels;
 pub mod client;
 pub(crate) mod cluster;
-pub(crate) mod collections;
-pub(crate) mod dump;
-pub(crate) mod expiry;
-pub(crate) mod field_expiry;
 pub mod functions;
-pub(crate) mod geo;
-pub(crate) mod hashes;
-pub(crate) mod hyperloglog;
 pub(crate) mod info;
-pub(crate) mod keys;
-pub(crate) mod lcs;
 pub(crate) mod listing;
-pub(crate) mod lists;
 pub mod once;
-pub(crate) mod parts;
-pub(crate) mod ranges;
 pub(crate) mod scans;
 pub(crate) mod scars;
 pub(crate) mod scripts;
 pub(crate) mod server;
 pub(crate) mod session;
-pub(crate) mod sets;
 pub mod slowlog;
-pub(crate) mod sort;
-pub(crate) mod sorted_sets;
-pub(crate) mod streams;
-pub(crate) mod strings;
 pub mod transactions;

@@ -7,9 +7,9 @@ use crate::jobs::{self, Task};
 use crate::outcome::{Outcome, Stop, refused};
 use crate::receipts::RequestId;
 use crate::request::Request;
-use crate::table::Command;
 use crate::written::admission;
 use scatterback_protocol::stamp::Stamp;
+use scatterback_spec::Command;
 
 /// How many arguments come before the wrapped command.
 pub const PREFIX_ARGS: usize = scatterback_resp::shape::ONCE_PREFIX_ARGS;

@@ -1,12 +1,13 @@
 //! `IFTORN` and `SCARS`, with which `scatterback torn` and `restore --torn` deal with the keys that an accepted
 //! loss has left refused (rule: scars-refuse-what-is-lost).
 
-use super::scans::Scan;
 use crate::arguments::Keyword;
 use crate::commit::takes_writes;
 use crate::outcome::{Cause, Outcome, SYNTAX, Stop, refused};
-use crate::request::{Call, Request};
+use crate::request::Request;
 use crate::view::{LOOKUP_WORK, check_work};
+use scatterback_datatypes::Call;
+use scatterback_datatypes::scan::Scan;
 use scatterback_keyspace::check::Checked;
 use scatterback_keyspace::scars::{Ending, Fate, Remedy, is_refused, is_suspect};
 use scatterback_log::{Gap, Log, Write};

@@ -4,28 +4,19 @@
 //! that is not back yet, a limit, or a refusal. The view is then dropped, so the script has had no
 //! effect, and a held one is run again from its start.
 
-use super::server::help;
+use crate::arguments::help;
 use crate::arguments::{Args, Keyword, integer};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error, refused};
 use crate::request::Call;
 use crate::script_cache::{Origin, ScriptCache};
-use crate::table::Command;
-use crate::trades::check_name;
-use crate::users::Role;
 use crate::view::STEP_WORK;
 use crate::written::effect;
+use scatterback_datatypes::check_name;
 use scatterback_lua::{Answer, Invocation, Script, Server};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::trade::{OTHER_SLOT, UNREPEATABLE};
-
-pub const SUBCOMMANDS: &[(&str, i8)] = &[
-    ("exists", -3),
-    ("flush", -2),
-    ("help", 2),
-    ("kill", 2),
-    ("load", 3),
-    ("show", 3),
-];
+use scatterback_spec::Command;
+use scatterback_spec::Role;
 
 const NO_SCRIPT: &str = "NOSCRIPT No matching script.";
 
@@ -100,20 +91,25 @@ pub fn fcall_ro(call: &mut Call) -> Outcome {
 
 pub fn script(call: &mut Call) -> Outcome {
     let cache = &mut call.scripts;
-    match (Keyword::new(call.args[1]).as_str(), &call.args[2..]) {
-        ("load", [source]) => call.reply.bulk(
-            ScriptCache::add(cache, source, Origin::Loaded, &mut call.keys)?
+    match (
+        Keyword::new(call.data.args[1]).as_str(),
+        &call.data.args[2..],
+    ) {
+        ("load", [source]) => call.data.reply.bulk(
+            ScriptCache::add(cache, source, Origin::Loaded, &mut call.data.keys)?
                 .0
                 .0,
         ),
         ("exists", digests @ [_, ..]) => {
-            call.keys.charge(digests.len() * STEP_WORK)?;
-            call.reply.array(digests.len());
+            call.data.keys.charge(digests.len() * STEP_WORK)?;
+            call.data.reply.array(digests.len());
             for digest in digests {
-                call.reply.flag(cache.with(|it| it.get(digest))?.is_some());
+                call.data
+                    .reply
+                    .flag(cache.with(|it| it.get(digest))?.is_some());
             }
         }
-        ("show", [digest]) => call.reply.bulk(
+        ("show", [digest]) => call.data.reply.bulk(
             &cache
                 .with(|it| it.get(digest))?
                 .ok_or(error(NO_SCRIPT))?
@@ -148,9 +144,9 @@ fn run_text(call: &mut Call, may_write: bool) -> Outcome {
     let lists = split_arguments(call.args)?;
     let (_, compiled) = ScriptCache::add(
         &mut call.scripts,
-        call.args[1],
+        call.data.args[1],
         Origin::Evaluated,
-        &mut call.keys,
+        &mut call.data.keys,
     )?;
     run(
         call,
@@ -165,7 +161,7 @@ fn run_cached(call: &mut Call, may_write: bool) -> Outcome {
     if call.args[1].len() == 40 {
         split_arguments(call.args)?;
     }
-    match call.scripts.with(|it| it.get(call.args[1]))? {
+    match call.scripts.with(|it| it.get(call.data.args[1]))? {
         Some(it) => run(
             call,
             (&it.script, None),
@@ -188,7 +184,7 @@ fn run_function(call: &mut Call, may_write: bool) -> Outcome {
         }));
     }
     let name = call.args[1];
-    let (library, writes) = ScriptCache::function(&mut call.scripts, name, &mut call.keys)?;
+    let (library, writes) = ScriptCache::function(&mut call.scripts, name, &mut call.data.keys)?;
     integer(call.args[2]).map_err(|_| error("ERR Bad number of keys provided"))?;
     let lists = split_arguments(call.args)?;
     if writes && !may_write {
@@ -357,7 +353,7 @@ impl Gateway<'_, '_, '_> {
         }
         self.call
             .stats
-            .count(command, 0, &self.call.reply.written()[self.replied..]);
+            .count(command, 0, &self.call.data.reply.written()[self.replied..]);
         Ok(())
     }
 }

@@ -1,16 +1,15 @@
 //! Commands about the node.
 
-use crate::arguments::{Args, Keyword, excerpt, integer, unknown_subcommand};
+use crate::arguments::{Args, Keyword, excerpt, help, integer};
 use crate::glob;
 use crate::outcome::{Outcome, TOO_MUCH, error, error_from};
 use crate::reply::Reply;
-use crate::request::{Call, Request};
+use crate::request::Request;
 use crate::stats::Stats;
-use crate::table::{Command, Keys};
+use scatterback_datatypes::Call;
 use scatterback_keyspace::string;
+use scatterback_spec::{Command, Keys};
 
-/// Clients choose features by this. It is what Valkey says, too.
-pub const REDIS_VERSION: &str = "7.2.4";
 const PATTERN_BYTES_MAX: usize = 4096;
 
 /// A node in doubt gives its best guess, which helps an operator. But a script would act on that.
@@ -133,30 +132,6 @@ pub fn command(request: &mut Request) -> Outcome {
         ("getkeys", args @ [_, ..]) => reply.bulks(&keys_of(args)?),
         _ => return help(request.args, request.reply),
     }
-    Ok(())
-}
-
-/// For `HELP`, gives the command's usage with a line for each subcommand. Any other subcommand is unknown.
-pub fn help(args: Args, reply: &mut Reply) -> Outcome {
-    if !matches!(args, [_, word] if word.eq_ignore_ascii_case(b"help")) {
-        return Err(unknown_subcommand(args));
-    }
-    let (name, forms) = Command::find(args)?
-        .usage
-        .split_once(' ')
-        .unwrap_or_default();
-    let mut depth = 0;
-    let is_between_forms = |letter| {
-        depth += i32::from(matches!(letter, '[' | '<')) - i32::from(matches!(letter, ']' | '>'));
-        letter == '|' && depth == 0
-    };
-    let lines = Vec::from_iter(
-        forms
-            .split(is_between_forms)
-            .map(|it| format!("{name} {}", it.trim())),
-    );
-    reply.array(lines.len());
-    lines.iter().for_each(|line| reply.status(line));
     Ok(())
 }
 

@@ -1,14 +1,15 @@
 //! Commands about the connection.
 
-use super::server::REDIS_VERSION;
 use super::{auth, transactions};
 use crate::arguments::{Keyword, excerpt, integer, parse_integer};
 use crate::outcome::{Outcome, SYNTAX, error, error_from, wrong_arity};
 use crate::pubsub::Scope;
-use crate::request::{Call, Request};
+use crate::request::Request;
 use crate::session::Session;
 use crate::view::LOOKUP_WORK;
+use scatterback_datatypes::Call;
 use scatterback_protocol::COPIES;
+use scatterback_spec::REDIS_VERSION;
 
 const NAME_BYTES_MAX: usize = 256;
 

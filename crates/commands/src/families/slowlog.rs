@@ -6,14 +6,14 @@
 //! millisecond.
 
 use super::once::PREFIX_ARGS;
-use super::server::help;
+use crate::arguments::help;
 use crate::arguments::{Args, Keyword, integer};
 use crate::outcome::{Outcome, error};
 use crate::request::Request;
 use crate::session::Session;
-use crate::table::Command;
 use scatterback_probes::Stopwatch;
 use scatterback_protocol::{Clock, Time};
+use scatterback_spec::Command;
 use std::collections::VecDeque;
 
 /// As much as about 64 small requests.

@@ -10,18 +10,16 @@ use crate::receipts::{self, RequestId};
 use crate::request::{Call, Request};
 use crate::session::Session;
 use crate::shared::Shared;
-use crate::table::{Command, common_slot};
 use bumpalo::Bump;
 use scatterback_probes::Mark;
 use scatterback_protocol::Slot;
+use scatterback_spec::{Command, common_slot};
+use scatterback_spec::{END_OF_BATCH, not_in_transaction};
 use std::ops::Range;
 use std::sync::Arc;
 
 /// What queueing a command or an argument costs beyond its bytes.
 const OVERHEAD_BYTES: usize = 48;
-/// As the last command of a transaction, this says that the others need not survive a loss together
-/// (rule: no-torn-transactions). Nodes of every release accept it.
-pub const END_OF_BATCH: [&[u8]; 2] = [b"PING", b"batched-writes"];
 /// A proxy sends the writes of a batch one by one after any such error.
 const HIDES_FROM_WAITERS: Stop =
     refused("ERR a blocked client must be served between these writes");
@@ -95,7 +93,7 @@ pub fn watch(request: &mut Request) -> Outcome {
 
 /// By the time that it runs, the watches are checked and gone, so a command that does nothing stands in.
 pub(crate) fn queued_unwatch() -> Outcome<&'static Command> {
-    Command::find(&[b"readwrite"])
+    Ok(Command::find(&[b"readwrite"])?)
 }
 
 pub fn unwatch(request: &mut Request) -> Outcome {
@@ -113,13 +111,13 @@ pub fn queue(request: &mut Request, command: &'static Command) -> Outcome {
     if !command.fits_transaction() {
         return forbid_in_transaction(request);
     }
-    let queued =
-        command
-            .slot(request.args)
-            .and_then(|slot| match slot.map(|slot| request.admit(slot)) {
-                Some(Err(refusal @ Stop::Refused(_))) => Err(refusal),
-                _ => push(request, command, slot),
-            });
+    let queued = command
+        .slot(request.args)
+        .map_err(Stop::from)
+        .and_then(|slot| match slot.map(|slot| request.admit(slot)) {
+            Some(Err(refusal @ Stop::Refused(_))) => Err(refusal),
+            _ => push(request, command, slot),
+        });
     queued.inspect_err(|_| spoil(request.session))
 }
 
@@ -196,15 +194,6 @@ pub fn forbid_in_transaction(request: &mut Request) -> Outcome {
     }
     spoil(request.session);
     Err(error_from(not_in_transaction(request.args)))
-}
-
-/// The error for a command that `MULTI` does not take. As in Valkey, it names a subcommand too.
-pub fn not_in_transaction(args: Args) -> String {
-    let mut name = Keyword::new(args[0]).as_str().to_owned();
-    if let ("client" | "cluster" | "config" | "slowlog", Some(word)) = (&*name, args.get(1)) {
-        name = format!("{name}|{}", Keyword::new(word).as_str());
-    }
-    format!("ERR Command '{name}' not allowed inside a transaction")
 }
 
 impl Transaction {

@@ -9,14 +9,15 @@ use crate::reply::Reply;
 use crate::request::Call;
 use crate::script_cache::ScriptCache;
 use crate::stats::Stats;
-use crate::users::Role;
 use crate::view::{Summary, View};
 use crate::written::{Named, dating};
 use bumpalo::Bump;
+use scatterback_datatypes as datatypes;
 use scatterback_keyspace::loan::{CALLED_IN, Loan};
 use scatterback_keyspace::plan::{Plan, Sizes};
 use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::{FeatureLevel, Seq, Slot};
+use scatterback_spec::Role;
 use scatterback_workers::{self as workers, Borrower, Halt};
 use std::time::Duration;
 
@@ -129,18 +130,21 @@ impl Brief {
         let (mut stats, mut named) = (Stats::default(), Named::default());
         let (mut sandbox, mut ledger) = (None, Ledger::default());
         let mut call = Call {
-            args: &[],
-            keys,
-            reply: &mut reply,
-            attempt: Attempt::default(),
+            data: datatypes::Call {
+                args: &[],
+                keys,
+                reply: &mut reply,
+                attempt: Attempt::default(),
+                is_no_hold: setting.is_no_hold,
+                first_sent_ms: setting.first_sent_ms,
+                is_scripted: false,
+                named: &mut named,
+            },
             slot: setting.slot,
             names_no_key: setting.names_no_key,
             is_settling: setting.is_settling,
-            is_no_hold: setting.is_no_hold,
             script_seed: setting.script_seed,
             role: setting.role,
-            first_sent_ms: setting.first_sent_ms,
-            is_scripted: false,
             publications: Vec::new(),
             is_repeated: false,
             is_map_behind: setting.is_map_behind,
@@ -153,23 +157,23 @@ impl Brief {
             // The serving thread sees to the receipt and the stamp.
             ledger: &mut ledger,
             receipts_kept: Duration::ZERO,
-            named: &mut named,
         };
         let mut in_receipt = None;
         let plan = (self.task.borrow(&arena).run(&mut call))
             .and_then(|()| (!call.reply.overflowed()).then_some(()).ok_or(TOO_MUCH))
             .and_then(|()| {
                 if let Some((client, seq)) = self.receipt.filter(|_| setting.slot.is_some()) {
-                    let reply = call.reply.written();
-                    in_receipt = receipts::save_in_parts(&mut call.keys, (&client, seq), reply)?;
+                    let reply = call.data.reply.written();
+                    in_receipt =
+                        receipts::save_in_parts(&mut call.data.keys, (&client, seq), reply)?;
                 }
                 call.named.shrink();
                 if let Some(date) = self.date {
-                    dating::date(call.keys.writes_mut(), call.named, date);
+                    dating::date(call.data.keys.writes_mut(), call.data.named, date);
                 }
                 call.keys.plan(self.sizes)
             });
-        let (summary, publications) = (call.keys.into_summary(), call.publications);
+        let (summary, publications) = (call.data.keys.into_summary(), call.publications);
         reply.bytes.shrink_to_fit();
         let output = Output {
             reply: reply.bytes,

@@ -5,10 +5,10 @@ use crate::blocking::Attempt;
 use crate::families::transactions::Transaction;
 use crate::outcome::Outcome;
 use crate::request::Call;
-use crate::table::Command;
 use crate::trades::Run;
 use bumpalo::Bump;
 use scatterback_keyspace::stream::StreamId;
+use scatterback_spec::Command;
 use std::sync::Arc;
 
 /// How much of a large request is copied in one turn.

@@ -8,8 +8,8 @@
 //! deadline back (rule: clocks-are-outvoted).
 
 use crate::host::Host;
-use crate::table::{Command, Run};
 use scatterback_protocol::Time;
+use scatterback_spec::Command;
 
 /// A request that does this much work takes about as long as a confirmation.
 const COSTLY_WORK: usize = 128 << 10;
@@ -77,7 +77,7 @@ impl Freshness {
     /// if it does not, once more after its confirmation.
     #[inline]
     pub fn expects_read(&self, command: &'static Command) -> bool {
-        !command.writes && matches!(command.run, Run::Keys(_)) || self.had_costly_read
+        !command.writes && command.fits_transaction() || self.had_costly_read
     }
 
     /// The front request has done this work, and appends nothing.

@@ -8,9 +8,9 @@
 
 use crate::outcome::{NO_MAP, Outcome, SYNTAX, TOO_MUCH};
 use crate::request::Request;
-use crate::table::Command;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::{Seq, Slot};
+use scatterback_spec::Command;
 
 pub fn run(request: &mut Request) -> Outcome {
     let [_, _, _, name, ref keys @ ..] = *request.args else {

@@ -3,7 +3,7 @@
 
 use super::attempt::{Attempt, Progress, Terms};
 use super::order::{Needs, home_of};
-use super::run::{Finding, NAME_TAKEN, Ran, Run};
+use super::run::{Finding, Ran, Run};
 use super::settling::{tell_verdict, verdict_key};
 use super::{BATCH_BYTES, PATIENCE, PATIENCE_MAX, TIME_FOR_EACH, Trades, lender, own_log};
 use crate::arguments::{Args, Keyword};
@@ -16,6 +16,7 @@ use crate::receipts::{self, RequestId};
 use crate::request::Request;
 use crate::waits::{BACKLOG_MAX, OWED, WAITED_IN_VAIN};
 use crate::written::{Timed, Verdict, admission};
+use scatterback_datatypes::NAME_TAKEN;
 use scatterback_keyspace::borrowed::{Borrowed, tie_share};
 use scatterback_log::{Kind, Write, WriteList};
 use scatterback_protocol::message::encode;

@@ -36,7 +36,6 @@ mod settling;
 
 pub use home::{across, run};
 pub use run::Run;
-pub(crate) use run::check_name;
 pub(crate) use settling::trade_of_verdict;
 
 use crate::host::{Access, Host, Writes};

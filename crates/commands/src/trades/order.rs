@@ -6,12 +6,12 @@ use crate::arguments::{Args, Keyword, integer};
 use crate::families::transactions::queued_unwatch;
 use crate::outcome::{Outcome, SYNTAX, Stop, refused};
 use crate::request::Call;
-use crate::table::Command;
-use crate::users::Role;
 use crate::written::effect;
 use bumpalo::Bump;
 use scatterback_protocol::Slot;
 use scatterback_resp::frames;
+use scatterback_spec::Command;
+use scatterback_spec::Role;
 use std::collections::BTreeSet;
 
 /// What a trade is to do.

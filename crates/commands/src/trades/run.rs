@@ -19,8 +19,6 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 const GUESSES_MAX: usize = 4096;
-/// No client gets this, since the home begins again.
-pub const NAME_TAKEN: &str = "TRYAGAIN a key begins like the hidden keys of this attempt";
 
 /// What a run needs, on either thread, and where it leaves what it has found.
 pub struct Run {
@@ -60,14 +58,6 @@ pub struct Ran {
     pub summary: Summary,
     pub publications: Vec<Publication>,
     pub named: Named,
-}
-
-/// To be called with each key that a command uses without having declared it.
-pub fn check_name(keys: &View, key: &[u8]) -> Outcome {
-    match keys.is_across() && key.starts_with(&keys.hidden_prefix(0)[..3]) {
-        true => Err(refused(NAME_TAKEN)),
-        false => Ok(()),
-    }
 }
 
 impl Run {

@@ -8,10 +8,10 @@
 //!
 //! The log's date watermark stands for what has no dates, or has them no more.
 
-use super::named::{Class, Name, Named};
 use super::{Timed, Verdict, Written};
 use crate::commit::{self, Obstacle};
 use crate::host::{Access, Host, Writes};
+use scatterback_datatypes::named::{Class, Name, Named};
 use scatterback_log::{
     DATES_KEPT, Date, Dates, Entry, Intent, Kind, Log, Write, dates, hidden_tag,
 };

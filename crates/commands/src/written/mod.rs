@@ -18,7 +18,6 @@ mod clocks;
 pub mod dating;
 pub mod effect;
 pub mod flush;
-mod named;
 mod ring;
 
 pub use clocks::Timed;
@@ -28,6 +27,7 @@ use crate::host::Host;
 use clocks::Clocks;
 use named::{ANY_FIELD, Fields, MARKS, Name, REPLACED, TAKEN};
 use ring::{Deed, ENTRIES_MAX, Ring};
+use scatterback_datatypes::named;
 use scatterback_probes::Mutant;
 use scatterback_protocol::stamp::{GRACE, Stamp, Undated, door_of};
 use scatterback_protocol::trade::{Removal, TradeId};

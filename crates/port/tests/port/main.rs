@@ -56,7 +56,7 @@ fn the_documentation_lists_the_commands_of_the_table() {
     let (_, after) = rest.split_once("<!-- end -->\n").unwrap();
     let expected = format!(
         "{before}<!-- generated -->\n{}<!-- end -->\n{after}",
-        scatterback_commands::reference()
+        scatterback_spec::reference()
     );
     if std::env::var_os("REWRITE").is_some() {
         return std::fs::write(path, expected).unwrap();

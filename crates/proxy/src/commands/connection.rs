@@ -7,10 +7,10 @@ use crate::replies::{self, OK, mistake, unexpected, unless_error};
 use crate::request::Origin;
 use crate::{Proxy, any_node};
 use scatterback_client::{Command, Error, Login};
-use scatterback_commands::guesses::{Attempt, Guesser, NOT_CHECKED};
-use scatterback_commands::{REDIS_VERSION, Role};
 use scatterback_resp::frames;
 use scatterback_resp::words::{Args, Keyword, parse_integer};
+use scatterback_spec::guesses::{Attempt, Guesser, NOT_CHECKED};
+use scatterback_spec::{REDIS_VERSION, Role};
 use std::net::SocketAddr;
 use std::rc::Rc;
 

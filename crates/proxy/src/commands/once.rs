@@ -10,11 +10,11 @@ use crate::replies::{mistake, unexpected, unless_error};
 use crate::request::{Attempts, Body, Kind, Origin, Request};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use scatterback_client::{Command, Error};
-use scatterback_commands::Command as Entry;
 use scatterback_resp::frames;
 use scatterback_resp::shape::ONCE_PREFIX_ARGS;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, parse_integer};
+use scatterback_spec::Command as Entry;
 use std::collections::BTreeSet;
 
 const NOT_WRAPPABLE: &str =

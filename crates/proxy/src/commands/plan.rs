@@ -13,11 +13,11 @@ use crate::replies::{self, mistake, unexpected};
 use crate::request::{Attempts, Body, Kind, Origin, Request};
 use crate::{Proxy, any_node};
 use scatterback_client::{Command, Error};
-use scatterback_commands::{Command as Entry, HAS_MESSAGES, SETTLED_UNRUN};
 use scatterback_protocol::trade::{OTHER_SLOT, UNREPEATABLE, home_asked_for};
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
+use scatterback_spec::{Command as Entry, HAS_MESSAGES, SETTLED_UNRUN};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 

@@ -18,13 +18,14 @@ use crate::replies::{self, unless_error};
 use crate::request::{Attempts, Origin};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use scatterback_client::{Command, Error};
-use scatterback_commands::families::channels::{CHANNEL_BYTES_MAX, NAME_TOO_LONG};
-use scatterback_commands::{NO_KEYSPACE_EVENTS, asks_for_keyspace_events, glob};
 use scatterback_protocol::Time;
 use scatterback_protocol::pubsub::Count;
 use scatterback_resp::frames;
+use scatterback_resp::glob;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
+use scatterback_spec::{CHANNEL_BYTES_MAX, NAME_TOO_LONG};
+use scatterback_spec::{NO_KEYSPACE_EVENTS, asks_for_keyspace_events};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::{Rc, Weak};
@@ -34,7 +35,7 @@ use tokio::sync::{Notify, watch};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep, timeout_at};
 
-pub use scatterback_pubsub::Scope as Family;
+pub use scatterback_spec::messages::Scope as Family;
 
 pub const MESSAGE_LOST: &str =
     "its node did not answer, so the message has gone out once or never will";

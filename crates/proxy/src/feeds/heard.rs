@@ -1,7 +1,7 @@
 //! Which messages a topic has passed on, so that each goes out once, whichever feed shows it first.
 
 use scatterback_protocol::{LogId, NodeId};
-use scatterback_pubsub::Stamp;
+use scatterback_spec::messages::Stamp;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Beyond these, the oldest are forgotten. No node sends those again.

@@ -7,8 +7,8 @@ use scatterback_client::Command;
 use scatterback_client::routing::SILENCE_MAX;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
-use scatterback_pubsub::Scope;
 use scatterback_resp::slot::Slot;
+use scatterback_spec::messages::Scope;
 use std::collections::{BTreeMap, VecDeque};
 
 /// One poll looks at so many topics, which also bounds its commands.

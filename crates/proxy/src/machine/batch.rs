@@ -7,11 +7,11 @@ use super::{Ask, Body, Course, Host, Kind, Node, Origin, Outcome, Request, Route
 use crate::replies;
 use scatterback_client::routing::{Losses, is_lasting};
 use scatterback_client::{Command, Error};
-use scatterback_commands::END_OF_BATCH;
 use scatterback_protocol::ALONE;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::Keyword;
+use scatterback_spec::END_OF_BATCH;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 

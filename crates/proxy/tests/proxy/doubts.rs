@@ -154,7 +154,7 @@ fn a_script_whose_own_error_reads_like_a_refusal_of_once_runs_once() {
     let script = "redis.call('INCR', 'a') return redis.error_reply(ARGV[1])";
     for text in [
         "ERR seq, acked and sent-ms must be whole numbers",
-        scatterback_commands::UNREPEATABLE,
+        scatterback_protocol::trade::UNREPEATABLE,
         "ERR within ONCE, a script must declare a key",
     ] {
         let rig = Rig::new(LONG_TIMEOUT, |_, _| RUN.into());

@@ -350,7 +350,7 @@ impl Rig {
 #[test]
 fn the_rust_client_finds_first_keys_and_timeouts_where_the_servers_table_has_them() {
     use scatterback_client::routing::{first_key_of, timeout_of};
-    for entry in scatterback_commands::Command::all() {
+    for entry in scatterback_spec::Command::all() {
         let name = entry.name();
         let name = name.as_str();
         assert_eq!(timeout_of(name.as_bytes()), entry.timeout, "{name}");

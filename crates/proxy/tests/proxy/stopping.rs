@@ -2,7 +2,7 @@
 
 use crate::giving_up::{await_clients, half_close};
 use crate::rig::{Barrier, Connection, Request, Rig, sleep, stay_silent};
-use scatterback_commands::FLUSH_LEFT_KEYS;
+use scatterback_spec::FLUSH_LEFT_KEYS;
 use std::io::{ErrorKind, Read, Write};
 use std::net::Shutdown;
 use std::sync::Arc;

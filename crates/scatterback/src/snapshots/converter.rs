@@ -7,7 +7,7 @@ use super::pile::Pile;
 use super::quoted;
 use super::take::Flags;
 use anyhow::anyhow;
-use scatterback_commands::to_rdb;
+use scatterback_datatypes::dump::to_rdb;
 use scatterback_format::entry::{Entry, Kind};
 use scatterback_keyspace::captured::CapturedPages;
 use scatterback_log::Patch;

@@ -6,17 +6,17 @@ mod library;
 
 pub use changes::{Messenger, Pending};
 
-use super::server;
-use crate::arguments::{Args, Keyword, excerpt, integer, subcommand, unknown_subcommand};
+use crate::arguments::{Args, Keyword, excerpt, help, integer, unknown_subcommand};
 use crate::glob;
 use crate::outcome::{NO_MAP, Outcome, Stop, TOO_MUCH, error, error_from};
 use crate::reply::Reply;
 use crate::request::Request;
-use crate::users::Role;
 use changes::{Change, Policy, Terms};
 use library::WORK_MAX;
 use scatterback_protocol::functions::{FUNCTIONS_BYTES_MAX, Library};
 use scatterback_rdb as rdb;
+use scatterback_spec::Role;
+use scatterback_spec::subcommand;
 
 const SUBCOMMANDS: &[(&str, i8)] = &[
     ("delete", 3),
@@ -45,7 +45,7 @@ pub fn function(request: &mut Request) -> Outcome {
         }
     }
     let change = match subcommand(&args, SUBCOMMANDS)? {
-        "help" => return server::help(&args, request.reply),
+        "help" => return help(&args, request.reply),
         name @ ("dump" | "list" | "stats") => return describe(request, name, &args[2..]),
         _ if request.session.role < Some(Role::ReadWrite) => {
             return Err(error(

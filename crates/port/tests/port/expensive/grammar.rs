@@ -141,7 +141,7 @@ const SCRIPTS: &[Text] = &[
 impl Usage {
     pub fn all() -> Vec<Usage> {
         let (mut usages, mut family) = (Vec::new(), "");
-        let reference = scatterback_commands::reference();
+        let reference = scatterback_spec::reference();
         for line in reference
             .lines()
             .filter(|line| !matches!(*line, "" | "```"))

@@ -1,0 +1,321 @@
+//! A row of the [table](crate::table), and what follows from its columns.
+
+use crate::effect::Effect;
+use crate::sorting::Sorting;
+use crate::table::FAMILIES;
+use crate::users::Role;
+use scatterback_resp::errors::{CROSS_SLOT, Mistake, excerpt, wrong_arity};
+use scatterback_resp::shape::{Keys, Split, Timeout};
+use scatterback_resp::slot::Slot;
+use scatterback_resp::words::{Args, Keyword};
+use std::fmt::Write;
+use std::sync::LazyLock;
+
+/// One row of the table: what a command looks like, what it does, and who may send it.
+#[derive(Clone, Copy)]
+pub struct Command {
+    /// Begins with the name.
+    pub usage: &'static str,
+    /// The title of its part of the table.
+    pub family: &'static str,
+    /// Its position among all commands.
+    pub number: usize,
+    /// What `COMMAND` shows, in place of "write" or "readonly". Scripts may not run a command that
+    /// has "noscript".
+    pub flags: &'static [&'static str],
+    /// The number of arguments, the name among them. If negative, there may be more than that many.
+    pub arity: i8,
+    /// Which of its arguments are keys, and so decide its slot.
+    pub keys: Keys,
+    /// Whether it may change data.
+    pub writes: bool,
+    /// What it does to its keys (rule: no-late-writes).
+    pub effect: Effect,
+    /// Where its timeout is, if it may block.
+    pub timeout: Option<Timeout>,
+    /// How the proxy runs it when its keys are in several slots.
+    pub split: Option<Split>,
+    pub reach: Reach,
+    needs: Needs,
+    /// Each with its arity. Those of a command that fits a transaction must be checked before it is queued.
+    subcommands: &'static [(&'static str, i8)],
+}
+
+/// Who may run a command.
+#[derive(Clone, Copy)]
+enum Needs {
+    Nothing,
+    /// Any user if it only reads, and otherwise one who may write.
+    User,
+    /// Any user. What a script writes is checked command by command.
+    AnyUser,
+    /// An admin, except for these subcommands, which any user may run.
+    Admin(&'static [&'static str]),
+}
+
+/// What a command may touch. Only the first two kinds can be part of a transaction.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reach {
+    /// The keys of one slot, or none.
+    Data,
+    /// Those, and the node's scripts or subscribers.
+    Node,
+    /// The node or the connection as a whole.
+    Server,
+    /// The same, and it runs at once even after `MULTI`.
+    Control,
+}
+
+static COMMANDS: LazyLock<Vec<Command>> = LazyLock::new(|| {
+    let with_families = FAMILIES.iter().flat_map(|(family, commands)| {
+        commands
+            .iter()
+            .map(|command| Command { family, ..*command })
+    });
+    let with_numbers = with_families.enumerate();
+    with_numbers
+        .map(|(number, command)| Command { number, ..command })
+        .collect()
+});
+
+static BY_NAME: LazyLock<Vec<(u128, &Command)>> = LazyLock::new(|| {
+    let mut commands: Vec<_> = Command::all()
+        .map(|command| (command.name().as_number(), command))
+        .collect();
+    commands.sort_by_key(|&(name, _)| name);
+    commands
+});
+
+/// The list of commands in `docs/commands.md`.
+pub fn reference() -> String {
+    let mut text = String::new();
+    for (title, commands) in FAMILIES {
+        let usages: Vec<_> = commands.iter().map(|command| command.usage).collect();
+        writeln!(text, "### {title}\n\n```\n{}\n```\n", usages.join("\n"))
+            .expect("a string takes any text");
+    }
+    text
+}
+
+impl Command {
+    /// Every command, in the order of [`Self::number`].
+    pub fn all() -> impl Iterator<Item = &'static Command> {
+        COMMANDS.iter()
+    }
+
+    /// Looks a command up, whatever the case of its name.
+    pub fn named(name: &[u8]) -> Option<&'static Command> {
+        let (commands, name) = (&*BY_NAME, Keyword::new(name).as_number());
+        commands
+            .binary_search_by_key(&name, |&(name, _)| name)
+            .ok()
+            .map(|position| commands[position].1)
+    }
+
+    /// The command that these arguments call, if they are as many as it needs.
+    pub fn find(args: Args) -> Result<&'static Command, Mistake> {
+        let Some(command) = Command::named(args[0]) else {
+            let quoted: String = args[1..]
+                .iter()
+                .take(8)
+                .map(|arg| format!("'{}' ", excerpt(arg)))
+                .collect();
+            let name = excerpt(args[0]);
+            return Err(Mistake::from(format!(
+                "ERR unknown command '{name}', with args beginning with: {quoted}"
+            )));
+        };
+        if !fits_arity(args.len(), command.arity) {
+            return Err(wrong_arity(command.name().as_str()));
+        }
+        if !command.subcommands.is_empty() {
+            subcommand(args, command.subcommands)?;
+        }
+        Ok(command)
+    }
+
+    /// Whether these arguments name a command, and one of its subcommands if it has such.
+    pub fn exists(args: Args) -> bool {
+        Command::named(args[0]).is_some_and(|command| {
+            let mut known = command.subcommands.iter();
+            let given = args.get(1).filter(|_| known.len() > 0);
+            given.is_none_or(|given| known.any(|it| given.eq_ignore_ascii_case(it.0.as_bytes())))
+        })
+    }
+
+    /// The first word of its usage, in lower case.
+    pub fn name(&self) -> Keyword {
+        Keyword::new(self.usage.split(' ').next().unwrap_or_default().as_bytes())
+    }
+
+    /// The keys among these arguments, of which the first is the command's name.
+    pub fn keys_in<'a>(&self, args: Args<'a>) -> impl Iterator<Item = &'a [u8]> {
+        self.keys.of(args)
+    }
+
+    /// The key into which it copies or moves what its other keys have, if it is such a command.
+    #[inline]
+    pub fn destination<'a>(&self, args: Args<'a>) -> Option<&'a [u8]> {
+        if !self.writes || matches!(self.keys, Keys::First) {
+            return None;
+        }
+        let (before, _) = self.usage.split_once(" destination")?;
+        match before.contains(" source") || before.contains(" key") {
+            true => self.keys_in(args).last(),
+            false => self.keys_in(args).next(),
+        }
+    }
+
+    /// Whether it can be part of a transaction, and so be wrapped in `ONCE` if it has keys.
+    pub fn fits_transaction(&self) -> bool {
+        matches!(self.reach, Reach::Data | Reach::Node)
+    }
+
+    /// Whether it runs a script or a function.
+    pub fn is_script(&self) -> bool {
+        self.usage.starts_with("EVAL") || self.usage.starts_with("FCALL")
+    }
+
+    /// Whether these arguments ask it to wait for a key.
+    pub fn may_block(&self, args: Args) -> bool {
+        self.timeout
+            .is_some_and(|it| it.position_in(args).is_some())
+    }
+
+    /// The one slot of its keys, if it has any.
+    pub fn slot(&self, args: Args) -> Result<Option<Slot>, Mistake> {
+        common_slot(self.keys_in(args).map(Slot::of))
+    }
+
+    /// Whether it is a `SORT` that may read keys in slots which it does not name.
+    #[inline]
+    pub fn strays(&self, args: Args) -> bool {
+        self.usage.starts_with("SORT") && Sorting::parse(args, true, true).is_ok_and(|it| it.strays)
+    }
+
+    /// None if a connection need not authenticate first.
+    pub fn role_needed(&self, args: Args) -> Option<Role> {
+        let is_among = |names: &[&str]| {
+            args.get(1)
+                .is_some_and(|it| names.contains(&Keyword::new(it).as_str()))
+        };
+        match self.needs {
+            Needs::Nothing => None,
+            Needs::AnyUser => Some(Role::ReadOnly),
+            Needs::Admin(except) if !is_among(except) => Some(Role::Admin),
+            _ => Some(if self.writes {
+                Role::ReadWrite
+            } else {
+                Role::ReadOnly
+            }),
+        }
+    }
+
+    pub(crate) const fn reaching(self, reach: Reach) -> Command {
+        Command { reach, ..self }
+    }
+
+    pub(crate) const fn for_unauthenticated(self) -> Command {
+        Command {
+            needs: Needs::Nothing,
+            ..self
+        }
+    }
+
+    pub(crate) const fn for_any_user(self) -> Command {
+        Command {
+            needs: Needs::AnyUser,
+            ..self
+        }
+    }
+
+    pub(crate) const fn flagged(self, flags: &'static [&'static str]) -> Command {
+        Command { flags, ..self }
+    }
+
+    pub(crate) const fn with(self, subcommands: &'static [(&'static str, i8)]) -> Command {
+        Command {
+            subcommands,
+            ..self
+        }
+    }
+
+    pub(crate) const fn for_admins(self, except: &'static [&'static str]) -> Command {
+        Command {
+            needs: Needs::Admin(except),
+            ..self
+        }
+    }
+
+    /// The same command, as one that may wait for a key.
+    pub(crate) const fn blocking(self, timeout: Timeout) -> Command {
+        Command {
+            timeout: Some(timeout),
+            ..self
+        }
+    }
+
+    pub(crate) const fn split(self, split: Split) -> Command {
+        Command {
+            split: Some(split),
+            ..self
+        }
+    }
+}
+
+pub fn common_slot(mut slots: impl Iterator<Item = Slot>) -> Result<Option<Slot>, Mistake> {
+    let first = slots.next();
+    if slots.all(|slot| Some(slot) == first) {
+        Ok(first)
+    } else {
+        Err(CROSS_SLOT.into())
+    }
+}
+
+/// Which of these subcommands is called. Each comes with its arity, which counts as a command's does.
+pub fn subcommand(args: Args, known: &[(&'static str, i8)]) -> Result<&'static str, Mistake> {
+    let (command, given) = (Keyword::new(args[0]), Keyword::new(args[1]));
+    let Some(&(name, arity)) = known.iter().find(|it| it.0 == given.as_str()) else {
+        let (command, given) = (command.as_str().to_uppercase(), excerpt(args[1]));
+        return Err(Mistake::from(format!(
+            "ERR unknown subcommand '{given}'. Try {command} HELP."
+        )));
+    };
+    match fits_arity(args.len(), arity) {
+        true => Ok(name),
+        false => Err(wrong_arity(&format!("{}|{name}", command.as_str()))),
+    }
+}
+
+/// A negative arity allows more arguments than that many.
+fn fits_arity(count: usize, arity: i8) -> bool {
+    let needed = usize::from(arity.unsigned_abs());
+    count == needed || arity < 0 && count > needed
+}
+
+/// A command that changes no data, that any user may send, and that has none of the optional properties.
+pub(crate) const fn read(arity: i8, keys: Keys, usage: &'static str) -> Command {
+    Command {
+        usage,
+        family: "",
+        number: 0,
+        flags: &[],
+        arity,
+        keys,
+        writes: false,
+        effect: Effect::Nothing,
+        timeout: None,
+        split: None,
+        reach: Reach::Data,
+        needs: Needs::User,
+        subcommands: &[],
+    }
+}
+
+pub(crate) const fn write(arity: i8, keys: Keys, effect: Effect, usage: &'static str) -> Command {
+    Command {
+        writes: true,
+        effect,
+        ..read(arity, keys, usage)
+    }
+}
