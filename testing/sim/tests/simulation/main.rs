@@ -3,6 +3,7 @@
 
 mod bystanders;
 mod calm;
+mod circles;
 mod clock_stage;
 mod clock_steps;
 mod clocks;

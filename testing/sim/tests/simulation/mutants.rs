@@ -3,9 +3,9 @@
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play, without_spares};
 use crate::{
-    clocks, commits, cuts, dates, ends, events, exits, functions, handovers, hidden_pauses, jobs,
-    juries, late, limits, losses, messages, old_stores, on_demand, pulses, racks, room, salvage,
-    scars, second_ends, steady_time, stranded, torn, trades, woken,
+    circles, clocks, commits, cuts, dates, ends, events, exits, functions, handovers,
+    hidden_pauses, jobs, juries, late, limits, losses, messages, old_stores, on_demand, pulses,
+    racks, room, salvage, scars, second_ends, steady_time, stranded, torn, trades, woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -58,6 +58,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         RedirectWhenLate => return Some((events::watched, events::renewals_are_late)),
         RecoverOneByOne => return Some((events::three_zones, events::zone_loses_power)),
+        SealAllFirst => return Some((circles::many, circles::master_with_a_will_crashes)),
         HeirsUnheard => {
             return Some((
                 events::watched,

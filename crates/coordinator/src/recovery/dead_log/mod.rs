@@ -89,7 +89,7 @@ impl Recovery {
         } else {
             member.load_time
         };
-        let circle = will.filter(|_| record.end.is_none());
+        let circle = will.filter(|_| record.end.is_none() && !Mutant::SealAllFirst.is_on());
         let circle = circle.and_then(|it| it.circle(dependents, map));
         let mut recovery = Recovery {
             is_lent: load_time.is_some() && dependents.iter().all(|it| it.log != log),
