@@ -149,7 +149,12 @@ impl Assigner {
         let mut free = (self.forecast).free_bytes(Estimator::new(store.draft(), inputs));
         for (log, orphans) in orphans {
             let dead = store.draft().map.members[&store.draft().logs[&log].node].clone();
-            let will = self.wills.get(log).filter(|_| !is_outage);
+            // Warm heirs gain nothing while the end is lacking, so the sizes then decide alone.
+            let has_end = inputs
+                .recoveries
+                .get(log)
+                .is_some_and(|it| !it.is_unproven());
+            let will = self.wills.get(log).filter(|_| has_end && !is_outage);
             let divisions = will.and_then(|it| {
                 succession::by_will(&it.will, &dead, &orphans, &free, store, inputs, turn)
             });

@@ -174,7 +174,7 @@ impl Wills {
         let mut is_whole = true;
         for slots in loose.chunks(settled.len().div_ceil(wanted).max(1)) {
             let bytes = standing.size.memory_bytes() / settled.len() as u64 * slots.len() as u64;
-            let is_full = shares.len() >= 2 * wanted;
+            let is_full = shares.len() >= wanted;
             let fewest = || shares.iter().min_by_key(|it| it.1.len()).map(|it| *it.0);
             let chosen = (!is_full)
                 .then(|| self.choose(ward, bytes, |it| shares.contains_key(it), view, rng));

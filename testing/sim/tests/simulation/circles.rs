@@ -14,7 +14,7 @@ const MS: Duration = Duration::from_millis(1);
 pub fn many(seed: u64) -> Setup {
     Setup {
         watchers: true,
-        ..Setup::plain(seed, 40)
+        ..Setup::plain(seed, 28)
     }
 }
 

@@ -45,6 +45,8 @@ pub struct Recovery {
     replica_map: ReplicaMap,
     /// Some new owners may need only its end.
     has_will: bool,
+    /// The end is overdue, so any digest will do for the sizes of its slots.
+    is_guessing_sizes: bool,
     /// Something has been learned since the last poll.
     has_news: bool,
     digests: DigestFetcher,
@@ -97,6 +99,7 @@ impl Recovery {
             declared: turn.now,
             replica_map: ReplicaMap::new(log, turn.now, circle),
             has_will: will.is_some_and(|it| !it.will.shares.is_empty()),
+            is_guessing_sizes: false,
             has_news: true,
             digests: DigestFetcher::new(log),
             // Whoever recorded the end had sealed the log before, and that is all that is known.
@@ -271,7 +274,13 @@ impl Recovery {
 
     /// Also true of a log that never had a writable head. It is proven empty, and needs no digest.
     pub fn has_digest(&self) -> bool {
-        self.digests.latest().is_some() || self.phase.locator().is_some()
+        // The digest of the likely end is asked for before any backup has answered the seal.
+        let is_premature = self.is_unproven() && !self.is_guessing_sizes;
+        self.digests.latest().is_some() && !is_premature || self.phase.locator().is_some()
+    }
+
+    pub fn is_unproven(&self) -> bool {
+        matches!(self.phase, Phase::Proving)
     }
 
     pub fn size_of(&self, slot: Slot) -> Option<Size> {
@@ -755,7 +764,8 @@ impl Recovery {
     /// The end is slow to be proven, and the slots will soon be divided without it. The newest
     /// digest that can be had gives nearly the same sizes. Nothing is served from it.
     fn learn_sizes(&mut self, turn: &mut Turn) {
-        if turn.now >= self.declared + turn.config.timing.failure_timeout / 2
+        self.is_guessing_sizes = self.age(turn.now) >= turn.config.timing.failure_timeout / 2;
+        if self.is_guessing_sizes
             && let Some(guess) = proof::best_guess(
                 &self.replica_map,
                 self.loss.newest_guess(),
