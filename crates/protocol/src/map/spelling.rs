@@ -1,5 +1,9 @@
 //! When two names of machines, or of racks, are one name.
 
+use std::borrow::Cow;
+
+const TRIMMED: [char; 3] = ['"', '\'', '.'];
+
 /// The name without what cannot be seen: marks that editors add, and space at its ends.
 pub fn visible(name: &str) -> String {
     let is_hidden = |it: char| {
@@ -11,7 +15,15 @@ pub fn visible(name: &str) -> String {
 
 /// Is equal for all spellings of one name. Taking two machines for one costs only choice, but taking
 /// one for two puts two copies on it.
-pub fn key(name: &str) -> String {
+pub fn key(name: &str) -> Cow<'_, str> {
+    // Each join asks this for all members.
+    if name.bytes().all(|it| it.is_ascii_graphic()) {
+        let name = name.trim_matches(TRIMMED);
+        return match name.bytes().any(|it| it.is_ascii_uppercase()) {
+            true => name.to_ascii_lowercase().into(),
+            false => name.into(),
+        };
+    }
     let narrow = |it: char| match it {
         '\u{ff01}'..='\u{ff5e}' => char::from((u32::from(it) - 0xfee0) as u8),
         '\u{3002}' | '\u{ff61}' => '.',
@@ -22,7 +34,7 @@ pub fn key(name: &str) -> String {
     let name = String::from_iter(visible(name).chars().map(narrow))
         .to_lowercase()
         .replace(char::is_whitespace, "");
-    name.trim_matches(['"', '\'', '.']).into()
+    name.trim_matches(TRIMMED).to_owned().into()
 }
 
 /// Whether these are [`key`]s of one machine, which also has a short name and a full one.
