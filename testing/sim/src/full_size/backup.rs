@@ -12,10 +12,13 @@ use bytes::Bytes;
 use scatterback_format::directory::PAGE_BYTES;
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::message::{CopyOutcome, CopyReport, Purpose};
 use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster};
-use scatterback_protocol::segment::{Inventory, Replica, SEGMENT_BYTES_MAX};
+use scatterback_protocol::segment::{
+    Inventory, Replica, ReplicaState, SEGMENT_BYTES_MAX, SegmentInfo,
+};
 use scatterback_protocol::takeover::{Chunk, DirectoryRuns, Read, ReadPart};
-use scatterback_protocol::{Addr, LogId, NodeId, SegmentId, Time};
+use scatterback_protocol::{Addr, LogId, NodeId, SegmentId, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -32,9 +35,25 @@ static FILLER: [u8; SEGMENT_BYTES_MAX] = [0; SEGMENT_BYTES_MAX];
 #[derive(Default)]
 pub struct DeadLogs {
     pub logs: BTreeMap<LogId, DeadLog>,
-    /// If nobody looks up a key, these runs and their checksum stand for all. That saves making
-    /// millions.
-    pub stand_in: Option<(Bytes, u32)>,
+    /// The one whose keys the clients ask for.
+    pub asked: Option<LogId>,
+    /// For the directories of all others, by the number of slots less one: runs of the right size,
+    /// and their checksum. That saves making millions.
+    stand_ins: Vec<(Bytes, u32)>,
+}
+
+impl DeadLogs {
+    pub fn make_stand_ins(&mut self) {
+        let widest = self.logs.values().max_by_key(|it| it.slots.count());
+        let Some(log) = widest.filter(|_| self.logs.len() > 1) else {
+            return;
+        };
+        let stand_in = |last| {
+            let runs = log.runs(log.segments[0], &[SlotRange { last, ..log.slots }]);
+            (runs.clone(), checksum(&runs))
+        };
+        self.stand_ins = log.slots.iter().map(stand_in).collect();
+    }
 }
 
 pub struct Backup {
@@ -66,6 +85,9 @@ struct Task {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Goal {
     Digest(LogId, SegmentId),
+    /// A copy of this log's end. The origin's read and the target's write take turns, so this one
+    /// disk is charged for both.
+    End(LogId),
     Directory(LogId, SegmentId),
     /// For the key with this name.
     Block([u8; 8]),
@@ -129,12 +151,51 @@ impl Backup {
                 let goal = Goal::Digest(log, segment);
                 self.read(goal, dead.logs[&log].digest.len() as u64);
             }
+            ToBackup::Copy(order) if order.purpose == Purpose::End => {
+                let end = dead.logs[&order.log].end();
+                let replicas = self.replicas.get(&order.log).and_then(|it| it.last());
+                let outcome = if replicas.is_some_and(|it| it.segment == end) {
+                    CopyOutcome::Held
+                } else {
+                    self.read(Goal::End(order.log), u64::from(end.length) * 2);
+                    CopyOutcome::Working
+                };
+                let me = (backup, incarnation);
+                out.send(from, self.report(me, (order.log, end), outcome));
+            }
+            // A dead log's other copies are made too slowly to count.
+            ToBackup::Copy(order) => {
+                let (me, copy) = ((backup, incarnation), (order.log, order.segment));
+                out.send(from, self.report(me, copy, CopyOutcome::Working));
+            }
             ToBackup::Read(read) => self.serve(from, read, dead, out),
             _ => {}
         }
     }
 
-    pub fn disk_done(&mut self, dead: &DeadLogs, coordinator: Place, out: &mut Outbox) {
+    fn report(
+        &self,
+        (backup, incarnation): (NodeId, LogId),
+        (log, segment): (LogId, SegmentInfo),
+        outcome: CopyOutcome,
+    ) -> ToCoordinator {
+        ToCoordinator::Copy(CopyReport {
+            log,
+            segment,
+            backup,
+            incarnation,
+            stamp: self.stamp,
+            outcome,
+        })
+    }
+
+    pub fn disk_done(
+        &mut self,
+        me: (NodeId, LogId),
+        dead: &DeadLogs,
+        coordinator: Place,
+        out: &mut Outbox,
+    ) {
         for task in std::mem::take(&mut self.running) {
             match task.goal {
                 Goal::Segment(..) if task.unread > 0 => self.segments.push_front(task),
@@ -150,6 +211,19 @@ impl Backup {
                             digest,
                         },
                     );
+                }
+                Goal::End(log) => {
+                    let segment = dead.logs[&log].end();
+                    self.waiting.remove(&task.goal);
+                    self.replicas.entry(log).or_default().push(Replica {
+                        segment,
+                        state: ReplicaState::Copy,
+                        has_digest: true,
+                        is_replacement: false,
+                        is_made_as_copy: true,
+                    });
+                    let report = self.report(me, (log, segment), CopyOutcome::Held);
+                    out.send(addr_of(coordinator), report);
                 }
                 goal => self.finish(goal, dead, out),
             }
@@ -180,7 +254,7 @@ impl Backup {
                     self.segment_bytes_read += bytes;
                     thread.spend(time_for(bytes, SPLIT_RATE));
                 }
-                Goal::Digest(..) | Goal::Block(_) => {}
+                Goal::Digest(..) | Goal::End(_) | Goal::Block(_) => {}
             }
             self.running.push(task);
         }
@@ -274,10 +348,12 @@ fn answer(read: &Read, dead: &DeadLogs) -> ToMaster {
     let log = &dead.logs[&source];
     match &read.part {
         ReadPart::Directory(slots) => {
-            let (runs, checksum) = dead.stand_in.clone().unwrap_or_else(|| {
+            let (runs, checksum) = if dead.asked == Some(source) {
                 let runs = log.runs(segment, slots);
                 (runs.clone(), checksum(&runs))
-            });
+            } else {
+                dead.stand_ins[slots.iter().map(|it| it.count()).sum::<usize>() - 1].clone()
+            };
             ToMaster::Directory(DirectoryRuns {
                 author: None,
                 ticket,

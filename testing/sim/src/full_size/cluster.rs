@@ -1,9 +1,11 @@
 //! The real coordinator among the nodes: they join, the fault strikes, and the clock runs until the
 //! recovery has ended.
 
+mod faults;
+
 use super::backup::{Backup, DeadLogs};
-use super::dead_log::{DeadLog, Key};
-use super::figures::{ONE_WAY, SERVING_SHARE, STORE_WRITE};
+use super::dead_log::Key;
+use super::figures::{RACKS, SERVING_SHARE, STORE_WRITE, ZONES};
 use super::network::{Event, Network, Packet, Place, addr_of, place_of};
 use super::recovery_master::RecoveryMaster;
 use super::thread::{Thread, Work};
@@ -11,20 +13,21 @@ use super::{Fault, Outcome, Scenario};
 use crate::world::store::Store;
 use scatterback_coordinator::{Config, Coordinator};
 use scatterback_master::Turn;
-use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::clocks::Certainty;
 use scatterback_protocol::exit::{ExitSecret, Watch};
 use scatterback_protocol::health::Health;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::copysets::{self, Spot};
+use scatterback_protocol::map::site::Site;
 use scatterback_protocol::map::{ClusterMap, MapChange, Profile};
 use scatterback_protocol::message::{Message, ToCoordinator, ToMaster, ToNode, decode};
-use scatterback_protocol::pulse::{MISSES, Missed, PulseMessage, first_report};
-use scatterback_protocol::segment::{Custody, OpenHead, Replica, ReplicaState};
 use scatterback_protocol::{COPIES, Clock, FeatureLevels, LogId, NodeId, SegmentId, Time, Timing};
 use std::time::Duration;
 
 const TIMEOUT: Duration = Duration::from_secs(600);
+/// The fault comes so many heartbeats after the last node has joined. The coordinator is patient
+/// for some time with nodes that were slow to answer while they all joined.
+const SETTLING: f64 = 12.0;
 /// Clients go on asking for this long after any key answers.
 const LATER_REQUESTS: Duration = Duration::from_millis(500);
 
@@ -80,7 +83,13 @@ impl<'a> Cluster<'a> {
         let spots = Vec::from_iter((0..scenario.nodes).map(|place| Spot {
             node: NodeId(place as u32),
             machine: place,
-            site: Default::default(),
+            site: Site::of(rack_of(place, scenario).as_deref()).map(|name| {
+                if name.contains('/') {
+                    ZONES + place % RACKS
+                } else {
+                    place % ZONES
+                }
+            }),
         }));
         Cluster {
             scenario,
@@ -105,10 +114,8 @@ impl<'a> Cluster<'a> {
     pub fn recover(mut self) -> Option<Outcome> {
         self.form();
         self.strike();
-        while match self.scenario.fault {
-            Fault::Restart => self.slots_left.0 > 0,
-            Fault::Crash | Fault::Dark => self.slots_left.1 + self.requests.unanswered > 0,
-        } {
+        self.network.counts = Some(Default::default());
+        while !self.has_ended() {
             if self.network.now > self.fault_at + TIMEOUT {
                 return None;
             }
@@ -131,6 +138,13 @@ impl<'a> Cluster<'a> {
         Some(outcome)
     }
 
+    fn has_ended(&self) -> bool {
+        let clients_stop = self.fault_at + self.outcome.answering + LATER_REQUESTS;
+        self.slots_left.0 + self.requests.unanswered == 0
+            && (self.dead.asked.is_none() || self.network.now >= clients_stop)
+            && (!self.scenario.awaits_replay || self.slots_left.1 == 0)
+    }
+
     fn form(&mut self) {
         let heartbeat = Timing::default().heartbeat();
         self.coordinator.1.plan_turn(Time(0), &mut self.network);
@@ -138,142 +152,13 @@ impl<'a> Cluster<'a> {
             self.network
                 .schedule(Time(0) + heartbeat, Event::Join(place));
         }
-        let fault_at = Time(0) + heartbeat.mul_f64(4.0 + self.rng.f64());
+        while self.map.up().count() < self.nodes.len() || !self.map.is_formed() {
+            (0..self.nodes.len()).for_each(|_| self.step());
+        }
+        let fault_at = self.network.now + heartbeat.mul_f64(SETTLING + self.rng.f64());
         while self.network.now < fault_at {
             self.step();
         }
-    }
-
-    fn strike(&mut self) {
-        (self.fault_at, self.outcome) = (self.network.now, Outcome::default());
-        let mut places: Vec<Place> = (0..self.nodes.len()).collect();
-        self.rng.shuffle(&mut places);
-        let (slow, slow_rate) = self.scenario.slow_disks;
-        for &place in &places[1..=slow] {
-            self.nodes[place].backup.disk.rate = slow_rate;
-        }
-        match self.scenario.fault {
-            Fault::Restart => self.restart_all(),
-            Fault::Crash | Fault::Dark => self.fail(places[0]),
-        }
-        let slots = self.dead.logs.values().map(|log| log.slots.count()).sum();
-        self.slots_left = (slots, slots);
-    }
-
-    fn fail(&mut self, victim: Place) {
-        let (log, head_backups) = self.scatter_log(victim, Custody::Unbroken);
-        self.nodes[victim].incarnation = None;
-        if self.scenario.fault == Fault::Crash {
-            let noticed = self.fault_at + ONE_WAY;
-            let secret = secret_of(victim, self.nodes[victim].nonce);
-            self.tell_at(noticed, victim, ToCoordinator::Exited { secret });
-            for backup in head_backups {
-                self.tell_at(noticed, backup, ToCoordinator::Suspect { log });
-            }
-        } else {
-            self.miss_pulse(log, &head_backups);
-        }
-        self.network.schedule(self.fault_at, Event::Request);
-    }
-
-    fn miss_pulse(&mut self, log: LogId, partners: &[Place]) {
-        let addr = self
-            .map
-            .master_of(log)
-            .expect("it was up")
-            .profile
-            .peer_addr;
-        let limit = Timing::default().pulse() * MISSES;
-        for silence in [first_report(limit), limit] {
-            for &partner in partners {
-                let (_, observer) = self.nodes[partner].incarnation.expect("it has joined");
-                let missed = Missed {
-                    log,
-                    addr,
-                    observer,
-                    silence,
-                    limit,
-                };
-                self.tell_at(
-                    self.fault_at + silence,
-                    partner,
-                    PulseMessage::Missed(missed),
-                );
-            }
-        }
-    }
-
-    fn restart_all(&mut self) {
-        for place in 0..self.nodes.len() {
-            self.scatter_log(place, Custody::Restarted);
-        }
-        for (place, node) in self.nodes.iter_mut().enumerate() {
-            (node.nonce, node.incarnation) = (node.nonce + 1, None);
-            let loaded_at = self.fault_at + node.backup.start_up_time();
-            self.network.schedule(loaded_at, Event::Join(place));
-        }
-        self.coordinator.0 = coordinator(self.scenario, self.rng.u64(..));
-        let log = self
-            .dead
-            .logs
-            .values()
-            .next()
-            .expect("every node had a log");
-        let runs = log.runs(log.segments[0], &[log.slots]);
-        self.dead.stand_in = Some((runs.clone(), checksum(&runs)));
-    }
-
-    /// Puts the master's log on the disks as if it had been written. Returns it, and its head's
-    /// backups.
-    fn scatter_log(&mut self, master: Place, custody: Custody) -> (LogId, Vec<Place>) {
-        let id_of = |node: &Node| node.incarnation.expect("all nodes have joined");
-        let (log, lease) = (
-            id_of(&self.nodes[master]).1,
-            Timing::default().short_lease(),
-        );
-        let assignment = self.map.assignments().find(|it| it.log == log);
-        let slots = assignment.expect("every node has slots").slots;
-        let dead_log = DeadLog::new(log, slots, self.fault_at + lease, self.scenario);
-        let mut places = Vec::new();
-        for (index, &segment) in dead_log.segments.iter().enumerate() {
-            places.clear();
-            while places.is_empty()
-                && let Some(copyset) = self.rng.choice(&self.copysets)
-            {
-                places.extend(copyset.iter().filter(|_| !copyset.contains(&master)));
-            }
-            while places.len() < COPIES {
-                let place = self.rng.usize(..self.nodes.len());
-                places.extend((place != master && !places.contains(&place)).then_some(place));
-            }
-            let is_slow =
-                |&place: &Place| self.nodes[place].backup.disk.rate < self.scenario.disk.rate;
-            self.outcome.segments_only_on_slow_disks += usize::from(places.iter().all(is_slow));
-            let mut state = ReplicaState::Closed;
-            if index + 1 == dead_log.segments.len() {
-                let backups = places.iter().map(|&it| id_of(&self.nodes[it]).0).collect();
-                state = ReplicaState::Open(OpenHead {
-                    is_whole: false,
-                    backups,
-                    spares: Vec::new(),
-                    lease,
-                    custody,
-                });
-            }
-            for &place in &places {
-                let (state, has_digest) = (state.clone(), true);
-                let replicas = self.nodes[place].backup.replicas.entry(log).or_default();
-                replicas.push(Replica {
-                    segment,
-                    state,
-                    has_digest,
-                    is_replacement: false,
-                    is_made_as_copy: false,
-                });
-            }
-        }
-        self.dead.logs.insert(log, dead_log);
-        (log, places)
     }
 
     fn step(&mut self) {
@@ -288,6 +173,7 @@ impl<'a> Cluster<'a> {
             Event::Turn(place) => self.node_turn(place),
             Event::Join(place) if self.nodes[place].incarnation.is_none() => self.join(place),
             Event::Join(_) => {}
+            Event::Miss { log, observer } => self.miss_pulse(log, observer),
             Event::Request => self.make_request(),
         }
     }
@@ -312,7 +198,7 @@ impl<'a> Cluster<'a> {
                 boot_id: None,
                 stamp: None,
                 starts_empty: false,
-                rack: None,
+                rack: rack_of(place, self.scenario),
             }),
             nonce,
             replaces: earlier.map(|member| member.log),
@@ -330,7 +216,7 @@ impl<'a> Cluster<'a> {
     fn make_request(&mut self) {
         let (now, answering_at) = (self.network.now, self.fault_at + self.outcome.answering);
         if self.slots_left.0 > 0 || now < answering_at + LATER_REQUESTS {
-            let log = self.dead.logs.values().next().expect("one log is dead");
+            let log = &self.dead.logs[&self.dead.asked.expect("there are clients")];
             let key = log.random_key(&mut self.rng);
             self.requests.unanswered += 1;
             self.route(key, now);
@@ -363,8 +249,8 @@ impl<'a> Cluster<'a> {
             match work {
                 Work::Packet(packet) => self.node_receives(*packet, &mut out),
                 Work::DiskDone => {
-                    node.backup
-                        .disk_done(&self.dead, self.network.coordinator, &mut out)
+                    let me = node.incarnation.expect("a dead node reads nothing");
+                    (node.backup).disk_done(me, &self.dead, self.network.coordinator, &mut out)
                 }
                 Work::Request(key, since) => {
                     node.master.iter_mut().for_each(|it| it.hold(key, since))
@@ -387,9 +273,13 @@ impl<'a> Cluster<'a> {
         };
         let polled = master.as_mut().map(|master| master.poll(thread, turn));
         let (answered, deadline) = polled.unwrap_or((Vec::new(), Time::NEVER));
+        let counts = self.network.counts.take_if(|_| !answered.is_empty());
         let took = thread.end_turn(out.messages, deadline, &mut self.network);
 
         let (outcome, ended) = (&mut self.outcome, now + took);
+        if let Some(counts) = counts {
+            (outcome.first_answer, outcome.messages) = (ended - self.fault_at, counts);
+        }
         outcome.node_longest_turn = outcome.node_longest_turn.max(took);
         self.requests.unanswered -= answered.len();
         (self.requests.answered).extend(answered.into_iter().map(|made| (made, ended)));
@@ -572,7 +462,8 @@ impl<'a> Cluster<'a> {
             self.network.schedule(now + took + STORE_WRITE, event);
         }
         self.outcome.coordinator_busy += took;
-        self.outcome.coordinator_longest_turn = self.outcome.coordinator_longest_turn.max(took);
+        let longest = &mut self.outcome.coordinator_longest_turn;
+        *longest = (took, now - self.fault_at).max(*longest);
     }
 }
 
@@ -583,8 +474,8 @@ fn coordinator(scenario: &Scenario, seed: u64) -> Coordinator {
         addr: addr_of(scenario.nodes),
         initial_nodes: scenario.nodes,
         absorb: 2,
-        absorb_rack: false,
-        absorb_zone: false,
+        absorb_rack: scenario.fault == Fault::Rack,
+        absorb_zone: scenario.fault == Fault::Zone,
         cluster_name: None,
         host_racks: Default::default(),
         rebalance: false,
@@ -594,6 +485,10 @@ fn coordinator(scenario: &Scenario, seed: u64) -> Coordinator {
         timing: Timing::default(),
         seed,
     })
+}
+
+fn rack_of(place: Place, scenario: &Scenario) -> Option<String> {
+    (scenario.has_racks).then(|| format!("zone-{}/rack-{}", place % ZONES, place % RACKS))
 }
 
 fn secret_of(place: Place, nonce: u64) -> ExitSecret {

@@ -66,6 +66,10 @@ impl DeadLog {
         }
     }
 
+    pub fn end(&self) -> SegmentInfo {
+        self.segments[self.segments.len() - 1]
+    }
+
     /// Old keys are as likely as new ones.
     pub fn random_key(&self, rng: &mut fastrand::Rng) -> Key {
         let segment = self.segments[rng.usize(..self.segments.len())];

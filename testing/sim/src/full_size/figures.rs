@@ -31,6 +31,10 @@ pub const HANDSHAKE_COSTS: [Duration; 2] = [Duration::from_micros(270), Duration
 pub const ONE_WAY: Duration = Duration::from_micros(100);
 pub const STORE_WRITE: Duration = Duration::from_millis(3);
 
+/// In a cluster that has them. The nodes are dealt out to them in turn.
+pub const ZONES: usize = 3;
+pub const RACKS: usize = ZONES * 8;
+
 const LIVE_BYTES: u64 = 60_000_000_000;
 const WRITES_PER_SECOND: u64 = 3750;
 const REQUESTS_PER_SECOND: u32 = 19_000;
@@ -102,7 +106,9 @@ pub fn customer(nodes: usize, entry_bytes: u32) -> Scenario {
         segment_bytes: 8 << 20,
         rings: RINGS,
         entry_bytes,
+        has_racks: false,
         fault: Fault::Crash,
+        awaits_replay: true,
         keys_per_second: REQUESTS_PER_SECOND,
         disk: Disk {
             rate,

@@ -7,7 +7,7 @@
 //! | file | concept |
 //! |---|---|
 //! | `figures` | all that was measured or assumed |
-//! | `cluster` | the fault, the clients, and the clock |
+//! | `cluster` | the clients and the clock, and in `faults` what strikes |
 //! | `network` | links, connections, and the queue of events |
 //! | `thread` | a process's one thread, and what its turns cost |
 //! | `dead_log` | the keys of a dead log, which are made up when they are needed |
@@ -21,6 +21,7 @@ mod network;
 mod recovery_master;
 mod thread;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// Sizes are in bytes, and rates in bytes a second.
@@ -36,8 +37,11 @@ pub struct Scenario {
     /// The copysets for each node. With none, a segment may be on any three.
     pub rings: usize,
     pub entry_bytes: u32,
+    pub has_racks: bool,
     pub fault: Fault,
-    /// Clients ask for so many of the dead master's keys a second, and for none twice.
+    /// Otherwise the run ends soon after all keys answer.
+    pub awaits_replay: bool,
+    /// Clients ask for so many of one dead master's keys a second, and for none twice.
     pub keys_per_second: u32,
     pub disk: Disk,
     /// How many disks are slow, and their rate.
@@ -58,8 +62,10 @@ pub enum Fault {
     Crash,
     /// One machine falls silent.
     Dark,
-    /// Every process starts anew, at the same moment. No clients are modelled, and the run ends
-    /// when any key could be answered.
+    /// All machines of a rack fall silent, or of a zone.
+    Rack,
+    Zone,
+    /// Every process starts anew, at the same moment. No clients are modelled.
     Restart,
 }
 
@@ -77,11 +83,14 @@ pub struct Disk {
 }
 
 /// Moments are counted from the fault, and each is the last of its kind.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outcome {
     /// The map shows the death, or after a restart the node's next incarnation.
     pub declared: Duration,
     pub manifest_came: Duration,
+    pub first_answer: Duration,
+    /// What all processes sent between the verdict and the first answer, by kind.
+    pub messages: BTreeMap<&'static str, usize>,
     /// Every recovery master has all its directories, and the old lease has ended.
     pub answering: Duration,
     /// Every request that was made until then has been answered.
@@ -96,7 +105,8 @@ pub struct Outcome {
     pub directory_bytes_read: u64,
     pub segment_bytes_read: u64,
     pub coordinator_busy: Duration,
-    pub coordinator_longest_turn: Duration,
+    /// How long it took, and when it began.
+    pub coordinator_longest_turn: (Duration, Duration),
     /// A node's own keys wait for this, too.
     pub node_longest_turn: Duration,
 }
@@ -110,10 +120,13 @@ impl Scenario {
     /// How long the disks would take to read the dead logs, if they did nothing else.
     pub fn floor(&self) -> Duration {
         let (slow, slow_rate) = self.slow_disks;
-        let (logs, disks) = match self.fault {
-            Fault::Restart => (self.nodes, self.nodes),
-            Fault::Crash | Fault::Dark => (1, self.nodes - 1),
+        let logs = match self.fault {
+            Fault::Crash | Fault::Dark => 1,
+            Fault::Rack => self.nodes / figures::RACKS,
+            Fault::Zone => self.nodes / figures::ZONES,
+            Fault::Restart => self.nodes,
         };
+        let disks = self.nodes - logs % self.nodes;
         let rate = (disks - slow) as f64 * self.disk.rate + slow as f64 * slow_rate;
         time_for(self.log_bytes * logs as u64, rate)
     }

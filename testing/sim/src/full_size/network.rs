@@ -7,8 +7,9 @@
 use super::figures::ONE_WAY;
 use super::thread::Work;
 use super::{Scenario, time_for};
-use scatterback_protocol::message::{Lane, Message, ToCoordinator, ToMaster, ToNode};
-use scatterback_protocol::{Addr, Time};
+use scatterback_protocol::message::{Lane, Message, ToBackup, ToCoordinator, ToMaster, ToNode};
+use scatterback_protocol::takeover::ReadPart;
+use scatterback_protocol::{Addr, LogId, Time};
 use std::collections::BTreeMap;
 
 /// A machine's place in the cluster. The coordinator's is after the nodes'.
@@ -33,12 +34,19 @@ pub enum Event {
     Turn(Place),
     /// The node asks to join, unless it has.
     Join(Place),
+    /// The node misses the pulse of this log's master.
+    Miss {
+        log: LogId,
+        observer: Place,
+    },
     Request,
 }
 
 pub struct Network {
     pub now: Time,
     pub coordinator: Place,
+    /// The messages that have been sent, by their kinds, while they are counted.
+    pub counts: Option<BTreeMap<&'static str, usize>>,
     rate: f64,
     /// When each machine's link is free, for each lane, outwards and inwards.
     links: Vec<[[Time; 2]; 2]>,
@@ -74,12 +82,38 @@ pub fn bytes_of(message: &Message) -> u64 {
     payload as u64 + 64
 }
 
+/// None for the heartbeat, and for what leads to a verdict.
+fn kind_of(message: &Message) -> Option<&'static str> {
+    use Message::{Backup, Coordinator, Master, Node};
+    Some(match message {
+        Message::Pulse(_)
+        | Node(ToNode::Ping { .. } | ToNode::Check { .. } | ToNode::AskSteadyTime(_))
+        | Coordinator(ToCoordinator::Pong { .. } | ToCoordinator::Suspect { .. }) => return None,
+        Coordinator(ToCoordinator::Exited { .. }) | Node(ToNode::ExitNoted) => return None,
+        Node(ToNode::Map { .. }) => "map",
+        Backup(ToBackup::Seal { .. }) | Coordinator(ToCoordinator::Inventory(_)) => "seal",
+        Backup(ToBackup::ReadDigest { .. }) | Coordinator(ToCoordinator::Digest { .. }) => "digest",
+        Backup(ToBackup::Copy(_)) | Coordinator(ToCoordinator::Copy(_)) => "copy",
+        Master(ToMaster::Manifest { .. }) => "manifest",
+        Backup(ToBackup::Read(read)) => match read.part {
+            ReadPart::Directory(_) => "directory",
+            ReadPart::Key { .. } => "look-up",
+            ReadPart::Entries(_) => "replay",
+        },
+        Master(ToMaster::Directory(_)) => "directory",
+        Master(ToMaster::Found { .. }) => "look-up",
+        Master(ToMaster::Chunk(_)) => "replay",
+        _ => "other",
+    })
+}
+
 impl Network {
     pub fn new(scenario: &Scenario) -> Network {
         let places = scenario.nodes + 1;
         Network {
             now: Time(0),
             coordinator: scenario.nodes,
+            counts: None,
             rate: scenario.link_rate,
             links: vec![Default::default(); places],
             connected: vec![[scenario.all_are_connected; 2]; places * places],
@@ -101,6 +135,9 @@ impl Network {
     }
 
     pub fn send(&mut self, at: Time, packet: Packet) {
+        if let Some((counts, kind)) = self.counts.as_mut().zip(kind_of(&packet.message)) {
+            *counts.entry(kind).or_default() += 1;
+        }
         let packet = Box::new(packet);
         match self.occupy(packet.from, 0, at, &packet.message) {
             Some(left) => self.schedule(left, Event::Switched(packet)),

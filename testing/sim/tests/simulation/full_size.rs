@@ -94,9 +94,29 @@ fn nothing_is_read_again_for_links_that_are_only_slow() {
 fn after_a_restart_of_all_nodes_any_key_answers_long_before_the_disks_could_be_read() {
     let scenario = Scenario {
         fault: Fault::Restart,
+        awaits_replay: false,
         ..small()
     };
     let outcome = recover(&scenario);
     assert_eq!(outcome.recovery_masters, scenario.nodes);
     assert!(outcome.answering < scenario.floor() / 10, "{outcome:?}");
+}
+
+#[test]
+fn a_rack_or_a_zone_answers_long_before_the_disks_could_be_read() {
+    for fault in [Fault::Rack, Fault::Zone] {
+        let scenario = Scenario {
+            nodes: 72,
+            has_racks: true,
+            fault,
+            awaits_replay: false,
+            ..small()
+        };
+        let outcome = recover(&scenario);
+        assert!(outcome.every_key < scenario.floor() / 4, "{outcome:?}");
+        assert!(outcome.first_answer > outcome.declared, "{outcome:?}");
+        // Each head had a backup in the zone, and none in its master's rack.
+        let ends_were_copied = outcome.messages.contains_key("copy");
+        assert_eq!(ends_were_copied, fault == Fault::Zone, "{outcome:?}");
+    }
 }

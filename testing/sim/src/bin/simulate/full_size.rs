@@ -3,6 +3,7 @@
 use rustix::time::{ClockId, clock_gettime};
 use scatterback_sim::full_size::figures::{self, MB};
 use scatterback_sim::full_size::{Fault, Outcome, Scenario};
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 #[derive(clap::Args)]
@@ -23,7 +24,8 @@ pub struct Options {
 }
 
 const CASES_HELP: &str = "Each case is one or more of these words, joined by `+`: crash, dark, \
-    restart, tls, connected (all nodes have connections to each other), seeks (of 8 ms), garbage \
+    rack, zone (one of 24 or of 3 falls silent), restart, racks (the nodes name theirs), freeze (stop \
+    once all keys answer), GB=N (for each master), rate=N (of requests for its keys), nvme, tls, connected (all nodes have connections to each other), seeks (of 8 ms), garbage \
     (1.3 times the live data on disk), slow (two disks in a hundred do 10 MB/s), rings=N (of copysets, or \
     0 for any three nodes), 100GB (for each master, whose keys get 100,000 requests a second), \
     20GB (with disks of 1 GB/s, as in the largest measured run)";
@@ -35,9 +37,9 @@ pub fn run(options: &Options) -> bool {
         return compare_with_measured(options).is_some();
     }
     println!(
-        "| nodes | entry | case | declared | manifest | directories | every key | later wait | in memory \
-         | floor | read | masters | coordinator | its longest turn | a node's |\n{}|",
-        "|---".repeat(15)
+        "| nodes | entry | case | declared | manifest | first answer | directories | every key | later wait \
+         | in memory | floor | read | masters | coordinator | its longest turn | a node's | messages to the first answer |\n{}|",
+        "|---".repeat(17)
     );
     let mut all_ended = true;
     for &nodes in &options.nodes {
@@ -62,7 +64,12 @@ fn scenario(mut scenario: Scenario, case: &str) -> Option<Scenario> {
         match word {
             "crash" => scenario.fault = Fault::Crash,
             "dark" => scenario.fault = Fault::Dark,
+            "rack" => scenario.fault = Fault::Rack,
+            "zone" => scenario.fault = Fault::Zone,
             "restart" => scenario.fault = Fault::Restart,
+            "racks" => scenario.has_racks = true,
+            "freeze" => scenario.awaits_replay = false,
+            "nvme" => (scenario.disk.rate, scenario.disk.head_share) = (2000.0 * MB, 0.05),
             "tls" => scenario.has_tls = true,
             "connected" => scenario.all_are_connected = true,
             // Heads seek too.
@@ -80,11 +87,25 @@ fn scenario(mut scenario: Scenario, case: &str) -> Option<Scenario> {
             }
             "garbage" => scenario.log_bytes = scenario.live_bytes / 10 * 13,
             "slow" => scenario.slow_disks = (scenario.nodes / 50, 10.0 * MB),
-            _ => scenario.rings = word.strip_prefix("rings=")?.parse().ok()?,
+            _ => match word.split_once('=')? {
+                ("rings", count) => scenario.rings = count.parse().ok()?,
+                ("rate", rate) => scenario.keys_per_second = rate.parse::<NonZeroU32>().ok()?.get(),
+                ("GB", size) => {
+                    let bytes = size.parse::<f64>().ok().filter(|&it| it >= 0.1)? * 1e9;
+                    (scenario.live_bytes, scenario.log_bytes) = (bytes as u64, bytes as u64);
+                    scenario.free_bytes = scenario.free_bytes.max(bytes as u64 / 3);
+                }
+                _ => return None,
+            },
         }
     }
-    if scenario.fault == Fault::Restart {
-        scenario.disk.head_share = 0.0;
+    match scenario.fault {
+        Fault::Crash | Fault::Dark => {}
+        Fault::Rack | Fault::Zone => {
+            (scenario.has_racks, scenario.awaits_replay) = (true, false);
+            scenario.free_bytes = scenario.free_bytes.max(scenario.live_bytes / 10 * 7);
+        }
+        Fault::Restart => (scenario.disk.head_share, scenario.awaits_replay) = (0.0, false),
     }
     Some(scenario)
 }
@@ -131,27 +152,33 @@ fn row(scenario: &Scenario, outcomes: &[Outcome]) -> String {
         worst.unwrap_or_default().as_millis().to_string()
     };
     let read = outcomes.iter().map(|it| it.segment_bytes_read).max();
-    // A restart is not followed that far.
-    let unless_restart = |text: String| match scenario.fault {
-        Fault::Restart => "-".into(),
-        Fault::Crash | Fault::Dark => text,
-    };
+    let shown_if = |is_known: bool, text: String| if is_known { text } else { "-".into() };
+    let (has_clients, is_replayed) = (scenario.fault != Fault::Restart, scenario.awaits_replay);
+    let longest = outcomes.iter().map(|it| it.coordinator_longest_turn).max();
+    let (turn, began) = longest.unwrap_or_default();
+    let kinds = outcomes[0].messages.iter();
+    let messages = Vec::from_iter(kinds.map(|(kind, count)| format!("{count} {kind}")));
     let columns = [
         worst(|it| it.declared),
         worst(|it| it.manifest_came),
+        shown_if(has_clients, worst(|it| it.first_answer)),
         worst(|it| it.answering),
         list(outcomes, |it| it.every_key),
-        unless_restart(worst(|it| it.later_wait)),
-        unless_restart(worst(|it| it.replayed)),
+        shown_if(has_clients, worst(|it| it.later_wait)),
+        shown_if(is_replayed, worst(|it| it.replayed)),
         scenario.floor().as_millis().to_string(),
-        unless_restart(format!(
-            "{:.2}",
-            read.unwrap_or(0) as f64 / scenario.log_bytes as f64
-        )),
+        shown_if(
+            is_replayed,
+            format!(
+                "{:.2}",
+                read.unwrap_or(0) as f64 / scenario.log_bytes as f64
+            ),
+        ),
         outcomes[0].recovery_masters.to_string(),
         worst(|it| it.coordinator_busy),
-        worst(|it| it.coordinator_longest_turn),
+        format!("{:.1} at {}", turn.as_secs_f64() * 1e3, began.as_millis()),
         worst(|it| it.node_longest_turn),
+        shown_if(has_clients, messages.join(", ")),
     ];
     columns.join(" | ")
 }
