@@ -25,6 +25,7 @@ master's keys waited until its whole log had been replayed.
 ## Recovery
 
 - [freeze.md](freeze.md): how long a crash makes keys wait, and what each step takes
+- [three-zones.md](three-zones.md): the pulse, safe reads and freezes on separate machines in three zones, and 1,000 nodes
 - [where-the-time-goes.md](where-the-time-goes.md): each phase of a recovery among 400 nodes on separate machines, beside the hardware's limit
 - [on-demand.md](on-demand.md): answering any key from the backups' disks while the replay goes on
 - [cold-keys.md](cold-keys.md): 15,000 look-ups a second in a long log, and the crash of a real master of 20 GB
