@@ -129,7 +129,11 @@ impl Cluster<'_> {
             let mut state = ReplicaState::Closed;
             if index + 1 == dead_log.segments.len() {
                 // The notes by which a restarted spare votes are not modelled.
-                let spares = if custody == Custody::Unbroken { SPARES } else { 0 };
+                let spares = if custody == Custody::Unbroken {
+                    SPARES
+                } else {
+                    0
+                };
                 let jurors = (COPIES + spares).min(self.nodes.len() - 1);
                 self.draw_more(&mut places, jurors, master);
                 let ids = places.iter().map(|&it| id_of(&self.nodes[it]));
