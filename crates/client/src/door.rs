@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 /// Below feature level 9 there is no such clock, so the nodes are asked only this often.
 const WHILE_UNKNOWN: Duration = Duration::from_secs(1);
-/// A correction of the clock by less than this makes no date fall.
+/// A correction of the clock by less than this makes no date fall or stand still.
 const FALL_MAX_NS: u64 = 1_000_000_000;
 const UNKNOWN: i64 = i64::MIN;
 
@@ -98,12 +98,11 @@ impl Door {
     fn now(&self) -> Option<Time> {
         let offset = Some(self.offset.load(Relaxed)).filter(|&it| it != UNKNOWN)?;
         let now = own_time().0.saturating_add_signed(offset);
-        let last = self.last_date.fetch_max(now, Relaxed);
-        if last > now.saturating_add(FALL_MAX_NS) {
-            self.last_date.store(now, Relaxed);
-            return Some(Time(now));
-        }
-        Some(Time(last.max(now)))
+        let after = |last: u64| match last > now.saturating_add(FALL_MAX_NS) {
+            true => now,
+            false => now.max(last + 1),
+        };
+        Some(Time(after(self.last_date.update(Relaxed, Relaxed, after))))
     }
 }
 

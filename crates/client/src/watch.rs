@@ -11,6 +11,7 @@ use crate::map::Map;
 use crate::request::{Request, result_of};
 use crate::retry::{is_lasting, pause};
 use crate::{Command, Error, Reply};
+use scatterback_protocol::stamp::WATCH_KEPT;
 use std::net::SocketAddr;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -88,18 +89,26 @@ impl<'a> Watch<'a> {
         if self.map.owner(self.watch.slot) != node {
             return Ok(Verdict::TryAgain("the watched keys have moved".into()));
         }
-        // It cannot be repeated, and its watch already keeps it from undoing a write of those keys.
-        exec.stamp(self.map);
-        if let Some(stamp) = (exec.attempts.ticket.as_mut()).and_then(|it| it.stamp.as_mut()) {
-            stamp.seen = stamp.deadline;
-        }
-        let outcome = exec
-            .await_answer(link.send(exec.frames()), self.map, node, &mut None)
-            .await;
-        if outcome.is_answered() {
-            self.map.keep_spare(node, link);
-        }
-        let result = result_of(outcome, exec.command.may_have_effect());
+        let result = loop {
+            exec.stamp(self.map);
+            let outcome = exec
+                .await_answer(link.send(exec.frames()), self.map, node, &mut None)
+                .await;
+            let is_answered = outcome.is_answered();
+            match result_of(outcome, exec.command.may_have_effect()) {
+                // It was late, but this caller is still there (rule: no-late-writes).
+                Err(Error::NoEffect(why)) if why.ends_with(WATCH_KEPT) => {
+                    if !exec.dating.note_refusal(&why) || Instant::now() >= exec.attempts.deadline {
+                        return Ok(Verdict::TryAgain(why));
+                    }
+                }
+                result if is_answered => {
+                    self.map.keep_spare(node, link);
+                    break result;
+                }
+                result => break result,
+            }
+        };
         let result = result.map_err(|failure| exec.attempts.unless_postdated(failure));
         match (result, exec.attempts.ticket.is_some()) {
             (Ok(reply), _) => Ok(Verdict::of(reply)),

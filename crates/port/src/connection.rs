@@ -651,7 +651,7 @@ impl Connection {
             return self.abort();
         }
         let args = self.input.args(context.arena);
-        transactions::note_refusal(args, &mut self.session, context.shared);
+        transactions::note_refusal(args, text, &mut self.session, context.shared);
         let reworded = transactions::reword_refusal(args, &self.session, text);
         let keeps_own_order = self.session.no_hold || Mutant::OvertakeRefused.is_on();
         if Refusals::are_needed_after(text) && !keeps_own_order {

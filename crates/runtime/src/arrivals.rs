@@ -45,11 +45,12 @@ impl Almanac {
     }
 
     /// The date of data that is known to have come between `after` and `now`. Where a change of the wall clock
-    /// leaves a choice, it is the earliest. None if the kernel has told none.
+    /// leaves a choice, it is the earliest. None if the kernel has told none, or one that fits no reading of the
+    /// wall clock, as after a hidden pause.
     #[inline]
     pub fn date(&mut self, arrival: Arrival, after: Time, now: Time) -> Option<Time> {
         self.follow(now);
-        (arrival != Arrival::default()).then(|| self.translate(arrival, after, now))
+        (arrival != Arrival::default()).then(|| self.translate(arrival, after, now))?
     }
 
     fn note(&mut self, ns: u64, now: Time) {
@@ -67,7 +68,7 @@ impl Almanac {
     }
 
     /// Each lead may have held from the comparison before its first to that after its last.
-    fn translate(&self, Arrival(wall_ns): Arrival, after: Time, now: Time) -> Time {
+    fn translate(&self, Arrival(wall_ns): Arrival, after: Time, now: Time) -> Option<Time> {
         let slack = Duration::from_nanos(2 * PRECISION_NS);
         let first = self.leads.partition_point(|it| it.from <= after);
         let candidates = (first.saturating_sub(1)..self.leads.len()).filter_map(|at| {
@@ -76,7 +77,7 @@ impl Almanac {
             let ended = self.leads.get(at + 1).map_or(now, |it| it.from);
             (date + slack >= began.max(after) && date <= ended + slack).then_some(date)
         });
-        candidates.min().map_or(after, |it| it.max(after).min(now))
+        candidates.min().map(|it| it.max(after).min(now))
     }
 }
 
@@ -174,7 +175,7 @@ mod tests {
         }
         [150, 450, 550].map(|ms| {
             let arrival = Arrival(ms * MS + lead_at(ms));
-            (almanac.translate(arrival, Time(100 * MS), Time(600 * MS))).0 / MS
+            (almanac.translate(arrival, Time(100 * MS), Time(600 * MS))).unwrap().0 / MS
         })
     }
 
@@ -189,6 +190,15 @@ mod tests {
             dates_after_a_pause(|ms| LEAD.wrapping_add_signed(sign * (ms * MS / 12) as i64))
         });
         assert_eq!([fast, slow], [[120, 445, 550], [145, 420, 549]]);
+    }
+
+    /// The earliest time would do for a write that is abandoned, but would leave a newer one unprotected.
+    #[test]
+    fn data_from_a_pause_that_the_clocks_have_missed_has_no_date() {
+        let mut almanac = Almanac::default();
+        almanac.note(LEAD, Time(100 * MS));
+        let arrival = Arrival(300 * MS + LEAD);
+        assert_eq!(almanac.translate(arrival, Time(0), Time(101 * MS)), None);
     }
 
     /// Nothing tells on which side of so small a step a date lies (pair C of the guarantees).

@@ -86,7 +86,10 @@ pub fn xadd(call: &mut Call) -> Outcome {
         .map(|&[name, value]| Item { name, value })
         .collect();
     stream.append(&mut call.keys, &[StreamEntry { id, fields }])?;
-    options.trim(call, &mut stream)?;
+    let trimmed = options.trim(call, &mut stream)?;
+    let added = stream.history().entries_added;
+    let gone = added.saturating_sub(stream.len());
+    (call.named).note_entry(call.args[1], added, gone.saturating_sub(trimmed)..gone);
     reply_with_id(call.reply, id);
     Ok(())
 }

@@ -14,6 +14,7 @@ use crate::table::{Command, common_slot};
 use bumpalo::Bump;
 use scatterback_probes::Mark;
 use scatterback_protocol::Slot;
+use scatterback_protocol::stamp::{LATE, WATCH_KEPT};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -137,6 +138,15 @@ pub fn execute(request: &mut Request, id: Option<RequestId>) -> Outcome {
     }
     match outcome {
         Err(Stop::Held(..) | Stop::Unfinished) => request.session.transaction = Some(transaction),
+        // Its door will repeat it or close the connection (rule: no-late-writes).
+        Err(Stop::Refused(why))
+            if why.starts_with(LATE)
+                && request.session.watched.slots().next().is_some()
+                && request.standing.is_forwarded
+                && request.standing.stamp.undated.is_none() =>
+        {
+            return Err(Stop::Refused(format!("{why}{WATCH_KEPT}").into()));
+        }
         _ => end(request.session, request.shared),
     }
     outcome
@@ -154,8 +164,8 @@ pub fn spoil(session: &mut Session) {
 }
 
 /// A request had no effect, perhaps after being held for too long.
-pub fn note_refusal(args: Args, session: &mut Session, shared: &mut Shared) {
-    if is_exec(args) {
+pub fn note_refusal(args: Args, why: &str, session: &mut Session, shared: &mut Shared) {
+    if is_exec(args) && !why.ends_with(WATCH_KEPT) {
         end(session, shared);
     } else if is_watch(args) && !session.is_go_redis() {
         // That library waits for the reply.

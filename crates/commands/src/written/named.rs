@@ -12,8 +12,11 @@ pub const REPLACED: u64 = 1;
 /// Some of the key's fields were written, and it is not known which.
 pub const ANY_FIELD: u64 = 2;
 
-/// On a field: it was taken by a command that did not name it. That makes others late, and not the command itself.
+/// On a field: it was taken or made by a command that did not name it. That makes others late, and not the command itself.
 pub const TAKEN: u64 = 2;
+
+/// A trim of more entries is late for any write of its stream.
+const TRIMMED_MAX: u64 = 256;
 
 /// From so many bytes on, repeats are weeded out as they come. A script may name one key a million times.
 const TIDY_BYTES: usize = 1 << 20;
@@ -147,6 +150,22 @@ impl Named {
         self.names.last_mut().expect("it was just added").fields = Fields::Unknown;
     }
 
+    /// A command has added a stream's entry of this number, and has `trimmed` those that follow so many. Entries count
+    /// as fields, so a producer for a capped stream is late only if it would push out a newer one.
+    #[inline]
+    pub fn note_entry(&mut self, key: &[u8], number: u64, trimmed: Range<u64>) {
+        let of_key = hash(key);
+        let field = |number: u64| (of_key, hash((of_key, number)) | REPLACED);
+        self.fields.push((of_key, field(number).1 | TAKEN));
+        if trimmed.end - trimmed.start > TRIMMED_MAX {
+            self.note_many_taken(key);
+        } else if !trimmed.is_empty() {
+            self.add(key, Class::Adds, true);
+            self.names.last_mut().expect("it was just added").fields = Fields::Listed;
+            self.fields.extend(trimmed.map(|it| field(it + 1)));
+        }
+    }
+
     pub fn note_removal(&mut self, key: &[u8], removal: Removal) {
         self.removed.push((hash(key), removal));
     }
@@ -228,7 +247,8 @@ impl Named {
     // The rest is for a trade, once it is shrunk.
 
     pub fn only_adds(&self) -> bool {
-        self.fields.is_empty() && self.names.iter().all(|it| it.class <= Class::Adds)
+        self.fields().all(|it| it & TAKEN != 0)
+            && self.names.iter().all(|it| it.class <= Class::Adds)
     }
 
     /// The worst that it does to this key's elements.

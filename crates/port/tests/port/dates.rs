@@ -11,7 +11,7 @@ use std::time::Duration;
 
 /// What each case begins with.
 const START: &str =
-    "SET s 1;RPUSH l a b c;HSET h f 1 g 1;SADD m x;ZADD z 1 x 5 w;SETBIT b 9 0;SET {s}2 2";
+    "SET s 1;RPUSH l a b c;HSET h f 1 g 1;SADD m x;ZADD z 1 x 5 w;SETBIT b 9 0;SET {s}2 2;XADD x * f 1;XADD x * f 2";
 
 /// An abandoned write, a later one, and whether the first is late for that after its deadline, and before.
 #[rustfmt::skip]
@@ -47,6 +47,12 @@ const CASES: &[(&str, &str, bool, bool)] = &[
     ("RPUSH l old", "LPOP l 3", false, false),
     ("LTRIM l 0 0", "RPUSH l new", true, false),
     ("LPOP l", "RPUSH l new", true, false),
+    ("XADD x * f old", "XADD x MAXLEN 1 * f new", false, false),
+    ("XADD x MAXLEN 9 * f old", "XADD x * f new", false, false),
+    ("XADD x MAXLEN 1 * f old", "XADD x * f new", true, true),
+    ("XADD x MAXLEN 0 * f old", "XADD x MAXLEN 1 * f new", true, true),
+    ("XADD x MINID 9999999999999 * f old", "XADD x * f new", true, true),
+    ("XADD x MAXLEN 1 * f old", "ACROSS 0 EXEC 5 XADD x * f new 2 INCR far", true, true),
     ("HSET h f old", "HSET h f new", true, true),
     ("HSET h f old", "HINCRBY h f 1", true, false),
     ("HSET h f old", "HEXPIRE h 1000 NX FIELDS 1 f", true, true),
@@ -68,6 +74,7 @@ const OTHER_FIELDS: &[(&str, &str)] = &[
     ("HINCRBY h f 1", "HINCRBY h f 1"),
     ("HEXPIRE h 1000 FIELDS 1 f", "HSETEX h EX 9 FIELDS 1 g f"),
     ("ZADD z 2 x", "ZADD z 2 y"),
+    ("XADD x MAXLEN 2 * f old", "XADD x MAXLEN 2 * f new"),
     ("HSET h f old", "ACROSS 0 EXEC 4 HSET h g new 2 INCR far"),
 ];
 
@@ -130,6 +137,25 @@ fn forward_as_sent(rig: &mut Rig, stamp: Stamp, words: Vec<Vec<u8>>) -> String {
     rig.send_bytes(1, &encode(&[prefix, vec![sent_ms], words].concat()));
     rig.save();
     rig.read(1)
+}
+
+#[test]
+fn a_transaction_that_is_late_keeps_its_watch_for_its_repeat() {
+    for (meanwhile, reply) in [("GET {s}2", "*1 +OK"), ("SET {s}2 3", "*-1")] {
+        let rig = &mut Rig::new();
+        let stamp = begin(rig);
+        let queue = |rig: &mut Rig, before: &str| {
+            rig.send(1, &format!("{before};MULTI;SET s old"));
+            rig.save();
+            rig.read(1)
+        };
+        queue(rig, "WATCH {s}2");
+        rig.ask("SET s new");
+        let seen = reading_in(&forward(rig, stamp, "EXEC")[1..]).expect("it is late");
+        rig.ask(meanwhile);
+        queue(rig, "PING");
+        assert_eq!(forward(rig, Stamp { seen, ..stamp }, "EXEC"), reply);
+    }
 }
 
 pub fn forward(rig: &mut Rig, stamp: Stamp, command: &str) -> String {

@@ -15,6 +15,8 @@ use std::time::Duration;
 pub const GRACE: Duration = Duration::from_millis(20);
 /// A master's refusal begins with this. The next word is a time on the clock of the stamp.
 pub const LATE: &str = "LATE";
+/// It ends in this if it refuses a transaction whose watch goes on, so that the door can repeat that too.
+pub const WATCH_KEPT: &str = ", and the watch goes on";
 /// With this argument, `CLIENT CLOCK` gives the clock of [`Undated`] stamps.
 pub const STAMP_VERSION: &str = "2";
 
@@ -67,8 +69,8 @@ pub fn door_of(writer: u64) -> u32 {
     (writer >> 32) as u32
 }
 
-/// For [`Undated`] stamps: the number of a closed client that its door's later writes may have passed. They count
-/// as another door's.
+/// A number under which a client and the others at its door count as of different doors. It is for where one may
+/// pass another, and the door's dates cannot show which came first.
 pub fn passed(writer: u64) -> u64 {
     writer ^ (1 + writer % 0xfff) << 32
 }

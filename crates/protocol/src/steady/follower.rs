@@ -1,6 +1,9 @@
 //! How a process that is no node follows the steady time. It only asks, so it cannot move any node's clock.
+//!
+//! It keeps the latest time that the answers prove, so it may lag but never leads. A lead would make an abandoned write
+//! seem newer than it is, and no master could tell. A lag shows in each write's arrival (rule: no-late-writes).
 
-use super::{Bounds, Steady, SteadyClock, median, wander};
+use super::{Bounds, Steady, SteadyClock, nanos, wander};
 use crate::Time;
 use std::time::Duration;
 
@@ -20,7 +23,7 @@ pub struct Follower<N> {
     seats: Vec<Seat<N>>,
     next_round: Time,
     clock: Option<SteadyClock>,
-    /// When the clock was last set, and by how much it could be wrong then.
+    /// When the clock was last set, and by how much it could lag then.
     error: (Time, Duration),
 }
 
@@ -89,24 +92,22 @@ impl<N: Clone + PartialEq> Follower<N> {
         (seat.misses, seat.known) = (0, Some((shared.unwrap_or(new), now)));
 
         let all = self.seats.iter().filter_map(|it| it.bounds(now));
-        let bounds = Bounds::median(all.clone()).expect("one has answered");
-        // The middle of a slow answer may be far off, so it counts only for as much as it rules out.
-        let quickest = all.clone().map(Bounds::width).min().unwrap_or_default();
-        let quick = all.filter(|it| it.width() <= quickest.saturating_mul(2));
-        let offset = median(quick.map(Bounds::middle)).expect("one is the quickest");
-        let offset = offset.clamp(bounds.least, bounds.greatest);
-        let error = (offset.abs_diff(bounds.least)).max(offset.abs_diff(bounds.greatest));
-        self.error = (now, Duration::from_nanos(error));
+        let bounds = Bounds::median(all).expect("one has answered");
+        // A slow answer takes nothing back that quicker ones have proven, even those of nodes that are silent now.
+        let drift = nanos(wander(now - self.error.0));
+        let proven = self.clock.map(|it| it.offset().saturating_sub(drift));
+        let offset = proven.unwrap_or(i64::MIN).clamp(bounds.least, bounds.greatest);
+        self.error = (now, Duration::from_nanos(offset.abs_diff(bounds.greatest)));
         (self.clock.get_or_insert(SteadyClock::new(offset))).correct(offset, now);
     }
 
     /// None until a node has given a reading. From then on it runs on, whether or not nodes answer. An answer may
-    /// set it back by as much as its error.
+    /// set it back a little.
     pub fn clock(&self) -> Option<SteadyClock> {
         self.clock
     }
 
-    /// How far the clock may be from the middle one of the three nodes', whatever the delays on the links. That does
+    /// How far the clock may be behind the middle one of the three nodes', whatever the delays on the links. That does
     /// not count a hidden pause of this process since the last answers, which leaves it behind.
     pub fn error(&self, now: Time) -> Duration {
         (self.error.1).saturating_add(wander(now - self.error.0))
@@ -148,7 +149,7 @@ mod tests {
     }
 
     #[test]
-    fn the_error_stays_within_its_bound_whatever_the_delays() {
+    fn it_never_leads_and_lags_by_no_more_than_it_says_whatever_the_delays() {
         let (follower, rng) = (&mut Follower::new(1), &mut fastrand::Rng::with_seed(2));
         let mut delay = || {
             let bits = rng.u32(16..27);
@@ -156,7 +157,8 @@ mod tests {
         };
         for _ in 0..1000 {
             let now = round(follower, &[1, 2, 3, 4], |_| Some((LEAD, delay(), delay())));
-            assert!(lead(follower, now).abs_diff(LEAD) <= follower.error(now).as_nanos() as u64);
+            let lag = LEAD.checked_sub(lead(follower, now)).expect("it leads");
+            assert!(lag <= follower.error(now).as_nanos() as u64);
         }
     }
 
@@ -168,7 +170,7 @@ mod tests {
             let now = round(follower, &[1, 2, 3], |it| {
                 Some((LEAD + wrong(it), MS, back))
             });
-            assert!(lead(follower, now).abs_diff(LEAD) < MS / 5);
+            assert!((LEAD - 3 * MS / 2..LEAD - MS).contains(&lead(follower, now)));
         }
     }
 
@@ -190,7 +192,7 @@ mod tests {
         round(follower, &[1, 2, 3], |_| Some((2 * LEAD, MS, MS)));
         let after = round(follower, &[1, 2, 3], |_| Some((2 * LEAD, MS, MS)));
         assert_eq!(
-            [before, after].map(|it| lead(follower, it)),
+            [before, after].map(|it| (lead(follower, it) + 2 * MS) / MS * MS),
             [LEAD, 2 * LEAD]
         );
     }

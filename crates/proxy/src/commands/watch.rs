@@ -1,5 +1,5 @@
 //! `WATCH`. A watch lives in one connection to one node, so the transaction can be sent only there,
-//! and only once. If that connection is lost, the watch is never renewed, and `EXEC` answers nil.
+//! and again only if the node has refused it as late. If that connection is lost, the watch is never renewed, and `EXEC` answers nil.
 
 use crate::cluster::{Cluster, PrivateLink};
 use crate::replies;
@@ -7,11 +7,12 @@ use crate::request::{Attempts, Kind, Origin, Request, unless_refused};
 use futures_util::future::OptionFuture;
 use scatterback_client::routing::is_lasting;
 use scatterback_client::{Command, Error};
-use scatterback_protocol::stamp::LATE;
+use scatterback_protocol::stamp::{LATE, WATCH_KEPT};
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::Args;
 use std::collections::BTreeMap;
+use tokio::time::Instant;
 
 pub struct Watch {
     pub slot: Slot,
@@ -126,15 +127,23 @@ impl Watch {
             return Ok(None);
         };
         attempts.stamping.is_sent_once = true;
-        let outcome = match attempts.clear(&private.link).await? {
-            Ok(()) => (attempts.in_time(attempts.send(transaction, &private.link))).await,
-            Err(failure) => Err(failure),
-        };
-        // It cannot be sent again. If its client is still there, that counts as a lost watch.
-        if matches!(&outcome, Err(Error::NoEffect(why)) if why.starts_with(LATE)) {
+        let mut cleared = attempts.clear(&private.link).await?;
+        let outcome = loop {
+            let outcome = match cleared {
+                Ok(()) => (attempts.in_time(attempts.send(transaction, &private.link))).await,
+                Err(failure) => Err(failure),
+            };
+            let why = match &outcome {
+                Err(Error::NoEffect(why)) if why.starts_with(LATE) => why,
+                _ => break outcome,
+            };
+            // This fails if its client has gone. If that is there and the watch is not, it gets nil.
             attempts.is_late = true;
-            drop(attempts.clear(&private.link).await?);
-        }
+            cleared = attempts.clear(&private.link).await?;
+            if !why.ends_with(WATCH_KEPT) || Instant::now() >= attempts.retries.deadline {
+                break outcome;
+            }
+        };
         if outcome.is_ok() {
             attempts.cluster.give_back(private);
         }

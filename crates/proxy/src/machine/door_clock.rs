@@ -2,14 +2,13 @@
 //!
 //! A master compares the dates of one door exactly, so a correction must neither move a time that has passed nor
 //! let a later one fall behind it. And after a hidden pause, no earlier time may move forward by its length. So
-//! each offset holds from when it was learnt.
+//! each offset holds from when it was learnt, however rough it is.
 
 use super::request::encode_one;
 use super::{Link, Node};
 use scatterback_client::Command;
 use scatterback_protocol::stamp::GRACE;
 use scatterback_protocol::steady::{Follower, QUESTION};
-use scatterback_protocol::time::earlier;
 use scatterback_protocol::{Steady, Time};
 use scatterback_resp::frames;
 use std::cell::{Cell, RefCell};
@@ -32,10 +31,8 @@ pub struct DoorClock {
 struct Span {
     from: Time,
     offset: i64,
-    /// The time stands still until it has caught up with this.
+    /// The time runs on from this at half its speed, until the offset has caught up.
     floor: Time,
-    /// By how much more than the grace the offset may be off, since all answers so far have been slow.
-    doubt: Duration,
 }
 
 impl DoorClock {
@@ -90,14 +87,9 @@ impl DoorClock {
         self.span_of(own).at(own)
     }
 
-    /// For a time that must not be too late. It is the same, unless the clock is known only roughly.
-    #[inline]
-    pub fn warily_at(&self, own: Time) -> Time {
-        let span = self.span_of(own);
-        match span.doubt.is_zero() || own == Time::NEVER {
-            true => span.at(own),
-            false => earlier(span.at(own), span.doubt + GRACE),
-        }
+    /// By how much it may be behind the nodes that it follows.
+    pub fn lag(&self, now: Time) -> Duration {
+        self.follower.borrow().error(now)
     }
 
     #[inline]
@@ -109,32 +101,13 @@ impl DoorClock {
         }
     }
 
-    /// A time that the cluster's clock had reached by then, whatever the delays of its readings.
-    #[inline]
-    pub fn at_least(&self, own: Time) -> Time {
-        match own {
-            Time::NEVER => own,
-            _ => earlier(self.at(own), self.follower.borrow().error(own)),
-        }
-    }
-
     fn hear(&self, node: Node, asked_at: Time, reading: Steady, now: Time) {
         let mut follower = self.follower.borrow_mut();
         follower.heard(&node, asked_at, reading, now);
-        let doubt = follower.error(now).saturating_sub(GRACE);
-        (follower.clock()).inspect(|it| self.correct(it.offset(), doubt, now));
+        (follower.clock()).inspect(|it| self.correct(it.offset(), now));
     }
 
-    fn correct(&self, offset: i64, doubt: Duration, from: Time) {
-        // Only a rough offset gives way afterwards, to a better one that it does not rule out.
-        let allows = |it: &Span| {
-            Duration::from_nanos(it.offset.abs_diff(offset)) <= it.doubt + doubt + 2 * GRACE
-        };
-        for span in (self.spans.borrow_mut().iter_mut().rev())
-            .take_while(|it| it.doubt > doubt && allows(it))
-        {
-            (span.offset, span.doubt, span.floor) = (offset, doubt, Time(0));
-        }
+    fn correct(&self, offset: i64, from: Time) {
         let (before, after) = (
             self.is_known().then(|| self.at(from)),
             Time(from.0.saturating_add_signed(offset)),
@@ -150,7 +123,6 @@ impl DoorClock {
             from,
             offset,
             floor,
-            doubt,
         });
     }
 }
@@ -161,7 +133,7 @@ impl Span {
         let time = Time(own.0.saturating_add_signed(self.offset));
         match own {
             Time::NEVER => own,
-            _ if self.from <= own => time.max(self.floor),
+            _ if self.from <= own => time.max(self.floor + (own - self.from) / 2),
             _ => time,
         }
     }
@@ -174,29 +146,31 @@ mod tests {
     const MS: u64 = 1_000_000;
 
     #[test]
-    fn no_correction_moves_an_earlier_time_or_lets_a_later_one_fall() {
+    fn no_correction_moves_an_earlier_time_or_lets_a_later_one_fall_or_stand_still() {
         let (clock, mut rng) = (DoorClock::new(1), fastrand::Rng::with_seed(1));
         let mut given = Vec::new();
         for ms in 1..1000 {
             let hidden_pause = if ms < 500 { 0 } else { 10_000 * MS };
             let offset = 7000 * MS + hidden_pause + rng.u64(..5 * MS);
-            clock.correct(offset as i64, Duration::ZERO, Time(ms * MS));
+            clock.correct(offset as i64, Time(ms * MS));
             let own = Time(ms * MS + rng.u64(..MS));
             assert!(clock.at(own).0.abs_diff(own.0 + offset) < 5 * MS);
             given.push((own, clock.at(own)));
         }
-        assert!(given.is_sorted_by_key(|it| it.1));
+        assert!(given.is_sorted_by(|one, next| one.1 < next.1));
         assert!(given.iter().all(|&(own, date)| clock.at(own) == date));
     }
 
-    /// Its first question has been on its way for 800 ms.
+    /// One write is stamped before the quick answer, and an older one after it.
     #[test]
-    fn a_slow_answer_makes_no_sign_of_life_later_and_counts_only_until_a_quick_one() {
-        let (clock, own) = (DoorClock::new(1), Time(500 * MS));
-        clock.correct(400 * MS as i64, GRACE * 19, Time(800 * MS));
-        assert_eq!(clock.warily_at(own), own);
-        clock.correct(0, Duration::ZERO, Time(1050 * MS));
-        assert_eq!([clock.at(own), clock.warily_at(own)], [own; 2]);
+    fn a_quick_answer_after_a_slow_one_reverses_no_two_dates() {
+        let (clock, node) = (DoorClock::new(1), ([127, 0, 0, 1], 1).into());
+        let (node, ms) = (Node { addr: node, log: None }, |it| Time(it * MS));
+        clock.nodes_to_ask(ms(1000), &[node]);
+        clock.hear(node, ms(1000), Steady(1001 * MS), ms(1800));
+        let newer = clock.at(ms(1501));
+        clock.hear(node, ms(2000), Steady(2001 * MS), ms(2002));
+        assert!(clock.at(ms(1500)) < newer && newer <= ms(1501));
     }
 
     #[test]
@@ -205,7 +179,7 @@ mod tests {
             let clock = DoorClock::new(1);
             clock.lacked_until.set(lacked_until);
             assert!(!clock.covers(Time(9 * MS)));
-            clock.correct(0, Duration::ZERO, Time(5 * MS));
+            clock.correct(0, Time(5 * MS));
             let covered = [4, 5].map(|ms| clock.covers(Time(ms * MS)));
             assert_eq!(covered, [lacked_until.is_none(), true]);
         }

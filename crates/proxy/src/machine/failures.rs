@@ -15,7 +15,7 @@ use foldhash::{HashMap, HashSet};
 use scatterback_client::Error;
 use scatterback_client::routing::is_lasting;
 use scatterback_protocol::Time;
-use scatterback_protocol::stamp::Stamp;
+use scatterback_protocol::stamp::{self, Stamp};
 use scatterback_resp::slot::Slot;
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
@@ -118,11 +118,22 @@ impl Failures {
             && (course.is_unlisted || slots().into_iter().any(has_failed))
     }
 
-    /// Every stamp of the client passes through this.
+    /// The latest sign of life that its stamps have named.
+    pub fn last_seen(&self) -> Time {
+        self.seen.get()
+    }
+
+    /// Every stamp of the client passes through this. It is dated after the signs of life of the writes that it may
+    /// overtake: its client's own that are in doubt, and others' until `passed`.
     #[inline]
-    pub fn put_behind_doubts(&self, stamp: &mut Stamp) {
+    pub fn put_behind(&self, passed: Time, stamp: &mut Stamp) {
         if stamp.undated.is_none() && stamp.seen != Time::NEVER {
-            stamp.date = stamp.date.max(self.seen_in_doubt.get() + LATER);
+            let overtaken = self.seen_in_doubt.get().max(passed.min(stamp.sent));
+            stamp.date = stamp.date.max(overtaken + LATER);
+            // A master has named that time, and this door's clock lags it. Other doors' writes count from their arrival.
+            if passed > stamp.sent {
+                stamp.writer = stamp::passed(stamp.writer);
+            }
             self.seen.update(|it| it.max(stamp.seen));
         }
     }

@@ -7,6 +7,9 @@
 //!
 //! Clients that each write and close would then go at one round trip each. So a write may follow those that
 //! are ahead on its link, and the node refuses it if it has refused one of them.
+//!
+//! Where the keys are not known, later writes stop waiting after a while, and only their dates protect them. So those
+//! are put after every sign of life of the clients that they pass, whatever the clocks have done.
 
 use super::{Instant, LinkClock};
 use scatterback_probes::Mutant;
@@ -22,6 +25,9 @@ use std::rc::Rc;
 const ANY_KEY: u32 = 0;
 /// A write follows at most so many to one key, since one refusal has them all sent again.
 const FOLLOWED_MAX: usize = 256;
+
+/// The last signs of life of so many clients that were passed are kept.
+const PASSED_MAX: usize = 1024;
 
 /// The hashes of the keys that a write may change in one slot. A collision only makes a write wait
 /// needlessly.
@@ -45,6 +51,8 @@ type Waiter = Box<dyn FnOnce()>;
 pub struct Order {
     arrivals: Cell<u64>,
     listed: RefCell<BTreeMap<Index, Rc<Listed>>>,
+    /// On the cluster's clock, the last sign of life of any client up to each of these that has been passed.
+    passed: RefCell<BTreeMap<Number, Time>>,
     /// They are called only when no pipeline is in the middle of a change.
     woken: RefCell<VecDeque<Waiter>>,
     is_waking: Cell<bool>,
@@ -142,6 +150,26 @@ impl Order {
         };
         let keys = std::iter::successors(Some((slot, ANY_KEY)), next_key);
         keys.chain(all).try_fold(Time::NEVER, at_key)
+    }
+
+    /// The writes from this number on need not wait for a client that was last `seen` then.
+    pub(super) fn note_passed(&self, number: Number, seen: Time) {
+        if seen > self.passed_until(number) {
+            let mut passed = self.passed.borrow_mut();
+            (passed.range_mut(number..)).for_each(|it| *it.1 = seen.max(*it.1));
+            passed.insert(number, seen);
+            if passed.len() > PASSED_MAX {
+                passed.pop_first();
+            }
+        }
+    }
+
+    /// The last sign of life of the clients that a write of this number may pass.
+    #[inline]
+    pub(super) fn passed_until(&self, number: Number) -> Time {
+        let passed = self.passed.borrow();
+        let last = passed.last_key_value().filter(|it| *it.0 <= number);
+        (last.or_else(|| passed.range(..=number).next_back())).map_or(Time(0), |it| *it.1)
     }
 
     /// Lets the writes go on whose obstacles have moved.

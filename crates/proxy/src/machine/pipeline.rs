@@ -198,14 +198,24 @@ impl<H: Host> Pipeline<H> {
                 _ => {}
             }
         }
-        self.visit.is_passed.set(true);
+        self.note_passed();
         self.pass(u64::MAX);
     }
 
     fn release_rest(&self, release: impl FnOnce(&mut Rest) -> bool) {
-        let has_released = self.rest.borrow_mut().as_mut().is_some_and(release);
-        self.visit.is_passed.update(|it| it || has_released);
+        if self.rest.borrow_mut().as_mut().is_some_and(release) {
+            self.note_passed();
+        }
         self.tidy();
+    }
+
+    fn note_passed(&self) {
+        self.visit.is_passed.set(true);
+        let (clock, seen) = (self.host.routes().clock(), self.visit.last_seen());
+        if clock.covers(seen) {
+            let seen = clock.at(seen).max(self.failures.last_seen());
+            self.order.note_passed(self.next_number.get(), seen);
+        }
     }
 
     pub fn rest_bytes(&self) -> usize {
@@ -342,14 +352,19 @@ impl<H: Host> Pipeline<H> {
         self.look();
         let (routes, mut stamping) = (self.host.routes(), Stamping::of(ask.dates));
         (routes.clock().covers(ask.dates.date) || master.is_known())
-            .then(|| self.stamp(&mut stamping, master, routes.time()))
+            .then(|| self.stamp(ask, &mut stamping, master, routes.time()))
     }
 
     #[inline]
-    fn stamp(&self, stamping: &mut Stamping, master: &LinkClock, now: Time) -> Stamp {
+    fn stamp(&self, ask: Ask, stamping: &mut Stamping, master: &LinkClock, now: Time) -> Stamp {
         let writer = self.failures.writer(self.id);
         let mut stamp = (self.visit).stamp(&self.host, stamping, (writer, master), now);
-        self.failures.put_behind_doubts(&mut stamp);
+        // An unread write would gain nothing by it, and could make a later one late.
+        let passed = match self.visit.may_have_closed() {
+            true => Time(0),
+            false => self.order.passed_until(ask.number),
+        };
+        self.failures.put_behind(passed, &mut stamp);
         stamp
     }
 
@@ -455,7 +470,7 @@ impl<H: Host> Pipeline<H> {
             course.has_been_sent = true;
             ticket.stamp = Some(Stamp {
                 follows: Some(follows).filter(|&it| it != Time::NEVER),
-                ..self.stamp(&mut course.stamping, clock, time)
+                ..self.stamp(ask, &mut course.stamping, clock, time)
             });
         }
         Ok(Clearance::Go)

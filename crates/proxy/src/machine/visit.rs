@@ -6,7 +6,7 @@ use scatterback_client::Error;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_protocol::door::{Dates, Prospect, Read, Search, Socket, Verdict, Visitor};
-use scatterback_protocol::stamp::{self, GRACE, Stamp, Undated, reading_in};
+use scatterback_protocol::stamp::{self, CLOCK_ERROR, GRACE, Stamp, Undated, reading_in};
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
@@ -42,8 +42,8 @@ pub struct Stamping {
     is_repeat: bool,
     /// A pop must not take an element that has come since its client closed, however soon.
     pub has_no_grace: bool,
-    /// A watched transaction cannot be repeated, so nothing makes it late before its deadline, unless its client has
-    /// hung up.
+    /// A watched transaction cannot be repeated with an undated stamp. So nothing makes it late before its deadline,
+    /// unless its client has hung up.
     pub is_sent_once: bool,
 }
 
@@ -149,6 +149,12 @@ impl Visit {
         self.hang_up.get().is_some()
     }
 
+    /// Its last sign of life so far.
+    pub fn last_seen(&self) -> Time {
+        let visitor = self.visitor.borrow();
+        visitor.seen(visitor.settle(self.last_read.get()))
+    }
+
     pub fn may_have_closed(&self) -> bool {
         self.visitor.borrow().may_have_closed()
     }
@@ -215,27 +221,30 @@ impl Visit {
         (writer, master): (u64, &LinkClock),
         now: Time,
     ) -> Stamp {
-        if self.visitor.borrow().wants_look(now) {
+        let (clock, dates) = (host.routes().clock(), it.dates);
+        let seen = it.seen.max(self.visitor.borrow().seen(dates));
+        // Across a correction, the stamp would say that its client has been silent for that long.
+        let has_leapt = || clock.at(now) - clock.at(seen) > now - seen + CLOCK_ERROR;
+        if self.visitor.borrow().wants_look(now) || clock.covers(seen) && has_leapt() {
             self.look(host);
         }
-        let (clock, dates) = (host.routes().clock(), it.dates);
         it.seen = it.seen.max(self.visitor.borrow().seen(dates));
-        if it.is_sent_once && now < dates.deadline && !self.visitor.borrow().has_hung_up() {
-            it.seen = it.seen.max(dates.deadline);
-        } else if Mutant::ProxyVouchesForEver.is_on() {
+        if Mutant::ProxyVouchesForEver.is_on() {
             it.seen = Time::NEVER;
         }
         if !clock.covers(dates.date) {
+            if it.is_sent_once && now < dates.deadline && !self.visitor.borrow().has_hung_up() {
+                it.seen = it.seen.max(dates.deadline);
+            }
             return self.undated_stamp(it, writer, (master, clock.is_known()), now);
         }
         it.undated = None;
         Stamp {
             date: clock.at(dates.date),
-            // A later sign of life only spares a round trip, so it is not worth the clock's error.
-            seen: (clock.warily_at(dates.seen).max(clock.at_least(it.seen))).max(it.outlived),
+            seen: clock.at(it.seen).max(it.outlived),
             deadline: match it.has_no_grace {
                 true => Time(0),
-                false => clock.warily_at(dates.deadline),
+                false => clock.at(dates.deadline),
             },
             sent: clock.at(now.max(self.looked_at())),
             writer,

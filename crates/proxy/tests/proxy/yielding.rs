@@ -500,6 +500,33 @@ fn a_write_in_its_first_moments_undoes_no_overwrite_at_another_proxy() {
     assert_eq!(node.rig.stats().counters.late.get(), 1);
 }
 
+/// A watched transaction is on its way when another proxy overwrites one of its keys.
+fn overtake_watched(closes: bool, newer: &str) -> (Node, Option<Connection>) {
+    let node = Node::new(Fault::Delays);
+    let other = node.rig.other_proxy();
+    let (mut client, mut rival) = (node.rig.connect(), other.connect());
+    client.ask("WATCH {k}w;MULTI;SET k old;EXEC", 3);
+    node.rig.await_request("old", 0);
+    let client = (!closes).then_some(client);
+    rival.ask(newer, newer.split(';').count());
+    node.is_over.store(true, SeqCst);
+    (node, client)
+}
+
+#[test]
+fn nor_does_a_watched_transaction() {
+    assert_eq!(overtake_watched(true, "SET k new").0.finally("GET k"), NEW);
+}
+
+#[test]
+fn one_whose_client_is_there_is_repeated_under_the_same_watch() {
+    let cases = [("SET k new", "*1 +OK"), ("SET k new;SET {k}w 1", "*-1")];
+    for_each(cases, |(newer, reply)| {
+        let (_node, client) = overtake_watched(false, newer);
+        assert_eq!(client.unwrap().read(1), reply);
+    });
+}
+
 #[test]
 fn writes_wait_only_for_the_grace_for_keys_that_are_not_known() {
     for left in ["EVAL return 0", "EVAL return 1 {k}old", "FLUSHALL"] {

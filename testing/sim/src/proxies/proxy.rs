@@ -49,7 +49,7 @@ pub(super) struct Proxy {
     /// A master has told it of segments that cannot be found.
     pub has_met_gap: bool,
     last_steady: Time,
-    /// The most by which it has put a time early, for not knowing the cluster's clock well.
+    /// The most by which its clock may have lagged, for slow answers.
     pub wariness: Duration,
 }
 
@@ -239,7 +239,7 @@ impl Proxy {
             ledger.note_offset(self.index, steady.0.wrapping_sub(now.0));
             // Dates from before the clock has gone back say nothing.
             self.has_met_gap |= steady + GRACE < std::mem::replace(&mut self.last_steady, steady);
-            self.wariness = (self.wariness).max(around.clock.at(now) - around.clock.warily_at(now));
+            self.wariness = self.wariness.max(around.clock.lag(now));
         }
         while let Some(ring) = around.next_due() {
             ring();

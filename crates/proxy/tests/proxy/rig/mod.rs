@@ -159,6 +159,20 @@ impl Rig {
         self.proxy.is_paused.set(false);
     }
 
+    /// The same, but its clocks miss all that time.
+    pub fn hide_pause(&self, act: impl FnOnce()) {
+        let began = Instant::now();
+        self.while_paused(|| {
+            act();
+            self.proxy.hide(began.elapsed() - Duration::from_micros(100));
+        })
+    }
+
+    /// As after a step of the wall clock that cannot be placed.
+    pub fn misdate(&self, by: Duration) {
+        self.proxy.misdate(by)
+    }
+
     /// The proxy stands still during `act`, and then for 100 ms after each of so many turns.
     pub fn starve_after(&self, turns: usize, act: impl FnOnce()) {
         self.while_paused(|| {

@@ -123,6 +123,17 @@ impl Process {
         client
     }
 
+    /// Its clocks miss so much of the pause that it is in.
+    pub fn hide(&self, time: Duration) {
+        self.machine.events.lock().unwrap().hidden += time;
+        self.ran_at.update(|it| it + time);
+    }
+
+    /// Its kernel dates all that it reads from now on so much too early.
+    pub fn misdate(&self, by: Duration) {
+        self.machine.events.lock().unwrap().misdates_by = by;
+    }
+
     pub fn stop(&self) {
         self.stop.notify_one()
     }
@@ -211,7 +222,7 @@ impl Network for Machine {
 
 impl Kernel for Fake {
     fn now(&self) -> Time {
-        Time(0) + now()
+        Time(0) + (now() - self.0.events.lock().unwrap().hidden)
     }
 
     fn compare_clocks(&self, _: Time) {}

@@ -40,6 +40,9 @@ pub struct Events {
     pub awaits_news: Option<Waker>,
     /// Like gVisor, its kernel tells neither when data came nor what is unacknowledged.
     pub lacks_dates: bool,
+    /// For how long its clock has stood still.
+    pub hidden: Duration,
+    pub misdates_by: Duration,
 }
 
 struct Wire {
@@ -150,6 +153,12 @@ impl Handle {
     fn has_dates(&self) -> bool {
         let events = self.wire().sides[self.1].events.clone();
         self.is_tcp() && events.is_none_or(|it| !it.lock().unwrap().lacks_dates)
+    }
+
+    fn date_of(&self, arrival: Duration) -> Option<Time> {
+        let events = self.wire().sides[self.1].events.clone().unwrap_or_default();
+        let early = events.lock().map(|it| it.hidden + it.misdates_by).unwrap();
+        (self.has_dates()).then(|| Time(0) + arrival.saturating_sub(early))
     }
 
     /// Whatever can then pass between the two sides does so at once.
@@ -390,12 +399,11 @@ impl kernel::Socket for Handle {
 
     fn arrival(&self, _: Time, _: Time) -> Option<Time> {
         let arrival = self.wire().sides[self.1].arrival?;
-        self.has_dates().then(|| Time(0) + arrival)
+        self.date_of(arrival)
     }
 
     fn last_arrival(&self, after: Time, now: Time) -> Option<Time> {
         let unread = self.wire().sides[self.1].unread.back().map(|it| it.1);
-        let unread = unread.filter(|_| self.has_dates());
-        unread.map(|it| Time(0) + it).or(self.arrival(after, now))
+        (unread.and_then(|it| self.date_of(it))).or(self.arrival(after, now))
     }
 }

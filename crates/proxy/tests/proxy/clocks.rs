@@ -1,0 +1,62 @@
+//! The order of one proxy's writes rests on no clock (rule: no-late-writes).
+
+use crate::late::{Fault, NEW, Node, PATIENCE};
+use crate::rig::{Rig, for_each, sleep};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+const SCRIPT: &str = "EVAL \"return redis.call('SET', 'k', 'old')\" 0";
+
+/// Nothing waits long for a script that declares no key.
+#[test]
+fn a_write_that_passes_an_abandoned_script_stays_whatever_its_date() {
+    let transaction = format!("MULTI;{SCRIPT};EXEC");
+    let cases = [SCRIPT, &transaction].map(|it| [(it, Fault::Refuses), (it, Fault::Delays)]);
+    for_each(cases.concat(), |(commands, fault)| {
+        let node = Node::new(fault);
+        drop(node.waiting(commands));
+        node.rig.misdate(PATIENCE * 2);
+        node.assert_newer_value_stays(node.write_newer_value());
+    });
+}
+
+#[test]
+fn so_does_one_from_the_same_hidden_pause() {
+    for_each([Fault::Refuses, Fault::Delays], |fault| {
+        let (node, mut newer) = (Node::new(fault), None);
+        let mut client = node.rig.connect();
+        client.ask("PING", 1);
+        node.rig.hide_pause(|| {
+            client.ask(SCRIPT, 0);
+            sleep(PATIENCE);
+            drop(client);
+            newer = Some(node.write_newer_value());
+        });
+        node.assert_newer_value_stays(newer.unwrap());
+    });
+}
+
+/// The repeat names the master's time, which the proxy's clock has yet to reach.
+#[test]
+fn and_one_that_passes_a_repeat_just_after_a_hidden_pause() {
+    let is_over = Arc::new(AtomicBool::new(false));
+    let is_ready = is_over.clone();
+    let rig = Rig::real(
+        |_| {},
+        move |it| {
+            while it.command.contains("old") && it.repeats > 0 && !is_ready.load(SeqCst) {
+                sleep(PATIENCE / 200);
+            }
+            None
+        },
+    );
+    let (node, script) = (Node { rig, is_over }, SCRIPT.replace(" 0", " 1 {k}other"));
+    let mut client = node.rig.connect();
+    client.ask("PING", 1);
+    node.rig.hide_pause(|| node.write_elsewhere("SET k first"));
+    client.ask(&script, 0);
+    node.rig.await_request("old", 1);
+    drop(client);
+    assert_eq!(node.write_newer_value().read(1), "+OK");
+    assert_eq!(node.finally("GET k"), NEW);
+}
