@@ -441,6 +441,13 @@ pub struct Figures {
     /// Its slots that refuse some keys since an accepted loss.
     #[cbor(n(90), default)]
     pub slots_scarred: usize,
+    /// Other masters' slots of which it is the standing heir, those of them that it keeps warm, and what that takes.
+    #[cbor(n(91), default)]
+    pub slots_willed: usize,
+    #[cbor(n(92), default)]
+    pub slots_warm: usize,
+    #[cbor(n(93), default)]
+    pub warm_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
@@ -573,6 +580,17 @@ impl Status {
     pub fn slots_scarred(&self) -> usize {
         let figures = self.nodes.iter().filter_map(|it| it.health.as_ref());
         figures.map(|it| it.slots_scarred).sum()
+    }
+
+    /// How many slots have a standing heir that keeps them warm, and the memory that this takes.
+    pub fn warmth(&self) -> (usize, u64) {
+        let figures = || self.nodes.iter().filter_map(|it| it.health.as_ref());
+        // A slot that changes its heir may be counted by both.
+        let slots = figures()
+            .map(|it| it.slots_warm)
+            .sum::<usize>()
+            .min(crate::slot::SLOT_COUNT);
+        (slots, figures().map(|it| it.warm_bytes).sum())
     }
 
     /// A disk that has failed deletes no replicas. Its node is drained once it has no slots, and
