@@ -9,12 +9,17 @@ const SCRIPT: &str = "EVAL \"return redis.call('SET', 'k', 'old')\" 0";
 
 /// Nothing waits long for a script that declares no key.
 #[test]
-fn a_write_that_passes_an_abandoned_script_stays_whatever_its_date() {
+pub fn a_write_that_passes_an_abandoned_script_stays_whatever_its_date() {
     let transaction = format!("MULTI;{SCRIPT};EXEC");
-    let cases = [SCRIPT, &transaction].map(|it| [(it, Fault::Refuses), (it, Fault::Delays)]);
-    for_each(cases.concat(), |(commands, fault)| {
+    let of_its_slot = SCRIPT.replace(" 0", " 1 {k}other");
+    let cases = [SCRIPT, &transaction, &of_its_slot].map(|it| [(it, Fault::Refuses), (it, Fault::Delays)]);
+    let cases = cases.concat().into_iter().flat_map(|it| [(it, false), (it, true)]);
+    for_each(cases, |((commands, fault), closes_at_once)| {
         let node = Node::new(fault);
-        drop(node.waiting(commands));
+        match closes_at_once {
+            true => node.close_at_once(commands),
+            false => drop(node.waiting(commands)),
+        }
         node.rig.misdate(PATIENCE * 2);
         node.assert_newer_value_stays(node.write_newer_value());
     });

@@ -358,9 +358,11 @@ impl Rig {
         self.rig.connect()
     }
 
-    /// Asks the real port.
+    /// Asks the real port. As in a cluster, a write takes longer than an answer is on its way to the proxy.
     pub fn ask(&self, commands: &str) -> String {
-        self.rig.nodes.port.ask(commands)
+        let reply = self.rig.nodes.port.ask(commands);
+        sleep(Duration::from_micros(100));
+        reply
     }
 
     pub fn seen(&self) -> Vec<String> {

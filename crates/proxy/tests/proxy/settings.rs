@@ -2,7 +2,7 @@
 //! that dates nothing.
 
 use crate::rig::{SETTING, Setting};
-use crate::{giving_up, late, yielding};
+use crate::{clocks, giving_up, late, yielding};
 
 macro_rules! in_other_settings {
     ($($module:ident::$scene:ident,)*) => {$(
@@ -18,6 +18,7 @@ macro_rules! in_other_settings {
 }
 
 in_other_settings! {
+    clocks::a_write_that_passes_an_abandoned_script_stays_whatever_its_date,
     late::no_kind_of_write_replaces_what_its_client_has_since_written_at_another_proxy,
     late::nor_does_one_whose_client_has_said_quit_or_whose_proxy_is_stopping,
     late::nor_does_one_whose_client_has_timed_out_while_the_proxy_was_paused,

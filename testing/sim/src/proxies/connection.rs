@@ -3,14 +3,14 @@
 //! Room is counted in requests. The proxy's socket holds few, so that a close is often stuck behind the
 //! rest on the client's side, where only a reply's reset or reading on can find it.
 
-use super::ledger::{Answer, End, Ledger, Write};
+use super::ledger::{Answer, End, Key, Ledger, Write};
 use super::proxy::{Link, Surroundings};
 use scatterback_client::{Command, Error};
 use scatterback_probes::Mark;
 use scatterback_protocol::door::{Dates, FULL_BYTES, Read, Search, Sighting, Socket};
 use scatterback_protocol::{Slot, Time};
 use scatterback_proxy::machine::{
-    Caller, Host, Instant, Keys, Lane, Node, Origin, Pipeline, Place, Routes,
+    Ask, Caller, Host, Instant, Keys, Lane, Node, Origin, Pipeline, Place, Routes,
 };
 use scatterback_resp::frames;
 use std::cell::RefCell;
@@ -257,7 +257,15 @@ impl Connection {
                 client: Some(pipeline.ask(place, writes)),
             };
             let keys = Keys::of(writes.then_some(key.name.as_bytes()));
+            let (ask, far) = (origin.client.expect("it was just made"), far_key_of(request, ledger));
+            let far = far.map(|it| (it.slot, Keys::of([it.name.as_bytes()])));
+            if let Some(far) = far.clone() {
+                pipeline.submit_job(ask, vec![(key.slot, Keys::default()), far], || {});
+            }
             pipeline.submit(key.slot, keys, command, origin);
+            if let Some(far) = far {
+                begin_trade(pipeline.clone(), ask, key.slot, far);
+            }
             pipeline.pass(place.0 + 1);
             has_taken = true;
         }
@@ -283,10 +291,12 @@ impl Connection {
             .iter()
             .chain(ahead)
             .chain(sockets.at_proxy.iter().map(|it| &it.0));
-        for (position, request) in (session.taken.len() as u64..).zip(rest) {
-            if let &Request::Write(number) = request {
-                let key = &ledger.keys[ledger.writes[number].key];
-                pipeline.foresee(position, Some(key.slot), &Keys::of([key.name.as_bytes()]));
+        for (position, &request) in (session.taken.len() as u64..).zip(rest) {
+            if let Request::Write(number) = request {
+                let near = &ledger.keys[ledger.writes[number].key];
+                for key in [near].into_iter().chain(far_key_of(request, ledger)) {
+                    pipeline.foresee(position, Some(key.slot), &Keys::of([key.name.as_bytes()]));
+                }
             }
         }
         drop((session, sockets));
@@ -294,7 +304,7 @@ impl Connection {
     }
 
     /// Sends the replies that are due. Returns whether there were any.
-    pub fn send_replies(pipeline: &Pipeline<Connection>, ledger: &mut Ledger) -> bool {
+    pub fn send_replies(pipeline: &Rc<Pipeline<Connection>>, ledger: &mut Ledger) -> bool {
         let (this, now) = (&pipeline.host, pipeline.host.around.time());
         let (mut session, mut sockets) = (this.session.borrow_mut(), this.sockets.borrow_mut());
         let before = session.sent;
@@ -313,7 +323,27 @@ impl Connection {
             sockets.answer = Some((at, sockets.is_closed));
             pipeline.note_replies(now);
         }
+        let answered = Vec::from_iter(session.taken[before..session.sent].iter().map(|it| it.0));
+        drop((session, sockets));
+        (answered.into_iter().filter_map(|it| far_key_of(it, ledger)))
+            .for_each(|it| pipeline.release(it.slot));
         true
+    }
+}
+
+fn far_key_of(request: Request, ledger: &Ledger) -> Option<&Key> {
+    match request {
+        Request::Write(number) => Some(&ledger.keys[ledger.writes[number].far_key?]),
+        Request::Read(_) => None,
+    }
+}
+
+/// As in a real session, a job claims both slots of a trade. The write waits behind it at its home, until no closed
+/// client's is in the way at the other.
+fn begin_trade(pipeline: Rc<Pipeline<Connection>>, ask: Ask, home: Slot, far: (Slot, Keys)) {
+    match pipeline.obstacle_of(ask, Some(far.0), &far.1) {
+        Some(earlier) => earlier.on_progress(move || begin_trade(pipeline, ask, home, far)),
+        None => pipeline.release(home),
     }
 }
 

@@ -14,6 +14,8 @@ const WRITES_MAX: usize = 48;
 pub(super) struct Ledger {
     pub keys: Vec<Key>,
     pub writes: Vec<Write>,
+    /// The cluster has begun below feature level 9.
+    pub has_old_level: bool,
     /// When each proxy has learnt the cluster's clock.
     pub dated_from: BTreeMap<usize, Time>,
     /// The most by which the proxies' readings of that clock have differed, from each other or from their last.
@@ -41,8 +43,6 @@ pub(super) struct Write {
     pub proxy: usize,
     pub connection: u64,
     pub sent: Time,
-    /// By how much its proxy's reading of the cluster's clock was then behind the other's.
-    pub lag: Duration,
     /// Its pipeline has filled the socket.
     pub is_of_loader: bool,
     /// The proxy's answer, whether or not the client was still there.
@@ -103,7 +103,7 @@ impl Ledger {
             let order = Vec::from_iter(numbers.map(|it| it.expect("only numbers are appended")));
             for (position, &number) in order.iter().enumerate() {
                 runs[number][usize::from(self.writes[number].key != index)] += 1;
-                (order[..position].iter()).for_each(|&ahead| self.check_pair(index, ahead, number));
+                (order[..position].iter()).for_each(|&ahead| self.check_pair(ahead, number));
             }
             orders.push(order);
         }
@@ -141,50 +141,37 @@ impl Ledger {
         self.offsets.insert(proxy, offset);
     }
 
-    /// Beyond the grace, that excuses nothing.
-    pub fn lag_of(&self, proxy: usize) -> Duration {
-        let offsets = self.offsets.values().max().zip(self.offsets.get(&proxy));
-        Duration::from_nanos(offsets.map_or(0, |(most, own)| most - own)).min(GRACE)
-    }
-
     fn was_dated(&self, proxy: usize, at: Time) -> bool {
         self.dated_from.get(&proxy).is_some_and(|&it| it < at)
     }
 
     /// The write `ahead` has run before the one `behind`.
-    fn check_pair(&self, key: usize, ahead: usize, behind: usize) {
+    fn check_pair(&self, ahead: usize, behind: usize) {
         let (newer, older) = (&self.writes[ahead], &self.writes[behind]);
         if ahead < behind {
             return;
         }
         let is_settled = older.answer != Answer::InDoubt;
+        let is_dated = !self.has_old_level || self.was_dated(older.proxy, older.sent);
         let (closed, leeway) = match older.end {
-            // By its proxy's clock, a write from so soon after the close came before it.
-            End::GaveUp(at) if newer.proxy != older.proxy => (at, newer.lag),
             End::GaveUp(at) => (at, Duration::ZERO),
-            // In this time only an overwrite makes it late, and only by as much as the clocks agree.
+            // Of two writes that one proxy takes at the same instant, neither is the later.
+            End::ClosedAtOnce if newer.replaces => {
+                let is_same = newer.proxy == older.proxy;
+                (older.sent, Duration::from_nanos(is_same.into()))
+            }
+            // In this time only an overwrite makes it late (pair B).
             End::ClosedAtOnce => (older.sent, GRACE),
             _ => (Time::NEVER, Duration::ZERO),
         };
-        // A trade's place among the writes to its other slots is kept by the session, which is not simulated.
-        let is_in_one_line = newer.proxy == older.proxy
-            && (newer.key, older.key) == (key, key)
-            && (older.end == End::ClosedAtOnce || !older.is_of_loader);
+        let is_in_one_line =
+            newer.proxy == older.proxy && (older.end == End::ClosedAtOnce || !older.is_of_loader);
         let broken = match () {
             () if newer.connection == older.connection => is_settled.then_some("its connection's"),
             () if is_in_one_line && is_settled && newer.sent > closed => Some("its proxy's"),
             () if newer.sent < closed + leeway => None,
-            // Without dates, a master leaves the order of one proxy's writes to that proxy.
-            () if newer.proxy == older.proxy
-                && (newer.key, older.key) != (key, key)
-                && !self.was_dated(older.proxy, older.sent) =>
-            {
-                None
-            }
             // Without dates, such a write runs at a new owner, and such an addition wherever the overwrite is forgotten.
-            () if older.end == End::ClosedAtOnce && !self.was_dated(older.proxy, older.sent) => {
-                None
-            }
+            () if older.end == End::ClosedAtOnce && !is_dated => None,
             () => (newer.replaces || older.replaces).then_some("another client's"),
         };
         if let Some(whose) = broken {

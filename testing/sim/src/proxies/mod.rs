@@ -80,6 +80,7 @@ impl Proxies {
 
     fn start(&mut self, around: &mut Surroundings) {
         let (cx, keys) = (&mut around.cx, &around.workload.keys);
+        self.ledger.has_old_level = cx.setup.mixed_builds;
         let slots = Vec::from_iter((0..3).map(|_| keys[cx.rng.usize(..keys.len())].slot));
         self.proxies = Vec::from_iter((0..PROXIES).map(|index| Proxy::start(cx, index, &slots)));
         for index in 0..cx.rng.usize(3..8) {
