@@ -94,9 +94,10 @@ impl<N: Clone + PartialEq> Follower<N> {
         let all = self.seats.iter().filter_map(|it| it.bounds(now));
         let bounds = Bounds::median(all).expect("one has answered");
         // A slow answer takes nothing back that quicker ones have proven, even those of nodes that are silent now.
-        let drift = nanos(wander(now - self.error.0));
+        // Most crystals wander far less than they may, and each slow round would cost as much as a quick write takes.
+        let drift = nanos(wander(now - self.error.0) / 4);
         let proven = self.clock.map(|it| it.offset().saturating_sub(drift));
-        let offset = proven.unwrap_or(i64::MIN).clamp(bounds.least, bounds.greatest);
+        let offset = (proven.filter(|&it| bounds.contains(it))).unwrap_or(bounds.least);
         self.error = (now, Duration::from_nanos(offset.abs_diff(bounds.greatest)));
         (self.clock.get_or_insert(SteadyClock::new(offset))).correct(offset, now);
     }

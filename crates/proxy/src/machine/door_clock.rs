@@ -8,7 +8,7 @@ use super::request::encode_one;
 use super::{Link, Node};
 use scatterback_client::Command;
 use scatterback_protocol::stamp::GRACE;
-use scatterback_protocol::steady::{Follower, QUESTION};
+use scatterback_protocol::steady::{Follower, QUESTION, nanos};
 use scatterback_protocol::{Steady, Time};
 use scatterback_resp::frames;
 use std::cell::{Cell, RefCell};
@@ -112,9 +112,16 @@ impl DoorClock {
             self.is_known().then(|| self.at(from)),
             Time(from.0.saturating_add_signed(offset)),
         );
-        // The cluster's clock goes back by more only when all its machines have been restarted.
-        let floor = before.filter(|&it| it <= after + GRACE).unwrap_or(after);
-        let mut spans = self.spans.borrow_mut();
+        let (mut floor, mut spans) = (before.unwrap_or(after), self.spans.borrow_mut());
+        // The cluster's clock goes back by more only when all its machines have been restarted. The past goes back
+        // with it, or a write from before would seem younger than it is.
+        if floor > after + GRACE {
+            let step = std::mem::replace(&mut floor, after) - after;
+            for span in spans.iter_mut() {
+                span.offset = span.offset.saturating_sub(nanos(step));
+                span.floor = span.floor.back_by(step);
+            }
+        }
         if spans.len() == SPANS_MAX {
             spans.pop_front();
             self.lacked_until.take();
@@ -171,6 +178,14 @@ mod tests {
         let newer = clock.at(ms(1501));
         clock.hear(node, ms(2000), Steady(2001 * MS), ms(2002));
         assert!(clock.at(ms(1500)) < newer && newer <= ms(1501));
+    }
+
+    #[test]
+    fn a_write_keeps_its_age_when_the_clusters_clock_goes_back() {
+        let (clock, ms) = (DoorClock::new(1), |it| Time(it * MS));
+        clock.correct(90_000 * MS as i64, ms(1000));
+        clock.correct(85_000 * MS as i64, ms(8000));
+        assert_eq!([2000, 9000].map(|it| clock.at(ms(it))), [ms(87_000), ms(94_000)]);
     }
 
     #[test]
