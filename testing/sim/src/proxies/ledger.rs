@@ -43,6 +43,8 @@ pub(super) struct Write {
     pub proxy: usize,
     pub connection: u64,
     pub sent: Time,
+    /// By how much its proxy's clock was then behind the other's, if crystals are far off. Otherwise zero.
+    pub lag: Duration,
     /// Its pipeline has filled the socket.
     pub is_of_loader: bool,
     /// The proxy's answer, whether or not the client was still there.
@@ -141,6 +143,12 @@ impl Ledger {
         self.offsets.insert(proxy, offset);
     }
 
+    /// Beyond the grace, that excuses nothing.
+    pub fn lag_of(&self, proxy: usize) -> Duration {
+        let offsets = self.offsets.values().max().zip(self.offsets.get(&proxy));
+        Duration::from_nanos(offsets.map_or(0, |(most, own)| most - own)).min(GRACE)
+    }
+
     fn was_dated(&self, proxy: usize, at: Time) -> bool {
         self.dated_from.get(&proxy).is_some_and(|&it| it < at)
     }
@@ -154,12 +162,14 @@ impl Ledger {
         let is_settled = older.answer != Answer::InDoubt;
         let is_dated = !self.has_old_level || self.was_dated(older.proxy, older.sent);
         let (closed, leeway) = match older.end {
+            // Bad crystals can put a door ahead of a master (pair C).
+            End::GaveUp(at) if newer.proxy != older.proxy => (at, newer.lag),
+            End::ClosedAtOnce if newer.proxy != older.proxy && newer.replaces => {
+                (older.sent, newer.lag)
+            }
             End::GaveUp(at) => (at, Duration::ZERO),
             // Of two writes that one proxy takes at the same instant, neither is the later.
-            End::ClosedAtOnce if newer.replaces => {
-                let is_same = newer.proxy == older.proxy;
-                (older.sent, Duration::from_nanos(is_same.into()))
-            }
+            End::ClosedAtOnce if newer.replaces => (older.sent, Duration::from_nanos(1)),
             // In this time only an overwrite makes it late (pair B).
             End::ClosedAtOnce => (older.sent, GRACE),
             _ => (Time::NEVER, Duration::ZERO),
