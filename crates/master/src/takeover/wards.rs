@@ -4,7 +4,7 @@
 use super::ward::Ward;
 use crate::Turn;
 use scatterback_log::Log;
-use scatterback_probes::{Mark, Mutant};
+use scatterback_probes::Mark;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::ToBackup;
 use scatterback_protocol::takeover::{DirectoryRuns, Read, Ticket};
@@ -162,7 +162,7 @@ impl Wards {
     pub fn make_room(&mut self, log: &Log) -> bool {
         if self.bytes == 0
             || log.has_room_beside_replays(self.margin_bytes)
-            || Mutant::WardsKeepTheirMemory.is_on()
+           
         {
             return false;
         }

@@ -174,7 +174,7 @@ fn every_kind_of_request_comes_in_a_move(world: &mut World) {
     world.operator().drain(subject.master, true);
 }
 
-fn write_every_kind(world: &mut World) -> Subject {
+pub fn write_every_kind(world: &mut World) -> Subject {
     let subject @ Subject { master, .. } = world.subject();
     for index in 0..150 {
         let (member, padding) = (format!("member-{index:040}"), "x".repeat(60));
@@ -207,7 +207,7 @@ fn write_every_kind(world: &mut World) -> Subject {
     subject
 }
 
-fn use_every_kind(world: &mut World, owner: Id) {
+pub fn use_every_kind(world: &mut World, owner: Id) {
     let member = |index: usize| format!("member-{index:040}");
     let once = |seq, acked| format!("ONCE c {seq} {acked} {SENT_MS} INCR @coins");
     for (commands, reply) in [
