@@ -61,6 +61,7 @@ fn a_look_up_revives_no_key_of_an_earlier_slot_epoch() {
 fn a_replay_that_contradicts_a_look_up_stops_the_slot_until_all_is_in_memory() {
     Mutant::activate(Some(Mutant::NoDirectoryScrubbing));
     play_with(races::setup, |world| {
+        world.keep_heirs_cold();
         let subject = world.subject();
         write_in_own_segment(world, subject, "SET @first 1");
         write_in_own_segment(world, subject, "SET @second 2");
@@ -469,6 +470,7 @@ pub fn keys_are_counted_before_the_replay(world: &mut World) {
 }
 
 fn older_segment_is_lost_with_its_directory(world: &mut World) {
+    world.keep_heirs_cold();
     let (subject, lost) = write_around_one_segment(world);
     let disks = destroy_segment(world, subject.log, lost);
     world.kill(subject.master);

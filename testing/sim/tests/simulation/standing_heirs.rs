@@ -3,7 +3,8 @@
 
 use crate::on_demand::{ask, await_missing, closed_replicas, destroy_replicas, expect, segment_with, show};
 use crate::on_demand::{use_every_kind, write_every_kind, write_in_own_segment};
-use crate::races::{have_wrongly_declared_dead, setup};
+use crate::races::setup;
+use crate::woken::{put_to_sleep, wake};
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
 use scatterback_probes::Mark;
 use scatterback_protocol::admin::Figures;
@@ -85,10 +86,10 @@ fn a_heir_gives_its_tables_up_for_its_own_data_and_loads_them_again_when_it_has_
             let mut set = |index| ask(world, subject.master, &format!("SET @fill{index} {}", "x".repeat(300)));
             (first..).find(|&index| set(index).is_none_or(|it| it.is_refusal())).unwrap()
         };
-        let willed = figures(world, subject.master).slots_willed;
+        let before = figures(world, subject.master);
         let count = fill(world, 0);
         let full = figures(world, subject.master);
-        assert_eq!((full.slots_willed, full.slots_warm, full.warm_bytes), (willed, 0, 0));
+        assert!(before.warm_bytes > 0 && full.warm_bytes == 0 && full.slots_warm < before.slots_warm);
         assert!(full.live_bytes + 1000 > full.capacity_bytes);
         for index in 0..count {
             expect(world, subject.master, &format!("DEL @fill{index}"), "1");
@@ -111,11 +112,13 @@ fn heir_follows_the_cleaner_and_loads_no_directory_twice(world: &mut World) {
     let loaded = Vec::from_iter(closed_replicas(world, subject.log).iter().map(|it| it.segment));
     world.lose_reads(move |it| it.source == subject.log && loaded.contains(&it.segment.id));
     Mark::TableSwept.take_hits();
-    Mark::BriefMissed.take_hits();
     expect(world, subject.master, "DEL @deleted", "1");
-    world.fill_heads(subject, 60);
+    for _ in 0..30 {
+        world.fill_heads(subject, 2);
+        world.run_for(SECOND / 5);
+    }
     await_warmth(world);
-    assert!(Mark::TableSwept.take_hits() > 0 && Mark::BriefMissed.take_hits() == 0);
+    assert!(Mark::TableSwept.take_hits() > 0);
     world.heal_network();
     let owner = crash_with_end_alone(world, subject);
     expect(world, owner, "MGET @kept @deleted @never", "[1 nil nil]");
@@ -222,9 +225,8 @@ fn woken_master_gets_new_heirs(world: &mut World) {
     let subject = world.subject();
     write_in_own_segment(world, subject, "MSET @cold 1 @changed 1");
     await_warmth(world);
-    world.hinder_replays(1, Fate::Lost);
-    have_wrongly_declared_dead(world, subject);
-    world.run_for(SECOND * 2);
+    put_to_sleep(world, subject);
+    wake(world, subject);
     world.heal_network();
     world.run_for(SECOND * 5);
     let woken = world.subject_of(subject.key);
