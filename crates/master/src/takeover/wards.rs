@@ -160,10 +160,7 @@ impl Wards {
 
     /// Drops the largest ward if the log, which counts them as used, may need their memory. Returns whether it has.
     pub fn make_room(&mut self, log: &Log) -> bool {
-        if self.bytes == 0
-            || log.has_room_beside_replays(self.margin_bytes)
-           
-        {
+        if self.bytes == 0 || log.has_room_beside_replays(self.margin_bytes) {
             return false;
         }
         let bytes_of = |it: &Entry| it.ward.as_ref().map_or(0, Ward::bytes);

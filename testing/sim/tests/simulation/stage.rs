@@ -141,7 +141,9 @@ impl Stage for World {
     }
 
     fn keep_heirs_cold(&mut self) {
-        self.obstruct(Fate::Lost, FOREVER, |it| matches!(it.message, Message::Master(ToMaster::Brief(_))));
+        self.obstruct(Fate::Lost, FOREVER, |it| {
+            matches!(it.message, Message::Master(ToMaster::Brief(_)))
+        });
     }
 
     fn new_value(&mut self, key: usize) -> Request {

@@ -1,11 +1,13 @@
 //! A standing heir answers from a dead log's end alone, and nothing that it has loaded before changes an answer
 //! (rule: a-will-is-a-cache).
 
-use crate::on_demand::{ask, await_missing, closed_replicas, destroy_replicas, expect, segment_with, show};
+use crate::on_demand::{
+    ask, await_missing, closed_replicas, destroy_replicas, expect, segment_with, show,
+};
 use crate::on_demand::{use_every_kind, write_every_kind, write_in_own_segment};
 use crate::races::setup;
-use crate::woken::{put_to_sleep, wake};
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
+use crate::woken::{put_to_sleep, wake};
 use scatterback_probes::Mark;
 use scatterback_protocol::admin::Figures;
 use scatterback_protocol::message::Message::{Backup, Coordinator, Master};
@@ -56,14 +58,26 @@ fn a_long_list_is_paged_and_mended_while_briefs_are_lost_late_and_repeated() {
         let subject = world.subject();
         // The others would take long, and show little more.
         let count = if world.setup.seed < 2 { 1400 } else { 100 };
-        for fate in [Fate::Lost, Fate::Delayed(SECOND / 10), Fate::Repeated(SECOND)] {
+        for fate in [
+            Fate::Lost,
+            Fate::Delayed(SECOND / 10),
+            Fate::Repeated(SECOND),
+        ] {
             world.obstruct_some(20, fate, FOREVER, |it| {
-                matches!(it.message, Master(ToMaster::Brief(_) | ToMaster::WantList { .. } | ToMaster::Directory(_)))
+                matches!(
+                    it.message,
+                    Master(ToMaster::Brief(_) | ToMaster::WantList { .. } | ToMaster::Directory(_))
+                )
             });
         }
         let value = "x".repeat(700);
         for index in 0..count {
-            expect(world, subject.master, &format!("SET @{index} {value}"), "OK");
+            expect(
+                world,
+                subject.master,
+                &format!("SET @{index} {value}"),
+                "OK",
+            );
         }
         world.heal_network();
         let owner = crash_with_end_alone(world, subject);
@@ -83,13 +97,23 @@ fn a_heir_gives_its_tables_up_for_its_own_data_and_loads_them_again_when_it_has_
         await_warmth(world);
         let subject = world.subject();
         let fill = |world: &mut World, first: usize| {
-            let mut set = |index| ask(world, subject.master, &format!("SET @fill{index} {}", "x".repeat(300)));
-            (first..).find(|&index| set(index).is_none_or(|it| it.is_refusal())).unwrap()
+            let mut set = |index| {
+                ask(
+                    world,
+                    subject.master,
+                    &format!("SET @fill{index} {}", "x".repeat(300)),
+                )
+            };
+            (first..)
+                .find(|&index| set(index).is_none_or(|it| it.is_refusal()))
+                .unwrap()
         };
         let before = figures(world, subject.master);
         let count = fill(world, 0);
         let full = figures(world, subject.master);
-        assert!(before.warm_bytes > 0 && full.warm_bytes == 0 && full.slots_warm < before.slots_warm);
+        assert!(
+            before.warm_bytes > 0 && full.warm_bytes == 0 && full.slots_warm < before.slots_warm
+        );
         assert!(full.live_bytes + 1000 > full.capacity_bytes);
         for index in 0..count {
             expect(world, subject.master, &format!("DEL @fill{index}"), "1");
@@ -109,7 +133,11 @@ fn heir_follows_the_cleaner_and_loads_no_directory_twice(world: &mut World) {
     let subject = world.subject();
     write_in_own_segment(world, subject, "MSET @kept 1 @deleted 1");
     await_warmth(world);
-    let loaded = Vec::from_iter(closed_replicas(world, subject.log).iter().map(|it| it.segment));
+    let loaded = Vec::from_iter(
+        closed_replicas(world, subject.log)
+            .iter()
+            .map(|it| it.segment),
+    );
     world.lose_reads(move |it| it.source == subject.log && loaded.contains(&it.segment.id));
     Mark::TableSwept.take_hits();
     expect(world, subject.master, "DEL @deleted", "1");
@@ -144,16 +172,24 @@ pub fn end_is_longer_than_the_briefed_head(world: &mut World) {
     write_in_own_segment(world, subject, "PING");
     expect(world, master, "SET @saved 1", "OK");
     await_warmth(world);
-    let head = world.observer.head(log).expect("it has a head").open.segment;
+    let head = world
+        .observer
+        .head(log)
+        .expect("it has a head")
+        .open
+        .segment;
     world.obstruct(Fate::Lost, FOREVER, move |it| match &it.message {
         Master(ToMaster::Ack { log: of, .. }) => *of == log,
-        Backup(ToBackup::Open(_) | ToBackup::Close { .. } | ToBackup::Confirm(_)) => it.from == master,
+        Backup(ToBackup::Open(_) | ToBackup::Close { .. } | ToBackup::Confirm(_)) => {
+            it.from == master
+        }
         Coordinator(ToCoordinator::RaiseMinOpenSegment { .. }) => it.from == master,
         _ => false,
     });
     let write = world.workload.text(0, "SET @unsaved 1");
     world.begin_at(master, write);
-    let is_loaded = |it: &Packet| matches!(&it.message, Master(ToMaster::Directory(it)) if it.segment == head);
+    let is_loaded =
+        |it: &Packet| matches!(&it.message, Master(ToMaster::Directory(it)) if it.segment == head);
     // The heir may be that backup itself.
     world.run_until_sent(SECOND / 2, is_loaded);
     world.run_for(SECOND / 100);
@@ -171,13 +207,18 @@ pub fn heir_has_loaded_other_slots(world: &mut World) {
     will.shares.retain(|it| it.slots.contains(slot));
     let SlotRange { first, last } = will.shares[0].slots;
     let other = if first == slot { last } else { first };
-    will.shares[0].slots = SlotRange { first: other, last: other };
+    will.shares[0].slots = SlotRange {
+        first: other,
+        last: other,
+    };
     let coordinator = world.active_coordinator();
     let packet = world.await_sent(|it| (it.from, it.to) == (coordinator, master));
     let message = ToMaster::Will { log, will }.into();
     world.transmit(Box::new(Packet { message, ..packet }));
     world.run_for(SECOND / 100);
-    world.obstruct(Fate::Lost, FOREVER, |it| matches!(it.message, Master(ToMaster::Will { .. })));
+    world.obstruct(Fate::Lost, FOREVER, |it| {
+        matches!(it.message, Master(ToMaster::Will { .. }))
+    });
     world.run_for(SECOND * 2);
     world.hinder_replays(1, Fate::Lost);
     world.kill(master);
@@ -189,9 +230,14 @@ pub fn heir_has_loaded_other_slots(world: &mut World) {
 fn all_hinted_holders_have_lost_their_copies(world: &mut World) {
     let subject = world.subject();
     write_in_own_segment(world, subject, "SET @cold in-the-moved-segment");
-    let (heir, segment) = (heir_of(world, subject), segment_with(world, subject.log, "in-the-moved"));
+    let (heir, segment) = (
+        heir_of(world, subject),
+        segment_with(world, subject.log, "in-the-moved"),
+    );
     world.keep_heirs_cold();
-    let replicas = closed_replicas(world, subject.log).into_iter().filter(|it| it.segment == segment);
+    let replicas = closed_replicas(world, subject.log)
+        .into_iter()
+        .filter(|it| it.segment == segment);
     for node in Vec::from_iter(replicas.map(|it| it.node).filter(|&it| it != heir)) {
         world.wipe(node);
         world.run_for(SECOND * 4);
@@ -284,7 +330,9 @@ fn connections_to_a_wards_backups_are_used(world: &mut World) {
     let mut unused = Vec::from_iter(closed_replicas(world, subject.log).iter().map(|it| it.node));
     unused.retain(|&it| it != heir);
     let is_last = |it: &Packet| {
-        unused.retain(|&node| !(it.from == heir && it.to == node && it.message == ToBackup::KeepOpen.into()));
+        unused.retain(|&node| {
+            !(it.from == heir && it.to == node && it.message == ToBackup::KeepOpen.into())
+        });
         unused.is_empty()
     };
     assert!(world.run_until_sent(SECOND * 45, is_last).is_some());
@@ -292,14 +340,21 @@ fn connections_to_a_wards_backups_are_used(world: &mut World) {
 
 fn figures(world: &mut World, node: Id) -> Figures {
     let now = world.now;
-    world.processes[node].report(now).and_then(|it| it.figures).expect("it has a master")
+    world.processes[node]
+        .report(now)
+        .and_then(|it| it.figures)
+        .expect("it has a master")
 }
 
 fn await_warmth(world: &mut World) {
     let is_warm = |_| {
         world.run_for(SECOND * 2);
         let running = Vec::from_iter(world.nodes().filter(|&it| world.is_running(it)));
-        running.into_iter().map(|it| figures(world, it).slots_warm).sum::<usize>() == SLOT_COUNT
+        running
+            .into_iter()
+            .map(|it| figures(world, it).slots_warm)
+            .sum::<usize>()
+            == SLOT_COUNT
     };
     assert!((0..60).any(is_warm), "some slots stay cold");
 }
@@ -311,15 +366,23 @@ fn will_of(world: &mut World, log: LogId) -> Will {
         matches!(&it.message, Coordinator(ToCoordinator::Pong { .. })) && it.from == subject.master
     });
     match packet.message {
-        Coordinator(ToCoordinator::Pong { standing: Some(it), .. }) if it.log == log => it.will,
+        Coordinator(ToCoordinator::Pong {
+            standing: Some(it), ..
+        }) if it.log == log => it.will,
         _ => panic!("a heartbeat has the will"),
     }
 }
 
 fn heir_of(world: &mut World, subject: Subject) -> Id {
-    let (slot, will) = (world.workload.keys[subject.key].slot, will_of(world, subject.log));
+    let (slot, will) = (
+        world.workload.keys[subject.key].slot,
+        will_of(world, subject.log),
+    );
     let heir = will.share_of(slot).expect("it is warm").heir;
-    world.nodes().find(|&it| world.observer.log_of(it) == Some(heir)).expect("it is alive")
+    world
+        .nodes()
+        .find(|&it| world.observer.log_of(it) == Some(heir))
+        .expect("it is alive")
 }
 
 fn is_whole_manifest(packet: &Packet) -> bool {
@@ -332,10 +395,17 @@ fn is_whole_manifest(packet: &Packet) -> bool {
 /// Returns the standing heir, which gets no manifest, and no directory but the head's, until the network is healed.
 fn crash_with_end_alone(world: &mut World, subject: Subject) -> Id {
     let heir = heir_of(world, subject);
-    let head = world.observer.head(subject.log).expect("it has a head").open.segment;
+    let head = world
+        .observer
+        .head(subject.log)
+        .expect("it has a head")
+        .open
+        .segment;
     world.obstruct(Fate::Lost, FOREVER, is_whole_manifest);
     world.lose_reads(move |it| {
-        it.source == subject.log && it.segment.id != head && matches!(it.part, ReadPart::Directory(_))
+        it.source == subject.log
+            && it.segment.id != head
+            && matches!(it.part, ReadPart::Directory(_))
     });
     world.kill(subject.master);
     assert_eq!(world.await_recovery_master(subject), heir);
