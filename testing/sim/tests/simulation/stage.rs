@@ -1,7 +1,7 @@
 //! What the scripts have in common.
 
 use scatterback_protocol::LogId;
-use scatterback_protocol::message::{Message, ToBackup};
+use scatterback_protocol::message::{Message, ToBackup, ToMaster};
 use scatterback_sim::clients::{Command, Habits, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
@@ -79,6 +79,8 @@ pub trait Stage {
     fn jury_of(&self, log: LogId) -> Vec<Id>;
     /// The spares of the master's head hear of no later one, so only a coordinator can stand in for a close.
     fn lose_briefs(&mut self, master: Id);
+    /// Standing heirs hear nothing more from their wards, until the network is healed.
+    fn keep_heirs_cold(&mut self);
     fn new_value(&mut self, key: usize) -> Request;
     /// These two follow redirections, and try until they are answered.
     fn set(&mut self, key: usize);
@@ -135,6 +137,12 @@ impl Stage for World {
                 spares.contains(&it.to) && question.brief.is_some_and(|it| it.open_head > head)
             }
             _ => false,
+        });
+    }
+
+    fn keep_heirs_cold(&mut self) {
+        self.obstruct(Fate::Lost, FOREVER, |it| {
+            matches!(it.message, Message::Master(ToMaster::Brief(_)))
         });
     }
 
