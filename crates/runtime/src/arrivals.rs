@@ -175,7 +175,10 @@ mod tests {
         }
         [150, 450, 550].map(|ms| {
             let arrival = Arrival(ms * MS + lead_at(ms));
-            (almanac.translate(arrival, Time(100 * MS), Time(600 * MS))).unwrap().0 / MS
+            (almanac.translate(arrival, Time(100 * MS), Time(600 * MS)))
+                .unwrap()
+                .0
+                / MS
         })
     }
 

@@ -10,8 +10,7 @@ use scatterback_protocol::{FeatureLevel, Seq, Slot, Time};
 use std::time::Duration;
 
 /// What each case begins with.
-const START: &str =
-    "SET s 1;RPUSH l a b c;HSET h f 1 g 1;SADD m x;ZADD z 1 x 5 w;SETBIT b 9 0;SET {s}2 2;XADD x * f 1;XADD x * f 2";
+const START: &str = "SET s 1;RPUSH l a b c;HSET h f 1 g 1;SADD m x;ZADD z 1 x 5 w;SETBIT b 9 0;SET {s}2 2;XADD x * f 1;XADD x * f 2";
 
 /// An abandoned write, a later one, and whether the first is late for that after its deadline, and before.
 #[rustfmt::skip]

@@ -172,7 +172,13 @@ mod tests {
     #[test]
     fn a_quick_answer_after_a_slow_one_reverses_no_two_dates() {
         let (clock, node) = (DoorClock::new(1), ([127, 0, 0, 1], 1).into());
-        let (node, ms) = (Node { addr: node, log: None }, |it| Time(it * MS));
+        let (node, ms) = (
+            Node {
+                addr: node,
+                log: None,
+            },
+            |it| Time(it * MS),
+        );
         clock.nodes_to_ask(ms(1000), &[node]);
         clock.hear(node, ms(1000), Steady(1001 * MS), ms(1800));
         let newer = clock.at(ms(1501));
@@ -185,7 +191,10 @@ mod tests {
         let (clock, ms) = (DoorClock::new(1), |it| Time(it * MS));
         clock.correct(90_000 * MS as i64, ms(1000));
         clock.correct(85_000 * MS as i64, ms(8000));
-        assert_eq!([2000, 9000].map(|it| clock.at(ms(it))), [ms(87_000), ms(94_000)]);
+        assert_eq!(
+            [2000, 9000].map(|it| clock.at(ms(it))),
+            [ms(87_000), ms(94_000)]
+        );
     }
 
     #[test]

@@ -12,8 +12,12 @@ const SCRIPT: &str = "EVAL \"return redis.call('SET', 'k', 'old')\" 0";
 pub fn a_write_that_passes_an_abandoned_script_stays_whatever_its_date() {
     let transaction = format!("MULTI;{SCRIPT};EXEC");
     let of_its_slot = SCRIPT.replace(" 0", " 1 {k}other");
-    let cases = [SCRIPT, &transaction, &of_its_slot].map(|it| [(it, Fault::Refuses), (it, Fault::Delays)]);
-    let cases = cases.concat().into_iter().flat_map(|it| [(it, false), (it, true)]);
+    let cases =
+        [SCRIPT, &transaction, &of_its_slot].map(|it| [(it, Fault::Refuses), (it, Fault::Delays)]);
+    let cases = cases
+        .concat()
+        .into_iter()
+        .flat_map(|it| [(it, false), (it, true)]);
     for_each(cases, |((commands, fault), closes_at_once)| {
         let node = Node::new(fault);
         match closes_at_once {

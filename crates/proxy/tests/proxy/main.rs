@@ -1,8 +1,8 @@
 //! The proxy against scripted nodes, on virtual time. Only `real_sockets` meets the machine's own kernel and clock.
 
 mod batches;
-mod clocks;
 mod behind_failures;
+mod clocks;
 mod doubts;
 mod giving_up;
 mod known_bugs;

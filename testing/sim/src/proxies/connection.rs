@@ -257,7 +257,10 @@ impl Connection {
                 client: Some(pipeline.ask(place, writes)),
             };
             let keys = Keys::of(writes.then_some(key.name.as_bytes()));
-            let (ask, far) = (origin.client.expect("it was just made"), far_key_of(request, ledger));
+            let (ask, far) = (
+                origin.client.expect("it was just made"),
+                far_key_of(request, ledger),
+            );
             let far = far.map(|it| (it.slot, Keys::of([it.name.as_bytes()])));
             if let Some(far) = far.clone() {
                 pipeline.submit_job(ask, vec![(key.slot, Keys::default()), far], || {});

@@ -164,7 +164,8 @@ impl Rig {
         let began = Instant::now();
         self.while_paused(|| {
             act();
-            self.proxy.hide(began.elapsed() - Duration::from_micros(100));
+            self.proxy
+                .hide(began.elapsed() - Duration::from_micros(100));
         })
     }
 
