@@ -61,6 +61,7 @@ fn a_look_up_revives_no_key_of_an_earlier_slot_epoch() {
 fn a_replay_that_contradicts_a_look_up_stops_the_slot_until_all_is_in_memory() {
     Mutant::activate(Some(Mutant::NoDirectoryScrubbing));
     play_with(races::setup, |world| {
+        world.keep_heirs_cold();
         let subject = world.subject();
         write_in_own_segment(world, subject, "SET @first 1");
         write_in_own_segment(world, subject, "SET @second 2");
@@ -174,7 +175,7 @@ fn every_kind_of_request_comes_in_a_move(world: &mut World) {
     world.operator().drain(subject.master, true);
 }
 
-fn write_every_kind(world: &mut World) -> Subject {
+pub fn write_every_kind(world: &mut World) -> Subject {
     let subject @ Subject { master, .. } = world.subject();
     for index in 0..150 {
         let (member, padding) = (format!("member-{index:040}"), "x".repeat(60));
@@ -207,7 +208,7 @@ fn write_every_kind(world: &mut World) -> Subject {
     subject
 }
 
-fn use_every_kind(world: &mut World, owner: Id) {
+pub fn use_every_kind(world: &mut World, owner: Id) {
     let member = |index: usize| format!("member-{index:040}");
     let once = |seq, acked| format!("ONCE c {seq} {acked} {SENT_MS} INCR @coins");
     for (commands, reply) in [
@@ -469,6 +470,7 @@ pub fn keys_are_counted_before_the_replay(world: &mut World) {
 }
 
 fn older_segment_is_lost_with_its_directory(world: &mut World) {
+    world.keep_heirs_cold();
     let (subject, lost) = write_around_one_segment(world);
     let disks = destroy_segment(world, subject.log, lost);
     world.kill(subject.master);
