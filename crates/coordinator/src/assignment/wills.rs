@@ -172,7 +172,10 @@ impl Wills {
         shares.retain(|_, slots| !slots.is_empty());
 
         let mut is_whole = true;
-        for slots in loose.chunks(settled.len().div_ceil(wanted).max(1)) {
+        let mut runs = Vec::from_iter(loose.chunks(settled.len().div_ceil(wanted).max(1)));
+        // Two nodes that crash in turn would otherwise pass the same slots back and forth.
+        rng.shuffle(&mut runs);
+        for slots in runs {
             let bytes = standing.size.memory_bytes() / settled.len() as u64 * slots.len() as u64;
             let is_full = shares.len() >= wanted;
             let fewest = || shares.iter().min_by_key(|it| it.1.len()).map(|it| *it.0);
@@ -207,7 +210,8 @@ impl Wills {
         let rank = |it: &&Member| {
             let stakes = self.stakes.get(&it.id).map_or(&[][..], Vec::as_slice);
             let neighbours = stakes.iter().filter(|it| rack.is_some() && it.rack == rack);
-            let slots: u128 = stakes.iter().map(|it| it.slots as u128).sum();
+            let own = view.detector.health(it.id).map_or(0, |it| it.slots_kept);
+            let slots = (own + stakes.iter().map(|it| it.slots).sum::<usize>()) as u128;
             (
                 !has_room(it.id, bytes, view),
                 it.profile.site().crowding(ward.profile.site()),

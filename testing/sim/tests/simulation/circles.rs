@@ -73,7 +73,7 @@ pub fn master_with_a_will_crashes(world: &mut World) {
     // The juries of the last two heads.
     if heirs.len() != 4 || (&sealed - &heirs).len() > 10 || mapped != concerned {
         Promise::Recovery.fail(format!(
-            "heirs {heirs:?}, sealed {sealed:?}, told {mapped:?}"
+            "heirs {heirs:?}, sealed {sealed:?}, told {mapped:?} and not {concerned:?}"
         ));
     }
     let slot = world.workload.keys[subject.key].slot;
