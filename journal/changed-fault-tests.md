@@ -747,3 +747,8 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## Ends that rightly wait
 
 - [unproven-ends.md](changed-fault-tests/unproven-ends.md)
+
+## Standing heirs
+
+- [standing-heirs.md](changed-fault-tests/standing-heirs.md)
+- [jurors-first.md](changed-fault-tests/jurors-first.md)

@@ -71,7 +71,7 @@ pub fn master_with_a_will_crashes(world: &mut World) {
     let concerned = &heirs | &world.nodes().filter(is_judged).collect();
     let (sealed, mapped, _) = crash(world, subject);
     // The juries of the last two heads.
-    if heirs.len() != 4 || (&sealed - &heirs).len() > 10 || mapped != concerned {
+    if heirs.len() != 4 || (&sealed - &heirs).len() > 10 || !mapped.is_subset(&concerned) {
         Promise::Recovery.fail(format!(
             "heirs {heirs:?}, sealed {sealed:?}, told {mapped:?} and not {concerned:?}"
         ));

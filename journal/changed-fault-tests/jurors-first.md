@@ -1,0 +1,7 @@
+# A death that is published twice
+
+Since [jurors are told first](../jurors-first.md), most nodes get a death together with its heirs. No limit, seed or expectation changed.
+
+| test | change | why |
+|---|---|---|
+| `follow` in `events.rs`, which five scenes use | A death counts only in the first map that has it. | The later map would have passed for a new death, which makes the manifests look quicker than they are. |

@@ -1,0 +1,62 @@
+# Who is told first of a death, and who names the heirs
+
+**Summary.** The coordinator names each master's standing heirs in a *will*, which only the master keeps. After a death it seals the
+last two heads' jurors and those heirs, and sends the heirs the recorded end in one small message. All other nodes get the
+death and the new owners in one map, in slices, and are sealed after that. No proof changed.
+
+## The problem
+
+Among 400 nodes on separate machines, the coordinator needed 90 to 110 ms from a verdict to the manifests, of which the round trips
+need 12 ([the run](where-the-time-goes.md)). It sent two maps and a seal to every node, took in every node's list of replicas, and
+found a holder for every segment. With [standing heirs](standing-heirs.md), keys need none of that.
+
+## Where the will is kept
+
+| option | for | against |
+|---|---|---|
+| In the map, and so in the store | Proxies and `status` could read it. | 16,000 shares at 1,000 nodes would double the map. Each amendment would be a commit and a message to every node, and the format would have to be read for ever. |
+| A function of the map, such as rendezvous hashing | It needs no state. | It cannot see free memory or the sizes of slots. A node that joins takes shares from all wills, and each moved share loads all directories again. |
+| Drawn up by the master | It knows its slots' sizes. | It does not know how much each node already stands for. |
+| **Drawn up by the coordinator, and kept by the master** | Nothing is stored or broadcast. A new coordinator learns all wills from one round of heartbeats. | Proxies do not know the heirs, so they wait for an ordinary node's map. |
+
+We built only the last. A will is amended and never drawn anew, since a heir that gains slots has to load every directory again.
+A share is halved when it weighs over twice its due, and moves when its heir dies, leaves or lacks the room. Slots that have sources get
+no heir: they may soon go back, and their heir would need the sources too. Each heir is the best of 16 nodes, so a review does not grow with the cluster.
+
+## How the coordinator knows the jury
+
+The design had pulses and reports of a silence carry it. But a watcher's word of an exit comes with neither, and that is the most
+urgent case. So the master says it at each new head, and repeats it in its heartbeats. That is one message for each head, which is 250 a second from 1,000 masters at the
+customer's load. The coordinator keeps the last two juries, since the newest head may never have been opened. If both are stale,
+the answers prove nothing, and all nodes are sealed at once. That costs one round trip.
+
+The hint also names the head, so its digest is asked for together with the seals. That saves another round trip.
+
+## When the others are told
+
+| option | verdict |
+|---|---|
+| Only sort the outbox | It was so already. But the jurors' answers wait while the one thread sends 2N messages. |
+| Hold the others for a fixed 40 and 100 ms, as the prototype did | Clients learn of the heirs from those nodes, so the wait is added to their freeze. |
+| Hold them until the heirs say that they answer | The count of messages before the first answer would then be the same at any size. But clients would again learn later. |
+| **Hold the map until the heirs are recorded, and then send 128 a turn** | Chosen. The hold ends after 50 ms in any case. Masters that have lost a juror are told at once. The seals follow the map. |
+
+A node that is owed several maps gets them as one update. So a death costs each other node one look at the map, and not two.
+
+A log is sealed everywhere at once, as before, unless living heirs cover all that needs it. That is so after a restart of everything,
+for a log that is a source, and below feature level 10. A heir that turns out to be cold ignores the end, and waits for the manifest.
+
+## What went wrong
+
+- **The early digest made slots look ready too soon.** The coordinator gave slots away once it knew their sizes, which until then had meant that the
+  end was proven. It now waits for that, as before.
+- **A will was followed although the end could not be proven.** A test whose data lay in a fifth of the slots got it all on one heir. Warm heirs
+  gain nothing without an end, so the sizes then decide alone.
+- **Each slot that moved in got a heir of its own,** up to twice the wanted number. A node that returned then cost the disks 4.1 times its data, against a limit of 4.
+- **Two nodes that crashed in turn passed the same slots back and forth,** 1,255 times in one test, because each came back as the emptiest and got the first run.
+  The runs are now given out in a random order.
+
+## What is left
+
+The coordinator still reads each digest, and takes the jurors' whole lists of replicas. For one death that is a millisecond or two. For a zone at full size it is
+333 digests of 250 kB, and each end that lacks a copy sends its digest out again. The master's hint could carry the digest's sum, and a copy could fetch the digest from its origin.
