@@ -23,7 +23,7 @@ use crate::{Config, Identity};
 use scatterback_format::replica::{BLOCKS_BYTES, Block, IDENTITY_FILE, Key, Unread};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::copies::KeepDirectory;
-use scatterback_protocol::disk::{DiskClass, DiskDone, DiskLane, Durability, FileName};
+use scatterback_protocol::disk::{DiskClass, DiskDone, DiskLane, Durability, Listing};
 use scatterback_protocol::fence::FencedLogs;
 use scatterback_protocol::halves::{BackupOrder, BackupStatus, DiskStats};
 use scatterback_protocol::lease::Confirm;
@@ -724,11 +724,11 @@ impl Backup {
                 self.scheduler
                     .start(now, DiskClass::Head, DiskLane::Head, ops, out)
             }
-            Step::ReadFiles(files) => self.read_files(now, &files),
+            Step::ReadFiles(listing) => self.read_files(now, &listing),
         }
     }
 
-    fn read_files(&mut self, now: Time, files: &[(FileName, u64)]) {
+    fn read_files(&mut self, now: Time, Listing { files, unsynced }: &Listing) {
         self.checkpoints.request_folder_sync();
         // The identity comes first, since it says which cluster's replicas belong here.
         if let Some(&(_, length)) = files.iter().find(|(name, _)| **name == *IDENTITY_FILE) {
@@ -739,6 +739,9 @@ impl Backup {
                 let file_bytes = (*length).min(FILE_BYTES_MAX as u64) as usize;
                 self.catalog.add_unread(now, key, file_bytes);
                 self.reads.identify(key);
+                if unsynced.contains(name) {
+                    self.sync_failed(now, key);
+                }
             } else {
                 self.spares.found(name);
             }

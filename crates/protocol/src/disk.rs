@@ -144,8 +144,25 @@ pub enum DiskValue {
     Done,
     Bytes(Bytes),
     FreeSpace(u64),
+    Files(Listing),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Listing {
     /// Names and lengths. A length that cannot be found out is `u64::MAX`.
-    Files(Vec<(FileName, u64)>),
+    pub files: Vec<(FileName, u64)>,
+    /// A [`DiskOp::Sync`] of each has failed, or its process has died in one, so reads may show what the disk will never
+    /// get. A file is listed here until a [`DiskOp::Rewrite`] and the sync after that have worked.
+    pub unsynced: Vec<FileName>,
+}
+
+impl FromIterator<(FileName, u64)> for Listing {
+    fn from_iter<T: IntoIterator<Item = (FileName, u64)>>(files: T) -> Listing {
+        Listing {
+            files: files.into_iter().collect(),
+            unsynced: Vec::new(),
+        }
+    }
 }
 
 /// What a backup has done with a write when it says that it holds it.

@@ -5,6 +5,7 @@
 
 use crate::direct::DirectFile;
 use crate::slicing::Slicing;
+use crate::sync_marks::{self, SyncMarks};
 use crate::trash::{self, Trash};
 use crate::worker::{Results, Worker};
 use crate::{Error, sys};
@@ -12,7 +13,7 @@ use bytes::Bytes;
 use rustix::buffer::spare_capacity;
 use rustix::fs::{Access, Advice};
 use scatterback_protocol::disk::{
-    self, DiskDone, DiskJob, DiskLane, DiskOp, DiskResult, DiskValue, FileName,
+    self, DiskDone, DiskJob, DiskLane, DiskOp, DiskResult, DiskValue, FileName, Listing,
 };
 use scatterback_protocol::machine::Input;
 use std::collections::VecDeque;
@@ -50,6 +51,7 @@ pub struct DataDir {
     /// The driver is waiting awake, so there are cores for the heads' worker to do the same.
     may_spin: AtomicBool,
     slicing: Slicing,
+    marks: SyncMarks,
 }
 
 #[derive(Default)]
@@ -138,6 +140,7 @@ impl DataDir {
                         cache,
                         may_spin,
                         slicing,
+                        marks: SyncMarks::default(),
                     });
                 }
                 Err(TryLockError::Error(error)) => return Err(failed(error)),
@@ -177,11 +180,10 @@ impl DataDir {
             return self.run(ops);
         }
         disk::run(ops, |op| {
-            let written = match op {
-                DiskOp::Sync(name) => self.open(name).and_then(|it| self.slicing.write_back(&it)),
-                _ => Ok(()),
+            let result = match op {
+                DiskOp::Sync(name) => self.sync(name, |file| self.slicing.write_back(file)),
+                _ => self.apply(op),
             };
-            let result = written.and_then(|()| self.apply(op));
             result.map_err(|error| error.kind())
         })
     }
@@ -292,18 +294,30 @@ impl DataDir {
                 offset,
                 bytes,
             } => self.write(file, *offset, bytes)?,
-            DiskOp::Sync(name) | DiskOp::SyncLastWrite(name) => self.open(name)?.sync_data()?,
+            DiskOp::Sync(name) => return self.sync(name, |_| Ok(())),
+            DiskOp::SyncLastWrite(name) => self.open(name)?.sync_data()?,
             DiskOp::Rewrite(name) => {
                 let file = self.open(name)?;
                 for offset in (0..file.metadata()?.len()).step_by(REWRITE_BYTES) {
                     file.write_all_at(&read(&file, offset, REWRITE_BYTES)?, offset)?;
                 }
+                self.marks.note_rewritten(&file)?;
             }
             DiskOp::SyncFolder => self.handle.sync_all()?,
             DiskOp::Delete(name) => self.delete(name)?,
             DiskOp::StopOnFailure => {}
         }
         Ok(DiskValue::Done)
+    }
+
+    fn sync(
+        &self,
+        name: &FileName,
+        write_back: impl FnOnce(&File) -> io::Result<()>,
+    ) -> io::Result<DiskValue> {
+        let file = self.open(name)?;
+        let sync = || write_back(&file).and_then(|()| file.sync_data());
+        self.marks.around(&file, sync).map(|()| DiskValue::Done)
     }
 
     fn write(&self, name: &FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -327,21 +341,22 @@ impl DataDir {
         })
     }
 
-    fn list(&self) -> io::Result<Vec<(FileName, u64)>> {
-        let mut files = Vec::new();
+    fn list(&self) -> io::Result<Listing> {
+        let mut listing = Listing::default();
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
             // Links are followed, as they are when a file is opened.
-            let length = match fs::metadata(entry.path()) {
-                Ok(metadata) if metadata.is_file() => metadata.len(),
-                Err(error) if error.kind() != ErrorKind::NotFound => u64::MAX,
+            let (length, is_marked) = match fs::metadata(entry.path()) {
+                Ok(it) if it.is_file() => (it.len(), sync_marks::is_marked(&it)),
+                Err(error) if error.kind() != ErrorKind::NotFound => (u64::MAX, false),
                 _ => continue,
             };
             if let Some(name) = entry.file_name().to_str().filter(|it| !trash::holds(it)) {
-                files.push((name.into(), length));
+                listing.files.push((name.into(), length));
+                listing.unsynced.extend(is_marked.then(|| name.into()));
             }
         }
-        Ok(files)
+        Ok(listing)
     }
 
     fn create(&self, name: &FileName) -> io::Result<()> {
@@ -479,6 +494,20 @@ mod tests {
     }
 
     #[test]
+    fn a_sync_that_a_process_did_not_survive_is_listed_until_its_file_is_written_again() {
+        let (temp, name) = (tempfile::tempdir().unwrap(), FileName::from("a"));
+        let folder = DataDir::lock(temp.path()).unwrap();
+        folder.run(&[DiskOp::Create(name.clone()), write("a", 0, b"x")]);
+        assert!(folder.sync(&name, |_| Err(ErrorKind::Other.into())).is_err());
+        drop(folder);
+        let (folder, sync) = (DataDir::lock(temp.path()).unwrap(), DiskOp::Sync(name.clone()));
+        folder.run(std::slice::from_ref(&sync));
+        assert_eq!(folder.list().unwrap().unsynced, std::slice::from_ref(&name));
+        folder.run(&[DiskOp::Rewrite(name), sync]);
+        assert!(folder.list().unwrap().unsynced.is_empty());
+    }
+
+    #[test]
     fn a_failed_operation_does_not_stop_the_rest() {
         let temp = tempfile::tempdir().unwrap();
         let folder = DataDir::lock(&temp.path().join("new")).unwrap();
@@ -497,7 +526,7 @@ mod tests {
             [false, true, true, false, true, true]
         );
         assert!(
-            matches!(&results[5], Ok(DiskValue::Files(files)) if files[..] == [("a".into(), 3)])
+            matches!(&results[5], Ok(DiskValue::Files(it)) if it.files[..] == [("a".into(), 3)])
         );
         assert_eq!(contents(&folder, "a").unwrap(), &b"\0\0y"[..]);
         let mode = |path: &str| {

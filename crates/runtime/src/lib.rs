@@ -31,6 +31,7 @@ mod slicing;
 mod spin;
 mod stalls;
 mod stream;
+mod sync_marks;
 mod sys;
 pub mod tls;
 mod trash;

@@ -387,6 +387,8 @@ listed_enum! {
         DisksNeverFail,
         /// A file whose sync has failed is not written again (rule: replicas-are-rechecked).
         LeaveFailedSync,
+        /// A new process believes a file whose sync failed for the last one (rule: replicas-are-rechecked).
+        ForgetFailedSync,
         /// Nobody replaces the lost replicas of a dead log (rule: replicas-are-rechecked).
         NoSourceRepair,
         /// The disk limit holds nothing back (rule: heads-go-first).

@@ -2,6 +2,7 @@
 //!
 //! The kernel then takes their pages for written, and goes on showing them. So the next sync would succeed without
 //! them, for this process or the next. Each such file is therefore written again at once, and synced after a pause.
+//! The next process learns of those that are left from its listing of the folder.
 
 use scatterback_format::replica::Key;
 use scatterback_protocol::Time;

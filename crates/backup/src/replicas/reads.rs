@@ -11,7 +11,7 @@ use bytes::Bytes;
 use scatterback_format::replica::{BLOCKS_BYTES, IDENTITY_FILE, Key};
 use scatterback_probes::Mark;
 use scatterback_protocol::checksum::checksum;
-use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult, DiskValue, FileName};
+use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult, DiskValue, FileName, Listing};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{Fetch, ToBackup, ToCoordinator};
 use scatterback_protocol::segment::SegmentInfo;
@@ -87,7 +87,7 @@ pub enum Subject {
 /// A task that has ended, and that the backup has to act on.
 pub enum Finished {
     /// The folder's files and their lengths, unless the listing failed.
-    Listing(Option<Vec<(FileName, u64)>>),
+    Listing(Option<Listing>),
     Read(Subject, ReadResult),
     Scrub(Key, Box<Scrub>, Result<(), ReadFailed>),
 }

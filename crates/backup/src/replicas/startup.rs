@@ -1,6 +1,7 @@
 //! Start-up: the steps that come before a backup can say what it holds.
 //!
-//! The folder is listed, and the journal's writes are done again. Then the folder is listed once
+//! The folder is listed, and the files whose sync may have failed are written again, as are the journal's writes.
+//! Then the folder is listed once
 //! more, and each file is read, and synced if it is an open head. Only then is a new journal made.
 //!
 //! Without the journal's writes a head could pass for whole and be short. So if they cannot all be
@@ -15,7 +16,7 @@ use crate::journal::{self, JOURNAL_BYTES_MAX, Journal};
 use scatterback_format::replica::{Block, Closing, Header, Key, Kind, Unread, Watermark};
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
-use scatterback_protocol::disk::{DiskOp, DiskResult, DiskValue, Durability, FileName};
+use scatterback_protocol::disk::{DiskOp, DiskResult, DiskValue, Durability, FileName, Listing};
 use scatterback_protocol::segment::{Custody, ReplicaState};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -27,6 +28,7 @@ pub struct Startup {
     durability: Durability,
     retry_pause: Duration,
     stage: Stage,
+    has_rewritten: bool,
     failed_reads: u32,
     failed_redos: u32,
     /// Some of its records, or all, are missing.
@@ -44,6 +46,7 @@ enum Stage {
         at: Time,
         is_journal_done: bool,
     },
+    Rewriting,
     /// These files exist.
     ReadingJournal(BTreeSet<FileName>),
     /// The headers of these files are being read, before these writes to them are done again.
@@ -63,7 +66,7 @@ pub enum Step {
     /// Run this job on the head lane.
     Write(Vec<DiskOp>),
     /// Find out what these files, of these lengths, hold.
-    ReadFiles(Vec<(FileName, u64)>),
+    ReadFiles(Listing),
     /// Stop, because this file is of this version.
     Refuse(FileName, u8),
 }
@@ -73,6 +76,7 @@ impl Startup {
         Startup {
             durability,
             retry_pause,
+            has_rewritten: false,
             failed_reads: 0,
             failed_redos: 0,
             is_journal_lost: false,
@@ -94,7 +98,7 @@ impl Startup {
     pub fn is_writing(&self) -> bool {
         matches!(
             self.stage,
-            Stage::CheckingVersions(..) | Stage::RedoingWrites | Stage::CreatingJournal
+            Stage::Rewriting | Stage::CheckingVersions(..) | Stage::RedoingWrites | Stage::CreatingJournal
         )
     }
 
@@ -106,21 +110,30 @@ impl Startup {
         }
     }
 
-    /// `files` is None if the listing failed.
-    pub fn listed(&mut self, now: Time, files: Option<Vec<(FileName, u64)>>) -> Step {
+    /// `listing` is None if it failed.
+    pub fn listed(&mut self, now: Time, listing: Option<Listing>) -> Step {
         let Stage::Listing {
             is_journal_done, ..
         } = self.stage
         else {
             unreachable!("the folder is listed only when that is due");
         };
-        let Some(files) = files else {
+        let Some(mut listing) = listing else {
             tracing::warn!("cannot list the data folder; trying again");
             return self.list_at(now + self.retry_pause, is_journal_done);
         };
+        if Mutant::ForgetFailedSync.is_on() {
+            listing.unsynced.clear();
+        }
         if is_journal_done {
             self.stage = Stage::ReadingFiles;
-            return Step::ReadFiles(files);
+            return Step::ReadFiles(listing);
+        }
+        let Listing { files, unsynced } = listing;
+        if !unsynced.is_empty() && !std::mem::replace(&mut self.has_rewritten, true) {
+            self.stage = Stage::Rewriting;
+            let mend = |file: FileName| [DiskOp::Rewrite(file.clone()), DiskOp::Sync(file)];
+            return Step::Write(unsynced.into_iter().flat_map(mend).collect());
         }
         let Some(&(_, length)) = files.iter().find(|(name, _)| **name == *journal::FILE) else {
             self.is_journal_lost = true;
@@ -162,6 +175,10 @@ impl Startup {
 
     /// A [`Step::Write`] has ended.
     pub fn written(&mut self, now: Time, results: &[DiskResult], journal: &mut Journal) -> Step {
+        // A file for which that has failed is still listed as unsynced.
+        if let Stage::Rewriting = self.stage {
+            return self.list_at(now, false);
+        }
         if let Stage::CheckingVersions(files, ops) = &mut self.stage {
             for (file, result) in files.iter().zip(results) {
                 if let Ok(DiskValue::Bytes(bytes)) = result
@@ -317,7 +334,7 @@ mod tests {
     fn no_file_is_read_until_the_journal_has_been_and_that_is_made_anew_last() {
         let mut startup = Startup::new(Durability::Disk, Duration::from_millis(10));
         let (journal, catalog) = (&mut Journal::new(64, 1), Catalog::default());
-        let files = || Some(vec![(journal::FILE.into(), 64)]);
+        let files = || Some(Listing::from_iter([(journal::FILE.into(), 64)]));
         let step = startup.listed(at(0), files());
         assert!(matches!(step, Step::ReadJournal(64, false)));
         startup.journal_read(at(0), Err(ReadFailed), journal);

@@ -58,7 +58,7 @@ impl Rig {
         self.now = self.now + Duration::from_micros(100);
         for job in std::mem::take(&mut self.out.disk) {
             let value = |op: &DiskOp| match op {
-                DiskOp::List => Ok(DiskValue::Files(Vec::new())),
+                DiskOp::List => Ok(DiskValue::Files(Default::default())),
                 DiskOp::FreeSpace => Ok(DiskValue::FreeSpace(u64::MAX)),
                 _ => Ok(DiskValue::Done),
             };

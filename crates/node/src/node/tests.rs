@@ -59,7 +59,7 @@ fn run(node: &mut Node, now: Time, message: Option<Message>) -> (usize, Time) {
         let due = node.poll(Clock { now, wall_ms: 0 }, out);
         if let Some(job) = out.disk.pop() {
             let results = disk::run(&job.ops, |op| match op {
-                DiskOp::List => Ok(DiskValue::Files(Vec::new())),
+                DiskOp::List => Ok(DiskValue::Files(Default::default())),
                 DiskOp::FreeSpace => Ok(DiskValue::FreeSpace(u64::MAX)),
                 DiskOp::Read { .. } => Err(std::io::ErrorKind::NotFound),
                 _ => Ok(DiskValue::Done),

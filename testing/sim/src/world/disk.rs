@@ -4,7 +4,7 @@ use crate::dice::Dice;
 use bytes::Bytes;
 use fastrand::Rng;
 use scatterback_protocol::Time;
-use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, DiskValue, FileName, SECTOR_BYTES};
+use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, DiskValue, FileName, Listing, SECTOR_BYTES};
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -43,6 +43,9 @@ struct File {
     cached: Vec<u8>,
     durable: Vec<u8>,
     dirty: Vec<Range<usize>>,
+    /// A sync has failed, and no sync after a rewrite has worked since.
+    is_unsynced: bool,
+    is_rewritten: bool,
     name_is_durable: bool,
     /// The durable name to which a loss of power may put it back.
     former_name: Option<FileName>,
@@ -76,7 +79,10 @@ impl Disk {
                     .files
                     .iter()
                     .map(|(name, file)| (name.clone(), file.cached.len() as u64));
-                return Ok(DiskValue::Files(lengths.collect()));
+                return Ok(DiskValue::Files(Listing {
+                    files: lengths.collect(),
+                    unsynced: self.unsynced().cloned().collect(),
+                }));
             }
             DiskOp::FreeSpace => return Ok(DiskValue::FreeSpace(self.free_bytes(now))),
             DiskOp::Read {
@@ -135,6 +141,7 @@ impl Disk {
                     self.file(name)?.write(end, &zeros);
                 }
                 let file = self.file(name)?;
+                file.is_unsynced &= !std::mem::take(&mut file.is_rewritten);
                 for range in file.sync() {
                     if file.name_is_durable || file.former_name.is_some() {
                         witness(Reached::Medium, &file.durable, range);
@@ -144,6 +151,7 @@ impl Disk {
             DiskOp::Rewrite(name) => {
                 let file = self.file(name)?;
                 file.dirty.push(0..file.cached.len());
+                file.is_rewritten = true;
             }
             DiskOp::SyncFolder => {
                 self.removed.clear();
@@ -236,6 +244,11 @@ impl Disk {
             .map(|(name, file)| (name, file.cached.as_slice()))
     }
 
+    pub fn unsynced(&self) -> impl Iterator<Item = &FileName> {
+        let files = self.files.iter();
+        files.filter_map(|(name, file)| file.is_unsynced.then_some(name))
+    }
+
     pub fn flipped(&self, name: &FileName) -> &[(usize, u8)] {
         self.files.get(name).map_or(&[], |file| &file.flipped)
     }
@@ -303,10 +316,13 @@ impl Disk {
                 }
             }
             // As Linux does: the pages are marked clean, and the next sync succeeds without them.
-            DiskOp::Sync(file) | DiskOp::SyncLastWrite(file) => self
-                .file(file)
-                .into_iter()
-                .for_each(|file| file.dirty.clear()),
+            DiskOp::Sync(file) | DiskOp::SyncLastWrite(file) => {
+                if let Ok(file) = self.file(file) {
+                    file.dirty.clear();
+                    file.is_unsynced |= matches!(op, DiskOp::Sync(_));
+                    file.is_rewritten = false;
+                }
+            }
             _ => {}
         }
     }

@@ -421,6 +421,10 @@ pub fn backups_restart_after_failed_syncs(world: &mut World) {
     // A file whose sync has just failed is still being written again. No pause before a sync is as short as this.
     world.run_for(SECOND / 200);
     world.everyone().for_each(|id| world.kill(id));
+    demand_that_a_sync_would_save_all(world, backups);
+}
+
+fn demand_that_a_sync_would_save_all(world: &mut World, backups: impl IntoIterator<Item = Id>) {
     for node in backups {
         let disk = &mut world.processes[node].disk;
         let shown = disk.copy();
@@ -443,6 +447,43 @@ pub fn backups_restart_after_failed_syncs(world: &mut World) {
 #[test]
 fn a_restart_does_not_make_a_file_count_that_a_failed_sync_has_left_off_the_disk() {
     play_with(of_size(6), backups_restart_after_failed_syncs);
+}
+
+/// Each backup dies before it can write the file again. Its disk may go on failing under the next process.
+pub fn backups_die_as_their_syncs_fail(world: &mut World) {
+    let subject = world.subject();
+    for backup in subject.backups {
+        world.trouble_disk(backup, DiskTrouble::FailingSyncs(1), SECOND * 100);
+    }
+    let (mut living, began) = (subject.backups.to_vec(), world.now);
+    world.add_traffic();
+    while !living.is_empty() {
+        assert!(world.now < began + SECOND * 60, "no sync has failed");
+        let has_failed = |world: &World, node: Id| {
+            let mut files = world.processes[node].disk.unsynced();
+            files.any(|it| Key::from_file_name(it).is_some())
+        };
+        world.run_until(SECOND, |it| living.iter().any(|&node| has_failed(it, node)));
+        for node in Vec::from_iter(living.extract_if(.., |node| has_failed(world, *node))) {
+            world.kill(node);
+        }
+    }
+    // Nobody is left to replace or free those files.
+    world.end_load();
+    world.everyone().for_each(|id| world.kill(id));
+    let lasts = SECOND * (world.setup.seed % 2 * 10) as u32;
+    for backup in subject.backups {
+        world.trouble_disk(backup, DiskTrouble::FailingSyncs(1), lasts);
+        world.start(backup);
+    }
+    world.run_for(SECOND * 15);
+    world.everyone().for_each(|id| world.kill(id));
+    demand_that_a_sync_would_save_all(world, subject.backups);
+}
+
+#[test]
+fn a_file_is_written_again_if_its_process_dies_as_its_sync_fails() {
+    play_with(of_size(6), backups_die_as_their_syncs_fail);
 }
 
 /// The world checks at each confirmation that the write is on three disks, and not just in their caches.

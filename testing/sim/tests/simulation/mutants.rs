@@ -269,6 +269,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         ReuseDirtyJournal => races::power_is_lost_while_only_the_journal_is_synced,
         TruncateJournal => crate::unproven::power_fails_during_start_ups,
         JournalEndsAtDamage => races::power_is_lost_after_the_journals_have_rotted,
+        ForgetFailedSync => crate::failed_disks::backups_die_as_their_syncs_fail,
         LeaveFailedSync => crate::failed_disks::backups_restart_after_failed_syncs,
         DisksNeverFail => {
             return Some((
