@@ -178,7 +178,7 @@ pub fn run_once<'a, 'log>(
         ));
     }
     // Its receipt would stay until that time had passed. But a doubt must be settled all the same.
-    let calendar = call.keys.calendar;
+    let calendar = call.keys.calendar.by_clocks();
     if !id.is_settling
         && id.sent_ms > calendar.date_max_ms(call.keys.rough_ms()).saturating_add(lead_ms_max)
         && id.sent_ms > dedup_watermark_ms(&mut call.keys)?.max(lost_ms).saturating_add(1)
@@ -353,7 +353,7 @@ pub fn sweep<'a>(keys: &mut View<'a, '_>, key: &'a [u8], receipts: &[u8], kept_m
     let mut receipts = Receipts::decode(receipts)?;
     let (last_sent_ms, ran_late_ms) = (receipts.last_sent_ms, receipts.ran_late_ms);
     let until_ms = last_sent_ms.max(ran_late_ms).saturating_add(kept_ms);
-    if !keys.is_past(Some(keys.calendar.steady_ms(until_ms))) {
+    if !keys.is_past(Some(keys.calendar.by_clocks().steady_ms(until_ms))) {
         return Ok(());
     }
     Mark::ReceiptsDropped.hit();

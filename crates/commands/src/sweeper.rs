@@ -13,6 +13,7 @@ use bumpalo::Bump;
 use scatterback_keyspace::collection::Hash;
 use scatterback_log::{Kind, Log, OrphanCandidate, ReceiptCursor};
 use scatterback_probes::Mutant;
+use scatterback_protocol::steady::deadline::lane_of;
 use scatterback_protocol::{Clock, Slot, Time};
 use std::time::Duration;
 
@@ -163,26 +164,30 @@ fn first_to_check(context: &mut Context, from: OrphanCandidate) -> Option<Orphan
 impl FieldSweeper {
     fn sweep(&mut self, context: &mut Context) {
         let Clock { now, wall_ms } = context.clock;
+        let calendar = context.host.calendar();
         let due = context.host.log().due_hashes();
-        let (earned, first) = (due.take_added() * CREDIT_PER_HASH, due.next_slot(None));
+        let earned = due.take_added() * CREDIT_PER_HASH;
+        let first = Some(due.earliest().end_ms(&calendar)).filter(|&it| it < u64::MAX);
         self.credit = (self.credit + earned).min(CREDIT_PER_TURN_MAX / 4);
-        if first.is_some_and(|it| it.0 <= wall_ms) && now >= self.rests_until {
-            let has_more = context.host.knows_time() && self.take_turn(context);
+        if first.is_some_and(|it| it <= wall_ms) && now >= self.rests_until {
+            let lanes = calendar.passed_at(wall_ms);
+            let has_more = context.host.knows_time()
+                && lanes.map(|it| self.take_turn(context, it)).contains(&true);
             let is_eager = has_more && context.host.log().has_few_unsaved();
             self.rests_until = now + BETWEEN_TURNS / if is_eager { 10 } else { 1 };
         }
         // The wall clock may jump ahead meanwhile.
         let wait =
             |at_ms: u64| Duration::from_millis(at_ms.saturating_sub(wall_ms)).min(BETWEEN_ROUNDS);
-        self.next_turn = first.map(|it| self.rests_until.max(now + wait(it.0)));
+        self.next_turn = first.map(|it| self.rests_until.max(now + wait(it)));
     }
 
-    /// Returns whether it has done all the work that it may.
-    fn take_turn(&mut self, context: &mut Context) -> bool {
-        let (wall_ms, allowed) = (context.clock.wall_ms, self.credit.max(TURN_WORK));
+    /// Sweeps one lane up to the deadline `through`. Returns whether it has done all the work that it may.
+    fn take_turn(&mut self, context: &mut Context, through: u64) -> bool {
+        let (lane, allowed) = (lane_of(through), self.credit.max(TURN_WORK));
         let (mut work, mut wasted, mut passed) = (0, 0, None);
-        while let Some((at_ms, slot)) = context.host.log().due_hashes().next_slot(passed)
-            && at_ms <= wall_ms
+        while let Some((at_ms, slot)) = context.host.log().due_hashes().next_slot(lane, passed)
+            && at_ms <= through
             && work < allowed
             && wasted < TURN_WORK
         {
@@ -192,7 +197,7 @@ impl FieldSweeper {
             while work < allowed
                 && wasted < TURN_WORK
                 && context.host.access(slot) == Access::Open
-                && let Some((cursor, keys)) = context.host.log().next_due((slot, done), wall_ms)
+                && let Some((cursor, keys)) = context.host.log().next_due((slot, done), through)
             {
                 (done, wasted) = (
                     Some(cursor),
@@ -241,7 +246,7 @@ impl ReceiptSweeper {
         }
         let earned = std::mem::take(&mut context.shared.ledger.begun) * CREDIT_PER_RECEIPTS;
         self.credit = self.credit.saturating_add(earned);
-        let wall_ms = context.host.calendar().date_ms(context.clock.wall_ms);
+        let wall_ms = context.host.calendar().by_clocks().date_ms(context.clock.wall_ms);
         let is_steady = self.is_steady(Clock { now, wall_ms }, context.shared.config.receipts_kept);
         if !context.host.log().has_receipts() {
             return;

@@ -435,7 +435,7 @@ impl Walk {
             passed: None,
             sums: Sums::default(),
             first_sums: None,
-            deadlines: header.deadlines.count,
+            deadlines: header.deadlines.count(),
             last_id: of
                 .is_stream()
                 .then(|| History::decode(header.metadata).last_id),

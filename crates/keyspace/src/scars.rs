@@ -36,7 +36,7 @@ pub fn is_refused<'a>(keys: &mut View<'a, '_>, key: &'a [u8]) -> Outcome<bool> {
         let Shape::Paged(paged) = header.shape else {
             return Err(CORRUPT);
         };
-        let deadlines = (header.deadlines.count > 0).then_some(&deadlines::TREE);
+        let deadlines = (header.deadlines.count() > 0).then_some(&deadlines::TREE);
         keys.gather(of.trees().iter().chain(deadlines), |keys, tree| {
             require_pages(keys, paged.pages, tree.root, u8::MAX)
         })

@@ -144,7 +144,7 @@ impl Source<'_, '_> {
 pub struct Value<'v> {
     /// Tells a string from a collection, and a client's key from a hidden entry.
     pub kind: Kind,
-    /// The time in milliseconds at which the key expires, if it does.
+    /// Its [deadline](scatterback_protocol::steady::deadline), if it has one.
     pub expires_at_ms: Option<u64>,
     /// The string itself, or the header of a collection.
     pub bytes: &'v [u8],
@@ -365,7 +365,7 @@ impl<'a, 'log> View<'a, 'log> {
         };
         let value = value.filter(|value| value.kind != Kind::Tombstone);
         let expires_at_ms =
-            value.and_then(|it| FieldTimes::end_of_key(it.kind, it.bytes, it.expires_at_ms));
+            value.and_then(|it| FieldTimes::end_of_key(it.kind, it.bytes, it.expires_at_ms, &self.calendar));
         if let Some(value) = value.filter(|_| self.is_past(expires_at_ms)) {
             // The next owner's clock may be slower, so the key is gone only once the log says so.
             if !Mutant::ExpiryWithoutWrite.is_on() {
@@ -710,9 +710,14 @@ impl<'a, 'log> View<'a, 'log> {
 
     /// Whether a key with this time of expiry has expired.
     pub fn is_past(&self, expires_at_ms: Option<u64>) -> bool {
-        let is_past = expires_at_ms.is_some_and(|at| at <= self.wall_ms);
+        let is_past = expires_at_ms.is_some_and(|at| self.calendar.end_ms(at) <= self.wall_ms);
         self.has_used_time.update(|it| it || is_past);
         is_past
+    }
+
+    /// The deadline for a date that the client has named.
+    pub fn deadline_at(&self, date_ms: u64) -> u64 {
+        self.calendar.deadline_at(date_ms, self.wall_ms, self.level)
     }
 
     /// The time by which keys expire, in milliseconds.
@@ -758,7 +763,7 @@ impl<'a, 'log> View<'a, 'log> {
             .effects
             .first_expiry_ms
             .into_iter()
-            .chain(expires_at_ms);
+            .chain(expires_at_ms.map(|it| self.calendar.end_ms(it)));
         self.effects.first_expiry_ms = both.min();
     }
 
@@ -789,7 +794,7 @@ impl<'a, 'log> View<'a, 'log> {
             Ties::None => {}
             ties if FarTies::are_broken(ties, self.source.losses()) => self.has_met_torn = true,
             _ if Mutant::ChangeDropsTies.is_on() => {}
-            _ if entry.is_some_and(|it| self.is_past(it.ends_at_ms())) => {}
+            _ if entry.is_some_and(|it| self.is_past(it.ends_at_ms(&self.calendar))) => {}
             ties => self.inherited.push(Inherited {
                 by: key,
                 from: key,

@@ -70,7 +70,7 @@ pub use reservations::{Denial, Rank, Reservations};
 pub use scatterback_format::entry::{
     Date, Dates, Entry, KEY_BYTES_MAX, Kind, Ties, Write, entries, whole_records,
 };
-pub use scatterback_format::fields::FieldTimes;
+pub use scatterback_format::fields::{FieldTimes, LaneTimes};
 pub use scatterback_format::intent::{Intent, WriteList};
 pub use scatterback_format::varint::Varint;
 pub use store::{BufferId, PLACE_STEP, SlotState, hidden_tag};

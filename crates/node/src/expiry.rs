@@ -50,7 +50,7 @@ impl ExpiryClock {
     /// This must come before the node says that it has that map.
     pub fn follow_map(&mut self, now: Time, me: LogId, map: &ClusterMap, out: &mut Outbox) {
         self.wall_time.take_if(|_| map.era.is_some());
-        self.calendar = map.calendar;
+        self.calendar = map.calendar.by_clocks();
         self.steady.follow_map(now, me, map, out);
     }
 
@@ -233,7 +233,7 @@ impl ExpiryClock {
     fn note_sweep(&mut self, master: &mut Master, map: &ClusterMap) {
         let (case, log) = ((map.version, master.member().log), master.log());
         self.swept.take_if(|(earlier, _)| *earlier != case);
-        if self.is_watermark_ahead(map) && log.first_expiry_ms() > map.expiry_watermark_ms {
+        if self.is_watermark_ahead(map) && log.first_expiry_ms(&map.calendar) > map.expiry_watermark_ms {
             self.swept.get_or_insert((case, log.last_seq()));
         }
         let is_saved = self.swept.is_some_and(|(_, seq)| log.is_saved(seq));

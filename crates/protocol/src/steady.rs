@@ -6,6 +6,7 @@
 
 mod agreement;
 mod calendar;
+pub mod deadline;
 mod era;
 mod follower;
 

@@ -104,11 +104,11 @@ mod tag {
 
 impl Value<'_> {
     /// Converts the deadlines of fields, and the times of a stream's consumers and deliveries. Ids are names, and stay.
-    pub fn convert_dates(&mut self, convert: impl Fn(u64) -> u64) {
-        let apply = |ms: &mut u64| *ms = convert(*ms);
+    pub fn convert_dates(&mut self, deadline: impl Fn(u64) -> u64, other: impl Fn(u64) -> u64) {
+        let apply = |ms: &mut u64| *ms = other(*ms);
         match self {
             Value::ExpiringHash(fields) => {
-                fields.iter_mut().flat_map(|it| &mut it.2).for_each(apply)
+                (fields.iter_mut()).for_each(|it| it.2 = it.2.map(&deadline))
             }
             Value::Stream(stream) => {
                 for it in stream.groups.iter_mut().flat_map(|it| &mut it.consumers) {

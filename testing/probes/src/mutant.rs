@@ -63,6 +63,8 @@ listed_enum! {
         /// A key that expired without a write is left to its next owner's own clock
         /// (rule: only-saved-is-shown).
         IgnoreExpiryWatermark,
+        /// A step back revives the dates that had passed at the watermark (rule: dates-stay-dates).
+        ReviveSpentDates,
         /// The expiry watermark goes back before the keys that it hides have tombstones
         /// (rule: only-saved-is-shown).
         LowerExpiryWatermarkAtOnce,

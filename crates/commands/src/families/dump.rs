@@ -46,8 +46,11 @@ pub fn restore(call: &mut Call) -> Outcome {
     let expires_at_ms = match integer(call.args[2])? {
         ..0 => return Err(error("ERR Invalid TTL value, must be >= 0")),
         0 => None,
-        at if options.is_absolute => Some(calendar.steady_ms(at as u64)),
-        ms => Some(ms.saturating_add_unsigned(call.keys.now_ms()) as u64),
+        at if options.is_absolute => Some(call.keys.deadline_at(at as u64)),
+        ms => {
+            let date_ms = ms.saturating_add_unsigned(calendar.date_ms(call.keys.now_ms()));
+            Some(calendar.lifetime_until(date_ms as u64))
+        }
     };
     let payload = call.args[3];
     call.keys.charge(payload.len())?;
@@ -68,7 +71,7 @@ pub fn restore(call: &mut Call) -> Outcome {
     if has_too_many_fields(&value) {
         return Err(TOO_MUCH);
     }
-    value.convert_dates(|it| calendar.steady_ms(it));
+    value.convert_dates(|it| call.keys.deadline_at(it), |it| calendar.steady_ms(it));
     contents::write(&mut call.keys, key, &from_rdb(&value), expires_at_ms)?;
     call.reply.ok();
     Ok(())
@@ -214,7 +217,7 @@ pub fn to_rdb(contents: Contents, calendar: Calendar) -> Value {
             Value::Stream(streams::rdb::convert(entries, history, groups))
         }
     };
-    value.convert_dates(|it| calendar.date_ms(it).min(i64::MAX as u64));
+    value.convert_dates(|it| calendar.date_of(it), |it| calendar.date_ms(it).min(i64::MAX as u64));
     value
 }
 

@@ -95,26 +95,28 @@ impl Unit {
     /// A deadline that has not passed, in this unit.
     pub fn show(self, call: &Call, at_ms: u64) -> u64 {
         let (keys, step_ms) = (&call.keys, self.step_ms());
-        let ms = match self {
-            Unit::Seconds | Unit::Milliseconds => at_ms.saturating_sub(keys.now_ms()),
-            Unit::UnixSeconds | Unit::UnixMilliseconds => keys.calendar.date_ms(at_ms),
-        };
-        (ms.min(i64::MAX as u64) + step_ms / 2) / step_ms
+        let ms = (keys.calendar.date_of(at_ms)).saturating_sub(self.origin_ms(call));
+        (ms + step_ms / 2) / step_ms
     }
 
-    /// By the time by which keys expire. Its date must fit 63 bits.
+    /// As it is stored. Its date must fit 63 bits.
     fn deadline(self, call: &Call, amount: i64) -> Outcome<u64> {
-        let calendar = call.keys.calendar;
-        let origin_ms = match self {
-            Unit::Seconds | Unit::Milliseconds => calendar.date_ms(call.keys.now_ms()),
-            Unit::UnixSeconds | Unit::UnixMilliseconds => 0,
-        };
         let date_ms = amount
             .checked_mul(self.step_ms() as i64)
-            .and_then(|ms| ms.checked_add_unsigned(origin_ms));
-        date_ms
-            .map(|date_ms| calendar.steady_ms(date_ms.max(0) as u64))
-            .ok_or_else(|| invalid_time(call))
+            .and_then(|ms| ms.checked_add_unsigned(self.origin_ms(call)));
+        let date_ms = date_ms.ok_or_else(|| invalid_time(call))?.max(0) as u64;
+        Ok(match self {
+            Unit::Seconds | Unit::Milliseconds => call.keys.calendar.lifetime_until(date_ms),
+            Unit::UnixSeconds | Unit::UnixMilliseconds => call.keys.deadline_at(date_ms),
+        })
+    }
+
+    /// The date from which it counts.
+    fn origin_ms(self, call: &Call) -> u64 {
+        match self {
+            Unit::Seconds | Unit::Milliseconds => call.keys.calendar.date_ms(call.keys.now_ms()),
+            Unit::UnixSeconds | Unit::UnixMilliseconds => 0,
+        }
     }
 
     fn step_ms(self) -> u64 {
@@ -160,7 +162,8 @@ impl Conditions {
         })
     }
 
-    pub fn allow(&self, old: Option<u64>, new: u64) -> bool {
+    pub fn allow(&self, call: &Call, old: Option<u64>, new: u64) -> bool {
+        let (old, new) = (old.map(|it| call.keys.calendar.date_of(it)), call.keys.calendar.date_of(new));
         match old {
             None => !self.if_some && !self.if_later,
             Some(old) => {
@@ -176,7 +179,7 @@ fn set_expiry(call: &mut Call, unit: Unit) -> Outcome {
     let value = call
         .keys
         .get(call.args[1])?
-        .filter(|value| conditions.allow(value.expires_at_ms, new));
+        .filter(|value| conditions.allow(call, value.expires_at_ms, new));
     if let Some(value) = value {
         call.keys.put_copy(call.args[1], value, Some(new));
     }

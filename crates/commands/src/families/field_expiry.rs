@@ -163,7 +163,7 @@ fn set_deadlines(call: &mut Call, unit: Unit) -> Outcome {
     let done = if call.keys.is_past(Some(new)) { 2 } else { 1 };
     change_each(call, hash, names, Some(new), |call, field| {
         let code = field.map_or(NO_FIELD, |it| {
-            done * i64::from(conditions.allow(it.deadline, new))
+            done * i64::from(conditions.allow(call, it.deadline, new))
         });
         call.reply.integer(code);
         code == done

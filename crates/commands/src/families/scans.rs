@@ -15,6 +15,7 @@ use crate::written::{admission, flush};
 use bumpalo::Bump;
 use scatterback_keyspace::collection::Type;
 use scatterback_log::{Entry, Kind, PLACE_STEP};
+use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::stamp::Stamp;
 use scatterback_protocol::{Slot, SlotRange};
 
@@ -401,12 +402,12 @@ impl<'a> Scan<'a> {
 }
 
 impl<'a> Found<'a> {
-    fn of(slot: Slot, entry: &Entry, arena: &'a Bump, wall_ms: u64) -> Found<'a> {
+    fn of(slot: Slot, entry: &Entry, arena: &'a Bump, (calendar, wall_ms): &(Calendar, u64)) -> Found<'a> {
         Found {
             slot,
             key: arena.alloc_slice_copy(entry.key),
             type_name: Type::name_of(entry.kind, entry.value),
-            is_expired: entry.ends_at_ms().is_some_and(|at| at <= wall_ms),
+            is_expired: entry.ends_at_ms(calendar).is_some_and(|at| at <= *wall_ms),
         }
     }
 }
@@ -490,7 +491,7 @@ pub(super) fn walk<'a>(
     count: usize,
     scan: Option<&Scan>,
 ) -> Outcome<(Vec<Found<'a>>, Option<u64>)> {
-    let (arena, wall_ms) = (request.arena, request.clock.wall_ms);
+    let (arena, now) = (request.arena, (request.host.calendar(), request.clock.wall_ms));
     let (mut found, mut visited, mut key_bytes, mut checking) = (Vec::new(), 0, 0, 0);
     let (mut hidden, mut tombstones, mut matching) = (0, 0, 0);
     for slots in my_slots(request)? {
@@ -535,7 +536,7 @@ pub(super) fn walk<'a>(
                         if entry.kind.is_key() {
                             matching += scan.map_or(0, |it| it.matching_work(entry.key));
                             key_bytes += entry.key.len();
-                            found.push(Found::of(slot, &entry, arena, wall_ms));
+                            found.push(Found::of(slot, &entry, arena, &now));
                         }
                     },
                 );

@@ -199,7 +199,12 @@ impl Timekeeper {
             word_ms = walls.majority().map(|it| it / MS);
         }
         let now = Steady(turn.now.0.saturating_add_signed(own));
-        let calendar = map.calendar.follow(&walls, word_ms, now);
+        let mut calendar = map.calendar.follow(&walls, word_ms, now);
+        if map.feature_level >= FeatureLevel::SHORT_PATHS {
+            let is_vouched_for = walls.vouched_for(word_ms).is_some();
+            let watermark_ms = map.expiry_watermark_ms * u64::from(!Mutant::ReviveSpentDates.is_on());
+            calendar = calendar.succeeding(map.calendar, is_vouched_for, watermark_ms, now);
+        }
         if calendar != map.calendar {
             let by_ms = calendar.lead_ms - map.calendar.lead_ms;
             tracing::info!(by_ms, "the calendar follows the wall clocks");

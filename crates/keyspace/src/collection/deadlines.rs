@@ -9,7 +9,8 @@
 //! ```
 //!
 //! A small hash has the first kind in its header. A large one has both in a second tree, whose
-//! counts say in one descent how many fields have expired.
+//! counts say in one descent how many fields have expired. Lifetimes and dates pass independently, so
+//! that is counted for each [lane](scatterback_protocol::steady::deadline).
 
 use super::cost::{BATCH_MIN, BUILD_WORK, HASH_BYTE_WORK};
 use super::names::{NameIndex, find};
@@ -19,6 +20,7 @@ use crate::outcome::Outcome;
 use crate::pages::Pages;
 use crate::tree::{self, Change, Edit, Leaf, Target, Tree};
 use crate::view::View;
+use scatterback_protocol::steady::deadline::{DATED, is_dated, lane_of};
 use std::ops::Range;
 
 pub const TREE: Tree = Tree {
@@ -28,12 +30,22 @@ pub const TREE: Tree = Tree {
 };
 /// The most that a deadline adds to the length of its field's name, or to a header.
 pub const EXTRA_BYTES_MAX: usize = 64;
+const SECOND_LANE_BYTES_MAX: usize = 40;
 /// No deadline is so high.
 const BY_NAME: u64 = 1 << 63;
 
 /// Its methods take the hash's pages, or `None` if it is small.
 #[derive(Clone, Copy)]
 pub struct Deadlines<'log> {
+    /// While the second is empty, the first has even the far dates that belong there.
+    pub lanes: [Lane; 2],
+    /// Those of a small hash.
+    pub inline: &'log [u8],
+}
+
+/// A run of deadlines that pass in their order.
+#[derive(Clone, Copy)]
+pub struct Lane {
     pub count: u64,
     /// So many of those fields have expired, and are stored only until they are reclaimed.
     pub expired: u64,
@@ -42,8 +54,6 @@ pub struct Deadlines<'log> {
     /// The first deadline after that, or the highest number.
     pub next_ms: u64,
     pub last_ms: u64,
-    /// Those of a small hash.
-    pub inline: &'log [u8],
 }
 
 /// A field, the deadline that it has, and the one that it is to have.
@@ -54,15 +64,37 @@ pub struct Retiming<'n> {
     pub new: Option<u64>,
 }
 
-impl<'log> Deadlines<'log> {
-    pub const NONE: Self = Deadlines {
+impl Lane {
+    pub const EMPTY: Lane = Lane {
         count: 0,
         expired: 0,
         expired_through_ms: 0,
         next_ms: u64::MAX,
         last_ms: 0,
+    };
+}
+
+impl<'log> Deadlines<'log> {
+    pub const NONE: Self = Deadlines {
+        lanes: [Lane::EMPTY; 2],
         inline: &[],
     };
+
+    #[inline]
+    pub fn count(&self) -> u64 {
+        self.lanes[0].count + self.lanes[1].count
+    }
+
+    /// How many fields have expired, and are stored only until they are reclaimed.
+    #[inline]
+    pub fn expired(&self) -> u64 {
+        self.lanes[0].expired + self.lanes[1].expired
+    }
+
+    /// What the second lane adds to a header, beyond [`EXTRA_BYTES_MAX`].
+    pub fn second_lane_bytes(&self) -> usize {
+        usize::from(self.lanes[1].count > 0) * SECOND_LANE_BYTES_MAX
+    }
 
     /// The field and its deadline, if this item is of the first kind.
     pub fn decode(item: Item<'_>) -> Option<(&[u8], u64)> {
@@ -71,7 +103,7 @@ impl<'log> Deadlines<'log> {
 
     /// The deadline of a field, even if it has expired.
     pub fn of(&self, keys: &mut View, pages: Option<Pages>, name: &[u8]) -> Outcome<Option<u64>> {
-        let Some(pages) = pages.filter(|_| self.count > 0) else {
+        let Some(pages) = pages.filter(|_| self.count() > 0) else {
             keys.count_items(self.inline);
             keys.charge(0)?;
             return Ok(find(self.inline, name).map(|(_, item)| leading_number(item.value)));
@@ -88,7 +120,24 @@ impl<'log> Deadlines<'log> {
 
     /// Whether this is the deadline of a field that has expired.
     pub fn has_passed(&self, at_ms: Option<u64>) -> bool {
-        self.expired > 0 && at_ms.is_some_and(|it| it <= self.expired_through_ms)
+        at_ms.is_some_and(|it| {
+            let lane = &self.lanes[lane_of(it)];
+            lane.expired > 0 && it <= lane.expired_through_ms
+        })
+    }
+
+    /// Up to so many of the fields that have expired, and their deadlines.
+    pub fn first_expired(
+        &self,
+        keys: &mut View<'_, 'log>,
+        pages: Option<Pages>,
+        most: u64,
+    ) -> Outcome<Vec<(&'log [u8], u64)>> {
+        let [first, second] = self.lanes;
+        let mut found = self.range(keys, pages, 0..first.expired.min(most))?;
+        let more = second.expired.min(most.saturating_sub(first.expired));
+        found.extend(self.range(keys, pages, first.count..first.count + more)?);
+        Ok(found)
     }
 
     /// The fields with these ranks, the earliest first, and their deadlines.
@@ -98,35 +147,33 @@ impl<'log> Deadlines<'log> {
         pages: Option<Pages>,
         ranks: Range<u64>,
     ) -> Outcome<Vec<(&'log [u8], u64)>> {
-        let (ranks, mut found) = (ranks.start..ranks.end.min(self.count), Vec::new());
+        let (ranks, mut found) = (ranks.start..ranks.end.min(self.count()), Vec::new());
         match pages {
             _ if ranks.is_empty() => {}
             None => tree::range_of_leaf(keys, self.inline, ranks, &mut found)?,
-            Some(pages) => TREE.range(keys, pages, ranks, 2 * self.count, &mut found)?,
+            Some(pages) => TREE.range(keys, pages, ranks, 2 * self.count(), &mut found)?,
         }
         Ok(found.into_iter().filter_map(Deadlines::decode).collect())
     }
 
-    /// Counts the fields as expired whose deadlines are not after this time.
-    pub fn pass(
-        &mut self,
-        keys: &mut View<'_, 'log>,
-        pages: Option<Pages>,
-        now_ms: u64,
-    ) -> Outcome {
-        let Leaf { items, first_rank } = match pages {
-            Some(pages) => TREE.leaf(keys, pages, Target::Key(SortKey::at(now_ms + 1)))?,
-            None => Leaf {
-                items: self.inline,
-                first_rank: 0,
-            },
-        };
-        let passed = Item::decode_all(items).take_while(|it| leading_number(it.value) <= now_ms);
-        self.expired = first_rank + passed.count() as u64;
-        let last_expired = self.nth(keys, pages, self.expired.saturating_sub(1))?;
-        self.expired_through_ms = last_expired.unwrap_or(0).min(now_ms);
-        self.next_ms = self.nth(keys, pages, self.expired)?.unwrap_or(u64::MAX);
-        Ok(())
+    /// Counts the fields as expired whose deadlines have passed. Returns the steady time at which the last of those did.
+    pub fn pass(&mut self, keys: &mut View<'_, 'log>, pages: Option<Pages>) -> Outcome<u64> {
+        let mut end_ms = 0;
+        for (index, through) in keys.calendar.passed_at(keys.now_ms()).into_iter().enumerate() {
+            if self.lanes[index].next_ms > through {
+                continue;
+            }
+            let expired = (self.rank_of(keys, pages, through + 1)?).saturating_sub(self.start(index));
+            let last_expired = self.nth(keys, pages, index, expired.saturating_sub(1))?;
+            self.lanes[index] = Lane {
+                expired,
+                expired_through_ms: last_expired.unwrap_or(0).min(through),
+                next_ms: self.nth(keys, pages, index, expired)?.unwrap_or(u64::MAX),
+                ..self.lanes[index]
+            };
+            end_ms = end_ms.max(keys.calendar.end_ms(self.lanes[index].expired_through_ms));
+        }
+        Ok(end_ms)
     }
 
     /// The names must all differ, and no new deadline may have passed.
@@ -141,31 +188,64 @@ impl<'log> Deadlines<'log> {
                 .map(|it| 4 * BUILD_WORK + 16 * it.name.len())
                 .sum(),
         )?;
+        let mut has_two = self.lanes[1].count > 0;
+        if !has_two && all.iter().filter_map(|it| it.new).any(is_dated) {
+            self.split(keys, pages.as_deref().copied())?;
+            has_two = true;
+        }
+        let lane_of = |at_ms| lane_of(at_ms) * usize::from(has_two);
         for it in all {
-            self.count =
-                (self.count + u64::from(it.new.is_some())).saturating_sub(it.old.is_some().into());
-            self.expired -= u64::from(self.has_passed(it.old));
+            if let Some(old) = it.old {
+                let has_passed = self.has_passed(it.old);
+                let lane = &mut self.lanes[lane_of(old)];
+                lane.count = lane.count.saturating_sub(1);
+                lane.expired -= u64::from(has_passed);
+            }
+            it.new.inspect(|&new| self.lanes[lane_of(new)].count += 1);
         }
         match &mut pages {
             None => self.change_inline(keys, all)?,
             Some(pages) => change_tree(keys, pages, all)?,
         }
-        let (pages, news) = (pages.copied(), all.iter().filter_map(|it| it.new));
-        if self.count == 0 {
+        let pages = pages.copied();
+        if self.count() == 0 {
             pages.inspect(|it| it.delete(keys, TREE.root, 0));
             *self = Deadlines::NONE;
             return Ok(());
         }
         let has_left = |at_ms| all.iter().any(|it| it.old == Some(at_ms));
-        self.next_ms = match has_left(self.next_ms) {
-            true => self.nth(keys, pages, self.expired)?.unwrap_or(u64::MAX),
-            false => news.clone().fold(self.next_ms, u64::min),
-        };
-        self.last_ms = match news.max().filter(|&it| it >= self.last_ms) {
-            None if has_left(self.last_ms) => self.nth(keys, pages, self.count - 1)?,
-            later => later,
+        for (index, mut lane) in self.lanes.into_iter().enumerate() {
+            if lane.count == 0 {
+                self.lanes[index] = Lane::EMPTY;
+                continue;
+            }
+            let news = (all.iter().filter_map(|it| it.new)).filter(|&it| lane_of(it) == index);
+            lane.next_ms = match has_left(lane.next_ms) {
+                true => self.nth(keys, pages, index, lane.expired)?.unwrap_or(u64::MAX),
+                false => news.clone().fold(lane.next_ms, u64::min),
+            };
+            lane.last_ms = match news.max().filter(|&it| it >= lane.last_ms) {
+                None if has_left(lane.last_ms) => self.nth(keys, pages, index, lane.count - 1)?,
+                later => later,
+            }
+            .unwrap_or(lane.last_ms);
+            self.lanes[index] = lane;
         }
-        .unwrap_or(self.last_ms);
+        Ok(())
+    }
+
+    /// Gives the second lane the far dates that belong there, before it gets its first near one.
+    fn split(&mut self, keys: &mut View<'_, 'log>, pages: Option<Pages>) -> Outcome {
+        let all = self.lanes[0];
+        if all.last_ms < DATED {
+            return Ok(());
+        }
+        let below = self.rank_of(keys, pages, DATED)?.min(all.count);
+        (self.lanes[0].count, self.lanes[1].count) = (below, all.count - below);
+        self.lanes[0].next_ms = self.nth(keys, pages, 0, all.expired)?.unwrap_or(u64::MAX);
+        self.lanes[0].last_ms = self.nth(keys, pages, 0, below.saturating_sub(1))?.unwrap_or(0);
+        self.lanes[1].next_ms = self.nth(keys, pages, 1, 0)?.unwrap_or(u64::MAX);
+        self.lanes[1].last_ms = all.last_ms;
         Ok(())
     }
 
@@ -176,10 +256,10 @@ impl<'log> Deadlines<'log> {
         from: Option<Pages>,
         to: Option<&mut Pages>,
     ) -> Outcome {
-        if self.count == 0 || from.is_none() && to.is_none() {
+        if self.count() == 0 || from.is_none() && to.is_none() {
             return Ok(());
         }
-        let all = self.range(keys, from, 0..self.count)?;
+        let all = self.range(keys, from, 0..self.count())?;
         keys.charge(all.iter().map(|it| 4 * BUILD_WORK + 16 * it.0.len()).sum())?;
         let mut items = Vec::from_iter(all.iter().map(|&(name, at)| by_time(keys, name, at)));
         let Some(pages) = to else {
@@ -210,13 +290,33 @@ impl<'log> Deadlines<'log> {
         Ok(())
     }
 
+    /// The rank of a lane's first deadline.
+    fn start(&self, lane: usize) -> u64 {
+        self.lanes[..lane].iter().map(|it| it.count).sum()
+    }
+
+    /// How many deadlines are below this one.
+    fn rank_of(&self, keys: &mut View<'_, 'log>, pages: Option<Pages>, at_ms: u64) -> Outcome<u64> {
+        let Leaf { items, first_rank } = match pages {
+            Some(pages) => TREE.leaf(keys, pages, Target::Key(SortKey::at(at_ms)))?,
+            None => Leaf {
+                items: self.inline,
+                first_rank: 0,
+            },
+        };
+        let below = Item::decode_all(items).take_while(|it| leading_number(it.value) < at_ms);
+        Ok(first_rank + below.count() as u64)
+    }
+
     fn nth(
         &self,
         keys: &mut View<'_, 'log>,
         pages: Option<Pages>,
+        lane: usize,
         rank: u64,
     ) -> Outcome<Option<u64>> {
-        let found = self.range(keys, pages, rank..rank + 1)?;
+        let (start, end) = (self.start(lane), self.lanes[lane].count.min(rank + 1));
+        let found = self.range(keys, pages, start + rank..start + end)?;
         Ok(found.first().map(|it| it.1))
     }
 }

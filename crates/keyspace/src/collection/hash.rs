@@ -32,7 +32,7 @@ pub enum Lifetime {
     Kept,
     /// The field has none.
     Endless,
-    /// The Unix time in milliseconds. One that has passed deletes the field.
+    /// A [deadline](scatterback_protocol::steady::deadline). One that has passed deletes the field.
     Until(u64),
 }
 
@@ -48,12 +48,12 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
     pub fn len(&self) -> u64 {
         self.items
             .len()
-            .saturating_sub(self.items.deadlines.expired)
+            .saturating_sub(self.items.deadlines.expired())
     }
 
     /// Every field.
     pub fn all(&self, keys: &mut View<'a, 'log>) -> Outcome<Vec<Item<'log>>> {
-        if self.items.deadlines.expired == 0 {
+        if self.items.deadlines.expired() == 0 {
             return self.items.all(keys);
         }
         Ok(self
@@ -78,8 +78,8 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
     ) -> Outcome<u64> {
         let new = match lifetime {
             Lifetime::Until(at_ms) => Some(at_ms),
-            _ if self.items.deadlines.count == 0 => return self.items.put_all(keys, fields),
-            Lifetime::Kept if self.items.deadlines.expired == 0 => {
+            _ if self.items.deadlines.count() == 0 => return self.items.put_all(keys, fields),
+            Lifetime::Kept if self.items.deadlines.expired() == 0 => {
                 return self.items.put_all(keys, fields);
             }
             _ => None,
@@ -119,13 +119,13 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
 
     /// Returns how many of the fields were there.
     pub fn remove_all(&mut self, keys: &mut View<'a, 'log>, names: &[&[u8]]) -> Outcome<u64> {
-        let expired = self.items.deadlines.expired;
-        if self.items.deadlines.count > 0 {
+        let expired = self.items.deadlines.expired();
+        if self.items.deadlines.count() > 0 {
             self.set_deadlines(keys, names, None)?;
         }
-        let unseen = expired - self.items.deadlines.expired;
+        let unseen = expired - self.items.deadlines.expired();
         let removed = self.items.remove_all(keys, names)?;
-        if self.items.deadlines.expired > 0 && self.len() == 0 {
+        if self.items.deadlines.expired() > 0 && self.len() == 0 {
             keys.delete(self.items.key);
             self.items = Collection::blank(self.items.key, Type::Hash, None);
         }
@@ -135,7 +135,7 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
     /// Deletes up to so many of the fields that have expired.
     pub fn reclaim(&mut self, keys: &mut View<'a, 'log>, most: u64) -> Outcome {
         let (deadlines, pages) = (self.items.deadlines, self.items.pages());
-        let expired = deadlines.range(keys, pages, 0..deadlines.expired.min(most))?;
+        let expired = deadlines.first_expired(keys, pages, most)?;
         if expired.is_empty() {
             return Ok(());
         }
@@ -158,8 +158,8 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
         Hash::open(keys, key)?.reclaim(keys, most.max(1))
     }
 
-    /// Records which fields have expired by now. Returns the key's new value, and the last of their
-    /// deadlines, unless there are none.
+    /// Records which fields have expired by now. Returns the key's new value, and the steady time at which
+    /// the last of them did, unless there are none.
     pub(crate) fn expire(
         keys: &mut View<'a, 'log>,
         key: &'a [u8],
@@ -167,28 +167,28 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
     ) -> Outcome<Option<(Value<'log>, u64)>> {
         let mut items = Collection::decode(key, Type::Hash, value).ok_or(CORRUPT)?;
         let (before, pages) = (items.deadlines, items.pages());
-        if !keys.is_past(Some(before.next_ms)) {
-            keys.rely_on(Some(before.next_ms));
-            return Ok(None);
-        }
-        items.deadlines.pass(keys, pages, keys.now_ms())?;
+        let is_due = before.lanes.iter().any(|it| keys.is_past(Some(it.next_ms)));
+        let end_ms = is_due.then(|| items.deadlines.pass(keys, pages)).transpose()?;
         let (after, mut hash) = (items.deadlines, Hash { items });
-        keys.rely_on(Some(after.next_ms));
-        keys.count_expired_fields(after.expired.saturating_sub(before.expired));
+        (after.lanes.iter()).for_each(|it| keys.rely_on(Some(it.next_ms)));
+        let Some(end_ms) = end_ms else {
+            return Ok(None);
+        };
+        keys.count_expired_fields(after.expired().saturating_sub(before.expired()));
         if !Mutant::ExpiryWithoutWrite.is_on() {
             keys.removing(|keys| hash.items.store(keys));
-            if pages.is_none() || after.expired <= fitting(keys, RECLAIMED_AT_ONCE_MAX) {
+            if pages.is_none() || after.expired() <= fitting(keys, RECLAIMED_AT_ONCE_MAX) {
                 hash.reclaim(keys, u64::MAX)?;
             }
         }
-        Ok(Some((hash.items.encode(keys), after.expired_through_ms)))
+        Ok(Some((hash.items.encode(keys), end_ms)))
     }
 
     /// How many fields of the hash with this value have a deadline, and are not counted as expired.
     pub(crate) fn unexpired_deadlines(value: Value) -> u64 {
         let hash = Collection::decode(&[], Type::Hash, value);
         hash.map_or(0, |it| {
-            it.deadlines.count.saturating_sub(it.deadlines.expired)
+            it.deadlines.count().saturating_sub(it.deadlines.expired())
         })
     }
 

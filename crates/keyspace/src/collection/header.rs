@@ -7,14 +7,14 @@
 //! ```
 //!
 //! The metadata is what a type keeps besides its items, such as a stream's last id. In its place, a
-//! hash whose fields have deadlines has its [`FieldTimes`], then the numbers of deadlines and of expired
-//! fields, the next deadline if any has expired, and the deadlines of a small hash after their length.
+//! hash whose fields have deadlines has its [`FieldTimes`], then for each lane the numbers of deadlines and of expired
+//! fields and the next deadline if any has expired, and then the deadlines of a small hash after their length.
 
-use super::deadlines::Deadlines;
+use super::deadlines::{Deadlines, Lane};
 use crate::item::{Item, Varint};
 use crate::pages::Pages;
 use crate::types::Type;
-use scatterback_log::{FieldTimes, Kind};
+use scatterback_log::{FieldTimes, Kind, LaneTimes};
 
 pub struct Header<'log> {
     pub of: Type,
@@ -75,7 +75,7 @@ impl<'log> Header<'log> {
     /// Returns the entry's kind, and what `join` makes of the parts of its value.
     #[inline]
     pub fn encode<T>(&self, join: impl FnOnce(&[&[u8]]) -> T) -> (Kind, T) {
-        let start = match self.deadlines.count {
+        let start = match self.deadlines.count() {
             0 => &[self.of as u8][..],
             _ => &self.encode_deadlines(),
         };
@@ -107,43 +107,50 @@ impl<'log> Header<'log> {
             Shape::Whole(items) => Item::walk(items).count() as u64,
             Shape::Paged(paged) => paged.items,
         };
-        let (due_ms, next_ms) = match it.expired {
-            0 => (it.next_ms, 0),
-            _ => (it.expired_through_ms, it.next_ms),
-        };
+        let [first, second] = it.lanes.map(|lane| LaneTimes {
+            due_ms: match lane.expired {
+                0 => lane.next_ms,
+                _ => lane.expired_through_ms,
+            },
+            // Fields that have expired keep the key alive under no clock.
+            last_ms: lane.last_ms * u64::from(lane.expired < lane.count),
+        });
         let times = FieldTimes {
-            due_ms,
-            last_ms: it.last_ms,
-            is_of_all: fields == it.count,
+            first,
+            second: (it.lanes[1].count > 0).then_some(second),
+            is_of_all: fields == it.count(),
         };
-        let numbers = [it.count, it.expired, next_ms, it.inline.len() as u64].map(Varint::new);
-        let [count, expired, next, length] = &numbers;
-        [
-            &times.encode(self.of as u8)[..],
-            count,
-            expired,
-            next,
-            length,
-        ]
-        .concat()
+        let mut bytes = Vec::with_capacity(64);
+        times.encode(self.of as u8, &mut bytes);
+        let lanes = it.lanes.iter().take(times.lanes().count());
+        let numbers = lanes.flat_map(|it| [it.count, it.expired, it.next_ms * u64::from(it.expired > 0)]);
+        for number in numbers.chain([it.inline.len() as u64]) {
+            bytes.extend_from_slice(&Varint::new(number));
+        }
+        bytes
     }
 }
 
 fn decode_deadlines<'log>(times: FieldTimes, rest: &mut &'log [u8]) -> Option<Deadlines<'log>> {
-    rest.split_off(..FieldTimes::BYTES - 1)?;
-    let [count, expired, next_ms, length] = [(); 4].map(|()| Varint::read(rest));
-    let (expired_through_ms, next_ms) = match expired? {
-        0 => (0, times.due_ms),
-        _ => (times.due_ms, next_ms?),
-    };
-    Some(Deadlines {
-        count: count?,
-        expired: expired?,
-        expired_through_ms,
-        next_ms,
-        last_ms: times.last_ms,
-        inline: rest.split_off(..length? as usize)?,
-    })
+    rest.split_off(..times.bytes())?;
+    let mut lanes = [Lane::EMPTY; 2];
+    for (lane, times) in lanes.iter_mut().zip(times.lanes()) {
+        let [count, expired, next_ms] = [(); 3].map(|()| Varint::read(rest));
+        let (expired_through_ms, next_ms) = match expired? {
+            0 => (0, times.due_ms),
+            _ => (times.due_ms, next_ms?),
+        };
+        *lane = Lane {
+            count: count?,
+            expired: expired?,
+            expired_through_ms,
+            next_ms,
+            last_ms: times.last_ms,
+        };
+    }
+    let length = Varint::read(rest)? as usize;
+    let inline = rest.split_off(..length)?;
+    Some(Deadlines { lanes, inline })
 }
 
 #[cfg(test)]

@@ -216,7 +216,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         count: usize,
     ) -> Outcome<(Vec<Item<'log>>, Option<u64>)> {
         let (mut found, next) = self.scan_stored(keys, cursor, count)?;
-        if self.deadlines.expired > 0 {
+        if self.deadlines.expired() > 0 {
             keys.gather(std::mem::take(&mut found), |keys, item| {
                 found.extend((!self.has_expired(keys, item.name)?).then_some(item));
                 Ok(())
@@ -230,7 +230,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     fn has_expired(&self, keys: &mut View, name: &[u8]) -> Outcome<bool> {
         let deadlines = &self.deadlines;
         Ok(
-            deadlines.expired > 0
+            deadlines.expired() > 0
                 && deadlines.has_passed(deadlines.of(keys, self.pages(), name)?),
         )
     }
@@ -524,7 +524,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             keys.expect_writes(self.of.pages_for(paged.item_bytes, paged.items) as usize * 3 / 2)?;
             let source = paged.pages;
             paged.pages.id = Pages::create(keys, key).id;
-            let of_deadlines = (self.deadlines.count > 0).then_some(&deadlines::TREE);
+            let of_deadlines = (self.deadlines.count() > 0).then_some(&deadlines::TREE);
             keys.gather(self.of.trees().iter().chain(of_deadlines), |keys, tree| {
                 source.copy_to(keys, paged.pages, tree.root, u8::MAX)
             })?;
@@ -785,9 +785,9 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
 
     /// Pages would gain nothing for a single item, unless it leaves no room for the metadata.
     fn needs_pages(&self, keys: &View, item_bytes: usize, are_several: bool) -> bool {
-        let header_bytes = match self.deadlines.count {
+        let header_bytes = match self.deadlines.count() {
             0 => self.metadata.len(),
-            _ => item_bytes + deadlines::EXTRA_BYTES_MAX,
+            _ => item_bytes + deadlines::EXTRA_BYTES_MAX + self.deadlines.second_lane_bytes(),
         };
         item_bytes > whole_bytes_max(keys.value_bytes_max())
             && (are_several || item_bytes + header_bytes >= keys.value_bytes_max())

@@ -30,6 +30,7 @@ use crate::sweeper::Sweeper;
 use crate::tail::{Appended, Superseded, Tail};
 use scatterback_format::entry::{Encoded, Entry, Kind, Write};
 use scatterback_probes::{Mutant, Stopwatch};
+use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::pages::{PageOrder, Pages};
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange};
@@ -261,9 +262,9 @@ impl Log {
     pub fn next_due(
         &self,
         after: (Slot, Option<DueCursor>),
-        wall_ms: u64,
+        passed: u64,
     ) -> Option<(DueCursor, Vec<Vec<u8>>)> {
-        self.observers.due.next(&self.store, after, wall_ms)
+        self.observers.due.next(&self.store, after, passed)
     }
 
     /// Whether [`Self::next_receipts`] may find anything.
@@ -807,14 +808,15 @@ impl Log {
     }
 
     /// No key or field expires before this. After a key has gone, it takes a sweep for this to rise.
-    pub fn first_expiry_ms(&self) -> u64 {
+    pub fn first_expiry_ms(&self, calendar: &Calendar) -> u64 {
         let buffers = self.store.buffers().iter();
-        let of_fields = self
-            .observers
-            .due
-            .next_slot(None)
-            .map_or(u64::MAX, |it| it.0);
-        buffers.fold(of_fields, |first, (_, it)| first.min(it.first_expiry_ms()))
+        let of_fields = self.observers.due.earliest().end_ms(calendar);
+        buffers.fold(of_fields, |first, (_, it)| first.min(it.first_expiry_ms(calendar)))
+    }
+
+    /// [`Self::maintain`] judges by this whether a date has passed.
+    pub fn set_calendar(&mut self, calendar: Calendar) {
+        self.sweeper.calendar = calendar;
     }
 
     // Background work.

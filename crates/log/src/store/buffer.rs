@@ -10,6 +10,7 @@ use super::chain::{Chain, Pins};
 use super::damage::{self, Verify};
 use super::dead_tombstones::DeadTombstones;
 use super::region::{Region, prefetch};
+use scatterback_protocol::steady::{Calendar, deadline::Earliest};
 use scatterback_format::entry::{Encoded, Kind};
 use scatterback_probes::Mutant;
 use scatterback_protocol::image::{BufferImage, DAMAGED, require};
@@ -56,7 +57,7 @@ pub struct Buffer {
     /// [`super::Buffers`] keeps this, together with the sum for all buffers.
     pub(super) dead_tombstones: DeadTombstones,
     highest_seq: Seq,
-    first_expiry_ms: u64,
+    deadlines: Earliest,
     dead_keys: Vec<u32>,
     written_at: u64,
     compacted_at: u64,
@@ -82,7 +83,7 @@ impl Buffer {
             live_tombstones: 0,
             dead_tombstones: DeadTombstones::default(),
             highest_seq: Seq(0),
-            first_expiry_ms: u64::MAX,
+            deadlines: Earliest::NONE,
             dead_keys: Vec::new(),
             written_at: clock,
             compacted_at: clock,
@@ -145,9 +146,7 @@ impl Buffer {
                 live.push(offset);
                 buffer.live_bytes += stride;
                 buffer.live_tombstones += usize::from(entry.kind() == Kind::Tombstone);
-                buffer.first_expiry_ms = buffer
-                    .first_expiry_ms
-                    .min(entry.expires_at_ms().unwrap_or(u64::MAX));
+                buffer.deadlines.add(entry.expires_at_ms());
             }
             offset += stride;
         }
@@ -225,8 +224,8 @@ impl Buffer {
     }
 
     /// None of its live entries expires before this time.
-    pub fn first_expiry_ms(&self) -> u64 {
-        self.first_expiry_ms
+    pub fn first_expiry_ms(&self, calendar: &Calendar) -> u64 {
+        self.deadlines.end_ms(calendar)
     }
 
     /// The fingerprints of the keys whose overwritten or deleted values its replicas hold.
@@ -340,8 +339,8 @@ impl Buffer {
     }
 
     /// A walk through all its entries has found this.
-    pub fn set_first_expiry_ms(&mut self, at_ms: u64) {
-        self.first_expiry_ms = at_ms;
+    pub fn set_deadlines(&mut self, deadlines: Earliest) {
+        self.deadlines = deadlines;
     }
 
     #[cfg(test)]
@@ -379,7 +378,7 @@ impl Buffer {
         let entry = self.entry(offset);
         let (seq, kind, expiry) = (entry.seq(), entry.kind(), entry.expires_at_ms());
         self.highest_seq = self.highest_seq.max(seq);
-        self.first_expiry_ms = self.first_expiry_ms.min(expiry.unwrap_or(u64::MAX));
+        self.deadlines.add(expiry);
         self.live_tombstones += usize::from(kind == Kind::Tombstone);
         self.live_bytes += bytes;
         self.live_entries += 1;

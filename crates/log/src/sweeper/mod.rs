@@ -22,6 +22,7 @@ use dead_keys::DeadKeyFilter;
 use scatterback_format::entry::Kind;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::Slot;
+use scatterback_protocol::steady::Calendar;
 use walk::{Step, Walk, Wanted};
 
 const SWEEP_INTERVAL_MS: u64 = 100;
@@ -29,6 +30,7 @@ const SWEEP_INTERVAL_MS: u64 = 100;
 #[derive(Default)]
 pub(crate) struct Sweeper {
     pub young: young::Young,
+    pub calendar: Calendar,
     sweep: Option<Sweep>,
     /// How many sweeps there have been, which salts the next filter.
     sweeps: u64,
@@ -155,6 +157,12 @@ impl Sweeper {
                 if entry.kind() == Kind::Tombstone {
                     self.check_tombstone((store, tail), observers, lookup);
                 } else if store.find_live(lookup).is_some() {
+                    // The date may have stepped back since its batch was read.
+                    let end_ms = entry.expires_at_ms().map(|it| self.calendar.end_ms(it));
+                    if end_ms > Some(wall_ms) {
+                        sweep.walk.leave_expired();
+                        continue;
+                    }
                     // A newer entry may still be to come, which the tombstone would hide.
                     let is_replaying = store.index().state(slot) == Some(SlotState::Replaying);
                     // No source knows of a collection that was made here.
@@ -181,6 +189,7 @@ impl Sweeper {
             }
             let wanted = Wanted {
                 expired_before_ms: wall_ms,
+ calendar: self.calendar,
                 tombstones: sweep.filter.is_some(),
             };
             match sweep.walk.step(store, wanted, turn) {
@@ -221,7 +230,7 @@ impl Sweeper {
         if !checks
             && buffers
                 .iter()
-                .all(|(_, it)| it.first_expiry_ms() >= wall_ms)
+                .all(|(_, it)| it.first_expiry_ms(&self.calendar) >= wall_ms)
         {
             return None;
         }

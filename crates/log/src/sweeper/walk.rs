@@ -3,12 +3,14 @@
 use crate::store::{BufferId, Buffers, Handle, Lookup, Store};
 use crate::turn::{BATCH_ENTRIES, Turn};
 use scatterback_format::entry::Kind;
+use scatterback_protocol::steady::{Calendar, deadline::Earliest};
 use std::ops::Range;
 
 /// What a walk is looking for.
 #[derive(Clone, Copy)]
 pub(super) struct Wanted {
     pub expired_before_ms: u64,
+    pub calendar: Calendar,
     pub tombstones: bool,
 }
 
@@ -30,8 +32,8 @@ pub(super) struct Walk {
 struct Visit {
     buffer: Handle,
     offset: usize,
-    /// The earliest expiry among the entries that were passed and may still be live.
-    first_expiry_ms: u64,
+    /// The earliest deadlines among the entries that were passed and may still be live.
+    deadlines: Earliest,
     /// What is left of the batch that was last read.
     found: Option<std::vec::IntoIter<Lookup>>,
 }
@@ -60,7 +62,7 @@ impl Walk {
         let buffer = &store.buffers()[handle];
         self.unvisited.start = BufferId(buffer.id().0 + 1);
         let has_tombstones = wanted.tombstones && buffer.has_live_tombstones();
-        let has_expired = buffer.first_expiry_ms() < wanted.expired_before_ms;
+        let has_expired = buffer.first_expiry_ms(&wanted.calendar) < wanted.expired_before_ms;
         if buffer.is_being_cleaned() && has_tombstones {
             return Step::MissedTombstones;
         }
@@ -68,7 +70,7 @@ impl Walk {
             self.visit = Some(Visit {
                 buffer: handle,
                 offset: 0,
-                first_expiry_ms: u64::MAX,
+                deadlines: Earliest::NONE,
                 found: None,
             });
         }
@@ -85,7 +87,7 @@ impl Walk {
         visit.found = None;
         let buffer = &mut buffers[visit.buffer];
         if visit.offset >= buffer.held().end {
-            buffer.set_first_expiry_ms(visit.first_expiry_ms);
+            buffer.set_deadlines(visit.deadlines);
             self.visit = None;
         }
         None
@@ -95,7 +97,7 @@ impl Walk {
     /// again.
     pub fn leave_expired(&mut self) {
         let visit = self.visit.as_mut().expect("an entry was just found");
-        visit.first_expiry_ms = 0;
+        visit.deadlines.add(Some(0));
     }
 }
 
@@ -107,10 +109,10 @@ impl Visit {
         let (mut found, mut read) = (Vec::new(), 0);
         while self.offset < buffer.held().end && read < 2 * BATCH_ENTRIES {
             let entry = buffer.entry(self.offset);
-            let expiry_ms = entry.expires_at_ms().unwrap_or(u64::MAX);
-            let has_expired = expiry_ms < wanted.expired_before_ms;
+            let deadline = entry.expires_at_ms();
+            let has_expired = deadline.is_some_and(|it| wanted.calendar.end_ms(it) < wanted.expired_before_ms);
             if !has_expired {
-                self.first_expiry_ms = self.first_expiry_ms.min(expiry_ms);
+                self.deadlines.add(deadline);
             }
             if has_expired || (wanted.tombstones && entry.kind() == Kind::Tombstone) {
                 found.push(store.start_lookup(store.buffers().location(self.buffer, self.offset)));

@@ -130,7 +130,7 @@ fn a_hash_of_any_size_shows_exactly_the_fields_that_have_not_expired() {
                 expected,
                 "{seed}, {step}: {command}"
             );
-            backlogs += usize::from(rig.host.log.first_expiry_ms() <= now);
+            backlogs += usize::from(rig.host.log.first_expiry_ms(&Default::default()) <= now);
             match rng.u8(..40) {
                 0 => _ = rig.ask("COPY {t}h {t}copy; RENAME {t}copy {t}h"),
                 1 => restore(&mut rig),
@@ -255,5 +255,55 @@ fn setting_a_fields_deadline_to_what_it_is_breaks_a_watch() {
             let replies = rig.ask(&format!("WATCH h;{command};MULTI;EXEC"));
             assert_eq!(replies, format!("+OK {reply}"), "{command}");
         }
+    }
+}
+
+/// Each field's end by the steady time if it has a lifetime, or else its date.
+#[test]
+fn lifetimes_and_dates_in_one_hash_pass_independently_while_the_date_steps() {
+    const NEVER: u64 = i64::MAX as u64;
+    for seed in 0..18 {
+        let (mut rig, mut rng) = (Rig::new(), Rng::with_seed(seed));
+        let mut model = BTreeMap::<String, (bool, u64)>::new();
+        let (range, mut lead) = ([8, 150, 1500][seed as usize % 3], 0);
+        assert!(is_found_sound(&mut rig));
+        for step in 0..300 {
+            rig.clock.wall_ms += [0, 0, 0, 1, 5, 40][rng.usize(..6)];
+            if rng.u8(..10) == 0 {
+                lead = rng.i64(-60..60);
+                rig.host.map.as_mut().unwrap().calendar.lead_ms = lead;
+            }
+            let now = [rig.clock.wall_ms, rig.clock.wall_ms.saturating_add_signed(lead)];
+            model.retain(|_, (is_date, at)| *at > now[usize::from(*is_date)]);
+            let count = [1, 1, 3, range / 2][rng.usize(..4)];
+            let names = Vec::from_iter((0..count).map(|_| format!("f{}", rng.usize(..range))));
+            let life = rng.u64(1..200);
+            let (option, end) = match rng.u8(..12) {
+                0 if seed % 2 == 0 => (format!("PXAT {NEVER}"), Some((true, NEVER))),
+                0..5 => (format!("PX {life}"), Some((false, now[0] + life))),
+                5..10 => (format!("PXAT {}", now[1] + life), Some((true, now[1] + life))),
+                _ => (String::new(), None),
+            };
+            if let Some(end) = end {
+                let pairs = names.join(" v ");
+                let command = format!("HSETEX {{t}}h {option} FIELDS {count} {pairs} v");
+                assert_eq!(ask(&mut rig, &command), ":1");
+                model.extend(names.into_iter().map(|it| (it, end)));
+            } else {
+                let removed = names.iter().filter_map(|it| model.remove(it)).count();
+                let command = format!("HDEL {{t}}h {}", names.join(" "));
+                assert_eq!(ask(&mut rig, &command), format!(":{removed}"));
+            }
+            if rng.u8(..20) == 0 {
+                rig.clock.now = rig.clock.now + std::time::Duration::from_millis(50);
+            }
+            let counts = format!(":{} :{}", u8::from(!model.is_empty()), model.len());
+            assert_eq!(rig.ask("EXISTS {t}h; HLEN {t}h"), counts, "{seed}, {step}");
+            let name = format!("f{}", rng.usize(..range));
+            let date = model.get(&name).map_or(-2, |&(is_date, at)| at as i64 + lead * i64::from(!is_date));
+            let asked = ask(&mut rig, &format!("HPEXPIRETIME {{t}}h FIELDS 1 {name}"));
+            assert_eq!(asked, format!("*1 :{date}"), "{seed}, {step}");
+        }
+        assert!(is_found_sound(&mut rig));
     }
 }

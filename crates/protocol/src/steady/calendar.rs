@@ -13,13 +13,15 @@ const PACE_HORIZON_MS: i64 = 5000;
 const STEP_MIN_MS: i64 = 100;
 /// Clocks that have stepped back may return for this long without an operator's word.
 const RETURN_LASTS: Duration = Duration::from_secs(24 * 3600);
+/// After a step back, the date goes on as it was for this long, since the step may be a brief error.
+const HOLD: Duration = Duration::from_secs(120);
 const MS: i64 = 1_000_000;
 
 /// Converts between the steady time and Unix time, both in milliseconds. The default changes nothing, as is right
 /// below feature level 9.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Calendar {
-    /// How far dates are ahead of the steady time.
+    /// How far the clocks that it follows are ahead of the steady time. So are dates, unless they are held.
     #[n(0)]
     pub lead_ms: i64,
     /// The lead that it had before clocks stepped back, and until when they may return to that.
@@ -28,6 +30,12 @@ pub struct Calendar {
     /// No majority of the clocks has borne it out yet, so the first one is followed wherever it is.
     #[n(2)]
     is_guess: bool,
+    /// The lead that dates keep after a step back, and until when. This and the next are set from feature level 10 on.
+    #[n(3)]
+    held: Option<(i64, Steady)>,
+    /// Deadlines up to this date may have been shown as expired without a write, so no step back revives them.
+    #[n(4)]
+    spent_ms: Option<u64>,
 }
 
 /// How far some machines' wall clocks are ahead of the steady time, in nanoseconds.
@@ -39,11 +47,42 @@ pub struct Walls {
 
 impl Calendar {
     pub fn date_ms(self, steady_ms: u64) -> u64 {
-        steady_ms.saturating_add_signed(self.lead_ms)
+        steady_ms.saturating_add_signed(self.date_lead_ms())
     }
 
     pub fn steady_ms(self, date_ms: u64) -> u64 {
-        date_ms.saturating_add_signed(self.lead_ms.saturating_neg())
+        date_ms.saturating_add_signed(self.date_lead_ms().saturating_neg())
+    }
+
+    /// The same without a hold, for comparing with a process's own wall clock.
+    pub fn by_clocks(self) -> Calendar {
+        Calendar { held: None, ..self }
+    }
+
+    fn date_lead_ms(self) -> i64 {
+        self.held.map_or(self.lead_ms, |it| it.0)
+    }
+
+    pub(super) fn spent_ms(self) -> u64 {
+        self.spent_ms.unwrap_or(0)
+    }
+
+    /// Completes what [`Self::follow`] has made of `old`. `is_vouched_for` says that an operator's word has counted.
+    pub fn succeeding(
+        mut self,
+        old: Calendar,
+        is_vouched_for: bool,
+        watermark_ms: u64,
+        now: Steady,
+    ) -> Calendar {
+        let held = old.held.or((!old.is_guess).then_some((old.lead_ms, now + HOLD)));
+        let is_needed = |&(lead_ms, until): &(i64, Steady)| {
+            now < until && lead_ms > self.lead_ms.saturating_add(TOLERANCE_MS as i64)
+        };
+        self.held = held.filter(|it| is_needed(it) && !is_vouched_for);
+        let may_revive = watermark_ms > 0 && self.date_lead_ms() < old.date_lead_ms();
+        self.spent_ms = (old.spent_ms).max(may_revive.then(|| old.date_ms(watermark_ms)));
+        self
     }
 
     /// The date for clocks that have not stepped back with the others, while those may yet return.
@@ -65,7 +104,7 @@ impl Calendar {
 
     /// The calendar that these clocks call for. `word_ms` is the lead that an operator vouches for.
     ///
-    /// A calendar that is behind only makes a client's deadline come late, so it follows a step back at once. One that is
+    /// A calendar that is behind only makes a client's deadline come late, so it follows a step back unasked. One that is
     /// ahead would delete the key.
     pub fn follow(mut self, walls: &Walls, word_ms: Option<i64>, now: Steady) -> Calendar {
         self.left.take_if(|it| now >= it.1);
@@ -125,6 +164,11 @@ impl Walls {
         (self.median()).filter(|&it| is_most(self.agreeing(it), self.machines))
     }
 
+    /// What most of all machines' clocks have reached, if most agree. No minority can raise this, however slightly.
+    pub fn reached_by_majority(&self) -> Option<i64> {
+        self.span_of_majority().map(|it| it[0])
+    }
+
     /// The earliest clock, if half of all machines agree with it. No majority can then say that it is ahead.
     pub fn slowest_half(&self) -> Option<i64> {
         (self.leads.first().copied()).filter(|&it| self.agreeing(it) * 2 >= self.machines)
@@ -180,6 +224,24 @@ mod tests {
         assert_eq!(leads([back, home, (23, HOUR_MS, None)]), [-HOUR_MS, 0, 0]);
         assert_eq!(leads([back, (1, HOUR_MS, None)]), [-HOUR_MS; 2]);
         assert_eq!(leads([back, (25, 0, None)]), [-HOUR_MS; 2]);
+    }
+
+    #[test]
+    fn the_date_is_held_for_two_minutes_after_a_step_back_unless_a_word_ends_that() {
+        let step = |old: Calendar, second: u64, lead_ms, word_ms: Option<i64>| {
+            let now = Steady::from_ms(second * 1000);
+            let new = old.follow(&walls(&[lead_ms; 5]), word_ms, now);
+            new.succeeding(old, word_ms.is_some(), 7, now)
+        };
+        let held = step(Calendar::default(), 0, -HOUR_MS, None);
+        assert_eq!((held.date_lead_ms(), held.lead_ms), (0, -HOUR_MS));
+        assert_eq!(step(held, 119, -HOUR_MS, None), held);
+        assert_eq!(step(held, 9, 0, None), Calendar::default());
+        for over in [step(held, 120, -HOUR_MS, None), step(held, 1, -HOUR_MS, Some(-HOUR_MS))] {
+            assert_eq!((over.date_lead_ms(), over.spent_ms()), (-HOUR_MS, 7));
+            assert_eq!(step(over, 121, -HOUR_MS, None), over);
+        }
+        assert_eq!(step(Calendar::default(), 0, -700, None).date_lead_ms(), -700);
     }
 
     #[test]

@@ -81,7 +81,7 @@ impl Converted {
             self.withheld += 1;
         } else if let Some(contents) = contents.map_err(unreadable)? {
             let (mut record, value) = (Vec::new(), to_rdb(contents, calendar));
-            let date_ms = (entry.expires_at_ms).map(|it| calendar.date_ms(it).min(i64::MAX as u64));
+            let date_ms = (entry.expires_at_ms).map(|it| calendar.date_of(it));
             write_key(&mut record, entry.key, date_ms, &value);
             self.records.write_all(&record)?;
             self.version = self.version.max(value.version());

@@ -148,6 +148,7 @@ fn script(mutant: Mutant) -> Option<Script> {
             races::recovery_master_deletes_a_key_and_dies_before_dropping_its_source
         }
         ExpiryWithoutWrite => steady_time::key_expires_unsaved_and_the_time_goes_back,
+        ReviveSpentDates => steady_time::date_passes_unwritten_and_the_clocks_step_back,
         IgnoreExpiryWatermark => steady_time::key_expires_unwritten_and_the_time_goes_back,
         DeadlineUnconfirmed | IgnoreJurors => clocks::master_wakes_to_a_write_with_a_lifetime,
         KeepOwnTime => steady_time::clock_of_the_master_leaps,

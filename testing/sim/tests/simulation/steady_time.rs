@@ -98,24 +98,105 @@ fn dates_follow_a_step_back_and_a_return_but_no_step_ahead() {
     play(5, dates_are_named_while_the_clocks_step);
 }
 
-/// Every machine but these is off for half a minute.
-/// The client's clock is right throughout.
-#[test]
-#[should_panic(expected = "the key has outlived its date")]
-fn known_bug_a_date_that_is_named_while_most_clocks_are_behind_comes_late() {
-    let mut world = World::new(scatterback_sim::Setup::plain(0, 5));
-    world.operator().await_service();
-    world.run_for(SECOND * 2);
-    stray_all(&mut world, -HOUR_MS);
-    world.run_for(SECOND * 2);
-    let at_ms = date_ms(&world) + 5000;
-    call(&mut world, &format!("SET KEY 1 PXAT {at_ms}"));
-    stray_all(&mut world, 0);
-    world.run_for(SECOND * 10);
-    let count = number(&mut world, "EXISTS KEY");
-    assert_eq!(count, 0, "the key has outlived its date");
+fn expect_its_date_and_no_other(world: &mut World, at_ms: i64) {
+    assert_eq!(number(world, "PEXPIRETIME KEY"), at_ms);
+    world.run_for(MS * (at_ms - date_ms(world) - 300) as u32);
+    assert_eq!(number(world, "PEXPIRETIME KEY"), at_ms, "it has gone before its date");
+    world.run_for(MS * 400);
+    assert_eq!(number(world, "EXISTS KEY"), 0, "it has outlived its date");
 }
 
+/// The client's clock is right throughout. The servers' clocks return before the date, after it, or after the hold.
+#[test]
+fn a_date_that_is_named_while_most_clocks_are_behind_comes_on_time() {
+    for (before_s, returns) in [(2, true), (2, false), (125, true)] {
+        play(5, |world| {
+            world.run_for(SECOND * 2);
+            stray_all(world, -HOUR_MS);
+            world.run_for(SECOND * before_s);
+            let at_ms = date_ms(world) + 5000;
+            call(world, &format!("SET KEY 1 PXAT {at_ms}"));
+            if returns {
+                stray_all(world, 0);
+            }
+            expect_its_date_and_no_other(world, at_ms);
+        });
+    }
+}
+
+/// The cluster's date was an hour ahead when the key got its deadline, or an hour behind.
+#[test]
+fn a_date_stays_as_it_was_named_when_an_operator_corrects_the_clusters() {
+    for error_ms in [HOUR_MS, -HOUR_MS] {
+        play(5, |world| {
+            let accept = |world: &mut World, error_ms| {
+                for machine in Vec::from_iter(world.everyone().map(|it| world.processes[it].machine)) {
+                    world.set_stray_wall_clock(machine, error_ms);
+                }
+                for _ in 0..4 {
+                    world.run_for(SECOND / 2);
+                    world.operator().accept_time();
+                }
+                world.run_for(SECOND);
+            };
+            accept(world, error_ms);
+            let at_ms = date_ms(world) - error_ms + error_ms.max(0) + 10_000;
+            call(world, &format!("SET KEY 1 PXAT {at_ms}"));
+            accept(world, 0);
+            let left_ms = at_ms - date_ms(world);
+            assert!(number(world, "PTTL KEY").abs_diff(left_ms) < 200);
+            assert_eq!(number(world, "PEXPIRETIME KEY"), at_ms);
+        });
+    }
+}
+
+/// While the date is held, that client's deadline has passed by it.
+#[test]
+fn a_client_whose_clock_has_stepped_back_too_keeps_its_key() {
+    play(5, |world| {
+        world.run_for(SECOND * 2);
+        stray_all(world, -HOUR_MS);
+        world.run_for(SECOND * 2);
+        call(world, &format!("SET KEY 1 PXAT {}", date_ms(world) - 60_000));
+        assert_eq!(number(world, "EXISTS KEY"), 0);
+        call(world, &format!("SET KEY 1 PXAT {}", date_ms(world) - HOUR_MS + 2000));
+        world.run_for(SECOND * 17 / 10);
+        assert_eq!(number(world, "EXISTS KEY"), 1);
+        world.run_for(SECOND / 5);
+        assert_eq!(number(world, "EXISTS KEY"), 0);
+    });
+}
+
+pub fn date_passes_unwritten_and_the_clocks_step_back(world: &mut World) {
+    let Subject { key, master, .. } = expiring_subject(world);
+    let name = &world.workload.keys[key].name;
+    let name = format!("{{{}}}other", name.split(['{', '}']).nth(1).unwrap_or(name));
+    call(world, &format!("SET KEY 1 PXAT {}", date_ms(world) + 8000));
+    let others = Vec::from_iter(world.nodes().filter(|&it| it != master).skip(2));
+    others.iter().for_each(|&it| world.kill(it));
+    world.run_for(SECOND * 3);
+    others.iter().for_each(|&it| world.operator().drain(it, false));
+    world.run_for(SECOND * 6);
+    let ask = |world: &mut World| {
+        let client = world.listen(master, &format!("GET {name}"));
+        world.run_for(SECOND);
+        world.heard(client).last().cloned()
+    };
+    assert!(ask(world).is_some_and(|it| it.is_error("TRYAGAIN")));
+    assert_eq!(ask(world), Some(Reply::Nil));
+    stray_all(world, -HOUR_MS);
+    world.run_for(SECOND * 125);
+    if ask(world) != Some(Reply::Nil) {
+        Promise::RightAnswers.fail("a key has come back");
+    }
+}
+
+#[test]
+fn no_key_comes_back_when_the_date_goes_back() {
+    play_with(setup, date_passes_unwritten_and_the_clocks_step_back);
+}
+
+/// Every machine but these is off for half a minute.
 fn power_off(world: &mut World, spared: &[Id], error_ms: i64) {
     world.run_for(SECOND * 2);
     world.everyone().for_each(|id| world.kill(id));
@@ -170,6 +251,24 @@ fn a_step_from_before_every_machine_reboots_is_no_part_of_the_outage() {
             expect_its_whole_life_and_no_more(world, key);
         });
     }
+}
+
+/// They are most of those that have come back so far, and near enough to agree with the third.
+#[test]
+fn two_fast_clocks_of_five_shorten_no_lifetime_after_every_machine_has_rebooted() {
+    play(5, |world| {
+        let key = expiring_subject(world).key;
+        set_expiring(world, key, SECOND * 54);
+        world.run_for(SECOND * 2);
+        world.cut_all_power();
+        (0..2).for_each(|node| stray(world, node, 1500));
+        world.run_for(SECOND * 20);
+        (0..3).chain(world.coordinators()).for_each(|id| world.start(id));
+        world.run_for(SECOND * 5);
+        (3..5).for_each(|id| world.start(id));
+        world.operator().await_service();
+        expect_its_whole_life_and_no_more(world, key);
+    });
 }
 
 #[test]
