@@ -708,7 +708,7 @@ mod tests {
         link(Path::new("loop"), "loop").unwrap();
         let folder = DataDir::lock(temp.path()).unwrap();
         folder.run(&[DiskOp::Create("linked".into()), write("linked", 0, b"abc")]);
-        let mut files = folder.list().unwrap();
+        let mut files = folder.list().unwrap().files;
         files.sort();
         assert_eq!(files, [("linked".into(), 3), ("loop".into(), u64::MAX)]);
     }

@@ -398,6 +398,23 @@ mod tests {
     }
 
     #[test]
+    fn a_date_is_swept_by_the_calendar_and_a_lifetime_is_not() {
+        let (mut it, mut sweeper) = (Fixture::new(), Sweeper::default());
+        let date = scatterback_protocol::steady::deadline::DATED + 5000;
+        for (key, at_ms) in [(b"date", date), (b"life", 5000)] {
+            it.write(Write {
+                expires_at_ms: Some(at_ms),
+                ..string(key, b"value")
+            });
+        }
+        assert!(sweep(&mut sweeper, &mut it, 1000).is_empty());
+        sweeper.calendar.lead_ms = 4000;
+        assert_eq!(sweep(&mut sweeper, &mut it, 2000), [b"date"]);
+        sweeper.calendar.lead_ms = -4000;
+        assert_eq!(sweep(&mut sweeper, &mut it, 6000), [b"life"]);
+    }
+
+    #[test]
     fn an_expired_key_is_offered_until_it_is_deleted_but_not_during_a_replay() {
         let (mut it, mut sweeper) = (Fixture::new(), Sweeper::default());
         for (key, at_ms) in [(b"soon", 1500), (b"late", 9000)] {

@@ -81,7 +81,8 @@ fn a_long_step_back_and_its_return_change_no_lifetime_and_need_no_word() {
 pub fn dates_are_named_while_the_clocks_step(world: &mut World) {
     for (error_ms, clients_error_ms) in [(HOUR_MS, 0), (-HOUR_MS, -HOUR_MS), (-700, -700), (0, 0)] {
         stray_all(world, error_ms);
-        world.run_for(SECOND * 2);
+        // The date is held for two minutes after a long step back.
+        world.run_for(SECOND * if error_ms == -HOUR_MS { 122 } else { 2 });
         let at_ms = date_ms(world) + clients_error_ms + 2000;
         call(world, &format!("SET KEY 1 PXAT {at_ms}"));
         world.run_for(SECOND * 17 / 10);
