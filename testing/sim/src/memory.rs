@@ -3,6 +3,7 @@
 use crate::clients::Key;
 use crate::world::{Id, World};
 use scatterback_log::{FieldTimes, Kind, Log, Write};
+use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::Slot;
 use std::collections::BTreeSet;
 
@@ -64,7 +65,7 @@ impl MemoryAudit {
                         "that has expired"
                     }
                     _ if FieldTimes::of(entry.kind, entry.value)
-                        .is_some_and(|it| it.due_ms < self.now_ms)
+                        .is_some_and(|it| it.lanes().any(|it| Calendar::default().end_ms(it.due_ms) < self.now_ms))
                         && !self.torn.contains(&slot) =>
                     {
                         "with a field that has expired"
