@@ -61,7 +61,7 @@ impl MemoryAudit {
                     // A lost head leaves one in each slot of its log, and the operator ends only the workload's.
                     Kind::Scar if self.without_keys.contains(&slot) => continue,
                     _ if !self.owned.contains(&slot) => "in a slot that it does not own",
-                    _ if entry.expires_at_ms.is_some_and(|at| at < self.now_ms) => {
+                    _ if entry.expires_at_ms.is_some_and(|at| Calendar::default().end_ms(at) < self.now_ms) => {
                         "that has expired"
                     }
                     _ if FieldTimes::of(entry.kind, entry.value)

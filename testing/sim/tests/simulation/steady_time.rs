@@ -136,7 +136,7 @@ fn a_date_stays_as_it_was_named_when_an_operator_corrects_the_clusters() {
                 }
                 for _ in 0..4 {
                     world.run_for(SECOND / 2);
-                    world.operator().accept_time();
+                    world.operator().accept_time(error_ms);
                 }
                 world.run_for(SECOND);
             };
