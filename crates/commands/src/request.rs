@@ -131,6 +131,10 @@ pub struct Call<'a: 'log, 'log> {
     pub is_map_behind: bool,
     /// Its client has sent `CLIENT ORDERED ON`, as the proxy does.
     pub is_ordered: bool,
+    /// When the request was first run.
+    pub began: Time,
+    /// It has gone on without a count of subscribers that is under way, so this run must be dropped.
+    pub lacks_count: bool,
     /// For the commands that publish, or ask about subscribers.
     pub(crate) pubsub: Reach<'log, PubSub>,
     /// For scripts, which count the commands that they run.
@@ -350,6 +354,7 @@ impl<'a> Request<'a> {
                 first_sent_ms: None,
                 is_no_hold: self.session.no_hold,
                 is_scripted: false,
+                is_reply_used: false,
             },
             pubsub: Reach::Here(&mut self.shared.pubsub),
             scripts: Reach::Here(&mut self.shared.scripts),
@@ -367,6 +372,8 @@ impl<'a> Request<'a> {
             is_repeated: false,
             is_map_behind,
             is_ordered: self.session.is_ordered,
+            began: self.session.began.unwrap_or(self.clock.now),
+            lacks_count: false,
         }
     }
 
@@ -527,9 +534,10 @@ impl<'a> Request<'a> {
         refused("OOM command not allowed: there is no room for more data")
     }
 
-    /// A request is not held for a replay that cannot go on, nor for a trade while others share its connection.
+    /// A request is not held for a replay that cannot go on, nor for a trade or a count while others share its connection.
     fn unless_blocked(&self, stop: Stop) -> Stop {
-        if matches!(stop, Stop::Held(_, Cause::Locked)) && self.session.is_shared {
+        if matches!(stop, Stop::Held(_, Cause::Locked | Cause::Counting)) && self.session.is_shared
+        {
             return refused(scatterback_protocol::ALONE);
         }
         let Stop::Held(slot, Cause::NotReady) = stop else {

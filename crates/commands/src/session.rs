@@ -42,6 +42,8 @@ pub struct Session {
     pub is_shared: bool,
     /// It has sent `CLIENT ORDERED ON`.
     pub is_ordered: bool,
+    /// It has spelt `hello` so, and its `auth` too, as go-redis does.
+    pub has_greeted_in_lower_case: bool,
     /// The version that it gave with that. A node with an older map does not publish for it.
     pub map_version_min: u64,
     /// What it last gave to `CLIENT FENCE`.
@@ -117,6 +119,11 @@ impl Session {
     /// The name with which it has logged in, or nothing.
     pub fn user(&self) -> &[u8] {
         self.user.as_deref().map_or(&[], |name| name)
+    }
+
+    /// Whether it is go-redis, or may be that with `DisableIdentity`.
+    pub fn may_be_go_redis(&self) -> bool {
+        self.is_go_redis() || self.library.is_none() && self.has_greeted_in_lower_case
     }
 
     pub fn is_go_redis(&self) -> bool {

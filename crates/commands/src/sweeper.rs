@@ -247,7 +247,11 @@ impl ReceiptSweeper {
         }
         let earned = std::mem::take(&mut context.shared.ledger.begun) * CREDIT_PER_RECEIPTS;
         self.credit = self.credit.saturating_add(earned);
-        let wall_ms = context.host.calendar().by_clocks().date_ms(context.clock.wall_ms);
+        let wall_ms = context
+            .host
+            .calendar()
+            .by_clocks()
+            .date_ms(context.clock.wall_ms);
         let is_steady = self.is_steady(Clock { now, wall_ms }, context.shared.config.receipts_kept);
         if !context.host.log().has_receipts() {
             return;

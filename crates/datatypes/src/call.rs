@@ -24,6 +24,8 @@ pub struct Call<'a: 'log, 'log> {
     pub is_no_hold: bool,
     /// A script is running this command.
     pub is_scripted: bool,
+    /// That script looks at its reply.
+    pub is_reply_used: bool,
 }
 
 /// To be called with each key that a command uses without having declared it.

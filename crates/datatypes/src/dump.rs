@@ -37,7 +37,7 @@ pub fn dump(call: &mut Call) -> Outcome {
 
 pub fn restore(call: &mut Call) -> Outcome {
     let (key, options) = (call.args[1], RestoreOptions::parse(&call.args[4..])?);
-    if call.keys.is_there_to_replace(key)? && !options.replaces {
+    if call.keys.kind_to_replace(key)?.is_some() && !options.replaces {
         scatterback_keyspace::scars::require_known(&mut call.keys, key)?;
         return Err(error("BUSYKEY Target key name already exists."));
     }
@@ -206,7 +206,10 @@ pub fn to_rdb(contents: Contents, calendar: Calendar) -> Value {
             Value::Stream(streams::rdb::convert(entries, history, groups))
         }
     };
-    value.convert_dates(|it| calendar.date_of(it), |it| calendar.date_ms(it).min(i64::MAX as u64));
+    value.convert_dates(
+        |it| calendar.date_of(it),
+        |it| calendar.date_ms(it).min(i64::MAX as u64),
+    );
     value
 }
 

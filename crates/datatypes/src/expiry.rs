@@ -163,7 +163,10 @@ impl Conditions {
     }
 
     pub fn allow(&self, call: &Call, old: Option<u64>, new: u64) -> bool {
-        let (old, new) = (old.map(|it| call.keys.calendar.date_of(it)), call.keys.calendar.date_of(new));
+        let (old, new) = (
+            old.map(|it| call.keys.calendar.date_of(it)),
+            call.keys.calendar.date_of(new),
+        );
         match old {
             None => !self.if_some && !self.if_later,
             Some(old) => {

@@ -5,17 +5,28 @@ use crate::call::Call;
 use crate::outcome::{Outcome, SYNTAX, error};
 use scatterback_keyspace::collection::{Collection, Type};
 use scatterback_keyspace::string::using_only;
+use scatterback_log::Kind;
 use scatterback_protocol::Slot;
 
+const UNCOUNTED: &str =
+    "UNCOUNTED the keys are deleted, but an accepted loss hides how many of them existed";
+
+/// After an accepted loss, nothing may say whether a key was there (rule: scars-refuse-what-is-lost). It is deleted all
+/// the same, since it would otherwise have no way back to being absent. Only a script that needs the count is refused.
 pub fn del(call: &mut Call) -> Outcome {
-    let mut deleted = 0;
+    let (mut deleted, mut is_unknown) = (0, false);
     for key in &call.args[1..] {
-        if call.keys.is_there_to_replace(key)? {
+        if let Some(kind) = call.keys.kind_to_replace(key)? {
             call.keys.delete(key);
             deleted += 1;
+            is_unknown |= kind == Kind::Lost;
         }
     }
-    call.reply.integer(deleted);
+    match is_unknown {
+        true if !call.is_scripted => call.reply.error(UNCOUNTED),
+        true if call.is_reply_used => return Err(scatterback_keyspace::outcome::LOST),
+        _ => call.reply.integer(deleted),
+    }
     Ok(())
 }
 

@@ -70,6 +70,8 @@ pub enum Cause {
     SameMap,
     /// A new subscription is not known to the other nodes yet.
     Announcing,
+    /// The other nodes have yet to say how many subscribers a channel has.
+    Counting,
     /// It is a login, and comes from where passwords are being guessed.
     Guessing,
     /// The request named no key, and has turned out to need this slot. It is run again at once.

@@ -305,12 +305,12 @@ impl<'a, 'log> View<'a, 'log> {
         self.effects.expired_fields
     }
 
-    /// Whether the key exists, for a command that only deletes or replaces it. It may be torn.
-    pub fn is_there_to_replace(&mut self, key: &'a [u8]) -> Outcome<bool> {
+    /// The kind of the key's entry, for a command that only deletes or replaces it. It may be torn.
+    pub fn kind_to_replace(&mut self, key: &'a [u8]) -> Outcome<Option<Kind>> {
         let inherited = self.inherited.len();
-        let is_there = self.get_even_if_torn(key)?.is_some();
+        let kind = self.get_even_if_torn(key)?.map(|it| it.kind);
         self.inherited.truncate(inherited);
-        Ok(is_there)
+        Ok(kind)
     }
 
     /// If the key is torn, lets it be served again as it is.
@@ -364,8 +364,9 @@ impl<'a, 'log> View<'a, 'log> {
             }
         };
         let value = value.filter(|value| value.kind != Kind::Tombstone);
-        let expires_at_ms =
-            value.and_then(|it| FieldTimes::end_of_key(it.kind, it.bytes, it.expires_at_ms, &self.calendar));
+        let expires_at_ms = value.and_then(|it| {
+            FieldTimes::end_of_key(it.kind, it.bytes, it.expires_at_ms, &self.calendar)
+        });
         if let Some(value) = value.filter(|_| self.is_past(expires_at_ms)) {
             // The next owner's clock may be slower, so the key is gone only once the log says so.
             if !Mutant::ExpiryWithoutWrite.is_on() {

@@ -84,8 +84,15 @@ pub struct Invocation<'i> {
 
 /// What a script's commands go to.
 pub trait Server {
-    /// Runs a command for a script that has done so much `work`. None ends the script.
-    fn call(&mut self, command: &[&[u8]], resp3: bool, work: usize) -> Option<Answer<'_>>;
+    /// Runs a command for a script that has done so much `work`. None ends the script. Unless the result `is_used`, only
+    /// an error in it matters.
+    fn call(
+        &mut self,
+        command: &[&[u8]],
+        resp3: bool,
+        is_used: bool,
+        work: usize,
+    ) -> Option<Answer<'_>>;
 
     /// Whether the script's user may run a command. None if there is no such command.
     fn permits(&self, command: &[&[u8]]) -> Option<bool>;
@@ -102,7 +109,7 @@ pub struct Registered {
 struct NoServer;
 
 impl Server for NoServer {
-    fn call(&mut self, _: &[&[u8]], _: bool, _: usize) -> Option<Answer<'_>> {
+    fn call(&mut self, _: &[&[u8]], _: bool, _: bool, _: usize) -> Option<Answer<'_>> {
         None
     }
 

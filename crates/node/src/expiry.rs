@@ -233,7 +233,9 @@ impl ExpiryClock {
     fn note_sweep(&mut self, master: &mut Master, map: &ClusterMap) {
         let (case, log) = ((map.version, master.member().log), master.log());
         self.swept.take_if(|(earlier, _)| *earlier != case);
-        if self.is_watermark_ahead(map) && log.first_expiry_ms(&map.calendar) > map.expiry_watermark_ms {
+        if self.is_watermark_ahead(map)
+            && log.first_expiry_ms(&map.calendar) > map.expiry_watermark_ms
+        {
             self.swept.get_or_insert((case, log.last_seq()));
         }
         let is_saved = self.swept.is_some_and(|(_, seq)| log.is_saved(seq));

@@ -332,6 +332,7 @@ impl Connection {
                     },
                     Cause::Locked | Cause::Trading => WAITED_IN_VAIN,
                     Cause::Owed => OWED,
+                    Cause::Counting => "TRYAGAIN the subscribers could not be counted in time",
                     _ => BACKED_UP,
                 };
                 let text = Pending::doubt(&self.session).unwrap_or(text);

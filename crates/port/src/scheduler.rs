@@ -28,6 +28,10 @@ impl Scheduler {
     }
 
     /// When the client's request is to be run again at the latest, if it is held.
+    pub fn cause_of(&self, client: ClientId) -> Option<Cause> {
+        self.held.get(&client).map(|it| it.cause)
+    }
+
     pub fn held_until(&self, client: ClientId) -> Option<Time> {
         Some(self.held.get(&client)?.until)
     }

@@ -48,6 +48,18 @@ pub struct Count {
     pub shared: Vec<(u64, u32)>,
 }
 
+/// Which subscribers are to be counted.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct Poll {
+    #[cbor(n(0), with = "blob")]
+    pub channel: Bytes,
+    #[n(1)]
+    pub is_sharded: bool,
+    /// Those of the patterns that match it count too.
+    #[n(2)]
+    pub has_patterns: bool,
+}
+
 /// The publisher has confirmed messages to its clients, of which the receiver may lack some.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Debt {
@@ -223,6 +235,30 @@ pub enum PubSubMessage {
         by: LogId,
         #[n(3)]
         map_version: u64,
+    },
+    /// It is repeated until it is answered. This and the next need [`SHORT_PATHS`](crate::FeatureLevel::SHORT_PATHS).
+    #[n(105)]
+    Count {
+        #[n(0)]
+        asker: LogId,
+        #[n(1)]
+        number: u64,
+        #[n(2)]
+        poll: Poll,
+    },
+    #[n(106)]
+    Counted {
+        #[n(0)]
+        asker: LogId,
+        #[n(1)]
+        number: u64,
+        #[n(2)]
+        by: LogId,
+        #[n(3)]
+        count: Count,
+        /// From the channel's home, as in [`Answer`](Self::Answer).
+        #[n(4)]
+        others: Option<Vec<NodeId>>,
     },
 }
 

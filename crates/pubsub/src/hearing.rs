@@ -107,6 +107,23 @@ impl PubSub {
                     self.outbox.add_count(number, count);
                 }
             }
+            PubSubMessage::Count {
+                asker,
+                number,
+                poll,
+            } => {
+                self.directory.is_in_use = true;
+                return Some(super::census::answer(self, (asker, number), &poll, peers));
+            }
+            PubSubMessage::Counted {
+                asker,
+                number,
+                by,
+                count,
+                others,
+            } if asker == me.log => {
+                (self.census).hear((number, by), (count, others), &self.members, peers)
+            }
             PubSubMessage::Witness(debt) if !self.members.has_lost(debt.publisher) => {
                 self.witness.note(debt);
                 return Some(PubSubMessage::Witnessed { debt, by: me });

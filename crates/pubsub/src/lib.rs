@@ -29,11 +29,13 @@
 //! | `directory` | what other nodes have told this one |
 //! | `outbox` | what is published here, and the replies that wait for it |
 //! | `forwarder`, `stream` | sending that to other nodes, until they have it |
+//! | `census` | counting the subscribers on all nodes, for a script or a receipt |
 //! | `witness` | standing in for a silent receiver |
 //! | `peers`, `roll_call` | the other nodes, and asking all of them |
 //! | `hearing` | what to do with each message from another node |
 
 mod announcer;
+mod census;
 mod directory;
 mod forwarder;
 mod hearing;
@@ -54,6 +56,7 @@ pub use publication::{Publication, Stamp, Tally};
 pub use subscriptions::{Delivery, Scope, Share, Subscribed, Subscriptions};
 
 use announcer::Announcer;
+use census::{Census, Sources};
 use directory::Directory;
 use forwarder::Forwarder;
 use inbox::Inbox;
@@ -62,6 +65,7 @@ use peers::Members;
 use scatterback_log::Log;
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::ClientId;
+use scatterback_protocol::pubsub::Poll;
 use scatterback_protocol::{ClusterId, LogId, Seq, Slot, Time};
 use std::collections::BTreeMap;
 use subscriptions::Missed;
@@ -82,6 +86,7 @@ pub struct PubSub {
     subscriptions: Subscriptions,
     inbox: Inbox,
     announcer: Announcer,
+    census: Census,
     directory: Directory,
     outbox: Outbox,
     forwarder: Forwarder,
@@ -139,6 +144,11 @@ impl PubSub {
             }
         }
         *subscribed = Subscribed::default();
+    }
+
+    /// The subscribers on all nodes, as of some time after `began`. None until [`Self::take_progress`] says more.
+    pub fn count_all(&mut self, poll: Poll, began: Time) -> Option<u64> {
+        self.census.total(poll, began)
     }
 
     pub fn has_room(&self) -> bool {
@@ -231,9 +241,11 @@ impl PubSub {
             || !self.witness.is_empty()
     }
 
-    /// Whether a subscription that waits may have become ready since the last call.
+    /// Whether a subscription or a count that waits may have become ready since the last call.
     pub fn take_progress(&mut self) -> bool {
-        self.announcer.take_progress() | self.inbox.take_progress()
+        self.announcer.take_progress()
+            | self.inbox.take_progress()
+            | std::mem::take(&mut self.census.has_progress)
     }
 
     /// Sends what is due, and returns when to be called again.
@@ -243,7 +255,16 @@ impl PubSub {
         self.follow(peers);
         let (members, directory) = (&self.members, &mut self.directory);
         let is_hasty = self.outbox.has_direct_publisher();
+        let subscriptions = &self.subscriptions;
         let wakes = [
+            self.census.poll(
+                Sources {
+                    subscriptions,
+                    directory,
+                    members,
+                },
+                peers,
+            ),
             self.outbox.poll(members, peers),
             (self.announcer).poll((members, directory), peers, &mut self.inbox.missed),
             self.forwarder.poll(is_hasty, (members, directory), peers),

@@ -498,9 +498,16 @@ mod tests {
         let (temp, name) = (tempfile::tempdir().unwrap(), FileName::from("a"));
         let folder = DataDir::lock(temp.path()).unwrap();
         folder.run(&[DiskOp::Create(name.clone()), write("a", 0, b"x")]);
-        assert!(folder.sync(&name, |_| Err(ErrorKind::Other.into())).is_err());
+        assert!(
+            folder
+                .sync(&name, |_| Err(ErrorKind::Other.into()))
+                .is_err()
+        );
         drop(folder);
-        let (folder, sync) = (DataDir::lock(temp.path()).unwrap(), DiskOp::Sync(name.clone()));
+        let (folder, sync) = (
+            DataDir::lock(temp.path()).unwrap(),
+            DiskOp::Sync(name.clone()),
+        );
         folder.run(std::slice::from_ref(&sync));
         assert_eq!(folder.list().unwrap().unsynced, std::slice::from_ref(&name));
         folder.run(&[DiskOp::Rewrite(name), sync]);

@@ -584,6 +584,8 @@ listed_enum! {
         FlushLeavesNoDate,
         /// A change of the functions is answered while a dead master may still serve (rule: functions-reach-all).
         FunctionsIgnoreTheDead,
+        /// A node that serves no slot runs functions all the same (rule: functions-reach-all).
+        FunctionsNeedNoSlot,
         /// A stamp is believed before the jurors can have shown a hidden pause (rule: no-late-writes).
         StampOutlivesPause,
         /// A proxy vouches for every write for ever (rule: no-late-writes).

@@ -3,8 +3,8 @@
 use crate::clients::Key;
 use crate::world::{Id, World};
 use scatterback_log::{FieldTimes, Kind, Log, Write};
-use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::Slot;
+use scatterback_protocol::steady::Calendar;
 use std::collections::BTreeSet;
 
 /// What one master's log may hold, once the sweeps have freed what nobody needs.
@@ -61,12 +61,16 @@ impl MemoryAudit {
                     // A lost head leaves one in each slot of its log, and the operator ends only the workload's.
                     Kind::Scar if self.without_keys.contains(&slot) => continue,
                     _ if !self.owned.contains(&slot) => "in a slot that it does not own",
-                    _ if entry.expires_at_ms.is_some_and(|at| Calendar::default().end_ms(at) < self.now_ms) => {
+                    _ if entry
+                        .expires_at_ms
+                        .is_some_and(|at| Calendar::default().end_ms(at) < self.now_ms) =>
+                    {
                         "that has expired"
                     }
-                    _ if FieldTimes::of(entry.kind, entry.value)
-                        .is_some_and(|it| it.lanes().any(|it| Calendar::default().end_ms(it.due_ms) < self.now_ms))
-                        && !self.torn.contains(&slot) =>
+                    _ if FieldTimes::of(entry.kind, entry.value).is_some_and(|it| {
+                        it.lanes()
+                            .any(|it| Calendar::default().end_ms(it.due_ms) < self.now_ms)
+                    }) && !self.torn.contains(&slot) =>
                     {
                         "with a field that has expired"
                     }

@@ -11,7 +11,9 @@ use bytes::Bytes;
 use scatterback_format::replica::{BLOCKS_BYTES, IDENTITY_FILE, Key};
 use scatterback_probes::Mark;
 use scatterback_protocol::checksum::checksum;
-use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult, DiskValue, FileName, Listing};
+use scatterback_protocol::disk::{
+    DiskClass, DiskLane, DiskOp, DiskResult, DiskValue, FileName, Listing,
+};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{Fetch, ToBackup, ToCoordinator};
 use scatterback_protocol::segment::SegmentInfo;

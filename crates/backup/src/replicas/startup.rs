@@ -98,7 +98,10 @@ impl Startup {
     pub fn is_writing(&self) -> bool {
         matches!(
             self.stage,
-            Stage::Rewriting | Stage::CheckingVersions(..) | Stage::RedoingWrites | Stage::CreatingJournal
+            Stage::Rewriting
+                | Stage::CheckingVersions(..)
+                | Stage::RedoingWrites
+                | Stage::CreatingJournal
         )
     }
 

@@ -9,7 +9,7 @@ use crate::pubsub::{Known, Publication, Scope, Share, Tally};
 use crate::request::{Call, Request};
 use crate::session::Subscribing;
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, STEP_WORK};
-use scatterback_protocol::pubsub::Count;
+use scatterback_protocol::pubsub::{Count, Poll};
 use scatterback_protocol::{FeatureLevel, Slot};
 use scatterback_spec::{
     CHANNEL_BYTES_MAX, HAS_MESSAGES, NAME_TOO_LONG, NO_KEYSPACE_EVENTS, asks_for_keyspace_events,
@@ -103,7 +103,9 @@ pub fn pubsub(call: &mut Call) -> Outcome {
                 let all = &mut Count::default();
                 let own = (call.pubsub).with(|it| it.subscriptions().count(scope, name, all))?;
                 call.keys.charge(all.shared.len() * STEP_WORK)?;
-                call.reply.integer(own);
+                let is_wanted = call.is_scripted && call.is_reply_used;
+                let everywhere = count_all(call, is_wanted, name, (scope == Scope::Shard, false))?;
+                call.reply.integer(everywhere.unwrap_or(own));
             }
         }
         ("shares", names) => {
@@ -195,8 +197,17 @@ fn publish_message(call: &mut Call, is_sharded: bool) -> Outcome {
             break;
         }
     }
-    // A proxy's client is told of all subscribers, which is known only once their nodes have confirmed.
-    if call.is_ordered && !call.is_scripted && call.keys.level >= FeatureLevel::RELEASE_0_6 {
+    // The owner of a sharded channel has its subscribers itself.
+    let is_kept = call.first_sent_ms.is_some() && (!is_sharded || call.keys.is_across());
+    let is_wanted = if call.is_scripted {
+        call.is_reply_used
+    } else {
+        is_kept
+    };
+    if let Some(total) = count_all(call, is_wanted, channel, (is_sharded, true))? {
+        receivers = total;
+    } else if call.is_ordered && !call.is_scripted && call.keys.level >= FeatureLevel::RELEASE_0_6 {
+        // Otherwise the total is put in once the subscribers' nodes have confirmed the message.
         publication.tally = Some(Box::new(Tally {
             position: call.reply.written().len(),
             written: receivers,
@@ -206,6 +217,31 @@ fn publish_message(call: &mut Call, is_sharded: bool) -> Outcome {
     call.publications.push(publication);
     call.reply.integer(receivers);
     Ok(())
+}
+
+/// The subscribers on all nodes, if that `is_wanted` by a client of a proxy (rule: counts-come-first). A run that lacks
+/// a count goes on, so that it finds all the channels that it needs, and is then dropped.
+fn count_all(
+    call: &mut Call,
+    is_wanted: bool,
+    channel: &[u8],
+    (is_sharded, has_patterns): (bool, bool),
+) -> Outcome<Option<u64>> {
+    let may_ask =
+        call.keys.level >= FeatureLevel::SHORT_PATHS && channel.len() <= CHANNEL_BYTES_MAX;
+    if !(is_wanted && call.is_ordered && may_ask) {
+        return Ok(None);
+    }
+    call.keys.charge(8 * LOOKUP_WORK + 4 * channel.len())?;
+    let (channel, began) = (bytes::Bytes::copy_from_slice(channel), call.began);
+    let poll = Poll {
+        channel,
+        is_sharded,
+        has_patterns,
+    };
+    let total = call.pubsub.with(|it| it.count_all(poll, began))?;
+    call.lacks_count |= total.is_none();
+    Ok(total)
 }
 
 fn add(request: &mut Request, scope: Scope) -> Outcome {

@@ -16,8 +16,8 @@ use bumpalo::Bump;
 use scatterback_datatypes::scan::{COUNT_MAX, MATCHING_WORK_MAX, Scan, Subject, slot_number};
 use scatterback_keyspace::collection::Type;
 use scatterback_log::{Entry, Kind, PLACE_STEP};
-use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::stamp::Stamp;
+use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::{Slot, SlotRange};
 use scatterback_spec::FLUSH_LEFT_KEYS;
 
@@ -293,7 +293,12 @@ pub fn flushall(request: &mut Request) -> Outcome {
 }
 
 impl<'a> Found<'a> {
-    fn of(slot: Slot, entry: &Entry, arena: &'a Bump, (calendar, wall_ms): &(Calendar, u64)) -> Found<'a> {
+    fn of(
+        slot: Slot,
+        entry: &Entry,
+        arena: &'a Bump,
+        (calendar, wall_ms): &(Calendar, u64),
+    ) -> Found<'a> {
         Found {
             slot,
             key: arena.alloc_slice_copy(entry.key),
@@ -356,7 +361,10 @@ pub(super) fn walk<'a>(
     count: usize,
     scan: Option<&Scan>,
 ) -> Outcome<(Vec<Found<'a>>, Option<u64>)> {
-    let (arena, now) = (request.arena, (request.host.calendar(), request.clock.wall_ms));
+    let (arena, now) = (
+        request.arena,
+        (request.host.calendar(), request.clock.wall_ms),
+    );
     let (mut found, mut visited, mut key_bytes, mut checking) = (Vec::new(), 0, 0, 0);
     let (mut hidden, mut tombstones, mut matching) = (0, 0, 0);
     for slots in my_slots(request)? {

@@ -359,7 +359,13 @@ impl Gateway<'_, '_, '_> {
 }
 
 impl Server for Gateway<'_, '_, '_> {
-    fn call(&mut self, command: &[&[u8]], resp3: bool, work: usize) -> Option<Answer<'_>> {
+    fn call(
+        &mut self,
+        command: &[&[u8]],
+        resp3: bool,
+        is_used: bool,
+        work: usize,
+    ) -> Option<Answer<'_>> {
         self.call.keys.charge(work - self.charged).ok()?;
         if let Err(stop) = self.call.keys.check_deadline() {
             self.stop = Some(stop);
@@ -368,6 +374,7 @@ impl Server for Gateway<'_, '_, '_> {
         let work_left = self.call.keys.work_left();
         self.call.reply.rewind(self.replied);
         self.call.reply.resp3 = resp3;
+        self.call.is_reply_used = is_used;
         let outcome = self.dispatch(command);
         let spent = work_left - self.call.keys.work_left();
         self.charged = work + spent;

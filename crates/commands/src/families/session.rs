@@ -99,6 +99,8 @@ pub fn reset(request: &mut Request) -> Outcome {
 }
 
 pub fn hello(request: &mut Request) -> Outcome {
+    request.session.has_greeted_in_lower_case =
+        request.args[0] == b"hello" && request.args.get(2).is_none_or(|it| it != b"AUTH");
     let resp3 = match request.args.get(1).map(|version| parse_integer(version)) {
         None => request.reply.resp3,
         Some(Some(version @ (2 | 3))) => version == 3,

@@ -165,7 +165,7 @@ pub fn note_refusal(args: Args, session: &mut Session, shared: &mut Shared) {
 /// ran if its last `WATCH` got `-MOVED`. It would after `-READONLY` too (journal/refused-watches.md).
 pub fn reword_refusal(args: Args, session: &Session, error: &str) -> Option<String> {
     let (slot, owner) = error.strip_prefix("MOVED ")?.split_once(' ')?;
-    (is_watch(args) && session.is_go_redis()).then(|| {
+    (is_watch(args) && session.may_be_go_redis()).then(|| {
         format!("TRYAGAIN slot {slot} is at {owner}: read the map again, as ReloadState does")
     })
 }
@@ -291,8 +291,12 @@ impl Transaction {
         })
     }
 
+    pub(crate) fn commands(&self) -> impl Iterator<Item = &'static Command> {
+        self.queued.iter().map(|it| it.command)
+    }
+
     pub(crate) fn has_script(&self) -> bool {
-        self.queued.iter().any(|it| it.command.is_script())
+        self.commands().any(|it| it.is_script())
     }
 
     /// Runs the commands, unless a watched key has come or gone.

@@ -106,6 +106,9 @@ pub fn perform<'a>(
     id: Option<RequestId>,
     task: Task<'a, '_>,
 ) -> Outcome {
+    if slot.is_none() && request.session.job.is_none() && task.has_function() {
+        crate::families::functions::require_current(request)?;
+    }
     let present_ms = request.clock.wall_ms;
     request.clock.wall_ms = reruns::wall_ms(request);
     let outcome = perform_on_either_thread(request, slot, id, task);
@@ -469,8 +472,8 @@ impl Job {
                 request.shared.jobs.counts.repeated += 1;
                 request.shared.jobs.end_run(self, request.host.log());
             }
-            // The pop that it waits for needs its keys.
-            (Err(Stop::Held(_, Cause::Owed)), _) => {
+            // The pop that it waits for needs its keys. A count is of use only to another run.
+            (Err(Stop::Held(_, Cause::Owed | Cause::Counting)), _) => {
                 request.shared.jobs.counts.repeated += 1;
                 request.shared.jobs.end_run(self, request.host.log());
                 request.session.job = None;

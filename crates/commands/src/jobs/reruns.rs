@@ -90,7 +90,7 @@ pub(super) fn wall_ms(request: &mut Request) -> u64 {
 #[cold]
 pub(super) fn note(request: &mut Request, task: Task, stop: Stop) -> Stop {
     let has_lacked = match stop {
-        Stop::Held(_, Cause::Trading) => true,
+        Stop::Held(_, Cause::Trading | Cause::Counting) => true,
         Stop::Held(_, Cause::NotReady) | Stop::Unfinished => request.tally.fetch.is_some(),
         _ => false,
     };

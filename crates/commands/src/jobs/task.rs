@@ -3,7 +3,7 @@
 use crate::arguments::Args;
 use crate::blocking::Attempt;
 use crate::families::transactions::Transaction;
-use crate::outcome::Outcome;
+use crate::outcome::{Cause, Outcome, Stop};
 use crate::request::Call;
 use crate::trades::Run;
 use bumpalo::Bump;
@@ -42,13 +42,19 @@ impl<'a> Task<'a, '_> {
     /// Writes the whole reply.
     #[inline]
     pub(super) fn run(self, call: &mut Call<'a, '_>) -> Outcome {
-        match self {
+        let outcome = match self {
             Task::Command(command, args, attempt) => {
                 call.attempt = attempt;
                 call.run(command, args)
             }
             Task::Transaction(queued, watched, existed) => queued.run_on(call, watched, existed),
             Task::Trade(run, args) => run.perform(call, args),
+        };
+        match outcome {
+            Ok(()) | Err(Stop::Error(_)) if call.lacks_count => {
+                Err(Stop::Held(call.slot.unwrap_or_default(), Cause::Counting))
+            }
+            outcome => outcome,
         }
     }
 
@@ -65,6 +71,15 @@ impl<'a> Task<'a, '_> {
     #[inline]
     pub(super) fn needs_thread(self) -> bool {
         matches!(self, Task::Trade(run, _) if run.supply.is_some())
+    }
+
+    pub(super) fn has_function(self) -> bool {
+        let is_call = |it: &Command| it.name().as_str().starts_with("fcall");
+        match self {
+            Task::Command(command, ..) => is_call(command),
+            Task::Transaction(queued, ..) => queued.commands().any(is_call),
+            Task::Trade(..) => false,
+        }
     }
 
     pub(super) fn has_script(self) -> bool {

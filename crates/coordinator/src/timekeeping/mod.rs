@@ -202,7 +202,8 @@ impl Timekeeper {
         let mut calendar = map.calendar.follow(&walls, word_ms, now);
         if map.feature_level >= FeatureLevel::SHORT_PATHS {
             let is_vouched_for = walls.vouched_for(word_ms).is_some();
-            let watermark_ms = map.expiry_watermark_ms * u64::from(!Mutant::ReviveSpentDates.is_on());
+            let watermark_ms =
+                map.expiry_watermark_ms * u64::from(!Mutant::ReviveSpentDates.is_on());
             calendar = calendar.succeeding(map.calendar, is_vouched_for, watermark_ms, now);
         }
         if calendar != map.calendar {

@@ -159,11 +159,17 @@ impl<'log> Deadlines<'log> {
     /// Counts the fields as expired whose deadlines have passed. Returns the steady time at which the last of those did.
     pub fn pass(&mut self, keys: &mut View<'_, 'log>, pages: Option<Pages>) -> Outcome<u64> {
         let mut end_ms = 0;
-        for (index, through) in keys.calendar.passed_at(keys.now_ms()).into_iter().enumerate() {
+        for (index, through) in keys
+            .calendar
+            .passed_at(keys.now_ms())
+            .into_iter()
+            .enumerate()
+        {
             if self.lanes[index].next_ms > through {
                 continue;
             }
-            let expired = (self.rank_of(keys, pages, through + 1)?).saturating_sub(self.start(index));
+            let expired =
+                (self.rank_of(keys, pages, through + 1)?).saturating_sub(self.start(index));
             let last_expired = self.nth(keys, pages, index, expired.saturating_sub(1))?;
             self.lanes[index] = Lane {
                 expired,
@@ -221,7 +227,9 @@ impl<'log> Deadlines<'log> {
             }
             let news = (all.iter().filter_map(|it| it.new)).filter(|&it| lane_of(it) == index);
             lane.next_ms = match has_left(lane.next_ms) {
-                true => self.nth(keys, pages, index, lane.expired)?.unwrap_or(u64::MAX),
+                true => self
+                    .nth(keys, pages, index, lane.expired)?
+                    .unwrap_or(u64::MAX),
                 false => news.clone().fold(lane.next_ms, u64::min),
             };
             lane.last_ms = match news.max().filter(|&it| it >= lane.last_ms) {
@@ -243,7 +251,9 @@ impl<'log> Deadlines<'log> {
         let below = self.rank_of(keys, pages, DATED)?.min(all.count);
         (self.lanes[0].count, self.lanes[1].count) = (below, all.count - below);
         self.lanes[0].next_ms = self.nth(keys, pages, 0, all.expired)?.unwrap_or(u64::MAX);
-        self.lanes[0].last_ms = self.nth(keys, pages, 0, below.saturating_sub(1))?.unwrap_or(0);
+        self.lanes[0].last_ms = self
+            .nth(keys, pages, 0, below.saturating_sub(1))?
+            .unwrap_or(0);
         self.lanes[1].next_ms = self.nth(keys, pages, 1, 0)?.unwrap_or(u64::MAX);
         self.lanes[1].last_ms = all.last_ms;
         Ok(())

@@ -168,7 +168,9 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
         let mut items = Collection::decode(key, Type::Hash, value).ok_or(CORRUPT)?;
         let (before, pages) = (items.deadlines, items.pages());
         let is_due = before.lanes.iter().any(|it| keys.is_past(Some(it.next_ms)));
-        let end_ms = is_due.then(|| items.deadlines.pass(keys, pages)).transpose()?;
+        let end_ms = is_due
+            .then(|| items.deadlines.pass(keys, pages))
+            .transpose()?;
         let (after, mut hash) = (items.deadlines, Hash { items });
         (after.lanes.iter()).for_each(|it| keys.rely_on(Some(it.next_ms)));
         let Some(end_ms) = end_ms else {

@@ -123,7 +123,8 @@ impl<'log> Header<'log> {
         let mut bytes = Vec::with_capacity(64);
         times.encode(self.of as u8, &mut bytes);
         let lanes = it.lanes.iter().take(times.lanes().count());
-        let numbers = lanes.flat_map(|it| [it.count, it.expired, it.next_ms * u64::from(it.expired > 0)]);
+        let numbers =
+            lanes.flat_map(|it| [it.count, it.expired, it.next_ms * u64::from(it.expired > 0)]);
         for number in numbers.chain([it.inline.len() as u64]) {
             bytes.extend_from_slice(&Varint::new(number));
         }

@@ -229,10 +229,8 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     #[inline]
     fn has_expired(&self, keys: &mut View, name: &[u8]) -> Outcome<bool> {
         let deadlines = &self.deadlines;
-        Ok(
-            deadlines.expired() > 0
-                && deadlines.has_passed(deadlines.of(keys, self.pages(), name)?),
-        )
+        Ok(deadlines.expired() > 0
+            && deadlines.has_passed(deadlines.of(keys, self.pages(), name)?))
     }
 
     fn pages(&self) -> Option<Pages> {

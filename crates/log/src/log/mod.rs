@@ -30,9 +30,9 @@ use crate::sweeper::Sweeper;
 use crate::tail::{Appended, Superseded, Tail};
 use scatterback_format::entry::{Encoded, Entry, Kind, Write};
 use scatterback_probes::{Mutant, Stopwatch};
-use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::pages::{PageOrder, Pages};
 use scatterback_protocol::segment::Size;
+use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange};
 use size::check_size;
 use std::ops::Range;
@@ -811,7 +811,9 @@ impl Log {
     pub fn first_expiry_ms(&self, calendar: &Calendar) -> u64 {
         let buffers = self.store.buffers().iter();
         let of_fields = self.observers.due.earliest().end_ms(calendar);
-        buffers.fold(of_fields, |first, (_, it)| first.min(it.first_expiry_ms(calendar)))
+        buffers.fold(of_fields, |first, (_, it)| {
+            first.min(it.first_expiry_ms(calendar))
+        })
     }
 
     /// [`Self::maintain`] judges by this whether a date has passed.

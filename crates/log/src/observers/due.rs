@@ -67,7 +67,11 @@ impl DueHashes {
         let (&cursor, _) = positions.next().filter(|it| it.0.due_ms <= passed)?;
         let mut keys = Vec::new();
         store.scan(slot, cursor.hash - cursor.hash % PLACE_STEP, 1, |entry| {
-            keys.extend(due_ms(entry).contains(&Some(cursor.due_ms)).then(|| entry.key().to_vec()));
+            keys.extend(
+                due_ms(entry)
+                    .contains(&Some(cursor.due_ms))
+                    .then(|| entry.key().to_vec()),
+            );
         });
         Some((cursor, keys))
     }
@@ -87,7 +91,13 @@ impl DueHashes {
         !self.forgotten.is_empty()
     }
 
-    fn reschedule(&mut self, KeyHash { slot, hash }: KeyHash, lane: usize, old: Option<u64>, new: Option<u64>) {
+    fn reschedule(
+        &mut self,
+        KeyHash { slot, hash }: KeyHash,
+        lane: usize,
+        old: Option<u64>,
+        new: Option<u64>,
+    ) {
         let all = self.slots.entry((slot, lane)).or_default();
         let before = first_ms(all);
         if let Some(due_ms) = old

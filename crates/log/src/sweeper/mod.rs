@@ -189,7 +189,7 @@ impl Sweeper {
             }
             let wanted = Wanted {
                 expired_before_ms: wall_ms,
- calendar: self.calendar,
+                calendar: self.calendar,
                 tombstones: sweep.filter.is_some(),
             };
             match sweep.walk.step(store, wanted, turn) {

@@ -110,7 +110,8 @@ impl Visit {
         while self.offset < buffer.held().end && read < 2 * BATCH_ENTRIES {
             let entry = buffer.entry(self.offset);
             let deadline = entry.expires_at_ms();
-            let has_expired = deadline.is_some_and(|it| wanted.calendar.end_ms(it) < wanted.expired_before_ms);
+            let has_expired =
+                deadline.is_some_and(|it| wanted.calendar.end_ms(it) < wanted.expired_before_ms);
             if !has_expired {
                 self.deadlines.add(deadline);
             }

@@ -69,7 +69,8 @@ fn run_command(vm: &mut Vm, args: Args) -> Run<Value> {
     stringify(vm, args)?;
     let (heap, resp3) = (&mut *vm.heap, vm.settings.resp3);
     let answer = with_bytes(heap, &vm.thread.stack[args.function + 1..], |command| {
-        vm.server.call(command, resp3, heap.meter.work())
+        vm.server
+            .call(command, resp3, args.wanted > 0, heap.meter.work())
     });
     let answer = answer.ok_or(Halt::ByServer)?;
     heap.meter.charge(answer.work)?;

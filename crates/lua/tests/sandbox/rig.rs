@@ -8,7 +8,7 @@ pub const WORK_MAX: usize = 64 << 20;
 struct Pong;
 
 impl Server for Pong {
-    fn call(&mut self, command: &[&[u8]], _: bool, _: usize) -> Option<Answer<'_>> {
+    fn call(&mut self, command: &[&[u8]], _: bool, _: bool, _: usize) -> Option<Answer<'_>> {
         let reply: &[u8] = match command {
             [b"holes"] => b"*3\r\n:1\r\n_\r\n:3\r\n",
             _ => b"+PONG\r\n",

@@ -2,6 +2,7 @@
 
 use super::{Clients, SERVE_WORK};
 use scatterback_commands::{Access, Host};
+use scatterback_keyspace::outcome::Cause;
 use scatterback_keyspace::view::LOOKUP_WORK;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::pubsub::PubSubMessage;
@@ -64,7 +65,7 @@ impl Clients {
         has_released
     }
 
-    /// Runs again the subscriptions that wait, if they may be confirmed now. Returns whether there
+    /// Runs again the subscriptions and counts that wait, if they may be answered now. Returns whether there
     /// were any.
     fn wake_subscribing(&mut self) -> bool {
         if !self.shared.pubsub.take_progress() {
@@ -74,6 +75,7 @@ impl Clients {
             self.connections
                 .get(*client)
                 .is_some_and(|it| it.session.subscribing.is_some())
+                || self.scheduler.cause_of(*client) == Some(Cause::Counting)
         };
         let waiting: Vec<_> = self.scheduler.held().filter(is_subscribing).collect();
         waiting.iter().for_each(|&client| self.schedule(client));

@@ -113,13 +113,23 @@ fn every_date_is_converted_and_no_lifetime_is() {
 fn a_step_of_the_date_moves_no_date_and_no_lifetime() {
     for rig in [&mut Rig::new(), &mut Rig::with_brief_jobs()] {
         let at = rig.clock.wall_ms + 5000;
-        rig.ask(&format!("SET a 1 PXAT {at};SET b 1;PEXPIREAT b {at};SET c 1;GETEX c PXAT {at};SET d 1 PX 5000"));
-        rig.ask(&format!("SET e 1 PXAT {at};SET e 2 KEEPTTL;SET {{f}}0 1 PXAT {at};RENAME {{f}}0 f"));
+        rig.ask(&format!(
+            "SET a 1 PXAT {at};SET b 1;PEXPIREAT b {at};SET c 1;GETEX c PXAT {at};SET d 1 PX 5000"
+        ));
+        rig.ask(&format!(
+            "SET e 1 PXAT {at};SET e 2 KEEPTTL;SET {{f}}0 1 PXAT {at};RENAME {{f}}0 f"
+        ));
         set_lead(rig, 3000);
         for key in ["a", "b", "c", "e", "f"] {
-            assert_eq!(rig.ask(&format!("PTTL {key};PEXPIRETIME {key}")), format!(":2000 :{at}"));
+            assert_eq!(
+                rig.ask(&format!("PTTL {key};PEXPIRETIME {key}")),
+                format!(":2000 :{at}")
+            );
         }
-        let compared = rig.ask(&format!("PTTL d;PEXPIRE a 2001 LT;PEXPIREAT d {} GT", at + 2999));
+        let compared = rig.ask(&format!(
+            "PTTL d;PEXPIRE a 2001 LT;PEXPIREAT d {} GT",
+            at + 2999
+        ));
         assert_eq!(compared, ":5000 :0 :0");
         rig.clock.wall_ms += 2000;
         assert_eq!(rig.ask("KEYS *;EXISTS a"), "*1 $1 d :0");

@@ -273,7 +273,10 @@ fn lifetimes_and_dates_in_one_hash_pass_independently_while_the_date_steps() {
                 lead = rng.i64(-60..60);
                 rig.host.map.as_mut().unwrap().calendar.lead_ms = lead;
             }
-            let now = [rig.clock.wall_ms, rig.clock.wall_ms.saturating_add_signed(lead)];
+            let now = [
+                rig.clock.wall_ms,
+                rig.clock.wall_ms.saturating_add_signed(lead),
+            ];
             model.retain(|_, (is_date, at)| *at > now[usize::from(*is_date)]);
             let count = [1, 1, 3, range / 2][rng.usize(..4)];
             let names = Vec::from_iter((0..count).map(|_| format!("f{}", rng.usize(..range))));
@@ -281,7 +284,10 @@ fn lifetimes_and_dates_in_one_hash_pass_independently_while_the_date_steps() {
             let (option, end) = match rng.u8(..12) {
                 0 if seed % 2 == 0 => (format!("PXAT {NEVER}"), Some((true, NEVER))),
                 0..5 => (format!("PX {life}"), Some((false, now[0] + life))),
-                5..10 => (format!("PXAT {}", now[1] + life), Some((true, now[1] + life))),
+                5..10 => (
+                    format!("PXAT {}", now[1] + life),
+                    Some((true, now[1] + life)),
+                ),
                 _ => (String::new(), None),
             };
             if let Some(end) = end {
@@ -300,7 +306,9 @@ fn lifetimes_and_dates_in_one_hash_pass_independently_while_the_date_steps() {
             let counts = format!(":{} :{}", u8::from(!model.is_empty()), model.len());
             assert_eq!(rig.ask("EXISTS {t}h; HLEN {t}h"), counts, "{seed}, {step}");
             let name = format!("f{}", rng.usize(..range));
-            let date = model.get(&name).map_or(-2, |&(is_date, at)| at as i64 + lead * i64::from(!is_date));
+            let date = model
+                .get(&name)
+                .map_or(-2, |&(is_date, at)| at as i64 + lead * i64::from(!is_date));
             let asked = ask(&mut rig, &format!("HPEXPIRETIME {{t}}h FIELDS 1 {name}"));
             assert_eq!(asked, format!("*1 :{date}"), "{seed}, {step}");
         }

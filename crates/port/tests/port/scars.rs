@@ -97,6 +97,28 @@ fn trade(rig: &mut Rig, home: &str, request: &str) -> String {
 }
 
 #[test]
+fn a_refused_key_is_deleted_but_not_counted() {
+    let rig = &mut Rig::new();
+    rig.ask("MSET {t}sound 1 {t}a 1 {t}b 1 {t}c 1");
+    let start = rig.saved.len();
+    rig.ask("DEL {t}a {t}b {t}c");
+    lose(rig, start..rig.saved.len());
+    assert!(rig.ask("DEL {t}a {t}sound").starts_with("-UNCOUNTED "));
+    assert_eq!(rig.ask("EXISTS {t}a {t}sound;UNLINK {t}a"), ":0 :0");
+    assert!(
+        rig.ask("EVAL return(redis.call('del',KEYS[1])) 1 {t}b")
+            .starts_with("-TORN ")
+    );
+    assert!(rig.ask("GET {t}b").starts_with("-TORN "));
+    assert_eq!(
+        rig.ask("EVAL redis.call('del',KEYS[1]) 1 {t}b;GET {t}b"),
+        "$-1 $-1"
+    );
+    let replies = rig.ask("MULTI;DEL {t}c;HSET {t}c f 1;EXEC");
+    assert!(replies.contains("*2 -UNCOUNTED ") && replies.ends_with(":1"));
+}
+
+#[test]
 fn the_400_keys_of_a_lost_segment_are_refused_and_all_others_are_right() {
     let rig = &mut Rig::new();
     for key in 0..20_000 {

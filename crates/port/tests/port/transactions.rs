@@ -154,6 +154,26 @@ fn go_redis_is_told_to_read_the_map_again_instead_of_having_its_watch_redirected
     assert!(rig.ask(GUARDED).ends_with("*1 +OK"));
 }
 
+/// With `DisableIdentity`, only its spelling tells it from the libraries that need the redirection.
+#[test]
+fn so_is_a_nameless_client_that_greets_as_go_redis_does() {
+    for (greeting, code) in [
+        ("hello 3", "-TRYAGAIN"),
+        ("hello 2 setname x", "-TRYAGAIN"),
+        ("HELLO 3", "-MOVED"),
+        ("ping", "-MOVED"),
+        ("hello 3;client SETINFO LIB-NAME ioredis", "-MOVED"),
+    ] {
+        let mut rig = Rig::new();
+        rig.ask(greeting);
+        rig.host.access = Access::Moved(addr(2));
+        assert!(rig.ask("watch k").starts_with(code), "{greeting}");
+        // It may be one that has sent its transaction already.
+        rig.host.access = Access::Open;
+        assert!(!rig.ask(GUARDED).ends_with("+OK"), "{greeting}");
+    }
+}
+
 #[test]
 fn nor_does_it_after_a_watch_of_two_slots_or_of_too_much() {
     let long = "k".repeat(80_000_000);

@@ -75,7 +75,9 @@ impl Calendar {
         watermark_ms: u64,
         now: Steady,
     ) -> Calendar {
-        let held = old.held.or((!old.is_guess).then_some((old.lead_ms, now + HOLD)));
+        let held = old
+            .held
+            .or((!old.is_guess).then_some((old.lead_ms, now + HOLD)));
         let is_needed = |&(lead_ms, until): &(i64, Steady)| {
             now < until && lead_ms > self.lead_ms.saturating_add(TOLERANCE_MS as i64)
         };
@@ -237,11 +239,17 @@ mod tests {
         assert_eq!((held.date_lead_ms(), held.lead_ms), (0, -HOUR_MS));
         assert_eq!(step(held, 119, -HOUR_MS, None), held);
         assert_eq!(step(held, 9, 0, None), Calendar::default());
-        for over in [step(held, 120, -HOUR_MS, None), step(held, 1, -HOUR_MS, Some(-HOUR_MS))] {
+        for over in [
+            step(held, 120, -HOUR_MS, None),
+            step(held, 1, -HOUR_MS, Some(-HOUR_MS)),
+        ] {
             assert_eq!((over.date_lead_ms(), over.spent_ms()), (-HOUR_MS, 7));
             assert_eq!(step(over, 121, -HOUR_MS, None), over);
         }
-        assert_eq!(step(Calendar::default(), 0, -700, None).date_lead_ms(), -700);
+        assert_eq!(
+            step(Calendar::default(), 0, -700, None).date_lead_ms(),
+            -700
+        );
     }
 
     #[test]

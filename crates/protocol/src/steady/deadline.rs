@@ -118,14 +118,20 @@ mod tests {
         assert_eq!([date, lifetime].map(|it| after.end_ms(it)), [8000, 9500]);
         assert_eq!([date, lifetime].map(|it| after.date_of(it)), [9000, 10_500]);
         assert_eq!(after.passed_at(8000), [8000, date]);
-        assert_eq!(before.deadline_at(9000, 2000, FeatureLevel::RELEASE_0_6), lifetime);
+        assert_eq!(
+            before.deadline_at(9000, 2000, FeatureLevel::RELEASE_0_6),
+            lifetime
+        );
     }
 
     #[test]
     fn a_far_date_never_passes_and_fits_63_bits_under_any_calendar() {
         for date_ms in [FAR, 1 << 62, DATED - 1, DATED + FAR, i64::MAX as u64] {
             let deadline = calendar(-500).deadline_at(date_ms, 2000, FeatureLevel::SHORT_PATHS);
-            assert_eq!((deadline, calendar(9).date_of(deadline)), (date_ms, date_ms));
+            assert_eq!(
+                (deadline, calendar(9).date_of(deadline)),
+                (date_ms, date_ms)
+            );
             assert!(calendar(9).end_ms(deadline) >= FAR);
         }
         assert!(calendar(0).end_ms(calendar(0).lifetime_until(DATED + 1)) >= FAR);

@@ -161,8 +161,10 @@ impl Evidence<'_> {
         let walls = Vec::from_iter(nodes.iter().map(|it| it.for_coordinator(it.clocks.wall)));
         let tally = Walls::new(walls.clone(), self.machines);
         let is_over = self.wait == Wait::Over || nodes.len() >= self.machines;
-        let wall = (tally.reached_by_majority().or(tally.vouched_for(self.word_ms)))
-            .or(tally.slowest_half().filter(|_| is_over));
+        let wall = (tally
+            .reached_by_majority()
+            .or(tally.vouched_for(self.word_ms)))
+        .or(tally.slowest_half().filter(|_| is_over));
         let is_borne_out = |&(witness, offset): &(&Witness, i64)| {
             let own = witness.for_coordinator(witness.clocks.wall);
             agree(self.by_wall(witness) / MS, offset / MS)

@@ -27,13 +27,27 @@ pub struct Credentials {
     pub newly_revoked: BTreeSet<String>,
 }
 
-/// It is drawn, since two descriptions are often copies of one.
+/// It is drawn, since two descriptions are often copies of one. Under a second name, the cluster's proxies and
+/// clients would refuse it, so a lost one is never drawn again.
 pub fn cluster_name(home: &Path) -> Result<String> {
     let path = home.join("cluster-name");
     if !path.exists() {
-        write_private(&path, format!("{:016x}\n", getrandom::u64()?))?;
+        ensure!(
+            !home.join(register::FILE).exists(),
+            "{} is missing, although this cluster's files have been made before. Put the cluster-name from a \
+             coordinator's scatterback.toml into it, or another name if you mean to rename the cluster",
+            path.display()
+        );
+        let name = format!("{:016x}", getrandom::u64()?);
+        write_private(&path, format!("{name}\n"))?;
+        println!(
+            "Drew the name {name} for the cluster. Keep {}.",
+            path.display()
+        );
     }
-    Ok(String::from_utf8_lossy(&read_text(&path)?).trim().into())
+    let text = read_text(&path)?;
+    let name = flags::cluster_name(String::from_utf8_lossy(&text).trim());
+    (name.map_err(anyhow::Error::msg)).with_context(|| format!("in {}", path.display()))
 }
 
 impl Credentials {

@@ -10,6 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
+pub const FILE: &str = "certificates.toml";
+
 /// Clients do not ask whether a certificate is revoked.
 pub const REALMS: [Realm; 2] = [Realm::Peer, Realm::Store];
 
@@ -28,7 +30,7 @@ struct Entry {
 
 impl Register {
     pub fn open(home: &Path) -> Result<Register> {
-        let path = home.join("certificates.toml");
+        let path = home.join(FILE);
         let read = || anyhow::Ok(toml::from_str(&fs::read_to_string(&path)?)?);
         let entries = (path.exists().then(read).transpose())
             .with_context(|| format!("in {}", path.display()))?

@@ -158,8 +158,7 @@ impl Loader {
             let earlier = self.client.call(Command::read("GET", &marker)).await;
             if let Some(earlier) = earlier.ok().and_then(Reply::into_bytes) {
                 let staging = format!("{marker}-{}", hex::encode(earlier));
-                self.client
-                    .call(Command::write("DEL", staging).arg(&marker))
+                self.remove(Command::write("DEL", staging).arg(&marker))
                     .await?;
             }
             return Ok(kept);
@@ -176,7 +175,7 @@ impl Loader {
             }
             _ => return loaded,
         };
-        self.client.call(removal).await?;
+        self.remove(removal).await?;
         loaded
     }
 
@@ -204,7 +203,7 @@ impl Loader {
         let commands = Vec::from_iter(guard.into_iter().chain([expiry, rename, removal.clone()]));
         let replies = match self.client.transaction(&commands).await {
             Err(error) if has_code(&error, "NOTTORN") => {
-                return Ok(self.client.call(removal).await.map(|_| Loaded::Existing)?);
+                return Ok(self.remove(removal).await.map(|()| Loaded::Existing)?);
             }
             replies => replies?,
         };
@@ -224,6 +223,14 @@ impl Loader {
         }
     }
 
+    /// Runs a `DEL` whose count does not matter.
+    async fn remove(&self, removal: Command) -> Result<(), Error> {
+        match self.client.call(removal).await {
+            Err(error) if !has_code(&error, "UNCOUNTED") => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// Deletes what an earlier attempt has built, and returns a new staging key.
     async fn begin_attempt(&self, marker: &str) -> anyhow::Result<String> {
         let mut attempt = [0; 16];
@@ -238,18 +245,17 @@ impl Loader {
         for mark in [mark.clone().arg("NX"), mark] {
             let mut answer = self.client.call(mark.clone()).await;
             if answer.as_ref().is_err_and(|it| has_code(it, "TORN")) {
-                self.client.call(Command::write("DEL", marker)).await?;
+                self.remove(Command::write("DEL", marker)).await?;
                 answer = self.client.call(mark).await;
             }
             let Some(earlier) = answer?.into_bytes() else {
                 break;
             };
-            self.client
-                .call(Command::write("DEL", staging(&earlier)))
+            self.remove(Command::write("DEL", staging(&earlier)))
                 .await?;
         }
         // After the loss of a head, even a new name is refused until it is written.
-        (self.client.call(Command::write("DEL", staging(&attempt)))).await?;
+        (self.remove(Command::write("DEL", staging(&attempt)))).await?;
         Ok(staging(&attempt))
     }
 

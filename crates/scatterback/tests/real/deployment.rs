@@ -78,6 +78,19 @@ fn the_example_gives_each_of_400_nodes_its_files() {
     generate(home.path(), EXAMPLE).unwrap();
     assert_eq!(secrets(), before);
 
+    let name_file = home.path().join("cluster-name");
+    fs::remove_file(&name_file).unwrap();
+    let complaint = generate(home.path(), EXAMPLE).unwrap_err();
+    assert!(complaint.contains("cluster-name is missing") && !name_file.exists());
+    fs::write(&name_file, "\n").unwrap();
+    assert!(
+        generate(home.path(), EXAMPLE)
+            .unwrap_err()
+            .contains("cluster-name")
+    );
+    fs::write(&name_file, &name).unwrap();
+    assert_eq!(secrets(), before);
+
     for (right, wrong, complaint) in [
         ("memory =", "memroy =", "is it memory?"),
         ("64GiB", "lots", "--memory"),

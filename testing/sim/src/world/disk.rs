@@ -4,7 +4,9 @@ use crate::dice::Dice;
 use bytes::Bytes;
 use fastrand::Rng;
 use scatterback_protocol::Time;
-use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, DiskValue, FileName, Listing, SECTOR_BYTES};
+use scatterback_protocol::disk::{
+    DiskLane, DiskOp, DiskResult, DiskValue, FileName, Listing, SECTOR_BYTES,
+};
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::ops::Range;

@@ -69,6 +69,38 @@ fn a_load_is_not_confirmed_while_a_dead_master_serves_with_the_old_library() {
     play_with(setup, a_master_is_cut_off_with_its_backups);
 }
 
+#[test]
+fn a_dead_node_runs_and_lists_no_old_function_for_a_request_without_keys() {
+    play_with(setup, a_node_is_cut_off_and_called_without_keys);
+}
+
+/// It is a master that has been replaced, or it has been drained.
+pub fn a_node_is_cut_off_and_called_without_keys(world: &mut World) {
+    let subject = world.subject();
+    let island = [subject.master];
+    if world.setup.seed.is_multiple_of(2) {
+        world.operator().drain(subject.master, false);
+        world.run_for(SECOND * 10);
+    }
+    let outside = world.nodes().find(|it| !island.contains(it)).unwrap();
+    assert!(matches!(load(world, outside, 1), Reply::Bulk(_)));
+    world.isolate(&island, SECOND * 60);
+    world.run_for(SECOND * 3);
+    assert!(matches!(load(world, outside, 2), Reply::Bulk(_)));
+    for (commands, position) in [
+        ("FCALL f 0", 0),
+        ("FUNCTION LIST WITHCODE", 0),
+        ("MULTI;FCALL f 0;EXEC", 2),
+    ] {
+        let mut commands = commands.split(';');
+        let call = world.listen(subject.master, commands.next().unwrap());
+        commands.for_each(|it| world.say(call, it));
+        if !matches!(reply(world, call, position), Reply::Error(_)) {
+            Promise::RightAnswers.fail("the dead node has shown the old function");
+        }
+    }
+}
+
 pub fn a_master_is_cut_off_with_its_backups(world: &mut World) {
     let subject = world.subject();
     let island = [&[subject.master], &subject.backups[..]].concat();

@@ -9,6 +9,7 @@ mod clocks;
 mod commits;
 mod coordinators_away;
 mod copysets;
+mod counts;
 mod cut_links;
 mod cuts;
 mod dates;

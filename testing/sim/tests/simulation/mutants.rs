@@ -195,6 +195,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         IgnoreAuthor => woken::inherited_segments_are_searched_on_demand,
         WriteIgnoresReservation => return Some((jobs::setup, jobs::write_meets_a_job)),
         FunctionsAnsweredEarly => functions::one_node_gets_its_maps_late,
+        FunctionsNeedNoSlot => crate::functions::a_node_is_cut_off_and_called_without_keys,
         FunctionsIgnoreTheDead => functions::a_master_is_cut_off_with_its_backups,
         FunctionsWithoutReceipts => functions::a_change_in_doubt_is_taken_back,
         FunctionsOverwritten => functions::all_nodes_load_at_once,

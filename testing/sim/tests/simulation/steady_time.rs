@@ -102,7 +102,11 @@ fn dates_follow_a_step_back_and_a_return_but_no_step_ahead() {
 fn expect_its_date_and_no_other(world: &mut World, at_ms: i64) {
     assert_eq!(number(world, "PEXPIRETIME KEY"), at_ms);
     world.run_for(MS * (at_ms - date_ms(world) - 300) as u32);
-    assert_eq!(number(world, "PEXPIRETIME KEY"), at_ms, "it has gone before its date");
+    assert_eq!(
+        number(world, "PEXPIRETIME KEY"),
+        at_ms,
+        "it has gone before its date"
+    );
     world.run_for(MS * 400);
     assert_eq!(number(world, "EXISTS KEY"), 0, "it has outlived its date");
 }
@@ -131,7 +135,9 @@ fn a_date_stays_as_it_was_named_when_an_operator_corrects_the_clusters() {
     for error_ms in [HOUR_MS, -HOUR_MS] {
         play(5, |world| {
             let accept = |world: &mut World, error_ms| {
-                for machine in Vec::from_iter(world.everyone().map(|it| world.processes[it].machine)) {
+                for machine in
+                    Vec::from_iter(world.everyone().map(|it| world.processes[it].machine))
+                {
                     world.set_stray_wall_clock(machine, error_ms);
                 }
                 for _ in 0..4 {
@@ -158,9 +164,15 @@ fn a_client_whose_clock_has_stepped_back_too_keeps_its_key() {
         world.run_for(SECOND * 2);
         stray_all(world, -HOUR_MS);
         world.run_for(SECOND * 2);
-        call(world, &format!("SET KEY 1 PXAT {}", date_ms(world) - 60_000));
+        call(
+            world,
+            &format!("SET KEY 1 PXAT {}", date_ms(world) - 60_000),
+        );
         assert_eq!(number(world, "EXISTS KEY"), 0);
-        call(world, &format!("SET KEY 1 PXAT {}", date_ms(world) - HOUR_MS + 2000));
+        call(
+            world,
+            &format!("SET KEY 1 PXAT {}", date_ms(world) - HOUR_MS + 2000),
+        );
         world.run_for(SECOND * 17 / 10);
         assert_eq!(number(world, "EXISTS KEY"), 1);
         world.run_for(SECOND / 5);
@@ -176,7 +188,9 @@ pub fn date_passes_unwritten_and_the_clocks_step_back(world: &mut World) {
     let others = Vec::from_iter(world.nodes().filter(|&it| it != master).skip(2));
     others.iter().for_each(|&it| world.kill(it));
     world.run_for(SECOND * 3);
-    others.iter().for_each(|&it| world.operator().drain(it, false));
+    others
+        .iter()
+        .for_each(|&it| world.operator().drain(it, false));
     world.run_for(SECOND * 6);
     let ask = |world: &mut World| {
         let client = world.listen(master, &format!("GET {name}"));
@@ -260,15 +274,21 @@ fn two_fast_clocks_of_five_shorten_no_lifetime_after_every_machine_has_rebooted(
     play(5, |world| {
         let key = expiring_subject(world).key;
         set_expiring(world, key, SECOND * 54);
+        let end = world.now + SECOND * 54;
         world.run_for(SECOND * 2);
         world.cut_all_power();
         (0..2).for_each(|node| stray(world, node, 1500));
         world.run_for(SECOND * 20);
-        (0..3).chain(world.coordinators()).for_each(|id| world.start(id));
+        (0..3)
+            .chain(world.coordinators())
+            .for_each(|id| world.start(id));
         world.run_for(SECOND * 5);
         (3..5).for_each(|id| world.start(id));
         world.operator().await_service();
-        expect_its_whole_life_and_no_more(world, key);
+        world.run_for(end - world.now - SECOND / 4);
+        assert!(exists(world, key), "it has expired early");
+        world.run_for(SECOND / 2);
+        assert!(!exists(world, key), "it has not expired");
     });
 }
 
