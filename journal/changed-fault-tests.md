@@ -736,6 +736,10 @@ Each file lists the changes and their verdicts. Their second and third readers a
 
 - [shared-checks.md](changed-fault-tests/shared-checks.md)
 
+## Deadlines that are dates
+
+- [dated-deadlines.md](changed-fault-tests/dated-deadlines.md)
+
 ## The dates of writes
 
 - [dated-writes.md](changed-fault-tests/dated-writes.md)

@@ -29,6 +29,7 @@ A host name without an address has no say, as before.
 | **The map's entry for the active coordinator** | Chosen. Each takeover writes that anyway, and release 0.5.0 skips the new field. A coordinator without the setting keeps the name that it finds. |
 
 `generate` draws the name and keeps it beside the passwords. We first meant to demand one in the description, but descriptions are copied, and each existing one would have been refused.
+If that file was lost, it first drew another in silence, and the next push made the proxies refuse their cluster. It now refuses if its register of certificates shows an earlier run, and says when it draws a name.
 A hash of an authority would need no file, but changes when the authorities are replaced. `local up` gives no name: it starts its proxy with its own nodes, and its command lines must also run under the last release.
 
 ## During an upgrade

@@ -81,11 +81,14 @@ So the gap stays below a write everywhere, but by less than twice on the quickes
 **The first** was meant to go the other way: lifetimes would rest while all machines are off, as etcd's leases do. But then every session outlives a weekend with the power off, and every `EXPIREAT` comes late by the outage, with all clocks right. That is the common history, and release 0.5.0 served it.
 So the wall clocks decide, but only as a majority of all machines, only if fewer than three machines have kept running, and less any error that they already had. One machine that has kept running, even a coordinator's, holds them back.
 
+The size of the error does not matter: clocks that are a second fast are an outage that was a second longer. To take 2 s off every outage would make every lock that much late with right clocks.
+One part of it was a bug. With three of five machines back, two that were 1.5 s fast gave the median, and the third agreed with it. The outage now counts only as far as most of *all* machines have got.
+
 **The second** is impossible only at a price that we accept. Asking more machines before each deadline would narrow it, and only asking most of the cluster would close it. A question from any other node ends it, and so does a step of the wall clock at the resumption.
 
-**One cost is new.** A stored deadline does not say whether it was given as a date. When the calendar steps, `EXPIRETIME` moves with it. A bit in each deadline would mend that, but every index of deadlines would need two orders. `accept-time --elapsed` serves the one case in which the old dates are the right ones.
+**One cost was new at feature level 9.** A stored deadline does not say whether it was given as a date. When the calendar steps, `EXPIRETIME` moves with it. A bit in each deadline would mend that, but every index of deadlines would need two orders. `accept-time --elapsed` serves the one case in which the old dates are the right ones.
 
-The audit showed what that costs. All servers' clocks stepped back by an hour for 9 s, and a client with a right clock set a key to expire 5 s later, by date. It lived an hour longer, where 0.5.0 had kept its time for two minutes and expired it on time. We could wait two minutes again. But a client whose clock has stepped with the servers' sends the same bytes for the opposite meaning, and would then lose its key at once. We kept the side that loses nothing, and list the other as a known issue until deadlines have that bit.
+The audit showed what that costs. All servers' clocks stepped back by an hour for 9 s, and a client with a right clock set a key to expire 5 s later, by date. It lived an hour longer, where 0.5.0 had kept its time for two minutes and expired it on time. We could wait two minutes again. But a client whose clock has stepped with the servers' sends the same bytes for the opposite meaning, and would then lose its key at once. We first kept the side that loses nothing. From feature level 10 on, [deadlines have that bit](dated-deadlines.md), and the date waits two minutes again.
 
 If most crystals are wrong by over 500 millionths, the pace cannot keep up. Fast ones then step the calendar back now and then, and slow ones leave it behind until `accept-time`. ntpd has the same limit.
 

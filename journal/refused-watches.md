@@ -17,7 +17,18 @@ Eight workers each ran `Watch` on keys of their own, and nothing else. Six nodes
 `-READONLY` was a wrong guess. It makes the library read the map again, which looked like the better retry. But that branch overwrites the error in the same way.
 
 **The cost.** Nothing that a node can say in `Watch` both keeps the error and renews the map. So a client with the defaults that sends nothing else gets errors for a moved slot until its map is 60 s old. Any other command for a moved slot ends that, and the manual's settings do within 0.2 s.
-We considered `-MOVED` for slots that moved long ago. A node cannot tell which attempt is the last, and with `MaxRedirects: -1` each is. A client that sets `DisableIdentity` is not recognised.
+We considered `-MOVED` for slots that moved long ago. A node cannot tell which attempt is the last, and with `MaxRedirects: -1` each is.
+
+**With `DisableIdentity`,** the library gives no name. But it greets with `hello` in lower case, and a nameless client that does so now gets the same answer.
+
+| option | against |
+|---|---|
+| `-TRYAGAIN` for every nameless client, or for every `watch` in lower case | ioredis before 5.8 is both, and needs its `-MOVED` |
+| answer `OK`, and fail the transaction | a library that then follows the `-MOVED` of its `MULTI` would run it unguarded |
+| spare a client that goes on with `info`, as ioredis does | a connection of go-redis whose first use is `Info` would keep the bug |
+| **the spelling of the greeting** | Chosen. ioredis 6 with `disableClientInfo` and no password greets in the same way, and so gets errors for a moved slot until it reads the map. That is safe. |
+
+go-redis 8 sends no greeting, and cannot be told from ioredis 5.
 
 ## The needless nil
 

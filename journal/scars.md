@@ -42,7 +42,8 @@ So the margin is left out for a name that a door has made up, if its stamp is fr
 Absent keys cannot be listed, so a scan of a scarred slot is refused until an operator says what they are to be. `scatterback torn` walks each slot with `SCARS`, and then deletes its scars.
 A check in the background, as for ties, would have needed the operator's choice in the store, and a way to report on it.
 
-`DEL` heals a refused key, and counts it as one. To refuse it would be exact, but would leave a key with no way back to being absent.
+`DEL` heals a refused key. It first counted it as one that was there, so a program that redeems a token by that count could redeem it twice. To count it as absent is as wrong, and to refuse it would leave a key with no way back to being absent.
+So it deletes the key and answers `-UNCOUNTED`. An error would end a script half way, so one that uses the count is refused whole, and one that drops it runs on.
 
 ## What stays
 

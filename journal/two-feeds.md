@@ -30,10 +30,25 @@ The merging has no I/O, and the simulator runs it. One random seed in 25 crashes
 
 - **Counting only at the first node** would be wrong from that node's death until the proxy has told the second. So both have the number, with an id, and whoever adds them up takes each id once. The mark of the first is only for a client that asks each node directly.
 - **Numbers in the announcements** would give `PUBLISH` its count at once, even in a script. But each client's `PSUBSCRIBE` would then go to all nodes, and a new home would count too few.
-  Instead receivers return their counts with their confirmations, for which the reply waits anyway, and the node corrects the integer in that reply. A script still sees only its own node's count.
+  Instead receivers return their counts with their confirmations, for which the reply waits anyway, and the node corrects the integer in that reply. That is too late for a script, and for a receipt: see [below](#counting-for-scripts-and-receipts).
 - **A client that is counted must get the message,** since programs wait for a count and then publish once. So a subscription is made for no clients, and the number is raised when both feeds have it. The client's confirmation waits for that, and messages wait behind the confirmation.
   A `SUBSCRIBE` to a new channel takes 502 µs where it took 343.
 
 A test caught what we had missed: a client that repeats its own `ONCE` got the corrected count first, and the receipt's count then. The node now corrects counts only under names that a proxy has made up.
 
 The simulator caught a second slip. A node said of a whole command that some other node had not heard of it, and the proxy then distrusted the subscriptions in it that were sound. It now names them.
+
+## Counting for scripts and receipts
+
+A script acts on its count before the message goes out, and a receipt keeps it. Both saw only their own node's subscribers, which behind a proxy is mostly none. Only the last option was built.
+
+| option | against |
+|---|---|
+| refuse the request, and let the proxy count and send it again | a pause for each, and a count to carry through `ONCE`, transactions and trades |
+| send an empty message ahead on the bus | it would wait in order behind real ones |
+| keep counts for a while | a program that waits for its `SUBSCRIBE` and then runs the script must be counted |
+| **drop the run, ask the nodes, and run it again** | Chosen. It is a hold like any other. The dropped run goes to its end, so all its channels are counted together. |
+
+The interpreter knows whether a call's result is used. Locks and queues that publish and drop the count therefore pay nothing. COST_OF_COUNTS
+
+`PUBSUB CHANNELS` and `NUMPAT` in a script still describe its own node. They would need every node's names, without a bound.

@@ -73,7 +73,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [state-outgrows-etcd](state-outgrows-etcd.md): The state outgrew etcd's limit on a request, and no coordinator could become active again
 - [status-overstates](status-overstates.md): `status` said more than the coordinator knew
 - [stop-behind-stuck-move](stop-behind-stuck-move.md): A large node did not stop while its move was stuck
-- [stop-cuts-at-blocking-command](stop-cuts-at-blocking-command.md): A proxy that stops cuts a pipeline at a command that could block
 - [store-loses-a-commit](store-loses-a-commit.md): A store that lost a commit just before a power cut lost acknowledged writes
 - [store-waits-for-two](store-waits-for-two.md): Three sound members of the store waited for two that had failed
 - [thousand-on-one-machine](thousand-on-one-machine.md): With 1,000 nodes on one machine, the fixes made a crash freeze keys for over 2 s
@@ -329,6 +328,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [standby-stays-slow](standby-stays-slow.md): A standby that had once been deposed several times stayed slow to take over
 - [starved-coordinators](starved-coordinators.md): Starved coordinators kept deposing each other
 - [starved-proxy-refuses-loaders](starved-proxy-refuses-loaders.md): A starved proxy refused the writes of healthy loaders
+- [stop-cuts-at-blocking-command](stop-cuts-at-blocking-command.md): A proxy that stops cuts a pipeline at a command that could block
 - [stop-cuts-pipeline](stop-cuts-pipeline.md): A proxy that stopped cut a pipeline in two
 - [stop-waits-in-vain](stop-waits-in-vain.md): A stopping node with much data did not exit once the coordinators were gone
 - [stop-while-loading](stop-while-loading.md): Stopping nodes while they loaded turned a crash into a wait for an operator
@@ -480,7 +480,7 @@ We ran 59 of the 64 scripts with a folder again at b26302bf, in their default va
 | `rust_deep_reply` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
 | `rust_read_script_strays` | fixed |  | [rust-abandoned-writes](rust-abandoned-writes.md) |
 | `bulk_producer` | partly fixed | From earlier fixes. Open for pipelines with lifetimes, removals or several keys | [batch-apart-at-a-lock](batch-apart-at-a-lock.md) |
-| `waiter_gets_wrongtype` | open |  | [waiter-gets-wrongtype](waiter-gets-wrongtype.md) |
+| `waiter_gets_wrongtype` | fixed |  | [waiter-gets-wrongtype](waiter-gets-wrongtype.md) |
 | `rust_gives_up_across_slots` | fixed |  | [rust-gives-up-across-slots](rust-gives-up-across-slots.md) |
 | `rust_sees_one_node` | fixed | The commands are refused | [rust-sees-one-node](rust-sees-one-node.md) |
 | `loss_takes_intact_data` | fixed |  | [loss-takes-intact-data](loss-takes-intact-data.md) |
@@ -491,7 +491,7 @@ We ran 59 of the 64 scripts with a folder again at b26302bf, in their default va
 | `local_up_without_proxy` | fixed |  | [local-up-without-proxy](local-up-without-proxy.md) |
 | `python_trade_reconnects`, `go_trade_runs_twice`, `login_goes_back` | fixed |  | [examples-trust-their-libraries](examples-trust-their-libraries.md) |
 | `go_watch_confirms_nothing` | open | A bug of go-redis, which the example and the manual now avoid | [examples-trust-their-libraries](examples-trust-their-libraries.md) |
-| `stop_cuts_pipeline` | partly fixed | Open for a pipeline with a command that could block | [stop-cuts-pipeline](stop-cuts-pipeline.md), [stop-cuts-at-blocking-command](stop-cuts-at-blocking-command.md) |
+| `stop_cuts_pipeline` | fixed |  | [stop-cuts-pipeline](stop-cuts-pipeline.md), [stop-cuts-at-blocking-command](stop-cuts-at-blocking-command.md) |
 | `neighbour_locks_out` | fixed |  | [wrong-passwords](wrong-passwords.md) |
 | `repeated_datagrams` | fixed |  | [repeated-pulses](repeated-pulses.md) |
 | `snapshot_needs_its_seed`, `snapshot_functions_late`, `restore_stops_at_moved_function` | fixed |  | [functions-in-snapshots](functions-in-snapshots.md) |

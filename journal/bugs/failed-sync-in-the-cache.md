@@ -16,6 +16,18 @@ To drop the pages from the cache would also be truthful, but would destroy the l
 
 **The cost.** While a disk fails, each such file is read and written again at every retry, outside the disk's rate limit.
 
-**What is left.** A process that is killed between the failure and the writing, or while writes fail too, leaves the file as before. The scrubber finds it once the cache has dropped it.
+**A crash in between.** A process that was killed between the failure and the writing, or while writes failed too, left the file as before. It may even die before it hears of the failure, so nothing that is written afterwards can help.
+The driver now sets a file's sticky bit before each sync, and clears it after one that worked. The next process writes marked files again before it reads any, and calls them damaged for as long as that fails.
+
+| option | against |
+|---|---|
+| write every file again at a start, or compare it with a direct read | a full node has tens of thousands |
+| take a key directory behind the records as proof of a sync | a closed head gets its directory while its records are only in the journal, and a head that was closed short has a tail there |
+| write again the files that changed last | a disk can fail for hours, and wall clocks step |
+| a note in `/dev/shm` | a new pod loses its notes, and the page cache stays |
+| **a mark on the inode** | Chosen. It lasts as long as the pages do. A file system without modes has no mark, and is as before. |
+
+The journal's own syncs are not marked, so small writes pay nothing. COST_OF_MARKS
+The test is `a_file_is_written_again_if_its_process_dies_as_its_sync_fails`, with the mutant `ForgetFailedSync`.
 
 **The tests** are `a_master_that_dies_while_all_syncs_fail_is_recovered_when_they_work` and `a_restart_does_not_make_a_file_count_that_a_failed_sync_has_left_off_the_disk`, with the mutant `LeaveFailedSync`.

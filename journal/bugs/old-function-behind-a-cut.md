@@ -18,8 +18,11 @@ rightly, until three of its jurors are sealed, and gets no map meanwhile.
 for it. After a crash that is the length of the freeze. While a log's end cannot be proven, changes get `-INDOUBT`, and do
 take effect on the living nodes. Nothing tells that case from a cut.
 
-**What stays.** A node without slots is not waited for once it is dead. Clients are never sent to one, but a direct `FCALL`
-without keys can still run the old function there until its lease ends. An heir of 0.5.0 does not say what it has taken over,
+**Calls without keys.** A node without slots is not waited for once it is dead, and an `FCALL` without keys ran the old function there. So it did at a dead master that had been replaced, since it asked no juror.
+Such a call, `FUNCTION LIST` and `FUNCTION DUMP` now count as a read of one of the node's slots, and a node without any redirects them. To wait for every dead node's seal would have kept them there, but the map does not show seals.
+The mutant is `FunctionsNeedNoSlot`.
+
+**What stays.** An heir of 0.5.0 does not say what it has taken over,
 and is believed as before.
 
 **The test** is `a_load_is_not_confirmed_while_a_dead_master_serves_with_the_old_library`, which also catches the mutant `FunctionsIgnoreTheDead`.

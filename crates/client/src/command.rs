@@ -104,6 +104,18 @@ impl Command {
         }
     }
 
+    /// As [`across`](Self::across), for a blocking command that has found nothing before. A node of release 0.5.0
+    /// answers that with a syntax error.
+    pub fn resumed_across(home: Slot, command: &Command) -> Command {
+        let front = Command::keyless("ACROSS").number(home.index() as i64);
+        Command {
+            slot: home,
+            writes: command.writes,
+            is_read: !command.may_have_effect(),
+            ..(command.each_word()).fold(front.arg("RESUMED").arg("CALL"), Command::arg)
+        }
+    }
+
     /// A `WATCH` of one key that answers with a token for [`across`](Self::across).
     pub fn watch_across(key: &[u8]) -> Command {
         let across = Command::keyless("ACROSS").number(Slot::of(key).index() as i64);
@@ -213,6 +225,7 @@ impl Command {
         let is_transaction = loop {
             match words.next()? {
                 b"WATCHED" => _ = words.nth(1),
+                b"RESUMED" => {}
                 b"CALL" => break false,
                 b"EXEC" => break true,
                 _ => return None,

@@ -299,9 +299,15 @@ impl Input {
     /// Returns when the client has hung up, or its connection is to end. Only reading all that it
     /// sends shows the first.
     pub async fn await_end(&self, client: &Client) {
-        let hang_up = async { while self.read_ahead().await && !client.ending.is_set() {} };
+        let hangs_up = async {
+            while !client.ending.is_set() {
+                if !self.read_ahead().await {
+                    return client.ending.set();
+                }
+            }
+        };
         tokio::select! {
-            () = hang_up => client.ending.set(),
+            () = hangs_up => {}
             () = client.ending.wait() => {}
         }
     }

@@ -69,6 +69,8 @@ struct Session {
     /// Whether the next write of the last read came before the runtime polled its sockets. None once the
     /// closes that came before that read have all been noted.
     was_polled: Option<bool>,
+    /// The present request is all that the last read has brought.
+    has_come_alone: bool,
     /// By when it must have authenticated.
     authenticate_by: Instant,
 }
@@ -99,6 +101,7 @@ pub async fn serve(
         subscriptions: Subscriptions::new(&client, &pipeline),
         requests_as_unauthenticated: 0,
         was_polled: None,
+        has_come_alone: false,
         authenticate_by: Instant::now() + UNAUTHENTICATED_TIMEOUT,
         proxy,
         client: client.clone(),
@@ -205,6 +208,7 @@ impl Session {
                         let ranges = parser.arguments().iter();
                         let args: SmallVec<[&[u8]; 8]> =
                             ranges.map(|it| &at.rest[it.clone()]).collect();
+                        self.has_come_alone = request_bytes == buffer.len();
                         if !args.is_empty() {
                             let dispatched =
                                 input.beside(at, self.dispatch(&args, &mut arrived)).await;
@@ -359,10 +363,6 @@ impl Session {
         let dispatched = Box::pin(self.dispatch_other(entry, name, args, origin)).await;
         if entry.timeout.is_some() {
             *arrived = Instant::now();
-            // A stop may have left it unanswered, and the next reply would pass for its own.
-            if self.client.ending.is_set() && matches!(dispatched, Ok(None)) {
-                self.client.ending.set();
-            }
         }
         dispatched
     }
@@ -487,11 +487,13 @@ impl Session {
             Slots::None => return self.run_alone(entry, name, args, origin).await,
             Slots::One(slot) if let Some(blocking) = Blocking::new(entry, slot, args) => {
                 self.await_turn().await?;
+                let began = Instant::now();
                 let end = self.input.await_end(&self.client);
-                return blocking.run(&cluster, origin, end).await;
+                let end = end.then(|()| self.client.ending.allow_last_try(began));
+                return self.end_wait(blocking.run(&cluster, origin, end).await);
             }
             Slots::Several if blocks(entry, args) => {
-                return self.block_across(entry, args, origin).await;
+                return self.end_wait(self.block_across(entry, args, origin).await);
             }
             // Cluster libraries cut the others themselves, so those are portable.
             Slots::Several if !is_cut => permit_across(&self.proxy, entry.writes)?,
@@ -499,6 +501,14 @@ impl Session {
         }
         let plan = Plan::of(entry, args, self.writes(entry));
         self.start_plan(plan, origin).await
+    }
+
+    fn end_wait(&self, outcome: Dispatched) -> Dispatched {
+        let is_pipelined = || !self.has_come_alone || self.input.backlog_bytes() > 0;
+        outcome?.map_or_else(
+            || self.client.ending.end_wait(is_pipelined()),
+            |it| Ok(Some(it)),
+        )
     }
 
     async fn block_across(

@@ -1,5 +1,6 @@
-//! `ACROSS home-slot [WATCHED key token ...] CALL command ... | EXEC [count command ...] ...`
+//! `ACROSS home-slot [WATCHED key token ...] [RESUMED] CALL command ... | EXEC [count command ...] ...`
 //!
+//! `RESUMED` is for a blocking command that has found nothing before, and so passes over keys of other types.
 //! All that follows the slot may also come as `PACKED strings`, one argument in which each word is encoded.
 
 use crate::arguments::{Args, Keyword, integer};
@@ -21,6 +22,7 @@ pub struct Order<'a> {
     pub watched: Vec<(&'a [u8], u64)>,
     commands: Vec<(&'static Command, Args<'a>)>,
     is_transaction: bool,
+    is_resumed: bool,
 }
 
 /// What its home needs to know of an order, which it would take too long to parse there.
@@ -62,6 +64,7 @@ impl<'a> Order<'a> {
             (bytes == packed.len()).then_some(()).ok_or(SYNTAX)?;
             rest = arena.alloc_slice_copy(&words);
         }
+        let mut is_resumed = false;
         let is_transaction = loop {
             match (
                 Keyword::new(rest.split_off_first().ok_or(SYNTAX)?).as_str(),
@@ -71,6 +74,7 @@ impl<'a> Order<'a> {
                     watched.push((*key, integer(token)? as u64));
                     rest = more;
                 }
+                ("resumed", _) => is_resumed = true,
                 ("call", [_, ..]) => break false,
                 ("exec", _) => break true,
                 _ => return Err(SYNTAX),
@@ -96,6 +100,7 @@ impl<'a> Order<'a> {
             watched,
             commands: all.into_iter().map(find).collect::<Outcome<_>>()?,
             is_transaction,
+            is_resumed,
         })
     }
 
@@ -129,6 +134,7 @@ impl<'a> Order<'a> {
         if self.is_transaction {
             call.reply.array(self.commands.len());
         }
+        call.attempt.is_resumed = self.is_resumed;
         // The commands behind one that is held still run, so that the pages that they lack are borrowed together.
         let mut hold = Ok(());
         // One that was held may have left its collections half changed.

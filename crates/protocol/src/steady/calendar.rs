@@ -15,6 +15,8 @@ const STEP_MIN_MS: i64 = 100;
 const RETURN_LASTS: Duration = Duration::from_secs(24 * 3600);
 /// After a step back, the date goes on as it was for this long, since the step may be a brief error.
 const HOLD: Duration = Duration::from_secs(120);
+/// For this long, a step back that undoes an operator's word is followed at once.
+const WORD_ON_TRIAL: Duration = Duration::from_secs(20 * 60);
 const MS: i64 = 1_000_000;
 
 /// Converts between the steady time and Unix time, both in milliseconds. The default changes nothing, as is right
@@ -30,12 +32,15 @@ pub struct Calendar {
     /// No majority of the clocks has borne it out yet, so the first one is followed wherever it is.
     #[n(2)]
     is_guess: bool,
-    /// The lead that dates keep after a step back, and until when. This and the next are set from feature level 10 on.
+    /// The lead that dates keep after a step back, and until when. This and the rest are set from feature level 10 on.
     #[n(3)]
     held: Option<(i64, Steady)>,
     /// Deadlines up to this date may have been shown as expired without a write, so no step back revives them.
     #[n(4)]
     spent_ms: Option<u64>,
+    /// The lead before the last step that an operator vouched for, and until when that is on trial.
+    #[n(5)]
+    before_word: Option<(i64, Steady)>,
 }
 
 /// How far some machines' wall clocks are ahead of the steady time, in nanoseconds.
@@ -75,9 +80,14 @@ impl Calendar {
         watermark_ms: u64,
         now: Steady,
     ) -> Calendar {
-        let held = old
-            .held
-            .or((!old.is_guess).then_some((old.lead_ms, now + HOLD)));
+        self.before_word = match is_vouched_for && self.lead_ms != old.lead_ms {
+            true => Some((old.lead_ms, now + WORD_ON_TRIAL)),
+            false => old.before_word.filter(|it| now < it.1),
+        };
+        let undoes_word =
+            (self.before_word).is_some_and(|it| it.0.abs_diff(self.lead_ms) <= TOLERANCE_MS);
+        let new_hold = (!old.is_guess && !undoes_word).then_some((old.lead_ms, now + HOLD));
+        let held = old.held.or(new_hold);
         let is_needed = |&(lead_ms, until): &(i64, Steady)| {
             now < until && lead_ms > self.lead_ms.saturating_add(TOLERANCE_MS as i64)
         };
@@ -250,6 +260,19 @@ mod tests {
             step(Calendar::default(), 0, -700, None).date_lead_ms(),
             -700
         );
+    }
+
+    #[test]
+    fn the_date_is_not_held_at_a_step_that_was_just_accepted() {
+        let step = |old: Calendar, minute: u64, lead_ms, word_ms: Option<i64>| {
+            let now = Steady::from_ms(minute * 60_000);
+            let new = old.follow(&walls(&[lead_ms; 5]), word_ms, now);
+            new.succeeding(old, word_ms.is_some(), 0, now)
+        };
+        let accepted = step(Calendar::default(), 0, HOUR_MS, Some(HOUR_MS));
+        let accepted = step(accepted, 0, HOUR_MS, Some(HOUR_MS));
+        let leads = [19, 20].map(|it| step(accepted, it, 0, None).date_lead_ms());
+        assert_eq!(leads, [0, HOUR_MS]);
     }
 
     #[test]

@@ -20,6 +20,7 @@ use scatterback_resp::words::Args;
 use scatterback_spec::Command as Entry;
 use std::cell::RefCell;
 use std::hash::Hash;
+use std::ops::ControlFlow::{Break, Continue};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
@@ -297,69 +298,89 @@ pub async fn block_across(
     let mut blocking = Blocking::new(entry, home, args).ok_or_else(unexpected)?;
     blocking.pin_stream_ends(cluster, origin).await?;
     let end = Instant::now() + blocking.wait().unwrap_or_default();
-    let command = Command::across(home, &[], &[blocking.waiting_for(POLL)], false);
-    let request = Request::new(home, Kind::of(entry.writes), &command);
-    let lists = match entry.split {
+    let poll = blocking.waiting_for(POLL);
+    let mut command = Command::across(home, &[], std::slice::from_ref(&poll), false);
+    let mut lists = match entry.split {
         _ if is_pop => &keys[..],
         Some(Split::Move) => &keys[..1],
         _ => &[],
     };
-    let pool = is_pop.then(|| {
+    let mut pool = is_pop.then(|| {
         let mut names = Vec::from_iter(keys.iter().map(|it| it.to_vec()));
         names.sort_unstable();
         lines.pools.of((origin.caller, names))
     });
-    let mut claims = Vec::new();
+    let (mut claims, mut has_waited, mut wrong_type) = (Vec::new(), false, None);
     loop {
-        // An element of the first list is the right one whatever the others hold.
-        if is_pop
-            && let Some(reply) = pop_first((args[0], keys[0]), cluster, client, origin).await?
-        {
-            return Ok(Some(reply));
-        }
-        let reply = match &pool {
-            Some(pool) => {
-                pool.pop((home, blocking.waiting_for(POLL)), cluster, client, origin)
-                    .await?
+        let round = async {
+            // An element of the first list is the right one whatever the others hold.
+            if pool.is_some()
+                && let Some(reply) = pop_first((args[0], keys[0]), cluster, client, origin).await?
+            {
+                return Ok(Break(Some(reply)));
             }
-            None => {
-                let attempts = attempts_across(&request, cluster, origin);
-                send(&request, attempts, await_departure(client, origin)).await?
+            let reply = match &pool {
+                Some(pool) => {
+                    pool.pop((home, poll.clone()), cluster, client, origin)
+                        .await?
+                }
+                None => {
+                    let request = Request::new(home, Kind::of(entry.writes), &command);
+                    let attempts = attempts_across(&request, cluster, origin);
+                    send(&request, attempts, await_departure(client, origin)).await?
+                }
+            };
+            if reply.is_empty() || !frames::is_nil(&reply) {
+                return Ok(Break(Some(reply).filter(|it| !it.is_empty())));
             }
+            has_waited = true;
+            // A stream keeps its entries when they are read, so nothing would end the wait of a trim.
+            let takes_elements = entry.writes && entry.keys != Keys::Streams;
+            if claims.is_empty() && takes_elements {
+                // A move takes nothing from its destination.
+                let sources = if lists.is_empty() { &keys } else { lists };
+                claims.extend(sources.iter().map(|it| lines.claims.add(origin.caller, it)));
+            }
+            let filled = async {
+                if lists.is_empty() {
+                    let _blocked = cluster.counters.blocked.raise();
+                    sleep(POLL).await;
+                    return Ok(());
+                }
+                let waits = lists
+                    .iter()
+                    .map(|it| Box::pin(lines.await_element(it, cluster, origin)));
+                select_all(waits).await.0
+            };
+            tokio::select! {
+                biased;
+                () = client.ending.wait() => return Ok(Break(None)),
+                () = sleep_until(end) => {
+                    return Ok(Break(Some(replies::build(origin.caller.resp3, |it| it.null_array()))));
+                }
+                filled = filled => filled?,
+            }
+            // The proxy may have stood still, and found the element before the close.
+            if waiters::is_gone(cluster, origin) {
+                client.ending.set();
+                return Ok(Break(None));
+            }
+            Ok(Continue(()))
         };
-        if reply.is_empty() || !frames::is_nil(&reply) {
-            return Ok(Some(reply).filter(|it| !it.is_empty()));
-        }
-        // A stream keeps its entries when they are read, so nothing would end the wait of a trim.
-        let takes_elements = entry.writes && entry.keys != Keys::Streams;
-        if claims.is_empty() && takes_elements {
-            // A move takes nothing from its destination.
-            let sources = if lists.is_empty() { &keys } else { lists };
-            claims.extend(sources.iter().map(|it| lines.claims.add(origin.caller, it)));
-        }
-        let filled = async {
-            if lists.is_empty() {
-                let _blocked = cluster.counters.blocked.raise();
-                sleep(POLL).await;
-                return Ok(());
+        match round.await {
+            Ok(Break(reply)) => return Ok(reply),
+            Ok(Continue(())) => {}
+            // A client that waits goes on waiting while a key has another type. Only polls can pass over that key.
+            Err(Error::Server(why))
+                if has_waited && wrong_type.is_none() && why.starts_with("WRONGTYPE") =>
+            {
+                (lists, pool, wrong_type) = (&[], None, Some(why));
+                command = Command::resumed_across(home, &poll);
             }
-            let waits = lists
-                .iter()
-                .map(|it| Box::pin(lines.await_element(it, cluster, origin)));
-            select_all(waits).await.0
-        };
-        tokio::select! {
-            biased;
-            () = client.ending.wait() => return Ok(None),
-            () = sleep_until(end) => {
-                return Ok(Some(replies::build(origin.caller.resp3, |it| it.null_array())));
+            Err(Error::Server(why)) if why.starts_with("ERR syntax") => {
+                return Err(Error::Server(wrong_type.unwrap_or(why)));
             }
-            filled = filled => filled?,
-        }
-        // The proxy may have stood still, and found the element before the close.
-        if waiters::is_gone(cluster, origin) {
-            client.ending.set();
-            return Ok(None);
+            Err(error) => return Err(error),
         }
         origin.arrived = Instant::now();
     }

@@ -19,24 +19,3 @@ fn known_bug_a_write_across_slots_within_its_own_once_stays_in_doubt_on_full_mem
     let reply = (rig.connect()).ask(&format!("ONCE me 1 0 {sent_ms} MSET a 1 b 2"), 1);
     assert!(reply == "-OOM full", "the write was not settled: {reply}");
 }
-
-/// The answers are those of a node at which `b` is first missing, then a string, and then a sorted set.
-#[test]
-#[should_panic(expected = "the wait has ended in an error")]
-fn known_bug_a_waiter_across_slots_fails_if_one_of_its_keys_gets_another_type() {
-    let rig = Rig::new(LONG_TIMEOUT, |request, earlier| {
-        match earlier.iter().filter(|it| it.contains("BZPOPMIN")).count() {
-            _ if !request.contains("BZPOPMIN") => RUN,
-            0 => "*-1",
-            1 => "-WRONGTYPE Operation against a key holding the wrong kind of value",
-            _ => "*3\r\n+b\r\n+x\r\n+1",
-        }
-        .into()
-    });
-    let reply = rig.connect().ask("BZPOPMIN a b 0", 1);
-    assert!(
-        !reply.starts_with("-WRONGTYPE"),
-        "the wait has ended in an error"
-    );
-    assert_eq!(reply, "*3 +b +x +1");
-}

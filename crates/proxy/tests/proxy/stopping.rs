@@ -42,6 +42,9 @@ fn stop_during_pipeline(between: &str) {
             barriers.0.wait();
             barriers.1.wait();
         }
+        if it.command.contains("BLPOP q") {
+            stay_silent();
+        }
         it.command.starts_with("GET").then(|| "+there".into())
     });
     let (mut client, mut idle) = (rig.connect(), rig.connect());
@@ -64,9 +67,15 @@ fn a_proxy_that_stops_finishes_a_pipeline_that_it_has_read() {
 }
 
 #[test]
-#[should_panic(expected = "a part is unanswered")]
-fn known_bug_a_proxy_that_stops_cuts_a_pipeline_at_a_command_that_could_block() {
-    stop_during_pipeline("XREAD STREAMS s 0;");
+fn so_it_does_if_that_has_a_command_that_could_block() {
+    for command in [
+        "XREAD STREAMS s 0;",
+        "BLPOP q 0;",
+        "BLPOP a b 0;",
+        "BZPOPMIN a b 0;",
+    ] {
+        stop_during_pipeline(command);
+    }
 }
 
 #[test]

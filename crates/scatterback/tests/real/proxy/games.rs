@@ -206,6 +206,21 @@ fn every_subscriber_behind_every_proxy_is_counted_once() {
                 replies,
                 format!(":{} +OK +QUEUED +QUEUED +QUEUED *3 +OK :13 :13", count + 13)
             );
+            let script =
+                "return {redis.call('PUBLISH','news',4),redis.call('PUBSUB','NUMSUB','news')[2]}";
+            for keys in ["0", "1 a", "1 b", "1 c", "3 a b c"] {
+                let reply = line.ask(&format!("EVAL \"{script}\" {keys}"));
+                assert_eq!(reply, format!("*2 :{} :{count}", count + 13), "{keys}");
+            }
+            let (name, now) = (fastrand::u64(..), std::time::UNIX_EPOCH.elapsed().unwrap());
+            let once = format!("ONCE {name} 1 0 {} EXEC", now.as_millis());
+            for _ in 0..2 {
+                let replies = line.ask(&format!("MULTI;SET b 1;PUBLISH news 5;{once}"));
+                assert!(
+                    replies.ends_with(&format!("+OK :{}", count + 13)),
+                    "{replies}"
+                );
+            }
         }
     };
     subscribers[0].ask("UNSUBSCRIBE");

@@ -163,3 +163,28 @@ fn a_transaction_across_slots_may_have_more_words_than_one_request() {
     let replies = proxy.connect().ask(&spread(&format!("MULTI;{pushes}EXEC")));
     assert!(replies.ends_with(":80000 :80000"), "{replies}");
 }
+
+#[test]
+fn a_waiter_across_slots_waits_on_while_one_of_its_keys_has_another_type() {
+    let (_fixture, proxy, spread) = start();
+    let [mut waiter, mut line] = [(); 2].map(|()| proxy.connect());
+    for (wait, fill) in [
+        ("BZPOPMIN @a %b 0", "ZADD %b 1 found"),
+        ("BLMPOP 0 2 @a %b LEFT", "RPUSH %b found"),
+        ("BLPOP @a %b 0", "RPUSH %b found"),
+        ("XREAD BLOCK 0 STREAMS @a %b 0 0", "XADD %b 1 f found"),
+    ] {
+        waiter.send(&spread(wait));
+        crate::harness::eventually("it waits", || {
+            let blocked = proxy.figure("blocked_clients");
+            (blocked > 0).then_some(()).ok_or(blocked.to_string())
+        });
+        line.ask(&spread("SET @a string"));
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        line.ask(&spread(fill));
+        let reply = waiter.read(1);
+        assert!(reply.contains("found"), "{wait}: {reply}");
+        assert!(waiter.ask(&spread(wait)).starts_with("-WRONGTYPE"));
+        line.ask(&spread("DEL @a %b"));
+    }
+}
