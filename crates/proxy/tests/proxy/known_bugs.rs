@@ -1,6 +1,6 @@
 //! Expected failures, against the scripted cluster.
 
-use crate::doubts::{HANG_UP, LONG_TIMEOUT, RUN, Rig, TIMEOUT};
+use crate::doubts::{HANG_UP, Rig, TIMEOUT};
 
 /// Its first attempt gets no answer and has not run, and every later one finds no memory. Without a client's
 /// own `ONCE`, the proxy has that settled, and answers `-OOM`.
