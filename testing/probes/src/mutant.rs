@@ -430,8 +430,6 @@ listed_enum! {
         WarmDirectoryById,
         /// A standing heir uses its table for slots that it has loaded nothing of (rule: a-will-is-a-cache).
         WarmForAnySlot,
-        /// A standing heir keeps its tables when its own data needs the memory.
-        WardsKeepTheirMemory,
         /// A look-up goes through the segments by their ids, and not by their newest entries
         /// (rule: newest-segment-first).
         SegmentsInOrderOfId,
