@@ -19,7 +19,7 @@ for it. After a crash that is the length of the freeze. While a log's end cannot
 take effect on the living nodes. Nothing tells that case from a cut.
 
 **Calls without keys.** A node without slots is not waited for once it is dead, and an `FCALL` without keys ran the old function there. So it did at a dead master that had been replaced, since it asked no juror.
-Such a call, `FUNCTION LIST` and `FUNCTION DUMP` now count as a read of one of the node's slots, and a node without any redirects them. To wait for every dead node's seal would have kept them there, but the map does not show seals.
+Such a call, `FUNCTION LIST` and `FUNCTION DUMP` now count as a read of one of the node's slots, and a node without any also has a master vouch for its revision, since it may be cut off with its jurors. We first let such a node redirect them, but three old tests rightly demand that every living node answers. To wait for every dead node's seal would need a map that shows seals.
 The mutant is `FunctionsNeedNoSlot`.
 
 **What stays.** An heir of 0.5.0 does not say what it has taken over,

@@ -71,6 +71,12 @@ pub enum FunctionsMessage {
     /// With the node's assignments whose sources can answer no more. Release 0.5.0 leaves those out.
     #[n(1)]
     Revision(#[n(0)] u64, #[n(1)] Option<Vec<crate::AssignmentId>>),
+    /// From a node that serves no slot, with the time by its own clock. This and the next need feature level 10.
+    #[n(105)]
+    Vouch(#[n(0)] u64),
+    /// With that time, from a master that serves a slot under a lease. No later revision than this had been confirmed.
+    #[n(106)]
+    Vouched(#[n(0)] u64, #[n(1)] u64),
 }
 
 impl Functions {

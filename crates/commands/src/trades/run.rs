@@ -127,6 +127,7 @@ impl Run {
         let unread = written.filter(|it| !self.borrowed.is_hidden(it) && !self.borrowed.has(it));
         let mut unread = Vec::from_iter(unread).into_iter();
         match outcome {
+            Ok(()) if call.lacks_count => return Err(Stop::Held(order.home, Cause::Counting)),
             Err(Stop::Held(..)) => {
                 let effects = keys.into_effects();
                 // Those cost about as much as the run that each may spare.

@@ -10,6 +10,7 @@
 //! (rule: functions-change-once).
 
 use super::library::too_large;
+use super::vouching::Vouching;
 use crate::host::Access;
 use crate::outcome::{Cause, NO_MAP, Outcome, Stop, error, error_from};
 use crate::request::Request;
@@ -78,6 +79,7 @@ pub struct Messenger {
     revisions: BTreeMap<Addr, (u64, Option<Vec<AssignmentId>>)>,
     /// The revision that a change last met here, and when the first did.
     met: (u64, Time),
+    pub(super) vouching: Vouching,
 }
 
 impl Change {
@@ -274,7 +276,7 @@ impl Pending {
 impl Messenger {
     #[inline]
     pub fn has_messages(&self) -> bool {
-        !self.proposals.is_empty() || self.awaited.is_some()
+        !self.proposals.is_empty() || self.awaited.is_some() || self.vouching.is_wanted
     }
 
     /// `myself` is this node's address.
@@ -293,6 +295,7 @@ impl Messenger {
                 );
             }
         }
+        self.vouching.ask(now, map, out);
         let is_due = |it: &u64| *it != self.asked.0 || self.asked.1 + ASK_AGAIN_AFTER <= now;
         if let Some(revision) = self.awaited.take().filter(is_due) {
             self.asked = (revision, now);
@@ -307,7 +310,7 @@ impl Messenger {
         from: Addr,
         message: FunctionsMessage,
         map: &ClusterMap,
-        serves: impl Fn(Slot) -> bool,
+        (serves, has_lease): (impl Fn(Slot) -> bool, bool),
         out: &mut Outbox,
     ) {
         match message {
@@ -319,6 +322,15 @@ impl Messenger {
                     Some(taken_over.map(|it| it.id).collect()),
                 );
                 out.send(from, ToNode::Functions(own));
+            }
+            FunctionsMessage::Vouch(asked_at) => {
+                if has_lease && map.assignments().any(|it| serves(it.slots.first)) {
+                    let answer = FunctionsMessage::Vouched(asked_at, map.functions.revision);
+                    out.send(from, ToNode::Functions(answer));
+                }
+            }
+            FunctionsMessage::Vouched(asked_at, revision) => {
+                self.vouching.hear(Time(asked_at), revision)
             }
             FunctionsMessage::Revision(revision, taken_over) => {
                 drop(self.revisions.insert(from, (revision, taken_over)))

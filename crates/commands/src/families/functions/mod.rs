@@ -3,10 +3,11 @@
 
 mod changes;
 mod library;
+mod vouching;
 
 pub use changes::{Messenger, Pending};
+pub use vouching::require_current;
 
-use crate::Access;
 use crate::arguments::{Args, Keyword, excerpt, help, integer, unknown_subcommand};
 use crate::glob;
 use crate::outcome::{NO_MAP, Outcome, Stop, TOO_MUCH, error, error_from};
@@ -14,7 +15,6 @@ use crate::reply::Reply;
 use crate::request::Request;
 use changes::{Change, Policy, Terms};
 use library::WORK_MAX;
-use scatterback_probes::Mutant;
 use scatterback_protocol::functions::{FUNCTIONS_BYTES_MAX, Library};
 use scatterback_rdb as rdb;
 use scatterback_spec::Role;
@@ -62,23 +62,6 @@ pub fn function(request: &mut Request) -> Outcome {
         name => parse_change(name, &args, &mut request.tally.work)?,
     };
     Pending::new(change, terms, request.session).advance(request)
-}
-
-/// A change waits only for living nodes and for those that may still serve a slot. So a request without keys sees the
-/// functions only where a read of some slot would be answered (rule: functions-reach-all).
-pub fn require_current(request: &mut Request) -> Outcome {
-    if Mutant::FunctionsNeedNoSlot.is_on() {
-        return Ok(());
-    }
-    let (host, me) = (&*request.host, request.host.myself().map(|it| it.log));
-    let own = host.map().into_iter().flat_map(|it| it.assignments());
-    let own = own.filter(|it| Some(it.log) == me).map(|it| it.slots.first);
-    let is_served = |slot| matches!(host.access(slot), Access::Open | Access::Restoring { .. });
-    let slot = own.min_by_key(|&it| !is_served(it)).unwrap_or_default();
-    if !is_served(slot) {
-        request.admit(slot)?;
-    }
-    request.confirm(Some(slot))
 }
 
 /// What a library counts for against the limit, or the error that loading it would get.
