@@ -74,19 +74,25 @@ fn a_dead_node_runs_and_lists_no_old_function_for_a_request_without_keys() {
     play_with(setup, a_node_is_cut_off_and_called_without_keys);
 }
 
-/// It is a master that has been replaced, or it has been drained.
+/// It is a master that has been replaced, or it has been drained and keeps its lease.
 pub fn a_node_is_cut_off_and_called_without_keys(world: &mut World) {
     let subject = world.subject();
-    let island = [subject.master];
+    let mut island = vec![subject.master];
     if world.setup.seed.is_multiple_of(2) {
         world.operator().drain(subject.master, false);
         world.run_for(SECOND * 10);
+        island.extend(world.jury_of(subject.log).into_iter().take(3));
     }
     let outside = world.nodes().find(|it| !island.contains(it)).unwrap();
     assert!(matches!(load(world, outside, 1), Reply::Bulk(_)));
     world.isolate(&island, SECOND * 60);
     world.run_for(SECOND * 3);
-    assert!(matches!(load(world, outside, 2), Reply::Bulk(_)));
+    if !matches!(load(world, outside, 2), Reply::Bulk(_)) {
+        return assert!(
+            island.len() > 1,
+            "only a juror's own slots can hold a change up"
+        );
+    }
     for (commands, position) in [
         ("FCALL f 0", 0),
         ("FUNCTION LIST WITHCODE", 0),
