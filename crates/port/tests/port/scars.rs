@@ -106,12 +106,12 @@ fn a_refused_key_is_deleted_but_not_counted() {
     assert!(rig.ask("DEL {t}a {t}sound").starts_with("-UNCOUNTED "));
     assert_eq!(rig.ask("EXISTS {t}a {t}sound;UNLINK {t}a"), ":0 :0");
     assert!(
-        rig.ask("EVAL return(redis.call('del',KEYS[1])) 1 {t}b")
+        rig.ask("EVAL \"return redis.call('del',KEYS[1])\" 1 {t}b")
             .starts_with("-TORN ")
     );
     assert!(rig.ask("GET {t}b").starts_with("-TORN "));
     assert_eq!(
-        rig.ask("EVAL redis.call('del',KEYS[1]) 1 {t}b;GET {t}b"),
+        rig.ask("EVAL \"redis.call('del',KEYS[1])\" 1 {t}b;GET {t}b"),
         "$-1 $-1"
     );
     let replies = rig.ask("MULTI;DEL {t}c;HSET {t}c f 1;EXEC");
