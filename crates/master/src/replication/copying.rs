@@ -7,6 +7,7 @@
 
 use super::placement::Placement;
 use super::segments::{News, Segment, Segments};
+use crate::link_pace::LinkPace;
 use crate::{Config, Turn};
 use bytes::Bytes;
 use scatterback_log::Log;
@@ -22,6 +23,10 @@ use std::time::Duration;
 /// Segments being copied at once, for each purpose, so that repairs, moves and the cleaner cannot
 /// hold each other up.
 const RUNNING_MAX: usize = 4;
+/// Each copy waits for a round trip and a sync at every chunk, so those few would leave a takeover's link
+/// idle. It may run one for so many nodes, up to the second number, as fast as the link allows.
+const NODES_PER_COPY: usize = 4;
+const TAKEOVER_RUNNING_MAX: usize = 32;
 /// A copy that takes this many times as long as is usual goes to another backup. An equal share of
 /// the copies would let one slow disk decide when there are three of everything again.
 const SLOW_COPY_FACTOR: u32 = 4;
@@ -33,6 +38,8 @@ pub struct Copying {
     repair_delay: Duration,
     queues: BTreeMap<Purpose, Queue>,
     transfers: Transfers,
+    /// For a takeover's copies beyond the first few.
+    pub outflow: LinkPace,
     /// Backups that have shown a replica which the segment could use.
     offers: BTreeMap<SegmentId, Vec<BackupId>>,
     copy_time: Average<8>,
@@ -65,6 +72,7 @@ impl Copying {
             repair_delay: config.repair_delay,
             queues: BTreeMap::new(),
             transfers: Transfers::default(),
+            outflow: LinkPace::new(config.timing),
             offers: BTreeMap::new(),
             copy_time: Average::default(),
             polled: Time(0),
@@ -155,6 +163,7 @@ impl Copying {
             self.queue(Purpose::Repair).hurry(turn.now);
         }
         self.drop_bad_transfers(segments, placement, turn);
+        let mut has_room_at = Time::NEVER;
         for purpose in [Purpose::Repair, Purpose::Replayed, Purpose::Merged] {
             let Some(queue) = self.queues.get_mut(&purpose) else {
                 continue;
@@ -167,6 +176,11 @@ impl Copying {
                 self.offers.remove(&id);
             }
             queue.start_some(turn.now);
+            if purpose == Purpose::Replayed && queue.waiting.is_empty() {
+                self.outflow = LinkPace::new(self.timing);
+            } else if purpose == Purpose::Replayed {
+                has_room_at = queue.start_more(&mut self.outflow, segments, turn);
+            }
             for id in queue.running.clone() {
                 let segment = segments.get(id).expect("it would have left the queue");
                 self.start_transfers(segment, purpose, placement, log, turn);
@@ -176,7 +190,7 @@ impl Copying {
         for order in self.transfers.due_orders(turn.now) {
             order.is_urgent = order.purpose != Purpose::Repair && *is_urgent;
         }
-        self.transfers.send_orders(turn.now, self.timing, turn.out)
+        has_room_at.min(self.transfers.send_orders(turn.now, self.timing, turn.out))
     }
 
     fn take_news(&mut self, segments: &mut Segments, now: Time) {
@@ -352,13 +366,34 @@ impl Queue {
     }
 
     fn start_some(&mut self, now: Time) {
-        while self.running.len() < RUNNING_MAX
-            && let Some(&(at, id)) = self.in_order.first()
-            && now >= at.max(self.paused_until)
-        {
-            self.remove(id);
-            self.running.insert(id);
+        while self.running.len() < RUNNING_MAX && self.start_next(now).is_some() {}
+    }
+
+    /// Returns when the link has room again, if that is what holds the next one back.
+    fn start_more(&mut self, link: &mut LinkPace, segments: &Segments, turn: &Turn) -> Time {
+        let most = (turn.map.members.len() / NODES_PER_COPY).min(TAKEOVER_RUNNING_MAX);
+        while self.running.len() < most {
+            if link.room(turn.now) == 0 {
+                return link.note_asked(0, turn.now);
+            }
+            let Some(id) = self.start_next(turn.now) else {
+                break;
+            };
+            // A twin is only linked.
+            let segment = segments.get(id).filter(|it| it.twin.is_none());
+            link.note_asked(
+                segment.map_or(0, |it| it.info.length as usize * COPIES),
+                turn.now,
+            );
         }
+        Time::NEVER
+    }
+
+    fn start_next(&mut self, now: Time) -> Option<SegmentId> {
+        let &(_, id) = (self.in_order.first()).filter(|it| now >= it.0.max(self.paused_until))?;
+        self.remove(id);
+        self.running.insert(id);
+        Some(id)
     }
 }
 

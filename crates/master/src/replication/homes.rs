@@ -8,6 +8,9 @@ use scatterback_protocol::map::copysets::{self, RINGS, Spot};
 use scatterback_protocol::map::site::Site;
 use scatterback_protocol::{COPIES, NodeId};
 use std::collections::BTreeMap;
+use std::ops::Range;
+
+const TRIPLES_PER_TURN: usize = 1000;
 
 #[derive(Default)]
 pub struct Homes {
@@ -29,37 +32,67 @@ struct Home {
     is_open: bool,
 }
 
-impl Homes {
-    /// The copysets of the `members` that have at most `crowding_max` together with the master, and
+/// Homes that are being worked out, a few rings in each turn.
+pub struct Survey {
+    master: Spot,
+    crowding_max: usize,
+    spots: Vec<Spot>,
+    /// For each of those.
+    takes_replicas: Vec<bool>,
+    nodes: Vec<Node>,
+    rings: Range<usize>,
+}
+
+impl Survey {
+    /// Of the copysets of the `members` that have at most `crowding_max` together with the master, and
     /// are not on its machine.
     pub fn new(
         (master, crowding_max): (&Member, usize),
         members: &[&Member],
         takes_replicas: impl Fn(NodeId) -> bool,
-    ) -> Homes {
+    ) -> Survey {
         let mut spots = Spot::of_all(members.iter().copied().chain([master]));
-        let master = spots.pop().expect("it is the last");
-        let mut nodes = Vec::from_iter(spots.iter().map(|it| (it.node, Node::default())));
-        for places in copysets::triples(&spots, RINGS) {
-            let all @ [one, two, three] = places.map(|place| spots[place]);
-            if all.iter().any(|it| it.machine == master.machine)
-                || Site::crowding_among(&[master, one, two, three].map(|it| it.site)) > crowding_max
-            {
-                continue;
-            }
-            let is_open = all.iter().all(|it| takes_replicas(it.node));
-            let pairs = [[two, three], [one, three], [one, two]];
-            for (place, pair) in places.into_iter().zip(pairs) {
-                let partners = pair.map(|it| it.node);
-                nodes[place].1.homes.push(Home { partners, is_open });
-            }
-        }
-        nodes.retain(|(_, node)| !node.homes.is_empty());
-        Homes {
-            nodes: nodes.into_iter().collect(),
+        Survey {
+            master: spots.pop().expect("it is the last"),
+            crowding_max,
+            takes_replicas: spots.iter().map(|it| takes_replicas(it.node)).collect(),
+            nodes: spots.iter().map(|_| Node::default()).collect(),
+            spots,
+            rings: 0..RINGS,
         }
     }
 
+    /// Does one turn's work, and returns the homes if that was the last.
+    pub fn advance(&mut self) -> Option<Homes> {
+        let (master, spots) = (self.master, &self.spots);
+        let rings = self
+            .rings
+            .by_ref()
+            .take(TRIPLES_PER_TURN.div_ceil(spots.len().max(1)));
+        for places in rings.flat_map(|it| copysets::ring(spots, it)) {
+            let all @ [one, two, three] = places.map(|place| spots[place]);
+            if all.iter().any(|it| it.machine == master.machine)
+                || Site::crowding_among(&[master, one, two, three].map(|it| it.site))
+                    > self.crowding_max
+            {
+                continue;
+            }
+            let is_open = places.iter().all(|&it| self.takes_replicas[it]);
+            let pairs = [[two, three], [one, three], [one, two]];
+            for (place, pair) in places.into_iter().zip(pairs) {
+                let partners = pair.map(|it| it.node);
+                self.nodes[place].homes.push(Home { partners, is_open });
+            }
+        }
+        self.rings.is_empty().then(|| {
+            let nodes = spots.iter().map(|it| it.node).zip(self.nodes.drain(..));
+            let nodes = nodes.filter(|(_, node)| !node.homes.is_empty()).collect();
+            Homes { nodes }
+        })
+    }
+}
+
+impl Homes {
     pub fn are_limited(&self) -> bool {
         !self.nodes.is_empty()
     }

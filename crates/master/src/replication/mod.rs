@@ -44,6 +44,7 @@ mod stranded;
 pub use confirmation::Answers;
 pub use segments::Segments;
 
+use crate::link_pace::LinkPace;
 use crate::{Config, Turn};
 use chain::{Chain, Parts};
 use confirmation::Testimony;
@@ -143,6 +144,10 @@ impl Replication {
         self.chain.ask_confirmation(ticket);
     }
 
+    pub fn outflow(&mut self) -> &mut LinkPace {
+        &mut self.copying.outflow
+    }
+
     pub fn takes_writes(&self) -> bool {
         self.chain.head().is_some_and(Head::takes_writes)
     }
@@ -234,7 +239,11 @@ impl Replication {
             segments_crowded: crowded as u64 + u64::from(is_head_crowded),
             segments: (self.segments.count() + self.chain.head().iter().len()) as u64,
             heads_abandoned: self.chain.heads_abandoned(),
-            segments_short: (self.copying.count(Purpose::Repair)).saturating_sub(going_home),
+            segments_short: (self
+                .copying
+                .count(Purpose::Repair)
+                .saturating_sub(going_home))
+            .max(self.segments.is_checking().into()),
             segments_lone: self.spreading.lone() as u64,
             segments_delayed: self.copying.delayed(),
             segments_staged: self.copying.count(Purpose::Replayed)
@@ -290,7 +299,7 @@ impl Replication {
 
     /// Messages that are not about replication, or are for an earlier incarnation, are ignored.
     pub fn handle(&mut self, from: Addr, message: ToMaster, log: &Log, turn: &mut Turn) {
-        let mine = self.log;
+        let (mine, is_checking) = (self.log, self.segments.is_checking());
         match message {
             ToMaster::Ack {
                 log,
@@ -352,6 +361,10 @@ impl Replication {
                 .chain
                 .min_open_segment_raised(min_open_segment, counter, turn),
             ToMaster::Inventory(inventory) if inventory.log == mine => {
+                // A replica must not be freed because a dead backup is still counted.
+                for replica in (inventory.replicas.iter()).filter(|_| is_checking) {
+                    self.segments.check(replica.segment.id, turn.map);
+                }
                 self.keepers.reconcile(&inventory, &self.segments, turn);
                 let (segments, copying) = (&mut self.segments, &mut self.copying);
                 inventory::reconcile(inventory, &self.chain, segments, copying, turn);
@@ -407,11 +420,14 @@ impl Replication {
         placement.forget_disk_low(turn);
         chain.collect_appends(log);
         segments.stage_revisions(log, chain.last_appended());
+        segments.check_some(turn.map);
         let copies = copying.poll(segments, placement, log, turn);
         for id in spreading.follow(segments, placement, turn) {
             keepers.review(id, segments, turn);
         }
-        if next_chores.fire(turn.now, timing.spreading()) {
+        let has_more =
+            segments.is_checking() || spreading.is_behind() || placement.is_renewing_homes();
+        if !has_more && next_chores.fire(turn.now, timing.spreading()) {
             let has_repairs = copying.count(Purpose::Repair) > 0;
             let others = copying.count(Purpose::Replayed) + copying.count(Purpose::Merged);
             if !keepers.yield_to_copies(has_repairs || others > 0, *timing, turn.now) {
@@ -430,7 +446,8 @@ impl Replication {
             segments,
             placement,
         };
-        probes.min(copies).min(chain.drive(parts, turn))
+        let deadline = probes.min(copies).min(chain.drive(parts, turn));
+        if has_more { turn.now } else { deadline }
     }
 
     fn check_isolation(&mut self, turn: &mut Turn) -> Time {

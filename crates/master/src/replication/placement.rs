@@ -1,7 +1,7 @@
 //! Choosing backups: at random among the master's [homes](super::homes), on different machines and in
 //! as many racks as can be, and avoiding those that have just let us down.
 
-use super::homes::Homes;
+use super::homes::{Homes, Survey};
 use super::racks::{self, Racks, Unreached};
 use crate::Turn;
 use scatterback_probes::Mutant;
@@ -35,6 +35,7 @@ pub struct Placement {
     least_crowding: usize,
     standard: Standard,
     homes: Homes,
+    survey: Option<Survey>,
     /// The incarnations that keep replicas, and whether each takes new ones. The homes follow from this.
     storers: Vec<(LogId, bool)>,
     /// When to work the homes out anew, if that has changed since.
@@ -108,6 +109,7 @@ impl Placement {
             least_crowding: 0,
             standard: Standard::Staying,
             homes: Homes::default(),
+            survey: None,
             storers: Vec::new(),
             homes_due: None,
             is_giving: false,
@@ -172,13 +174,24 @@ impl Placement {
 
     /// Returns whether the homes may have changed.
     pub fn renew_homes(&mut self, turn: &Turn) -> bool {
-        let is_due = self.homes_due.take_if(|due| turn.now >= *due).is_some();
-        if is_due {
+        if self.homes_due.take_if(|due| turn.now >= *due).is_some() {
             let (me, members) = (&self.me, Vec::from_iter(storers(turn.map)));
             let takes_replicas = |node| !self.ineligible.contains(&node);
-            self.homes = Homes::new((me, self.least_crowding), &members, takes_replicas);
+            self.survey = Some(Survey::new(
+                (me, self.least_crowding),
+                &members,
+                takes_replicas,
+            ));
         }
-        is_due
+        let Some(homes) = self.survey.as_mut().and_then(Survey::advance) else {
+            return false;
+        };
+        (self.homes, self.survey) = (homes, None);
+        true
+    }
+
+    pub fn is_renewing_homes(&self) -> bool {
+        self.survey.is_some()
     }
 
     pub fn has_homes(&self) -> bool {

@@ -17,12 +17,15 @@ use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{Fetch, Purpose, ToBackup};
 use scatterback_protocol::segment::{Digest, SegmentInfo};
 use scatterback_protocol::{Addr, COPIES, LogId, NodeId, SegmentId, Seq};
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// A buffer that has been cut into so many segments is written anew as one. Each ended head keeps a
 /// digest on three disks, and a line in every later digest (rule: garbage-is-bounded).
 const SEGMENTS_PER_BUFFER_MAX: usize = 32;
+/// After a backup's death, so many segments are looked at in one turn. A zone had a replica of every one.
+const CHECKS_PER_TURN: usize = 128;
 
 pub struct Segments {
     log: LogId,
@@ -38,6 +41,10 @@ pub struct Segments {
     /// Nothing waits for this min open segment but the freeing of replicas.
     min_open_segment_wanted: SegmentId,
     news: Vec<(SegmentId, News)>,
+    /// All that are counted as holders, but for those that a check has been started for.
+    backups: BTreeSet<BackupId>,
+    /// The segments below this may still count a backup that is gone.
+    unchecked_below: Option<SegmentId>,
     /// The segments of which each dead backup had a replica.
     awaited: BTreeMap<NodeId, BTreeSet<SegmentId>>,
     /// Segments whose holders have changed, or that have joined or left the log.
@@ -114,6 +121,8 @@ impl Segments {
             retired: VecDeque::new(),
             min_open_segment_wanted: SegmentId(0),
             news: Vec::new(),
+            backups: BTreeSet::new(),
+            unchecked_below: None,
             awaited: BTreeMap::new(),
             moved: Vec::new(),
             changed: Vec::new(),
@@ -198,6 +207,7 @@ impl Segments {
             twin: None,
             holders: backups.map(holder).collect(),
         };
+        self.backups.extend(segment.holders());
         self.all.insert(info.id, segment);
         if self.all.values().filter(|it| it.buffer == buffer).count() >= SEGMENTS_PER_BUFFER_MAX {
             log.rewrite(buffer);
@@ -213,27 +223,57 @@ impl Segments {
         if Mutant::TrustDeadHolders.is_on() {
             return;
         }
+        let gone = self.backups.extract_if(.., |it| !it.keeps_replicas(map));
+        if gone.count() > 0 {
+            self.unchecked_below = Some(self.last_id.next());
+        }
+        match self.is_checking() {
+            true => self.check_some(map),
+            false => self.note_returns(map),
+        }
+    }
+
+    /// Whether it has yet to find out which segments have lost a copy.
+    pub fn is_checking(&self) -> bool {
+        self.unchecked_below.is_some()
+    }
+
+    /// Does one turn of that, from the newest segment on. The others are as if the map had not come yet.
+    pub fn check_some(&mut self, map: &ClusterMap) {
+        let Some(below) = self.unchecked_below else {
+            return;
+        };
+        let ids = self.all.range(..below).rev().map(|(&id, _)| id);
+        let ids = Vec::from_iter(ids.take(CHECKS_PER_TURN));
+        ids.iter().rev().for_each(|&id| self.check(id, map));
+        self.unchecked_below = ids.get(CHECKS_PER_TURN - 1).copied();
+        if !self.is_checking() {
+            self.note_returns(map);
+        }
+    }
+
+    /// Stops counting the segment's holders that are gone.
+    pub fn check(&mut self, id: SegmentId, map: &ClusterMap) {
         let is_gone = |holder: &Holder| !holder.backup.keeps_replicas(map);
-        let touched = self
-            .all
-            .iter()
-            .filter(|(_, it)| it.holders.iter().any(is_gone));
-        for id in touched.map(|(id, _)| *id).collect::<Vec<_>>() {
+        if self
+            .get(id)
+            .is_some_and(|it| it.holders.iter().any(is_gone))
+        {
             self.lose_dead_holders(id, map);
             self.lose_holders(id, News::LacksCopies, is_gone);
         }
-        self.note_returns(map);
     }
 
     /// A node that has lost its disk may come back under another id, but keeps its name.
     fn note_returns(&mut self, map: &ClusterMap) {
+        let names = LazyCell::new(|| BTreeSet::from_iter(map.up().map(|it| &it.profile.name)));
         self.awaited.retain(|node, ids| {
             let is_short = |it: &Segment| it.holders.len() < COPIES;
             ids.retain(|id| self.all.get(id).is_some_and(is_short));
             let has_returned = map
                 .members
                 .get(node)
-                .is_none_or(|dead| map.up().any(|it| it.profile.name == dead.profile.name));
+                .is_none_or(|dead| names.contains(&dead.profile.name));
             if has_returned {
                 self.news
                     .extend(ids.iter().map(|&id| (id, News::BackupReturned)));
@@ -245,6 +285,7 @@ impl Segments {
     pub fn add_holder(&mut self, id: SegmentId, backup: BackupId, since_stamp: u64) {
         if let Some(segment) = self.all.get_mut(&id) {
             assert!(!segment.holders().contains(&backup));
+            self.backups.insert(backup);
             segment.holders.push(Holder {
                 backup,
                 since_stamp,
@@ -517,7 +558,8 @@ impl Staged {
     fn is_ready(&self, all: &BTreeMap<SegmentId, Segment>, log: &Log) -> bool {
         let is_saved = log.is_saved(self.after) || Mutant::PublishBeforeSaved.is_on();
         // A merge may replace an inherited segment before it is published.
-        let mut added = self.added.iter().filter_map(|id| all.get(id));
+        // The last is copied last, so until then one look is enough.
+        let mut added = self.added.iter().rev().filter_map(|id| all.get(id));
         is_saved && added.all(|segment| segment.holders.len() >= COPIES)
     }
 }

@@ -21,7 +21,7 @@ const BATCH: usize = 4;
 /// So much goes home for each batch, on average. That is 20 MB/s, or several times what a busy master
 /// writes. Nothing waits for it, and after a cluster has doubled it concerns most segments.
 const HOMING_BYTES: usize = 1 << 20;
-/// When the homes have changed, so many segments are looked at again in each turn.
+/// So many segments are looked at again in each turn, when their holders or the homes have changed.
 const REVIEWS: usize = 64;
 
 #[derive(Default)]
@@ -81,7 +81,9 @@ impl Spreading {
         if placement.renew_homes(turn) {
             self.unreviewed = segments.ids().collect();
         }
-        let mut ids = segments.take_moved();
+        let (moved, mut ids): (Vec<_>, _) =
+            (segments.take_moved().into_iter()).partition(|&id| segments.get(id).is_some());
+        self.unreviewed.extend(moved);
         ids.extend(
             self.unreviewed
                 .drain(self.unreviewed.len().saturating_sub(REVIEWS)..),
@@ -90,6 +92,10 @@ impl Spreading {
             self.review(id, segments, placement, turn);
         }
         ids
+    }
+
+    pub fn is_behind(&self) -> bool {
+        !self.unreviewed.is_empty()
     }
 
     /// Moves one batch. Call this only while no segment awaits a repair.

@@ -28,6 +28,18 @@ pub struct Schedule {
     resting: VecDeque<(Time, usize)>,
     usual: UsualTime,
     last_answer: Time,
+    /// None once anything has changed.
+    lull: Option<Lull>,
+}
+
+/// What the last poll found, if it asked for nothing. A poll looks at every backup, and most turns bring
+/// a schedule nothing new.
+#[derive(Clone, Copy)]
+struct Lull {
+    until: Time,
+    had_room: bool,
+    is_idle: bool,
+    bytes_expected: usize,
 }
 
 /// The mean time to an answer. Its memory is long, because towards the end only slow backups
@@ -81,6 +93,7 @@ impl Schedule {
             resting: VecDeque::new(),
             usual: UsualTime::default(),
             last_answer: Time(0),
+            lull: None,
         }
     }
 
@@ -89,6 +102,7 @@ impl Schedule {
         if self.items[segment].is_done || self.items[segment].holders == holders {
             return;
         }
+        self.lull = None;
         let old = std::mem::replace(&mut self.items[segment].holders, holders.to_vec());
         for holder in old {
             let backup = &mut self.backups[holder];
@@ -105,7 +119,7 @@ impl Schedule {
     }
 
     pub fn set_bytes(&mut self, segment: usize, bytes: usize) {
-        self.items[segment].bytes = bytes;
+        (self.items[segment].bytes, self.lull) = (bytes, None);
     }
 
     pub fn usual_time(&self) -> Duration {
@@ -123,7 +137,7 @@ impl Schedule {
     /// Whether nothing is left to ask for, or to wait for, that some backup might deliver.
     pub fn is_idle(&self) -> bool {
         let is_idle = |backup: &Backup| backup.queue.is_empty() && backup.requests.is_empty();
-        self.backups.iter().all(is_idle)
+        (self.lull).map_or_else(|| self.backups.iter().all(is_idle), |it| it.is_idle)
     }
 
     /// The answers that are expected soon. A request that had to be repeated is not counted, or a
@@ -131,7 +145,8 @@ impl Schedule {
     pub fn bytes_expected(&self) -> usize {
         let requests = self.backups.iter().flat_map(|backup| &backup.requests);
         let fresh = requests.filter(|request| request.repeats == 0);
-        fresh.map(|request| self.items[request.item].bytes).sum()
+        let sum = || fresh.map(|request| self.items[request.item].bytes).sum();
+        self.lull.map_or_else(sum, |it| it.bytes_expected)
     }
 
     pub fn last_answer(&self) -> Time {
@@ -166,6 +181,7 @@ impl Schedule {
 
     pub fn refused(&mut self, segment: usize, backup: usize, now: Time) {
         if self.request(segment, backup).is_some() {
+            self.lull = None;
             let requests = &mut self.backups[backup].requests;
             requests.retain(|request| request.item != segment);
             self.items[segment].refused_by.push(backup);
@@ -191,7 +207,7 @@ impl Schedule {
 
     /// The segment is not wanted any more.
     pub fn cancel(&mut self, segment: usize) {
-        self.items[segment].is_done = true;
+        (self.items[segment].is_done, self.lull) = (true, None);
         for &holder in &self.items[segment].holders {
             let backup = &mut self.backups[holder];
             backup.queue.remove(&segment);
@@ -209,6 +225,12 @@ impl Schedule {
     /// Returns what to ask for now, and when to be called again. Nothing new is asked for once the
     /// answers' sizes have used up `room`.
     pub fn poll(&mut self, now: Time, room: &mut usize) -> (Vec<Ask>, Time) {
+        let had_room = *room > 0;
+        let lasts = |it: &Lull| now < it.until && (it.had_room || !had_room);
+        self.lull = self.lull.filter(lasts);
+        if let Some(lull) = self.lull {
+            return (Vec::new(), lull.until);
+        }
         while let Some((_, segment)) = self.resting.pop_front_if(|(at, _)| *at <= now) {
             self.items[segment].refused_by.clear();
             self.enqueue(segment);
@@ -217,7 +239,14 @@ impl Schedule {
         self.repeat_unanswered(now, &mut asks);
         self.take_over_from_late(now, *room > 0, &mut asks);
         self.ask_queued(now, room, &mut asks);
-        (asks, self.deadline(now))
+        let until = self.deadline(now);
+        self.lull = asks.is_empty().then(|| Lull {
+            until,
+            had_room,
+            is_idle: self.is_idle(),
+            bytes_expected: self.bytes_expected(),
+        });
+        (asks, until)
     }
 
     /// The message may have been lost. A backup that is merely slow ignores the repeat, but one

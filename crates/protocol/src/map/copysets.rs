@@ -52,19 +52,20 @@ pub fn are_used<'a>(members: impl Iterator<Item = &'a Member>) -> bool {
 
 /// The copysets of these nodes, as places in the list. A few may be listed twice.
 pub fn triples(spots: &[Spot], rings: usize) -> Vec<[usize; COPIES]> {
-    let mut triples = Vec::with_capacity(spots.len() * rings);
-    for ring in 0..rings as u32 {
-        let mut order = Vec::from_iter(0..spots.len());
-        order.sort_by_cached_key(|&place| spots[place].node.mixed_with(ring));
-        order.extend_from_within(..);
-        triples.extend((0..spots.len()).filter_map(|start| {
-            let next = &order[start + 1..start + spots.len().min(REACH)];
-            let second = best_beside(&[order[start]], next, spots)?;
-            let third = best_beside(&[order[start], second], next, spots)?;
-            Some([order[start], second, third])
-        }));
-    }
-    triples
+    (0..rings).flat_map(|it| ring(spots, it)).collect()
+}
+
+/// Those of one ring, which has one for each node.
+pub fn ring(spots: &[Spot], ring: usize) -> impl Iterator<Item = [usize; COPIES]> {
+    let mut order = Vec::from_iter(0..spots.len());
+    order.sort_by_cached_key(|&place| spots[place].node.mixed_with(ring as u32));
+    order.extend_from_within(..);
+    (0..spots.len()).filter_map(move |start| {
+        let next = &order[start + 1..start + spots.len().min(REACH)];
+        let second = best_beside(&[order[start]], next, spots)?;
+        let third = best_beside(&[order[start], second], next, spots)?;
+        Some([order[start], second, third])
+    })
 }
 
 /// The first of `next` that adds least crowding to the `chosen`, and is on another machine.

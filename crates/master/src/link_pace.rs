@@ -1,7 +1,7 @@
-//! How fast a master asks for the entries of dead logs.
+//! How fast a master fills its link: inwards with the entries of dead logs, and outwards with their new copies.
 //!
 //! Many disks together deliver more than one link carries. What waits before this node's link then
-//! holds up its clients, the masters that use it as a backup, and its pulse. So the replay starts at
+//! holds up its clients, the masters that use it as a backup, and its pulse. So the flow starts at
 //! a rate that any link carries, and speeds up for as long as the jurors' confirmations come promptly.
 //! See `journal/three-zones.md`.
 
@@ -14,7 +14,7 @@ const RATE_MIN: f64 = 80e6;
 /// backup takes to read a segment, so the effect shows before the link is far behind.
 const GROWTH: f64 = 1.15;
 
-pub struct Inflow {
+pub struct LinkPace {
     timing: Timing,
     rate: f64,
     /// At that rate, all that was asked for would have come by then.
@@ -29,9 +29,9 @@ pub struct Inflow {
     was_limit: bool,
 }
 
-impl Inflow {
-    pub fn new(timing: Timing) -> Inflow {
-        Inflow {
+impl LinkPace {
+    pub fn new(timing: Timing) -> LinkPace {
+        LinkPace {
             timing,
             rate: RATE_MIN,
             busy_until: Time(0),
@@ -43,10 +43,12 @@ impl Inflow {
         }
     }
 
+    /// Whether the jurors are to be asked for a confirmation now, so that its round trip is known.
     pub fn take_probe(&mut self, now: Time) -> bool {
         self.was_limit && self.probe.fire(now, self.timing.pulse())
     }
 
+    /// A juror has answered after so long, without using its disk.
     pub fn note_round_trip(&mut self, took: Duration) {
         self.undisturbed = self.undisturbed.min(took);
         let is_late = took > self.undisturbed * 2 + self.timing.pulse();
@@ -89,7 +91,7 @@ mod tests {
     /// that takes, and the longest wait before the link, in milliseconds.
     fn replay(link_rate: f64) -> (u64, u64) {
         let ms = Duration::from_millis(1);
-        let mut inflow = Inflow::new(Timing::default());
+        let mut pace = LinkPace::new(Timing::default());
         let (mut asked, mut free_at, mut longest) = (Vec::new(), Time(0), Duration::ZERO);
         for now in (0..20_000).map(|tick| Time(0) + ms * tick) {
             let arrived = asked.iter().filter(|&&at| at + ms * 80 == now).count();
@@ -98,10 +100,10 @@ mod tests {
                 free_at = free_at.max(now) + busy;
             }
             longest = longest.max(free_at - now);
-            inflow.note_round_trip(free_at - now + ms);
-            let chunks = inflow.room(now).div_ceil(1_000_000).min(1000 - asked.len());
+            pace.note_round_trip(free_at - now + ms);
+            let chunks = pace.room(now).div_ceil(1_000_000).min(1000 - asked.len());
             asked.extend(vec![now; chunks]);
-            inflow.note_asked(chunks * 1_000_000, now);
+            pace.note_asked(chunks * 1_000_000, now);
         }
         (free_at.0 / 1_000_000, longest.as_millis() as u64)
     }
