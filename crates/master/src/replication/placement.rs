@@ -183,7 +183,10 @@ impl Placement {
                 takes_replicas,
             ));
         }
-        let Some(homes) = self.survey.as_mut().and_then(Survey::advance) else {
+        // Without homes, each new head would be astray, so the first are not left for later turns.
+        let turns = if self.has_homes() { 1 } else { usize::MAX };
+        let survey = self.survey.as_mut();
+        let Some(homes) = survey.and_then(|it| (0..turns).find_map(|_| it.advance())) else {
             return false;
         };
         (self.homes, self.survey) = (homes, None);
