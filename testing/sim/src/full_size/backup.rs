@@ -12,6 +12,7 @@ use bytes::Bytes;
 use scatterback_format::directory::PAGE_BYTES;
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::map::Assignment;
 use scatterback_protocol::message::{CopyOutcome, CopyReport, Purpose};
 use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster};
 use scatterback_protocol::segment::{
@@ -37,12 +38,20 @@ pub struct DeadLogs {
     pub logs: BTreeMap<LogId, DeadLog>,
     /// The one whose keys the clients ask for.
     pub asked: Option<LogId>,
-    /// For the directories of all others, by the number of slots less one: runs of the right size,
+    /// The heirs of all others are stand-ins, which answer as soon as warm ones would.
+    pub has_stand_in_heirs: bool,
+    /// Otherwise, for the directories of all others, by the number of slots less one: runs of the right size,
     /// and their checksum. That saves making millions.
     stand_ins: Vec<(Bytes, u32)>,
 }
 
 impl DeadLogs {
+    /// Whether the assignment is taken over by the real code.
+    pub fn is_really_read(&self, assignment: &Assignment) -> bool {
+        let mut sources = assignment.sources.iter();
+        sources.any(|it| !self.has_stand_in_heirs || self.asked == Some(it.log))
+    }
+
     pub fn make_stand_ins(&mut self) {
         let widest = self.logs.values().max_by_key(|it| it.slots.count());
         let Some(log) = widest.filter(|_| self.logs.len() > 1) else {
@@ -338,7 +347,7 @@ impl Backup {
     }
 }
 
-fn answer(read: &Read, dead: &DeadLogs) -> ToMaster {
+pub fn answer(read: &Read, dead: &DeadLogs) -> ToMaster {
     let &Read {
         ticket,
         source,

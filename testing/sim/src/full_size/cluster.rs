@@ -9,10 +9,11 @@ use super::figures::{RACKS, SERVING_SHARE, STORE_WRITE, ZONES};
 use super::network::{Event, Network, Packet, Place, addr_of, place_of};
 use super::recovery_master::RecoveryMaster;
 use super::thread::{Thread, Work};
-use super::{Fault, Outcome, Scenario};
+use super::{Fault, Outcome, Scenario, wills};
 use crate::world::store::Store;
 use scatterback_coordinator::{Config, Coordinator};
 use scatterback_master::Turn;
+use scatterback_protocol::AssignmentId;
 use scatterback_protocol::clocks::Certainty;
 use scatterback_protocol::exit::{ExitSecret, Watch};
 use scatterback_protocol::health::Health;
@@ -21,7 +22,9 @@ use scatterback_protocol::map::copysets::{self, Spot};
 use scatterback_protocol::map::site::Site;
 use scatterback_protocol::map::{ClusterMap, MapChange, Profile};
 use scatterback_protocol::message::{Message, ToCoordinator, ToMaster, ToNode, decode};
+use scatterback_protocol::will::{Standing, Will};
 use scatterback_protocol::{COPIES, Clock, FeatureLevels, LogId, NodeId, SegmentId, Time, Timing};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 const TIMEOUT: Duration = Duration::from_secs(600);
@@ -45,6 +48,8 @@ pub struct Cluster<'a> {
     fault_at: Time,
     /// The slots of dead logs that do not answer yet, and those that are not wholly in memory.
     slots_left: (usize, usize),
+    /// The assignments for which a stand-in heir answers.
+    stood_in: BTreeSet<AssignmentId>,
     requests: Requests,
     outcome: Outcome,
 }
@@ -56,6 +61,8 @@ struct Node<'a> {
     incarnation: Option<(NodeId, LogId)>,
     thread: Thread<'a>,
     backup: Backup,
+    jury: Vec<Place>,
+    will: Will,
     master: Option<RecoveryMaster>,
     /// What its master last had of those two kinds of slots.
     slots_done: (usize, usize),
@@ -77,6 +84,8 @@ impl<'a> Cluster<'a> {
             incarnation: None,
             thread: Thread::new(scenario, place, 1.0 - SERVING_SHARE),
             backup: Backup::new(place, scenario.disk),
+            jury: Vec::new(),
+            will: Will::default(),
             master: None,
             slots_done: (0, 0),
         };
@@ -106,6 +115,7 @@ impl<'a> Cluster<'a> {
             dead: DeadLogs::default(),
             fault_at: Time::NEVER,
             slots_left: (0, 0),
+            stood_in: BTreeSet::new(),
             requests: Requests::default(),
             outcome: Outcome::default(),
         }
@@ -121,7 +131,12 @@ impl<'a> Cluster<'a> {
             }
             self.step();
         }
-        let mut outcome = self.outcome;
+        let cold = self.map.assignments().filter(|it| self.is_cold(it));
+        let cold_slots = cold.map(|it| it.slots.count()).sum();
+        let mut outcome = Outcome {
+            cold_slots,
+            ..self.outcome
+        };
         outcome.every_key = outcome.answering;
         for (made, answered) in self.requests.answered {
             if made <= self.fault_at + outcome.answering {
@@ -149,6 +164,7 @@ impl<'a> Cluster<'a> {
         let heartbeat = Timing::default().heartbeat();
         self.coordinator.1.plan_turn(Time(0), &mut self.network);
         for place in 0..self.nodes.len() {
+            self.draw_jury(place);
             self.network
                 .schedule(Time(0) + heartbeat, Event::Join(place));
         }
@@ -301,6 +317,8 @@ impl<'a> Cluster<'a> {
         }: Packet,
         out: &mut Outbox,
     ) {
+        let is_ping = matches!(message, Message::Node(ToNode::Ping { .. }));
+        let standing = is_ping.then(|| self.standing(to)).flatten();
         let (now, from, node) = (self.network.now, addr_of(from), &mut self.nodes[to]);
         match (message, node.incarnation) {
             (
@@ -344,7 +362,7 @@ impl<'a> Cluster<'a> {
                         last_inquiry: Default::default(),
                         inquiry: None,
                         postmark: None,
-                        standing: None,
+                        standing,
                         doubt: None,
                         fence: 0,
                         node,
@@ -358,6 +376,12 @@ impl<'a> Cluster<'a> {
             (Message::Backup(message), Some(me)) => {
                 node.backup
                     .handle((from, message), me, &self.dead, now, out)
+            }
+            (Message::Master(ToMaster::Will { will, .. }), _) => node.will = will,
+            (Message::Master(message @ ToMaster::Manifest { source, .. }), _)
+                if self.dead.has_stand_in_heirs && self.dead.asked != Some(source) =>
+            {
+                self.stand_in(to, message, out)
             }
             (Message::Master(message), _) => {
                 let Some(master) = &mut node.master else {
@@ -375,6 +399,25 @@ impl<'a> Cluster<'a> {
             }
             _ => {}
         }
+    }
+
+    /// None of it outlives a restart.
+    fn standing(&self, place: Place) -> Option<Box<Standing>> {
+        let node =
+            Some(&self.nodes[place]).filter(|it| self.scenario.has_warm_heirs && it.nonce == 1)?;
+        let (_, log) = node.incarnation?;
+        let mut own = self.map.assignments().filter(|it| it.sources.is_empty());
+        let slots = own.find(|it| it.log == log)?.slots;
+        let jurors = node
+            .jury
+            .iter()
+            .map(|&it| Some(self.nodes[it].incarnation?.0));
+        Some(wills::standing(
+            (log, slots),
+            jurors.collect::<Option<_>>()?,
+            &node.will,
+            self.scenario,
+        ))
     }
 
     fn apply(&mut self, change: MapChange) {
@@ -408,13 +451,13 @@ impl<'a> Cluster<'a> {
         };
         if map
             .assignments()
-            .any(|it| it.log == log && !it.sources.is_empty())
+            .any(|it| it.log == log && self.dead.is_really_read(it))
         {
             let master =
                 (node.master).get_or_insert_with(|| RecoveryMaster::new(log, self.scenario));
             let now = self.network.now;
             node.thread
-                .time(|| master.follow_map(&Turn { now, map, out }));
+                .time(|| master.follow_map(&self.dead, &Turn { now, map, out }));
             for (key, since) in std::mem::take(&mut self.requests.without_owner) {
                 self.route(key, since);
             }

@@ -28,6 +28,9 @@ pub const REQUEST_COST: Duration = Duration::from_micros(15);
 pub const CONNECTION_COSTS: [Duration; 2] = [Duration::from_micros(38); 2];
 pub const HANDSHAKE_COSTS: [Duration; 2] = [Duration::from_micros(270), Duration::from_micros(190)];
 
+/// What an end or a manifest costs an heir that is only a stand-in, for each segment of the log.
+pub const SEGMENT_COST: Duration = Duration::from_nanos(400);
+
 pub const ONE_WAY: Duration = Duration::from_micros(100);
 pub const STORE_WRITE: Duration = Duration::from_millis(3);
 
@@ -80,6 +83,7 @@ pub fn measured() -> Vec<Measured> {
             slow_disks: (slow, 5.0 * MB),
             link_rate: 100.0 * GBIT,
             all_are_connected: true,
+            has_warm_heirs: false,
             ..customer(nodes, entry_bytes)
         };
         Measured {
@@ -107,6 +111,7 @@ pub fn customer(nodes: usize, entry_bytes: u32) -> Scenario {
         rings: RINGS,
         entry_bytes,
         has_racks: false,
+        has_warm_heirs: true,
         fault: Fault::Crash,
         awaits_replay: true,
         keys_per_second: REQUESTS_PER_SECOND,

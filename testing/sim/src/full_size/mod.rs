@@ -11,6 +11,7 @@
 //! | `network` | links, connections, and the queue of events |
 //! | `thread` | a process's one thread, and what its turns cost |
 //! | `dead_log` | the keys of a dead log, which are made up when they are needed |
+//! | `wills` | what a master tells the coordinator and its standing heirs |
 //! | `backup`, `recovery_master` | the two roles of a node |
 
 mod backup;
@@ -20,6 +21,7 @@ pub mod figures;
 mod network;
 mod recovery_master;
 mod thread;
+mod wills;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -38,6 +40,8 @@ pub struct Scenario {
     pub rings: usize,
     pub entry_bytes: u32,
     pub has_racks: bool,
+    /// Otherwise no master has a will, as below feature level 10.
+    pub has_warm_heirs: bool,
     pub fault: Fault,
     /// Otherwise the run ends soon after all keys answer.
     pub awaits_replay: bool,
@@ -99,6 +103,8 @@ pub struct Outcome {
     pub later_wait: Duration,
     pub replayed: Duration,
     pub recovery_masters: usize,
+    /// So many slots went to a node that was not their standing heir.
+    pub cold_slots: usize,
     /// Chance has put all three of their replicas there.
     pub segments_only_on_slow_disks: usize,
     /// Those of repeated reads too.

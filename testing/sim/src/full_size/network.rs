@@ -95,6 +95,7 @@ fn kind_of(message: &Message) -> Option<&'static str> {
         Backup(ToBackup::ReadDigest { .. }) | Coordinator(ToCoordinator::Digest { .. }) => "digest",
         Backup(ToBackup::Copy(_)) | Coordinator(ToCoordinator::Copy(_)) => "copy",
         Master(ToMaster::Manifest { .. }) => "manifest",
+        Coordinator(ToCoordinator::Takeover(_)) => "report",
         Backup(ToBackup::Read(read)) => match read.part {
             ReadPart::Directory(_) => "directory",
             ReadPart::Key { .. } => "look-up",

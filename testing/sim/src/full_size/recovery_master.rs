@@ -3,15 +3,22 @@
 //! Only the replay of entries is a model. A chunk is charged its time here, and is then handed on
 //! empty.
 
+use super::backup::{DeadLogs, answer};
 use super::dead_log::Key;
 use super::thread::Thread;
 use super::{Scenario, time_for};
 use scatterback_log::{Config, Log, SlotState};
 use scatterback_master::{Service, Takeovers, Turn};
-use scatterback_protocol::message::ToMaster;
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::message::{Message, ToBackup, ToMaster};
 use scatterback_protocol::takeover::{Chunk, Fetch, FetchId};
+use scatterback_protocol::will::Brief;
 use scatterback_protocol::{Addr, LogId, Time, Timing};
 use std::collections::VecDeque;
+use std::time::Duration;
+
+const WARMING_MAX: Duration = Duration::from_secs(3600);
 
 /// As in the real replay, which does as little as an eighth of this while keys are looked up.
 const REPLAYED_PER_TURN: usize = 512 << 10;
@@ -50,9 +57,39 @@ impl RecoveryMaster {
         (open + self.takeovers.slots_answering(now), open)
     }
 
-    pub fn follow_map(&mut self, turn: &Turn) {
+    /// Loads a living log's directories, as it would have done while that was written. The clock is its own.
+    pub fn stand_by(&mut self, mut brief: Brief, dead: &DeadLogs, map: &ClusterMap) {
+        let (wards, mut now) = (&mut self.takeovers.wards, Time(0));
+        let mut briefed_at = None;
+        loop {
+            let out = &mut Outbox::default();
+            let turn = &mut Turn { now, map, out };
+            if briefed_at.is_none_or(|it| now > it + Timing::default().heartbeat()) {
+                wards.take_brief(brief.clone(), &self.log, turn);
+                (brief.segments, brief.page) = (Vec::new(), None);
+                (brief.number, briefed_at) = (brief.number + 1, Some(now));
+            }
+            let due = wards.poll(turn);
+            if wards.slots().0 == wards.slots().1 && due > now {
+                return;
+            }
+            let mut next = due.max(now);
+            for (_, message) in out.messages.drain(..) {
+                if let Message::Backup(ToBackup::Read(read)) = message
+                    && let ToMaster::Directory(runs) = answer(&read, dead)
+                {
+                    wards.take_directory(runs, now);
+                    next = now;
+                }
+            }
+            assert!(next < Time(0) + WARMING_MAX, "a standing heir stays cold");
+            now = next;
+        }
+    }
+
+    pub fn follow_map(&mut self, dead: &DeadLogs, turn: &Turn) {
         let assignments = turn.map.assignments().filter(|it| it.log == self.owner);
-        let inherited: Vec<_> = assignments.filter(|it| !it.sources.is_empty()).collect();
+        let inherited: Vec<_> = assignments.filter(|it| dead.is_really_read(it)).collect();
         for assignment in &inherited {
             if self.log.assignment(assignment.slots.first).is_none() {
                 (self.log).adopt(assignment.slots, assignment.epoch, SlotState::Replaying);

@@ -96,6 +96,10 @@ impl<'a> Thread<'a> {
         Some(taken)
     }
 
+    pub fn spent(&self) -> Duration {
+        self.spent
+    }
+
     pub fn spend(&mut self, time: Duration) {
         self.spent += time;
     }

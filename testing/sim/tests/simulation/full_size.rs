@@ -120,3 +120,25 @@ fn a_rack_or_a_zone_answers_long_before_the_disks_could_be_read() {
         assert_eq!(ends_were_copied, fault == Fault::Zone, "{outcome:?}");
     }
 }
+
+/// Look-ups are left out, since they go by the requests that have piled up.
+#[test]
+fn the_messages_up_to_the_first_answer_grow_with_neither_the_nodes_nor_the_segments() {
+    let count = |nodes, segment_bytes| {
+        let outcome = recover(&Scenario {
+            nodes,
+            segment_bytes,
+            live_bytes: 820_000_000,
+            log_bytes: 820_000_000,
+            awaits_replay: false,
+            ..small()
+        });
+        assert_eq!(outcome.cold_slots, 0, "{outcome:?}");
+        let mut messages = outcome.messages;
+        messages.remove("look-up");
+        messages
+    };
+    let few = count(50, 8 << 20);
+    assert_eq!(few, count(50, 64 << 10));
+    assert_eq!(few, count(1000, 8 << 20));
+}

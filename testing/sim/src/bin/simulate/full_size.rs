@@ -24,7 +24,7 @@ pub struct Options {
 }
 
 const CASES_HELP: &str = "Each case is one or more of these words, joined by `+`: crash, dark, \
-    rack, zone (one of 24 or of 3 falls silent), restart, racks (the nodes name theirs), freeze (stop \
+    rack, zone (one of 24 or of 3 falls silent), restart, cold (no heir stands by), racks (the nodes name theirs), freeze (stop \
     once all keys answer), GB=N (for each master), rate=N (of requests for its keys), nvme, tls, connected (all nodes have connections to each other), seeks (of 8 ms), garbage \
     (1.3 times the live data on disk), slow (two disks in a hundred do 10 MB/s), rings=N (of copysets, or \
     0 for any three nodes), 100GB (for each master, whose keys get 100,000 requests a second), \
@@ -38,8 +38,8 @@ pub fn run(options: &Options) -> bool {
     }
     println!(
         "| nodes | entry | case | declared | manifest | first answer | directories | every key | later wait \
-         | in memory | floor | read | masters | coordinator | its longest turn | a node's | messages to the first answer |\n{}|",
-        "|---".repeat(17)
+         | in memory | floor | read | masters | cold slots | coordinator | its longest turn | a node's | messages to the first answer |\n{}|",
+        "|---".repeat(18)
     );
     let mut all_ended = true;
     for &nodes in &options.nodes {
@@ -67,6 +67,7 @@ fn scenario(mut scenario: Scenario, case: &str) -> Option<Scenario> {
             "rack" => scenario.fault = Fault::Rack,
             "zone" => scenario.fault = Fault::Zone,
             "restart" => scenario.fault = Fault::Restart,
+            "cold" => scenario.has_warm_heirs = false,
             "racks" => scenario.has_racks = true,
             "freeze" => scenario.awaits_replay = false,
             "nvme" => (scenario.disk.rate, scenario.disk.head_share) = (2000.0 * MB, 0.05),
@@ -175,6 +176,7 @@ fn row(scenario: &Scenario, outcomes: &[Outcome]) -> String {
             ),
         ),
         outcomes[0].recovery_masters.to_string(),
+        outcomes[0].cold_slots.to_string(),
         worst(|it| it.coordinator_busy),
         format!("{:.1} at {}", turn.as_secs_f64() * 1e3, began.as_millis()),
         worst(|it| it.node_longest_turn),

@@ -1,15 +1,24 @@
-//! Who fails, what their logs leave on the disks, and who says so.
+//! Who fails, what their logs leave on the disks and with their heirs, and who says so.
 
 use super::{Cluster, Node, coordinator, secret_of};
 use crate::full_size::Fault;
 use crate::full_size::dead_log::DeadLog;
-use crate::full_size::figures::{ONE_WAY, RACKS, ZONES};
-use crate::full_size::network::{Event, Place};
-use scatterback_protocol::message::ToCoordinator;
+use crate::full_size::figures::{ONE_WAY, RACKS, SEGMENT_COST, ZONES};
+use crate::full_size::network::{Event, Place, addr_of, place_of};
+use crate::full_size::recovery_master::RecoveryMaster;
+use crate::full_size::wills;
+use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::map::Assignment;
+use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToMaster, decode};
 use scatterback_protocol::pulse::{MISSES, Missed, PulseMessage, first_report};
 use scatterback_protocol::segment::{Custody, OpenHead, Replica, ReplicaState, Spare};
+use scatterback_protocol::takeover::{Manifest, Progress, TakeoverReport};
 use scatterback_protocol::{COPIES, LogId, NodeId, Timing};
+use std::collections::BTreeSet;
 
+/// Anything longer is a whole manifest.
+const END_BYTES_MAX: usize = 1024;
 const SPARES: usize = 2;
 /// So many living nodes miss a silent one's pulse.
 const OBSERVERS: usize = 3;
@@ -40,16 +49,22 @@ impl Cluster<'_> {
 
     /// Clients ask for the keys of the first.
     fn fail(&mut self, victims: &[Place]) {
-        let scatter = |&it| self.scatter_log(it, Custody::Unbroken);
-        let logs = Vec::from_iter(victims.iter().map(scatter));
-        self.dead.asked = Some(logs[0].0);
+        let mut logs = Vec::new();
+        for &victim in victims {
+            let (log, holders) = self.scatter_log(victim, Custody::Unbroken);
+            if *self.dead.asked.get_or_insert(log) == log {
+                self.warm_heirs(victim, &holders);
+            }
+            logs.push(log);
+        }
+        self.dead.has_stand_in_heirs = self.scenario.has_warm_heirs;
         (victims.iter()).for_each(|&it| self.nodes[it].incarnation = None);
-        for (&victim, (log, jury)) in victims.iter().zip(logs) {
+        for (&victim, log) in victims.iter().zip(logs) {
             if self.scenario.fault == Fault::Crash {
                 let noticed = self.fault_at + ONE_WAY;
                 let secret = secret_of(victim, self.nodes[victim].nonce);
                 self.tell_at(noticed, victim, ToCoordinator::Exited { secret });
-                for &backup in &jury[..COPIES] {
+                for backup in self.nodes[victim].jury[..COPIES].to_vec() {
                     self.tell_at(noticed, backup, ToCoordinator::Suspect { log });
                 }
                 continue;
@@ -103,9 +118,8 @@ impl Cluster<'_> {
         self.coordinator.0 = coordinator(self.scenario, self.rng.u64(..));
     }
 
-    /// Puts the master's log on the disks as if it had been written. Returns it, and its head's
-    /// jurors, of which the backups come first.
-    fn scatter_log(&mut self, master: Place, custody: Custody) -> (LogId, Vec<Place>) {
+    /// Puts the master's log on the disks as if it had been written. Returns it, and each segment's holders.
+    fn scatter_log(&mut self, master: Place, custody: Custody) -> (LogId, Vec<[Place; COPIES]>) {
         let (log, lease) = (
             id_of(&self.nodes[master]).1,
             Timing::default().short_lease(),
@@ -113,29 +127,17 @@ impl Cluster<'_> {
         let assignment = self.map.assignments().find(|it| it.log == log);
         let slots = assignment.expect("every node has slots").slots;
         let dead_log = DeadLog::new(log, slots, self.fault_at + lease, self.scenario);
-        let mut places = Vec::new();
-        for (index, &segment) in dead_log.segments.iter().enumerate() {
-            places.clear();
-            while places.is_empty()
-                && let Some(copyset) = self.rng.choice(&self.copysets)
-            {
-                let is_beside = |&it: &Place| it == master || self.share_a_rack(it, master);
-                places.extend(copyset.iter().filter(|_| !copyset.iter().any(is_beside)));
-            }
-            self.draw_more(&mut places, COPIES, master);
-            let is_slow =
-                |&place: &Place| self.nodes[place].backup.disk.rate < self.scenario.disk.rate;
-            self.outcome.segments_only_on_slow_disks += usize::from(places.iter().all(is_slow));
-            let mut state = ReplicaState::Closed;
-            if index + 1 == dead_log.segments.len() {
+        let mut all_holders = Vec::new();
+        for &segment in &dead_log.segments {
+            let (mut places, mut state) = (self.draw_backups(master), ReplicaState::Closed);
+            if segment == dead_log.end() {
+                places.clone_from(&self.nodes[master].jury);
                 // The notes by which a restarted spare votes are not modelled.
-                let spares = if custody == Custody::Unbroken {
-                    SPARES
+                places.truncate(if custody == Custody::Unbroken {
+                    usize::MAX
                 } else {
-                    0
-                };
-                let jurors = (COPIES + spares).min(self.nodes.len() - 1);
-                self.draw_more(&mut places, jurors, master);
+                    COPIES
+                });
                 let ids = places.iter().map(|&it| id_of(&self.nodes[it]));
                 let spare = |(node, incarnation)| Spare { node, incarnation };
                 state = ReplicaState::Open(OpenHead {
@@ -146,7 +148,11 @@ impl Cluster<'_> {
                     custody,
                 });
             }
-            for &place in &places[..COPIES] {
+            let holders: [Place; COPIES] = std::array::from_fn(|it| places[it]);
+            let is_slow =
+                |&place: &Place| self.nodes[place].backup.disk.rate < self.scenario.disk.rate;
+            self.outcome.segments_only_on_slow_disks += usize::from(holders.iter().all(is_slow));
+            for place in holders {
                 let (state, has_digest) = (state.clone(), true);
                 let replicas = self.nodes[place].backup.replicas.entry(log).or_default();
                 replicas.push(Replica {
@@ -157,9 +163,111 @@ impl Cluster<'_> {
                     is_made_as_copy: false,
                 });
             }
+            all_holders.push(holders);
         }
         self.dead.logs.insert(log, dead_log);
-        (log, places)
+        (log, all_holders)
+    }
+
+    /// Each has the directories of the closed segments, and keeps its connections to their backups.
+    fn warm_heirs(&mut self, master: Place, holders: &[[Place; COPIES]]) {
+        let (log, will) = (
+            id_of(&self.nodes[master]).1,
+            self.nodes[master].will.clone(),
+        );
+        for (node, heir) in BTreeSet::from_iter(will.shares.iter().map(|it| (it.node, it.heir))) {
+            let place = place_of(self.map.members[&node].profile.peer_addr);
+            let brief = wills::brief((log, &self.dead.logs[&log]), holders, &will, heir);
+            let mut master = RecoveryMaster::new(heir, self.scenario);
+            master.stand_by(brief, &self.dead, &self.map);
+            self.nodes[place].master = Some(master);
+            for &holder in holders.as_flattened() {
+                (self.network).connect(place, holder, Message::from(ToBackup::KeepOpen).lane());
+            }
+        }
+    }
+
+    /// The backups come first.
+    pub(super) fn draw_jury(&mut self, master: Place) {
+        let mut jury = self.draw_backups(master);
+        self.draw_more(
+            &mut jury,
+            (COPIES + SPARES).min(self.nodes.len() - 1),
+            master,
+        );
+        self.nodes[master].jury = jury;
+    }
+
+    fn draw_backups(&mut self, master: Place) -> Vec<Place> {
+        let mut places = Vec::new();
+        while places.is_empty()
+            && let Some(copyset) = self.rng.choice(&self.copysets)
+        {
+            let is_beside = |&it: &Place| it == master || self.share_a_rack(it, master);
+            places.extend(copyset.iter().filter(|_| !copyset.iter().any(is_beside)));
+        }
+        self.draw_more(&mut places, COPIES, master);
+        places
+    }
+
+    /// A stand-in heir takes an end or a manifest. A cold one would need all the directories too, which is not modelled.
+    pub(super) fn stand_in(&mut self, place: Place, message: ToMaster, out: &mut Outbox) {
+        let ToMaster::Manifest {
+            source,
+            manifest,
+            fence,
+            ..
+        } = message
+        else {
+            return;
+        };
+        let (log, me) = (&self.dead.logs[&source], id_of(&self.nodes[place]).1);
+        let cost = SEGMENT_COST * log.segments.len() as u32;
+        self.nodes[place].thread.spend(cost);
+        let is_end = manifest.len() < END_BYTES_MAX
+            && decode::<Manifest>(&manifest).is_ok_and(|it| it.rest.is_some());
+        let slots = log.slots.iter().filter_map(|it| self.map.assignment_of(it));
+        for assignment in Vec::from_iter(slots.filter(|it| it.log == me).cloned())
+            .chunk_by(|one, next| one.id == next.id)
+            .map(|it| &it[0])
+        {
+            if is_end && self.is_cold(assignment) {
+                continue;
+            }
+            if self.stood_in.insert(assignment.id) {
+                self.slots_left.0 -= assignment.slots.count();
+                let answers = self.network.now + fence.max(self.nodes[place].thread.spent());
+                self.outcome.answering = self.outcome.answering.max(answers - self.fault_at);
+            } else if is_end {
+                continue;
+            }
+            let report = TakeoverReport {
+                source,
+                assignment: assignment.id,
+                manifest: Some(checksum(&manifest)),
+                progress: Progress::Answering,
+                damaged: Vec::new(),
+                removed: Vec::new(),
+                knows_gap: false,
+                withheld: Vec::new(),
+            };
+            out.send(
+                addr_of(self.network.coordinator),
+                ToCoordinator::Takeover(report),
+            );
+        }
+    }
+
+    /// Whether it has sources, whose masters had not left all of it to its owner.
+    pub(super) fn is_cold(&self, assignment: &Assignment) -> bool {
+        assignment.sources.iter().any(|source| {
+            let mut dead = self.map.members.values().filter(|it| it.log == source.log);
+            let will = dead
+                .next()
+                .map(|it| &self.nodes[place_of(it.profile.peer_addr)].will);
+            let heir_of = |slot| Some(will?.share_of(slot)?.heir);
+            (assignment.slots.iter()).any(|it| heir_of(it) != Some(assignment.log))
+        })
     }
 
     /// Adds any nodes outside the master's zone.
