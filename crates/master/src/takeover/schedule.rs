@@ -294,7 +294,12 @@ impl Schedule {
                 .iter()
                 .filter_map(|&it| self.request(segment, it))
         };
-        if requests().any(|request| now < self.late_at(request)) {
+        // A backup that is known to be slow would hold up the whole replay with its last request.
+        let is_awaited = |&holder: &usize| {
+            let request = self.request(segment, holder);
+            request.is_some_and(|it| now < self.late_at(it)) && !self.was_overtaken(holder)
+        };
+        if item.holders.iter().any(is_awaited) {
             return None;
         }
         // Its holders may be out of reach for good, so it does not wait for another to be idle.
@@ -476,7 +481,7 @@ mod tests {
         assert_eq!(asks(&mut schedule, 10), [(0, 1)]);
         schedule.answered(0, 1, at(12));
         // The backup that was overtaken may be asked for the last, but it is not waited for.
-        let last = [asks(&mut schedule, 12), asks(&mut schedule, 22)].concat();
+        let last = [asks(&mut schedule, 12), asks(&mut schedule, 12)].concat();
         assert!(last.contains(&(2, 1)), "{last:?}");
         schedule.answered(2, 1, at(24));
         assert!(schedule.is_idle());

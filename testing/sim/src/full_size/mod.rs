@@ -93,7 +93,8 @@ pub struct Outcome {
     pub declared: Duration,
     pub manifest_came: Duration,
     pub first_answer: Duration,
-    /// What all processes sent between the verdict and the first answer, by kind.
+    /// What all processes sent between the verdict and the first answer, by kind. The coordinator's exchanges
+    /// after the first manifest are `aside`.
     pub messages: BTreeMap<&'static str, usize>,
     /// Every recovery master has all its directories, and the old lease has ended.
     pub answering: Duration,

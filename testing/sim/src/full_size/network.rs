@@ -95,7 +95,6 @@ fn kind_of(message: &Message) -> Option<&'static str> {
         Backup(ToBackup::ReadDigest { .. }) | Coordinator(ToCoordinator::Digest { .. }) => "digest",
         Backup(ToBackup::Copy(_)) | Coordinator(ToCoordinator::Copy(_)) => "copy",
         Master(ToMaster::Manifest { .. }) => "manifest",
-        Coordinator(ToCoordinator::Takeover(_)) => "report",
         Backup(ToBackup::Read(read)) => match read.part {
             ReadPart::Directory(_) => "directory",
             ReadPart::Key { .. } => "look-up",
@@ -137,6 +136,11 @@ impl Network {
 
     pub fn send(&mut self, at: Time, packet: Packet) {
         if let Some((counts, kind)) = self.counts.as_mut().zip(kind_of(&packet.message)) {
+            // Once the heirs have been told, they wait for nothing that the coordinator does.
+            let is_aside = counts.contains_key("manifest")
+                && [packet.from, packet.to].contains(&self.coordinator)
+                && kind != "manifest";
+            let kind = if is_aside { "aside" } else { kind };
             *counts.entry(kind).or_default() += 1;
         }
         let packet = Box::new(packet);

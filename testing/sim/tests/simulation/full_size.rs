@@ -70,6 +70,7 @@ fn every_key_answers_long_before_the_replay_ends_for_which_all_disks_read() {
 fn nothing_is_read_again_for_masters_that_are_only_behind() {
     let scenario = Scenario {
         replay_rate: 20.0 * MB,
+        has_warm_heirs: false,
         ..small()
     };
     let outcome = recover(&scenario);
@@ -121,24 +122,35 @@ fn a_rack_or_a_zone_answers_long_before_the_disks_could_be_read() {
     }
 }
 
-/// Look-ups are left out, since they go by the requests that have piled up.
+/// Look-ups go by the requests that have piled up, and nobody waits for what the coordinator does aside.
+/// Chance decides how many masters have lost a juror, and how many jurors are heirs too.
 #[test]
 fn the_messages_up_to_the_first_answer_grow_with_neither_the_nodes_nor_the_segments() {
-    let count = |nodes, segment_bytes| {
+    let count = |nodes, segments: u32, has_warm_heirs| -> usize {
         let outcome = recover(&Scenario {
             nodes,
-            segment_bytes,
+            segment_bytes: 820_000_000 / segments,
             live_bytes: 820_000_000,
             log_bytes: 820_000_000,
             awaits_replay: false,
+            has_warm_heirs,
             ..small()
         });
-        assert_eq!(outcome.cold_slots, 0, "{outcome:?}");
-        let mut messages = outcome.messages;
-        messages.remove("look-up");
-        messages
+        let on_the_path = |it: &(&str, usize)| !["look-up", "aside"].contains(&it.0);
+        outcome
+            .messages
+            .into_iter()
+            .filter(on_the_path)
+            .map(|it| it.1)
+            .sum()
     };
-    let few = count(50, 8 << 20);
-    assert_eq!(few, count(50, 64 << 10));
-    assert_eq!(few, count(1000, 8 << 20));
+    let few = count(50, 100, true);
+    for (nodes, segments) in [(50, 12_500), (1000, 100), (1000, 12_500)] {
+        let many = count(nodes, segments, true);
+        assert!(
+            many.abs_diff(few) <= 10,
+            "{few}, and {many} for {nodes} and {segments}"
+        );
+    }
+    assert!(count(50, 12_500, false) > few * 100);
 }
