@@ -59,6 +59,7 @@ mod scars;
 mod second_ends;
 mod slow_links;
 mod stage;
+mod standing_heirs;
 mod steady_time;
 mod stranded;
 mod torn;
