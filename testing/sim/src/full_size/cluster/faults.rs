@@ -64,7 +64,7 @@ impl Cluster<'_> {
                 let noticed = self.fault_at + ONE_WAY;
                 let secret = secret_of(victim, self.nodes[victim].nonce);
                 self.tell_at(noticed, victim, ToCoordinator::Exited { secret });
-                for backup in self.nodes[victim].jury[..COPIES].to_vec() {
+                for backup in self.nodes[victim].jury.clone().into_iter().take(COPIES) {
                     self.tell_at(noticed, backup, ToCoordinator::Suspect { log });
                 }
                 continue;
