@@ -172,7 +172,11 @@ impl Wills {
         shares.retain(|_, slots| !slots.is_empty());
 
         let mut is_whole = true;
-        let mut runs = Vec::from_iter(loose.chunks(settled.len().div_ceil(wanted).max(1)));
+        let count = (loose.len() * wanted)
+            .div_ceil(settled.len().max(1))
+            .min(loose.len());
+        let edge = |run: usize| run * loose.len() / count;
+        let mut runs = Vec::from_iter((0..count).map(|it| &loose[edge(it)..edge(it + 1)]));
         // Two nodes that crash in turn would otherwise pass the same slots back and forth.
         rng.shuffle(&mut runs);
         for slots in runs {
