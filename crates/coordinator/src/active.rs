@@ -157,7 +157,9 @@ impl Active {
                 if let Some(standing) = standing {
                     let view = View::new(&self.store, &self.detector);
                     self.assigner.wills.hear(&standing, view);
-                    self.assigner.wills.review(&standing, view, turn);
+                    if !self.recoveries.is_any_hurried() {
+                        self.assigner.wills.review(&standing, view, turn);
+                    }
                 }
             }
             ToCoordinator::Standing(standing) => self.assigner.wills.hear(&standing, view),

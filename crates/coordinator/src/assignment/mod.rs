@@ -300,7 +300,7 @@ fn divide_orphans(
         false => outside,
     };
     let log = orphans[0].log;
-    let has_answered = |it: &Candidate| !inputs.recoveries.awaits_seal(log, it.node);
+    let has_answered = |it: &Candidate| inputs.recoveries.has_answered(log, it.node) == Some(true);
     let answered = Vec::from_iter(outside.iter().copied().filter(has_answered));
     let are_most = have_most_answered(log, outside.iter().map(|it| it.node), inputs);
     let choices = are_most.then_some(answered).into_iter().chain([outside]);
@@ -316,9 +316,8 @@ fn divide_orphans(
 /// Of those among these nodes that were asked to seal the log. If most are silent they are only slow, and the first few
 /// must not get everything.
 fn have_most_answered(log: LogId, nodes: impl Iterator<Item = NodeId>, inputs: Inputs) -> bool {
-    let asked = nodes.filter(|&it| inputs.recoveries.get(log).is_none_or(|one| one.asks(it)));
-    let (silent, answered): (Vec<_>, Vec<_>) =
-        asked.partition(|&it| inputs.recoveries.awaits_seal(log, it));
+    let asked = nodes.filter_map(|it| inputs.recoveries.has_answered(log, it));
+    let (answered, silent): (Vec<bool>, Vec<bool>) = asked.partition(|&it| it);
     answered.len() > silent.len() && !Mutant::HeirsUnheard.is_on()
 }
 

@@ -30,7 +30,7 @@ pub fn by_will(
         let heir = store.draft().map.alive(share.node, share.heir);
         heir.is_some_and(|it| view.is_available(it) && it.is_in_service())
             && !inputs.membership.may_be_cut_off(share.node)
-            && !(are_most_heard && inputs.recoveries.awaits_seal(log, share.node))
+            && !(are_most_heard && inputs.recoveries.has_answered(log, share.node) == Some(false))
     };
     let shares = will.shares.iter().filter(can_inherit);
     let will = Will {

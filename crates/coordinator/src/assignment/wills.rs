@@ -11,7 +11,7 @@ use scatterback_protocol::map::{Assignment, ClusterMap, Member};
 use scatterback_protocol::message::ToMaster;
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::will::{Share, Standing, Will};
-use scatterback_protocol::{LogId, NodeId, SegmentId, Slot, SlotRange};
+use scatterback_protocol::{COPIES, LogId, NodeId, SegmentId, Slot, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Each heir is chosen among so many nodes, so that the work does not grow with the cluster.
@@ -40,6 +40,8 @@ pub struct Record {
     earlier_jurors: Vec<NodeId>,
     /// The version of the map that the will agrees with.
     covers: Option<u64>,
+    /// No better heirs were found, and none are sought until then.
+    rests_until: Time,
 }
 
 struct Stake {
@@ -60,13 +62,23 @@ struct Survey {
 
 impl Record {
     /// The nodes that the log's recovery needs before keys can answer, unless that may be any node.
-    pub fn circle(&self, dependents: &[&Assignment], map: &ClusterMap) -> Option<BTreeSet<NodeId>> {
+    /// Heirs are among them to show that they are alive, which those that `are_called` are doing already.
+    pub fn circle(
+        &self,
+        dependents: &[&Assignment],
+        are_called: impl Fn(NodeId) -> bool,
+        map: &ClusterMap,
+    ) -> Option<BTreeSet<NodeId>> {
         let has_heir = |slot| {
             let share = self.will.share_of(slot);
             share.is_some_and(|it| map.alive(it.node, it.heir).is_some())
         };
         let is_willed = |it: &&Assignment| it.sources.is_empty() && it.slots.iter().all(has_heir);
-        let heirs = self.will.shares.iter().map(|it| it.node);
+        let heirs = self.will.shares.iter().map(|it| it.node).enumerate();
+        // A few may be needed for copies of the end.
+        let heirs = heirs
+            .filter(|&(place, it)| place < COPIES || !are_called(it))
+            .map(|it| it.1);
         let jurors = self.jurors.iter().chain(&self.earlier_jurors);
         (dependents.iter().all(is_willed)).then(|| heirs.chain(jurors.copied()).collect())
     }
@@ -112,7 +124,7 @@ impl Wills {
         // The sizes go with the master's will.
         if record.will == standing.will {
             self.survey.renew(&view.state.map, turn.rng);
-            self.amend(ward, standing, view, turn.rng);
+            self.amend(ward, standing, view, turn);
         }
         let (log, will) = (ward.log, &self.records[&ward.log].will);
         if *will != standing.will {
@@ -121,19 +133,30 @@ impl Wills {
         }
     }
 
-    fn amend(&mut self, ward: &Member, standing: &Standing, view: View, rng: &mut fastrand::Rng) {
-        let mut sizes = BTreeMap::<Heir, Size>::new();
+    fn amend(&mut self, ward: &Member, standing: &Standing, view: View, turn: &mut Turn) {
+        let record = &self.records[&ward.log];
+        let (is_current, is_resting) = (
+            record.covers == self.survey.version,
+            turn.now < record.rests_until,
+        );
+        if is_current && is_resting {
+            return;
+        }
+        let mut sizes = BTreeMap::<Heir, (Size, usize)>::new();
         for (share, &size) in standing.will.shares.iter().zip(&standing.sizes) {
-            *sizes.entry((share.node, share.heir)).or_default() += size;
+            let sum = sizes.entry((share.node, share.heir)).or_default();
+            sum.0 += size;
+            sum.1 += share.slots.count();
         }
         let wanted = partition::runs_wanted(standing.size).min(HEIRS_WANTED_MAX);
         let may_add = sizes.len() < 2 * wanted;
         let is_heavy = |size| may_add && partition::is_too_heavy(size, standing.size, wanted);
-        let is_troubled = |(&(node, _), &size): (&Heir, &Size)| {
-            is_heavy(size) || !has_room(node, size.memory_bytes(), view)
+        let is_troubled = |&(&(node, _), &(size, slots)): &(&Heir, &(Size, usize))| {
+            !is_resting
+                && (slots > 1 && is_heavy(size) || !has_room(node, size.memory_bytes(), view))
         };
-        let is_current = self.records[&ward.log].covers == self.survey.version;
-        if is_current && !sizes.iter().any(is_troubled) {
+        let troubled = Vec::from_iter(sizes.iter().filter(is_troubled));
+        if is_current && troubled.is_empty() {
             return;
         }
 
@@ -151,12 +174,13 @@ impl Wills {
             }
         }
         // The first nodes to report would get all of it.
-        let needs_heirs = !loose.is_empty() || sizes.iter().any(is_troubled);
+        let needs_heirs = !loose.is_empty() || !troubled.is_empty();
         if needs_heirs && !view.detector.has_all_healths() {
             return;
         }
 
-        for (heir, &size) in sizes.iter().filter(|&it| is_troubled(it)) {
+        let rng = &mut *turn.rng;
+        for &(heir, &(size, _)) in &troubled {
             let bytes = size.memory_bytes();
             let found = self.choose(ward, bytes, |it| shares.contains_key(it), view, rng);
             let found = found.filter(|it| !shares.contains_key(it) && has_room(it.0, bytes, view));
@@ -192,6 +216,9 @@ impl Wills {
         }
         self.replace(ward.log, rack_of(ward), will_of(shares));
         let record = self.records.entry(ward.log).or_default();
+        if !troubled.is_empty() && record.will == standing.will {
+            record.rests_until = turn.now + turn.config.timing.probation();
+        }
         record.covers = self.survey.version.filter(|_| is_whole);
     }
 

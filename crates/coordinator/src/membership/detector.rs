@@ -20,7 +20,7 @@ use scatterback_protocol::health::Health;
 use scatterback_protocol::map::Assignment;
 use scatterback_protocol::map::Member;
 use scatterback_protocol::message::{ToNode, decode};
-use scatterback_protocol::{Addr, LogId, NodeId, Timing};
+use scatterback_protocol::{Addr, LogId, NodeId, Time, Timing};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,6 +36,8 @@ pub struct Detector {
     contacts: BTreeMap<NodeId, Contact>,
     probes: BTreeMap<NodeId, Probe>,
     last_heard: Ticks,
+    /// When witnesses were last called, the order in which they were chosen then, and those that were pinged.
+    called: (Time, Vec<NodeId>, BTreeSet<NodeId>),
     /// Counts answers, to tell those before a probe from those after it.
     answers: u64,
     /// For the nodes whose answers have lately taken over a tick: how long at most, and when.
@@ -88,6 +90,7 @@ impl Detector {
             contacts: BTreeMap::new(),
             probes: BTreeMap::new(),
             last_heard: ticks,
+            called: Default::default(),
             answers: 0,
             slow_answers: BTreeMap::new(),
             reserve: None,
@@ -510,18 +513,24 @@ impl Detector {
     /// two get a third from the suspect's rack.
     fn call_witnesses(&mut self, suspect: NodeId, state: &State, turn: &mut Turn) -> Vec<NodeId> {
         let profile = |node: NodeId| &state.map.members[&node].profile;
-        let others = self.contacts.keys().copied();
-        let mut others: Vec<_> = others
-            .filter(|&node| node != suspect && !self.is_in_doubt(node))
-            .collect();
-        turn.rng.shuffle(&mut others);
+        // Suspects that appear together share their witnesses, or a zone would have every node pinged.
+        if self.called.0 != turn.now || self.called.1.is_empty() {
+            self.called = (
+                turn.now,
+                self.contacts.keys().copied().collect(),
+                BTreeSet::new(),
+            );
+            turn.rng.shuffle(&mut self.called.1);
+        }
+        let is_fit = |&node: &NodeId| node != suspect && !self.is_in_doubt(node);
+        let others = || self.called.1.iter().copied().filter(is_fit);
         let mut machines = BTreeSet::from([&profile(suspect).machine]);
         let mut draw = |is_in_rack: bool, count| {
             let fits = |&node: &NodeId| {
                 profile(node).shares_rack_with(profile(suspect)) == is_in_rack
                     && machines.insert(&profile(node).machine)
             };
-            Vec::from_iter(others.iter().copied().filter(fits).take(count))
+            Vec::from_iter(others().filter(fits).take(count))
         };
         let mut witnesses = draw(false, WITNESSES);
         match witnesses.len() {
@@ -530,9 +539,13 @@ impl Detector {
             _ => {}
         }
         if witnesses.is_empty() {
-            witnesses.extend(others.iter().take(WITNESSES));
+            witnesses.extend(others().take(WITNESSES));
         }
-        (witnesses.iter()).for_each(|&node| self.ping(node, state, turn));
+        for &node in &witnesses {
+            if self.called.2.insert(node) {
+                self.ping(node, state, turn);
+            }
+        }
         witnesses
     }
 

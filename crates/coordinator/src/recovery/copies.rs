@@ -45,6 +45,10 @@ impl Copies {
         }
     }
 
+    pub fn is_under_way(&self) -> bool {
+        self.transfers.count() > 0
+    }
+
     /// Returns whether the end is on three machines, or on two if no other can take it.
     pub fn replicate_end(
         &mut self,

@@ -32,8 +32,14 @@ impl Round {
     }
 
     /// When the round ends at the latest, or None if it is over.
-    pub fn deadline(&mut self, is_ready: impl Fn(LogId) -> bool, now: Time) -> Option<Time> {
-        (self.awaited).retain(|&log| now < self.ends_at && !is_ready(log));
+    pub fn deadline(
+        &mut self,
+        is_ready: impl Fn(LogId) -> bool,
+        is_behind: impl Fn(LogId) -> bool,
+        now: Time,
+    ) -> Option<Time> {
+        let is_open = now < self.ends_at || self.awaited.iter().any(|&log| is_behind(log));
+        (self.awaited).retain(|&log| is_open && !is_ready(log));
         (!self.awaited.is_empty()).then_some(self.ends_at)
     }
 }

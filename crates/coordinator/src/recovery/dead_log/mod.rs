@@ -31,6 +31,7 @@ use scatterback_protocol::will::ListSum;
 use scatterback_protocol::{
     Addr, AssignmentId, COPIES, LogId, NodeId, Retry, SegmentId, Seq, Slot, SlotRange, Time,
 };
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// So many of the segments that lack a copy are considered for repair, until the next walk.
@@ -76,6 +77,7 @@ impl Recovery {
         log: LogId,
         dependents: &[&Assignment],
         will: Option<&WillRecord>,
+        roll_call: &mut BTreeMap<NodeId, LogId>,
         view: View,
         turn: &mut Turn,
     ) -> Recovery {
@@ -92,7 +94,9 @@ impl Recovery {
             member.load_time
         };
         let circle = will.filter(|_| record.end.is_none() && !Mutant::SealAllFirst.is_on());
-        let circle = circle.and_then(|it| it.circle(dependents, map));
+        let circle =
+            circle.and_then(|it| it.circle(dependents, |it| roll_call.contains_key(&it), map));
+        roll_call.extend(circle.iter().flatten().map(|&node| (node, log)));
         let mut recovery = Recovery {
             is_lent: load_time.is_some() && dependents.iter().all(|it| it.log != log),
             log,
@@ -175,20 +179,29 @@ impl Recovery {
         self.replica_map.all_asked_at().is_none()
     }
 
+    /// Whether its keys wait only for the coordinator and its circle.
+    pub fn is_hurried(&self, turn: &Turn) -> bool {
+        self.is_narrow()
+            && (self.phase.lease_until().is_none() || self.recovery_masters.progress().is_none())
+            && self.age(turn.now) < turn.config.timing.failure_timeout
+    }
+
     /// If it is time to ask those, how soon, the lowest first. While new owners have what they need, it waits until
     /// the nodes have the map that leads clients to them.
     pub fn need_of_all(
         &self,
-        is_map_out: bool,
+        (is_map_out, has_answers_queued): (bool, bool),
         view: View,
         turn: &Turn,
     ) -> Option<Option<Progress>> {
         let (age, timing) = (self.age(turn.now), turn.config.timing);
         let is_due = || match self.phase {
-            _ if age >= timing.probe() => true,
+            _ if age >= timing.failure_timeout => true,
             Phase::Proving => {
-                age >= timing.round_max() || self.replica_map.has_nearly_all_answers(view)
+                age >= timing.renewal() && !has_answers_queued
+                    || self.replica_map.has_nearly_all_answers(view)
             }
+            Phase::CopyingEnd => !self.copies.is_under_way() && age >= timing.renewal(),
             Phase::Recorded { .. } => is_map_out && self.recovery_masters.progress().is_some(),
             _ => false,
         };
