@@ -1,10 +1,10 @@
 //! A command, and its form on the wire.
 
 use crate::Slot;
-use crate::shape::{first_key_of, timeout_of};
 use scatterback_resp::shape::Keys;
 use scatterback_resp::slot::SlotRange;
-use scatterback_resp::words::{Keyword, parse_integer};
+use scatterback_resp::words::parse_integer;
+use scatterback_spec::{Command as Entry, Does, Trait};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -129,35 +129,27 @@ impl Command {
         if self.writes {
             return true;
         }
-        // No name is longer.
-        let lowered = |word: &[u8]| word[..word.len().min(32)].to_ascii_lowercase();
-        let mut words = self.each_word().map(lowered);
+        let mut words = self.each_word();
         let mut name = words.next().unwrap_or_default();
-        if name == b"inslots" {
+        if name.eq_ignore_ascii_case(b"inslots") {
             name = words.nth(2).unwrap_or_default();
         }
-        if name == b"log" {
+        if name.eq_ignore_ascii_case(b"log") {
             name = words.nth(1).unwrap_or_default();
         }
-        match (&name[..], &words.next().unwrap_or_default()[..]) {
-            (b"flushall" | b"flushdb" | b"publish" | b"spublish", _)
-            | (b"config", b"set" | b"resetstat")
-            | (b"script", b"flush")
-            | (b"function", b"load" | b"delete" | b"flush" | b"restore")
-            | (b"slowlog", b"reset")
-            | (b"client", b"kill" | b"unblock") => true,
-            (
-                b"ping" | b"echo" | b"info" | b"time" | b"command" | b"pubsub" | b"clusterscan",
-                _,
-            )
-            | (b"dbsize" | b"scan" | b"keys" | b"randomkey" | b"eval_ro" | b"evalsha_ro", _)
-            | (b"cluster", b"info" | b"slots" | b"shards" | b"nodes" | b"keyslot")
-            | (b"config" | b"slowlog", b"get")
-            | (b"fcall_ro", _)
-            | (b"function", b"dump" | b"list" | b"stats")
-            | (b"script", b"exists" | b"load") => false,
-            _ => !self.is_read,
-        }
+        let does = Entry::named(name).and_then(|it| it.does(words.next()));
+        does.map_or(!self.is_read, |it| it != Does::Asks)
+    }
+
+    /// Its row in the table of commands.
+    pub fn entry(&self) -> Option<&'static Entry> {
+        Entry::named(self.each_word().next()?)
+    }
+
+    /// Its only key, if it is a write that is quick and sets no lifetime.
+    pub fn key_of_plain(&self) -> Option<&[u8]> {
+        let is_plain = self.entry()?.is_plain(self.word_count);
+        self.each_word().nth(1).filter(|_| is_plain)
     }
 
     pub(crate) fn is_across(&self) -> bool {
@@ -166,10 +158,7 @@ impl Command {
 
     /// Whether it is about all keys, which a node takes to mean all of its own.
     pub(crate) fn is_over_all_keys(&self) -> bool {
-        matches!(
-            Keyword::new(self.each_word().next().unwrap_or_default()).as_str(),
-            "dbsize" | "flushall" | "flushdb" | "keys" | "randomkey" | "scan"
-        )
+        self.entry().is_some_and(|it| it.has(Trait::OnAllKeys))
     }
 
     /// The same command, which a node refuses unless it owns every slot.
@@ -181,11 +170,7 @@ impl Command {
 
     /// Whether it is an `EVAL`, an `EVALSHA` or an `FCALL`.
     pub fn is_script(&self) -> bool {
-        (self.each_word().next()).is_some_and(|it| {
-            it.eq_ignore_ascii_case(b"eval")
-                || it.eq_ignore_ascii_case(b"evalsha")
-                || it.eq_ignore_ascii_case(b"fcall")
-        })
+        self.entry().is_some_and(|it| it.writes && it.is_script())
     }
 
     /// Whether it is a script that declares no keys.
@@ -195,14 +180,13 @@ impl Command {
 
     /// The slot that it writes, unless only a node can know.
     pub(crate) fn written_slot(&self) -> Option<Slot> {
-        let mut words = self.each_word();
-        let key = match first_key_of(words.next()?) {
+        let key = match self.entry().map_or(Keys::None, |it| it.keys) {
             _ if !(self.writes || self.is_script()) || self.is_across() => None,
-            Keys::First => words.next(),
+            Keys::None | Keys::First | Keys::All | Keys::Pairs => self.each_word().nth(1),
             keys => keys
                 .positions_in(&Vec::from_iter(self.each_word()))
                 .next()
-                .and_then(|at| words.nth(at - 1)),
+                .and_then(|at| self.each_word().nth(at)),
         };
         key.map(Slot::of)
     }
@@ -225,7 +209,7 @@ impl Command {
                 false => usize::MAX,
             };
             let mut command = words.by_ref().take(count);
-            if let "eval" | "evalsha" | "fcall" = Keyword::new(command.next()?).as_str() {
+            if Entry::named(command.next()?).is_some_and(|it| it.writes && it.is_script()) {
                 return None;
             }
             slots.extend(command.map(Slot::of));
@@ -235,14 +219,14 @@ impl Command {
 
     /// How long it asks to block.
     pub(crate) fn wait(&self) -> Option<Duration> {
-        let timeout = timeout_of(self.each_word().next()?)?;
+        let timeout = self.entry()?.timeout?;
         let words = Vec::from_iter(self.each_word());
         timeout.parse(words[timeout.position_in(&words)?])
     }
 
     /// The same command with another [wait](Self::wait).
     pub(crate) fn waiting_for(&self, wait: Duration) -> Option<Command> {
-        let timeout = timeout_of(self.each_word().next()?)?;
+        let timeout = self.entry()?.timeout?;
         let (text, mut words) = (timeout.text(wait), Vec::from_iter(self.each_word()));
         let position = timeout.position_in(&words)?;
         words[position] = text.as_bytes();

@@ -67,7 +67,6 @@ mod pushed_map;
 mod reply;
 mod request;
 mod retry;
-mod shape;
 mod stream_ends;
 mod survey;
 mod watch;
@@ -89,7 +88,6 @@ pub mod routing {
     pub use crate::retry::{
         Departures, Losses, Redirection, Retries, Retry, error_of, is_lasting, pause,
     };
-    pub use crate::shape::{first_key_of, timeout_of};
     pub use crate::stream_ends::{BEFORE_ALL_IDS, open_stream_ends};
     pub use crate::survey::survey_seeds;
 

@@ -7,8 +7,8 @@
 //!
 //! The close of a proxy's client does not show here. So its waiter gets an offer in place of an element.
 
-use crate::arguments::{Args, Keyword};
-use crate::claims::{Claims, removal_by};
+use crate::arguments::Args;
+use crate::claims::Claims;
 use crate::host::{Access, Host};
 use crate::jobs::{self, Task};
 use crate::offers::{Door, Offers};
@@ -29,7 +29,7 @@ use scatterback_protocol::stamp::{GRACE, door_of};
 use scatterback_protocol::time::earlier;
 use scatterback_protocol::{AssignmentId, Seq, Slot, Time};
 use scatterback_resp::shape::{Keys, stream_option};
-use scatterback_spec::Command;
+use scatterback_spec::{Command, End};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -64,39 +64,30 @@ pub struct Wait {
 /// How a waiter takes from its key.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Taking {
-    /// The command that adds at the other end.
-    appender: &'static str,
+    /// The other end, at which a push does not pass it.
+    filled_at: End,
     /// It writes another key too.
     moves: bool,
 }
 
 impl Taking {
     fn of(command: &Command, args: Args) -> Option<Taking> {
-        let opposite = |end: &[u8]| {
-            if end.eq_ignore_ascii_case(b"left") {
-                "rpush"
-            } else {
-                "lpush"
-            }
+        let after_keys = || args.get(command.keys.positions_in(args).last()? + 1);
+        let filled_at = match command.end? {
+            End::AfterKeys if after_keys()?.eq_ignore_ascii_case(b"left") => End::Right,
+            End::Left => End::Right,
+            End::Right | End::AfterKeys => End::Left,
+            End::Stream => End::Stream,
+            End::Scores => return None,
         };
-        let (appender, moves) = match command.name().as_str() {
-            "blpop" => ("rpush", false),
-            "brpop" => ("lpush", false),
-            "brpoplpush" => ("lpush", true),
-            "blmove" => (opposite(args[3]), true),
-            "blmpop" => (
-                opposite(args.get(3 + command.keys_in(args).count())?),
-                false,
-            ),
-            "xread" | "xreadgroup" => ("xadd", false),
-            _ => return None,
-        };
-        Some(Taking { appender, moves })
+        let moves = command.destination(args).is_some();
+        Some(Taking { filled_at, moves })
     }
 
     fn is_appended_by(self, command: &Command, args: Args) -> bool {
-        let trims = |word: &&[u8]| matches!(Keyword::new(word).as_str(), "maxlen" | "minid");
-        command.name().as_str() == self.appender && !args[2..].iter().any(trims)
+        command.end == Some(self.filled_at)
+            && command.timeout.is_none()
+            && command.removal(args).is_none()
     }
 }
 
@@ -299,11 +290,11 @@ fn stocks_of<'a>(
     if command.keys == Keys::Streams {
         return deliveries::undelivered(call);
     }
-    let of = match command.name().as_str().starts_with("bz") {
+    let of = match command.end == Some(End::Scores) {
         true => Type::SortedSet,
         false => Type::List,
     };
-    let moves = Taking::of(command, args).is_some_and(|it| it.moves);
+    let moves = command.destination(args).is_some();
     let mut stocks = Vec::new();
     for key in command
         .keys_in(args)
@@ -463,7 +454,7 @@ impl Waiters {
         now: Time,
     ) -> bool {
         let removes_claimed = |(command, args): (&'static Command, Args<'a>)| {
-            (removal_by(command, args).is_some() || command.effect.discards())
+            (command.removal(args).is_some() || command.effect.discards())
                 && command.keys_in(args).any(|key| self.claims.has(key, now))
         };
         if !self.claims.is_empty() && commands.clone().any(removes_claimed) {

@@ -7,7 +7,6 @@
 //!
 //! A dead proxy is as silent as a paused one, so no claim holds for ever.
 
-use crate::arguments::{Args, Keyword};
 use crate::written::{Written, hash};
 use scatterback_datatypes::blocking::Owed;
 use scatterback_keyspace::collection::Type;
@@ -17,7 +16,6 @@ use scatterback_probes::Mutant;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::trade::Removal;
 use scatterback_protocol::{Slot, Time};
-use scatterback_spec::Command;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -54,42 +52,6 @@ struct Claimed {
     ends: BTreeMap<(Time, ClientId), Owed>,
     /// When a removal first had to wait, since the key was last empty or had a new claim.
     in_the_way_since: Option<Time>,
-}
-
-/// How a write command can take elements out of a list, a sorted set or a stream. Those that replace any value,
-/// such as `DEL`, are known as overwrites.
-pub fn removal_by(command: &Command, args: Args) -> Option<Removal> {
-    let trims = |word: &&[u8]| matches!(Keyword::new(word).as_str(), "maxlen" | "minid");
-    match command.name().as_str() {
-        "lpop" | "rpop" | "lmpop" | "lmove" | "rpoplpush" | "zpopmin" | "zpopmax" | "zmpop"
-        | "xtrim" | "xdel" => Some(Removal::Routine),
-        "xadd" if args[2..].iter().take(3).any(trims) => Some(Removal::Routine),
-        "ltrim" | "lrem" | "lset" | "zrem" | "zremrangebyrank" | "zremrangebyscore"
-        | "zremrangebylex" | "rename" | "renamenx" | "restore" | "set" => Some(Removal::Discard),
-        // Its time may have passed.
-        "expireat" | "pexpireat" => Some(Removal::Discard),
-        "expire" | "pexpire" if !matches!(args[2], [b'1'..=b'9', ..]) => Some(Removal::Discard),
-        _ => replaced_by(command, args).map(|_| Removal::Discard),
-    }
-}
-
-/// The key that a command such as `ZUNIONSTORE` fills anew from its others.
-fn replaced_by<'a>(command: &Command, args: Args<'a>) -> Option<&'a [u8]> {
-    let name = command.name();
-    let is_move = name.as_str().ends_with("move") || name.as_str().ends_with("poplpush");
-    let has_source = command.keys_in(args).nth(1).is_some();
-    (command.destination(args))
-        .filter(|_| has_source && !is_move && !name.as_str().starts_with("rename"))
-}
-
-/// Whether a removal by this command reaches this key of its own. A move only adds to its destination, and other
-/// commands only read their sources.
-pub fn is_removed_from(command: &Command, args: Args, removal: Removal, key: &[u8]) -> bool {
-    match (replaced_by(command, args), command.destination(args)) {
-        (Some(replaced), _) => key == replaced,
-        (None, Some(_)) if removal == Removal::Routine => key == args[1],
-        _ => true,
-    }
 }
 
 impl Claims {

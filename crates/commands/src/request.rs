@@ -2,7 +2,7 @@
 
 use crate::arguments::{Args, Keyword};
 use crate::blocking::{self, Attempt};
-use crate::claims::{Remover, is_removed_from, removal_by};
+use crate::claims::Remover;
 use crate::departed::Wanted;
 use crate::failovers;
 use crate::families::{auth, channels, transactions};
@@ -706,7 +706,8 @@ impl<'a> Call<'a, '_> {
             outcome => outcome.map(|()| false)?,
         };
         let has_put = self.keys.puts() > puts;
-        if let Some(to) = command.destination(args) {
+        let destination = command.destination(args);
+        if let Some(to) = destination {
             // (rule: no-torn-transactions)
             (command.keys_in(args)).for_each(|from| self.keys.pass_ties(from, to));
         }
@@ -721,11 +722,10 @@ impl<'a> Call<'a, '_> {
         }
         if is_write
             && has_put
-            && !command.effect.discards()
-            && let Some(removal) = removal_by(command, args)
+            && let Some(removal) = command.removal(args)
         {
             (command.keys_in(args))
-                .filter(|key| is_removed_from(command, args, removal, key))
+                .filter(|key| destination.is_none() || *key == args[1])
                 .for_each(|key| self.named.note_removal(key, removal));
         }
         let replied = self.reply.written().len() - before;

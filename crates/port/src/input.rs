@@ -3,13 +3,13 @@
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use scatterback_commands::arguments::Args;
-use scatterback_commands::arguments::Keyword;
 use scatterback_commands::families::once::PREFIX_ARGS;
 use scatterback_datatypes::score;
 use scatterback_keyspace::read_ahead::Wanted;
 use scatterback_protocol::Time;
 use scatterback_protocol::door::READ_ON_BYTES;
 use scatterback_resp::parser::{Malformed, Parsed, Parser};
+use scatterback_spec::{Command, Item};
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
@@ -350,14 +350,12 @@ fn wanted_item(words: Words<&[u8]>) -> Option<Wanted<'_>> {
     let [Some(command), Some(key), Some(second), Some(last)] = words else {
         return None;
     };
-    let (name, needs_rank, new_score) = match Keyword::new(command).as_str() {
-        "hget" | "hset" | "hincrby" | "sismember" | "sadd" | "zscore" => (second, false, None),
-        "hdel" | "hexists" | "hincrbyfloat" | "hsetnx" | "srem" => (second, false, None),
-        "hexpire" | "hpexpire" | "hgetex" | "httl" | "hpttl" => (last, false, None),
-        "zrank" | "zrevrank" | "zrem" => (second, true, None),
-        "zincrby" => (last, true, None),
-        "zadd" => (last, true, score::guess(second)),
-        _ => return None,
+    let (name, needs_rank, new_score) = match Command::named(command)?.item? {
+        Item::Second => (second, false, None),
+        Item::Last => (last, false, None),
+        Item::RankOfSecond => (second, true, None),
+        Item::RankOfLast => (last, true, None),
+        Item::Scored => (last, true, score::guess(second)),
     };
     Some(Wanted {
         key,

@@ -1,13 +1,14 @@
 //! Keeps a client's place in the line of departed clients up to date (rule: no-late-writes).
 
 use crate::connection::Connection;
-use scatterback_commands::arguments::{Args, Keyword};
+use scatterback_commands::arguments::Args;
 use scatterback_commands::families::once::PREFIX_ARGS;
 use scatterback_commands::shared::Shared;
 use scatterback_commands::{Command, Role};
 use scatterback_keyspace::outcome::Cause;
 use scatterback_protocol::Slot;
 use scatterback_protocol::machine::ClientId;
+use scatterback_spec::{Script, Trait};
 
 /// What scouting a window of small requests costs.
 const SCOUTING_WORK: usize = 2 << 20;
@@ -68,7 +69,7 @@ pub fn keep_place(
 
 /// Claims what a request may write. Returns false if that may be in any slot.
 fn claim(client: ClientId, args: Args, end: usize, shared: &mut Shared) -> bool {
-    let is_flush = |word: &&[u8]| matches!(Keyword::new(word).as_str(), "flushall" | "flushdb");
+    let is_flush = |word: &&[u8]| Command::named(word).is_some_and(Command::flushes);
     let args = without_once(args);
     let command = match args.first() {
         Some(name) if name.eq_ignore_ascii_case(b"inslots") => return !args.iter().any(is_flush),
@@ -84,8 +85,8 @@ fn claim(client: ClientId, args: Args, end: usize, shared: &mut Shared) -> bool 
     let Some((command, Ok(slot))) = command.map(|it| (it, it.slot(args))) else {
         return true;
     };
-    if let name @ ("eval" | "evalsha") = command.name().as_str()
-        && !shared.scripts.may_write(args[1], name == "evalsha")
+    if let Some(script @ (Script::Text | Script::Digest)) = command.script
+        && !shared.scripts.may_write(args[1], script == Script::Digest)
     {
         return true;
     }
@@ -106,5 +107,6 @@ pub fn without_once(args: Args) -> Args {
 
 /// Whether the connection may have another user after this request.
 fn is_login(args: Args) -> bool {
-    (args.first()).is_some_and(|it| matches!(Keyword::new(it).as_str(), "auth" | "hello" | "reset"))
+    let command = args.first().and_then(|it| Command::named(it));
+    command.is_some_and(|it| it.has(Trait::LogsIn) || it.usage == "RESET")
 }

@@ -6,8 +6,8 @@ use crate::pipeline::Pipeline;
 use scatterback_resp::parser::{Parsed, Parser};
 use scatterback_resp::shape::ONCE_PREFIX_ARGS;
 use scatterback_resp::slot::Slot;
-use scatterback_resp::words::{Args, Keyword};
-use scatterback_spec::Command as Entry;
+use scatterback_resp::words::Args;
+use scatterback_spec::{Command as Entry, Keys as Shape, Trait};
 use smallvec::SmallVec;
 use std::rc::Rc;
 use tokio::task::yield_now;
@@ -33,21 +33,16 @@ pub struct Foresight {
 }
 
 pub fn changes_of(entry: &Entry, args: Args, note: &mut dyn FnMut(Change)) {
-    let name = Keyword::new(args[0]);
-    match name.as_str() {
-        "once" => {
-            let wrapped = &args[ONCE_PREFIX_ARGS..];
-            if let Ok(entry) = Entry::find(wrapped)
-                && !wrapped[0].eq_ignore_ascii_case(b"once")
-            {
-                changes_of(entry, wrapped, note);
-            }
-            return;
-        }
-        "flushall" | "flushdb" | "eval" | "evalsha" | "fcall" => note((None, Keys::any())),
-        "spublish" => return,
-        _ if !entry.writes => return,
-        _ => {}
+    if entry.keys == Shape::Wrapped {
+        let wrapped = &args[ONCE_PREFIX_ARGS..];
+        let entry = Entry::find(wrapped)
+            .ok()
+            .filter(|it| it.keys != Shape::Wrapped);
+        return entry.map_or((), |it| changes_of(it, wrapped, note));
+    } else if !entry.writes || entry.publishes() {
+        return;
+    } else if entry.flushes() || entry.is_script() {
+        note((None, Keys::any()));
     }
     (entry.keys_in(args)).for_each(|key| note((Some(Slot::of(key)), Keys::of([key]))));
 }
@@ -91,7 +86,7 @@ impl Foresight {
     fn note_request(&self, pipeline: &Pipeline, start: usize) -> bool {
         let (ranges, request) = (self.parser.arguments().iter(), &self.input[start..]);
         let args: SmallVec<[&[u8]; 8]> = ranges.map(|it| &request[it.clone()]).collect();
-        let Some(name) = args.first().map(|it| Keyword::new(it)) else {
+        let Some(name) = args.first() else {
             return true;
         };
         if let (true, Ok(entry)) = (self.may_write, Entry::find(&args)) {
@@ -99,6 +94,6 @@ impl Foresight {
                 pipeline.foresee(self.request, slot, &keys)
             });
         }
-        self.may_write || !matches!(name.as_str(), "auth" | "hello")
+        self.may_write || !Entry::named(name).is_some_and(|it| it.has(Trait::LogsIn))
     }
 }

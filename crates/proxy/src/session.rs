@@ -10,7 +10,7 @@ use crate::clients::{Charge, Client};
 use crate::commands::blocking::Blocking;
 use crate::commands::connection::{Identity, NOT_AUTHENTICATED};
 use crate::commands::once::Once;
-use crate::commands::plan::{Plan, Slots, blocks, needs_several_nodes, permit_across};
+use crate::commands::plan::{Plan, Slots, needs_several_nodes, permit_across};
 use crate::commands::pubsub::{Family, Subscriptions};
 use crate::commands::watch::Watch;
 use crate::commands::{flush, functions, info, queues, slowlog, whole};
@@ -30,7 +30,7 @@ use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
-use scatterback_spec::{Command as Entry, Role, not_in_transaction};
+use scatterback_spec::{Command as Entry, Does, Role, Script, Trait, not_in_transaction};
 use smallvec::SmallVec;
 use std::pin::pin;
 use std::rc::Rc;
@@ -319,10 +319,7 @@ impl Session {
         let (name, mut caller) = (Keyword::new(args[0]), self.identity.caller);
         let (name, is_in_transaction) = (name.as_str(), self.transaction.is_some());
         caller.is_deep = self.output().is_deep();
-        let may_write = entry.writes
-            || is_in_transaction
-            || !entry.fits_transaction()
-            || name.ends_with("publish");
+        let may_write = entry.writes || is_in_transaction || !entry.fits_transaction();
         let hang_ups = &self.proxy.cluster.hang_ups;
         if let (true, Some(was_polled)) = (may_write, self.was_polled) {
             // The proxy may have stood still since the runtime's poll.
@@ -347,7 +344,7 @@ impl Session {
             && entry.fits_transaction()
             && entry.timeout.is_none()
             && !entry.is_script()
-            && name != "spublish";
+            && !entry.publishes();
         if is_plain && let Slots::One(slot) = Slots::of(entry, args) {
             let keys = Keys::of(entry.keys_in(args).take_while(|_| entry.writes));
             let command = Command::from_words(args);
@@ -396,7 +393,7 @@ impl Session {
         args: Args<'_>,
         origin: Origin,
     ) -> Dispatched {
-        if matches!(name, "exec" | "publish" | "spublish") || entry.is_script() {
+        if name == "exec" || entry.publishes() || entry.is_script() {
             self.output().put_messages_behind_next();
         }
         if matches!(name, "wait" | "waitaof") {
@@ -417,7 +414,7 @@ impl Session {
             ("ping", [] | [_]) if is_subscriber => replies::build(false, |reply| {
                 reply.bulks(&[b"pong", args.get(1).copied().unwrap_or_default()])
             }),
-            _ if is_subscriber && !name.ends_with("subscribe") => {
+            _ if is_subscriber && !entry.subscribes() => {
                 return Err(mistake(format!(
                     "ERR Can't execute '{name}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context"
                 )));
@@ -431,7 +428,7 @@ impl Session {
                 self.unwatch()
             }
             _ if entry.is_script() => {
-                return self.eval(entry, name, args, None, origin).await;
+                return self.eval(entry, args, None, origin).await;
             }
             _ if self.transaction.is_some() => self.queue(entry, name, args)?,
             ("multi", _) => {
@@ -459,11 +456,11 @@ impl Session {
             ("cluster", _) => {
                 return Err(mistake("ERR This instance has cluster support disabled"));
             }
-            ("inslots" | "capture" | "scars" | "across", _) => return Err(not_available(name)),
-            ("watch" | "spublish" | "ssubscribe" | "sunsubscribe", _) => {
+            _ if entry.has(Trait::Internal) => return Err(not_available(name)),
+            _ if name == "watch" || entry.scope == Some(Family::Shard) => {
                 return self.run_alone(entry, name, args, origin).await;
             }
-            _ if entry.writes && blocks(entry, args) => {
+            _ if entry.writes && entry.may_block(args) => {
                 self.await_turn().await?;
                 let pipeline = self.pipeline.clone();
                 let pop = self.run_on_keys(entry, name, args, origin);
@@ -490,7 +487,7 @@ impl Session {
                 let end = self.input.await_end(&self.client);
                 return blocking.run(&cluster, origin, end).await;
             }
-            Slots::Several if blocks(entry, args) => {
+            Slots::Several if entry.may_block(args) => {
                 return self.block_across(entry, args, origin).await;
             }
             // Cluster libraries cut the others themselves, so those are portable.
@@ -544,22 +541,14 @@ impl Session {
         self.await_turn().await?;
         let (pipeline, client) = (self.pipeline.clone(), self.client.clone());
         // Its client has sent it without knowing that the write which it announces may be unsaved.
-        if name.ends_with("publish") && self.output().has_unseen_doubt() {
+        if entry.publishes() && self.output().has_unseen_doubt() {
             return Err(mistake(AFTER_DOUBT));
         }
         // These have no keys, so no master can tell whether they are late.
-        let (ask, subcommand) = (
-            ask_of(origin),
-            Keyword::new(args.get(1).copied().unwrap_or_default()),
-        );
-        let is_setting = matches!(
-            (name, subcommand.as_str()),
-            ("config", "set")
-                | ("script", "flush")
-                | ("function", "delete" | "flush" | "load" | "restore")
-        );
-        let is_undatable = is_setting || name.ends_with("publish");
-        if name.starts_with("flush") {
+        let ask = ask_of(origin);
+        let is_setting = entry.does(args.get(1).copied()) == Some(Does::Configures);
+        let is_undatable = is_setting || entry.publishes();
+        if entry.flushes() {
             self.await_departed(origin).await?;
         } else if is_setting {
             pipeline.clear_undatable(ask, origin.arrived).await?;
@@ -572,7 +561,7 @@ impl Session {
             dispatched = self.run_in_turn(entry, name, args, origin) => return dispatched,
             () = client.is_dismissed.wait() => {}
         }
-        if name.starts_with("flush") {
+        if entry.flushes() {
             flush::stop(&self.proxy.cluster, origin);
         }
         Err(Error::Unknown(GIVEN_UP.into()))
@@ -590,11 +579,7 @@ impl Session {
             &*proxy.cluster,
             Keyword::new(args.get(1).copied().unwrap_or_default()),
         );
-        let family = match name {
-            "psubscribe" | "punsubscribe" => Family::Pattern,
-            "ssubscribe" | "sunsubscribe" | "spublish" => Family::Shard,
-            _ => Family::Channel,
-        };
+        let family = entry.scope.unwrap_or(Family::Channel);
         let ask = async |kind| {
             let slot = any_node::slot(cluster, origin).await?;
             Request::new(slot, kind, &Command::from_words(args))
@@ -622,20 +607,20 @@ impl Session {
                     .await;
                 Ok(Vec::new())
             }
-            "publish" | "spublish" => {
+            _ if entry.publishes() => {
                 let demand = (Kind::Question, &[Slot::of(args[1])][..], origin);
                 let (failures, hub) = (&self.pipeline.failures, &proxy.hub);
                 (failures.in_turn(cluster, demand, hub.publish(origin, family, args))).await
             }
             "pubsub" => proxy.hub.pubsub(origin, args).await,
             "script" => proxy.scripts.script(cluster, origin, args).await,
-            "function" => functions::function(cluster, &proxy.scripts, origin, args).await,
+            "function" => functions::function(cluster, &proxy.scripts, origin, (entry, args)).await,
             "info" => Ok(info::info(&proxy, origin, args).await),
             "dbsize" => whole::dbsize(cluster, origin).await,
             "keys" => whole::keys(cluster, &self.client, origin, args).await,
             "scan" => whole::scan(cluster, origin, args).await,
             "randomkey" => whole::random_key(cluster, origin).await,
-            "flushall" | "flushdb" => flush::flush(&self.pipeline, origin, args).await,
+            _ if entry.flushes() => flush::flush(&self.pipeline, origin, args).await,
             "config" if subcommand.as_str() == "set" => {
                 whole::tell_all(cluster, origin, args).await
             }
@@ -663,7 +648,6 @@ impl Session {
     async fn eval(
         &mut self,
         entry: &'static Entry,
-        name: &str,
         args: Args<'_>,
         once: Option<Once>,
         origin: Origin,
@@ -671,8 +655,8 @@ impl Session {
         let proxy = self.proxy.clone();
         let text;
         let mut words = args.to_vec();
-        let (mut is_by_name, is_function) =
-            (name.starts_with("evalsha"), name.starts_with("fcall"));
+        let mut is_by_name = entry.script == Some(Script::Digest);
+        let is_function = entry.script == Some(Script::Function);
         if is_by_name {
             let slot = entry.keys_in(args).next().map(Slot::of);
             let found = proxy
@@ -693,7 +677,7 @@ impl Session {
         words[0] = match (is_by_name, self.writes(entry)) {
             (_, true) if is_function => b"FCALL",
             // Its link then forbids writes.
-            (_, false) if name == "fcall" => b"FCALL",
+            (_, false) if is_function && entry.writes => b"FCALL",
             (_, false) if is_function => b"FCALL_RO",
             (false, true) => b"EVAL",
             (false, false) => b"EVAL_RO",
@@ -722,9 +706,7 @@ impl Session {
         Once::check(entry, wrapped)?;
         if entry.is_script() {
             self.output().put_messages_behind_next();
-            return self
-                .eval(entry, name.as_str(), wrapped, Some(once), origin)
-                .await;
+            return self.eval(entry, wrapped, Some(once), origin).await;
         }
         let plan = Plan::of(entry, wrapped, entry.writes);
         self.run_plan(plan, Some(once), origin).await

@@ -1,9 +1,11 @@
 //! A row of the [table](crate::table), and what follows from its columns.
 
-use crate::effect::Effect;
+use crate::effect::{Does, Doings, Effect, End, Item, Removes, Script, Trait};
+use crate::messages::Scope;
 use crate::sorting::Sorting;
 use crate::table::FAMILIES;
 use crate::users::Role;
+use scatterback_protocol::trade::Removal;
 use scatterback_resp::errors::{CROSS_SLOT, Mistake, excerpt, wrong_arity};
 use scatterback_resp::shape::{Keys, Split, Timeout};
 use scatterback_resp::slot::Slot;
@@ -35,7 +37,15 @@ pub struct Command {
     pub timeout: Option<Timeout>,
     /// How the proxy runs it when its keys are in several slots.
     pub split: Option<Split>,
+    pub end: Option<End>,
+    pub item: Option<Item>,
+    pub script: Option<Script>,
+    /// If it publishes, subscribes or unsubscribes.
+    pub scope: Option<Scope>,
     pub reach: Reach,
+    removes: Option<Removes>,
+    doings: Doings,
+    traits: u16,
     needs: Needs,
     /// Each with its arity. Those of a command that fits a transaction must be checked before it is queued.
     subcommands: &'static [(&'static str, i8)],
@@ -156,14 +166,66 @@ impl Command {
     /// The key into which it copies or moves what its other keys have, if it is such a command.
     #[inline]
     pub fn destination<'a>(&self, args: Args<'a>) -> Option<&'a [u8]> {
-        if !self.writes || matches!(self.keys, Keys::First) {
-            return None;
+        match (self.has(Trait::IntoFirst), self.has(Trait::IntoLast)) {
+            (true, _) => self.keys_in(args).next(),
+            (_, true) => self.keys_in(args).last(),
+            _ => None,
         }
-        let (before, _) = self.usage.split_once(" destination")?;
-        match before.contains(" source") || before.contains(" key") {
-            true => self.keys_in(args).last(),
-            false => self.keys_in(args).next(),
+    }
+
+    #[inline]
+    pub fn has(&self, wanted: Trait) -> bool {
+        self.traits & mask_of(&[wanted]) != 0
+    }
+
+    /// Whether it is [`Trait::Plain`] with so many arguments. Any option of `SET` may be a lifetime.
+    pub fn is_plain(&self, count: usize) -> bool {
+        self.has(Trait::Plain) && (self.effect != Effect::Replaces || count == 3)
+    }
+
+    /// Whether it is [`Trait::Blind`] with these arguments. `SET` may have no option but a lifetime.
+    pub fn is_blind(&self, args: Args) -> bool {
+        let is_expiry = |it| matches!(Keyword::new(it).as_str(), "ex" | "px" | "exat" | "pxat");
+        match (self.effect, self.keys) {
+            (Effect::Replaces, Keys::First) if self.arity < 0 && args.len() > 3 => {
+                self.has(Trait::Blind) && args.len() == 5 && is_expiry(args[3])
+            }
+            _ => self.has(Trait::Blind) || matches!(self.effect, Effect::Sets(_)),
         }
+    }
+
+    /// How it can take elements out of its keys, but for a destination. See [`Effect::discards`] too.
+    #[inline]
+    pub fn removal(&self, args: Args) -> Option<Removal> {
+        let trims = |word: &&[u8]| matches!(Keyword::new(word).as_str(), "maxlen" | "minid");
+        match self.removes? {
+            Removes::IfTrimming if !args[2..].iter().take_while(|it| **it != b"*").any(trims) => {
+                None
+            }
+            Removes::UnlessPositive if matches!(args[2], [b'1'..=b'9', ..]) => None,
+            Removes::Consumes | Removes::IfTrimming => Some(Removal::Routine),
+            Removes::Discards | Removes::UnlessPositive => Some(Removal::Discard),
+        }
+    }
+
+    /// What it does with this first argument. None if only its keys or its caller can tell.
+    pub fn does(&self, first: Option<&[u8]>) -> Option<Does> {
+        let first = || Keyword::new(first.unwrap_or_default());
+        let is_among = |all: &[&str]| all.is_empty() || all.contains(&first().as_str());
+        self.doings.iter().find(|it| is_among(it.1)).map(|it| it.0)
+    }
+
+    pub fn publishes(&self) -> bool {
+        self.writes && self.scope.is_some()
+    }
+
+    /// Whether it begins or ends subscriptions.
+    pub fn subscribes(&self) -> bool {
+        !self.writes && self.scope.is_some()
+    }
+
+    pub fn flushes(&self) -> bool {
+        self.writes && self.has(Trait::OnAllKeys)
     }
 
     /// Whether it can be part of a transaction, and so be wrapped in `ONCE` if it has keys.
@@ -173,7 +235,7 @@ impl Command {
 
     /// Whether it runs a script or a function.
     pub fn is_script(&self) -> bool {
-        self.usage.starts_with("EVAL") || self.usage.starts_with("FCALL")
+        self.script.is_some()
     }
 
     /// Whether these arguments ask it to wait for a key.
@@ -190,7 +252,7 @@ impl Command {
     /// Whether it is a `SORT` that may read keys in slots which it does not name.
     #[inline]
     pub fn strays(&self, args: Args) -> bool {
-        self.usage.starts_with("SORT") && Sorting::parse(args, true, true).is_ok_and(|it| it.strays)
+        self.has(Trait::Sorts) && Sorting::parse(args, true, true).is_ok_and(|it| it.strays)
     }
 
     /// None if a connection need not authenticate first.
@@ -210,56 +272,41 @@ impl Command {
             }),
         }
     }
+}
 
-    pub(crate) const fn reaching(self, reach: Reach) -> Command {
-        Command { reach, ..self }
-    }
-
-    pub(crate) const fn for_unauthenticated(self) -> Command {
-        Command {
-            needs: Needs::Nothing,
-            ..self
+/// Makes a method for each, with which a row sets optional columns.
+macro_rules! setters {
+    ($($name:ident($($arg:ident: $type:ty)?) { $($column:tt)* })*) => {
+        impl Command {
+            $(pub(crate) const fn $name(self, $($arg: $type)?) -> Command {
+                Command { $($column)*, ..self }
+            })*
         }
-    }
+    };
+}
 
-    pub(crate) const fn for_any_user(self) -> Command {
-        Command {
-            needs: Needs::AnyUser,
-            ..self
-        }
-    }
+setters! {
+    reaching(reach: Reach) { reach }
+    for_unauthenticated() { needs: Needs::Nothing }
+    for_any_user() { needs: Needs::AnyUser }
+    for_admins(except: &'static [&'static str]) { needs: Needs::Admin(except) }
+    flagged(flags: &'static [&'static str]) { flags }
+    with(subcommands: &'static [(&'static str, i8)]) { subcommands }
+    blocking(timeout: Timeout) { timeout: Some(timeout) }
+    split(split: Split) { split: Some(split) }
+    at(end: End) { end: Some(end) }
+    seeking(item: Item) { item: Some(item) }
+    running(script: Script) { script: Some(script) }
+    of(scope: Scope) { scope: Some(scope), flags: &["pubsub"] }
+    removing(removes: Removes) { removes: Some(removes) }
+    doing(doings: Doings) { doings }
+    is(traits: &[Trait]) { traits: mask_of(traits) }
+}
 
-    pub(crate) const fn flagged(self, flags: &'static [&'static str]) -> Command {
-        Command { flags, ..self }
-    }
-
-    pub(crate) const fn with(self, subcommands: &'static [(&'static str, i8)]) -> Command {
-        Command {
-            subcommands,
-            ..self
-        }
-    }
-
-    pub(crate) const fn for_admins(self, except: &'static [&'static str]) -> Command {
-        Command {
-            needs: Needs::Admin(except),
-            ..self
-        }
-    }
-
-    /// The same command, as one that may wait for a key.
-    pub(crate) const fn blocking(self, timeout: Timeout) -> Command {
-        Command {
-            timeout: Some(timeout),
-            ..self
-        }
-    }
-
-    pub(crate) const fn split(self, split: Split) -> Command {
-        Command {
-            split: Some(split),
-            ..self
-        }
+const fn mask_of(traits: &[Trait]) -> u16 {
+    match traits {
+        [] => 0,
+        [first, rest @ ..] => 1 << *first as u16 | mask_of(rest),
     }
 }
 
@@ -306,7 +353,14 @@ pub(crate) const fn read(arity: i8, keys: Keys, usage: &'static str) -> Command 
         effect: Effect::Nothing,
         timeout: None,
         split: None,
+        end: None,
+        item: None,
+        script: None,
+        scope: None,
         reach: Reach::Data,
+        removes: None,
+        doings: &[],
+        traits: 0,
         needs: Needs::User,
         subcommands: &[],
     }

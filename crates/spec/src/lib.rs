@@ -18,7 +18,7 @@ mod users;
 mod words;
 
 pub use command::{Command, Reach, common_slot, reference, subcommand};
-pub use effect::Effect;
+pub use effect::{Does, Effect, End, Item, Script, Trait};
 pub use scatterback_resp::shape::Keys;
 pub use sorting::Sorting;
 pub use users::{PasswordHash, Role, User, role_of};

@@ -154,7 +154,7 @@ fn withhold(call: &mut Call) -> Outcome {
 /// of such a client, or returns None if it is to run as usual.
 pub fn intercept(request: &mut Request, command: &Command) -> Option<Outcome> {
     match (command.name().as_str(), &request.args[1..]) {
-        (name, _) if name.ends_with("subscribe") || matches!(name, "quit" | "reset") => None,
+        (name, _) if command.subscribes() || matches!(name, "quit" | "reset") => None,
         ("ping", message @ ([] | [_])) => {
             request.reply.bulks(&[&b"pong"[..], &message.concat()]);
             Some(Ok(()))

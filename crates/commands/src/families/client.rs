@@ -123,8 +123,6 @@ pub fn client(request: &mut Request) -> Outcome {
             set_info(session, attribute, value)?;
             reply.ok();
         }
-        // Clients of release 0.4.0 send their clocks, on which no answer may rest.
-        ("stamp", &[_, _, _]) => reply.ok(),
         // It is too long for a keyword.
         (_, &[switch, ..]) if request.args[1].eq_ignore_ascii_case(b"maint_notifications") => {
             let is_on = is_on(switch)?;

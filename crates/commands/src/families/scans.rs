@@ -18,7 +18,7 @@ use scatterback_keyspace::collection::Type;
 use scatterback_log::{Entry, Kind, PLACE_STEP};
 use scatterback_protocol::stamp::Stamp;
 use scatterback_protocol::{Slot, SlotRange};
-use scatterback_spec::FLUSH_LEFT_KEYS;
+use scatterback_spec::{Command, FLUSH_LEFT_KEYS, Trait};
 
 /// For the names that one request finds.
 const KEY_BYTES_MAX: usize = REQUEST_WORK_MAX / 8;
@@ -66,13 +66,7 @@ pub fn inslots(request: &mut Request) -> Outcome {
         admission::adopt(request, stamp.ok_or(SYNTAX)?);
         command = rest;
     }
-    let name = Keyword::new(command[0]);
-    if first > last
-        || !matches!(
-            name.as_str(),
-            "dbsize" | "flushall" | "flushdb" | "keys" | "scan" | "randomkey"
-        )
-    {
+    if first > last || !Command::named(command[0]).is_some_and(|it| it.has(Trait::OnAllKeys)) {
         return Err(SYNTAX);
     }
     (request.scope, request.args) = (Some(SlotRange { first, last }), command);

@@ -10,13 +10,13 @@ use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error, refused};
 use crate::request::Call;
 use crate::script_cache::{Origin, ScriptCache};
 use crate::view::STEP_WORK;
-use crate::written::effect;
 use scatterback_datatypes::check_name;
 use scatterback_lua::{Answer, Invocation, Script, Server};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::trade::{OTHER_SLOT, UNREPEATABLE};
 use scatterback_spec::Command;
 use scatterback_spec::Role;
+use scatterback_spec::{Effect, Trait};
 
 const NO_SCRIPT: &str = "NOSCRIPT No matching script.";
 
@@ -274,12 +274,11 @@ impl Gateway<'_, '_, '_> {
     /// For each command within `ONCE` until the request has a slot. The first key decides where the
     /// receipt lies, or else the first channel, so all attempts must agree on those.
     fn keep_slot_repeatable(&mut self, command: &Command, has_key: bool) -> Outcome {
-        let name = command.name();
-        let is_first_message = name.as_str() == "publish" && self.call.publications.is_empty();
+        let is_first_message = command.publishes() && self.call.publications.is_empty();
         if self.may_vary && (has_key || is_first_message) {
             return Err(refused(UNREPEATABLE));
         }
-        self.may_vary |= !matches!(name.as_str(), "echo" | "ping" | "publish" | "select");
+        self.may_vary |= !command.has(Trait::Constant);
         Ok(())
     }
 
@@ -314,10 +313,7 @@ impl Gateway<'_, '_, '_> {
             true => {
                 (command.keys_in(args)).try_for_each(|it| check_name(&self.call.keys, it))?;
                 // The keys that are only replaced are borrowed together at the end.
-                let is_blind =
-                    matches!(command.name().as_str(), "set" | "setex" | "psetex" | "mset")
-                        && effect::is_blind(command, args);
-                if !is_blind {
+                if command.effect != Effect::Replaces || !command.is_blind(args) {
                     self.call.keys.borrow(command.keys_in(args))?;
                 }
                 self.call.slot

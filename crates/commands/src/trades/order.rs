@@ -6,7 +6,6 @@ use crate::arguments::{Args, Keyword, integer};
 use crate::families::transactions::queued_unwatch;
 use crate::outcome::{Outcome, SYNTAX, Stop, refused};
 use crate::request::Call;
-use crate::written::effect;
 use bumpalo::Bump;
 use scatterback_protocol::Slot;
 use scatterback_resp::frames;
@@ -106,9 +105,7 @@ impl<'a> Order<'a> {
     }
 
     pub fn needs(&self) -> Needs {
-        let is_blind = |&(command, args): &(&Command, Args)| {
-            effect::is_blind(command, args) || command.name().as_str() == "exists"
-        };
+        let is_blind = |&(command, args): &(&Command, Args)| command.is_blind(args);
         Needs {
             may_write: self.commands.iter().any(|it| it.0.writes),
             strings: !self.commands.iter().all(is_blind),

@@ -56,13 +56,3 @@ pub fn note(
         }
     }
 }
-
-/// Whether its result does not depend on the strings that its keys hold.
-pub fn is_blind(command: &Command, args: Args) -> bool {
-    let is_expiry = |word| matches!(Keyword::new(word).as_str(), "ex" | "px" | "exat" | "pxat");
-    match command.name().as_str() {
-        "set" => args.len() == 3 || args.len() == 5 && is_expiry(args[3]),
-        "setex" | "psetex" | "mset" | "del" | "unlink" => true,
-        _ => matches!(command.effect, Effect::Sets(_)),
-    }
-}

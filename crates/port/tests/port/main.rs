@@ -40,6 +40,7 @@ mod snapshots;
 mod strings;
 mod sums;
 mod sweeping;
+mod table;
 mod time_limit;
 mod torn;
 mod trade_outcomes;

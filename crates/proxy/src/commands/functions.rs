@@ -6,6 +6,7 @@ use crate::cluster::Cluster;
 use crate::request::Origin;
 use scatterback_client::{Command, Error};
 use scatterback_resp::words::{Args, Keyword, parse_integer};
+use scatterback_spec::{Command as Entry, Does};
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -16,11 +17,13 @@ pub async fn function(
     cluster: &Cluster,
     scripts: &Scripts,
     origin: Origin,
-    args: Args<'_>,
+    (entry, args): (&Entry, Args<'_>),
 ) -> Result<Vec<u8>, Error> {
     match Keyword::new(args[1]).as_str() {
         "kill" => scripts.script(cluster, origin, args).await,
-        "delete" | "flush" | "load" | "restore" => change(cluster, origin, args).await,
+        _ if entry.does(Some(args[1])) == Some(Does::Configures) => {
+            change(cluster, origin, args).await
+        }
         _ => any_node::question(cluster, origin, Command::from_words(args)).await,
     }
 }

@@ -4,7 +4,6 @@
 //! Any attempt may be a retry, so the proxy gives no reply but an error unless it comes from the receipt
 //! (rule: receipts-answer-retries).
 
-use super::plan::blocks;
 use crate::cluster::Cluster;
 use crate::replies::{mistake, unexpected, unless_error};
 use crate::request::{Attempts, Body, Kind, Origin, Request};
@@ -49,7 +48,7 @@ impl Once {
     /// For any wrapped command but `EXEC`.
     pub fn check(entry: &Entry, args: Args) -> Result<(), Error> {
         let has_key = entry.keys_in(args).next().is_some();
-        match has_key && entry.fits_transaction() && !blocks(entry, args) {
+        match has_key && entry.fits_transaction() && !entry.may_block(args) {
             true => Ok(()),
             false => Err(mistake(NOT_WRAPPABLE)),
         }

@@ -80,19 +80,6 @@ impl Slots {
     }
 }
 
-/// What a command that writes may change in the slot of one of its keys.
-fn keys_changed(name: &[u8], key: &[u8]) -> Keys {
-    match Keyword::new(name).as_str() {
-        "eval" | "evalsha" | "fcall" => {
-            let mut keys = Keys::any();
-            keys.extend(Keys::of([key]));
-            keys
-        }
-        "spublish" => Keys::default(),
-        _ => Keys::of([key]),
-    }
-}
-
 /// Fails unless a request may span slots.
 pub fn permit_across(proxy: &Proxy, changes_keys: bool) -> Result<(), Error> {
     match changes_keys && !proxy.config.splits_writes {
@@ -130,16 +117,18 @@ impl Plan {
             let slot = Slot::of(key);
             self.home.get_or_insert(slot);
             let keys = self.slots.entry(slot).or_default();
-            if has_effect {
-                keys.extend(keys_changed(args[0], key));
+            if has_effect && entry.writes && entry.is_script() {
+                keys.extend(Keys::any());
+            }
+            if has_effect && !entry.publishes() {
+                keys.extend(Keys::of([key]));
             }
         }
         let (command, publishes) = (Command::from_words(args), may_publish(args));
-        if publishes && !command.is_script() {
-            let mut family = Family::Channel;
-            if args[0].eq_ignore_ascii_case(b"spublish") {
+        if let Some(family) = entry.scope.filter(|_| entry.writes) {
+            if family == Family::Shard {
                 // Below feature level 9, only the owner of its slot can deliver it.
-                (family, self.home) = (Family::Shard, Some(Slot::of(args[1])));
+                self.home = Some(Slot::of(args[1]));
             }
             (self.channels).push((self.commands.len(), family, args[1].to_vec()));
         }
@@ -520,8 +509,4 @@ pub fn needs_several_nodes(name: &str, args: Args) -> bool {
         "script" => matches!(Keyword::new(args[1]).as_str(), "exists" | "show" | "flush"),
         _ => false,
     }
-}
-
-pub fn blocks(entry: &Entry, args: Args) -> bool {
-    (entry.timeout).is_some_and(|it| it.position_in(args).is_some())
 }

@@ -24,6 +24,7 @@ use scatterback_resp::frames;
 use scatterback_resp::glob;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
+use scatterback_spec::Command as Entry;
 use scatterback_spec::{CHANNEL_BYTES_MAX, NAME_TOO_LONG};
 use scatterback_spec::{NO_KEYSPACE_EVENTS, asks_for_keyspace_events};
 use std::cell::{Cell, RefCell};
@@ -88,7 +89,7 @@ pub struct Subscriptions {
 /// Whether a command publishes. Of a script that can only be guessed, from its text and arguments.
 pub fn may_publish(args: Args) -> bool {
     const WORD: &[u8] = b"publish";
-    let is_command = |word: &[u8]| matches!(Keyword::new(word).as_str(), "publish" | "spublish");
+    let is_command = |word: &[u8]| Entry::named(word).is_some_and(Entry::publishes);
     match args {
         [name, text, rest @ ..] if name.eq_ignore_ascii_case(b"eval") => {
             text.windows(WORD.len())

@@ -10,7 +10,6 @@ use scatterback_client::{Command, Error};
 use scatterback_protocol::ALONE;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
-use scatterback_resp::words::Keyword;
 use scatterback_spec::END_OF_BATCH;
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -172,9 +171,9 @@ impl Batch {
     /// that trades keep taking.
     fn may_wait_whole(&self) -> bool {
         let writes = &self.commands[..self.asks.len()];
-        let first = key_of_plain(&writes[0]);
+        let first = writes[0].key_of_plain();
         !self.is_transaction()
-            || first.is_some() && writes.iter().all(|it| key_of_plain(it) == first)
+            || first.is_some() && writes.iter().all(|it| it.key_of_plain() == first)
     }
 
     /// The writes go one by one, once it is certain that the whole has not run.
@@ -210,19 +209,4 @@ impl Batch {
             body,
         }
     }
-}
-
-/// The only key of a write that is quick and sets no lifetime.
-fn key_of_plain(command: &Command) -> Option<&[u8]> {
-    let mut words = command.each_word();
-    let (name, key) = (Keyword::new(words.next()?), words.next()?);
-    let is_plain = match name.as_str() {
-        "set" => words.count() == 1,
-        "incr" | "incrby" | "incrbyfloat" | "decr" | "decrby" => true,
-        "hset" | "hmset" | "hsetnx" | "hincrby" | "hincrbyfloat" | "hdel" => true,
-        "lpush" | "rpush" | "lpushx" | "rpushx" | "sadd" | "srem" => true,
-        "zadd" | "zincrby" | "geoadd" | "pfadd" | "xadd" | "xack" => true,
-        _ => false,
-    };
-    is_plain.then_some(key)
 }

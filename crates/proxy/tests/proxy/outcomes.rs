@@ -346,22 +346,3 @@ impl Rig {
         self.seen.lock().unwrap().clone()
     }
 }
-
-#[test]
-fn the_rust_client_finds_first_keys_and_timeouts_where_the_servers_table_has_them() {
-    use scatterback_client::routing::{first_key_of, timeout_of};
-    for entry in scatterback_spec::Command::all() {
-        let name = entry.name();
-        let name = name.as_str();
-        assert_eq!(timeout_of(name.as_bytes()), entry.timeout, "{name}");
-        let args = [name, "1", "1", "STREAMS", "a", "b"].map(str::as_bytes);
-        let first = entry.keys.positions_in(&args).next();
-        if entry.writes && entry.fits_transaction() && first.is_some() {
-            assert_eq!(
-                first_key_of(args[0]).positions_in(&args).next(),
-                first,
-                "{name}"
-            );
-        }
-    }
-}

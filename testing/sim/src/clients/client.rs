@@ -253,12 +253,11 @@ impl Client {
                 .workload
                 .encode(call.request, call.settles, &mut bytes);
         }
-        // Every other client stamps its requests, as those of release 0.4.0 do.
+        // Every other client puts a request without keys in front, which must spare the others no check.
         if self.index % 2 == 1 {
-            let (us, mut stamp) = ((now.0 / 12_000 * 11).to_string(), Vec::new());
-            let us = us.as_bytes();
-            resp::encode(&[b"CLIENT", b"STAMP", b"0", us, us], &mut stamp);
-            bytes.splice(..0, stamp);
+            let mut preface = Vec::new();
+            resp::encode(&[b"CLIENT", b"SETINFO", b"LIB-VER", b"1"], &mut preface);
+            bytes.splice(..0, preface);
             calls[0].replies_left += 1;
         }
         let blocked: Duration = calls.iter().map(|call| call.request.blocks_for()).sum();

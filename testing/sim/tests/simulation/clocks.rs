@@ -612,9 +612,8 @@ fn write_as_the_master_wakes(
     );
 }
 
-fn stamp(world: &World) -> String {
-    let now = world.now.0 / 1000;
-    format!("CLIENT STAMP 77 {now} {}", now + 10_000)
+fn preface(_: &World) -> String {
+    "CLIENT SETINFO LIB-VER 1".into()
 }
 
 pub fn master_wakes_to_a_write_with_a_lifetime(world: &mut World) {
@@ -623,7 +622,7 @@ pub fn master_wakes_to_a_write_with_a_lifetime(world: &mut World) {
 
 #[test]
 fn a_write_that_reaches_a_waking_master_first_gets_its_whole_lifetime() {
-    let befores: [fn(&World) -> String; 3] = [|_| "PING".into(), |_| "SET KEY 0".into(), stamp];
+    let befores: [fn(&World) -> String; 3] = [|_| "PING".into(), |_| "SET KEY 0".into(), preface];
     for before in befores {
         play_with(setup, |it| {
             write_as_the_master_wakes(it, SECOND * 10, before)
@@ -631,16 +630,18 @@ fn a_write_that_reaches_a_waking_master_first_gets_its_whole_lifetime() {
     }
 }
 
-/// The stamp lies within the lease, since that is longer than the pause.
+/// The write lies within the lease, since that is longer than the pause.
 #[test]
-fn so_does_a_stamped_write_under_a_long_failure_timeout() {
+fn so_does_a_write_under_a_long_failure_timeout() {
     let setup = |seed| Setup {
         timing: Timing {
             failure_timeout: SECOND * 10,
         },
         ..setup(seed)
     };
-    play_with(setup, |it| write_as_the_master_wakes(it, SECOND * 4, stamp));
+    play_with(setup, |it| {
+        write_as_the_master_wakes(it, SECOND * 4, preface)
+    });
 }
 
 /// Five of nine machines go one by one, and the clocks of the rest are wrong when those restart.

@@ -290,23 +290,18 @@ fn a_write_asks_for_no_confirmation_and_one_that_changes_nothing_does() {
     });
 }
 
-/// A connection that stamps its reads, as a proxy of release 0.4.0 does.
+/// A connection that puts a request without keys before each of its reads.
 struct Sender {
     listener: usize,
-    boot_id: u64,
     subject: Subject,
-    /// For how long its clock has stood still.
-    lost: Duration,
 }
 
 impl Sender {
     /// It has been reading for a while.
-    fn new(world: &mut World, subject: Subject, boot_id: u64) -> Sender {
+    fn new(world: &mut World, subject: Subject) -> Sender {
         let sender = Sender {
             listener: world.listen(subject.master, "PING"),
-            boot_id,
             subject,
-            lost: Duration::ZERO,
         };
         for _ in 0..10 {
             sender.read(world);
@@ -316,12 +311,7 @@ impl Sender {
     }
 
     fn read(&self, world: &mut World) {
-        let now = (world.now.0 - self.lost.as_nanos() as u64) / 1000;
-        let (boot_id, until) = (self.boot_id as i64, now + 10_000);
-        world.say(
-            self.listener,
-            &format!("CLIENT STAMP {boot_id} {now} {until}"),
-        );
+        world.say(self.listener, "CLIENT SETINFO LIB-VER 1");
         let name = &world.workload.keys[self.subject.key].name;
         world.say(self.listener, &format!("GET {name}"));
     }
@@ -338,11 +328,9 @@ impl Sender {
         !is_quick
     }
 
-    fn read_after_a_hidden_pause(mut self, world: &mut World, is_paused_too: bool) {
-        let (paused_at, heard) = (world.now, world.heard(self.listener).len());
+    fn read_after_a_hidden_pause(self, world: &mut World) {
+        let heard = world.heard(self.listener).len();
         depose_unawares(world, self.subject, &[], |world| {
-            self.lost += (world.now - paused_at) * u32::from(is_paused_too);
-            // The first stamp must not become the sample by which the second is judged.
             self.read(world);
             self.read(world);
         });
@@ -350,33 +338,23 @@ impl Sender {
         let replies = &world.heard(self.listener)[heard..];
         assert_eq!(replies.len(), 4, "{replies:?}");
         if replies.iter().any(|it| matches!(it, Reply::Bulk(_))) {
-            Promise::RightAnswers.fail("a stamped read was stale");
+            Promise::RightAnswers.fail("a read was stale");
         }
     }
 }
 
-const ELSEWHERE: u64 = 77;
-
 #[test]
-fn no_stamp_spares_a_read_the_round_trip() {
+fn no_earlier_request_spares_a_read_the_round_trip() {
     let setups: [fn(u64) -> Setup; 2] = [varied, |seed| without_spares(varied(seed))];
     for setup in setups {
         play_with(setup, |world| {
             let subject = settled_subject(world);
-            for boot_id in [ELSEWHERE, world.processes[subject.master].boot_id()] {
-                let sender = Sender::new(world, subject, boot_id);
+            for _ in 0..2 {
+                let sender = Sender::new(world, subject);
                 assert!((0..10).all(|_| sender.needs_backups(world)));
             }
         });
     }
-}
-
-#[test]
-fn a_sender_whose_clock_runs_on_gets_no_stale_read() {
-    play_with(roomy, |world| {
-        let subject = settled_subject(world);
-        Sender::new(world, subject, ELSEWHERE).read_after_a_hidden_pause(world, false);
-    });
 }
 
 /// So a hypervisor moves the guests off a host, one after the other.
@@ -384,22 +362,10 @@ fn a_sender_whose_clock_runs_on_gets_no_stale_read() {
 fn a_sender_that_was_paused_before_the_master_gets_no_stale_read() {
     play_with(roomy, |world| {
         let subject = settled_subject(world);
-        let mut sender = Sender::new(world, subject, ELSEWHERE);
-        sender.lost = SECOND * 10;
-        world.run_for(sender.lost + SECOND / 10);
-        sender.read_after_a_hidden_pause(world, false);
+        let sender = Sender::new(world, subject);
+        world.run_for(SECOND * 10 + SECOND / 10);
+        sender.read_after_a_hidden_pause(world);
     });
-}
-
-#[test]
-fn a_sender_on_the_masters_machine_gets_no_stale_read() {
-    play_with(roomy, sender_is_on_the_masters_machine);
-}
-
-fn sender_is_on_the_masters_machine(world: &mut World) {
-    let subject = settled_subject(world);
-    let here = world.processes[subject.master].boot_id();
-    Sender::new(world, subject, here).read_after_a_hidden_pause(world, true);
 }
 
 #[test]
@@ -407,7 +373,7 @@ fn a_sender_elsewhere_may_be_paused_together_with_the_master() {
     for setup in [roomy, roomy_without_spares] {
         play_with(setup, |world| {
             let subject = settled_subject(world);
-            Sender::new(world, subject, ELSEWHERE).read_after_a_hidden_pause(world, true);
+            Sender::new(world, subject).read_after_a_hidden_pause(world);
         });
     }
 }

@@ -178,6 +178,18 @@ impl Usage {
         template
     }
 
+    /// Any of its forms, without repeats, and with these words for its placeholders.
+    pub fn spelled(&self, rng: &mut Rng, word: fn(&str, &mut Rng) -> String) -> Vec<String> {
+        let (mut template, mut choices) = (Template::named(&self.name, 1), rng.fork());
+        let mut choose = |count: usize, is_optional: bool, _| {
+            (!is_optional || choices.u8(..3) == 0).then(|| choices.usize(..count))
+        };
+        let mut fill = |name: &str| Word::Keyword(word(name, rng));
+        template.extend(&self.items, false, &mut choose, &mut fill);
+        let words = template.runs.iter().flat_map(|it| &it.1);
+        Vec::from_iter(words.map(|it| it.spell(0, 0)))
+    }
+
     /// Each of its forms, with each sharp argument for each placeholder in turn.
     pub fn sharp(&self, repeats: usize) -> Vec<Template> {
         let mut all = Vec::new();

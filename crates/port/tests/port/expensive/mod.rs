@@ -12,7 +12,7 @@
 //! `COMMANDS=GET,SET` narrows it.
 
 mod families;
-mod grammar;
+pub mod grammar;
 mod states;
 
 use crate::rig::{Rig, encode};
