@@ -167,11 +167,11 @@ pub fn run<'a>(
     let this = (request.session.id, request.session.requests);
     let proxied = (waiters.announced.get(&client).copied()).filter(|it| it.request == this);
     let door = proxied.map(|_| door_of(request.standing.stamp.writer));
-    if let Some(door) = door.filter(|_| request.session.wait.is_none()) {
+    if let Some(door) = door.filter(|_| request.session.front.wait.is_none()) {
         (waiters.offers.hear(door, now).iter()).for_each(|key| waiters.offer(key));
     }
     let finds_nothing = command.writes && is_all_set_aside(request, command, args, slot)?;
-    let wait = request.session.wait.as_deref();
+    let wait = request.session.front.wait.as_deref();
     let attempt = Attempt {
         may_block: wait.is_none_or(|wait| now < wait.until),
         ends_with_error: wait.is_some_and(|wait| wait.ends_with_error),
@@ -205,7 +205,7 @@ pub fn run<'a>(
             true => Seq(0),
             false => request.host.log().last_seq(),
         };
-        let wait = request.session.wait.get_or_insert_with(|| {
+        let wait = request.session.front.wait.get_or_insert_with(|| {
             Box::new(Wait {
                 slot,
                 assignment: None,
@@ -237,14 +237,14 @@ fn is_all_set_aside<'a>(
 ) -> Outcome<bool> {
     let (now, client) = (request.clock.now, request.session.origin.client);
     let (wait, offers) = (
-        request.session.wait.as_deref(),
+        request.session.front.wait.as_deref(),
         &request.shared.waiters.offers,
     );
     let door = (wait.and_then(|it| it.door)).filter(|_| !Mutant::PopWithoutLook.is_on());
     // It must not time out on what may be set aside for a client that has gone.
     let must_see_all = wait.is_some_and(|it| it.until <= now && now <= it.since + GRACE);
     let sees_all = offers.is_empty() || offers.has(client) || must_see_all;
-    if door.is_none() && sees_all || request.session.job.is_some() {
+    if door.is_none() && sees_all || request.session.front.job.is_some() {
         return Ok(false);
     }
     // This ends as if it had failed, so that nothing is written, or waits to be confirmed.
@@ -262,7 +262,12 @@ fn is_all_set_aside<'a>(
     match (stocks.iter().find(|it| is_spare(it, door)), door) {
         (Some(stock), Some(door)) => {
             let since = waiters.offers.make(client, door, stock, now);
-            let wait = request.session.wait.as_deref().expect("it has a door");
+            let wait = request
+                .session
+                .front
+                .wait
+                .as_deref()
+                .expect("it has a door");
             for key in &wait.blocked.keys {
                 let owed = stocks.iter().find(|it| it.key == key).map(|it| it.owed);
                 (waiters.claims).add(client, key, since, owed.unwrap_or(Owed::Element));
@@ -328,7 +333,7 @@ fn enrol<'a>(request: &mut Request<'a>, args: Args<'a>, slot: Option<Slot>) {
 
 /// Makes the next run of the connection's blocked request its last.
 pub fn interrupt(session: &mut Session, with_error: bool) {
-    if let Some(wait) = &mut session.wait {
+    if let Some(wait) = &mut session.front.wait {
         (wait.until, wait.ends_with_error) = (Time(0), with_error);
     }
 }

@@ -4,16 +4,15 @@
 //! which is appended like that of any request, and under the same rules.
 
 use crate::announcing::announce;
+use crate::gate;
 use crate::host::{Access, Host, Writes};
-use crate::outcome::{Cause, OUT_OF_MEMORY, Outcome, Stop, too_large};
+use crate::outcome::{Cause, Outcome, Stop};
 use crate::shared::Shared;
 use crate::written::dating;
 use scatterback_keyspace::borrowed::awaits_check;
 use scatterback_keyspace::plan::Plan;
 use scatterback_keyspace::survey;
-use scatterback_log::{
-    AppendError, Entry, Intent, Kind, Log, RunningCommit, Write, WriteList, decision_key,
-};
+use scatterback_log::{Entry, Intent, Kind, Log, RunningCommit, Write, WriteList, decision_key};
 use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Seq, Slot};
 
@@ -79,9 +78,10 @@ impl Commit {
         } else if is_ready {
             return Ok(Progress::Ready);
         }
-        if !takes_writes(self.overdraft_bytes > 0, host)? || !host.log().takes_part() {
+        let pass = gate::enter(self.overdraft_bytes > 0, host)?;
+        let Some(pass) = pass.filter(|_| host.log().takes_part()) else {
             return Ok(Progress::Waiting);
-        }
+        };
         let (parts, intents) = match self.plan.ahead.is_empty() {
             false => (&mut self.plan.ahead, None),
             true => match stage(running, &self.plan.staged[0], slot, final_above, host)? {
@@ -92,19 +92,17 @@ impl Commit {
         };
         let record = intents.as_ref().unwrap_or(&parts[0]);
         let (log, writes) = (host.log(), Vec::from_iter(record.iter()));
-        let mut appended = log.append_part(slot, &writes, false);
-        if appended == Err(AppendError::OutOfMemory) && self.overdraft_bytes > 0 {
+        let mut appended = pass.append_part(log, slot, &writes, false);
+        if appended.is_err() && self.overdraft_bytes > 0 {
             let grown_before = log.grown_bytes();
-            appended = log.append_part(slot, &writes, true);
+            appended = pass.append_part(log, slot, &writes, true);
             let growth = (log.grown_bytes() - grown_before).max(0) as usize;
             self.overdraft_bytes = self.overdraft_bytes.saturating_sub(growth);
         }
-        match appended {
-            Ok(_) => running.note_appended(&writes),
-            Err(AppendError::CleanerBehind) => return Ok(Progress::Waiting),
-            Err(AppendError::OutOfMemory) => return Err(OUT_OF_MEMORY),
-            Err(AppendError::TooLarge) => return Err(too_large(log.value_bytes_max())),
+        if !appended? {
+            return Ok(Progress::Waiting);
         }
+        running.note_appended(&writes);
         self.has_appended = true;
         self.has_staged_keys |= writes.last().is_some_and(|it| Slot::of(it.key) == slot);
         let count = writes.len();
@@ -129,18 +127,6 @@ impl Commit {
             return;
         }
         announce(log, slot, running.id(), shared);
-    }
-}
-
-/// Whether more of a commit may be staged now. False if it has to wait.
-pub(crate) fn takes_writes(only_removes: bool, host: &dyn Host) -> Outcome<bool> {
-    match host.writes() {
-        Writes::OnlyRemovals(_) if only_removes => Ok(true),
-        Writes::OnlyRemovals(why) | Writes::Refused(why) => {
-            Err(Stop::Refused(format!("TRYAGAIN {why}").into()))
-        }
-        Writes::Backlogged => Ok(false),
-        Writes::Open => Ok(true),
     }
 }
 

@@ -17,6 +17,7 @@
 //! | `shared` | the configuration, and what commands share among connections |
 //! | `written`, `forgotten`, `departed` | keeping the writes of a client that has gone from replacing later ones |
 //! | `request` | running one request on a `View` of the `keyspace` crate |
+//! | `gate` | the check before every append |
 //! | `jobs` | requests that take too long for the serving thread |
 //! | `commit` | writes that are too many for one record |
 //! | `trades` | requests on the keys of several slots |
@@ -37,6 +38,7 @@ pub mod commit;
 mod departed;
 mod failovers;
 pub mod families;
+mod gate;
 mod handlers;
 mod host;
 pub mod jobs;

@@ -19,6 +19,7 @@ use crate::host::Host;
 use crate::outcome::{Cause, NO_MAP, Outcome, Stop};
 use crate::reply::Reply;
 use crate::request::Request;
+use crate::session::Stage;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::map::{ClusterMap, Profile};
 use scatterback_protocol::{FeatureLevel, Slot, Time, Timing};
@@ -47,10 +48,11 @@ pub struct MapWaiters {
 }
 
 pub fn next_map(request: &mut Request, digest: &[u8]) -> Outcome {
-    let (now, since) = (
-        request.clock.now,
-        request.session.awaits_map_since.take().map(|it| *it),
-    );
+    let now = request.clock.now;
+    let since = match request.session.front.stage {
+        Stage::AwaitingMap { since } => since,
+        _ => now,
+    };
     let map = request.host.map().filter(|map| map.is_formed());
     let (map, encoded) = (map.ok_or(NO_MAP)?, &mut request.shared.encoded_map);
     if encoded.version != Some(map.version) {
@@ -58,10 +60,10 @@ pub fn next_map(request: &mut Request, digest: &[u8]) -> Outcome {
     }
     if integer(digest)? != i64::from(encoded.digest) {
         encoded.write(map, request.host.timing(), request.reply);
-    } else if since.is_some_and(|since| since + HEARTBEAT <= now) {
+    } else if since + HEARTBEAT <= now {
         request.reply.null();
     } else {
-        request.session.awaits_map_since = Some(since.unwrap_or(now).into());
+        request.session.front.stage = Stage::AwaitingMap { since };
         return Err(Stop::Held(Slot::default(), Cause::SameMap));
     }
     Ok(())

@@ -6,6 +6,7 @@ use crate::claims::Remover;
 use crate::departed::Wanted;
 use crate::failovers;
 use crate::families::{auth, channels, transactions};
+use crate::gate;
 use crate::handlers::Run;
 use crate::host::{Access, Host, Writes};
 use crate::jobs::{self, Jobs, Reach, Task};
@@ -24,7 +25,7 @@ pub use crate::written::admission::late;
 use crate::written::{Timed, admission, dating, effect};
 use bumpalo::Bump;
 use scatterback_datatypes as datatypes;
-use scatterback_log::{AppendError, Kind, Log, Rank, Write};
+use scatterback_log::{AppendError, Kind, Rank, Write};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::stamp;
 use scatterback_protocol::takeover::Fetch;
@@ -165,7 +166,7 @@ impl<'a> Request<'a> {
             }
             Err(Stop::Held(slot, Cause::Locked)) => {
                 if (self.shared.trades.waiters).insert((slot, self.session.origin.client)) {
-                    self.session.reruns.note_locked_out();
+                    self.session.front.reruns.note_locked_out();
                 }
                 Err(Stop::Held(slot, Cause::Locked))
             }
@@ -183,7 +184,7 @@ impl<'a> Request<'a> {
                 if command.may_block(args) {
                     return blocking::run(self, command, args, slot, None);
                 }
-                let is_short = self.session.job.is_none();
+                let is_short = self.session.front.job.is_none();
                 jobs::perform(
                     self,
                     slot,
@@ -254,7 +255,7 @@ impl<'a> Request<'a> {
             Err(stop) if effects.awaited.is_empty() => return Err(self.unless_blocked(stop)),
             Err(stop) => return Err(self.fetch(slot, &effects.awaited).err().unwrap_or(stop)),
         };
-        if has_used_time && self.session.reruns.is_outdated_by(effects.newest_key) {
+        if has_used_time && self.session.front.reruns.is_outdated_by(effects.newest_key) {
             return Err(Stop::Unfinished);
         }
         if self.reply.overflowed() {
@@ -396,7 +397,7 @@ impl<'a> Request<'a> {
         if (self.shared.trades).has_doubt(
             self.host.log(),
             slot,
-            self.session.began.unwrap_or(self.clock.now),
+            self.session.front.began.unwrap_or(self.clock.now),
         ) {
             return Err(self.unless_blocked(Stop::Held(slot, Cause::Locked)));
         }
@@ -467,7 +468,7 @@ impl<'a> Request<'a> {
 
     /// The same for each attempt, or a held request would wait for other random items each time.
     pub fn seed(&self) -> u64 {
-        let began = self.session.began.unwrap_or(self.clock.now);
+        let began = self.session.front.began.unwrap_or(self.clock.now);
         began.0 ^ self.session.requests.rotate_right(24) ^ self.session.id.rotate_right(40)
     }
 
@@ -556,7 +557,7 @@ impl<'a> Request<'a> {
     #[inline]
     fn admit_write(&mut self, timed: &Timed, slot: Slot, writes: &[Write]) -> Outcome {
         // A blocked request keeps the place that it had when it first ran, and a hang-up ends it.
-        if self.session.wait.is_some() {
+        if self.session.front.wait.is_some() {
             return Ok(());
         }
         if !(self.shared.waiters).has_offered_to(self.session.origin.client) {
@@ -564,7 +565,7 @@ impl<'a> Request<'a> {
         }
         let (stamp, now) = (&timed.stamp, self.clock.now);
         let written = &mut self.shared.written;
-        let sent_by = timed.sent_by().min(self.session.began.unwrap_or(now));
+        let sent_by = timed.sent_by().min(self.session.front.began.unwrap_or(now));
         if written.is_kept(stamp.writer, sent_by, now) {
             return Err(Stop::Held(slot, Cause::Kept));
         }
@@ -596,9 +597,9 @@ impl<'a> Request<'a> {
     /// A write waits for the older jobs that have its keys, and breaks the younger
     /// (rule: reserved-keys-stay).
     fn await_jobs(&mut self, slot: Slot, writes: &[Write]) -> Outcome {
-        let rank = self.session.job.as_ref().map_or(
+        let rank = self.session.front.job.as_ref().map_or(
             Rank {
-                began: self.session.began.unwrap_or(self.clock.now),
+                began: self.session.front.began.unwrap_or(self.clock.now),
                 number: u64::MAX,
             },
             |it| it.rank(),
@@ -620,12 +621,8 @@ impl<'a> Request<'a> {
         first_sent_ms: Option<u64>,
     ) -> Outcome<Seq> {
         let writes = &effects.writes[..];
-        match self.host.writes() {
-            Writes::OnlyRemovals(why) if !effects.only_removes => return Err(try_again(why)),
-            Writes::Refused(why) => return Err(try_again(why)),
-            Writes::Open | Writes::OnlyRemovals(_) => {}
-            Writes::Backlogged => return Err(Stop::Held(slot, Cause::Backlog)),
-        }
+        let pass = gate::enter(effects.only_removes, self.host)?;
+        let pass = pass.ok_or(Stop::Held(slot, Cause::Backlog))?;
         let locks = &self.host.log().locks;
         if writes.iter().any(|it| locks.forbid(it.key, true)) {
             return Err(self.unless_blocked(Stop::Held(slot, Cause::Locked)));
@@ -638,17 +635,12 @@ impl<'a> Request<'a> {
         // A request that has read no key replaces values, and does not change them.
         log.may_patch = effects.hits > 0;
         log.are_sizes_checked = effects.are_sizes_checked;
-        let append = |log: &mut Log, writes: &[Write]| match first_sent_ms {
-            Some(sent_ms) if only_removes => log.append_removal_sent_at(slot, writes, sent_ms),
-            Some(sent_ms) => log.append_sent_at(slot, writes, sent_ms),
-            None if only_removes => log.append_removal(slot, writes),
-            None => log.append(slot, writes),
-        };
-        let mut appended = append(log, writes);
+        let terms = (slot, only_removes, first_sent_ms);
+        let mut appended = pass.append(log, terms, writes);
         if appended == Err(AppendError::OutOfMemory)
             && dating::squeeze(&mut effects.writes, slot, log)
         {
-            appended = append(log, &effects.writes);
+            appended = pass.append(log, terms, &effects.writes);
         }
         let writes = &effects.writes[..];
         (log.may_patch, log.are_sizes_checked) = (false, false);

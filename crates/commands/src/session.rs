@@ -35,7 +35,6 @@ pub struct Session {
     pub role: Option<Role>,
     pub requests_as_unauthenticated: u8,
     pub was_seen_as_unauthenticated: bool,
-    pub login_wait: crate::guesses::LoginWait,
     /// The client would rather retry than have a request held.
     pub no_hold: bool,
     /// It has sent `CLIENT SHARED ON`, since it carries many clients' requests.
@@ -47,40 +46,65 @@ pub struct Session {
     /// What it last gave to `CLIENT FENCE`.
     pub fence: Option<Box<Generation>>,
     pub transaction: Option<Arc<Transaction>>,
-    /// If the front request has become a job.
-    pub job: Option<Ticket>,
-    pub reruns: Reruns,
-    /// Dropping it ends the trade that the front request has begun.
-    pub trade: Option<Arc<TradeId>>,
+    pub front: Front,
     pub watched: Watched,
     pub subscribed: Subscribed,
-    /// Its request is waiting for other nodes to know of a subscription.
-    pub subscribing: Option<Box<Subscribing>>,
     /// The last request, if the port has yet to answer it.
     pub inquiry: Option<Box<Inquiry>>,
-    /// How far an unfinished `FLUSHALL` has come.
-    pub flush_cursor: Option<Box<u64>>,
-    /// That has left a key which may still hold some of what it was to delete.
-    pub is_flush_partial: bool,
-    pub listing: Option<Box<Listing>>,
-    pub function_change: Option<Box<Pending>>,
-    /// Since when `CLUSTER NEXTMAP` has been waiting.
-    pub awaits_map_since: Option<Box<Time>>,
     /// The last that it was told of, if it wants to be told.
     pub last_failover: Option<u32>,
     /// How many requests it has finished.
     pub requests: u64,
-    /// When the front request was first run, if that was in an earlier turn.
-    pub began: Option<Time>,
     /// That of its last write, on the cluster's clock, if this node is its door.
     pub(crate) last_date: Time,
     pub freshness: Freshness,
-    /// What the front request is blocked for.
-    pub wait: Option<Box<Wait>>,
     /// The client sends nothing more, and may have gone.
     pub has_hung_up: bool,
     /// Nothing more is run, and the connection ends when its replies are sent.
     pub quitting: bool,
+}
+
+/// What the front request has gathered in earlier runs. It is dropped whole when that ends.
+#[derive(Default)]
+pub struct Front {
+    /// When it was first run, if that was in an earlier turn.
+    pub began: Option<Time>,
+    pub reruns: Reruns,
+    /// If it has become a job. So can a request that is blocked, or is a trade.
+    pub job: Option<Ticket>,
+    /// Dropping it ends the trade.
+    pub trade: Option<Arc<TradeId>>,
+    /// What it is blocked for.
+    pub wait: Option<Box<Wait>>,
+    pub stage: Stage,
+}
+
+/// How far a command about the node or the connection has come.
+#[derive(Default)]
+pub enum Stage {
+    #[default]
+    Fresh,
+    /// It waits out the delay for guessers. If it is right, its connection need not make room for others.
+    LoggingIn {
+        is_right: bool,
+    },
+    /// That delay is over.
+    LoginIsDue,
+    /// It has had an effect. If it is partial, it has left a key which may still hold some of what it was to delete.
+    Flushing {
+        cursor: u64,
+        is_partial: bool,
+    },
+    Listing(Box<Listing>),
+    ChangingFunctions(Box<Pending>),
+    AwaitingMap {
+        since: Time,
+    },
+    /// It waits for other nodes to hear of subscriptions. The ticket is that of `CLIENT CATCHUP`.
+    Subscribing {
+        until: Time,
+        ticket: u64,
+    },
 }
 
 /// What stays the same for as long as a connection is open.
@@ -89,6 +113,19 @@ pub struct Origin {
     pub client: ClientId,
     pub addr: Option<Addr>,
     pub opened_at: Time,
+}
+
+impl Front {
+    pub fn footprint(&self) -> usize {
+        match &self.stage {
+            Stage::Listing(listing) => listing.footprint(),
+            _ => self.wait.as_ref().map_or(0, |it| it.footprint),
+        }
+    }
+
+    pub fn is_flushing(&self) -> bool {
+        matches!(self.stage, Stage::Flushing { .. })
+    }
 }
 
 impl Session {
@@ -132,11 +169,4 @@ impl Session {
             shared.ended_subscriptions.push(ended);
         }
     }
-}
-
-/// A request that waits for other nodes to hear of subscriptions.
-pub struct Subscribing {
-    pub until: Time,
-    /// Of `CLIENT CATCHUP`.
-    pub ticket: u64,
 }

@@ -19,10 +19,9 @@ use scatterback_commands::announcing;
 use scatterback_commands::blocking;
 use scatterback_commands::families::client::{self, Action, Inquiry};
 use scatterback_commands::families::functions::Messenger;
-use scatterback_commands::guesses::LoginWait;
 use scatterback_commands::jobs;
 use scatterback_commands::next_map::MapWaiters;
-use scatterback_commands::session::{Origin, Session};
+use scatterback_commands::session::{Origin, Session, Stage};
 use scatterback_commands::shared::{Census, Config, Shared};
 use scatterback_commands::sweeper::{self, Sweeper};
 use scatterback_commands::trades;
@@ -308,8 +307,10 @@ impl Clients {
     /// The log has dropped its records after this one (rule: stranded-writes-are-dropped).
     pub fn drop_unsaved(&mut self, saved: Seq) {
         self.abort_each(|connection| {
-            connection.session.listing = None;
-            let wait = connection.session.wait.as_ref();
+            if let stage @ Stage::Listing(_) = &mut connection.session.front.stage {
+                *stage = Stage::Fresh;
+            }
+            let wait = connection.session.front.wait.as_ref();
             connection.is_in_doubt() || wait.is_some_and(|it| it.ids_as_of > saved)
         });
         self.shared.drop_unsaved(saved);
@@ -371,7 +372,7 @@ impl Clients {
                         connection.footprint(),
                     ],
                     self.scheduler.held_until(client).is_some()
-                        || connection.session.wait.is_some(),
+                        || connection.session.front.wait.is_some(),
                     own_addr,
                     self.now,
                 );
@@ -518,13 +519,13 @@ impl Clients {
         };
         let (mut work, mut held) = (0, None);
         loop {
-            let was_blocked = connection.session.wait.is_some();
+            let was_blocked = connection.session.front.wait.is_some();
             let step = connection.step(&mut context);
             if !matches!(step, Step::Idle) && context.shared.timer.end_request() {
                 work += SERVE_WORK;
             }
             let waiters = &mut context.shared.waiters;
-            match &connection.session.wait {
+            match &connection.session.front.wait {
                 Some(wait) => waiters.add(client, wait),
                 None if was_blocked => waiters.remove(client),
                 None => {}
@@ -693,7 +694,8 @@ impl ClientPort for Clients {
 
     fn awaits_login(&self, client: ClientId) -> bool {
         (self.connections.get(client)).is_some_and(|it| {
-            it.session.role.is_none() && it.session.login_wait != LoginWait::Right
+            it.session.role.is_none()
+                && !matches!(it.session.front.stage, Stage::LoggingIn { is_right: true })
         })
     }
 

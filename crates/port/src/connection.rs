@@ -1,7 +1,7 @@
 //! One client: runs its requests in order, and keeps each reply back until it may be sent.
 
 use crate::door::Door;
-use crate::hold;
+use crate::hold::{self, Policy, Waker};
 use crate::input::{Input, WINDOW_BYTES};
 use crate::latency::Latencies;
 use crate::output::Output;
@@ -15,12 +15,10 @@ use scatterback_commands::families::auth::{
 use scatterback_commands::families::functions::Pending;
 use scatterback_commands::families::slowlog;
 use scatterback_commands::families::transactions::{self, Transaction};
-use scatterback_commands::guesses::LoginWait;
 use scatterback_commands::lookahead::{self, DRY_RUN_WORK};
 use scatterback_commands::request::{self, Request, Standing, Tally};
-use scatterback_commands::session::{Session, refusals::Refusals};
+use scatterback_commands::session::{Front, Session, Stage, refusals::Refusals};
 use scatterback_commands::shared::Shared;
-use scatterback_commands::waits::{BACKED_UP, OWED, WAITED_IN_VAIN};
 use scatterback_commands::{Access, Command, Conditions, Host};
 use scatterback_keyspace::outcome::{Cause, Outcome, Stop, refused};
 use scatterback_keyspace::read_ahead::read_ahead;
@@ -100,7 +98,7 @@ impl Connection {
     /// Runs the front request, if there is one and there is room for its reply.
     pub fn step(&mut self, context: &mut Context) -> Step {
         // A blocked request that did not run when its key is written would lose its place in line.
-        if self.session.wait.is_none() {
+        if self.session.front.wait.is_none() {
             self.output.throttle(context.host.log().unsaved_bytes());
         }
         if self.session.quitting {
@@ -164,17 +162,7 @@ impl Connection {
         if self.session.has_hung_up
             && tally.may_block
             && matches!(outcome, Err(Stop::Blocked(_) | Stop::Held(..)))
-            && !matches!(
-                outcome,
-                Err(Stop::Held(
-                    _,
-                    Cause::Departed
-                        | Cause::Claimed
-                        | Cause::Late
-                        | Cause::Kept
-                        | Cause::Unconfirmed
-                ))
-            )
+            && !matches!(outcome, Err(Stop::Held(_, cause)) if Policy::of(cause).outlasts_close)
         {
             self.stop_waiting();
             return Step::Worked(work);
@@ -261,12 +249,12 @@ impl Connection {
             Stop::Error(text) => self.output.reply.error(&text),
             Stop::Refused(text) => self.refuse(&text, tally, context),
             Stop::Unfinished => {
-                self.session.began.get_or_insert(now);
+                self.session.front.began.get_or_insert(now);
                 return Some(Step::Worked(work));
             }
             Stop::Blocked(_) => {
                 // Waiting for a key makes no request slow, and uses up none of its time to be held.
-                self.session.began = None;
+                self.session.front.began = None;
                 self.input.forget_arrivals();
                 return Some(Step::Blocked(work));
             }
@@ -277,8 +265,8 @@ impl Connection {
                 self.session.quitting = true;
             }
             Stop::Held(_, cause @ Cause::Guessing) if self.hold_until(cause, now).is_none() => {
-                self.session.login_wait = LoginWait::Over;
-                self.session.began = None;
+                self.session.front.stage = Stage::LoginIsDue;
+                self.session.front.began = None;
                 return Some(Step::Worked(work));
             }
             Stop::Held(_, Cause::Late) if !self.appeal(now, context.shared) => {
@@ -288,6 +276,7 @@ impl Connection {
             Stop::Held(_, Cause::OwnJob | Cause::Reserved)
                 if self
                     .session
+                    .front
                     .began
                     .is_some_and(|it| it + hold::JOB_PATIENCE <= now)
                     && self.output.is_empty()
@@ -300,7 +289,7 @@ impl Connection {
             // The keys that it lacked were settled on the spot, so it runs again at once.
             Stop::Held(_, cause @ Cause::NotReady)
                 if tally.fetch == Some(Fetch::Ended)
-                    && (*self.session.began.get_or_insert(now) == now
+                    && (*self.session.front.began.get_or_insert(now) == now
                         || self.hold_until(cause, now).is_some()) =>
             {
                 return Some(Step::Worked(work));
@@ -314,7 +303,7 @@ impl Connection {
                         let number = departed.number(client, self.input.ends(), now);
                         until = until.min(departed.patience_ends(number));
                     }
-                    self.session.began.get_or_insert(now);
+                    self.session.front.began.get_or_insert(now);
                     return Some(Step::Held(Hold {
                         slot,
                         cause,
@@ -324,15 +313,10 @@ impl Connection {
                     }));
                 }
                 Mark::HoldGivenUp.hit();
-                let text = match cause {
-                    Cause::OldMap => "TRYAGAIN this node's map may be old",
-                    Cause::NotReady | Cause::Unconfirmed => match context.host.myself() {
-                        Some(_) => &format!("TRYAGAIN slot {slot} is not ready yet"),
-                        None => NOT_JOINED,
-                    },
-                    Cause::Locked | Cause::Trading => WAITED_IN_VAIN,
-                    Cause::Owed => OWED,
-                    _ => BACKED_UP,
+                let text = match (Policy::of(cause).refusal, context.host.myself()) {
+                    (Some(text), _) => text,
+                    (None, Some(_)) => &format!("TRYAGAIN slot {slot} is not ready yet"),
+                    (None, None) => NOT_JOINED,
                 };
                 let text = Pending::doubt(&self.session).unwrap_or(text);
                 self.refuse(text, tally, context);
@@ -343,8 +327,8 @@ impl Connection {
 
     fn is_in_the_way(&self, shared: &Shared, log: &scatterback_log::Log) -> bool {
         shared.departed.is_awaited(self.session.origin.client)
-            || (self.session.job.as_ref()).is_some_and(|it| shared.jobs.is_awaited(it, log))
-            || (self.session.trade.as_ref()).is_some_and(|it| shared.trades.is_awaited(it))
+            || (self.session.front.job.as_ref()).is_some_and(|it| shared.jobs.is_awaited(it, log))
+            || (self.session.front.trade.as_ref()).is_some_and(|it| shared.trades.is_awaited(it))
     }
 
     /// The front request has its reply. Keeps that back until what it shows is saved, and removes
@@ -367,13 +351,13 @@ impl Connection {
         }
         // A command that is only queued is timed with its `EXEC`.
         if let Some(command) = tally.command.filter(|_| self.session.transaction.is_none()) {
-            let since = self.input.waiting_since().or(self.session.began);
+            let since = self.input.waiting_since().or(self.session.front.began);
             let (since, gate) = (since.unwrap_or(context.clock.now), self.output.last_gate());
             context.latencies.note(command, since, gate);
         }
-        if work >= slowlog::WORK_TIMED_MIN || self.session.began.is_some() {
+        if work >= slowlog::WORK_TIMED_MIN || self.session.front.began.is_some() {
             let args = self.input.args(context.arena);
-            let began = self.session.began.take();
+            let began = self.session.front.began.take();
             context
                 .shared
                 .slowlog
@@ -382,10 +366,7 @@ impl Connection {
         if self.draft.is_some() || self.session.transaction.is_some() && !self.session.no_hold {
             self.extend_draft(context);
         }
-        (self.session.requests, self.session.wait) = (self.session.requests + 1, None);
-        (self.session.listing, self.session.job, self.session.trade) = (None, None, None);
-        self.session.reruns = Default::default();
-        self.session.login_wait = LoginWait::None;
+        (self.session.requests, self.session.front) = (self.session.requests + 1, Front::default());
         self.input.pop()
     }
 
@@ -424,7 +405,7 @@ impl Connection {
     pub fn is_in_doubt(&self) -> bool {
         self.output.first_gate().is_some()
             || self.output.awaits_delivery()
-            || self.session.flush_cursor.is_some()
+            || self.session.front.is_flushing()
     }
 
     /// Ends the connection after the replies that are released. Silence is the only true answer to
@@ -437,10 +418,8 @@ impl Connection {
         }
         self.output.cut_off();
         (self.input, self.refusals) = (Input::default(), None);
-        (self.session.transaction, self.session.flush_cursor) = (None, None);
-        (self.session.wait, self.session.inquiry) = (None, None);
-        (self.session.listing, self.session.job, self.session.trade) = (None, None, None);
-        self.session.quitting = true;
+        (self.session.transaction, self.session.inquiry) = (None, None);
+        (self.session.front, self.session.quitting) = (Front::default(), true);
     }
 
     pub fn receive(&mut self, bytes: &[u8], mut read: Read) {
@@ -468,7 +447,7 @@ impl Connection {
     pub fn observe(&mut self, now: Time, sighting: Sighting, told_until: Time) -> bool {
         let is_decided = (self.door).observe(now, sighting, told_until, self.prospect());
         self.session.has_hung_up = self.door.visitor.has_hung_up();
-        if self.session.has_hung_up && self.session.wait.is_some() {
+        if self.session.has_hung_up && self.session.front.wait.is_some() {
             self.stop_waiting();
         }
         is_decided
@@ -505,7 +484,7 @@ impl Connection {
 
     /// Ends the connection after the replies to the requests before the front one.
     fn stop_waiting(&mut self) {
-        (self.session.wait, self.session.quitting) = (None, true);
+        (self.session.front.wait, self.session.quitting) = (None, true);
     }
 
     pub fn is_finished(&self) -> bool {
@@ -515,7 +494,7 @@ impl Connection {
     /// A client that is blocked, or may be late, is read on, since that shows whether it is still there.
     pub fn wants_input(&self) -> bool {
         let has_room = self.input.has_room()
-            || self.session.wait.is_some()
+            || self.session.front.wait.is_some()
             || self.door.is_in_doubt() && !self.door.must_not_read_on && !self.input.has_read_on()
             || self.door.is_scouted;
         has_room && !self.session.quitting && !self.door.has_input_ended
@@ -531,16 +510,15 @@ impl Connection {
         self.input.footprint()
             + self.output.footprint()
             + queued
-            + self.session.listing.as_ref().map_or(0, |it| it.footprint())
+            + self.session.front.footprint()
             + self.session.watched.footprint()
             + self.session.subscribed.footprint()
-            + self.session.wait.as_ref().map_or(0, |wait| wait.footprint)
     }
 
     /// Counts a request that comes before authentication, and returns whether it is within the
     /// limits.
     fn admit_unauthenticated(&mut self, is_incomplete: bool) -> bool {
-        let is_new = !is_incomplete && self.session.login_wait == LoginWait::None;
+        let is_new = !is_incomplete && matches!(self.session.front.stage, Stage::Fresh);
         self.session.requests_as_unauthenticated += u8::from(is_new);
         self.session.requests_as_unauthenticated <= UNAUTHENTICATED_REQUESTS_MAX
             && !self.input.front_exceeds(UNAUTHENTICATED_BYTES_MAX)
@@ -647,7 +625,7 @@ impl Connection {
     /// Says that the front request had no effect. Of a `FLUSHALL` that has begun, that would be a
     /// lie.
     fn refuse(&mut self, mut text: &str, tally: Tally, context: &mut Context) {
-        if self.session.flush_cursor.is_some() {
+        if self.session.front.is_flushing() {
             return self.abort();
         }
         let args = self.input.args(context.arena);
@@ -676,14 +654,21 @@ impl Connection {
 
     /// When to run the front request again at the latest. None if it has been held for long enough.
     fn hold_until(&mut self, cause: Cause, now: Time) -> Option<Time> {
-        if cause == Cause::Announcing {
-            return self.session.subscribing.as_ref().map(|it| it.until);
+        if let (Cause::Announcing, Stage::Subscribing { until, .. }) =
+            (cause, &self.session.front.stage)
+        {
+            return Some(*until);
         }
         // The logins on a proxy's link are those of many clients, and wait together.
         if cause == Cause::Guessing && !self.session.no_hold {
-            return hold::retry_at(cause, self.session.began.unwrap_or(now), &self.session, now);
+            return hold::retry_at(
+                cause,
+                self.session.front.began.unwrap_or(now),
+                &self.session,
+                now,
+            );
         }
-        if matches!(cause, Cause::OwnJob | Cause::Reserved) {
+        if Policy::of(cause).waker == Waker::Job {
             // A job uses up none of the time for which a request may be held.
             self.input.forget_arrivals();
             return hold::retry_at(cause, now, &self.session, now);

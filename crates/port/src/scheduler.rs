@@ -2,9 +2,9 @@
 //! has to wait.
 
 use crate::connection::Hold;
+use crate::hold::{Policy, Waker};
 use crate::line::{Lane, Line};
 use scatterback_commands::Host;
-use scatterback_keyspace::outcome::Cause;
 use scatterback_protocol::Time;
 use scatterback_protocol::machine::ClientId;
 use std::collections::BTreeMap;
@@ -84,10 +84,8 @@ impl Scheduler {
         }
         self.held.retain(|&client, hold| {
             let is_due = hold.until <= now
-                || !matches!(
-                    hold.cause,
-                    Cause::OwnJob | Cause::Reserved | Cause::Guessing
-                ) && hold.conditions.have_changed(hold.slot, host);
+                || matches!(Policy::of(hold.cause).waker, Waker::Slot | Waker::Poll)
+                    && hold.conditions.have_changed(hold.slot, host);
             match is_due {
                 true => {
                     self.line.push(client, Lane::Ordinary);

@@ -65,20 +65,6 @@ pub struct Attempt<'a> {
 pub const NOT_CHECKED: &str =
     "this user's connections have given too many wrong passwords, so this one was not checked";
 
-/// How far a connection's front request is in waiting for [`LOGIN_DELAY`].
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum LoginWait {
-    /// It does not wait.
-    #[default]
-    None,
-    /// It waits, and will be refused.
-    Wrong,
-    /// It waits, and its connection need not make room for others.
-    Right,
-    /// It is to be answered now.
-    Over,
-}
-
 impl Guesses {
     /// Whether a login has to wait for [`LOGIN_DELAY`].
     pub fn are_many_from(&self, guesser: Guesser, now: Time) -> bool {

@@ -1,9 +1,10 @@
 //! `AUTH`, and the check that every request passes.
 
 use super::transactions;
-use crate::guesses::{Attempt, Guesser, LoginWait, NOT_CHECKED};
+use crate::guesses::{Attempt, Guesser, NOT_CHECKED};
 use crate::outcome::{Cause, Outcome, SYNTAX, Stop, error, error_from, refused};
 use crate::request::Request;
+use crate::session::Stage;
 use scatterback_protocol::Slot;
 use scatterback_spec::Command;
 use scatterback_spec::role_of;
@@ -43,8 +44,9 @@ pub fn log_in(request: &mut Request, name: &[u8], password: &[u8]) -> Outcome {
         is_logged_in: session.role.is_some(),
     };
     let role = role_of(users, name, password);
-    if guesses.are_many_from(guesser, now) && session.login_wait != LoginWait::Over {
-        request.session.login_wait = role.map_or(LoginWait::Wrong, |_| LoginWait::Right);
+    if guesses.are_many_from(guesser, now) && !matches!(session.front.stage, Stage::LoginIsDue) {
+        let is_right = role.is_some();
+        request.session.front.stage = Stage::LoggingIn { is_right };
         return Err(Stop::Held(Slot::default(), Cause::Guessing));
     }
     let attempt = session

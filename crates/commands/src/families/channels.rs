@@ -7,10 +7,10 @@ use crate::glob::Budget;
 use crate::outcome::{Cause, Outcome, SYNTAX, Stop, TOO_MUCH, error_from, refused, wrong_arity};
 use crate::pubsub::{Known, Publication, Scope, Share, Tally};
 use crate::request::{Call, Request};
-use crate::session::Subscribing;
+use crate::session::Stage;
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, STEP_WORK};
 use scatterback_protocol::pubsub::Count;
-use scatterback_protocol::{FeatureLevel, Slot};
+use scatterback_protocol::{FeatureLevel, Slot, Time};
 use scatterback_spec::{
     CHANNEL_BYTES_MAX, HAS_MESSAGES, NAME_TOO_LONG, NO_KEYSPACE_EVENTS, asks_for_keyspace_events,
 };
@@ -42,7 +42,7 @@ pub fn psubscribe(request: &mut Request) -> Outcome {
 pub fn ssubscribe(request: &mut Request) -> Outcome {
     let slot = common_slot(request.args[1..].iter().map(|name| Slot::of(name)))?;
     let admitted = request.admit(slot.unwrap_or_default());
-    admitted.inspect_err(|_| request.session.subscribing = None)?;
+    admitted.inspect_err(|_| request.session.front.stage = Stage::Fresh)?;
     add(request, Scope::Shard)
 }
 
@@ -233,7 +233,6 @@ pub fn share(request: &mut Request, is_joining: bool, args: Args) -> Outcome {
     let mut new = Vec::from_iter(shares.iter().map(|it| (it.0, it.1)));
     new.retain(|it| !request.session.subscribed.contains(it.0, it.1));
     if !new.is_empty() && request.shared.pubsub.is_leaving {
-        request.session.subscribing = None;
         return Err(refused("TRYAGAIN this node is stopping"));
     }
     // A dead node's messages are dropped by the node that the proxy has had, so none of them is confirmed.
@@ -273,24 +272,25 @@ fn parse_share<'a>(words: &[&'a [u8]; 5]) -> Outcome<(Scope, &'a [u8], Share)> {
 
 /// `CLIENT CATCHUP`, whose reply comes after all messages that any node has had for this one (rule: feeds-overlap).
 pub fn catch_up(request: &mut Request) -> Outcome {
-    let mut wait = begin_waiting(request);
+    let (until, mut ticket) = begin_waiting(request);
     if request.shared.feature_level < Some(FeatureLevel::RELEASE_0_6) {
         Err(refused("TRYAGAIN that needs feature level 9"))
-    } else if request.shared.pubsub.has_caught_up(&mut wait.ticket) {
+    } else if request.shared.pubsub.has_caught_up(&mut ticket) {
         request.reply.integer(1);
         Ok(())
-    } else if request.clock.now < wait.until {
-        request.session.subscribing = Some(wait);
+    } else if request.clock.now < until {
+        request.session.front.stage = Stage::Subscribing { until, ticket };
         Err(Stop::Held(Slot::default(), Cause::Announcing))
     } else {
         Err(refused("TRYAGAIN a node is silent"))
     }
 }
 
-fn begin_waiting(request: &mut Request) -> Box<Subscribing> {
-    let until = request.clock.now + request.host.timing().announcing();
-    let wait = request.session.subscribing.take();
-    wait.unwrap_or_else(|| Box::new(Subscribing { until, ticket: 0 }))
+fn begin_waiting(request: &mut Request) -> (Time, u64) {
+    match std::mem::take(&mut request.session.front.stage) {
+        Stage::Subscribing { until, ticket } => (until, ticket),
+        _ => (request.clock.now + request.host.timing().announcing(), 0),
+    }
 }
 
 /// Waits until the cluster knows of the subscriptions, so that whatever is published after they are
@@ -300,7 +300,7 @@ fn await_known<'n>(
     names: impl ExactSizeIterator<Item = (Scope, &'n [u8])> + Clone,
     needed: Known,
 ) -> Outcome<bool> {
-    let wait = begin_waiting(request);
+    let (until, ticket) = begin_waiting(request);
     if names.clone().any(|it| it.1.len() > CHANNEL_BYTES_MAX) {
         return Err(refused(NAME_TOO_LONG));
     }
@@ -315,8 +315,8 @@ fn await_known<'n>(
     for (scope, name) in names {
         known = known.min(request.shared.pubsub.prepare(scope, name).ok_or(TOO_MANY)?);
     }
-    if known < needed && request.clock.now < wait.until {
-        request.session.subscribing = Some(wait);
+    if known < needed && request.clock.now < until {
+        request.session.front.stage = Stage::Subscribing { until, ticket };
         return Err(Stop::Held(Slot::default(), Cause::Announcing));
     }
     Ok(known > Known::NotYet)

@@ -333,7 +333,7 @@ impl Inquiry {
                 let fence = session.fence.as_ref();
                 fence.is_some_and(|it| it.name == later.name && it.generation < later.generation)
             })
-            && (session.wait.is_some() || !matches!(self.action, Action::Unblock { .. }))
+            && (session.front.wait.is_some() || !matches!(self.action, Action::Unblock { .. }))
     }
 
     /// `lines` describes the connections, if they were to be listed.

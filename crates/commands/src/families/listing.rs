@@ -8,6 +8,7 @@ use super::scans::{self, SCAN_OUTRUN};
 use crate::outcome::{Outcome, Stop, TOO_MUCH, error, refused};
 use crate::reply::Reply;
 use crate::request::Request;
+use crate::session::Stage;
 use crate::view::{FRESH_BYTE_WORK, REQUEST_WORK_MAX, STEP_WORK};
 use scatterback_datatypes::scan::Scan;
 use scatterback_protocol::Slot;
@@ -45,7 +46,10 @@ struct Names {
 
 pub fn keys(request: &mut Request) -> Outcome {
     scans::begin_step(request, 0)?.ok_or(SCAN_OUTRUN)?;
-    let mut listing = request.session.listing.take().unwrap_or_default();
+    let mut listing = match std::mem::take(&mut request.session.front.stage) {
+        Stage::Listing(listing) => listing,
+        _ => Box::default(),
+    };
     let mut outcome = listing.step(request);
     while matches!(outcome, Err(Stop::Unfinished))
         && listing.cursor.is_none()
@@ -53,7 +57,7 @@ pub fn keys(request: &mut Request) -> Outcome {
     {
         outcome = listing.step(request);
     }
-    request.session.listing = Some(listing);
+    request.session.front.stage = Stage::Listing(listing);
     outcome
 }
 

@@ -10,6 +10,7 @@ use crate::arguments::{Keyword, integer};
 use crate::glob;
 use crate::outcome::{Cause, NO_MAP, Outcome, SYNTAX, Stop, TOO_MUCH, error, refused};
 use crate::request::Request;
+use crate::session::Stage;
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, check_work};
 use crate::written::{admission, flush};
 use bumpalo::Bump;
@@ -240,45 +241,40 @@ pub fn flushall(request: &mut Request) -> Outcome {
         ));
     }
     let spares = flush::admit_step(request)?;
-    let this = request
-        .session
-        .flush_cursor
-        .as_deref()
-        .copied()
-        .unwrap_or(0);
+    let (this, mut is_partial) = match request.session.front.stage {
+        Stage::Flushing { cursor, is_partial } => (cursor, is_partial),
+        _ => (0, false),
+    };
     let cursor = begin_step(request, this)?;
-    let cursor = match request.session.flush_cursor {
+    let cursor = match request.session.front.is_flushing() {
         // It would delete what the client goes on to write over another connection.
-        Some(_) if request.session.has_hung_up && spares.is_none() => Err(FLUSH_GIVEN_UP),
+        true if request.session.has_hung_up && spares.is_none() => Err(FLUSH_GIVEN_UP),
         _ => cursor.ok_or(FLUSH_OUTRUN),
     };
-    let cursor = cursor.inspect_err(|_| {
-        request.session.flush_cursor = None;
-        request.tally.shown = request.host.log().last_seq();
-    })?;
+    let cursor = cursor.inspect_err(|_| request.tally.shown = request.host.log().last_seq())?;
     let (found, next) = walk(request, cursor, FLUSH_ENTRIES_PER_STEP, None)?;
     let next = next.map(|next| give_out(request, next)).transpose()?;
+    let at = |cursor, is_partial| Stage::Flushing { cursor, is_partial };
     for Found { slot, key, .. } in found {
-        if spares.is_some_and(|it| flush::is_late_for(request, &it, slot, key)) {
-            request.session.is_flush_partial = true;
-            continue;
+        let is_spared = spares.is_some_and(|it| flush::is_late_for(request, &it, slot, key));
+        is_partial |= is_spared;
+        if !is_spared {
+            request.on_slot(Some(slot), |call| {
+                call.keys.delete(key);
+                Ok(())
+            })?;
         }
-        request.on_slot(Some(slot), |call| {
-            call.keys.delete(key);
-            Ok(())
-        })?;
-        request
-            .session
-            .flush_cursor
-            .get_or_insert_with(|| this.into());
+        if !is_spared || request.session.front.is_flushing() {
+            request.session.front.stage = at(this, is_partial);
+        }
     }
-    request.session.flush_cursor = next.map(Box::new);
-    if next.is_some() {
+    if let Some(next) = next {
+        request.session.front.stage = at(next, is_partial);
         return Err(Stop::Unfinished);
     }
     request.tally.shown = request.host.log().last_seq();
     end_visit(request);
-    if request.session.is_flush_partial {
+    if is_partial {
         return Err(FLUSH_GIVEN_UP);
     }
     request.reply.ok();
@@ -320,7 +316,7 @@ pub(super) fn begin_step(request: &mut Request, cursor: u64) -> Outcome<Option<u
     }
     request.host.map().ok_or(NO_MAP)?;
     let (walks, session) = (&mut request.shared.walks, &request.session);
-    let is_first = cursor == 0 && session.flush_cursor.is_none() && session.listing.is_none();
+    let is_first = cursor == 0 && matches!(session.front.stage, Stage::Fresh);
     if is_first && walks.must_wait(request.clock.now, request.host.timing()) {
         return Err(Stop::Held(Slot::default(), Cause::OldMap));
     }

@@ -2,7 +2,7 @@
 //! loss has left refused (rule: scars-refuse-what-is-lost).
 
 use crate::arguments::Keyword;
-use crate::commit::takes_writes;
+use crate::gate;
 use crate::outcome::{Cause, Outcome, SYNTAX, Stop, refused};
 use crate::request::Request;
 use crate::view::{LOOKUP_WORK, check_work};
@@ -80,9 +80,7 @@ fn scan(request: &mut Request, slot: Slot, cursor: u32) -> Outcome {
 fn end(request: &mut Request, slot: Slot, remedy: Remedy) -> Outcome {
     request.admit_replayed(slot)?;
     request.confirm(Some(slot))?;
-    if !takes_writes(true, request.host)? {
-        return Err(Stop::Held(slot, Cause::Backlog));
-    }
+    gate::enter(true, request.host)?.ok_or(Stop::Held(slot, Cause::Backlog))?;
     let (log, shared, wall_ms) = (
         request.host.log(),
         &mut *request.shared,

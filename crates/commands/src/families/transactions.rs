@@ -255,7 +255,7 @@ impl Transaction {
         let (watched, arena) = (&request.session.watched, request.arena);
         if let [writes @ .., _] = &self.queued[..]
             && self.is_batch()
-            && request.session.job.is_none()
+            && request.session.front.job.is_none()
             && (request.shared.waiters).must_come_between(
                 writes.iter().map(|it| (it.command, self.args(it, arena))),
                 request.clock.now,

@@ -123,15 +123,15 @@ fn perform_on_either_thread<'a>(
     let config = &request.shared.config.jobs;
     let must_stay = config.limits.time.is_zero();
     let short_work = config.short_work;
-    if let Some(id) = id.filter(|_| request.session.job.is_none()) {
-        request.session.job = take_over(&mut request.shared.jobs, slot, id);
+    if let Some(id) = id.filter(|_| request.session.front.job.is_none()) {
+        request.session.front.job = take_over(&mut request.shared.jobs, slot, id);
     }
     let is_short = || {
         task.bytes() <= short_work / 2
             && !task.needs_thread()
-            && !request.session.reruns.is_starved(task)
+            && !request.session.front.reruns.is_starved(task)
     };
-    if request.session.job.is_none() && (must_stay || is_short()) {
+    if request.session.front.job.is_none() && (must_stay || is_short()) {
         let outcome = request.on_slot(slot, |call| {
             if !must_stay {
                 call.keys.work_max = short_work;
@@ -166,7 +166,7 @@ fn perform_as_job<'a>(
 ) -> Outcome {
     let jobs = &mut request.shared.jobs;
     let take = |Ticket(rank): &Ticket| jobs.started.remove(rank).or(jobs.queued.remove(rank));
-    let mut job = match request.session.job.as_ref().and_then(take) {
+    let mut job = match request.session.front.job.as_ref().and_then(take) {
         Some(job) => job,
         None if request.session.is_shared => return Err(refused(ALONE)),
         None => Job::begin(request, slot),
@@ -190,11 +190,11 @@ fn perform_as_job<'a>(
                 request: (slot, id.seq, id.sent_ms),
                 until: request.clock.now + KEPT_FOR_NEW_STAMP,
             });
-            request.session.job = None;
+            request.session.front.job = None;
             jobs.put(job);
         }
         _ => {
-            request.session.job = None;
+            request.session.front.job = None;
             jobs.end_run(&mut job, request.host.log());
         }
     }
@@ -206,7 +206,7 @@ impl Job {
         let jobs = &mut request.shared.jobs;
         jobs.counts.begun += 1;
         let ticket = Arc::new(Rank {
-            began: request.session.began.unwrap_or(request.clock.now),
+            began: request.session.front.began.unwrap_or(request.clock.now),
             number: jobs.counts.begun,
         });
         let mut job = Job {
@@ -222,7 +222,7 @@ impl Job {
             outdated_runs: 0,
             awaited: None,
         };
-        request.session.job = Some(Ticket(ticket));
+        request.session.front.job = Some(Ticket(ticket));
         jobs.has_changed = true;
         if jobs.queued.is_empty() {
             jobs.admit(&mut job);
@@ -358,7 +358,12 @@ impl Job {
         // Its keys differ from run to run, so it would never have them all before it reads the time.
         let needs_all = self.outdated_runs > 1;
         log.reservations.open(self.rank, slot, needs_all);
-        let timed_at = request.session.reruns.kept_at().unwrap_or(log.last_seq());
+        let timed_at = request
+            .session
+            .front
+            .reruns
+            .kept_at()
+            .unwrap_or(log.last_seq());
         let (loan, terms) = Loan::open(log, self.rank, slot, timed_at);
         let brief = Brief {
             task: task.with_copy(words),
@@ -473,7 +478,7 @@ impl Job {
             (Err(Stop::Held(_, Cause::Owed)), _) => {
                 request.shared.jobs.counts.repeated += 1;
                 request.shared.jobs.end_run(self, request.host.log());
-                request.session.job = None;
+                request.session.front.job = None;
             }
             (Err(stop @ (Stop::Unfinished | Stop::Held(_, Cause::NotReady))), Err(_)) => {
                 // Nothing would announce the keys that have come back while it ran.
@@ -483,7 +488,7 @@ impl Job {
                 request.shared.jobs.counts.repeated += 1;
                 request.shared.jobs.end_run(self, request.host.log());
                 if matches!(stop, Stop::Held(..)) {
-                    request.session.job = None;
+                    request.session.front.job = None;
                 }
             }
             _ => {}
@@ -496,7 +501,7 @@ impl Job {
         let jobs = &mut request.shared.jobs;
         jobs.counts.repeated += 1;
         self.outdated_runs = self.outdated_runs.saturating_add(1);
-        request.session.reruns.note_write_at(Time::NEVER);
+        request.session.front.reruns.note_write_at(Time::NEVER);
         self.stage = Stage::Queued;
         if self.is_behind_departed || !jobs.admit(self) {
             jobs.end_run(self, request.host.log());

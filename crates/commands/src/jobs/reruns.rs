@@ -74,7 +74,7 @@ impl Reruns {
 /// The time by which the request is to run.
 #[inline]
 pub(super) fn wall_ms(request: &mut Request) -> u64 {
-    let (kept, host) = (&mut request.session.reruns.kept, &*request.host);
+    let (kept, host) = (&mut request.session.front.reruns.kept, &*request.host);
     // A doubt may have changed the time (rule: clocks-are-outvoted). And keys up to the watermark may have been shown
     // as expired, without a tombstone (rule: only-saved-is-shown).
     kept.take_if(|it| {
@@ -98,24 +98,24 @@ pub(super) fn note(request: &mut Request, task: Task, stop: Stop) -> Stop {
         return stop;
     }
     let session = &mut *request.session;
-    session.reruns.lacking = session.reruns.lacking.saturating_add(1);
+    session.front.reruns.lacking = session.front.reruns.lacking.saturating_add(1);
     let reached = match task {
         Task::Trade(run, _) => run.work_until_lack(),
         _ => request.tally.began_fetch.then_some(request.tally.work),
     };
     if let Some(work) = reached.map(|it| u32::try_from(it).unwrap_or(u32::MAX))
-        && work <= std::mem::replace(&mut session.reruns.reached, work)
+        && work <= std::mem::replace(&mut session.front.reruns.reached, work)
     {
-        session.reruns.setbacks = session.reruns.setbacks.saturating_add(1);
+        session.front.reruns.setbacks = session.front.reruns.setbacks.saturating_add(1);
     }
     // The run would have been refused if the time were in doubt. A pause must show too (rule: clocks-are-outvoted).
-    if session.reruns.may_chase_the_time()
-        && session.reruns.kept.is_none()
+    if session.front.reruns.may_chase_the_time()
+        && session.front.reruns.kept.is_none()
         && session.freshness.confirm_beforehand(request.host)
     {
-        session.reruns.kept = Some(Box::new((request.clock, request.host.log().last_seq())));
+        session.front.reruns.kept = Some(Box::new((request.clock, request.host.log().last_seq())));
     }
-    match session.is_shared && session.reruns.has_come_far() {
+    match session.is_shared && session.front.reruns.has_come_far() {
         true => refused(ALONE),
         false => stop,
     }

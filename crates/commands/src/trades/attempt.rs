@@ -82,10 +82,23 @@ pub struct Terms {
 }
 
 #[derive(Default)]
-pub struct Progress {
-    pub parties: BTreeMap<Slot, Party>,
+pub enum Phase {
+    /// It runs its commands, and asks for the keys that they lack, by turns.
+    #[default]
+    Borrowing,
     /// It has asked nobody yet, and waits for older attempts.
-    pub is_queued: bool,
+    Queued,
+    /// Its commands are running as a job, or are held.
+    Running(Arc<Run>),
+    /// It sends the writes, and collects the votes. With the writes of the home's own record.
+    Voting(Box<Ran>, WriteList),
+    Ended,
+}
+
+#[derive(Default)]
+pub struct Progress {
+    pub phase: Phase,
+    pub parties: BTreeMap<Slot, Party>,
     /// Those that are to be asked in a later turn.
     pub unasked: VecDeque<Slot>,
     pub awaited: BTreeSet<Slot>,
@@ -107,14 +120,10 @@ pub struct Progress {
     /// When the time was read that its script keeps, and until when a key that it has borrowed since was written.
     pub time_kept_since: Option<Time>,
     pub written_until: Time,
-    /// While its commands are running as a job.
-    pub run: Option<Arc<Run>>,
     /// See [`Prepare::only_expiries`].
     pub only_expiries: Option<u64>,
     /// Another request has met one of its locks.
     pub is_wanted: bool,
-    /// With the writes of the home's own record.
-    pub result: Option<(Box<Ran>, WriteList)>,
 }
 
 #[derive(Default)]
@@ -149,9 +158,11 @@ impl Attempts {
             .held
             .values_mut()
             .filter(|it| it.terms.needs.has_script);
-        let is_long = |it: &Progress| it.has_run_often() || it.run.is_some();
-        let running =
-            scripts.filter(move |it| is_long(&it.progress) && it.progress.result.is_none());
+        let running = scripts.filter(|it| match it.progress.phase {
+            Phase::Borrowing | Phase::Queued => it.progress.has_run_often(),
+            Phase::Running(_) => true,
+            Phase::Voting(..) | Phase::Ended => false,
+        });
         running.map(|it| {
             it.progress.failure = Some(Some(KILLED.into()));
             it.client
@@ -221,15 +232,17 @@ impl Attempts {
         self.has_newcomer = false;
         let (mut work, mut ahead) = (0, 0);
         self.held.retain(|&trade, it| {
-            if it.progress.is_queued {
+            if it.progress.is_queued() {
                 it.note_alive(now);
-                it.progress.is_queued = ahead >= AWAITED_MAX;
+                if ahead < AWAITED_MAX {
+                    it.progress.phase = Phase::Borrowing;
+                }
                 // It would turn out to be late only after most of its work.
                 let is_late = it.terms.needs.may_write
                     && it.stamp.steady_seen().is_none()
                     && !it.stamp.is_hasty
                     && written.has_forgotten(it.stamp.since);
-                if is_late && !it.progress.is_queued {
+                if is_late && ahead < AWAITED_MAX {
                     it.progress.failure = Some(Some(LATE.into()));
                     woken.push(it.client);
                 }
@@ -287,6 +300,10 @@ impl Progress {
         !self.awaited.is_empty() || !self.unasked.is_empty()
     }
 
+    pub fn is_queued(&self) -> bool {
+        matches!(self.phase, Phase::Queued)
+    }
+
     pub fn has_run_often(&self) -> bool {
         self.runs > FEW_RUNS
     }
@@ -300,9 +317,10 @@ impl Progress {
         self.runs_lacking_keys > FEW_RUNS
     }
 
-    pub fn discard_copies(&mut self, SpentCopies(spent): &mut SpentCopies) {
+    /// No later phase needs the copies.
+    pub fn end_borrowing(&mut self, next: Phase, SpentCopies(spent): &mut SpentCopies) {
         // If a job still has them, they are freed on its thread.
-        self.run = None;
+        self.phase = next;
         let copies = self.borrowed.take().and_then(Arc::into_inner);
         let marks = Arc::into_inner(std::mem::take(&mut self.marks)).unwrap_or_default();
         if let Some(copies) = copies {
@@ -311,7 +329,7 @@ impl Progress {
     }
 
     fn has_to_ask(&self) -> bool {
-        !self.unasked.is_empty() && !self.is_queued && self.failure.is_none()
+        !self.unasked.is_empty() && !self.is_queued() && self.failure.is_none()
     }
 
     /// Returns whether that participant is to be asked again. None if the answer is not the one that is awaited.
@@ -349,7 +367,9 @@ impl Progress {
                 party.is_unjudged = false;
                 for (entry, &mark) in WriteList::checked(entries)?.iter().zip(marks) {
                     Arc::make_mut(self.borrowed.as_mut()?).add(slot, entry);
-                    if let Some(supply) = self.run.as_ref().and_then(|it| it.supply.as_ref()) {
+                    if let Phase::Running(run) = &self.phase
+                        && let Some(supply) = &run.supply
+                    {
                         supply.add(slot, entry);
                     }
                     if mark != 0 {
@@ -370,7 +390,7 @@ impl Progress {
         }
         self.awaited.remove(&slot);
         // Only the answer to the last of its names is a vote, even if it has no writes.
-        let has_names_left = self.result.is_some() && party.keys.bytes() > 0;
+        let has_names_left = matches!(self.phase, Phase::Voting(..)) && party.keys.bytes() > 0;
         let has_more = has_names_left || party.wanted.bytes() + party.unsent.len() > 0;
         Some(self.failure.is_none() && has_more)
     }
@@ -389,12 +409,10 @@ impl Attempt {
 
     /// Borrows the keys for which its job waits.
     fn follow_job(&mut self) {
-        let run = self
-            .progress
-            .run
-            .as_ref()
-            .filter(|_| !self.progress.is_waiting());
-        if let Some(keys) = run.and_then(|it| it.supply.as_ref()?.take_wanted()) {
+        if let Phase::Running(run) = &self.progress.phase
+            && !self.progress.is_waiting()
+            && let Some(keys) = run.supply.as_ref().and_then(|it| it.take_wanted())
+        {
             let mut wanted = BTreeMap::<_, WriteList>::new();
             for (slot, key) in BTreeSet::from_iter(keys) {
                 wanted.entry(slot).or_default().push(Write::tombstone(&key));
@@ -419,17 +437,14 @@ impl Attempt {
     /// Asks a participant for the next of the keys that are wanted, or once the commands have run, sends it the
     /// next of its writes. Returns the work.
     fn ask(&mut self, slot: Slot, now: Time, out: &mut Vec<TradeMessage>) -> usize {
-        let (
-            claim,
-            Progress {
-                parties, result, ..
-            },
-        ) = (self.claim(slot, now), &mut self.progress);
+        let claim = self.claim(slot, now);
+        let Progress { parties, phase, .. } = &mut self.progress;
         let party = parties.get_mut(&slot).expect("it has been listed");
         party.round += 1;
         let mut count = 0;
-        let step = match result {
-            None => {
+        let step = match phase {
+            Phase::Queued | Phase::Ended => unreachable!("it asks nobody"),
+            Phase::Borrowing | Phase::Running(_) => {
                 let mut keys = WriteList::default();
                 for key in party.wanted.iter().take(KEYS_AT_ONCE) {
                     (keys.bytes() < BATCH_BYTES).then(|| keys.push(key));
@@ -448,7 +463,7 @@ impl Attempt {
                     claim,
                 })
             }
-            Some((ran, own_writes)) => {
+            Phase::Voting(ran, own_writes) => {
                 let (mut named, mut marks) = (WriteList::default(), Vec::new());
                 let is_at_end = party.unsent.len() <= 1;
                 let (mut keys, most) = (party.keys.iter(), NAMED_AT_ONCE);
@@ -523,12 +538,12 @@ impl Attempt {
                 times: [stamp.date, stamp.seen, stamp.deadline, stamp.sent].map(|it| it.0),
                 to_steady,
             }),
-            only_adds: (self.progress.result.as_ref()).is_some_and(|it| it.0.named.only_adds()),
+            only_adds: matches!(&self.progress.phase, Phase::Voting(ran, _) if ran.named.only_adds()),
         }
     }
 
     pub fn abort(&mut self, out: &mut Vec<TradeMessage>, spent: &mut SpentCopies) {
-        self.progress.discard_copies(spent);
+        self.progress.end_borrowing(Phase::Ended, spent);
         let asked = self.progress.parties.iter().filter(|it| it.1.round > 0);
         out.extend(asked.map(|(&slot, _)| TradeMessage {
             trade: self.id,

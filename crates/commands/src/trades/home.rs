@@ -1,14 +1,15 @@
 //! A trade's way at its home. The request is held at the front of its connection, and each time that it is
 //! run it takes the next step.
 
-use super::attempt::{Attempt, Progress, Terms};
+use super::attempt::{Attempt, Phase, Progress, Terms};
 use super::order::{Needs, home_of};
 use super::run::{Finding, Ran, Run};
 use super::settling::{tell_verdict, verdict_key};
 use super::{BATCH_BYTES, PATIENCE, PATIENCE_MAX, TIME_FOR_EACH, Trades, lender, own_log};
 use crate::arguments::{Args, Keyword};
-use crate::commit::{awaits_disk_room, takes_writes};
+use crate::commit::awaits_disk_room;
 use crate::families::transactions;
+use crate::gate;
 use crate::host::Writes;
 use crate::jobs::{self, Task};
 use crate::outcome::{Cause, Outcome, Stop, refused};
@@ -60,6 +61,7 @@ pub fn run<'a>(request: &mut Request<'a>, args: Args<'a>, id: Option<RequestId>)
     request.host.map().ok_or(crate::outcome::NO_MAP)?;
     let (session, trades) = (&*request.session, &mut request.shared.trades);
     let mut attempt = match session
+        .front
         .trade
         .as_ref()
         .and_then(|it| trades.attempts.held.remove(it))
@@ -94,18 +96,18 @@ pub fn run<'a>(request: &mut Request<'a>, args: Args<'a>, id: Option<RequestId>)
             return outcome;
         }
     };
-    attempt.progress.time_kept_since = request.session.reruns.kept_since();
+    attempt.progress.time_kept_since = request.session.front.reruns.kept_since();
     let mut work = 0;
     attempt.ask_some(&mut work, now, &mut trades.outbox);
     request.tally.work += work;
-    trades.attempts.has_newcomer |= attempt.progress.is_queued;
+    trades.attempts.has_newcomer |= attempt.progress.is_queued();
     trades.attempts.held.insert(attempt.id, attempt);
     outcome
 }
 
 /// A request that is sent again keeps its age, and so in the end is the oldest.
 fn sent_by(request: &mut Request) -> Time {
-    let began = request.session.began.unwrap_or(request.clock.now);
+    let began = request.session.front.began.unwrap_or(request.clock.now);
     admission::timed(request).sent_by().min(began)
 }
 
@@ -150,13 +152,13 @@ impl Attempt {
         };
         let (now, mut progress) = (request.clock.now, Progress::default());
         progress.borrowed = Some(Borrowed::new(home, terms.naming, request.host.log()).into());
-        (request.session.job, request.session.reruns) = Default::default();
+        (request.session.front.job, request.session.front.reruns) = Default::default();
         let (stamp, sent_by) = (stamp_of(request), sent_by(request));
         Attempt {
             id,
             client: request.session.origin.client,
             request: request.session.requests,
-            ticket: Arc::downgrade(request.session.trade.insert(id.into())),
+            ticket: Arc::downgrade(request.session.front.trade.insert(id.into())),
             number: request.standing.number,
             stamp,
             sent_by,
@@ -211,7 +213,7 @@ impl Attempt {
                     return Err(Stop::Held(self.id.home, Cause::OwnJob));
                 }
                 None if is_waiting => return Err(Stop::Held(self.id.home, Cause::Trading)),
-                None if progress.result.is_some() => {
+                None if matches!(progress.phase, Phase::Voting(..)) => {
                     if let Some(outcome) = self.conclude(request, id) {
                         return outcome;
                     }
@@ -222,7 +224,7 @@ impl Attempt {
                     Some(Finding::Lacks(wanted, work)) => {
                         // Its repeats keep their age, so their locks would starve the reads of its keys.
                         if id.is_some() && self.progress.parties.is_empty() {
-                            takes_writes(true, request.host)?;
+                            gate::enter(true, request.host)?;
                         }
                         // A unit of work takes about a nanosecond.
                         self.progress.spent += ROUND_TRIP + Duration::from_nanos(work as u64);
@@ -270,16 +272,22 @@ impl Attempt {
         let limits = request.shared.config.jobs.limits;
         let guesses = progress.has_run_often();
         if guesses && progress.spent > limits.time {
-            request.session.job = None;
+            request.session.front.job = None;
             let limit = format!("--job-time {:?}", limits.time);
             let text = format!("ERR the request ran for too long ({limit}), and has had no effect");
             return Err(Stop::Refused(text.into()));
         }
-        let run = progress.run.take().unwrap_or_else(|| {
+        let run = if let Phase::Running(run) = std::mem::take(&mut progress.phase) {
+            run
+        } else {
             let loans =
                 (progress.parties.iter()).filter_map(|(&slot, it)| Some((slot, it.loan?.1 + 1)));
             progress.runs += 1;
-            request.session.reruns.note_write_at(progress.written_until);
+            request
+                .session
+                .front
+                .reruns
+                .note_write_at(progress.written_until);
             progress.last_run_began = request.clock.now;
             Arc::new(Run {
                 date: self.stamp.steady_date(request.clock.now),
@@ -295,7 +303,7 @@ impl Attempt {
                     .then(Arc::default),
                 finding: Default::default(),
             })
-        });
+        };
         self.deadline = request.clock.now + self.terms.patience;
         if run.supply.as_ref().is_some_and(|it| it.answer()) {
             progress.spent += ROUND_TRIP;
@@ -303,7 +311,7 @@ impl Attempt {
         }
         match jobs::perform(request, Some(self.id.home), id, Task::Trade(&run, args)) {
             Err(Stop::Held(_, Cause::Trading)) => {
-                request.session.job = None;
+                request.session.front.job = None;
                 let (needs, finding) = run.take_finding().expect("it is held with a finding");
                 let may_write = needs.may_write || self.terms.needs.may_write;
                 self.terms.needs = Needs { may_write, ..needs };
@@ -312,7 +320,7 @@ impl Attempt {
             }
             Err(Stop::Refused(text)) if text == NAME_TAKEN => Ok(Some(Finding::NameTaken)),
             outcome => {
-                progress.run = Some(run);
+                progress.phase = Phase::Running(run);
                 if let Err(Stop::Held(_, Cause::OwnJob)) = outcome {
                     self.terms.patience = PATIENCE_MAX;
                     self.have_judged();
@@ -327,7 +335,9 @@ impl Attempt {
         if wanted.keys().any(|it| slow.contains(it)) {
             wanted.retain(|it, _| slow.contains(it));
         }
-        self.progress.is_queued = self.progress.parties.is_empty() && wanted.len() > FEW_SLOTS;
+        if self.progress.parties.is_empty() && wanted.len() > FEW_SLOTS {
+            self.progress.phase = Phase::Queued;
+        }
         for (slot, keys) in wanted {
             self.progress.parties.entry(slot).or_default().wanted = keys;
             self.progress.unasked.push_back(slot);
@@ -360,8 +370,10 @@ impl Attempt {
             |slot: &Slot| *slot != home || writes.bytes() == 0 || shares.contains_key(slot);
         let progress = &mut self.progress;
         progress.unasked = progress.parties.keys().copied().filter(must_vote).collect();
-        progress.result = Some((ran, writes));
-        progress.discard_copies(&mut trades.attempts.spent_copies);
+        progress.end_borrowing(
+            Phase::Voting(ran, writes),
+            &mut trades.attempts.spent_copies,
+        );
         progress.bytes = shares.values().flatten().map(WriteList::bytes).sum();
         for (slot, parts) in shares {
             progress.written.insert(slot);
@@ -373,7 +385,9 @@ impl Attempt {
     fn conclude(&mut self, request: &mut Request, id: Option<RequestId>) -> Option<Outcome> {
         let (trade, home, now) = (self.id, self.id.home, request.clock.now);
         let (claim, progress) = (self.claim(home, now), &mut self.progress);
-        let (ran, writes) = progress.result.as_mut().expect("it has run");
+        let Phase::Voting(ran, writes) = &mut progress.phase else {
+            unreachable!("it has run")
+        };
         let loan = progress.parties[&home].loan.expect("every party has lent");
         let (host, shared) = (&mut *request.host, &mut *request.shared);
         // A doubt since its run may have changed the time (rule: clocks-are-outvoted).

@@ -1,19 +1,18 @@
 //! A participant's part in a trade, up to its vote.
 
 use super::{BATCH_BYTES, FREED_A_TURN, Heard, own_log};
-use crate::commit::{Obstacle, awaits_disk_room, current, fetch, stage, takes_writes};
+use crate::commit::{Obstacle, awaits_disk_room, current, fetch, stage};
 use crate::departed::Wanted;
+use crate::gate;
 use crate::host::{Host, Writes};
-use crate::outcome::{OUT_OF_MEMORY, Outcome, Stop, refused, too_large};
+use crate::outcome::{Outcome, Stop, refused};
 use crate::shared::Shared;
 use crate::waits::OWED;
 use crate::written::dating::{self, Place};
 use crate::written::{Class, Named, Timed, Verdict, hash};
 use scatterback_keyspace::borrowed::tie_share;
 use scatterback_keyspace::survey;
-use scatterback_log::{
-    AppendError, Gap, Grip, Kind, Log, RunningCommit, Write, WriteList, decision_key,
-};
+use scatterback_log::{Gap, Grip, Kind, Log, RunningCommit, Write, WriteList, decision_key};
 use scatterback_probes::Mutant;
 use scatterback_protocol::message::encode;
 use scatterback_protocol::stamp::{self, LATE, Stamp, Undated};
@@ -518,11 +517,12 @@ fn append(
     };
     let writes = loan.unstaged.get_or_insert_with(all);
     while writes.bytes() > 0 {
-        if part.only_removes && !loan.began_refused && awaits_disk_room(host)
-            || !takes_writes(part.only_removes, host)?
-        {
+        if part.only_removes && !loan.began_refused && awaits_disk_room(host) {
             return Ok(false);
         }
+        let Some(pass) = gate::enter(part.only_removes, host)? else {
+            return Ok(false);
+        };
         match host.log().gap(slot) {
             None => {}
             Some(Gap::Open) => {
@@ -563,12 +563,10 @@ fn append(
             });
         }
         let (log, record) = (host.log(), Vec::from_iter(record.iter()));
-        match log.append_part(slot, &record, part.only_removes) {
-            Ok(_) => commit.note_appended(&record),
-            Err(AppendError::CleanerBehind) => return Ok(false),
-            Err(AppendError::OutOfMemory) => return Err(OUT_OF_MEMORY),
-            Err(AppendError::TooLarge) => return Err(too_large(log.value_bytes_max())),
+        if !pass.append_part(log, slot, &record, part.only_removes)? {
+            return Ok(false);
         }
+        commit.note_appended(&record);
         writes.drop_first(count);
     }
     loan.unstaged = None;

@@ -4,6 +4,7 @@
 use super::{KEY_WORK, PATIENCE, PATIENCE_MAX, POLL, TIME_FOR_EACH, Trades, is_served};
 use crate::announcing::announce;
 use crate::commit::settled;
+use crate::gate;
 use crate::host::{Host, Writes};
 use crate::shared::Shared;
 use scatterback_keyspace::check::in_doubt;
@@ -145,9 +146,9 @@ impl Doubts {
                     slot,
                     step: step(),
                 }));
-                if (left.is_empty() || Mutant::ForgetVerdictEarly.is_on()) && takes_removals(host) {
+                if left.is_empty() || Mutant::ForgetVerdictEarly.is_on() {
                     // If the log has no room for this now, it is tried again.
-                    _ = host.log().append_removal(home, &[Write::tombstone(&key)]);
+                    gate::append_note(home, &[Write::tombstone(&key)], true, host);
                 }
                 reminder.note_sent(left.len(), now);
             }
@@ -269,7 +270,7 @@ pub fn apply(
             return Some(());
         }
         if *step == TradeStep::Unknown {
-            takes_removals(host).then_some(())?;
+            gate::enter(true, host).ok()??;
             let amend = match shared.feature_level >= Some(FeatureLevel::RELEASE_0_6) {
                 true => in_doubt_or_lost,
                 false => in_doubt,
@@ -296,7 +297,7 @@ pub fn apply(
             kind,
             ..Write::tombstone(&key)
         }];
-        takes_removals(host).then(|| host.log().append_removal(slot, &outcome).ok())??;
+        gate::append_note(slot, &outcome, true, host)?;
         if is_commit && is_news {
             shared.trades.work += announce(host.log(), slot, commit, shared) * KEY_WORK;
         }
@@ -325,8 +326,4 @@ fn settled_kind(
     let kind = settled(host.log(), slot, key, final_above)
         .map(|it| it.map_or(Kind::Tombstone, |it| it.kind));
     kind.map_err(|_| _ = host.fetch(slot, key)).ok()
-}
-
-fn takes_removals(host: &dyn Host) -> bool {
-    matches!(host.writes(), Writes::Open | Writes::OnlyRemovals(_))
 }

@@ -29,7 +29,7 @@ pub fn timed(request: &mut Request) -> Timed {
     let (standing, now) = (&request.standing, request.clock.now);
     let clocks = &request.shared.written.clocks;
     if standing.is_forwarded {
-        let arrived = request.session.began.unwrap_or(now);
+        let arrived = request.session.front.began.unwrap_or(now);
         return clocks.time(standing.stamp, 0, arrived, now);
     }
     Timed {

@@ -10,7 +10,8 @@
 
 use super::{Timed, Verdict, Written};
 use crate::commit::{self, Obstacle};
-use crate::host::{Access, Host, Writes};
+use crate::gate;
+use crate::host::{Access, Host};
 use scatterback_datatypes::named::{Class, Name, Named};
 use scatterback_log::{
     DATES_KEPT, Date, Dates, Entry, Intent, Kind, Log, Write, dates, hidden_tag,
@@ -178,8 +179,7 @@ pub fn trace(key: &[u8], dates: Dates) -> Write<'_> {
 /// Appends traces as a record of their own. A write that changes nothing does not wait or fail for them.
 pub fn append_traces(traces: &[(TraceKey, Dates)], slot: Slot, host: &mut dyn Host) -> Option<Seq> {
     let record = Vec::from_iter(traces.iter().map(|it| trace(&it.0, it.1)));
-    let may_append = !record.is_empty() && host.writes() == Writes::Open;
-    may_append.then(|| host.log().append_removal(slot, &record).ok())?
+    (!record.is_empty()).then(|| gate::append_note(slot, &record, false, host))?
 }
 
 /// Keeps dates from making a write larger than the entry that it replaces, so that full memory refuses no more

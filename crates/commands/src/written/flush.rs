@@ -19,7 +19,7 @@ pub fn admit_step(request: &mut Request) -> Outcome<Option<Timed>> {
         // A proxy of release 0.5.0 brings a stamp only for a client that has left.
         false => session.has_hung_up && session.fence.is_none() && timed.stamp.undated.is_none(),
     };
-    if session.flush_cursor.is_none() {
+    if !session.front.is_flushing() {
         request.await_turn(Wanted::All)?;
         let until = timed.since.max(timed.deadline);
         if !spares
@@ -29,7 +29,7 @@ pub fn admit_step(request: &mut Request) -> Outcome<Option<Timed>> {
         {
             return Err(Stop::Held(Slot::default(), Cause::Late));
         }
-        let began = request.session.began.unwrap_or(now);
+        let began = request.session.front.began.unwrap_or(now);
         if let Some(date) = timed
             .steady_date(began)
             .filter(|_| !Mutant::FlushLeavesNoDate.is_on())
@@ -38,7 +38,6 @@ pub fn admit_step(request: &mut Request) -> Outcome<Option<Timed>> {
         {
             return Err(Stop::Held(Slot::default(), Cause::Cleaner));
         }
-        request.session.is_flush_partial = false;
     }
     let mut noted = timed;
     if let Some(proxy) = request.session.fence.as_ref().and_then(|it| it.writer())

@@ -1,6 +1,7 @@
 //! Joins the connections to the bus of published messages.
 
 use super::{Clients, SERVE_WORK};
+use scatterback_commands::session::Stage;
 use scatterback_commands::{Access, Host};
 use scatterback_keyspace::view::LOOKUP_WORK;
 use scatterback_protocol::machine::ClientId;
@@ -73,7 +74,7 @@ impl Clients {
         let is_subscribing = |client: &ClientId| {
             self.connections
                 .get(*client)
-                .is_some_and(|it| it.session.subscribing.is_some())
+                .is_some_and(|it| matches!(it.session.front.stage, Stage::Subscribing { .. }))
         };
         let waiting: Vec<_> = self.scheduler.held().filter(is_subscribing).collect();
         waiting.iter().for_each(|&client| self.schedule(client));

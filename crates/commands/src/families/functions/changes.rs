@@ -13,7 +13,7 @@ use super::library::too_large;
 use crate::host::Access;
 use crate::outcome::{Cause, NO_MAP, Outcome, Stop, error, error_from};
 use crate::request::Request;
-use crate::session::Session;
+use crate::session::{Session, Stage};
 use scatterback_probes::Mutant;
 use scatterback_protocol::functions::{
     FUNCTIONS_BYTES_MAX, Functions, FunctionsMessage, Library, Receipt,
@@ -48,7 +48,6 @@ pub enum Policy {
 
 /// The change that a connection's front request is making.
 pub struct Pending {
-    request: u64,
     change: Change,
     terms: Terms,
     /// The revision to which it was last proposed.
@@ -139,9 +138,8 @@ impl Change {
 }
 
 impl Pending {
-    pub fn new(change: Change, terms: Terms, session: &Session) -> Box<Pending> {
+    pub fn new(change: Change, terms: Terms) -> Box<Pending> {
         Box::new(Pending {
-            request: session.requests,
             change,
             terms,
             proposed_at: None,
@@ -150,15 +148,10 @@ impl Pending {
         })
     }
 
-    /// That of the front request, if it has begun one.
-    pub fn take(session: &mut Session) -> Option<Box<Pending>> {
-        (session.function_change.take()).filter(|it| it.request == session.requests)
-    }
-
     /// The answer to a front request that can be held no longer, if a refusal might deny its effect.
     pub fn doubt(session: &Session) -> Option<&'static str> {
-        let pending = session.function_change.as_ref()?;
-        (pending.request == session.requests && pending.may_have_effect()).then_some(DOUBT)
+        matches!(&session.front.stage, Stage::ChangingFunctions(it) if it.may_have_effect())
+            .then_some(DOUBT)
     }
 
     fn may_have_effect(&self) -> bool {
@@ -167,7 +160,7 @@ impl Pending {
 
     pub fn advance(mut self: Box<Self>, request: &mut Request) -> Outcome {
         let has_waited =
-            (request.session.began).is_some_and(|it| it + PATIENCE <= request.clock.now);
+            (request.session.front.began).is_some_and(|it| it + PATIENCE <= request.clock.now);
         let may_have_effect = self.may_have_effect();
         if may_have_effect && has_waited {
             return Err(IN_DOUBT);
@@ -176,8 +169,7 @@ impl Pending {
             Ok(()) => {}
             Err(Stop::Refused(_)) if may_have_effect => return Err(IN_DOUBT),
             stop => {
-                request.session.function_change =
-                    matches!(stop, Err(Stop::Held(..))).then_some(self);
+                request.session.front.stage = Stage::ChangingFunctions(self);
                 return stop;
             }
         }
@@ -230,7 +222,12 @@ impl Pending {
             return Ok(());
         }
         request.tally.work += 8 * old.bytes() + 64 * old.receipts.len();
-        let names = [myself.log.0, myself.nonce, request.session.id, self.request];
+        let names = [
+            myself.log.0,
+            myself.nonce,
+            request.session.id,
+            request.session.requests,
+        ];
         let mix = |hash: u64, it| fastrand::Rng::with_seed(hash ^ it).u64(..);
         let id = (self.terms.id).unwrap_or_else(|| names.into_iter().fold(0, mix));
         if let Some(receipt) = old.receipt(id) {

@@ -11,6 +11,7 @@ use crate::glob;
 use crate::outcome::{NO_MAP, Outcome, Stop, TOO_MUCH, error, error_from};
 use crate::reply::Reply;
 use crate::request::Request;
+use crate::session::Stage;
 use changes::{Change, Policy, Terms};
 use library::WORK_MAX;
 use scatterback_protocol::functions::{FUNCTIONS_BYTES_MAX, Library};
@@ -31,7 +32,7 @@ const SUBCOMMANDS: &[(&str, i8)] = &[
 ];
 
 pub fn function(request: &mut Request) -> Outcome {
-    if let Some(pending) = Pending::take(request.session) {
+    if let Stage::ChangingFunctions(pending) = std::mem::take(&mut request.session.front.stage) {
         return pending.advance(request);
     }
     let (mut args, mut terms) = (request.args.to_vec(), Terms::default());
@@ -59,7 +60,7 @@ pub fn function(request: &mut Request) -> Outcome {
         "kill" => return Err(error("NOTBUSY No scripts in execution right now.")),
         name => parse_change(name, &args, &mut request.tally.work)?,
     };
-    Pending::new(change, terms, request.session).advance(request)
+    Pending::new(change, terms).advance(request)
 }
 
 /// What a library counts for against the limit, or the error that loading it would get.
