@@ -9,8 +9,8 @@ use scatterback_spec::{Command, Effect, End, Reach, Trait};
 use std::collections::{BTreeMap, BTreeSet};
 
 const KEYS: [&str; 3] = ["{t}a", "{t}b", "{t}c"];
-/// Each command gets so many requests that it accepts, unless it takes too long to find them.
-const ACCEPTED: usize = 40;
+/// Each command gets at least so many requests, and more until it has done what it is said to do.
+const DRAWS_MIN: usize = 300;
 const DRAWS_MAX: usize = 4000;
 
 /// What fills a key with each type, and what reads all of it.
@@ -93,8 +93,12 @@ fn commands_do_to_their_keys_what_their_columns_say() {
             continue;
         }
         let (mut accepted, mut has_written, mut has_removed) = (0, false, false);
+        let removes = command.removal(&[b"", b"", b"0"]).is_some();
         let (mut draws, mut before) = (0, Vec::new());
-        while draws < DRAWS_MAX && (accepted < ACCEPTED || command.writes != has_written) {
+        while draws < DRAWS_MIN
+            || draws < DRAWS_MAX
+                && (accepted == 0 || command.writes != has_written || removes && !has_removed)
+        {
             if draws % 8 == 0 || before.is_empty() {
                 let lines = TYPES[draws / 8 % TYPES.len()].1;
                 KEYS[..2].iter().for_each(|key| fill(&mut rig, key, lines));
@@ -155,12 +159,7 @@ fn commands_do_to_their_keys_what_their_columns_say() {
         }
         assert!(accepted > 0, "{} was never accepted", usage.name);
         assert_eq!(has_written, command.writes, "{}", usage.name);
-        let always_removes = command.removal(&[b"", b"", b"0"]).is_some();
-        assert!(
-            has_removed || !always_removes,
-            "{} removes nothing",
-            usage.name
-        );
+        assert!(has_removed || !removes, "{} removes nothing", usage.name);
     }
     assert!(faults.is_empty(), "{faults:#?}");
 }
