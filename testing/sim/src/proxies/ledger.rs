@@ -14,6 +14,8 @@ const WRITES_MAX: usize = 48;
 pub(super) struct Ledger {
     pub keys: Vec<Key>,
     pub writes: Vec<Write>,
+    /// The cluster has begun below feature level 9.
+    pub has_old_level: bool,
     /// When each proxy has learnt the cluster's clock.
     pub dated_from: BTreeMap<usize, Time>,
     /// The most by which the proxies' readings of that clock have differed, from each other or from their last.
@@ -41,7 +43,7 @@ pub(super) struct Write {
     pub proxy: usize,
     pub connection: u64,
     pub sent: Time,
-    /// By how much its proxy's reading of the cluster's clock was then behind the other's.
+    /// By how much its proxy's clock was then behind the other's, if crystals are far off. Otherwise zero.
     pub lag: Duration,
     /// Its pipeline has filled the socket.
     pub is_of_loader: bool,
@@ -103,7 +105,7 @@ impl Ledger {
             let order = Vec::from_iter(numbers.map(|it| it.expect("only numbers are appended")));
             for (position, &number) in order.iter().enumerate() {
                 runs[number][usize::from(self.writes[number].key != index)] += 1;
-                (order[..position].iter()).for_each(|&ahead| self.check_pair(index, ahead, number));
+                (order[..position].iter()).for_each(|&ahead| self.check_pair(ahead, number));
             }
             orders.push(order);
         }
@@ -152,39 +154,34 @@ impl Ledger {
     }
 
     /// The write `ahead` has run before the one `behind`.
-    fn check_pair(&self, key: usize, ahead: usize, behind: usize) {
+    fn check_pair(&self, ahead: usize, behind: usize) {
         let (newer, older) = (&self.writes[ahead], &self.writes[behind]);
         if ahead < behind {
             return;
         }
         let is_settled = older.answer != Answer::InDoubt;
+        let is_dated = !self.has_old_level || self.was_dated(older.proxy, older.sent);
         let (closed, leeway) = match older.end {
-            // By its proxy's clock, a write from so soon after the close came before it.
+            // Bad crystals can put a door ahead of a master (pair C).
             End::GaveUp(at) if newer.proxy != older.proxy => (at, newer.lag),
+            End::ClosedAtOnce if newer.proxy != older.proxy && newer.replaces => {
+                (older.sent, newer.lag)
+            }
             End::GaveUp(at) => (at, Duration::ZERO),
-            // In this time only an overwrite makes it late, and only by as much as the clocks agree.
+            // Of two writes that one proxy takes at the same instant, neither is the later.
+            End::ClosedAtOnce if newer.replaces => (older.sent, Duration::from_nanos(1)),
+            // In this time only an overwrite makes it late (pair B).
             End::ClosedAtOnce => (older.sent, GRACE),
             _ => (Time::NEVER, Duration::ZERO),
         };
-        // A trade's place among the writes to its other slots is kept by the session, which is not simulated.
-        let is_in_one_line = newer.proxy == older.proxy
-            && (newer.key, older.key) == (key, key)
-            && (older.end == End::ClosedAtOnce || !older.is_of_loader);
+        let is_in_one_line =
+            newer.proxy == older.proxy && (older.end == End::ClosedAtOnce || !older.is_of_loader);
         let broken = match () {
             () if newer.connection == older.connection => is_settled.then_some("its connection's"),
             () if is_in_one_line && is_settled && newer.sent > closed => Some("its proxy's"),
             () if newer.sent < closed + leeway => None,
-            // Without dates, a master leaves the order of one proxy's writes to that proxy.
-            () if newer.proxy == older.proxy
-                && (newer.key, older.key) != (key, key)
-                && !self.was_dated(older.proxy, older.sent) =>
-            {
-                None
-            }
             // Without dates, such a write runs at a new owner, and such an addition wherever the overwrite is forgotten.
-            () if older.end == End::ClosedAtOnce && !self.was_dated(older.proxy, older.sent) => {
-                None
-            }
+            () if older.end == End::ClosedAtOnce && !is_dated => None,
             () => (newer.replaces || older.replaces).then_some("another client's"),
         };
         if let Some(whose) = broken {
