@@ -7,11 +7,15 @@ use crate::families::{
 use crate::outcome::Outcome;
 use crate::request::{Call, Request};
 use crate::trades;
+use scatterback_datatypes::algebra::{Operation, Use};
+use scatterback_datatypes::collections::{self, End};
 use scatterback_datatypes::streams::{deliveries, groups, reports};
 use scatterback_datatypes::{
     algebra, bits, dump, expiry, field_expiry, geo, hashes, hyperloglog, keys, lcs, lists, parts,
     ranges, sets, sort, sorted_sets, streams, strings,
 };
+use scatterback_datatypes::{expiry::Unit, ranges::By};
+use scatterback_keyspace::collection::Type;
 use scatterback_spec::{Command, with_table};
 
 /// There is a kind for each [`Reach`](scatterback_spec::Reach).
@@ -24,8 +28,8 @@ pub enum Run {
 }
 
 macro_rules! functions {
-    ($($title:literal { $($reach:ident($run:path) => $columns:expr,)* })*) => {
-        &[$($(Run::$reach($run),)*)*]
+    ($($title:literal { $($reach:ident($run:path $(, $variant:expr)*) => $columns:expr,)* })*) => {
+        &[$($(Run::$reach(|it| $run(it $(, $variant)*)),)*)*]
     };
 }
 

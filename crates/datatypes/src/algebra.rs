@@ -16,7 +16,7 @@ const MEMBER_WORK: usize = 512;
 const LOOKUP_IN_MEMBERS_READ: u64 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Operation {
+pub enum Operation {
     Union,
     Intersection,
     Difference,
@@ -32,7 +32,7 @@ enum Aggregate {
 
 /// What is done with the result.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Use {
+pub enum Use {
     Reply,
     Store,
     Count,
@@ -45,30 +45,6 @@ struct Source<'a, 'log> {
 }
 
 type Member<'v> = (&'v [u8], f64);
-
-pub fn sunion(call: &mut Call) -> Outcome {
-    of_sets(call, Operation::Union, Use::Reply)
-}
-
-pub fn sunionstore(call: &mut Call) -> Outcome {
-    of_sets(call, Operation::Union, Use::Store)
-}
-
-pub fn sinter(call: &mut Call) -> Outcome {
-    of_sets(call, Operation::Intersection, Use::Reply)
-}
-
-pub fn sinterstore(call: &mut Call) -> Outcome {
-    of_sets(call, Operation::Intersection, Use::Store)
-}
-
-pub fn sdiff(call: &mut Call) -> Outcome {
-    of_sets(call, Operation::Difference, Use::Reply)
-}
-
-pub fn sdiffstore(call: &mut Call) -> Outcome {
-    of_sets(call, Operation::Difference, Use::Store)
-}
 
 pub fn sintercard(call: &mut Call) -> Outcome {
     let count = at_least(1, call.args[1], "ERR numkeys should be greater than 0")?;
@@ -88,35 +64,7 @@ pub fn sintercard(call: &mut Call) -> Outcome {
     reply_with_count(call, sources, limit)
 }
 
-pub fn zunion(call: &mut Call) -> Outcome {
-    of_sorted_sets(call, Operation::Union, Use::Reply)
-}
-
-pub fn zunionstore(call: &mut Call) -> Outcome {
-    of_sorted_sets(call, Operation::Union, Use::Store)
-}
-
-pub fn zinter(call: &mut Call) -> Outcome {
-    of_sorted_sets(call, Operation::Intersection, Use::Reply)
-}
-
-pub fn zinterstore(call: &mut Call) -> Outcome {
-    of_sorted_sets(call, Operation::Intersection, Use::Store)
-}
-
-pub fn zintercard(call: &mut Call) -> Outcome {
-    of_sorted_sets(call, Operation::Intersection, Use::Count)
-}
-
-pub fn zdiff(call: &mut Call) -> Outcome {
-    of_sorted_sets(call, Operation::Difference, Use::Reply)
-}
-
-pub fn zdiffstore(call: &mut Call) -> Outcome {
-    of_sorted_sets(call, Operation::Difference, Use::Store)
-}
-
-fn of_sets(call: &mut Call, operation: Operation, usage: Use) -> Outcome {
+pub fn of_sets(call: &mut Call, operation: Operation, usage: Use) -> Outcome {
     let keys = &call.args[1 + usize::from(usage == Use::Store)..];
     let sources = open_all(call, keys, &[Type::Set])?;
     let members = combine(call, operation, sources, Aggregate::Sum)?;
@@ -128,7 +76,7 @@ fn of_sets(call: &mut Call, operation: Operation, usage: Use) -> Outcome {
     Ok(())
 }
 
-fn of_sorted_sets(call: &mut Call, operation: Operation, usage: Use) -> Outcome {
+pub fn of_sorted_sets(call: &mut Call, operation: Operation, usage: Use) -> Outcome {
     let args = &call.args[1 + usize::from(usage == Use::Store)..];
     let count = integer(args[0])?;
     if count < 1 {

@@ -22,38 +22,6 @@ pub struct Conditions {
     if_sooner: bool,
 }
 
-pub fn expire(call: &mut Call) -> Outcome {
-    set_expiry(call, Unit::Seconds)
-}
-
-pub fn pexpire(call: &mut Call) -> Outcome {
-    set_expiry(call, Unit::Milliseconds)
-}
-
-pub fn expireat(call: &mut Call) -> Outcome {
-    set_expiry(call, Unit::UnixSeconds)
-}
-
-pub fn pexpireat(call: &mut Call) -> Outcome {
-    set_expiry(call, Unit::UnixMilliseconds)
-}
-
-pub fn ttl(call: &mut Call) -> Outcome {
-    get_expiry(call, Unit::Seconds)
-}
-
-pub fn pttl(call: &mut Call) -> Outcome {
-    get_expiry(call, Unit::Milliseconds)
-}
-
-pub fn expiretime(call: &mut Call) -> Outcome {
-    get_expiry(call, Unit::UnixSeconds)
-}
-
-pub fn pexpiretime(call: &mut Call) -> Outcome {
-    get_expiry(call, Unit::UnixMilliseconds)
-}
-
 pub fn persist(call: &mut Call) -> Outcome {
     let expiring = call
         .keys
@@ -170,7 +138,7 @@ impl Conditions {
     }
 }
 
-fn set_expiry(call: &mut Call, unit: Unit) -> Outcome {
+pub fn set_expiry(call: &mut Call, unit: Unit) -> Outcome {
     let conditions = Conditions::parse(&call.args[3..])?;
     let new = unit.deadline(call, integer(call.args[2])?)?;
     let value = call
@@ -184,7 +152,7 @@ fn set_expiry(call: &mut Call, unit: Unit) -> Outcome {
     Ok(())
 }
 
-fn get_expiry(call: &mut Call, unit: Unit) -> Outcome {
+pub fn get_expiry(call: &mut Call, unit: Unit) -> Outcome {
     match using_only(&mut call.keys, 0..0, |keys| keys.get(call.args[1]))?
         .map(|value| value.expires_at_ms)
     {

@@ -30,38 +30,6 @@ struct Options<'a> {
     amount: &'a [u8],
 }
 
-pub fn hexpire(call: &mut Call) -> Outcome {
-    set_deadlines(call, Unit::Seconds)
-}
-
-pub fn hpexpire(call: &mut Call) -> Outcome {
-    set_deadlines(call, Unit::Milliseconds)
-}
-
-pub fn hexpireat(call: &mut Call) -> Outcome {
-    set_deadlines(call, Unit::UnixSeconds)
-}
-
-pub fn hpexpireat(call: &mut Call) -> Outcome {
-    set_deadlines(call, Unit::UnixMilliseconds)
-}
-
-pub fn httl(call: &mut Call) -> Outcome {
-    get_deadlines(call, Unit::Seconds)
-}
-
-pub fn hpttl(call: &mut Call) -> Outcome {
-    get_deadlines(call, Unit::Milliseconds)
-}
-
-pub fn hexpiretime(call: &mut Call) -> Outcome {
-    get_deadlines(call, Unit::UnixSeconds)
-}
-
-pub fn hpexpiretime(call: &mut Call) -> Outcome {
-    get_deadlines(call, Unit::UnixMilliseconds)
-}
-
 pub fn hpersist(call: &mut Call) -> Outcome {
     let (names, hash) = (only_fields(call.args, WRONG_COUNT)?, open(call)?);
     change_each(call, hash, names, None, |call, field| {
@@ -153,7 +121,7 @@ impl<'a> Options<'a> {
     }
 }
 
-fn set_deadlines(call: &mut Call, unit: Unit) -> Outcome {
+pub fn set_deadlines(call: &mut Call, unit: Unit) -> Outcome {
     let (options, rest) = split_at_fields(&call.args[3..]);
     let (conditions, names) = (Conditions::parse(options)?, counted(rest, 1, WRONG_COUNT)?);
     let (new, hash) = (
@@ -170,7 +138,7 @@ fn set_deadlines(call: &mut Call, unit: Unit) -> Outcome {
     })
 }
 
-fn get_deadlines(call: &mut Call, unit: Unit) -> Outcome {
+pub fn get_deadlines(call: &mut Call, unit: Unit) -> Outcome {
     let (names, hash) = (only_fields(call.args, SYNTAX)?, open(call)?);
     change_each(call, hash, names, None, |call, field| {
         let shown = |at_ms| unit.show(call, at_ms) as i64;

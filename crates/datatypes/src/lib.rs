@@ -17,7 +17,7 @@ pub mod arguments;
 pub mod bits;
 pub mod blocking;
 mod call;
-mod collections;
+pub mod collections;
 mod decimal;
 pub mod dump;
 pub mod expiry;

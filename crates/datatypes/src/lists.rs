@@ -31,22 +31,6 @@ pub fn rpushx(call: &mut Call) -> Outcome {
     push(call, End::Back, false)
 }
 
-pub fn lpop(call: &mut Call) -> Outcome {
-    pop(call, End::Front)
-}
-
-pub fn rpop(call: &mut Call) -> Outcome {
-    pop(call, End::Back)
-}
-
-pub fn blpop(call: &mut Call) -> Outcome {
-    pop_or_block(call, End::Front)
-}
-
-pub fn brpop(call: &mut Call) -> Outcome {
-    pop_or_block(call, End::Back)
-}
-
 pub fn lmpop(call: &mut Call) -> Outcome {
     MultiPop::run(call, ENDS, pop_many)
 }
@@ -79,10 +63,6 @@ pub fn blmove(call: &mut Call) -> Outcome {
 pub fn brpoplpush(call: &mut Call) -> Outcome {
     let timeout = blocking::timeout_in_seconds(call, call.args[3])?;
     move_element(call, [End::Back, End::Front], Some(timeout))
-}
-
-pub fn llen(call: &mut Call) -> Outcome {
-    collections::reply_with_length(call, Type::List)
 }
 
 pub fn lindex(call: &mut Call) -> Outcome {
@@ -212,7 +192,7 @@ fn push_onto<'a, 'log>(
     list.insert_at(&mut call.keys, 0, &items)
 }
 
-fn pop(call: &mut Call, end: End) -> Outcome {
+pub fn pop(call: &mut Call, end: End) -> Outcome {
     if call.args.len() > 3 {
         return Err(collections::wrong_arity_of(call));
     }
@@ -227,7 +207,7 @@ fn pop(call: &mut Call, end: End) -> Outcome {
     Ok(())
 }
 
-fn pop_or_block(call: &mut Call, end: End) -> Outcome {
+pub fn pop_or_block(call: &mut Call, end: End) -> Outcome {
     let (keys, timeout) = (
         &call.args[1..call.args.len() - 1],
         call.args[call.args.len() - 1],

@@ -14,7 +14,7 @@ use scatterback_keyspace::sorted_set::{Cut, SortedSet};
 use std::ops::Range;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum By {
+pub enum By {
     Rank,
     Score,
     Name,
@@ -43,63 +43,19 @@ struct Query<'a> {
     with_scores: bool,
 }
 
-pub fn zrange(call: &mut Call) -> Outcome {
-    reply_with_range(call, None)
-}
-
-pub fn zrevrange(call: &mut Call) -> Outcome {
-    reply_with_range(call, Some((By::Rank, End::Back)))
-}
-
-pub fn zrangebyscore(call: &mut Call) -> Outcome {
-    reply_with_range(call, Some((By::Score, End::Front)))
-}
-
-pub fn zrevrangebyscore(call: &mut Call) -> Outcome {
-    reply_with_range(call, Some((By::Score, End::Back)))
-}
-
-pub fn zrangebylex(call: &mut Call) -> Outcome {
-    reply_with_range(call, Some((By::Name, End::Front)))
-}
-
-pub fn zrevrangebylex(call: &mut Call) -> Outcome {
-    reply_with_range(call, Some((By::Name, End::Back)))
-}
-
 pub fn zrangestore(call: &mut Call) -> Outcome {
     let members = Query::parse(&mut call.keys, &call.args[2..], None, false)?.run(call)?;
     collections::store(call, call.args[1], Type::SortedSet, members)
 }
 
-pub fn zcount(call: &mut Call) -> Outcome {
-    count(call, By::Score)
-}
-
-pub fn zlexcount(call: &mut Call) -> Outcome {
-    count(call, By::Name)
-}
-
-pub fn zremrangebyrank(call: &mut Call) -> Outcome {
-    remove(call, By::Rank)
-}
-
-pub fn zremrangebyscore(call: &mut Call) -> Outcome {
-    remove(call, By::Score)
-}
-
-pub fn zremrangebylex(call: &mut Call) -> Outcome {
-    remove(call, By::Name)
-}
-
 /// An older form's name fixes what `ZRANGE` takes as options.
-fn reply_with_range(call: &mut Call, fixed: Option<(By, End)>) -> Outcome {
+pub fn reply_with_range(call: &mut Call, fixed: Option<(By, End)>) -> Outcome {
     let query = Query::parse(&mut call.keys, &call.args[1..], fixed, true)?;
     let members = query.run(call)?;
     reply_with_members(call, &members, query.with_scores)
 }
 
-fn count(call: &mut Call, by: By) -> Outcome {
+pub fn count(call: &mut Call, by: By) -> Outcome {
     let (bounds, set) = (
         Bounds::parse(&mut call.keys, by, call.args[2], call.args[3])?,
         open(call)?,
@@ -109,7 +65,7 @@ fn count(call: &mut Call, by: By) -> Outcome {
     Ok(())
 }
 
-fn remove(call: &mut Call, by: By) -> Outcome {
+pub fn remove(call: &mut Call, by: By) -> Outcome {
     /// A removal of more members counts as a write of all (rule: no-late-writes).
     const LISTED_MAX: u64 = 128;
     let (bounds, mut set) = (

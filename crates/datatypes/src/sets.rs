@@ -16,14 +16,6 @@ pub fn sadd(call: &mut Call) -> Outcome {
     Ok(())
 }
 
-pub fn srem(call: &mut Call) -> Outcome {
-    collections::remove_named(call, Type::Set)
-}
-
-pub fn scard(call: &mut Call) -> Outcome {
-    collections::reply_with_length(call, Type::Set)
-}
-
 pub fn sismember(call: &mut Call) -> Outcome {
     let found = open(call)?.get(&mut call.keys, call.args[2])?;
     call.reply.flag(found.is_some());

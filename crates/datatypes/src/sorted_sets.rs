@@ -37,14 +37,6 @@ pub fn zincrby(call: &mut Call) -> Outcome {
     add(call, options)
 }
 
-pub fn zrem(call: &mut Call) -> Outcome {
-    collections::remove_named(call, Type::SortedSet)
-}
-
-pub fn zcard(call: &mut Call) -> Outcome {
-    collections::reply_with_length(call, Type::SortedSet)
-}
-
 pub fn zscore(call: &mut Call) -> Outcome {
     match open(call)?.score(&mut call.keys, call.args[2])? {
         Some(score) => reply_with_score(call.reply, score),
@@ -65,14 +57,6 @@ pub fn zmscore(call: &mut Call) -> Outcome {
     })
 }
 
-pub fn zrank(call: &mut Call) -> Outcome {
-    rank(call, End::Front)
-}
-
-pub fn zrevrank(call: &mut Call) -> Outcome {
-    rank(call, End::Back)
-}
-
 pub fn zrandmember(call: &mut Call) -> Outcome {
     collections::reply_with_random(call, Type::SortedSet, "withscores", reply_with_score_of)
 }
@@ -82,22 +66,6 @@ pub fn zscan(call: &mut Call) -> Outcome {
         score::with_text(Score::of(item), |text| call.reply.bulk(text))
     };
     collections::scan(call, Type::SortedSet, Some(as_text))
-}
-
-pub fn zpopmin(call: &mut Call) -> Outcome {
-    pop(call, End::Front)
-}
-
-pub fn zpopmax(call: &mut Call) -> Outcome {
-    pop(call, End::Back)
-}
-
-pub fn bzpopmin(call: &mut Call) -> Outcome {
-    pop_or_block(call, End::Front)
-}
-
-pub fn bzpopmax(call: &mut Call) -> Outcome {
-    pop_or_block(call, End::Back)
 }
 
 pub fn zmpop(call: &mut Call) -> Outcome {
@@ -224,7 +192,7 @@ impl Options {
     }
 }
 
-fn rank(call: &mut Call, from: End) -> Outcome {
+pub fn rank(call: &mut Call, from: End) -> Outcome {
     let with_score = match call.args {
         [_, _, _] => false,
         [_, _, _, option] if Keyword::new(option).as_str() == "withscore" => true,
@@ -254,7 +222,7 @@ fn rank(call: &mut Call, from: End) -> Outcome {
     Ok(())
 }
 
-fn pop(call: &mut Call, end: End) -> Outcome {
+pub fn pop(call: &mut Call, end: End) -> Outcome {
     if call.args.len() > 3 {
         return Err(SYNTAX);
     }
@@ -268,7 +236,7 @@ fn pop(call: &mut Call, end: End) -> Outcome {
     Ok(())
 }
 
-fn pop_or_block(call: &mut Call, end: End) -> Outcome {
+pub fn pop_or_block(call: &mut Call, end: End) -> Outcome {
     let (keys, timeout) = (
         &call.args[1..call.args.len() - 1],
         call.args[call.args.len() - 1],

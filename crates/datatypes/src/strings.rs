@@ -91,14 +91,6 @@ pub fn setnx(call: &mut Call) -> Outcome {
     Ok(())
 }
 
-pub fn setex(call: &mut Call) -> Outcome {
-    set_expiring(call, Unit::Seconds)
-}
-
-pub fn psetex(call: &mut Call) -> Outcome {
-    set_expiring(call, Unit::Milliseconds)
-}
-
 pub fn delifeq(call: &mut Call) -> Outcome {
     let equal =
         string::get(&mut call.keys, call.args[1])?.is_some_and(|value| value.bytes == call.args[2]);
@@ -189,14 +181,6 @@ pub fn setrange(call: &mut Call) -> Outcome {
     }
     call.reply.integer(text.len());
     Ok(())
-}
-
-pub fn incr(call: &mut Call) -> Outcome {
-    add(call, 1)
-}
-
-pub fn decr(call: &mut Call) -> Outcome {
-    add(call, -1)
 }
 
 pub fn incrby(call: &mut Call) -> Outcome {
@@ -335,7 +319,7 @@ fn store_all<'a>(
     Ok(true)
 }
 
-fn set_expiring(call: &mut Call, unit: Unit) -> Outcome {
+pub fn set_expiring(call: &mut Call, unit: Unit) -> Outcome {
     store(
         call,
         call.args[3],
@@ -348,7 +332,7 @@ fn set_expiring(call: &mut Call, unit: Unit) -> Outcome {
     Ok(())
 }
 
-fn add(call: &mut Call, increment: i64) -> Outcome {
+pub fn add(call: &mut Call, increment: i64) -> Outcome {
     let old = string::get(&mut call.keys, call.args[1])?;
     let sum = checked_sum(old.map_or(Ok(0), |old| integer(old.bytes))?, increment)?;
     let text = call.keys.keep(itoa::Buffer::new().format(sum).as_bytes());
