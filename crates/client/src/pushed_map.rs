@@ -148,16 +148,6 @@ impl Map {
         })
         .collect()
     }
-
-    /// The same, in one group for each owner.
-    pub fn ranges_by_owner(&self) -> Vec<Vec<SlotRange>> {
-        let (mut ranges, owner) = (self.ranges(), |it: &SlotRange| {
-            self.owners[it.first.index()]
-        });
-        ranges.sort_by_key(owner);
-        let groups = ranges.chunk_by(|one, other| owner(one) == owner(other));
-        groups.map(<[_]>::to_vec).collect()
-    }
 }
 
 /// None after the last slot.

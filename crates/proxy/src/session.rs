@@ -8,7 +8,7 @@
 
 use crate::clients::{Charge, Client};
 use crate::commands::blocking::Blocking;
-use crate::commands::connection::{Identity, NOT_AUTHENTICATED};
+use crate::commands::connection::Identity;
 use crate::commands::once::Once;
 use crate::commands::plan::{Plan, Slots, needs_several_nodes, permit_across};
 use crate::commands::pubsub::{Family, Subscriptions};
@@ -373,17 +373,8 @@ impl Session {
             }
             mistake(text)
         })?;
-        match (self.identity.role, entry.role_needed(args)) {
-            (None, Some(_)) => Err(mistake(NOT_AUTHENTICATED)),
-            (Some(role), Some(needed)) if role < needed => {
-                let (role, name) = (role.name(), entry.name());
-                Err(mistake(format!(
-                    "NOPERM a {role} user has no permissions to run this '{}' command",
-                    name.as_str()
-                )))
-            }
-            _ => Ok(entry),
-        }
+        entry.permit(args, self.identity.role).map_err(mistake)?;
+        Ok(entry)
     }
 
     async fn dispatch_other(

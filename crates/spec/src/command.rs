@@ -5,6 +5,7 @@ use crate::messages::Scope;
 use crate::sorting::Sorting;
 use crate::table::FAMILIES;
 use crate::users::Role;
+use crate::words::NOT_AUTHENTICATED;
 use scatterback_protocol::trade::Removal;
 use scatterback_resp::errors::{CROSS_SLOT, Mistake, excerpt, wrong_arity};
 use scatterback_resp::shape::{Keys, Split, Timeout};
@@ -253,6 +254,23 @@ impl Command {
     #[inline]
     pub fn strays(&self, args: Args) -> bool {
         self.has(Trait::Sorts) && Sorting::parse(args, true, true).is_ok_and(|it| it.strays)
+    }
+
+    /// The refusal, unless a connection with this role may run it.
+    #[inline]
+    pub fn permit(&self, args: Args, role: Option<Role>) -> Result<(), Mistake> {
+        match role {
+            _ if self.role_needed(args) <= role => Ok(()),
+            None => Err(NOT_AUTHENTICATED.into()),
+            Some(role) => {
+                let (role, name) = (role.name(), self.name());
+                let name = name.as_str();
+                Err(
+                    format!("NOPERM a {role} user has no permissions to run this '{name}' command")
+                        .into(),
+                )
+            }
+        }
     }
 
     /// None if a connection need not authenticate first.

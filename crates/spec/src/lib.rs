@@ -5,12 +5,13 @@
 //! | `table` | a row for each command: start here |
 //! | `command`, `effect` | what its columns mean |
 //! | `sorting` | the options of `SORT`, which decide its slot |
-//! | `users`, `guesses` | what `AUTH` checks |
+//! | `users`, `guesses`, `hello` | what `AUTH` and `HELLO` check |
 //! | `words`, `messages` | replies, limits and names that both kinds of server have |
 
 mod command;
 mod effect;
 pub mod guesses;
+pub mod hello;
 pub mod messages;
 mod sorting;
 mod table;

@@ -2,6 +2,7 @@
 
 use scatterback_resp::words::{Args, Keyword};
 
+pub const NOT_AUTHENTICATED: &str = "NOAUTH Authentication required.";
 /// Clients choose features by this. It is what Valkey says, too.
 pub const REDIS_VERSION: &str = "7.2.4";
 /// One `CLIENT VOUCH` names at most so many waiters, and one `CLIENT CLAIM` so many keys.

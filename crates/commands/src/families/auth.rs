@@ -2,7 +2,7 @@
 
 use super::transactions;
 use crate::guesses::{Attempt, Guesser, NOT_CHECKED};
-use crate::outcome::{Cause, Outcome, SYNTAX, Stop, error, error_from, refused};
+use crate::outcome::{Cause, Outcome, SYNTAX, Stop, error, error_from};
 use crate::request::Request;
 use crate::session::Stage;
 use scatterback_protocol::Slot;
@@ -13,8 +13,6 @@ use scatterback_spec::role_of;
 /// than this. So an unauthenticated client can make a node hold next to nothing.
 pub const UNAUTHENTICATED_BYTES_MAX: usize = 4 << 10;
 pub const UNAUTHENTICATED_REQUESTS_MAX: u8 = 16;
-
-pub const NOT_AUTHENTICATED: Stop = refused("NOAUTH Authentication required.");
 
 pub fn auth(request: &mut Request) -> Outcome {
     match request.args[1..] {
@@ -73,17 +71,8 @@ pub fn log_in(request: &mut Request, name: &[u8], password: &[u8]) -> Outcome {
 }
 
 pub fn permit(request: &mut Request, command: &Command) -> Outcome {
-    match (request.session.role, command.role_needed(request.args)) {
-        (Some(role), Some(needed)) if role < needed => {
-            transactions::spoil(request.session);
-            let (role, name) = (role.name(), command.name());
-            let text = format!(
-                "NOPERM a {role} user has no permissions to run this '{}' command",
-                name.as_str()
-            );
-            Err(Stop::Refused(text.into()))
-        }
-        (None, Some(_)) => Err(NOT_AUTHENTICATED),
-        _ => Ok(()),
-    }
+    let permitted = command.permit(request.args, request.session.role);
+    permitted
+        .map_err(Stop::Refused)
+        .inspect_err(|_| transactions::spoil(request.session))
 }

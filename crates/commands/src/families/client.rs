@@ -1,6 +1,5 @@
 //! `CLIENT`.
 
-use super::session::checked_name;
 use crate::arguments::help;
 use crate::arguments::{Args, Keyword, excerpt, integer, parse_integer};
 use crate::blocking::Proxied;
@@ -16,6 +15,7 @@ use scatterback_protocol::{Addr, LogId, Time};
 use scatterback_spec::Command;
 use scatterback_spec::Role;
 use scatterback_spec::VOUCHED_MAX;
+use scatterback_spec::hello::checked_name;
 use std::collections::BTreeSet;
 
 /// For `CLIENT CLUSTER`.
@@ -116,7 +116,7 @@ pub fn client(request: &mut Request) -> Outcome {
         }
         ("getname", []) => reply.optional(Some(session.name()).filter(|name| !name.is_empty())),
         ("setname", [name]) => {
-            session.name = Some(Box::new(checked_name(name)?.into()));
+            session.name = Some(Box::new(checked_name(name).map_err(error)?.into()));
             reply.ok();
         }
         ("setinfo", [attribute, value]) => {
@@ -149,7 +149,10 @@ pub fn client(request: &mut Request) -> Outcome {
         }
         ("catchup", []) => super::channels::catch_up(request)?,
         ("fence", [name, generation, log]) => {
-            let (name, generation) = (checked_name(name)?, integer(generation)?);
+            let (name, generation) = (
+                checked_name(name).map_err(error)?.to_vec(),
+                integer(generation)?,
+            );
             // The caller takes the end of this incarnation for the end of this connection.
             if request.host.myself().map(|it| it.log) != Some(LogId(integer(log)? as u64)) {
                 return Err(refused("TRYAGAIN this node does not have that log"));

@@ -1,17 +1,16 @@
 //! Commands about the connection.
 
 use super::{auth, transactions};
-use crate::arguments::{Keyword, excerpt, integer, parse_integer};
-use crate::outcome::{Outcome, SYNTAX, error, error_from, wrong_arity};
+use crate::arguments::{integer, parse_integer};
+use crate::outcome::{Outcome, SYNTAX, error, refused, wrong_arity};
 use crate::pubsub::Scope;
 use crate::request::Request;
 use crate::session::Session;
 use crate::view::LOOKUP_WORK;
 use scatterback_datatypes::Call;
 use scatterback_protocol::COPIES;
-use scatterback_spec::REDIS_VERSION;
-
-const NAME_BYTES_MAX: usize = 256;
+use scatterback_spec::NOT_AUTHENTICATED;
+use scatterback_spec::hello::{self, Wish};
 
 pub fn ping(call: &mut Call) -> Outcome {
     match call.args {
@@ -99,61 +98,19 @@ pub fn reset(request: &mut Request) -> Outcome {
 }
 
 pub fn hello(request: &mut Request) -> Outcome {
-    let resp3 = match request.args.get(1).map(|version| parse_integer(version)) {
-        None => request.reply.resp3,
-        Some(Some(version @ (2 | 3))) => version == 3,
-        Some(Some(_)) => return Err(error("NOPROTO unsupported protocol version")),
-        Some(None) => {
-            return Err(error(
-                "ERR Protocol version is not an integer or out of range",
-            ));
-        }
-    };
-    let mut options = request.args.get(2..).unwrap_or_default();
+    let (resp3, mut options) = hello::parse(request.args, request.reply.resp3).map_err(error)?;
     let mut new_name = None;
-    while let [option, rest @ ..] = options {
-        match (Keyword::new(option).as_str(), rest) {
-            ("setname", [name, rest @ ..]) => {
-                (new_name, options) = (Some(checked_name(name)?), rest)
-            }
-            ("auth", [user, password, rest @ ..]) => {
-                auth::log_in(request, user, password)?;
-                options = rest;
-            }
-            _ => {
-                return Err(error_from(format!(
-                    "ERR Syntax error in HELLO option '{}'",
-                    excerpt(option)
-                )));
-            }
+    while let Some(wish) = hello::next_wish(&mut options)? {
+        match wish {
+            Wish::Name(name) => new_name = Some(name),
+            Wish::Login(user, password) => auth::log_in(request, user, password)?,
         }
     }
-    request.session.role.ok_or(auth::NOT_AUTHENTICATED)?;
+    request.session.role.ok_or(refused(NOT_AUTHENTICATED))?;
     if let Some(name) = new_name {
         request.session.name = Some(Box::new(name.into()));
     }
-    let reply = &mut *request.reply;
-    reply.resp3 = resp3;
-    reply.map(7);
-    reply.field("server").bulk("scatterback");
-    reply.field("version").bulk(REDIS_VERSION);
-    reply.field("proto").integer(2 + u8::from(resp3));
-    reply.field("id").integer(request.session.id);
-    reply.field("mode").bulk("cluster");
-    reply.field("role").bulk("master");
-    reply.field("modules").array(0);
+    request.reply.resp3 = resp3;
+    hello::answer(request.session.id, "cluster", request.reply);
     Ok(())
-}
-
-pub fn checked_name(name: &[u8]) -> Outcome<Vec<u8>> {
-    if !name.iter().all(u8::is_ascii_graphic) {
-        return Err(error(
-            "ERR Client names cannot contain spaces, newlines or special characters.",
-        ));
-    }
-    if name.len() > NAME_BYTES_MAX {
-        Err(error("ERR the name is too long"))
-    } else {
-        Ok(name.to_vec())
-    }
 }

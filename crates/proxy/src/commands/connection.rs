@@ -7,15 +7,14 @@ use crate::replies::{self, OK, mistake, unexpected, unless_error};
 use crate::request::Origin;
 use crate::{Proxy, any_node};
 use scatterback_client::{Command, Error, Login};
+use scatterback_resp::errors::SYNTAX;
 use scatterback_resp::frames;
-use scatterback_resp::words::{Args, Keyword, parse_integer};
+use scatterback_resp::words::{Args, Keyword};
 use scatterback_spec::guesses::{Attempt, Guesser, NOT_CHECKED};
-use scatterback_spec::{REDIS_VERSION, Role};
+use scatterback_spec::hello::{self, Wish};
+use scatterback_spec::{NOT_AUTHENTICATED, Role};
 use std::net::SocketAddr;
 use std::rc::Rc;
-
-pub const NOT_AUTHENTICATED: &str = "NOAUTH Authentication required.";
-const NAME_BYTES_MAX: usize = 256;
 
 /// Who a client is, and how it wants to be answered.
 pub struct Identity {
@@ -65,7 +64,7 @@ impl Identity {
         match args[1..] {
             [password] => self.log_in(cluster, origin, b"default", password).await?,
             [user, password] => self.log_in(cluster, origin, user, password).await?,
-            _ => return Err(mistake("ERR syntax error")),
+            _ => return Err(mistake(SYNTAX)),
         }
         Ok(OK.to_vec())
     }
@@ -76,44 +75,19 @@ impl Identity {
         origin: Origin,
         args: Args<'_>,
     ) -> Result<Vec<u8>, Error> {
-        let resp3 = match args.get(1).map(|version| parse_integer(version)) {
-            None => self.caller.resp3,
-            Some(Some(version @ (2 | 3))) => version == 3,
-            Some(Some(_)) => return Err(mistake("NOPROTO unsupported protocol version")),
-            Some(None) => {
-                return Err(mistake(
-                    "ERR Protocol version is not an integer or out of range",
-                ));
-            }
-        };
-        let (mut options, mut new_name) = (args.get(2..).unwrap_or_default(), None);
-        while let [option, rest @ ..] = options {
-            match (Keyword::new(option).as_str(), rest) {
-                ("setname", [name, rest @ ..]) => (new_name, options) = (Some(name), rest),
-                ("auth", [user, password, rest @ ..]) => {
-                    self.log_in(cluster, origin, user, password).await?;
-                    options = rest;
-                }
-                _ => {
-                    return Err(mistake(format!(
-                        "ERR Syntax error in HELLO option '{}'",
-                        excerpt(option)
-                    )));
-                }
+        let (resp3, mut options) = hello::parse(args, self.caller.resp3).map_err(mistake)?;
+        let mut new_name = None;
+        while let Some(wish) = hello::next_wish(&mut options).map_err(mistake)? {
+            match wish {
+                Wish::Name(name) => new_name = Some(name),
+                Wish::Login(user, password) => self.log_in(cluster, origin, user, password).await?,
             }
         }
         self.role.ok_or_else(|| mistake(NOT_AUTHENTICATED))?;
-        new_name.map(|name| self.set_name(name)).transpose()?;
+        new_name.map(|name| self.client.name.replace(name.to_vec()));
         self.caller.resp3 = resp3;
-        Ok(replies::build(resp3, |reply| {
-            reply.map(7);
-            reply.field("server").bulk("scatterback");
-            reply.field("version").bulk(REDIS_VERSION);
-            reply.field("proto").integer(2 + u8::from(resp3));
-            reply.field("id").integer(self.client.id);
-            reply.field("mode").bulk("standalone");
-            reply.field("role").bulk("master");
-            reply.field("modules").array(0);
+        Ok(replies::build(resp3, |it| {
+            hello::answer(self.client.id, "standalone", it)
         }))
     }
 
@@ -147,7 +121,12 @@ impl Identity {
                     reply.optional(Some(&name[..]).filter(|it| !it.is_empty()))
                 }))
             }
-            ("setname", [name]) => self.set_name(name).map(|()| OK.to_vec()),
+            ("setname", [name]) => {
+                self.client
+                    .name
+                    .replace(hello::checked_name(name).map_err(mistake)?.to_vec());
+                Ok(OK.to_vec())
+            }
             ("setinfo", [_, _]) | ("no-evict" | "no-touch", [_]) => Ok(OK.to_vec()),
             ("help", []) => Ok(replies::array(&FORMS.map(|it| format!("+CLIENT {it}\r\n")))),
             ("info", []) => Ok(describe_all(std::slice::from_ref(&self.client))),
@@ -229,19 +208,6 @@ impl Identity {
         Ok(())
     }
 
-    fn set_name(&self, name: &[u8]) -> Result<(), Error> {
-        if !name.iter().all(u8::is_ascii_graphic) {
-            return Err(mistake(
-                "ERR Client names cannot contain spaces, newlines or special characters.",
-            ));
-        }
-        if name.len() > NAME_BYTES_MAX {
-            return Err(mistake("ERR the name is too long"));
-        }
-        self.client.name.replace(name.to_vec());
-        Ok(())
-    }
-
     /// A client that closes itself gets its reply first.
     fn close(&self, client: &Client) {
         if client.id == self.client.id {
@@ -254,7 +220,7 @@ impl Identity {
 
 fn select(proxy: &Proxy, filters: Args) -> Result<Vec<Rc<Client>>, Error> {
     let (pairs, []) = filters.as_chunks() else {
-        return Err(mistake("ERR syntax error"));
+        return Err(mistake(SYNTAX));
     };
     let mut clients = proxy.clients.all();
     clients.retain(|client| !client.killed.is_set());
