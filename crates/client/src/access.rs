@@ -10,8 +10,9 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::client::{Resumption, WebPkiServerVerifier};
 use tokio_rustls::rustls::crypto::aws_lc_rs;
-use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::sign::{CertifiedKey, SingleCertAndKey};
 use tokio_rustls::rustls::{self, ClientConfig, RootCertStore};
 
 /// rustls keeps eight for each node.
@@ -59,6 +60,19 @@ impl Tls {
             .dangerous()
             .set_certificate_verifier(verifier);
         self
+    }
+
+    /// Shows this certificate to a server that asks for one, as Redis does by default. Both texts are PEM.
+    pub fn showing(mut self, chain: &[u8], key: &[u8]) -> Result<Tls, Error> {
+        let unusable = |why: &dyn std::error::Error| {
+            Error::NoEffect(format!("the certificate or its key is unusable: {why}"))
+        };
+        let chain = CertificateDer::pem_slice_iter(chain).flatten().collect();
+        let key = PrivateKeyDer::from_pem_slice(key).map_err(|it| unusable(&it))?;
+        let both = CertifiedKey::from_der(chain, key, self.0.crypto_provider());
+        let both = SingleCertAndKey::from(both.map_err(|it| unusable(&it))?);
+        Arc::make_mut(&mut self.0).client_auth_cert_resolver = Arc::new(both);
+        Ok(self)
     }
 
     pub(crate) async fn connect<S: Stream>(

@@ -319,6 +319,11 @@ impl Client {
         self.map.nodes()
     }
 
+    /// Has the map of a Redis or Valkey cluster read again soon. Scatterback sends its own unasked.
+    pub fn refresh_map(&self) {
+        drop(self.map.worry());
+    }
+
     /// The node that this client takes to own the slot.
     pub fn owner(&self, slot: Slot) -> SocketAddr {
         self.map.owner(slot)

@@ -137,6 +137,9 @@ pub(crate) async fn ask(
     let (mut parser, mut bytes, mut replies) = (Parser::default(), BytesMut::new(), Vec::new());
     while replies.len() < count {
         match parser.next(&mut bytes)? {
+            Some(Reply::Error(text)) if text.starts_with("LOADING ") => {
+                return Err(io::Error::other(text));
+            }
             Some(Reply::Error(text)) if replies.len() + 1 < count => return Err(denied(text)),
             Some(reply) => replies.push(reply),
             None if stream.read_buf(&mut bytes).await? == 0 => {

@@ -236,7 +236,8 @@ impl Map {
                 Lane::Reads,
                 Frames::new([&Command::keyless("CLUSTER").arg("SLOTS")]),
             );
-            polls.spawn(async move { (asked, Owners::parse(answer.await, node)) });
+            let may_be_lone = !self.dialer.options.exactly_once;
+            polls.spawn(async move { (asked, Owners::parse(answer.await, node, may_be_lone)) });
             let answered = loop {
                 let (started, owners) = tokio::select! {
                     Some(Ok(poll)) = polls.join_next() => poll,
@@ -359,11 +360,19 @@ impl Owners {
     }
 
     /// A slot that the reply leaves out goes to its author, who will say what is wrong with it.
-    fn parse(outcome: Outcome, author: SocketAddr) -> Option<Owners> {
-        let Outcome::Answered(Reply::Array(ranges)) = outcome else {
-            return None;
-        };
+    fn parse(outcome: Outcome, author: SocketAddr, may_be_lone: bool) -> Option<Owners> {
         let (mut by_slot, mut nodes) = (vec![author; SLOT_COUNT], BTreeSet::new());
+        let ranges = match outcome {
+            Outcome::Answered(Reply::Array(ranges)) => ranges,
+            // A lone Redis or Valkey has every slot.
+            Outcome::Answered(Reply::Error(why))
+                if may_be_lone && why.contains("cluster support disabled") =>
+            {
+                nodes.insert(author);
+                Vec::new()
+            }
+            _ => return None,
+        };
         for range in &ranges {
             let (slots, owner) = parse_range(range, author)?;
             by_slot.get_mut(slots)?.fill(owner);

@@ -5,14 +5,17 @@
 //! ```
 
 use crate::template::Templates;
-use crate::{Blob, Error, Reader, VALKEY_VERSION, Value, Writer, checksum, tag};
+use crate::{Blob, Error, Reader, VALKEY_VERSION, Value, Writer, checksum, hash, tag};
 use crc_fast::{CrcAlgorithm, Digest};
 use std::io::{self, Seek, Write};
 
 const HEADER_BYTES: usize = 9;
-const REDIS_HEADER: &[u8; HEADER_BYTES] = b"REDIS0010";
-const VALKEY_HEADER: &[u8; HEADER_BYTES] = b"VALKEY080";
+/// The first version of Redis's that has fields which expire.
+const EXPIRING_FIELDS_VERSION: u16 = 12;
+/// A file begins with the first, and gets its true one at its end.
+const HEADERS: [&[u8; HEADER_BYTES]; 3] = [b"REDIS0010", b"REDIS0012", b"VALKEY080"];
 const CUT_NOTE: &[u8] = b"scatterback-cut";
+const STREAM_DATABASE_NOTE: &[u8] = b"repl-stream-db";
 /// The most memory that one value may take once it is unpacked.
 const VALUE_BUDGET: usize = 64 << 30;
 
@@ -78,6 +81,10 @@ pub struct FileReader<'v> {
     templates: Templates<'v>,
     /// The file's note of [`FileWriter::name_cut`], once it has been read.
     pub cut: Option<String>,
+    /// The database that a replica takes for selected when its master's stream goes on from this file.
+    pub stream_database: u64,
+    /// Its caller takes only keys of slots that the file's author owns, so an import of others is no obstacle.
+    pub allows_imports: bool,
 }
 
 /// A place between two records.
@@ -87,12 +94,19 @@ pub struct Bookmark {
     database: u64,
 }
 
-/// Writes a file that Redis 7 and Valkey can load, unless its values need Valkey 9. It takes the output of [`write_key`].
+/// Redis and Valkey store fields that expire in different ways, and neither reads the other's.
+#[derive(Clone, Copy)]
+pub enum Dialect {
+    Valkey,
+    Redis,
+}
+
+/// Writes a file that Redis 7 and Valkey can load, unless fields expire. It takes the output of [`Dialect::write_key`].
 pub struct FileWriter<W> {
     out: W,
-    /// Of the file with either header.
-    digests: [Digest; 2],
-    /// The highest [`Value::version`] among its values.
+    /// Of the file with each of the [`HEADERS`].
+    digests: [Digest; 3],
+    /// The highest that its keys need.
     pub version: u16,
 }
 
@@ -125,6 +139,8 @@ impl<'v> FileReader<'v> {
             checksum: Some(sum).filter(|&sum| sum != 0),
             templates: Templates::new(),
             cut: None,
+            stream_database: 0,
+            allows_imports: false,
         })
     }
 
@@ -201,6 +217,10 @@ impl<'v> FileReader<'v> {
                     reader.counted(|it| it.bytes(4).and_then(|_| skip_module_fields(it)))?;
                     has_metadata = true;
                 }
+                opcode::SLOT_IMPORT if self.allows_imports => {
+                    reader.string()?;
+                    reader.counted(|it| Ok((it.length()?, it.length()?)))?;
+                }
                 // The slots' old owner has the true values, and the file does not say which copies are stale.
                 opcode::SLOT_IMPORT => {
                     return Err(Error::Unsupported(
@@ -208,11 +228,13 @@ impl<'v> FileReader<'v> {
                     ));
                 }
                 opcode::SIZE_HINT => _ = (reader.length()?, reader.length()?),
-                opcode::NOTE => {
-                    if let (CUT_NOTE, name) = (&*reader.string()?, reader.string()?) {
-                        self.cut = Some(name.escape_ascii().to_string());
+                opcode::NOTE => match (&*reader.string()?, reader.string()?) {
+                    (CUT_NOTE, name) => self.cut = Some(name.escape_ascii().to_string()),
+                    (STREAM_DATABASE_NOTE, digits) => {
+                        self.stream_database = String::from_utf8_lossy(&digits).parse().unwrap_or(0)
                     }
-                }
+                    _ => {}
+                },
                 opcode::IDLE_TIME => _ = reader.length()?,
                 opcode::FREQUENCY => _ = reader.byte()?,
                 opcode::FUNCTION => return reader.string().map(|it| Some(Record::Functions(it))),
@@ -264,22 +286,36 @@ fn skip_module_fields(reader: &mut Reader) -> Result<(), Error> {
     }
 }
 
-/// Appends a key as a file has it.
+/// Appends a key as a file for Valkey has it.
 pub fn write_key(out: &mut Vec<u8>, key: &[u8], expires_at_ms: Option<u64>, value: &Value) {
-    if let Some(ms) = expires_at_ms {
-        out.push(opcode::EXPIRY_MS);
-        out.extend(ms.to_le_bytes());
+    Dialect::Valkey.write_key(out, key, expires_at_ms, value);
+}
+
+impl Dialect {
+    /// Appends a key as a file has it, and returns the version that the file then needs.
+    pub fn write_key(self, out: &mut Vec<u8>, key: &[u8], expires_at_ms: Option<u64>, value: &Value) -> u16 {
+        if let Some(ms) = expires_at_ms {
+            out.push(opcode::EXPIRY_MS);
+            out.extend(ms.to_le_bytes());
+        }
+        let mut writer = Writer(out);
+        if let (Dialect::Redis, Value::ExpiringHash(fields)) = (self, value) {
+            writer.0.push(tag::EXPIRING_HASH_FROM_EARLIEST);
+            writer.string(key);
+            hash::write_for_redis(&mut writer, fields);
+            return EXPIRING_FIELDS_VERSION;
+        }
+        writer.0.push(value.tag());
+        writer.string(key);
+        writer.value(value);
+        value.version()
     }
-    out.push(value.tag());
-    let mut writer = Writer(out);
-    writer.string(key);
-    writer.value(value);
 }
 
 impl<W: Write + Seek> FileWriter<W> {
     pub fn new(mut out: W) -> io::Result<FileWriter<W>> {
-        out.write_all(REDIS_HEADER)?;
-        let digests = [REDIS_HEADER, VALKEY_HEADER].map(|header| {
+        out.write_all(HEADERS[0])?;
+        let digests = HEADERS.map(|header| {
             let mut digest = Digest::new(CrcAlgorithm::Crc64Redis);
             digest.update(header);
             digest
@@ -301,15 +337,24 @@ impl<W: Write + Seek> FileWriter<W> {
         self.write_all(&note)
     }
 
+    /// Whether no Redis could load it.
+    pub fn needs_valkey(&self) -> bool {
+        self.version == VALKEY_VERSION
+    }
+
     /// Ends the file, and returns its checksum too.
     pub fn finish(mut self) -> io::Result<(W, u64)> {
         self.write_all(&[opcode::END])?;
-        let needs_valkey = self.version == VALKEY_VERSION;
-        let sum = self.digests[usize::from(needs_valkey)].finalize();
+        let header = match self.version {
+            VALKEY_VERSION => 2,
+            EXPIRING_FIELDS_VERSION => 1,
+            _ => 0,
+        };
+        let sum = self.digests[header].finalize();
         self.out.write_all(&sum.to_le_bytes())?;
-        if needs_valkey {
+        if header > 0 {
             self.out.rewind()?;
-            self.out.write_all(VALKEY_HEADER)?;
+            self.out.write_all(HEADERS[header])?;
         }
         self.out.flush()?;
         Ok((self.out, sum))
@@ -406,6 +451,20 @@ mod tests {
                 other => panic!("{other:?}"),
             }
         }
+    }
+
+    #[test]
+    fn a_file_for_redis_has_fields_that_expire_as_redis_saves_them() {
+        let fields = [(b"f", b"v", Some(100)), (b"g", b"w", None), (b"h", b"x", Some(107))];
+        let hash = Value::ExpiringHash(fields.map(|it| (it.0.into(), it.1.into(), it.2)).into());
+        let mut record = Vec::new();
+        let mut writer = FileWriter::new(io::Cursor::new(Vec::new())).unwrap();
+        writer.version = Dialect::Redis.write_key(&mut record, b"k", None, &hash);
+        writer.write_all(&record).unwrap();
+        let file = writer.finish().unwrap().0.into_inner();
+        let expected = b"REDIS0012\xfe\0\x18\x01k\x64\0\0\0\0\0\0\0\x03\x01\x01f\x01v\0\x01g\x01w\x08\x01h\x01x\xff";
+        assert_eq!(&file[..file.len() - 8], expected);
+        assert!(matches!(&read_all(&file).unwrap()[..], [Record::Key(it)] if it.value == Ok(hash)));
     }
 
     #[test]

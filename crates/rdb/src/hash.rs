@@ -15,6 +15,20 @@ pub(crate) fn write(writer: &mut Writer, fields: &[ExpiringField]) {
     }
 }
 
+/// As Redis does, under [`tag::EXPIRING_HASH_FROM_EARLIEST`]. It has no deadline after the year 10889.
+pub(crate) fn write_for_redis(writer: &mut Writer, fields: &[ExpiringField]) {
+    const LATEST_MS: u64 = (1 << 48) - 1;
+    let deadline = |field: &ExpiringField| field.2.map(|it| it.clamp(1, LATEST_MS));
+    let earliest_ms = fields.iter().filter_map(deadline).min().unwrap_or(1);
+    writer.0.extend(earliest_ms.to_le_bytes());
+    writer.length(fields.len() as u64);
+    for field in fields {
+        writer.length(deadline(field).map_or(0, |it| it - earliest_ms + 1));
+        writer.string(&field.0);
+        writer.string(&field.1);
+    }
+}
+
 pub(crate) fn read<'v>(
     reader: &mut Reader<'v, '_>,
     tag: u8,

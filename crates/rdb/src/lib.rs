@@ -3,7 +3,7 @@
 //! [`Reader`] takes every encoding that Redis and Valkey have used for the six types that we store.
 //! It trusts nothing in its input, and allocates only within a budget. [`Writer`] uses the plainest
 //! encodings, which every version since Redis 5 reads, except that a stream needs Redis 7 (7.2 with groups), and a hash
-//! whose fields expire needs Valkey 9.
+//! whose fields expire needs Valkey 9, or Redis 7.4 in a file of [that dialect](file::Dialect).
 //!
 //! A file has each value's type, then its key, then the value. A payload of `DUMP` is:
 //!
@@ -89,6 +89,7 @@ mod tag {
     pub const STREAM_3: u8 = 21;
     /// Redis has four: a table and a listpack, and the same two with the earliest deadline before them.
     pub const EXPIRING_HASH: u8 = 22;
+    pub const EXPIRING_HASH_FROM_EARLIEST: u8 = 24;
     pub const LAST_EXPIRING_HASH: u8 = 25;
     /// The rest are of Redis alone.
     pub const STREAM_4: u8 = 26;

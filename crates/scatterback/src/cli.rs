@@ -4,7 +4,7 @@
 mod flag_list;
 
 use crate::{
-    accept_loss, accept_time, certs, config, confirm_disks, drain, flags, generate, local, logging,
+    accept_loss, accept_time, certs, config, confirm_disks, drain, flags, following, generate, local, logging,
     output, raise_level, server, snapshots, status, store_member, users,
 };
 use clap::error::ErrorKind;
@@ -63,6 +63,8 @@ enum Command {
     Snapshot(snapshots::take::Flags),
     /// Load a snapshot, or RDB files from Redis or Valkey, into a running cluster
     Restore(snapshots::restore::Flags),
+    /// Copy a live Redis or Valkey into a cluster, follow its changes, and switch over
+    Follow(following::Flags),
     /// Give up a part of a dead node's data that is gone for good. Its keys stay refused until
     /// they are written again
     AcceptLoss(accept_loss::Flags),
@@ -162,6 +164,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Drain(flags) => drain::run(&flags)?,
         Command::Snapshot(flags) => snapshots::take::run(&flags)?,
         Command::Restore(flags) => snapshots::restore::run(&flags)?,
+        Command::Follow(flags) => following::run(&flags)?,
         Command::ConfirmDisks(flags) => confirm_disks::run(&flags)?,
         Command::AcceptLoss(flags) => accept_loss::run(&flags)?,
         Command::Torn(flags) => snapshots::torn::run(&flags)?,

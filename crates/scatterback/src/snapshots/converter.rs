@@ -12,7 +12,7 @@ use scatterback_format::entry::{Entry, Kind};
 use scatterback_keyspace::captured::CapturedPages;
 use scatterback_log::Patch;
 use scatterback_protocol::steady::Calendar;
-use scatterback_rdb::file::write_key;
+use scatterback_rdb::file::Dialect;
 use std::io::{BufWriter, Write};
 use tempfile::{SpooledTempFile, spooled_tempfile_in};
 
@@ -23,6 +23,7 @@ const IN_MEMORY_BYTES_MAX: usize = 64 << 20;
 pub struct Converted {
     /// The RDB version that its records need.
     pub version: u16,
+    dialect: Dialect,
     pub records: BufWriter<SpooledTempFile>,
     pub keys: u64,
     /// How many keys are left out, since an accepted loss may have torn them.
@@ -44,6 +45,7 @@ pub fn convert(
         records,
         keys: 0,
         version: 0,
+        dialect: flags.server.dialect(),
         withheld: 0,
         is_scarred: false,
     };
@@ -82,9 +84,9 @@ impl Converted {
         } else if let Some(contents) = contents.map_err(unreadable)? {
             let (mut record, value) = (Vec::new(), to_rdb(contents, calendar));
             let date_ms = (entry.expires_at_ms).map(|it| calendar.date_ms(it).min(i64::MAX as u64));
-            write_key(&mut record, entry.key, date_ms, &value);
+            let version = (self.dialect).write_key(&mut record, entry.key, date_ms, &value);
             self.records.write_all(&record)?;
-            self.version = self.version.max(value.version());
+            self.version = self.version.max(version);
             self.keys += 1;
         }
         Ok(())

@@ -1,6 +1,10 @@
 //! What a cluster can hold, as its nodes tell it.
 
-use super::loader::exists;
+use super::loader::{exists, has_room_for_key, largest_element, stored_bytes};
+use scatterback_commands::has_too_many_fields;
+use scatterback_format::entry::KEY_BYTES_MAX;
+use scatterback_rdb::Value;
+use scatterback_rdb::file::KeyRecord;
 use anyhow::{bail, ensure};
 use bytesize::ByteSize;
 use futures_util::future::join_all;
@@ -9,12 +13,61 @@ use std::collections::BTreeMap;
 
 /// Those of one node.
 pub struct Limits {
-    pub value_bytes_max: usize,
-    pub string_bytes_max: usize,
+    pub sizes: Sizes,
     capacity_bytes: u64,
     /// This leaves out the room that is kept for failures.
     data_bytes_max: u64,
     data_bytes_free: u64,
+}
+
+/// What one key may have.
+#[derive(Clone, Copy)]
+pub struct Sizes {
+    pub value_bytes_max: usize,
+    string_bytes_max: usize,
+}
+
+impl Sizes {
+    /// Those of a cluster with the default size of segments.
+    pub const USUAL: Sizes = Sizes {
+        value_bytes_max: 1 << 20,
+        string_bytes_max: scatterback_keyspace::string::CHUNKED_BYTES_MAX,
+    };
+
+    /// Why the cluster cannot hold this key.
+    pub fn misfit(self, record: &KeyRecord) -> Option<String> {
+        self.misfit_of_parts(record).or_else(|| match record.value.as_ref().ok()? {
+            value if !has_room_for_key(&record.key, value, self.value_bytes_max) => {
+                Some("the key is too long for the cluster's segments".into())
+            }
+            value if has_too_many_fields(value) => {
+                Some("it has an entry with too many fields".into())
+            }
+            _ => None,
+        })
+    }
+
+    /// The same, but only for its name and each element by itself.
+    pub fn misfit_of_parts(self, record: &KeyRecord) -> Option<String> {
+        let (value, most) = match &record.value {
+            Err(what) => return Some(format!("{what} are not supported")),
+            Ok(value @ Value::String(_)) => (value, self.string_bytes_max),
+            Ok(value) => (value, self.value_bytes_max),
+        };
+        Some(match largest_element(value) {
+            _ if record.database != 0 => format!("it is in database {}", record.database),
+            _ if record.key.len() > KEY_BYTES_MAX => "the key is too long".into(),
+            bytes if bytes > most => {
+                let most = ByteSize(most as u64);
+                format!("it has a string or an element of {bytes} bytes, and the limit is {most}")
+            }
+            _ => return None,
+        })
+    }
+
+    pub fn stored_bytes(self, record: &KeyRecord) -> u64 {
+        (record.value.as_ref()).map_or(0, |it| stored_bytes(&record.key, it, self.value_bytes_max))
+    }
 }
 
 impl Limits {
@@ -46,8 +99,7 @@ impl Limits {
         };
         let (value_bytes_max, capacity_bytes) = (number("value-bytes-max")?, number("maxmemory")?);
         Some(Limits {
-            value_bytes_max: value_bytes_max as usize,
-            string_bytes_max: number("string-bytes-max")? as usize,
+            sizes: Sizes { value_bytes_max: value_bytes_max as usize, string_bytes_max: number("string-bytes-max")? as usize },
             capacity_bytes,
             data_bytes_max: number("data-bytes-max")?,
             data_bytes_free: number("data-bytes-free")?,

@@ -8,6 +8,7 @@
 //! name depends only on the key, names the latest attempt. The next finds there what to delete.
 
 mod groups;
+pub mod in_place;
 
 use super::patient::{Patient, is_full};
 use super::quoted;
@@ -106,15 +107,10 @@ impl Loader {
         value: &Value<'_>,
         expires_at_ms: Option<u64>,
     ) -> anyhow::Result<Option<Loaded>> {
-        if batch_from(value, 0, BATCH_ELEMENTS_MAX).end < length(value)
-            || matches!(value, Value::Stream(stream) if groups::are_large(stream))
-        {
+        if is_large(value) {
             return Ok(None);
         }
-        let restore = Command::write("RESTORE", key)
-            .number(expires_at_ms.unwrap_or(0) as i64)
-            .arg(rdb::dump(value))
-            .arg("ABSTTL");
+        let restore = restore(key, value, expires_at_ms);
         let answer = match self.replaces {
             Replaces::None => self.client.call(restore).await,
             Replaces::All => self.client.call(restore.arg("REPLACE")).await,
@@ -258,7 +254,7 @@ impl Loader {
             Value::Stream(it) if !it.groups.is_empty() => it,
             _ => return self.add_elements(staging, value).await,
         };
-        let parts = groups::take_apart(staging, stream.clone());
+        let parts = groups::take_apart(staging.as_bytes(), stream.clone());
         let restore = Command::write("RESTORE", staging).number(STAGING_LIFE_MS);
         self.client.call(restore.arg(parts.groups)).await?;
         self.add_elements(staging, &parts.entries).await?;
@@ -270,7 +266,7 @@ impl Loader {
         let (mut done, mut batch_max) = (0, BATCH_ELEMENTS_MAX);
         while done < length(value) {
             let batch = batch_from(value, done, batch_max);
-            let mut commands = additions(staging, value, batch.clone());
+            let mut commands = additions(staging.as_bytes(), value, batch.clone());
             commands.push(Command::write("PEXPIRE", staging).number(STAGING_LIFE_MS));
             match self.client.transaction(&commands).await {
                 Ok(replies) => done = ensure_no_error(&replies).map(|()| batch.end)?,
@@ -280,17 +276,7 @@ impl Loader {
             }
         }
         if let Value::Stream(stream) = value {
-            // `RESTORE` takes histories that `XSETID` does not.
-            let entries_added = stream
-                .entries_added
-                .clamp(length(value) as u64, i64::MAX as u64);
-            let set_history = Command::write("XSETID", staging)
-                .arg(format_id(stream.last_id))
-                .arg("ENTRIESADDED")
-                .arg(entries_added.to_string())
-                .arg("MAXDELETEDID")
-                .arg(format_id(stream.max_deleted_id.min(stream.last_id)));
-            self.client.call(set_history).await?;
+            self.client.call(set_history(staging.as_bytes(), stream)).await?;
         }
         let found = self
             .client
@@ -313,10 +299,7 @@ impl Loader {
         staging: &str,
         fields: &[ExpiringField<'_>],
     ) -> anyhow::Result<()> {
-        let command = |(name, _, deadline): &ExpiringField| {
-            let command = Command::write("HPEXPIREAT", staging).number((*deadline)? as i64);
-            Some(command.arg("FIELDS").number(1).arg(name))
-        };
+        let command = |field: &ExpiringField| set_deadline(staging.as_bytes(), field);
         self.run_in_batches(fields, command).await
     }
 
@@ -342,6 +325,35 @@ impl Loader {
         }
         Ok(())
     }
+}
+
+/// Whether it takes more than one short request.
+fn is_large(value: &Value) -> bool {
+    batch_from(value, 0, BATCH_ELEMENTS_MAX).end < length(value)
+        || matches!(value, Value::Stream(stream) if groups::are_large(stream))
+}
+
+fn restore(key: &[u8], value: &Value, expires_at_ms: Option<u64>) -> Command {
+    Command::write("RESTORE", key)
+        .number(expires_at_ms.unwrap_or(0) as i64)
+        .arg(rdb::dump(value))
+        .arg("ABSTTL")
+}
+
+fn set_history(key: &[u8], stream: &rdb::Stream) -> Command {
+    // `RESTORE` takes histories that `XSETID` does not.
+    let entries_added = (stream.entries_added).clamp(stream.entries.len() as u64, i64::MAX as u64);
+    Command::write("XSETID", key)
+        .arg(format_id(stream.last_id))
+        .arg("ENTRIESADDED")
+        .arg(entries_added.to_string())
+        .arg("MAXDELETEDID")
+        .arg(format_id(stream.max_deleted_id.min(stream.last_id)))
+}
+
+fn set_deadline(key: &[u8], (name, _, deadline): &ExpiringField) -> Option<Command> {
+    let command = Command::write("HPEXPIREAT", key).number((*deadline)? as i64);
+    Some(command.arg("FIELDS").number(1).arg(name))
 }
 
 /// Whether it is a hash all of whose fields have expired by this time.
@@ -469,7 +481,7 @@ fn batch_from(value: &Value, start: usize, elements_max: usize) -> Range<usize> 
 }
 
 /// The commands that add these elements.
-fn additions(key: &str, value: &Value, batch: Range<usize>) -> Vec<Command> {
+fn additions(key: &[u8], value: &Value, batch: Range<usize>) -> Vec<Command> {
     let command = |name| Command::write(name, key);
     let with_pair = |command: Command, (name, value): &(_, _)| command.arg(name).arg(value);
     match value {
@@ -536,7 +548,7 @@ fn has_code(error: &Error, code: &str) -> bool {
 }
 
 /// Whether a request was refused, without effect, for its size.
-fn is_too_much(error: &Error) -> bool {
+pub fn is_too_much(error: &Error) -> bool {
     let reasons = ["too much", "too large", "ran for too long"];
     matches!(error, Error::Server(why) if reasons.iter().any(|it| why.contains(it)))
 }

@@ -20,19 +20,19 @@
 //! | `torn` | `torn`: the keys that are refused since an accepted loss |
 
 mod converter;
-mod functions;
+pub(crate) mod functions;
 mod gather;
 mod lanes;
 mod leftovers;
-mod limits;
-mod loader;
+pub(crate) mod limits;
+pub(crate) mod loader;
 mod manifest;
 mod meeting;
 mod patient;
 mod pile;
 pub mod restore;
 mod shutter;
-mod slot_reader;
+pub(crate) mod slot_reader;
 mod stretches;
 pub mod take;
 pub mod torn;
@@ -52,12 +52,12 @@ use tokio::runtime::{Builder, Runtime};
 const PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Args)]
-struct ClusterFlags {
+pub(crate) struct ClusterFlags {
     /// The client addresses of some of the cluster's nodes
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...")]
-    cluster: Vec<Host>,
+    pub cluster: Vec<Host>,
     #[command(flatten)]
-    access: ClientAccess,
+    pub access: ClientAccess,
 }
 
 impl ClusterFlags {
@@ -110,7 +110,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 /// A key for a message: printable, and not too long.
-fn quoted(key: &[u8]) -> String {
+pub(crate) fn quoted(key: &[u8]) -> String {
     const SHOWN_BYTES_MAX: usize = 80;
     match key.split_at_checked(SHOWN_BYTES_MAX) {
         Some((start, [_, ..])) => format!("\"{}...\"", start.escape_ascii()),

@@ -1,24 +1,21 @@
 //! `scatterback restore`. It reads its files twice: first to check all of them, and then to load.
 
 use super::lanes::Lanes;
-use super::limits::{Limits, add_replaced, check_room};
-use super::loader::{Loaded, Loader, Replaces, has_room_for_key, largest_element, stored_bytes};
+use super::limits::{Limits, Sizes, add_replaced, check_room};
+use super::loader::{Loaded, Loader, Replaces, stored_bytes};
 use super::manifest::{Source, check_cuts, format_checksum};
 use super::patient::{Patient, is_full};
 use super::stretches::{Batch, Stretched};
 use super::unfinished::UnfinishedMoves;
 use super::{ClusterFlags, functions, progress_bar, quoted};
 use anyhow::{Context, bail, ensure};
-use bytesize::ByteSize;
 use clap::Args;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use indicatif::ProgressBar;
 use memmap2::Mmap;
 use scatterback_client::{Client, Command, Error, Reply, Slot};
-use scatterback_commands::{glob, has_too_many_fields};
-use scatterback_format::entry::KEY_BYTES_MAX;
+use scatterback_commands::glob;
 use scatterback_protocol::SlotRange;
-use scatterback_rdb::Value;
 use scatterback_rdb::compressed::{decompress, is_compressed};
 use scatterback_rdb::file::{KeyRecord, Record};
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,8 +25,6 @@ use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
 const MISFITS_SHOWN_MAX: u64 = 50;
-/// That of a cluster with the default size of segments.
-const USUAL_VALUE_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Args)]
 pub struct Flags {
@@ -61,8 +56,7 @@ pub struct Flags {
 /// Decides which records are loaded.
 struct Selector<'f> {
     pattern: Option<&'f [u8]>,
-    value_bytes_max: usize,
-    string_bytes_max: usize,
+    sizes: Sizes,
 }
 
 enum Choice<'v> {
@@ -106,14 +100,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     };
     let selector = Selector {
         pattern: flags.pattern.as_ref().map(|it| it.as_encoded_bytes()),
-        value_bytes_max: limits
-            .first()
-            .map_or(USUAL_VALUE_BYTES_MAX, |it| it.value_bytes_max),
-        string_bytes_max: limits
-            .first()
-            .map_or(scatterback_keyspace::string::CHUNKED_BYTES_MAX, |it| {
-                it.string_bytes_max
-            }),
+        sizes: limits.first().map_or(Sizes::USUAL, |it| it.sizes),
     };
     let bytes = files.iter().map(|(_, file)| file.len() as u64).sum();
     let template = "{msg} {wide_bar} {bytes}/{total_bytes}, {eta} left";
@@ -350,7 +337,7 @@ fn check<'v>(
         }
         match selector.choose(record) {
             Choice::Load(KeyRecord { key, value, .. }) => {
-                let bytes = value.map_or(0, |it| stored_bytes(&key, &it, selector.value_bytes_max));
+                let bytes = value.map_or(0, |it| stored_bytes(&key, &it, selector.sizes.value_bytes_max));
                 *counts.slot_bytes.entry(Slot::of(&key)).or_default() += bytes;
                 let largest = counts.largest.entry(Slot::of(&key)).or_default();
                 if bytes > largest.0 {
@@ -474,29 +461,15 @@ impl Selector<'_> {
         if is_left_out && !is_of_a_move {
             return Choice::Unwanted;
         }
-        let has_room = |value| has_room_for_key(&record.key, value, self.value_bytes_max);
-        let most = match record.value {
-            Ok(Value::String(_)) => self.string_bytes_max,
-            _ => self.value_bytes_max,
+        let why = match is_of_a_move {
+            true => self.sizes.misfit_of_parts(&record),
+            false => self.sizes.misfit(&record),
         };
-        let why = match record.value.as_ref().map(largest_element) {
-            Err(what) => format!("{what} are not supported"),
-            Ok(_) if record.database != 0 => format!("it is in database {}", record.database),
-            Ok(_) if record.key.len() > KEY_BYTES_MAX => "the key is too long".into(),
-            Ok(bytes) if bytes > most => {
-                let most = ByteSize(most as u64);
-                format!("it has a string or an element of {bytes} bytes, and the limit is {most}")
-            }
-            Ok(_) if is_of_a_move => return Choice::Unwanted,
-            Ok(_) if !record.value.as_ref().is_ok_and(has_room) => {
-                "the key is too long for the cluster's segments".into()
-            }
-            Ok(_) if record.value.as_ref().is_ok_and(has_too_many_fields) => {
-                "it has an entry with too many fields".into()
-            }
-            Ok(_) => return Choice::Load(record),
-        };
-        Choice::Misfit(format!("{}: {why}", quoted(&record.key)))
+        match why {
+            Some(why) => Choice::Misfit(format!("{}: {why}", quoted(&record.key))),
+            None if is_of_a_move => Choice::Unwanted,
+            None => Choice::Load(record),
+        }
     }
 }
 

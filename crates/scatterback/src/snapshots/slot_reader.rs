@@ -75,7 +75,8 @@ impl SlotReader {
         bail!(TOO_RESTLESS)
     }
 
-    async fn try_to_read(
+    /// Shows the entries of one attempt.
+    pub async fn try_to_read(
         &self,
         slot: Slot,
         is_paced: bool,

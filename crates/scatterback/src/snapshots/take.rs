@@ -8,9 +8,9 @@ use crate::flags;
 use crate::private::make_private_dir;
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use clap::Args;
+use clap::{Args, ValueEnum};
 use scatterback_protocol::SlotRange;
-use scatterback_rdb::file::FileWriter;
+use scatterback_rdb::file::{Dialect, FileWriter};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufWriter, Seek, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
@@ -37,6 +37,24 @@ pub struct Flags {
     /// Bytes a second for each job. 0 is no limit
     #[arg(long, default_value = "50MB", value_name = "SIZE", value_parser = flags::rate)]
     pub(super) rate: u64,
+    /// The server that is to load the file. That matters only if fields of hashes expire. `restore` reads both
+    #[arg(long = "for", default_value = "valkey", value_name = "SERVER")]
+    pub(super) server: Server,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub(super) enum Server {
+    Valkey,
+    Redis,
+}
+
+impl Server {
+    pub(super) fn dialect(self) -> Dialect {
+        match self {
+            Server::Valkey => Dialect::Valkey,
+            Server::Redis => Dialect::Redis,
+        }
+    }
 }
 
 /// A file that lacks only its end.
@@ -61,6 +79,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         },
         end,
     ) = write_slots(flags, file).inspect_err(|_| _ = fs::remove_file(&unfinished))?;
+    let needs_valkey = file.needs_valkey();
     let (file, crc64) = file.finish()?;
     file.get_ref().sync_all()?;
     let path = part_path(folder, slots, "rdb");
@@ -84,6 +103,9 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         "Wrote {keys} keys of slots {slots} to {} ({size}).",
         path.display()
     );
+    if needs_valkey {
+        println!("It has fields that expire, so Redis cannot load it. For that, give --for redis.");
+    }
     if withheld > 0 {
         println!(
             "Left out {withheld} keys that are withheld since an accepted loss, and get -TORN."
@@ -196,7 +218,7 @@ fn write_gathered(
     result.map(|()| (out.into_inner().expect("no job has panicked"), end))
 }
 
-fn slot_range(text: &str) -> Result<SlotRange, &'static str> {
+pub fn slot_range(text: &str) -> Result<SlotRange, &'static str> {
     let slot = |text: &str| text.parse::<u16>().ok()?.try_into().ok();
     let (first, last) = text.split_once('-').unwrap_or((text, text));
     match (slot(first), slot(last)) {

@@ -20,6 +20,14 @@ const DENSE_BYTE_WORK: usize = 6;
 const SPARSE_BYTE_WORK: usize = 96;
 const ELEMENT_WORK: usize = 384;
 
+/// If a string is a HyperLogLog: the same in the dense form, without its cached count.
+pub fn registers(string: &[u8]) -> Option<Vec<u8>> {
+    let header = Header::decode(string, string.len())?;
+    let mut dense = Sketch::Dense(vec![0; DENSE_BYTES - HEADER_BYTES]);
+    dense.merge(Sketch::decode(header, &string[HEADER_BYTES..])?);
+    Some(dense.encode())
+}
+
 pub fn pfadd(call: &mut Call) -> Outcome {
     let (keys, elements) = (&mut call.keys, &call.args[2..]);
     let (text, header) = open(keys, call.args[1])?;

@@ -28,7 +28,7 @@ pub fn are_large(stream: &Stream) -> bool {
     consumers.map(|it| 1 + it.pending.len()).sum::<usize>() > BATCH_ELEMENTS_MAX
 }
 
-pub fn take_apart<'v>(key: &str, mut stream: Stream<'v>) -> Parts<'v> {
+pub fn take_apart<'v>(key: &[u8], mut stream: Stream<'v>) -> Parts<'v> {
     let mut groups = std::mem::take(&mut stream.groups);
     let first_id = stream.entries.first().map(|it| it.id);
     let exists = |id: &StreamId| stream.entries.binary_search_by_key(id, |it| it.id).is_ok();

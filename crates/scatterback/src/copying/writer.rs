@@ -1,0 +1,437 @@
+//! Applies changes to a target, each once, and in order within each slot.
+//!
+//! A slot has one batch under way at a time, and its later changes gather in the next. Slots do not wait for
+//! each other, unless a change has keys in several.
+
+use super::batch::{self, Batch, Halt, Saved, Stamp, Step};
+use super::deadlines::{Held, hold};
+use super::store::{Store, each_slot};
+use crate::snapshots::{loader::in_place, quoted};
+use anyhow::{Context, anyhow, bail, ensure};
+use scatterback_client::{Command, Slot};
+use scatterback_protocol::SlotRange;
+use scatterback_rdb::Value;
+use scatterback_rdb::file::KeyRecord;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
+use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::task::unconstrained;
+
+/// The keys of a lone server come in no order of slots, so it takes this much to gather a few for each.
+const QUEUED_BYTES_MAX: usize = 64 << 20;
+const CHANGE_OVERHEAD_BYTES: usize = 64;
+/// That is 25,000 batches a second over a link of 80 ms.
+const UNDER_WAY_MAX: usize = 2048;
+/// A batch takes no change that would bring it over these.
+const BATCH_BYTES_MAX: usize = 1 << 20;
+const BATCH_WORDS_MAX: usize = 20_000;
+const BATCH_SLOTS_MAX: usize = 64;
+const KEYS_PER_DELETION: usize = 1000;
+
+/// It is applied as a whole, together with its position.
+pub struct Change {
+    /// These include the slots of all the commands' keys.
+    pub slots: Vec<Slot>,
+    /// Their deadlines must be [held](hold).
+    pub commands: Vec<Command>,
+    /// Where in the source these slots then stand. Empty means that they must be copied anew.
+    pub position: String,
+}
+
+/// After one failure, all its clones fail.
+#[derive(Clone)]
+pub struct Writer(Arc<Shared>);
+
+struct Shared {
+    store: Store,
+    slots: SlotRange,
+    replaces: bool,
+    process: u64,
+    queue: Mutex<Queue>,
+    room: Semaphore,
+    under_way: Semaphore,
+    /// All batches with lower numbers are saved.
+    saved_below: watch::Sender<anyhow::Result<u64>>,
+}
+
+struct Queue {
+    /// Those that are not saved yet, by their numbers. One that is under way has been taken out.
+    batches: BTreeMap<u64, Option<Batch>>,
+    last_number: u64,
+    lanes: Vec<Lane>,
+    /// During a switch: what has been given a held deadline lately.
+    held: Option<Held>,
+}
+
+/// One slot.
+#[derive(Clone, Default)]
+struct Lane {
+    /// Its unsaved batches. The numbers rise, so batches never wait for each other in a circle.
+    numbers: VecDeque<u64>,
+    last_number: u64,
+    position: String,
+    /// Its keys, if they were listed at the start and no command has come since.
+    known_keys: Option<Vec<Vec<u8>>>,
+}
+
+impl Writer {
+    /// Unless it `replaces`, it never deletes a key that no writer has made, and begins only in empty slots.
+    pub async fn open(store: Store, slots: SlotRange, replaces: bool) -> anyhow::Result<Writer> {
+        let context = || format!("cannot keep a copy in {}", store.host);
+        let process = getrandom::u64()? >> 16;
+        let lanes = claim_all(&store, slots, replaces, process).await;
+        let queue = Queue {
+            batches: BTreeMap::new(),
+            last_number: 0,
+            held: None,
+            lanes: lanes.with_context(context)?,
+        };
+        Ok(Writer(Arc::new(Shared {
+            store,
+            slots,
+            replaces,
+            process,
+            queue: queue.into(),
+            room: Semaphore::new(QUEUED_BYTES_MAX),
+            under_way: Semaphore::new(UNDER_WAY_MAX),
+            saved_below: watch::Sender::new(Ok(1)),
+        })))
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.0.store
+    }
+
+    pub fn slots(&self) -> SlotRange {
+        self.0.slots
+    }
+
+    /// How the position of each slot begins for as long as it is this writer's.
+    pub fn stamp_start(&self) -> String {
+        format!("{:x}.", self.0.process)
+    }
+
+    /// What has been given a held deadline since the last call. The changes may not be saved yet.
+    pub fn take_held(&self) -> Held {
+        self.queue().held.replace(Held::default()).unwrap_or_default()
+    }
+
+    /// Lets the slot's changes so far be saved, and no later one until the result is dropped.
+    pub fn halt(&self, slot: Slot) -> impl Future<Output = anyhow::Result<Halt>> + use<> {
+        let (sender, halted) = oneshot::channel();
+        let ready = self.queue().add_halt(slot, sender);
+        ready.into_iter().for_each(|it| self.start(it));
+        let writer = self.clone();
+        async move {
+            tokio::select! {
+                Ok(halt) = halted => Ok(halt),
+                Err(error) = writer.saved_below(u64::MAX) => Err(error),
+            }
+        }
+    }
+
+    /// These slots must then be copied anew.
+    pub async fn forget_positions(&self, slots: &[Slot]) -> anyhow::Result<()> {
+        for &slot in slots {
+            self.write_to(slot, Vec::new(), "").await?;
+        }
+        self.flush().await
+    }
+
+    /// Those of these slots that no writer has claimed. It fails unless they are empty.
+    pub async fn unused_slots(store: &Store, slots: SlotRange) -> anyhow::Result<Vec<Slot>> {
+        let read =
+            |slot| async move { Ok(Saved::read(store, slot).await?.is_none().then_some(slot)) };
+        let unused = each_slot(slots.iter().collect(), read).await?;
+        let unused = Vec::from_iter(unused.into_iter().flatten());
+        if unused.is_empty() {
+            return Ok(unused);
+        }
+        let listing = &store.listing().await?;
+        let check = |slot| async move {
+            match listing.keys(slot).await?.first() {
+                Some(key) => bail!(
+                    "it has keys already, such as {}. With --replace, all keys of slots {slots} are deleted first",
+                    quoted(key)
+                ),
+                None => Ok(slot),
+            }
+        };
+        each_slot(unused, check).await
+    }
+
+    /// Fails if the slot has been taken over or finished. This comes before a write that no batch can carry.
+    pub async fn ensure_ours(&self, slot: Slot) -> anyhow::Result<()> {
+        let saved = Saved::read(&self.0.store, slot).await?.unwrap_or_default();
+        match saved.is_by(self.0.process) {
+            true => Ok(()),
+            false => saved.ensure_stamp(Stamp(self.0.process, 0), slot),
+        }
+    }
+
+    /// That of the slot's last change, which may not be saved yet.
+    pub fn position(&self, slot: Slot) -> String {
+        self.queue().lanes[slot.index()].position.clone()
+    }
+
+    /// Waits only for room in the queue, and does not yield otherwise.
+    pub async fn write(&self, change: Change) -> anyhow::Result<()> {
+        let bytes = change.commands.iter().map(Command::bytes).sum::<usize>();
+        let bytes = (bytes + CHANGE_OVERHEAD_BYTES).min(QUEUED_BYTES_MAX);
+        // A caller that yielded more often would have each change sent in a batch of its own.
+        match unconstrained(self.0.room.acquire_many(bytes as u32)).await {
+            Ok(room) => room.forget(),
+            Err(_) => return self.saved_below(u64::MAX).await,
+        }
+        let ready = self.queue().add(change, bytes);
+        ready.into_iter().for_each(|it| self.start(it));
+        Ok(())
+    }
+
+    pub async fn write_to(
+        &self,
+        slot: Slot,
+        commands: Vec<Command>,
+        position: &str,
+    ) -> anyhow::Result<()> {
+        let change = Change {
+            slots: vec![slot],
+            commands,
+            position: position.into(),
+        };
+        self.write(change).await
+    }
+
+    /// Writes a key of any size. Its slot then has no position.
+    pub async fn put(&self, record: KeyRecord<'_>) -> anyhow::Result<()> {
+        let slot = Slot::of(&record.key);
+        for command in Writer::commands_for(record)? {
+            self.write_to(slot, vec![command], "").await?;
+        }
+        Ok(())
+    }
+
+    /// Those that replace a key, and hold its deadlines.
+    pub fn commands_for(record: KeyRecord<'_>) -> anyhow::Result<Vec<Command>> {
+        let unfit = |what| anyhow!("{}: {what} are not supported", quoted(&record.key));
+        let mut value = record.value.map_err(unfit)?;
+        in_place::arrange(&mut value);
+        if let Value::ExpiringHash(fields) = &mut value {
+            for at_ms in fields.iter_mut().flat_map(|it| &mut it.2) {
+                *at_ms = hold(*at_ms)?;
+            }
+        }
+        let expires_at_ms = record.expires_at_ms.map(hold).transpose()?;
+        Ok(in_place::commands_for(&record.key, &value, expires_at_ms))
+    }
+
+    /// Deletes all keys of these slots.
+    pub async fn clear(&self, slots: &[Slot], position: &str) -> anyhow::Result<()> {
+        let store = &self.0.store;
+        let known_keys = |slot: Slot| self.queue().lanes[slot.index()].known_keys.clone();
+        let listing = match slots.iter().all(|&it| known_keys(it).is_some()) {
+            true => None,
+            false => {
+                self.flush().await?;
+                Some(store.listing().await?)
+            }
+        };
+        let listing = listing.as_ref();
+        let clear = |slot| async move {
+            let keys = match (known_keys(slot), listing) {
+                (None, Some(listing)) => listing.keys(slot).await?,
+                (known, _) => known.unwrap_or_default(),
+            };
+            if !keys.is_empty() {
+                let foreign = keys.len() as i64 - self.own_keys(&[slot]).await?;
+                ensure!(
+                    foreign <= 0 || self.0.replaces,
+                    "slot {slot} of {} must be emptied, but {foreign} of its keys are someone else's. \
+                    With --replace, they are deleted too",
+                    store.host
+                );
+                for some in keys.chunks(KEYS_PER_DELETION) {
+                    let delete = some.iter().fold(Command::keyless("UNLINK"), Command::arg);
+                    self.write_to(slot, vec![delete], "").await?;
+                }
+            }
+            if self.position(slot) != position {
+                self.write_to(slot, Vec::new(), position).await?;
+            }
+            Ok(())
+        };
+        each_slot(slots.to_vec(), clear).await.map(drop)
+    }
+
+    /// How many keys of these slots have been made by writers, and saved.
+    pub async fn own_keys(&self, slots: &[Slot]) -> anyhow::Result<i64> {
+        let count = |slot| async move {
+            Ok(Saved::read(&self.0.store, slot)
+                .await?
+                .map_or(0, |it| it.keys))
+        };
+        Ok(each_slot(slots.to_vec(), count).await?.into_iter().sum())
+    }
+
+    /// Ends when all that was written before this call is saved.
+    pub fn flush(&self) -> impl Future<Output = anyhow::Result<()>> + use<> {
+        let (writer, number) = (self.clone(), self.queue().last_number + 1);
+        async move { writer.saved_below(number).await }
+    }
+
+    async fn saved_below(&self, number: u64) -> anyhow::Result<()> {
+        let mut news = self.0.saved_below.subscribe();
+        let ends = |it: &anyhow::Result<u64>| !it.as_ref().is_ok_and(|&it| it < number);
+        match &*news.wait_for(ends).await? {
+            Ok(_) => Ok(()),
+            Err(error) => bail!("{error:#}"),
+        }
+    }
+
+    fn start(&self, number: u64) {
+        tokio::spawn(self.clone().send(number));
+    }
+
+    async fn send(self, number: u64) {
+        let shared = &*self.0;
+        let Ok(_turn) = shared.under_way.acquire().await else {
+            return;
+        };
+        let batch = self.queue().batches.insert(number, None).flatten();
+        let mut batch = batch.expect("each batch is started once");
+        let stamp = Stamp(shared.process, number);
+        let applied = match batch.halt.take() {
+            Some(halted) => {
+                let (halt, lifted) = oneshot::channel();
+                drop(halted.send(halt));
+                lifted.await.or(Ok(()))
+            }
+            None => Box::pin(batch.apply(&shared.store, stamp)).await,
+        };
+        let saved_below = match applied {
+            Ok(()) => {
+                shared.room.add_permits(batch.bytes);
+                let mut queue = self.queue();
+                queue.remove(number, &batch, |it| self.start(it));
+                Ok(queue
+                    .batches
+                    .keys()
+                    .next()
+                    .map_or(queue.last_number + 1, |&it| it))
+            }
+            Err(error) => {
+                shared.room.close();
+                shared.under_way.close();
+                Err(error)
+            }
+        };
+        shared.saved_below.send_if_modified(|known| {
+            let is_news = known.is_ok() && known.as_ref().ok() != saved_below.as_ref().ok();
+            if is_news {
+                *known = saved_below;
+            }
+            is_news
+        });
+    }
+
+    fn queue(&self) -> MutexGuard<'_, Queue> {
+        self.0.queue.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Queue {
+    /// Returns the number of a new batch that need not wait.
+    fn add(&mut self, change: Change, bytes: usize) -> Option<u64> {
+        if let Some(held) = &mut self.held {
+            change.commands.iter().for_each(|it| held.note(it));
+        }
+        let words: usize = change
+            .commands
+            .iter()
+            .map(|it| it.each_word().count())
+            .sum();
+        let has_room = |batch: &Batch| {
+            batch.halt.is_none() && batch.bytes + bytes <= BATCH_BYTES_MAX
+                && batch.words + words <= BATCH_WORDS_MAX
+                && batch.slots.len() + change.slots.len() <= BATCH_SLOTS_MAX
+        };
+        let lanes = || change.slots.iter().map(|it| &self.lanes[it.index()]);
+        let latest = lanes().filter_map(|it| it.numbers.back().copied()).max();
+        let open = latest.filter(|&number| {
+            // One that has been started must not come to wait again.
+            let adds_no_wait =
+                || lanes().all(|it| it.numbers.front().is_none_or(|&it| it == number));
+            self.batches[&number].as_ref().is_some_and(has_room)
+                && (adds_no_wait() || !self.is_ready(number))
+        });
+        self.last_number += u64::from(open.is_none());
+        let number = open.unwrap_or(self.last_number);
+        let batch = self
+            .batches
+            .entry(number)
+            .or_default()
+            .get_or_insert_default();
+        for slot in change.slots {
+            let lane = &mut self.lanes[slot.index()];
+            let step = batch.slots.entry(slot).or_insert_with(|| {
+                lane.numbers.push_back(number);
+                Step {
+                    after: std::mem::replace(&mut lane.last_number, number),
+                    position: String::new(),
+                }
+            });
+            step.position.clone_from(&change.position);
+            lane.position.clone_from(&change.position);
+            lane.known_keys.take_if(|_| !change.commands.is_empty());
+        }
+        batch.commands.extend(change.commands);
+        (batch.words, batch.bytes) = (batch.words + words, batch.bytes + bytes);
+        (open.is_none() && self.is_ready(number)).then_some(number)
+    }
+
+    /// The same for a halt, which leaves the slot's stamp as it is.
+    fn add_halt(&mut self, slot: Slot, halted: oneshot::Sender<Halt>) -> Option<u64> {
+        self.last_number += 1;
+        let (number, lane) = (self.last_number, &mut self.lanes[slot.index()]);
+        lane.numbers.push_back(number);
+        let step = Step { after: lane.last_number, position: String::new() };
+        let batch = Batch { slots: [(slot, step)].into(), halt: Some(halted), ..Batch::default() };
+        self.batches.insert(number, Some(batch));
+        self.is_ready(number).then_some(number)
+    }
+
+    fn remove(&mut self, number: u64, batch: &Batch, start: impl Fn(u64)) {
+        self.batches.remove(&number);
+        for slot in batch.slots.keys() {
+            let numbers = &mut self.lanes[slot.index()].numbers;
+            assert_eq!(numbers.pop_front(), Some(number));
+            if let Some(next) = numbers.front().copied().filter(|&it| self.is_ready(it)) {
+                start(next);
+            }
+        }
+    }
+
+    fn is_ready(&self, number: u64) -> bool {
+        let mut slots = self.batches[&number].iter().flat_map(|it| it.slots.keys());
+        slots.all(|it| self.lanes[it.index()].numbers.front() == Some(&number))
+    }
+}
+
+async fn claim_all(
+    store: &Store,
+    slots: SlotRange,
+    replaces: bool,
+    process: u64,
+) -> anyhow::Result<Vec<Lane>> {
+    let mut lanes = vec![Lane::default(); SlotRange::ALL.count()];
+    if !replaces {
+        for slot in Writer::unused_slots(store, slots).await? {
+            lanes[slot.index()].known_keys = Some(Vec::new());
+        }
+    }
+    let claim = |slot| async move { Ok((slot, batch::claim(store, slot, process).await?)) };
+    for (slot, position) in each_slot(slots.iter().collect(), claim).await? {
+        lanes[slot.index()].position = position;
+    }
+    Ok(lanes)
+}

@@ -1,0 +1,270 @@
+//! Turns a master's stream into changes for the writer.
+
+use super::effects::{self, Effect, Write};
+use super::libraries;
+use super::position::{Point, Position};
+use super::replica::TICK;
+use super::session::Session;
+use crate::copying::Change;
+use anyhow::{Context, anyhow};
+use futures_util::FutureExt;
+use scatterback_client::Slot;
+use scatterback_protocol::SlotRange;
+use scatterback_resp::frames::Scanner;
+use scatterback_resp::words::{Args, Keyword};
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::SeqCst;
+use tokio::time::{Instant, sleep};
+
+/// A larger transaction is applied in parts. Positions count those, so other limits need another form of position.
+const PART_BYTES: usize = 4 << 20;
+const PART_SLOTS: usize = 256;
+
+pub struct Applier<'s> {
+    session: &'s Session<'s>,
+    /// Its own point is that up to which all changes have gone to the writer.
+    position: Position<'s>,
+    /// For each slot of the session, the point of its last change. A slot may be ahead of the stream.
+    points: Vec<Option<Point>>,
+    /// After the last command that was read.
+    offset: u64,
+    database: u64,
+    is_in_transaction: bool,
+    gathered: Vec<Write>,
+    gathered_slots: BTreeSet<Slot>,
+    gathered_bytes: usize,
+}
+
+impl<'s> Applier<'s> {
+    /// `points` are those of the session's slots.
+    pub async fn begin(
+        session: &'s Session<'s>,
+        history: &'s str,
+        points: impl Iterator<Item = Point>,
+    ) -> anyhow::Result<Applier<'s>> {
+        let mut by_slot = vec![None; SlotRange::ALL.count()];
+        (session.slots.iter().zip(points))
+            .for_each(|(slot, point)| by_slot[slot.index()] = Some(point));
+        let first = by_slot.iter().flatten().min().expect("a session has slots");
+        let start = Point { parts: 0, ..*first };
+        let applier = Applier {
+            session,
+            position: Position {
+                origin: session.follower.origin,
+                session: getrandom::u32()?,
+                history,
+                own: start,
+                floor: start,
+            },
+            points: by_slot,
+            offset: start.offset,
+            database: start.database,
+            is_in_transaction: false,
+            gathered: Vec::new(),
+            gathered_slots: BTreeSet::new(),
+            gathered_bytes: 0,
+        };
+        for &slot in &session.slots {
+            applier.write_position(slot).await?;
+        }
+        session.writer.flush().await?;
+        session.master.saved.store(start.offset, SeqCst);
+        *session.master.activity() = None;
+        session.history.get_or_init(|| history.into());
+        Ok(applier)
+    }
+
+    pub async fn run(mut self) -> anyhow::Result<()> {
+        let Session { writer, master, marks, .. } = self.session;
+        let (mut input, mut scanner) = (Vec::new(), Scanner::default());
+        let mark = |point| (point, Instant::now(), Box::pin(writer.flush()));
+        let mut marked = mark(self.position.own);
+        loop {
+            let must_end = master.has_ended.load(SeqCst) || self.session.is_outdated.get();
+            let (has_more, mut used) = (master.spool.take(&mut input)?, 0);
+            while let Some(length) =
+                (scanner.scan(&input[used..], 1).ok()).context("its stream is not RESP")?
+            {
+                self.offset += length as u64;
+                while !marks.pass_until(self.offset) {
+                    marks.news.notified().await;
+                }
+                self.apply(&effects::words(&input[used..used + length])?)
+                    .await?;
+                used += length;
+            }
+            input.drain(..used);
+            marks.pass_until(self.offset + 1);
+            if must_end && !has_more {
+                writer.flush().await?;
+                return self.raise_floor(self.position.own).await;
+            }
+            if marked.1.elapsed() >= TICK && (&mut marked.2).now_or_never().transpose()?.is_some() {
+                self.raise_floor(marked.0).await?;
+                marked = mark(self.position.own);
+            }
+            tokio::task::yield_now().await;
+            if !has_more {
+                tokio::select! {
+                    () = master.spool.news.notified() => {}
+                    () = marks.news.notified() => {}
+                    () = sleep(TICK) => {}
+                }
+            }
+        }
+    }
+
+    async fn apply(&mut self, words: Args<'_>) -> anyhow::Result<()> {
+        let Session {
+            follower, writer, ..
+        } = self.session;
+        let effect = match effects::of(words, self.database, follower.sizes) {
+            Ok(effect) => effect,
+            Err(why) => return self.refuse(why).await,
+        };
+        let may_be_expiry = matches!(Keyword::new(words[0]).as_str(), "del" | "unlink" | "hdel");
+        if !may_be_expiry
+            && matches!(
+                effect,
+                Effect::Writes(_) | Effect::Clear(_) | Effect::Libraries(_)
+            )
+        {
+            follower.writes.update(|it| it + 1);
+        }
+        match effect {
+            Effect::Nothing => {}
+            Effect::Select(database) => self.database = database,
+            Effect::Multi => self.is_in_transaction = true,
+            Effect::Exec => self.is_in_transaction = false,
+            Effect::Clear(ranges) => Box::pin(self.clear(&ranges)).await?,
+            Effect::Libraries(change) => {
+                Box::pin(self.session.writer.ensure_ours(follower.slots.first)).await?;
+                Box::pin(libraries::apply(writer.store(), change, follower.replaces)).await?
+            }
+            Effect::Writes(writes) => {
+                for write in writes {
+                    self.gather(write).await?;
+                }
+            }
+        }
+        if !self.is_in_transaction {
+            self.position.own = Point {
+                offset: self.offset,
+                parts: 0,
+                database: self.database,
+            };
+            self.write_gathered().await?;
+        }
+        Ok(())
+    }
+
+    /// It also gathers the writes of other slots, so that the parts are the same for any `--slots`.
+    async fn gather(&mut self, write: Write) -> anyhow::Result<()> {
+        let strays = write.strays && self.session.follower.is_lone();
+        let is_ours = |slot: &Slot| self.points[slot.index()].is_some();
+        let lacks_slots = !write.slots.iter().all(is_ours) || strays && self.points.contains(&None);
+        if lacks_slots && write.slots.iter().any(is_ours) {
+            let name = write
+                .command
+                .each_word()
+                .next()
+                .unwrap_or_default()
+                .to_ascii_uppercase();
+            return self
+                .refuse(anyhow!(
+                    "{}: it has keys both inside and outside --slots",
+                    name.escape_ascii()
+                ))
+                .await;
+        }
+        if strays || self.gathered_bytes >= PART_BYTES || self.gathered_slots.len() >= PART_SLOTS {
+            self.end_part(strays).await?;
+        }
+        self.gathered_bytes += write.command.bytes();
+        self.gathered_slots.extend(&write.slots);
+        self.gathered.push(write);
+        match strays {
+            true => self.end_part(true).await,
+            false => Ok(()),
+        }
+    }
+
+    /// If it `waits`, no change of any slot overtakes this one.
+    async fn end_part(&mut self, waits: bool) -> anyhow::Result<()> {
+        self.position.own.parts += 1;
+        self.write_gathered().await?;
+        match waits {
+            true => self.session.writer.flush().await,
+            false => Ok(()),
+        }
+    }
+
+    async fn write_gathered(&mut self) -> anyhow::Result<()> {
+        let mut writes = std::mem::take(&mut self.gathered);
+        writes.retain(|it| self.is_behind(it.slots[0]));
+        let slots = std::mem::take(&mut self.gathered_slots);
+        let slots = self.advance(slots.into_iter());
+        self.gathered_bytes = 0;
+        if slots.is_empty() {
+            return Ok(());
+        }
+        (self.session.follower.commands).update(|it| it + writes.len() as u64);
+        let change = Change {
+            slots,
+            commands: writes.into_iter().map(|it| it.command).collect(),
+            position: self.position.to_string(),
+        };
+        self.session.writer.write(change).await
+    }
+
+    async fn clear(&mut self, ranges: &[SlotRange]) -> anyhow::Result<()> {
+        self.end_part(false).await?;
+        self.position.own.parts += 1;
+        let slots = self.advance(ranges.iter().flat_map(|it| it.iter()));
+        self.session
+            .writer
+            .clear(&slots, &self.position.to_string())
+            .await
+    }
+
+    /// Whether it is a slot of the session that does not have the present change yet.
+    fn is_behind(&self, slot: Slot) -> bool {
+        self.points[slot.index()].is_some_and(|it| it.is_before(self.position.own))
+    }
+
+    /// Returns those that were behind.
+    fn advance(&mut self, slots: impl Iterator<Item = Slot>) -> Vec<Slot> {
+        let slots = Vec::from_iter(slots.filter(|&it| self.is_behind(it)));
+        (slots.iter()).for_each(|it| self.points[it.index()] = Some(self.position.own));
+        slots
+    }
+
+    /// Any slot can carry the floor. A random one does, since any may be the next to leave this master.
+    async fn raise_floor(&mut self, saved: Point) -> anyhow::Result<()> {
+        let slots = &self.session.slots;
+        self.position.floor = Point { parts: 0, ..saved };
+        self.session.master.saved.store(saved.offset, SeqCst);
+        self.write_position(slots[getrandom::u32()? as usize % slots.len()])
+            .await
+    }
+
+    async fn write_position(&self, slot: Slot) -> anyhow::Result<()> {
+        let own = self.points[slot.index()].expect("it is a slot of the session");
+        let position = Position {
+            own,
+            ..self.position
+        };
+        self.session
+            .writer
+            .write_to(slot, Vec::new(), &position.to_string())
+            .await
+    }
+
+    /// Without positions, the next run takes a snapshot and does not meet this command again.
+    async fn refuse(&self, why: anyhow::Error) -> anyhow::Result<()> {
+        self.session.writer.forget_positions(&self.session.slots).await?;
+        Err(anyhow!(
+            "it has run {why:#}. Once the application no longer does that, run the same command to copy it anew"
+        ))
+    }
+}
