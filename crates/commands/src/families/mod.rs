@@ -14,7 +14,7 @@ pub(crate) mod field_expiry;
 pub mod functions;
 pub(crate) mod geo;
 pub(crate) mod hashes;
-pub(crate) mod hyperloglog;
+pub mod hyperloglog;
 pub(crate) mod info;
 pub(crate) mod keys;
 pub(crate) mod lcs;

@@ -215,7 +215,6 @@ impl Writer {
     pub fn commands_for(record: KeyRecord<'_>) -> anyhow::Result<Vec<Command>> {
         let unfit = |what| anyhow!("{}: {what} are not supported", quoted(&record.key));
         let mut value = record.value.map_err(unfit)?;
-        in_place::arrange(&mut value);
         if let Value::ExpiringHash(fields) = &mut value {
             for at_ms in fields.iter_mut().flat_map(|it| &mut it.2) {
                 *at_ms = hold(*at_ms)?;

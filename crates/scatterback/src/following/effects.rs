@@ -100,7 +100,7 @@ impl Write {
             "only a script's effects can be repeated, which Redis gives since version 5"
         );
         ensure!(
-            known.takes(words.len()),
+            scatterback_commands::Command::find(&words).is_ok(),
             "it has the wrong number of arguments"
         );
         ensure!(

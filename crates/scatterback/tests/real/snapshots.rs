@@ -1,8 +1,8 @@
 //! `scatterback snapshot` and `scatterback restore`, with Valkey on the other side.
 
 use crate::fixture::Fixture;
-use crate::harness::{PROGRAM, Ports, eventually, valkey_server};
-use crate::traffic::connect;
+use crate::harness::{PROGRAM, eventually};
+use crate::valkey::Valkey;
 use redis::{ConnectionLike, Value, cmd};
 use scatterback::local::Settings;
 use scatterback_client::{Client, Command as Request, Options};
@@ -12,7 +12,7 @@ use std::fs;
 use std::net::SocketAddr;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ const ACCOUNTS: u64 = 3000;
 const RUNNERS: usize = 16;
 
 /// Each key's type, expiry and contents, as ordinary commands show them.
-type Data = BTreeMap<Vec<u8>, (String, i64, Vec<String>)>;
+pub type Data = BTreeMap<Vec<u8>, (String, i64, Vec<String>)>;
 
 #[test]
 fn a_snapshot_under_load_and_across_a_crash_loads_into_valkey_and_into_a_smaller_cluster() {
@@ -472,7 +472,7 @@ fn the_first_keys_of_an_import_move_no_slots_but_a_new_node_still_gets_its_share
 }
 
 /// Of each type, in sizes that get each of Valkey's encodings and of ours.
-fn write_every_type(client: &mut impl ConnectionLike) {
+pub fn write_every_type(client: &mut impl ConnectionLike) {
     let mut send = |command: &redis::Cmd| eventually("a write is saved", || command.exec(client));
     for size in [1u64, 7, 100, 600, 20_000] {
         let key = |name: &str| format!("{name}:{size}");
@@ -633,7 +633,7 @@ fn with_client(addrs: &[SocketAddr], work: impl AsyncFnOnce(Client)) {
 }
 
 /// Of the numbers in all strings and hashes whose keys begin so.
-fn sum(data: &Data, prefix: &str) -> i64 {
+pub fn sum(data: &Data, prefix: &str) -> i64 {
     let values = (data.iter()).filter(|(key, _)| key.starts_with(prefix.as_bytes()));
     let elements = values.flat_map(|(_, (_, _, elements))| elements);
     elements
@@ -668,7 +668,7 @@ pub fn empty_cluster(nodes: usize) -> Fixture {
     fixture
 }
 
-fn keys_of(fixture: &Fixture) -> Vec<Vec<u8>> {
+pub fn keys_of(fixture: &Fixture) -> Vec<Vec<u8>> {
     let keys_at = |name| {
         eventually("a node lists its keys", || {
             fixture.ask::<Vec<Vec<u8>>>(name, cmd("KEYS").arg("*"))
@@ -682,11 +682,11 @@ fn keys_of(fixture: &Fixture) -> Vec<Vec<u8>> {
         .collect()
 }
 
-fn read_cluster(fixture: &Fixture) -> Data {
+pub fn read_cluster(fixture: &Fixture) -> Data {
     read(&mut fixture.stock_client(), keys_of(fixture))
 }
 
-fn read(client: &mut impl ConnectionLike, keys: Vec<Vec<u8>>) -> Data {
+pub fn read(client: &mut impl ConnectionLike, keys: Vec<Vec<u8>>) -> Data {
     let mut read_key = |key: &[u8]| -> redis::RedisResult<_> {
         let kind: String = cmd("TYPE").arg(key).query(client)?;
         let (name, rest, words_each): (_, &[&str], _) = match kind.as_str() {
@@ -754,7 +754,7 @@ fn words_of(reply: Value) -> Vec<String> {
 
 /// Shows only the first difference, since the values are long.
 #[track_caller]
-fn assert_same(found: &Data, expected: &Data) {
+pub fn assert_same(found: &Data, expected: &Data) {
     assert!(
         found.keys().eq(expected.keys()) && !expected.is_empty(),
         "the keys differ"
@@ -779,7 +779,7 @@ pub fn succeed(command: &mut Command) {
     assert_eq!(code, 0, "{said}");
 }
 
-fn say(client: &mut impl ConnectionLike, line: &str) {
+pub fn say(client: &mut impl ConnectionLike, line: &str) {
     let (name, args) = line.split_once(' ').unwrap_or((line, ""));
     let args: Vec<_> = args.split_whitespace().collect();
     eventually(line, || cmd(name).arg(&args).exec(client));
@@ -806,7 +806,7 @@ pub fn run(command: &mut Command) -> (i32, String) {
     (output.status.code().unwrap(), said)
 }
 
-struct OnDrop<F: Fn()>(F);
+pub struct OnDrop<F: Fn()>(pub F);
 
 impl<F: Fn()> Drop for OnDrop<F> {
     fn drop(&mut self) {
@@ -814,57 +814,3 @@ impl<F: Fn()> Drop for OnDrop<F> {
     }
 }
 
-/// A plain server, outside any cluster.
-struct Valkey {
-    process: Child,
-    connection: redis::Connection,
-    dir: tempfile::TempDir,
-    _ports: Ports,
-}
-
-impl Valkey {
-    fn start(rdb_file: Option<&Path>) -> Valkey {
-        let (ports, dir) = (Ports::claim(), tempfile::tempdir().unwrap());
-        if let Some(file) = rdb_file {
-            fs::copy(file, dir.path().join("dump.rdb")).unwrap();
-        }
-        let process = Command::new(valkey_server())
-            .args([
-                "--bind",
-                "127.0.0.1",
-                "--port",
-                &ports.first.to_string(),
-                "--save",
-                "",
-            ])
-            .args(["--sanitize-dump-payload", "yes"])
-            .current_dir(&dir)
-            .stdout(Stdio::null())
-            .spawn()
-            .expect("scripts/install installs Valkey, or VALKEY_SERVER names it");
-        let connection = eventually("Valkey has loaded its file", || {
-            let mut connection = connect(
-                ([127, 0, 0, 1], ports.first).into(),
-                Duration::from_secs(30),
-            )?;
-            cmd("DBSIZE").exec(&mut connection).map(|()| connection)
-        });
-        Valkey {
-            process,
-            connection,
-            dir,
-            _ports: ports,
-        }
-    }
-
-    fn read(&mut self) -> Data {
-        let keys = cmd("KEYS").arg("*").query(&mut self.connection).unwrap();
-        read(&mut self.connection, keys)
-    }
-}
-
-impl Drop for Valkey {
-    fn drop(&mut self) {
-        drop(self.process.kill().and_then(|()| self.process.wait()));
-    }
-}

@@ -64,8 +64,17 @@ pub fn function(request: &mut Request) -> Outcome {
 
 /// What a library counts for against the limit, or the error that loading it would get.
 pub fn measure(code: &[u8]) -> Result<usize, String> {
+    inspect(code).map(|it| it.bytes())
+}
+
+/// Its name, or that error.
+pub fn name_of(code: &[u8]) -> Result<String, String> {
+    inspect(code).map(|it| it.name)
+}
+
+fn inspect(code: &[u8]) -> Result<scatterback_protocol::functions::Library, String> {
     match library::read_all(&[code], &mut 0) {
-        Ok(libraries) => Ok(libraries[0].bytes()),
+        Ok(mut libraries) => Ok(libraries.remove(0)),
         Err(Stop::Error(why)) => Err(why.into()),
         Err(_) => unreachable!("it uses no keys"),
     }

@@ -5,7 +5,6 @@ use super::{
     set_deadline, set_history,
 };
 use scatterback_client::Command;
-use scatterback_keyspace::Item;
 use scatterback_rdb::Value;
 use std::ops::Range;
 
@@ -77,17 +76,5 @@ fn bulk_of<'v>(value: &Value<'v>) -> Option<Value<'v>> {
                 .collect(),
         ),
     })
-}
-
-/// Puts many elements in the order in which a node keeps them, so that each batch rewrites few pages.
-pub fn arrange(value: &mut Value) {
-    let place = |name: &[u8]| Item::named(name).place();
-    match value {
-        _ if length(value) < BULK_ELEMENTS.start => {}
-        Value::Set(all) => all.sort_by_cached_key(|it| place(it)),
-        Value::Hash(all) => all.sort_by_cached_key(|it| place(&it.0)),
-        Value::ExpiringHash(all) => all.sort_by_cached_key(|it| place(&it.0)),
-        _ => {}
-    }
 }
 
