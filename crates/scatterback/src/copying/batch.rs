@@ -121,7 +121,7 @@ impl Batch {
             words.clear();
             words.extend(command.each_word());
             let known =
-                scatterback_commands::Command::named(words[0]).context("an unknown command")?;
+                scatterback_spec::Command::named(words[0]).context("an unknown command")?;
             keys.extend(
                 known
                     .keys

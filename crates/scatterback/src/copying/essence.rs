@@ -3,7 +3,7 @@
 use super::hold;
 use anyhow::bail;
 use scatterback_client::{Command, Reply};
-use scatterback_commands::families::hyperloglog::registers;
+use scatterback_datatypes::hyperloglog::registers;
 use scatterback_rdb::{self as rdb, Stream, Value};
 
 /// How much of a key is read.

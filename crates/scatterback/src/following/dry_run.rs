@@ -45,7 +45,7 @@ pub async fn run(
         (keys, misfits) = (keys + survey.keys, misfits + survey.misfits);
         slot_bytes.extend(survey.slot_bytes);
     }
-    used.retain(|it| scatterback_commands::Command::named(it.as_bytes()).is_none());
+    used.retain(|it| scatterback_spec::Command::named(it.as_bytes()).is_none());
     for name in used {
         if may_touch_keys(&follower.source, &name).await {
             println!("The source's clients have used {name}, which Scatterback lacks.");

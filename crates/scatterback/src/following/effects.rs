@@ -93,14 +93,14 @@ fn interpret(words: Args, database: u64, sizes: Sizes) -> anyhow::Result<Effect>
 impl Write {
     fn of(command: Command) -> anyhow::Result<Write> {
         let words = Vec::from_iter(command.each_word());
-        let known = scatterback_commands::Command::named(words[0])
+        let known = scatterback_spec::Command::named(words[0])
             .context("Scatterback lacks this command")?;
         ensure!(
             !known.is_script(),
             "only a script's effects can be repeated, which Redis gives since version 5"
         );
         ensure!(
-            scatterback_commands::Command::find(&words).is_ok(),
+            scatterback_spec::Command::find(&words).is_ok(),
             "it has the wrong number of arguments"
         );
         ensure!(

@@ -1,7 +1,7 @@
 //! What a cluster can hold, as its nodes tell it.
 
 use super::loader::{exists, has_room_for_key, largest_element, stored_bytes};
-use scatterback_commands::has_too_many_fields;
+use scatterback_datatypes::dump::has_too_many_fields;
 use scatterback_format::entry::KEY_BYTES_MAX;
 use scatterback_rdb::Value;
 use scatterback_rdb::file::KeyRecord;
