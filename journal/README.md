@@ -121,6 +121,7 @@ master's keys waited until its whole log had been replayed.
 - [two-feeds.md](two-feeds.md): how a proxy's subscribers outlive a node, and are counted once
 - [snapshots.md](snapshots.md): reading a slot at one instant while it is written, and moving in from Redis
 - [trades.md](trades.md): atomic requests across slots, and an `MGET` in one round trip
+- [following.md](following.md): following a live Redis, comparing it while it is written, and a switch in rounds
 - [instants.md](instants.md): one instant for a whole snapshot, and how its parts agree on it
 - [cuts.md](cuts.md): no half of a request across slots in a snapshot or after a loss, and the bugs that a search for a serial order found
 - [scars.md](scars.md): keeping what the key directory knows, so that accepting a loss changes no answer

@@ -293,7 +293,13 @@ pub fn write_key(out: &mut Vec<u8>, key: &[u8], expires_at_ms: Option<u64>, valu
 
 impl Dialect {
     /// Appends a key as a file has it, and returns the version that the file then needs.
-    pub fn write_key(self, out: &mut Vec<u8>, key: &[u8], expires_at_ms: Option<u64>, value: &Value) -> u16 {
+    pub fn write_key(
+        self,
+        out: &mut Vec<u8>,
+        key: &[u8],
+        expires_at_ms: Option<u64>,
+        value: &Value,
+    ) -> u16 {
         if let Some(ms) = expires_at_ms {
             out.push(opcode::EXPIRY_MS);
             out.extend(ms.to_le_bytes());
@@ -455,7 +461,11 @@ mod tests {
 
     #[test]
     fn a_file_for_redis_has_fields_that_expire_as_redis_saves_them() {
-        let fields = [(b"f", b"v", Some(100)), (b"g", b"w", None), (b"h", b"x", Some(107))];
+        let fields = [
+            (b"f", b"v", Some(100)),
+            (b"g", b"w", None),
+            (b"h", b"x", Some(107)),
+        ];
         let hash = Value::ExpiringHash(fields.map(|it| (it.0.into(), it.1.into(), it.2)).into());
         let mut record = Vec::new();
         let mut writer = FileWriter::new(io::Cursor::new(Vec::new())).unwrap();

@@ -4,8 +4,8 @@
 mod flag_list;
 
 use crate::{
-    accept_loss, accept_time, certs, config, confirm_disks, drain, flags, following, generate, local, logging,
-    output, raise_level, server, snapshots, status, store_member, users,
+    accept_loss, accept_time, certs, config, confirm_disks, drain, flags, following, generate,
+    local, logging, output, raise_level, server, snapshots, status, store_member, users,
 };
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};

@@ -5,16 +5,19 @@
 //! that an earlier process has sent can run once its slots are claimed. `keys` counts the keys that batches have
 //! made, which shows whether the slot has any of someone else's.
 
-use super::store::{Script, Store, own_key};
 use super::deadlines;
-use tokio::sync::oneshot;
+use super::store::{Script, Store, own_key};
 use crate::snapshots::loader::is_too_much;
 use anyhow::{Context, bail};
 use scatterback_client::{Command, Error, Reply, Slot};
 use std::collections::BTreeMap;
 use std::fmt;
+use tokio::sync::oneshot;
 
-static APPLY: Script = Script::new(concat!(include_str!("holding.lua"), include_str!("apply.lua")));
+static APPLY: Script = Script::new(concat!(
+    include_str!("holding.lua"),
+    include_str!("apply.lua")
+));
 /// Lua passes at most 8,000 values to a function.
 const SCRIPTED_COMMAND_WORDS_MAX: usize = 7900;
 /// With their keys and counts, these fit one request.
@@ -120,8 +123,7 @@ impl Batch {
         for command in &self.commands {
             words.clear();
             words.extend(command.each_word());
-            let known =
-                scatterback_spec::Command::named(words[0]).context("an unknown command")?;
+            let known = scatterback_spec::Command::named(words[0]).context("an unknown command")?;
             keys.extend(
                 known
                     .keys

@@ -4,21 +4,24 @@
 //!
 //! To *release* all deadlines takes a pass over all keys, which is too long for a switch. So it is done in rounds, while
 //! the copy still follows. Each releases those beyond a *horizon*, by which the switch must have happened, and visits
-//! only what the last one has left or the source has set since.
+//! only what the last one has left, or the source has since given a nearer deadline.
 
+use super::Writer;
 use super::batch::position_key;
 use super::store::{Script, each_slot, items};
-use super::Writer;
 use anyhow::{Context, bail, ensure};
 use scatterback_client::{Command, Reply, Slot};
-use scatterback_resp::words::Keyword;
+use scatterback_resp::words::{Keyword, parse_integer};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// Twice this is still exact in Lua. `holding.lua` has it too.
 const HOLD_MS: u64 = 4_000_000_000_000_000;
 const PARTS_PER_REQUEST: usize = 64;
-static RETIME: Script = Script::new(concat!(include_str!("holding.lua"), include_str!("retime.lua")));
+static RETIME: Script = Script::new(concat!(
+    include_str!("holding.lua"),
+    include_str!("retime.lua")
+));
 
 /// What of a key may have a held deadline.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,12 +56,18 @@ pub fn hold(at_ms: u64) -> anyhow::Result<u64> {
 /// If the command compares the deadlines of some fields with a held one: a script that holds those first.
 /// `apply.lua` does the same by itself.
 pub fn before(command: &Command) -> Option<Command> {
-    const SCRIPT: &str = concat!(include_str!("holding.lua"), "retime_fields(KEYS[1], ARGV, held)");
+    const SCRIPT: &str = concat!(
+        include_str!("holding.lua"),
+        "retime_fields(KEYS[1], ARGV, held)"
+    );
     let words = Vec::from_iter(command.each_word());
     let [b"HPEXPIREAT", key, _, b"GT" | b"LT", _, _, fields @ ..] = &words[..] else {
         return None;
     };
-    let script = Command::write("EVAL", SCRIPT).routed_by(key).number(1).arg(key);
+    let script = Command::write("EVAL", SCRIPT)
+        .routed_by(key)
+        .number(1)
+        .arg(key);
     Some(fields.iter().fold(script, Command::arg))
 }
 
@@ -86,27 +95,44 @@ impl Part {
 }
 
 impl Held {
-    /// Adds whatever this command may give a held deadline.
-    pub fn note(&mut self, command: &Command) {
-        let words = Vec::from_iter(command.each_word());
+    /// Releases the command's deadline if that lies beyond the horizon. Otherwise it adds whatever the command may
+    /// give a held one.
+    pub fn note(&mut self, command: &mut Command, horizon_ms: u64) {
+        let mut words = Vec::from_iter(command.each_word());
         let mut add = |key: &[u8], part| {
             (self.0.entry(Slot::of(key)).or_default()).insert((key.into(), part));
         };
-        let (name, has_time) = (Keyword::new(words[0]), words.contains(&&b"PXAT"[..]));
-        match (name.as_str(), &words[1..]) {
+        let name = Keyword::new(words[0]);
+        let after = |word: &[u8], start: usize| {
+            let mut options = words.iter().enumerate().skip(start);
+            Some(options.find(|it| *it.1 == word || *it.1 == b"FIELDS").filter(|it| *it.1 == word)?.0 + 1)
+        };
+        let time_at = match (name.as_str(), &words[1..]) {
             ("restore", [key, ..]) | ("rename" | "renamenx" | "copy", [_, key, ..]) => {
-                add(key, Part::all())
+                return add(key, Part::all());
             }
-            ("pexpireat", [key, ..]) => add(key, Part::Key),
-            ("set" | "getex", [key, ..]) if has_time => add(key, Part::Key),
-            (name @ ("hpexpireat" | "hsetex" | "hgetex"), [key, rest @ ..])
-                if has_time || name == "hpexpireat" =>
-            {
-                let fields = rest.iter().skip_while(|it| **it != b"FIELDS").skip(2);
-                (fields.step_by(1 + usize::from(name == "hsetex")))
-                    .for_each(|it| add(key, Part::Field(it.to_vec())))
-            }
-            _ => {}
+            ("pexpireat" | "hpexpireat", _) => Some(2),
+            ("set", _) => after(b"PXAT", 3),
+            ("getex" | "hsetex" | "hgetex", _) => after(b"PXAT", 2),
+            _ => None,
+        };
+        let time = |at: usize| u64::try_from(parse_integer(words.get(at)?)?).ok();
+        let held_ms = time_at.and_then(time).filter(|it| (HOLD_MS..2 * HOLD_MS).contains(it));
+        let Some((time_at, at_ms)) = time_at.zip(held_ms.map(|it| it - HOLD_MS)) else {
+            return;
+        };
+        // `GT` and `LT` compare held deadlines.
+        if at_ms >= horizon_ms && before(command).is_none() {
+            let time = at_ms.to_string();
+            words[time_at] = time.as_bytes();
+            let start = Command::write(name.as_str(), words[1]);
+            *command = words[2..].iter().fold(start, Command::arg);
+        } else if let Some(count_at) = after(b"FIELDS", 2).filter(|_| name.as_str().starts_with('h')) {
+            let width = 1 + usize::from(name.as_str() == "hsetex");
+            let fields = words.iter().skip(count_at + 1).step_by(width);
+            fields.for_each(|it| add(words[1], Part::Field(it.to_vec())));
+        } else {
+            add(words[1], Part::Key);
         }
     }
 
@@ -127,9 +153,13 @@ impl Held {
     }
 
     fn of(slots: anyhow::Result<Vec<(Slot, Vec<(Vec<u8>, Part)>)>>) -> anyhow::Result<Held> {
-        let slots = slots.context("cannot change the deadlines of the copy")?.into_iter();
+        let slots = slots
+            .context("cannot change the deadlines of the copy")?
+            .into_iter();
         let slots = slots.filter(|it| !it.1.is_empty());
-        Ok(Held(slots.map(|it| (it.0, it.1.into_iter().collect())).collect()))
+        Ok(Held(
+            slots.map(|it| (it.0, it.1.into_iter().collect())).collect(),
+        ))
     }
 }
 
@@ -138,7 +168,13 @@ pub async fn retime_all(writer: &Writer, how: &Retiming) -> anyhow::Result<Held>
     let listing = writer.store().listing().await?;
     let visit = async |slot| {
         let keys = listing.keys(slot).await?.into_iter();
-        visit(writer, slot, keys.map(|it| (it, Part::all())).collect(), how).await
+        visit(
+            writer,
+            slot,
+            keys.map(|it| (it, Part::all())).collect(),
+            how,
+        )
+        .await
     };
     Held::of(each_slot(writer.slots().iter().collect(), visit).await)
 }
@@ -172,7 +208,10 @@ async fn visit(
         for [index, part] in left.as_chunks().0 {
             let key = (index.as_integer()).and_then(|it| some.get(usize::try_from(it - 2).ok()?));
             let part = part.clone().into_bytes().and_then(|it| Part::parse(&it));
-            match key.zip(part).context("a script's reply has an unknown form")? {
+            match key
+                .zip(part)
+                .context("a script's reply has an unknown form")?
+            {
                 ((key, _), part @ Part::All(_)) => parts.push((key.clone(), part)),
                 ((key, _), part) => held.push((key.clone(), part)),
             }
@@ -193,23 +232,31 @@ mod tests {
     }
 
     #[test]
-    fn a_round_visits_whatever_a_command_may_have_given_a_deadline() {
+    fn a_new_deadline_is_released_at_once_or_noted_for_the_next_round() {
         for (line, expected) in [
-            ("SET a v", ""),
-            ("SET a v NX PXAT 7", "a:k"),
-            ("PEXPIREAT a 7", "a:k"),
-            ("GETEX a PXAT 7", "a:k"),
+            ("SET a PXAT", ""),
+            ("SET a v NX PXAT +7", "a:k"),
+            ("SET a v NX PXAT +8", "set a v NX PXAT 8"),
+            ("PEXPIREAT a +7", "a:k"),
+            ("GETEX a PXAT +7", "a:k"),
             ("rename a b", "b:a0"),
             ("COPY a b REPLACE", "b:a0"),
-            ("RESTORE a 7 x ABSTTL", "a:a0"),
-            ("hsetex a PXAT 7 FIELDS 2 x 1 y 2", "a:fx a:fy"),
-            ("HPEXPIREAT a 7 GT FIELDS 2 x y", "a:fx a:fy"),
+            ("RESTORE a +7 x ABSTTL", "a:a0"),
+            ("hsetex a FIELDS 1 PXAT +9", ""),
+            ("hsetex a PXAT +7 FIELDS 2 x 1 y 2", "a:fx a:fy"),
+            ("HPEXPIREAT a +9 FIELDS 1 x", "hpexpireat a 9 FIELDS 1 x"),
+            ("HPEXPIREAT a +9 GT FIELDS 2 x y", "a:fx a:fy"),
         ] {
-            let (mut held, words) = (Held::default(), line.split(' ').map(str::as_bytes));
-            held.note(&Command::from_words(&Vec::from_iter(words)));
+            let line = line.replace('+', "400000000000000");
+            let words = Vec::from_iter(line.split(' ').map(str::as_bytes));
+            let (mut held, mut command) = (Held::default(), Command::from_words(&words));
+            held.note(&mut command, 8);
             let parts = held.0.values().flatten();
-            let parts = parts.map(|(key, part)| [&key[..], &part.text()].join(&b':'));
-            assert_eq!(Vec::from_iter(parts).join(&b' '), expected.as_bytes(), "{line}");
+            let mut found = Vec::from_iter(parts.map(|(key, part)| [&key[..], &part.text()].join(&b':')));
+            if !command.each_word().eq(words) {
+                found.extend(command.each_word().map(Vec::from));
+            }
+            assert_eq!(found.join(&b' '), expected.as_bytes(), "{line}");
         }
     }
 }

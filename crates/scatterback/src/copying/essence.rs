@@ -26,7 +26,15 @@ impl Depth {
     pub fn commands(self, key: &[u8]) -> impl Iterator<Item = Command> {
         let names: &[_] = match self {
             Depth::Whole => &["PEXPIRETIME", "DUMP"],
-            Depth::Outline => &["PEXPIRETIME", "STRLEN", "LLEN", "SCARD", "ZCARD", "HLEN", "XLEN"],
+            Depth::Outline => &[
+                "PEXPIRETIME",
+                "STRLEN",
+                "LLEN",
+                "SCARD",
+                "ZCARD",
+                "HLEN",
+                "XLEN",
+            ],
         };
         names.iter().map(move |name| Command::read(name, key))
     }
@@ -42,7 +50,10 @@ impl Depth {
             match reply {
                 Reply::Error(why) if !why.starts_with("WRONGTYPE") => bail!(why),
                 reply if self == Depth::Whole => {
-                    return Ok(Dumped { payload: reply.into_bytes(), deadline });
+                    return Ok(Dumped {
+                        payload: reply.into_bytes(),
+                        deadline,
+                    });
                 }
                 reply => lengths.extend(reply.as_integer().unwrap_or(0).to_le_bytes()),
             }

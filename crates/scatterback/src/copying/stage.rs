@@ -69,7 +69,10 @@ pub async fn set(writer: &Writer, stage: Option<Stage>) -> anyhow::Result<bool> 
     let script = script.arg(stage.map(Stage::text).unwrap_or_default());
     match writer.store().call(script).await?.into_bytes() {
         Some(stage) => Ok(stage == Stage::Done.text().as_bytes()),
-        None => bail!("another process has taken over the copy in slot {}", slots.first),
+        None => bail!(
+            "another process has taken over the copy in slot {}",
+            slots.first
+        ),
     }
 }
 
@@ -77,7 +80,11 @@ pub async fn set(writer: &Writer, stage: Option<Stage>) -> anyhow::Result<bool> 
 pub async fn commit(target: &Store, ranges: &[SlotRange], attempt: &str) -> anyhow::Result<bool> {
     let receipt = own_key(Slot::at(0), "receipt");
     let script = Command::write("EVAL", include_str!("commit.lua")).routed_by(&receipt);
-    let script = script.number(2).arg(stages_key()).arg(&receipt).arg(attempt);
+    let script = script
+        .number(2)
+        .arg(stages_key())
+        .arg(&receipt)
+        .arg(attempt);
     let script = (ranges.iter().map(SlotRange::to_string)).fold(script, Command::arg);
     let is_done = target.call(script).await? == Reply::Integer(1);
     // It is only tidy, and the application's writes are waiting.
@@ -87,7 +94,11 @@ pub async fn commit(target: &Store, ranges: &[SlotRange], attempt: &str) -> anyh
 
 /// Removes what a copy that is done has left in the target.
 pub async fn clean_up(target: &Store, slots: SlotRange) -> anyhow::Result<()> {
-    let forget = async |slot| Ok(target.call(Command::write("DEL", position_key(slot))).await?);
+    let forget = async |slot| {
+        Ok(target
+            .call(Command::write("DEL", position_key(slot)))
+            .await?)
+    };
     each_slot(slots.iter().collect(), forget).await?;
     let forget = Command::write("HDEL", stages_key()).arg(slots.to_string());
     Ok(target.call(forget).await.map(drop)?)

@@ -2,8 +2,8 @@
 
 use crate::flags;
 use anyhow::{Context, bail};
-use scatterback_client::{Client, Command, Error, Host, Options, Reply, Slot};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use scatterback_client::{Client, Command, Error, Host, Options, Reply, Slot};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
@@ -42,7 +42,10 @@ pub struct Script {
 
 impl Script {
     pub const fn new(text: &'static str) -> Script {
-        Script { text, digest: OnceLock::new() }
+        Script {
+            text,
+            digest: OnceLock::new(),
+        }
     }
 }
 
@@ -140,14 +143,22 @@ impl Store {
     }
 
     /// `complete` adds the keys and arguments.
-    pub async fn run(&self, script: &Script, complete: impl Fn(Command) -> Command) -> Result<Reply, Error> {
+    pub async fn run(
+        &self,
+        script: &Script,
+        complete: impl Fn(Command) -> Command,
+    ) -> Result<Reply, Error> {
         if script.digest.get().is_none() {
             let load = Command::keyless("SCRIPT").arg("LOAD").arg(script.text);
             drop((script.digest).set(self.call(load).await?.into_bytes().unwrap_or_default()));
         }
-        match self.call(complete(Command::write("EVALSHA", script.digest.wait()))).await {
+        match self
+            .call(complete(Command::write("EVALSHA", script.digest.wait())))
+            .await
+        {
             Err(Error::Server(why)) if why.starts_with("NOSCRIPT") => {
-                self.call(complete(Command::write("EVAL", script.text))).await
+                self.call(complete(Command::write("EVAL", script.text)))
+                    .await
             }
             answer => answer,
         }
@@ -155,7 +166,8 @@ impl Store {
 
     pub async fn texts_of_hash(&self, key: &str) -> anyhow::Result<Vec<(String, String)>> {
         let all = items(self.call(Command::read("HGETALL", key)).await?).into_iter();
-        let mut all = (all.filter_map(Reply::into_bytes)).map(|it| String::from_utf8_lossy(&it).into_owned());
+        let mut all =
+            (all.filter_map(Reply::into_bytes)).map(|it| String::from_utf8_lossy(&it).into_owned());
         Ok(std::iter::from_fn(|| all.next().zip(all.next())).collect())
     }
 

@@ -59,8 +59,8 @@ struct Queue {
     batches: BTreeMap<u64, Option<Batch>>,
     last_number: u64,
     lanes: Vec<Lane>,
-    /// During a switch: what has been given a held deadline lately.
-    held: Option<Held>,
+    /// During a switch: what has been given a held deadline lately, and the horizon.
+    held: Option<(Held, u64)>,
 }
 
 /// One slot.
@@ -111,9 +111,11 @@ impl Writer {
         format!("{:x}.", self.0.process)
     }
 
-    /// What has been given a held deadline since the last call. The changes may not be saved yet.
-    pub fn take_held(&self) -> Held {
-        self.queue().held.replace(Held::default()).unwrap_or_default()
+    /// What has been given a held deadline since the last call. The changes may not be saved yet. From now on, no
+    /// deadline beyond this horizon is held.
+    pub fn take_held(&self, horizon_ms: u64) -> Held {
+        let earlier = self.queue().held.replace((Held::default(), horizon_ms));
+        earlier.unwrap_or_default().0
     }
 
     /// Lets the slot's changes so far be saved, and no later one until the result is dropped.
@@ -340,9 +342,9 @@ impl Writer {
 
 impl Queue {
     /// Returns the number of a new batch that need not wait.
-    fn add(&mut self, change: Change, bytes: usize) -> Option<u64> {
-        if let Some(held) = &mut self.held {
-            change.commands.iter().for_each(|it| held.note(it));
+    fn add(&mut self, mut change: Change, bytes: usize) -> Option<u64> {
+        if let Some((held, horizon_ms)) = &mut self.held {
+            (change.commands.iter_mut()).for_each(|it| held.note(it, *horizon_ms));
         }
         let words: usize = change
             .commands
@@ -350,7 +352,8 @@ impl Queue {
             .map(|it| it.each_word().count())
             .sum();
         let has_room = |batch: &Batch| {
-            batch.halt.is_none() && batch.bytes + bytes <= BATCH_BYTES_MAX
+            batch.halt.is_none()
+                && batch.bytes + bytes <= BATCH_BYTES_MAX
                 && batch.words + words <= BATCH_WORDS_MAX
                 && batch.slots.len() + change.slots.len() <= BATCH_SLOTS_MAX
         };
@@ -393,8 +396,15 @@ impl Queue {
         self.last_number += 1;
         let (number, lane) = (self.last_number, &mut self.lanes[slot.index()]);
         lane.numbers.push_back(number);
-        let step = Step { after: lane.last_number, position: String::new() };
-        let batch = Batch { slots: [(slot, step)].into(), halt: Some(halted), ..Batch::default() };
+        let step = Step {
+            after: lane.last_number,
+            position: String::new(),
+        };
+        let batch = Batch {
+            slots: [(slot, step)].into(),
+            halt: Some(halted),
+            ..Batch::default()
+        };
         self.batches.insert(number, Some(batch));
         self.is_ready(number).then_some(number)
     }

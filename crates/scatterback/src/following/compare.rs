@@ -49,7 +49,10 @@ pub async fn compare(masters: &Masters<'_>) -> anyhow::Result<Counts> {
     let (source, target) = (&masters.follower.source, masters.writer.store());
     masters.drain().await?;
     let listings = try_join(source.listing(), target.listing()).await?;
-    let comparison = Comparison { masters, found: RefCell::default() };
+    let comparison = Comparison {
+        masters,
+        found: RefCell::default(),
+    };
     let (slots, _shown) = (masters.writer.slots(), Shown(masters));
     masters.compared_slots.set(Some(0));
     let compare_slot = async |slot| {
@@ -62,7 +65,11 @@ pub async fn compare(masters: &Masters<'_>) -> anyhow::Result<Counts> {
         Ok(())
     };
     each_slot(slots.iter().collect(), compare_slot).await?;
-    let Found { counts, differing, shown } = comparison.found.into_inner();
+    let Found {
+        counts,
+        differing,
+        shown,
+    } = comparison.found.into_inner();
     ensure!(
         differing == 0,
         "{differing} of {} keys differ between {} and {}, such as {}",
@@ -92,7 +99,9 @@ impl Comparison<'_, '_> {
                     sleep(TICK).await;
                     self.masters.drain().await?;
                 }
-                Err(error) if depth == Depth::Whole && error.downcast_ref().is_some_and(is_too_much) => {
+                Err(error)
+                    if depth == Depth::Whole && error.downcast_ref().is_some_and(is_too_much) =>
+                {
                     match some.len() {
                         1 => (count, depth) = (1, Depth::Outline),
                         many => count = many / 2,
@@ -111,21 +120,32 @@ impl Comparison<'_, '_> {
         keys: &[Vec<u8>],
         depth: Depth,
     ) -> anyhow::Result<Option<[Vec<Dumped>; 2]>> {
-        let Masters { follower, writer, .. } = *self.masters;
+        let Masters {
+            follower, writer, ..
+        } = *self.masters;
         let Some(session) = self.masters.session_of(slot) else {
             return Ok(None);
         };
         let mut commands = Vec::from_iter(keys.iter().flat_map(|it| depth.commands(it)));
-        commands.push(Command::keyless("INFO").arg("replication").routed_by(&keys[0]));
+        commands.push(
+            Command::keyless("INFO")
+                .arg("replication")
+                .routed_by(&keys[0]),
+        );
         let stop = session.marks.stop_at(session.master.received.load(SeqCst));
         let asked = timeout(100 * TICK, follower.source.client.transaction(&commands)).await;
         let mut originals = match asked {
             Ok(Ok(replies)) => replies,
-            Ok(Err(error @ Error::Server(_))) => return Err(error).context(unreadable(&follower.source, &keys[0])),
+            Ok(Err(error @ Error::Server(_))) => {
+                return Err(error).context(unreadable(&follower.source, &keys[0]));
+            }
             _ => return Ok(None),
         };
         commands.pop();
-        let info = originals.pop().and_then(Reply::into_bytes).unwrap_or_default();
+        let info = originals
+            .pop()
+            .and_then(Reply::into_bytes)
+            .unwrap_or_default();
         let history = History::parse(&String::from_utf8_lossy(&info));
         let Some(history) = history.filter(|it| session.history.get() == Some(&it.id)) else {
             return Ok(None);
@@ -147,13 +167,22 @@ impl Comparison<'_, '_> {
             };
             keys.iter().map(read).collect::<anyhow::Result<Vec<_>>>()
         };
-        Ok(Some([read(&follower.source, originals)?, read(target, copies)?]))
+        Ok(Some([
+            read(&follower.source, originals)?,
+            read(target, copies)?,
+        ]))
     }
 
-    async fn judge(&self, keys: &[Vec<u8>], originals: &[Dumped], copies: &[Dumped]) -> anyhow::Result<()> {
+    async fn judge(
+        &self,
+        keys: &[Vec<u8>],
+        originals: &[Dumped],
+        copies: &[Dumped],
+    ) -> anyhow::Result<()> {
         for ((key, original), copy) in keys.iter().zip(originals).zip(copies) {
             let agree_at = |now_ms| {
-                (original.agrees_with(copy, now_ms)).with_context(|| format!("cannot compare {}", quoted(key)))
+                (original.agrees_with(copy, now_ms))
+                    .with_context(|| format!("cannot compare {}", quoted(key)))
             };
             // The copy keeps what has expired until the source gets round to deleting it.
             let source = &self.masters.follower.source;

@@ -1,14 +1,14 @@
 //! What a process that follows does on request.
 
+use super::Follower;
 use super::compare::compare;
 use super::fence::Fence;
 use super::masters::Masters;
 use super::replica::TICK;
 use super::requests::{Answer, BEAT, Counts, QUICK_LOOK, Request, Task};
-use super::Follower;
+use crate::copying::Writer;
 use crate::copying::deadlines::{Held, Retiming, retime_all};
 use crate::copying::stage::{self, Stage};
-use crate::copying::Writer;
 use anyhow::{Context, ensure};
 use futures_util::future::{join_all, try_join_all};
 use std::time::Duration;
@@ -40,10 +40,17 @@ pub enum End {
 impl<'m, 'f> Duties<'m, 'f> {
     pub async fn serve(masters: &'m Masters<'f>) -> anyhow::Result<End> {
         let (target, slots) = (masters.writer.store(), masters.writer.slots());
-        let mut duties = Duties { masters, prepared_for: None, until_ms: None, held: None };
+        let mut duties = Duties {
+            masters,
+            prepared_for: None,
+            until_ms: None,
+            held: None,
+        };
         let mut answered = None;
         loop {
-            let request = Request::read(target).await?.filter(|it| it.slots.overlaps(slots));
+            let request = Request::read(target)
+                .await?
+                .filter(|it| it.slots.overlaps(slots));
             if request.map(|it| it.author) != duties.prepared_for {
                 duties.prepared_for = None;
                 if duties.until_ms.is_some() {
@@ -66,7 +73,9 @@ impl<'m, 'f> Duties<'m, 'f> {
                 (Ok(counts), _) => request.answer(target, slots, Answer::Done(counts)).await?,
                 (Err(error), until_ms) => {
                     let why = format!("{error:#}");
-                    request.answer(target, slots, Answer::Failed(why.clone())).await?;
+                    request
+                        .answer(target, slots, Answer::Failed(why.clone()))
+                        .await?;
                     if until_ms.is_some() {
                         return Ok(End::GivenUp(why));
                     }
@@ -139,7 +148,10 @@ impl<'m, 'f> Duties<'m, 'f> {
         let times = fences(masters.follower).map(async |it| it.time_ms().await);
         let past_ms = try_join_all(times).await?.into_iter().min().unwrap_or(0);
         masters.drain().await?;
-        let (how, noted) = (Retiming::ReleaseExcept(past_ms..horizon_ms), writer.take_held());
+        let (how, noted) = (
+            Retiming::ReleaseExcept(past_ms..horizon_ms),
+            writer.take_held(horizon_ms),
+        );
         writer.flush().await?;
         self.held = Some(match self.held.take() {
             None => retime_all(writer, &how).await?,
@@ -152,8 +164,11 @@ impl<'m, 'f> Duties<'m, 'f> {
     }
 
     async fn stop(&mut self) -> anyhow::Result<()> {
-        let Masters { follower, writer, .. } = *self.masters;
-        let (mut held, until_ms) = (self.held.take().zip(self.until_ms)).context("no round has come first")?;
+        let Masters {
+            follower, writer, ..
+        } = *self.masters;
+        let (mut held, until_ms) =
+            (self.held.take().zip(self.until_ms)).context("no round has come first")?;
         let paused = Vec::from_iter(fences(follower));
         try_join_all(paused.iter().map(Fence::pause)).await?;
         self.masters.drain().await?;
@@ -162,7 +177,7 @@ impl<'m, 'f> Duties<'m, 'f> {
             writer.store().time_ms().await? < until_ms,
             "it has taken so long that keys of the copy may have expired early"
         );
-        held.add(writer.take_held());
+        held.add(writer.take_held(until_ms));
         if !held.is_empty() {
             self.lower_horizon(0).await?;
             held.retime(writer, &Retiming::ReleaseExcept(0..0)).await?;
@@ -170,10 +185,15 @@ impl<'m, 'f> Duties<'m, 'f> {
         try_join_all(paused.iter().map(|it| it.set(true))).await?;
         self.masters.drain().await?;
         ensure!(
-            fences(follower).map(|it| it.1).eq(paused.iter().map(|it| it.1)),
+            fences(follower)
+                .map(|it| it.1)
+                .eq(paused.iter().map(|it| it.1)),
             "the source's masters have changed meanwhile"
         );
-        ensure!(follower.writes.get() == writes, "the source's pause has ended too early");
+        ensure!(
+            follower.writes.get() == writes,
+            "the source's pause has ended too early"
+        );
         Ok(())
     }
 
@@ -194,7 +214,9 @@ async fn beat(masters: &Masters<'_>, request: Request) -> anyhow::Result<anyhow:
     loop {
         sleep(BEAT).await;
         if Request::read(target).await? != Some(request) {
-            return Ok(Err(anyhow::anyhow!("its command has ended, or has been cut off from the cluster")));
+            return Ok(Err(anyhow::anyhow!(
+                "its command has ended, or has been cut off from the cluster"
+            )));
         }
         beats += 1;
         let working = Answer::Working(beats, masters.progress());
@@ -203,7 +225,10 @@ async fn beat(masters: &Masters<'_>, request: Request) -> anyhow::Result<anyhow:
 }
 
 fn fences(follower: &Follower) -> impl Iterator<Item = Fence<'_>> {
-    follower.shares().into_keys().map(|it| Fence(&follower.source, it))
+    follower
+        .shares()
+        .into_keys()
+        .map(|it| Fence(&follower.source, it))
 }
 
 /// Says that the source has been stopped, and returns whether the switch has then happened. No change may follow, since
@@ -217,7 +242,9 @@ pub async fn await_verdict(
     let (target, slots) = (writer.store(), writer.slots());
     writer.flush().await?;
     stage::set(writer, Some(Stage::Stopped(until_ms))).await?;
-    request.answer(target, slots, Answer::Done(Counts::default())).await?;
+    request
+        .answer(target, slots, Answer::Done(Counts::default()))
+        .await?;
     while Request::read(target).await? == Some(request) {
         sleep(QUICK_LOOK).await;
     }
@@ -240,12 +267,12 @@ pub async fn undo_switch(follower: &Follower, writer: &Writer) -> anyhow::Result
     if stage::set(writer, Some(Stage::Released(until_ms))).await? {
         return Ok(true);
     }
-    follower.meter.say("Undoing a switch that has not ended.".into());
-    let reopen = async |fence: Fence| {
-        match fence.set(false).await {
-            Ok(()) => fence.unpause().await,
-            Err(error) => tracing::warn!("{} may still refuse writes: {error:#}", fence.1),
-        }
+    follower
+        .meter
+        .say("Undoing a switch that has not ended.".into());
+    let reopen = async |fence: Fence| match fence.set(false).await {
+        Ok(()) => fence.unpause().await,
+        Err(error) => tracing::warn!("{} may still refuse writes: {error:#}", fence.1),
     };
     join_all(fences(follower).map(reopen)).await;
     let is_in_time = async || anyhow::Ok(target.time_ms().await? < until_ms);
@@ -253,15 +280,21 @@ pub async fn undo_switch(follower: &Follower, writer: &Writer) -> anyhow::Result
         retime_all(writer, &Retiming::Hold).await?;
     }
     if !is_in_time().await? {
-        follower.meter.say("Keys of the copy may have expired early, so it is made anew.".into());
-        writer.forget_positions(&Vec::from_iter(writer.slots().iter())).await?;
+        follower
+            .meter
+            .say("Keys of the copy may have expired early, so it is made anew.".into());
+        writer
+            .forget_positions(&Vec::from_iter(writer.slots().iter()))
+            .await?;
     }
     stage::set(writer, None).await
 }
 
 /// A source that has been switched from is older than the cluster, so it must not be copied over that.
 pub async fn ensure_not_switched_from(follower: &Follower) -> anyhow::Result<()> {
-    try_join_all(fences(follower).map(async |it| it.ensure_down().await)).await.map(drop)
+    try_join_all(fences(follower).map(async |it| it.ensure_down().await))
+        .await
+        .map(drop)
 }
 
 /// Makes the copy a store of its own, as it is.

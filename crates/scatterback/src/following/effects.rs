@@ -93,8 +93,8 @@ fn interpret(words: Args, database: u64, sizes: Sizes) -> anyhow::Result<Effect>
 impl Write {
     fn of(command: Command) -> anyhow::Result<Write> {
         let words = Vec::from_iter(command.each_word());
-        let known = scatterback_spec::Command::named(words[0])
-            .context("Scatterback lacks this command")?;
+        let known =
+            scatterback_spec::Command::named(words[0]).context("Scatterback lacks this command")?;
         ensure!(
             !known.is_script(),
             "only a script's effects can be repeated, which Redis gives since version 5"
@@ -222,7 +222,7 @@ fn with_options(mut command: Command, mut options: Args) -> anyhow::Result<Comma
             unit @ ("ex" | "px" | "exat" | "pxat") => {
                 command = command.arg("PXAT").number(deadline(unit, value()?)?)
             }
-            "ifne" | "ifdeq" | "ifdne" => drop(value()?),
+            "ifeq" | "ifne" | "ifdeq" | "ifdne" => drop(value()?),
             "get" => {}
             // `apply.lua` looks for these two.
             "gt" | "lt" => command = command.arg(option.to_ascii_uppercase()),
@@ -375,6 +375,7 @@ mod tests {
     fn deadlines_are_held_and_options_that_we_lack_are_dropped_or_named() {
         for (line, expected) in [
             ("SET ex ex IFNE ex EXAT 7", "SET ex ex PXAT +7000"),
+("SET a b IFEQ get", "SET a b"),
             (
                 "MSETEX 2 a 1 a 2 NX PXAT 7",
                 "SET a 1 PXAT +0007;SET a 2 PXAT +0007",
@@ -392,7 +393,10 @@ mod tests {
                 "XADD s MAXLEN = 5 1-1 limit 2",
             ),
             ("XADD s IDMPAUTO p MAXLEN 1 * f v", ""),
-            ("DEL {100008}scatterback:position", "DEL \"{100008}scatterback:position\": the name of its key is reserved"),
+            (
+                "DEL {100008}scatterback:position",
+                "DEL \"{100008}scatterback:position\": the name of its key is reserved",
+            ),
             ("XDELEX s KEEPREF IDS 1 1-1", "XDEL s 1-1"),
             (
                 "json.set k $ 1",

@@ -64,7 +64,9 @@ impl Fence<'_> {
     }
 
     pub async fn time_ms(&self) -> anyhow::Result<u64> {
-        let seconds = items(self.ask(&["TIME"]).await?).first().and_then(Reply::as_integer);
+        let seconds = items(self.ask(&["TIME"]).await?)
+            .first()
+            .and_then(Reply::as_integer);
         Ok(seconds.context("the source does not tell its time")? as u64 * 1000)
     }
 

@@ -3,8 +3,8 @@
 
 use super::effects::LibraryChange;
 use super::masters::Masters;
-use crate::snapshots::quoted;
 use crate::copying::{Store, items, own_key};
+use crate::snapshots::quoted;
 use anyhow::{Context, anyhow, bail};
 use scatterback_client::{Command, Error, Reply, Slot};
 use scatterback_commands::families::functions::name_of;
@@ -18,7 +18,8 @@ pub fn own_names() -> String {
 pub async fn compare(masters: &Masters<'_>) -> anyhow::Result<()> {
     let read = async |store: &Store| {
         let payload = store.call(Command::keyless("FUNCTION").arg("DUMP")).await;
-        let payload = payload.with_context(|| format!("cannot read the functions of {}", store.host))?;
+        let payload =
+            payload.with_context(|| format!("cannot read the functions of {}", store.host))?;
         let payload = payload.into_bytes().unwrap_or_default();
         let codes = scatterback_rdb::functions::restore(&payload, &mut { usize::MAX })?;
         anyhow::Ok(Vec::from_iter(codes.into_iter().map(Vec::from)))
@@ -27,7 +28,10 @@ pub async fn compare(masters: &Masters<'_>) -> anyhow::Result<()> {
     let before = read(source).await?;
     masters.drain().await?;
     let (copies, after) = (read(target).await?, read(source).await?);
-    match before.iter().find(|it| after.contains(it) && !copies.contains(it)) {
+    match before
+        .iter()
+        .find(|it| after.contains(it) && !copies.contains(it))
+    {
         Some(code) => bail!("the cluster lacks the source's library {}", quoted(code)),
         None => Ok(()),
     }

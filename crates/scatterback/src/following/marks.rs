@@ -26,7 +26,11 @@ impl Marks {
 
     /// Runs `action` when all commands up to this offset have gone to the writer. No later one has by then, if a
     /// [`Stop`] has held them back until now. The receiver fails if the stream ends first.
-    pub fn at<T: 'static>(&self, offset: u64, action: impl FnOnce() -> T + 'static) -> oneshot::Receiver<T> {
+    pub fn at<T: 'static>(
+        &self,
+        offset: u64,
+        action: impl FnOnce() -> T + 'static,
+    ) -> oneshot::Receiver<T> {
         let (sender, receiver) = oneshot::channel();
         if !self.is_closed.get() {
             self.add(offset, Some(Box::new(|| drop(sender.send(action())))));

@@ -4,14 +4,14 @@ use super::Follower;
 use super::replica::{Master, NoReplication, Passing, TICK};
 use super::session::Session;
 use crate::copying::Writer;
+use crate::snapshots::take::slot_range;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
+use futures_util::future::try_join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use scatterback_client::Slot;
-use std::cell::{Cell, RefCell};
-use futures_util::future::try_join_all;
 use scatterback_protocol::SlotRange;
-use crate::snapshots::take::slot_range;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -63,7 +63,8 @@ impl<'f> Masters<'f> {
 
     /// The one that follows this slot's stream.
     pub fn session_of(&self, slot: Slot) -> Option<Rc<Session<'f>>> {
-        let has_it = |it: &&Rc<Session>| it.history.get().is_some() && it.slots.binary_search(&slot).is_ok();
+        let has_it =
+            |it: &&Rc<Session>| it.history.get().is_some() && it.slots.binary_search(&slot).is_ok();
         self.sessions.borrow().iter().find(has_it).cloned()
     }
 
@@ -85,7 +86,10 @@ impl<'f> Masters<'f> {
             }
             let mut line = self.describe(&mut arrivals);
             if let Some(slots) = self.compared_slots.get() {
-                line += &format!("; comparing, {}%", slots * 100 / self.follower.slots.count());
+                line += &format!(
+                    "; comparing, {}%",
+                    slots * 100 / self.follower.slots.count()
+                );
             }
             self.follower.meter.show(line.clone());
             self.shown.replace(line);
@@ -191,14 +195,19 @@ impl<'f> Masters<'f> {
                 self.close_since.set(since);
                 let is_safe = since.is_some_and(|it| it.elapsed() >= 2 * SAFE_LAG);
                 if is_safe && !self.has_said_safe.replace(true) {
-                    (self.follower.meter).say("It is safe to switch, with `scatterback follow --switch`.".into());
+                    (self.follower.meter)
+                        .say("It is safe to switch, with `scatterback follow --switch`.".into());
                 }
                 format!(
                     "following: lag {:.1} s ({}), {} commands so far, {}",
                     lag.as_secs_f64(),
                     ByteSize(unsaved),
                     self.follower.commands.get(),
-                    if is_safe { "ready to switch" } else { "not ready to switch" }
+                    if is_safe {
+                        "ready to switch"
+                    } else {
+                        "not ready to switch"
+                    }
                 )
             }
             [] => "waiting for the source's masters to settle".into(),
@@ -235,7 +244,10 @@ impl<'f> Masters<'f> {
         if !self.follower.is_lone() {
             // Our map may be older.
             let nodes = link.ask(&["CLUSTER", "NODES"]).await?;
-            let own = nodes.lines().find(|it| it.contains("myself")).unwrap_or_default();
+            let own = nodes
+                .lines()
+                .find(|it| it.contains("myself"))
+                .unwrap_or_default();
             // The keys that have gone ahead are at a master that does not have their slot yet.
             ensure!(
                 !own.contains("->-"),
@@ -244,7 +256,10 @@ impl<'f> Masters<'f> {
             );
             let ranges = own.split(' ').skip(8).filter_map(|it| slot_range(it).ok());
             let slots = ranges.flat_map(SlotRange::iter);
-            if !slots.filter(|&it| self.follower.slots.contains(it)).eq(session.slots.iter().copied()) {
+            if !slots
+                .filter(|&it| self.follower.slots.contains(it))
+                .eq(session.slots.iter().copied())
+            {
                 return Ok(false);
             }
         }

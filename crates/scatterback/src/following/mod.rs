@@ -22,26 +22,26 @@ mod dry_run;
 mod duties;
 mod effects;
 mod fence;
-mod marks;
-mod requests;
-mod switch;
 mod libraries;
+mod marks;
 mod masters;
 mod position;
 mod replica;
+mod requests;
 mod session;
 mod spool;
 mod stream;
 mod survey;
+mod switch;
 
-use crate::copying::{Address, Kind, Meter, Store, Writer};
 use crate::copying::stage::{self, Stage};
-use duties::{Duties, End};
+use crate::copying::{Address, Kind, Meter, Store, Writer};
 use crate::snapshots::ClusterFlags;
 use crate::snapshots::limits::{Limits, Sizes};
 use crate::snapshots::take::slot_range;
 use anyhow::{Context, bail, ensure};
 use clap::Args;
+use duties::{Duties, End};
 use masters::{Masters, Shares};
 use replica::{Master, Snapshot};
 use scatterback_client::{Command, Host, Options};
@@ -49,8 +49,8 @@ use scatterback_protocol::SlotRange;
 use std::cell::Cell;
 use std::path::PathBuf;
 use std::sync::Arc;
-use tokio::task::spawn_blocking;
 use tokio::runtime::{Builder, Handle};
+use tokio::task::spawn_blocking;
 
 #[derive(Args)]
 pub struct Flags {
@@ -153,7 +153,9 @@ async fn follow(flags: &Flags, receivers: Handle) -> anyhow::Result<()> {
             while !follow_until_switch(&follower, &target).await? {}
         }
     }
-    target.call(Command::write("DEL", libraries::own_names())).await?;
+    target
+        .call(Command::write("DEL", libraries::own_names()))
+        .await?;
     stage::clean_up(&target, slots).await?;
     println!("The copy is finished: its keys expire again, and the cluster is ready for use.");
     Ok(())
@@ -189,9 +191,14 @@ async fn follow_until_switch(follower: &Follower, target: &Store) -> anyhow::Res
 async fn promote(target: &Store, slots: SlotRange) -> anyhow::Result<()> {
     // It deletes nothing, so no other keys stand in its way.
     let writer = Writer::open(target.clone(), slots, true).await?;
-    let lacking = slots.iter().filter(|&it| writer.position(it).is_empty()).count();
+    let lacking = slots
+        .iter()
+        .filter(|&it| writer.position(it).is_empty())
+        .count();
     if lacking > 0 {
-        tracing::warn!("{lacking} slots were not following the source, and may lack keys or parts of them");
+        tracing::warn!(
+            "{lacking} slots were not following the source, and may lack keys or parts of them"
+        );
     }
     duties::promote(&writer).await
 }
@@ -211,11 +218,19 @@ async fn probe(host: Host, options: &Options) -> anyhow::Result<&'static str> {
         None => "it cannot be reached, or wants a login or TLS",
     })?;
     let info = link.ask(&["INFO", "server"]).await?;
-    ensure!(!info.contains("scatterback_version"), "it is a node of Scatterback");
-    let version = info.lines().find_map(|it| it.strip_prefix("redis_version:"));
+    ensure!(
+        !info.contains("scatterback_version"),
+        "it is a node of Scatterback"
+    );
+    let version = info
+        .lines()
+        .find_map(|it| it.strip_prefix("redis_version:"));
     let major = version.and_then(|it| it.split('.').next()?.parse::<u32>().ok());
     ensure!(major >= Some(7), "it is older than Redis 7, or no Redis");
-    ensure!(!info.contains("_mode:sentinel"), "it is a Sentinel. Give the address of its master");
+    ensure!(
+        !info.contains("_mode:sentinel"),
+        "it is a Sentinel. Give the address of its master"
+    );
     match link.ask(&["CLUSTER", "SLOTS"]).await {
         Err(error) if format!("{error:#}").contains("cluster support disabled") => Ok("the source does not answer"),
         answer => answer.map(|_| {
@@ -239,7 +254,9 @@ impl Follower {
         )?;
         let hint = probe(from.host, &options).await;
         let hint = hint.with_context(|| format!("cannot follow {}", from.host))?;
-        let source = Store::connect(&[from.host], options.clone()).await.context(hint)?;
+        let source = Store::connect(&[from.host], options.clone())
+            .await
+            .context(hint)?;
         Ok(Follower {
             source,
             options,

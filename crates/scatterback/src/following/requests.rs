@@ -84,7 +84,9 @@ impl fmt::Display for Request {
 impl Request {
     pub async fn read(target: &Store) -> anyhow::Result<Option<Request>> {
         let text = target.call(Command::read("GET", request_key())).await?;
-        Ok(text.into_bytes().and_then(|it| Request::parse(str::from_utf8(&it).ok()?)))
+        Ok(text
+            .into_bytes()
+            .and_then(|it| Request::parse(str::from_utf8(&it).ok()?)))
     }
 
     fn parse(text: &str) -> Option<Request> {
@@ -106,13 +108,20 @@ impl Request {
     }
 
     /// For the process that has these slots.
-    pub async fn answer(self, target: &Store, slots: SlotRange, answer: Answer) -> anyhow::Result<()> {
+    pub async fn answer(
+        self,
+        target: &Store,
+        slots: SlotRange,
+        answer: Answer,
+    ) -> anyhow::Result<()> {
         let answer = match answer {
             Answer::Working(beat, note) => format!("working {beat} {note}"),
             Answer::Done(it) => format!("done {} {}", it.compared, it.outlined),
             Answer::Failed(why) => format!("failed {why}"),
         };
-        let set = Command::write("HSETEX", answers_key()).arg("EX").number(600);
+        let set = Command::write("HSETEX", answers_key())
+            .arg("EX")
+            .number(600);
         let set = set.arg("FIELDS").number(1).arg(slots.to_string());
         let answer = format!("{} {} {answer}", self.author, self.number);
         Ok(target.call(set.arg(answer)).await.map(drop)?)
@@ -141,12 +150,24 @@ impl<'t> Asker<'t> {
     ) -> anyhow::Result<T> {
         let began = Instant::now();
         while Request::read(target).await?.is_some() {
-            ensure!(began.elapsed() < REQUEST_LIFE + BEAT, "another --compare or --switch is running");
+            ensure!(
+                began.elapsed() < REQUEST_LIFE + BEAT,
+                "another --compare or --switch is running"
+            );
             sleep(BEAT / 5).await;
         }
         let (author, meter) = (getrandom::u64()?, Meter::new());
-        let last = Request { author, number: 0, slots, task: Task::Compare };
-        let mut asker = Asker { target, last, meter };
+        let last = Request {
+            author,
+            number: 0,
+            slots,
+            task: Task::Compare,
+        };
+        let mut asker = Asker {
+            target,
+            last,
+            meter,
+        };
         let result = work(&mut asker).await;
         let withdraw = Command::write("DELIFEQ", request_key()).arg(asker.last.to_string());
         let forget = Command::write("DEL", answers_key());
@@ -193,9 +214,14 @@ impl<'t> Asker<'t> {
             let is_alive = |it: &&(_, _, u32)| {
                 matches!(it.1, Answer::Done(_)) || it.2 + SILENT_BEATS_MAX > beats
             };
-            let gap = first_gap(request.slots, heard.values().filter(is_alive).map(|it| it.0));
+            let gap = first_gap(
+                request.slots,
+                heard.values().filter(is_alive).map(|it| it.0),
+            );
             if let Some(slot) = gap.filter(|_| beats > SILENT_BEATS_MAX) {
-                bail!("no `scatterback follow` is running for slot {slot}, or it has only just begun");
+                bail!(
+                    "no `scatterback follow` is running for slot {slot}, or it has only just begun"
+                );
             }
         }
     }
@@ -206,9 +232,16 @@ impl<'t> Asker<'t> {
     }
 
     async fn publish(&self) -> anyhow::Result<()> {
-        let set = Command::write("SET", request_key()).arg(self.last.to_string()).arg("GET");
+        let set = Command::write("SET", request_key())
+            .arg(self.last.to_string())
+            .arg("GET");
         let set = set.arg("PX").number(REQUEST_LIFE.as_millis() as i64);
-        let earlier = self.target.call(set).await.context("cannot ask")?.into_bytes();
+        let earlier = self
+            .target
+            .call(set)
+            .await
+            .context("cannot ask")?
+            .into_bytes();
         ensure!(
             earlier.is_none_or(|it| it.starts_with(format!("{} ", self.last.author).as_bytes())),
             "another --compare or --switch is running"

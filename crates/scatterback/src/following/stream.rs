@@ -75,7 +75,12 @@ impl<'s> Applier<'s> {
     }
 
     pub async fn run(mut self) -> anyhow::Result<()> {
-        let Session { writer, master, marks, .. } = self.session;
+        let Session {
+            writer,
+            master,
+            marks,
+            ..
+        } = self.session;
         let (mut input, mut scanner) = (Vec::new(), Scanner::default());
         let mark = |point| (point, Instant::now(), Box::pin(writer.flush()));
         let mut marked = mark(self.position.own);
@@ -262,7 +267,10 @@ impl<'s> Applier<'s> {
 
     /// Without positions, the next run takes a snapshot and does not meet this command again.
     async fn refuse(&self, why: anyhow::Error) -> anyhow::Result<()> {
-        self.session.writer.forget_positions(&self.session.slots).await?;
+        self.session
+            .writer
+            .forget_positions(&self.session.slots)
+            .await?;
         Err(anyhow!(
             "it has run {why:#}. Once the application no longer does that, run the same command to copy it anew"
         ))

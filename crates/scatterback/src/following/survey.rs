@@ -3,10 +3,10 @@
 use super::Follower;
 use super::replica::{Master, Snapshot};
 use crate::copying::{hold, is_own_key};
-use scatterback_rdb::Value;
 use crate::snapshots::{functions, quoted};
 use memmap2::Mmap;
 use scatterback_client::Slot;
+use scatterback_rdb::Value;
 use scatterback_rdb::file::{FileReader, KeyRecord, Record};
 use std::collections::BTreeMap;
 
@@ -40,7 +40,11 @@ pub async fn survey(
                 *survey.slot_bytes.entry(Slot::of(&record.key)).or_default() +=
                     follower.sizes.stored_bytes(&record);
                 let reserved = is_own_key(&record.key).then(|| "its name is reserved".into());
-                let why = follower.sizes.misfit(&record).or(reserved).or_else(|| unheld(&record));
+                let why = follower
+                    .sizes
+                    .misfit(&record)
+                    .or(reserved)
+                    .or_else(|| unheld(&record));
                 why.map(|why| format!("{}: {why}", quoted(&record.key)))
             }
             Record::Functions(code) => {
@@ -72,7 +76,10 @@ fn unheld(record: &KeyRecord) -> Option<String> {
         Ok(Value::ExpiringHash(fields)) => &fields[..],
         _ => &[],
     };
-    let mut deadlines = fields.iter().flat_map(|it| it.2).chain(record.expires_at_ms);
+    let mut deadlines = fields
+        .iter()
+        .flat_map(|it| it.2)
+        .chain(record.expires_at_ms);
     deadlines.find_map(|it| Some(hold(it).err()?.to_string()))
 }
 

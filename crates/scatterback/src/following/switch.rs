@@ -28,11 +28,17 @@ pub async fn switch(target: &Store, slots: SlotRange) -> anyhow::Result<()> {
         let stopped = Instant::now();
         let ranges = Vec::from_iter(asker.ask(Task::Stop).await?.iter().map(|it| it.0));
         let is_done = stage::commit(target, &ranges, &asker.name()).await?;
-        ensure!(is_done, "a `scatterback follow` has given it up or been restarted");
+        ensure!(
+            is_done,
+            "a `scatterback follow` has given it up or been restarted"
+        );
         Ok(stopped)
     };
     let stopped = Asker::with(target, slots, switch).await;
-    let seconds = stopped.context("nothing was switched")?.elapsed().as_secs_f64();
+    let seconds = stopped
+        .context("nothing was switched")?
+        .elapsed()
+        .as_secs_f64();
     println!(
         "Switched, after stopping the writes for {seconds:.2} s. The source now refuses them, and the cluster is ready for use."
     );
@@ -40,7 +46,11 @@ pub async fn switch(target: &Store, slots: SlotRange) -> anyhow::Result<()> {
 }
 
 /// `comparison` is how long that has taken to go through all keys.
-async fn release_most(asker: &mut Asker<'_>, target: &Store, comparison: Duration) -> anyhow::Result<()> {
+async fn release_most(
+    asker: &mut Asker<'_>,
+    target: &Store,
+    comparison: Duration,
+) -> anyhow::Result<()> {
     let (mut margin, mut horizon_ms) = (MARGIN_FIRST + 4 * comparison, u64::MAX);
     let ms = |time: Duration| time.as_millis() as u64;
     for round in 0.. {
@@ -60,7 +70,10 @@ async fn release_most(asker: &mut Asker<'_>, target: &Store, comparison: Duratio
 
 fn report(answers: &[(SlotRange, Counts)]) {
     let sum = |of: fn(&Counts) -> u64| answers.iter().map(|it| of(&it.1)).sum::<u64>();
-    println!("All {} keys are the same on both sides.", sum(|it| it.compared));
+    println!(
+        "All {} keys are the same on both sides.",
+        sum(|it| it.compared)
+    );
     if let outlined @ 1.. = sum(|it| it.outlined) {
         println!(
             "{outlined} of them are too large to be read whole, so only their lengths and deadlines were compared."

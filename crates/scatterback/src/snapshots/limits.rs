@@ -1,14 +1,14 @@
 //! What a cluster can hold, as its nodes tell it.
 
 use super::loader::{exists, has_room_for_key, largest_element, stored_bytes};
-use scatterback_datatypes::dump::has_too_many_fields;
-use scatterback_format::entry::KEY_BYTES_MAX;
-use scatterback_rdb::Value;
-use scatterback_rdb::file::KeyRecord;
 use anyhow::{bail, ensure};
 use bytesize::ByteSize;
 use futures_util::future::join_all;
 use scatterback_client::{Client, Command, Reply, Slot};
+use scatterback_datatypes::dump::has_too_many_fields;
+use scatterback_format::entry::KEY_BYTES_MAX;
+use scatterback_rdb::Value;
+use scatterback_rdb::file::KeyRecord;
 use std::collections::BTreeMap;
 
 /// Those of one node.
@@ -36,15 +36,16 @@ impl Sizes {
 
     /// Why the cluster cannot hold this key.
     pub fn misfit(self, record: &KeyRecord) -> Option<String> {
-        self.misfit_of_parts(record).or_else(|| match record.value.as_ref().ok()? {
-            value if !has_room_for_key(&record.key, value, self.value_bytes_max) => {
-                Some("the key is too long for the cluster's segments".into())
-            }
-            value if has_too_many_fields(value) => {
-                Some("it has an entry with too many fields".into())
-            }
-            _ => None,
-        })
+        self.misfit_of_parts(record)
+            .or_else(|| match record.value.as_ref().ok()? {
+                value if !has_room_for_key(&record.key, value, self.value_bytes_max) => {
+                    Some("the key is too long for the cluster's segments".into())
+                }
+                value if has_too_many_fields(value) => {
+                    Some("it has an entry with too many fields".into())
+                }
+                _ => None,
+            })
     }
 
     /// The same, but only for its name and each element by itself.
@@ -99,7 +100,10 @@ impl Limits {
         };
         let (value_bytes_max, capacity_bytes) = (number("value-bytes-max")?, number("maxmemory")?);
         Some(Limits {
-            sizes: Sizes { value_bytes_max: value_bytes_max as usize, string_bytes_max: number("string-bytes-max")? as usize },
+            sizes: Sizes {
+                value_bytes_max: value_bytes_max as usize,
+                string_bytes_max: number("string-bytes-max")? as usize,
+            },
             capacity_bytes,
             data_bytes_max: number("data-bytes-max")?,
             data_bytes_free: number("data-bytes-free")?,

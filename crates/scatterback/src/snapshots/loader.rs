@@ -276,7 +276,9 @@ impl Loader {
             }
         }
         if let Value::Stream(stream) = value {
-            self.client.call(set_history(staging.as_bytes(), stream)).await?;
+            self.client
+                .call(set_history(staging.as_bytes(), stream))
+                .await?;
         }
         let found = self
             .client

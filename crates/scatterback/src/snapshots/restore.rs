@@ -337,7 +337,9 @@ fn check<'v>(
         }
         match selector.choose(record) {
             Choice::Load(KeyRecord { key, value, .. }) => {
-                let bytes = value.map_or(0, |it| stored_bytes(&key, &it, selector.sizes.value_bytes_max));
+                let bytes = value.map_or(0, |it| {
+                    stored_bytes(&key, &it, selector.sizes.value_bytes_max)
+                });
                 *counts.slot_bytes.entry(Slot::of(&key)).or_default() += bytes;
                 let largest = counts.largest.entry(Slot::of(&key)).or_default();
                 if bytes > largest.0 {

@@ -813,4 +813,3 @@ impl<F: Fn()> Drop for OnDrop<F> {
         self.0()
     }
 }
-

@@ -3,13 +3,13 @@
 use crate::harness::{Ports, eventually, valkey_server};
 use crate::snapshots::{Data, read, say};
 use crate::traffic::connect;
+use redis::cluster::{ClusterClient, ClusterConnection};
+use redis::cmd;
+use scatterback_protocol::Slot;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use redis::cluster::{ClusterClient, ClusterConnection};
-use redis::cmd;
-use scatterback_protocol::Slot;
 use std::time::Duration;
 
 const SETTINGS: &str = "--cluster-enabled yes --cluster-node-timeout 3000 --repl-backlog-size 64mb";
@@ -49,7 +49,13 @@ impl Valkey {
             let mut connection = connect(addr, Duration::from_secs(30))?;
             cmd("DBSIZE").exec(&mut connection).map(|()| connection)
         });
-        Valkey { process, addr, connection, dir, _ports: ports }
+        Valkey {
+            process,
+            addr,
+            connection,
+            dir,
+            _ports: ports,
+        }
     }
 
     pub fn read(&mut self) -> Data {

@@ -77,4 +77,3 @@ fn bulk_of<'v>(value: &Value<'v>) -> Option<Value<'v>> {
         ),
     })
 }
-

@@ -3,14 +3,15 @@
 mod running;
 mod switching;
 
-use running::Running;
 use crate::harness::eventually;
 use crate::snapshots::{
-    OnDrop, succeed, assert_same, empty_cluster, read_cluster, run, say, sum, tool, write_every_type,
+    OnDrop, assert_same, empty_cluster, read_cluster, run, say, succeed, sum, tool,
+    write_every_type,
 };
 use crate::traffic::connect;
 use crate::valkey::{Valkey, ValkeyCluster};
 use redis::cmd;
+use running::Running;
 use scatterback_protocol::Slot;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener};
@@ -104,7 +105,11 @@ fn a_cluster_is_followed_through_a_failover_and_a_migration() {
                 std::thread::sleep(Duration::from_millis(1));
             }
         });
-        for line in ["HSETEX {b}h EX 9000 FIELDS 1 f 1", "ZADD {b}z 1 m", "SET {c}s 1 EX 9000"] {
+        for line in [
+            "HSETEX {b}h EX 9000 FIELDS 1 f 1",
+            "ZADD {b}z 1 m",
+            "SET {c}s 1 EX 9000",
+        ] {
             say(&mut source.client(), line);
         }
         source.migrate(Slot::of(b"b"), [0, 1], || {});
@@ -158,8 +163,7 @@ fn what_cannot_be_followed_is_named_and_no_other_data_is_destroyed_unasked() {
     let (to, ours) = (target.cluster.client_addrs(), &mut target.stock_client());
     let password = NamedTempFile::new().unwrap();
     std::fs::write(&password, "\u{feff}secret\r\n").unwrap();
-    let rights =
-        "+@read +psync +replconf +info +cluster +time +multi +exec +function|dump";
+    let rights = "+@read +psync +replconf +info +cluster +time +multi +exec +function|dump";
     say(
         &mut source.connection,
         &format!("ACL SETUSER copier on >secret %R~* {rights}"),

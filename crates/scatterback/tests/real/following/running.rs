@@ -64,4 +64,3 @@ impl Drop for Running {
         println!("{}", self.said());
     }
 }
-

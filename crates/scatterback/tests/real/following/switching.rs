@@ -17,13 +17,23 @@ const HOLD_MS: i64 = 4_000_000_000_000_000;
 #[test]
 fn the_manuals_commands_move_data_in_and_out_again() {
     let (mut source, target) = (Valkey::start(None), empty_cluster(4));
-    for line in ["SET name ada EX 9000", "HSETEX bag EX 9000 FIELDS 1 boost 2", "ZADD board 7 ada"] {
+    for line in [
+        "SET name ada EX 9000",
+        "HSETEX bag EX 9000 FIELDS 1 boost 2",
+        "ZADD board 7 ada",
+    ] {
         say(&mut source.connection, line);
     }
-    let blocks = MANUAL.split("```sh\n").skip(1).flat_map(|it| it.split("```").next());
+    let blocks = MANUAL
+        .split("```sh\n")
+        .skip(1)
+        .flat_map(|it| it.split("```").next());
     let script = String::from_iter(blocks)
         .replace("10.0.1.1:6379", &source.addr.to_string())
-        .replace("10.0.0.1:7000", &target.cluster.client_addrs()[0].to_string())
+        .replace(
+            "10.0.0.1:7000",
+            &target.cluster.client_addrs()[0].to_string(),
+        )
         .replace("\nscatterback ", &format!("\n{PROGRAM} "));
     // The fixture starts the server, on a port that it has claimed.
     let (script, server) = script.split_once("valkey-server").unwrap();
@@ -32,12 +42,22 @@ fn the_manuals_commands_move_data_in_and_out_again() {
     };
     let folder = tempfile::tempdir().unwrap();
     let script = format!("trap 'kill $(jobs -p) 2>/dev/null || :' EXIT\n{script}");
-    let said = Running::start(Command::new("bash").args(["-ec", &script]).current_dir(&folder));
-    assert!(said.await_end(0, FINISHED).contains("All 3 keys are the same"));
+    let said = Running::start(
+        Command::new("bash")
+            .args(["-ec", &script])
+            .current_dir(&folder),
+    );
+    assert!(
+        said.await_end(0, FINISHED)
+            .contains("All 3 keys are the same")
+    );
     let (expected, file) = (source.read(), folder.path().join(Path::new(dir).join(name)));
     assert_same(&read_cluster(&target), &expected);
     assert_same(&Valkey::start(Some(&file)).read(), &expected);
-    fails(command(source.addr, &target.cluster.client_addrs(), "--replace"), "has been switched from");
+    fails(
+        command(source.addr, &target.cluster.client_addrs(), "--replace"),
+        "has been switched from",
+    );
 }
 
 #[test]
@@ -48,10 +68,15 @@ fn a_switch_that_breaks_off_is_undone_and_a_whole_one_leaves_every_deadline_true
     let mut running = run_until(FOLLOWS, scene.follow(""));
     scene.ask(1, "prepare");
     scene.ask(2, &format!("release {}", soon + 1));
-    assert_eq!([scene.deadline("soon"), scene.deadline("late")], [soon + HOLD_MS, late]);
+    assert_eq!(
+        [scene.deadline("soon"), scene.deadline("late")],
+        [soon + HOLD_MS, late]
+    );
     // A held deadline is later than any released one, whatever they stand for.
     let (before, after) = (late - 1, late + 1);
-    scene.write(&format!("HPEXPIREAT {{a}}bag {after} GT FIELDS 1 g; HPEXPIREAT {{a}}bag {late} GT FIELDS 1 nothing"));
+    scene.write(&format!(
+        "HPEXPIREAT {{a}}bag {after} GT FIELDS 1 g; HPEXPIREAT {{a}}bag {late} GT FIELDS 1 nothing"
+    ));
     scene.write(&format!("HPEXPIREAT {{a}}bag {late} lt FIELDS 2 f g; HPEXPIREAT {{a}}bag {before} LT FIELDS 1 f; PEXPIREAT {{a}}late {before} LT"));
     scene.write("COPY {a}bag {a}copy; RENAME {a}soon {a}renamed");
     scene.ask(3, &format!("release {soon}"));
@@ -86,27 +111,40 @@ struct Scene {
 
 impl Scene {
     fn new() -> Scene {
-        Scene { source: Valkey::start(None), target: empty_cluster(4) }
+        Scene {
+            source: Valkey::start(None),
+            target: empty_cluster(4),
+        }
     }
 
     fn follow(&self, flags: &str) -> Command {
         let flags = format!("--slots {} {flags}", Slot::of(b"a"));
-        command(self.source.addr, &self.target.cluster.client_addrs(), &flags)
+        command(
+            self.source.addr,
+            &self.target.cluster.client_addrs(),
+            &flags,
+        )
     }
 
     fn write(&mut self, lines: &str) {
-        lines.split("; ").for_each(|it| say(&mut self.source.connection, it));
+        lines
+            .split("; ")
+            .for_each(|it| say(&mut self.source.connection, it));
     }
 
     fn deadline(&mut self, name: &str) -> i64 {
         let key = format!("{{a}}{name}");
-        eventually("a deadline is read", || self.target.stock_client().pexpire_time(&key))
+        eventually("a deadline is read", || {
+            self.target.stock_client().pexpire_time(&key)
+        })
     }
 
     fn ask(&self, number: u32, task: &str) {
         let (ours, slot) = (&mut self.target.stock_client(), Slot::of(b"a"));
         let request = format!("7 {number} {slot}-{slot} {task}");
-        eventually("it is asked", || cmd("SET").arg((own_key("request"), &request)).exec(ours));
+        eventually("it is asked", || {
+            cmd("SET").arg((own_key("request"), &request)).exec(ours)
+        });
         eventually(task, || {
             let answers: Vec<String> = ours.hvals(own_key("answers")).unwrap_or_default();
             let is_done = answers.concat().starts_with(&format!("7 {number} done"));
@@ -115,7 +153,10 @@ impl Scene {
     }
 
     fn withdraw(&self) {
-        say(&mut self.target.stock_client(), &format!("DEL {}", own_key("request")));
+        say(
+            &mut self.target.stock_client(),
+            &format!("DEL {}", own_key("request")),
+        );
     }
 }
 
