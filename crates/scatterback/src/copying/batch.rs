@@ -28,8 +28,10 @@ const REFUSED: &str = "refused";
 #[derive(Default)]
 pub struct Batch {
     pub slots: BTreeMap<Slot, Step>,
-    pub commands: Vec<Command>,
-    pub words: usize,
+    /// The words of all commands in a row, since a buffer for each would be freed by another thread than made it.
+    text: Vec<u8>,
+    /// Where each word ends in the text, and whether it ends its command.
+    ends: Vec<(usize, bool)>,
     pub bytes: usize,
     /// It only halts its slot, until what it sends here is dropped.
     pub halt: Option<oneshot::Sender<Halt>>,
@@ -117,22 +119,39 @@ fn on_position(script: &str, slot: Slot) -> Command {
 }
 
 impl Batch {
+    pub fn words(&self) -> usize {
+        self.ends.len()
+    }
+
+    pub fn add(&mut self, command: &Command) {
+        self.text.reserve(command.bytes());
+        for word in command.each_word() {
+            self.text.extend_from_slice(word);
+            self.ends.push((self.text.len(), false));
+        }
+        self.ends.last_mut().expect("a command has a name").1 = true;
+    }
+
+    fn commands(&self) -> Vec<Vec<&[u8]>> {
+        let mut start = 0;
+        let mut word = |&(end, _): &(usize, bool)| &self.text[std::mem::replace(&mut start, end)..end];
+        let commands = self.ends.split_inclusive(|it| it.1);
+        commands.map(|it| it.iter().map(&mut word).collect()).collect()
+    }
+
     pub async fn apply(&self, store: &Store, stamp: Stamp) -> anyhow::Result<()> {
-        let (mut keys, mut fits_script) = (Vec::new(), self.words <= SCRIPTED_WORDS_MAX);
-        let (mut words, mut counts, mut sorts) = (Vec::new(), Vec::new(), false);
-        for command in &self.commands {
-            words.clear();
-            words.extend(command.each_word());
+        let (mut keys, mut fits_script) = (Vec::new(), self.words() <= SCRIPTED_WORDS_MAX);
+        let (commands, mut sorts) = (self.commands(), false);
+        for words in &commands {
             let known = scatterback_spec::Command::named(words[0]).context("an unknown command")?;
             keys.extend(
                 known
                     .keys
-                    .positions_in(&words)
+                    .positions_in(words)
                     .map(|at| (Slot::of(words[at]), words[at])),
             );
             fits_script &= words.len() <= SCRIPTED_COMMAND_WORDS_MAX;
             sorts |= words[0].eq_ignore_ascii_case(b"SORT");
-            counts.push(words.len());
         }
         keys.sort_unstable();
         keys.dedup();
@@ -141,7 +160,7 @@ impl Batch {
         // The patterns of a `SORT` can form keys of any slot.
         let is_across = self.slots.len() > 1 || sorts;
         let script = |start| {
-            let script = self.script(start, stamp, &keys, &counts);
+            let script = self.script(start, stamp, &keys, &commands);
             match is_across {
                 true => Command::across(home, &[], &[script], false),
                 false => script.routed_by(home.some_tag()),
@@ -182,7 +201,7 @@ impl Batch {
         start: Command,
         stamp: Stamp,
         keys: &[(Slot, &[u8])],
-        counts: &[usize],
+        commands: &[Vec<&[u8]>],
     ) -> Command {
         let mut script = start.number((self.slots.len() + keys.len()) as i64);
         let (mut ends, mut done) = (Vec::new(), 0);
@@ -201,10 +220,8 @@ impl Batch {
             let expected = Stamp(stamp.0, step.after).to_string();
             script = script.arg(expected).arg(&step.position).number(end as i64);
         }
-        for (command, &count) in self.commands.iter().zip(counts) {
-            script = command
-                .each_word()
-                .fold(script.number(count as i64), Command::arg);
+        for words in commands {
+            script = words.iter().fold(script.number(words.len() as i64), Command::arg);
         }
         script
     }
@@ -219,8 +236,11 @@ impl Batch {
     ) -> Result<Option<Saved>, Error> {
         let watched = Vec::from_iter(self.slots.keys().map(|&it| position_key(it)));
         let decide = || async {
-            let with_preface = |it: &Command| deadlines::before(it).into_iter().chain([it.clone()]);
-            let mut commands = Vec::from_iter(self.commands.iter().flat_map(with_preface));
+            let with_preface = |words: &Vec<&[u8]>| {
+                let command = Command::from_words(words);
+                deadlines::before(&command).into_iter().chain([command])
+            };
+            let mut commands = Vec::from_iter(self.commands().iter().flat_map(with_preface));
             for (&slot, step) in &self.slots {
                 let saved = Saved::read(store, slot).await?.unwrap_or_default();
                 if saved.stamp != Stamp(stamp.0, step.after).to_string() {

@@ -105,7 +105,13 @@ impl Held {
         let name = Keyword::new(words[0]);
         let after = |word: &[u8], start: usize| {
             let mut options = words.iter().enumerate().skip(start);
-            Some(options.find(|it| *it.1 == word || *it.1 == b"FIELDS").filter(|it| *it.1 == word)?.0 + 1)
+            Some(
+                options
+                    .find(|it| *it.1 == word || *it.1 == b"FIELDS")
+                    .filter(|it| *it.1 == word)?
+                    .0
+                    + 1,
+            )
         };
         let time_at = match (name.as_str(), &words[1..]) {
             ("restore", [key, ..]) | ("rename" | "renamenx" | "copy", [_, key, ..]) => {
@@ -117,7 +123,9 @@ impl Held {
             _ => None,
         };
         let time = |at: usize| u64::try_from(parse_integer(words.get(at)?)?).ok();
-        let held_ms = time_at.and_then(time).filter(|it| (HOLD_MS..2 * HOLD_MS).contains(it));
+        let held_ms = time_at
+            .and_then(time)
+            .filter(|it| (HOLD_MS..2 * HOLD_MS).contains(it));
         let Some((time_at, at_ms)) = time_at.zip(held_ms.map(|it| it - HOLD_MS)) else {
             return;
         };
@@ -127,7 +135,9 @@ impl Held {
             words[time_at] = time.as_bytes();
             let start = Command::write(name.as_str(), words[1]);
             *command = words[2..].iter().fold(start, Command::arg);
-        } else if let Some(count_at) = after(b"FIELDS", 2).filter(|_| name.as_str().starts_with('h')) {
+        } else if let Some(count_at) =
+            after(b"FIELDS", 2).filter(|_| name.as_str().starts_with('h'))
+        {
             let width = 1 + usize::from(name.as_str() == "hsetex");
             let fields = words.iter().skip(count_at + 1).step_by(width);
             fields.for_each(|it| add(words[1], Part::Field(it.to_vec())));
@@ -252,7 +262,8 @@ mod tests {
             let (mut held, mut command) = (Held::default(), Command::from_words(&words));
             held.note(&mut command, 8);
             let parts = held.0.values().flatten();
-            let mut found = Vec::from_iter(parts.map(|(key, part)| [&key[..], &part.text()].join(&b':')));
+            let mut found =
+                Vec::from_iter(parts.map(|(key, part)| [&key[..], &part.text()].join(&b':')));
             if !command.each_word().eq(words) {
                 found.extend(command.each_word().map(Vec::from));
             }

@@ -12,7 +12,7 @@ use scatterback_client::{Command, Slot};
 use scatterback_protocol::SlotRange;
 use scatterback_rdb::Value;
 use scatterback_rdb::file::KeyRecord;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::task::unconstrained;
@@ -55,12 +55,18 @@ struct Shared {
 }
 
 struct Queue {
-    /// Those that are not saved yet, by their numbers. One that is under way has been taken out.
-    batches: BTreeMap<u64, Option<Batch>>,
+    /// From the first that is not saved yet, to the one with the last number.
+    batches: VecDeque<State>,
     last_number: u64,
     lanes: Vec<Lane>,
     /// During a switch: what has been given a held deadline lately, and the horizon.
     held: Option<(Held, u64)>,
+}
+
+enum State {
+    Waiting(Box<Batch>),
+    UnderWay,
+    Saved,
 }
 
 /// One slot.
@@ -81,7 +87,7 @@ impl Writer {
         let process = getrandom::u64()? >> 16;
         let lanes = claim_all(&store, slots, replaces, process).await;
         let queue = Queue {
-            batches: BTreeMap::new(),
+            batches: VecDeque::new(),
             last_number: 0,
             held: None,
             lanes: lanes.with_context(context)?,
@@ -295,14 +301,17 @@ impl Writer {
 
     async fn send(self, number: u64) {
         let shared = &*self.0;
-        let Ok(_turn) = shared.under_way.acquire().await else {
+        let Ok(turn) = shared.under_way.acquire().await else {
             return;
         };
-        let batch = self.queue().batches.insert(number, None).flatten();
-        let mut batch = batch.expect("each batch is started once");
+        let state = std::mem::replace(self.queue().state(number), State::UnderWay);
+        let State::Waiting(mut batch) = state else {
+            unreachable!("each batch is started once")
+        };
         let stamp = Stamp(shared.process, number);
         let applied = match batch.halt.take() {
             Some(halted) => {
+                drop(turn);
                 let (halt, lifted) = oneshot::channel();
                 drop(halted.send(halt));
                 lifted.await.or(Ok(()))
@@ -312,13 +321,9 @@ impl Writer {
         let saved_below = match applied {
             Ok(()) => {
                 shared.room.add_permits(batch.bytes);
-                let mut queue = self.queue();
-                queue.remove(number, &batch, |it| self.start(it));
-                Ok(queue
-                    .batches
-                    .keys()
-                    .next()
-                    .map_or(queue.last_number + 1, |&it| it))
+                let (ready, saved_below) = self.queue().remove(number, &batch);
+                ready.into_iter().for_each(|it| self.start(it));
+                Ok(saved_below)
             }
             Err(error) => {
                 shared.room.close();
@@ -327,7 +332,8 @@ impl Writer {
             }
         };
         shared.saved_below.send_if_modified(|known| {
-            let is_news = known.is_ok() && known.as_ref().ok() != saved_below.as_ref().ok();
+            let is_news =
+                (known.as_ref()).is_ok_and(|old| !saved_below.as_ref().is_ok_and(|new| new <= old));
             if is_news {
                 *known = saved_below;
             }
@@ -354,7 +360,7 @@ impl Queue {
         let has_room = |batch: &Batch| {
             batch.halt.is_none()
                 && batch.bytes + bytes <= BATCH_BYTES_MAX
-                && batch.words + words <= BATCH_WORDS_MAX
+                && batch.words() + words <= BATCH_WORDS_MAX
                 && batch.slots.len() + change.slots.len() <= BATCH_SLOTS_MAX
         };
         let lanes = || change.slots.iter().map(|it| &self.lanes[it.index()]);
@@ -363,16 +369,14 @@ impl Queue {
             // One that has been started must not come to wait again.
             let adds_no_wait =
                 || lanes().all(|it| it.numbers.front().is_none_or(|&it| it == number));
-            self.batches[&number].as_ref().is_some_and(has_room)
+            self.waiting(number).is_some_and(has_room)
                 && (adds_no_wait() || !self.is_ready(number))
         });
-        self.last_number += u64::from(open.is_none());
-        let number = open.unwrap_or(self.last_number);
-        let batch = self
-            .batches
-            .entry(number)
-            .or_default()
-            .get_or_insert_default();
+        let number = open.unwrap_or_else(|| self.push(Batch::default()));
+        let index = self.index(number);
+        let State::Waiting(batch) = &mut self.batches[index] else {
+            unreachable!("it is open or new")
+        };
         for slot in change.slots {
             let lane = &mut self.lanes[slot.index()];
             let step = batch.slots.entry(slot).or_insert_with(|| {
@@ -386,42 +390,62 @@ impl Queue {
             lane.position.clone_from(&change.position);
             lane.known_keys.take_if(|_| !change.commands.is_empty());
         }
-        batch.commands.extend(change.commands);
-        (batch.words, batch.bytes) = (batch.words + words, batch.bytes + bytes);
+        change.commands.iter().for_each(|it| batch.add(it));
+        batch.bytes += bytes;
         (open.is_none() && self.is_ready(number)).then_some(number)
     }
 
     /// The same for a halt, which leaves the slot's stamp as it is.
     fn add_halt(&mut self, slot: Slot, halted: oneshot::Sender<Halt>) -> Option<u64> {
-        self.last_number += 1;
-        let (number, lane) = (self.last_number, &mut self.lanes[slot.index()]);
-        lane.numbers.push_back(number);
-        let step = Step {
-            after: lane.last_number,
-            position: String::new(),
-        };
-        let batch = Batch {
-            slots: [(slot, step)].into(),
-            halt: Some(halted),
-            ..Batch::default()
-        };
-        self.batches.insert(number, Some(batch));
+        let step = Step { after: self.lanes[slot.index()].last_number, position: String::new() };
+        let mut batch = Batch::default();
+        (batch.slots, batch.halt) = ([(slot, step)].into(), Some(halted));
+        let number = self.push(batch);
+        self.lanes[slot.index()].numbers.push_back(number);
         self.is_ready(number).then_some(number)
     }
 
-    fn remove(&mut self, number: u64, batch: &Batch, start: impl Fn(u64)) {
-        self.batches.remove(&number);
+    /// Returns the batches that need no longer wait, and the number below which all are saved.
+    fn remove(&mut self, number: u64, batch: &Batch) -> (Vec<u64>, u64) {
+        *self.state(number) = State::Saved;
+        while self.batches.pop_front_if(|it| matches!(it, State::Saved)).is_some() {}
+        let mut ready = Vec::new();
         for slot in batch.slots.keys() {
             let numbers = &mut self.lanes[slot.index()].numbers;
             assert_eq!(numbers.pop_front(), Some(number));
-            if let Some(next) = numbers.front().copied().filter(|&it| self.is_ready(it)) {
-                start(next);
-            }
+            ready.extend(numbers.front().copied().filter(|&it| self.is_ready(it)));
+        }
+        (ready, self.first_number())
+    }
+
+    fn push(&mut self, batch: Batch) -> u64 {
+        self.batches.push_back(State::Waiting(batch.into()));
+        self.last_number += 1;
+        self.last_number
+    }
+
+    fn first_number(&self) -> u64 {
+        self.last_number + 1 - self.batches.len() as u64
+    }
+
+    fn index(&self, number: u64) -> usize {
+        (number - self.first_number()) as usize
+    }
+
+    fn state(&mut self, number: u64) -> &mut State {
+        let index = self.index(number);
+        &mut self.batches[index]
+    }
+
+    fn waiting(&self, number: u64) -> Option<&Batch> {
+        match &self.batches[self.index(number)] {
+            State::Waiting(batch) => Some(batch),
+            State::UnderWay | State::Saved => None,
         }
     }
 
     fn is_ready(&self, number: u64) -> bool {
-        let mut slots = self.batches[&number].iter().flat_map(|it| it.slots.keys());
+        let mut slots = self.waiting(number).into_iter().flat_map(|it| it.slots.keys());
         slots.all(|it| self.lanes[it.index()].numbers.front() == Some(&number))
     }
 }

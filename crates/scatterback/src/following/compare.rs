@@ -7,25 +7,31 @@ use super::libraries;
 use super::masters::Masters;
 use super::replica::{History, TICK};
 use super::requests::Counts;
+use crate::copying::Store;
 use crate::copying::essence::{Depth, Dumped};
-use crate::copying::{Store, each_slot};
 use crate::snapshots::loader::is_too_much;
 use crate::snapshots::quoted;
 use anyhow::{Context, ensure};
 use futures_util::future::try_join;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use scatterback_client::{Command, Error, Reply, Slot};
 use std::cell::RefCell;
 use std::sync::atomic::Ordering::SeqCst;
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 /// A request is for as many keys as would have filled this, going by the last ones.
 const STEP_BYTES: usize = 64 << 10;
 const STEP_KEYS_MAX: usize = 256;
+/// A step mostly waits for the copy, so many are under way. But only a few may be at the source.
+const SLOTS_AT_ONCE: usize = 4096;
+const AT_SOURCE_MAX: usize = 32;
 const KEYS_SHOWN_MAX: usize = 10;
 
 struct Comparison<'m, 'f> {
     masters: &'m Masters<'f>,
     found: RefCell<Found>,
+    at_source: Semaphore,
 }
 
 /// The line of progress tells of a comparison until this is dropped.
@@ -52,6 +58,7 @@ pub async fn compare(masters: &Masters<'_>) -> anyhow::Result<Counts> {
     let comparison = Comparison {
         masters,
         found: RefCell::default(),
+        at_source: Semaphore::new(AT_SOURCE_MAX),
     };
     let (slots, _shown) = (masters.writer.slots(), Shown(masters));
     masters.compared_slots.set(Some(0));
@@ -62,9 +69,12 @@ pub async fn compare(masters: &Masters<'_>) -> anyhow::Result<Counts> {
         keys.dedup();
         comparison.compare_slot(slot, &keys).await?;
         masters.compared_slots.update(|it| it.map(|it| it + 1));
-        Ok(())
+        anyhow::Ok(())
     };
-    each_slot(slots.iter().collect(), compare_slot).await?;
+    let compared = stream::iter(slots.iter())
+        .map(compare_slot)
+        .buffer_unordered(SLOTS_AT_ONCE);
+    compared.try_collect::<()>().await?;
     let Found {
         counts,
         differing,
@@ -132,6 +142,7 @@ impl Comparison<'_, '_> {
                 .arg("replication")
                 .routed_by(&keys[0]),
         );
+        let turn = self.at_source.acquire().await?;
         let stop = session.marks.stop_at(session.master.received.load(SeqCst));
         let asked = timeout(100 * TICK, follower.source.client.transaction(&commands)).await;
         let mut originals = match asked {
@@ -152,7 +163,7 @@ impl Comparison<'_, '_> {
         };
         let halter = writer.clone();
         let reached = session.marks.at(history.offset, move || halter.halt(slot));
-        drop(stop);
+        drop((stop, turn));
         let Ok(halted) = reached.await else {
             return Ok(None);
         };

@@ -375,7 +375,7 @@ mod tests {
     fn deadlines_are_held_and_options_that_we_lack_are_dropped_or_named() {
         for (line, expected) in [
             ("SET ex ex IFNE ex EXAT 7", "SET ex ex PXAT +7000"),
-("SET a b IFEQ get", "SET a b"),
+            ("SET a b IFEQ get", "SET a b"),
             (
                 "MSETEX 2 a 1 a 2 NX PXAT 7",
                 "SET a 1 PXAT +0007;SET a 2 PXAT +0007",

@@ -52,6 +52,8 @@ use std::sync::Arc;
 use tokio::runtime::{Builder, Handle};
 use tokio::task::spawn_blocking;
 
+const SENDERS_MAX: usize = 4;
+
 #[derive(Args)]
 pub struct Flags {
     /// A Redis or Valkey server, or any node of a cluster of them: redis://HOST:PORT, or rediss://USER@HOST:PORT
@@ -110,11 +112,19 @@ struct Follower {
 }
 
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
-    let runtime = || Builder::new_current_thread().enable_all().build();
-    let receivers = runtime()?;
+    let receivers = Builder::new_current_thread().enable_all().build()?;
     let handle = receivers.handle().clone();
     std::thread::spawn(move || receivers.block_on(std::future::pending::<()>()));
-    runtime()?.block_on(follow(flags, handle))
+    // This thread turns the streams into changes, and the others send those.
+    let senders = std::thread::available_parallelism()?
+        .get()
+        .clamp(2, SENDERS_MAX + 1)
+        - 1;
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(senders)
+        .enable_all()
+        .build()?;
+    runtime.block_on(follow(flags, handle))
 }
 
 async fn follow(flags: &Flags, receivers: Handle) -> anyhow::Result<()> {
@@ -213,9 +223,9 @@ async fn probe(host: Host, options: &Options) -> anyhow::Result<&'static str> {
             break;
         }
     }
-    let mut link = answer.with_context(|| match options.tls {
-        Some(_) => "it cannot be reached, or wants another login or a certificate from its clients",
-        None => "it cannot be reached, or wants a login or TLS",
+    let mut link = answer.map_err(|why| match options.tls {
+        None if why.to_string().contains("reset") => why.context("it may speak only TLS"),
+        _ => why,
     })?;
     let info = link.ask(&["INFO", "server"]).await?;
     ensure!(

@@ -2,7 +2,6 @@
 
 use super::replica::History;
 use std::collections::BTreeMap;
-use std::fmt;
 
 /// A place between two changes of a stream.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,20 +34,22 @@ impl Point {
     }
 }
 
-impl fmt::Display for Position<'_> {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{} {:x} {:x}", self.history, self.origin, self.session)?;
-        [self.own, self.floor]
-            .iter()
-            .try_for_each(|it| write!(f, " {:x} {:x} {:x}", it.offset, it.parts, it.database))
-    }
-}
-
 impl Position<'_> {
+    /// Each change has one, so this does without the machinery of `format!`.
+    pub fn text(&self) -> String {
+        let points = [self.own, self.floor].map(|it| [it.offset, it.parts, it.database]);
+        let mut text = String::with_capacity(128) + self.history;
+        for number in [self.origin.into(), self.session.into()].iter().chain(points.as_flattened()) {
+            text.push(' ');
+            text += itoa::Buffer::new().format(*number);
+        }
+        text
+    }
+
     pub fn parse(text: &str) -> Option<Position<'_>> {
         let mut words = text.split(' ');
         let history = words.next()?;
-        let mut number = || u64::from_str_radix(words.next()?, 16).ok();
+        let mut number = || words.next()?.parse::<u64>().ok();
         let (origin, session) = (number()? as u32, number()? as u32);
         let mut point = || {
             Some(Point {
@@ -104,15 +105,15 @@ mod tests {
     fn a_slot_goes_on_only_from_a_point_that_the_new_master_shares_and_still_has() {
         let history = History {
             id: "new".into(),
-            offset: 0x90,
-            parent: Some(("old".into(), 0x50)),
-            kept_from: 0x20,
+            offset: 90,
+            parent: Some(("old".into(), 50)),
+            kept_from: 20,
         };
         let (texts, expected): (Vec<_>, Vec<_>) = [
-            ("new 0 1 10 0 0 10 0 0", Some(0x60)),
-            ("new 0 1 70 0 0 60 0 0", Some(0x70)),
+            ("new 0 1 10 0 0 10 0 0", Some(60)),
+            ("new 0 1 70 0 0 60 0 0", Some(70)),
             ("new 0 2 10 0 0 10 0 0", None),
-            ("old 0 3 40 0 0 30 0 0", Some(0x50)),
+            ("old 0 3 40 0 0 30 0 0", Some(50)),
             ("old 0 3 51 0 0 58 0 0", None),
             ("old 0 3 50 1 0 30 0 0", None),
             ("other 0 4 40 0 0 40 0 0", None),

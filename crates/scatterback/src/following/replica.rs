@@ -44,6 +44,8 @@ pub struct Link {
     input: BytesMut,
     heard: Instant,
     patience: Duration,
+    /// The master has taken our version, as Valkey does.
+    has_version: bool,
 }
 
 /// What `INFO replication` says. An offset counts the bytes of the stream so far.
@@ -119,6 +121,7 @@ impl Master {
             input: BytesMut::new(),
             heard: Instant::now(),
             patience: HANDSHAKE_MAX,
+            has_version: false,
         })
     }
 }
@@ -165,7 +168,7 @@ impl Link {
         // Valkey sends its newer types only to a replica that has them, and we name those that we lack.
         match self.ask(&["REPLCONF", "version", "99.0.0"]).await {
             Err(error) if !format!("{error:#}").contains("Unrecognized") => return Err(error),
-            _ => self.patience = SILENCE_MAX,
+            answer => (self.patience, self.has_version) = (SILENCE_MAX, answer.is_ok()),
         }
         let (wanted, next) = from.map_or(("?", -1), |(id, offset)| (id, offset as i64 + 1));
         *self.master.activity() = Some("waiting for its data".into());
@@ -249,9 +252,17 @@ impl Link {
 
     /// It confirms only what the target has saved, since the source's `WAIT` counts it as a replica.
     async fn pump(&mut self) -> anyhow::Result<std::convert::Infallible> {
+        // Valkey makes each step of a resharding wait for all replicas from version 8 on, and fails it if one lags.
+        // No option that comes with an `ACK` is answered.
+        let version: &[_] = if self.has_version {
+            &["version", "7.2.0"]
+        } else {
+            &[]
+        };
         loop {
             let saved = self.master.saved.load(SeqCst).to_string();
-            self.send(&["REPLCONF", "ACK", &saved]).await?;
+            self.send(&[&["REPLCONF"], version, &["ACK", &saved]].concat())
+                .await?;
             let until = Instant::now() + TICK;
             while Instant::now() < until {
                 if !self.input.is_empty() {

@@ -217,7 +217,7 @@ impl<'s> Applier<'s> {
         let change = Change {
             slots,
             commands: writes.into_iter().map(|it| it.command).collect(),
-            position: self.position.to_string(),
+            position: self.position.text(),
         };
         self.session.writer.write(change).await
     }
@@ -228,7 +228,7 @@ impl<'s> Applier<'s> {
         let slots = self.advance(ranges.iter().flat_map(|it| it.iter()));
         self.session
             .writer
-            .clear(&slots, &self.position.to_string())
+            .clear(&slots, &self.position.text())
             .await
     }
 
@@ -261,7 +261,7 @@ impl<'s> Applier<'s> {
         };
         self.session
             .writer
-            .write_to(slot, Vec::new(), &position.to_string())
+            .write_to(slot, Vec::new(), &position.text())
             .await
     }
 

@@ -12,6 +12,7 @@ use crate::traffic::connect;
 use crate::valkey::{Valkey, ValkeyCluster};
 use redis::cmd;
 use running::Running;
+use rustix::process::Signal;
 use scatterback_protocol::Slot;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener};
@@ -112,7 +113,10 @@ fn a_cluster_is_followed_through_a_failover_and_a_migration() {
         ] {
             say(&mut source.client(), line);
         }
+        // A follower that does not keep up holds up no resharding.
+        parts.iter().for_each(|it| it.signal(Signal::STOP));
         source.migrate(Slot::of(b"b"), [0, 1], || {});
+        parts.iter().for_each(|it| it.signal(Signal::CONT));
         source.kill_last_master();
         succeed(&mut command(from, &to, "--compare"));
     });

@@ -1,6 +1,7 @@
 //! A `follow` in the background.
 
 use crate::harness::eventually;
+use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
 use std::process::{Child, Command};
 use tempfile::NamedTempFile;
@@ -51,6 +52,10 @@ impl Running {
         let said = self.said();
         assert!(status.code() == Some(code) && said.contains(text), "{said}");
         said
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.process), signal).unwrap();
     }
 
     fn said(&self) -> String {
