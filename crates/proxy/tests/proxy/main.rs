@@ -2,6 +2,7 @@
 
 mod batches;
 mod behind_failures;
+mod clocks;
 mod doubts;
 mod giving_up;
 mod known_bugs;
