@@ -134,9 +134,12 @@ impl Batch {
 
     fn commands(&self) -> Vec<Vec<&[u8]>> {
         let mut start = 0;
-        let mut word = |&(end, _): &(usize, bool)| &self.text[std::mem::replace(&mut start, end)..end];
+        let mut word =
+            |&(end, _): &(usize, bool)| &self.text[std::mem::replace(&mut start, end)..end];
         let commands = self.ends.split_inclusive(|it| it.1);
-        commands.map(|it| it.iter().map(&mut word).collect()).collect()
+        commands
+            .map(|it| it.iter().map(&mut word).collect())
+            .collect()
     }
 
     pub async fn apply(&self, store: &Store, stamp: Stamp) -> anyhow::Result<()> {
@@ -221,7 +224,9 @@ impl Batch {
             script = script.arg(expected).arg(&step.position).number(end as i64);
         }
         for words in commands {
-            script = words.iter().fold(script.number(words.len() as i64), Command::arg);
+            script = words
+                .iter()
+                .fold(script.number(words.len() as i64), Command::arg);
         }
         script
     }

@@ -32,6 +32,9 @@ enum Part {
     All(Vec<u8>),
 }
 
+/// Each with its key.
+type Parts = Vec<(Vec<u8>, Part)>;
+
 /// Parts that are to be visited.
 #[derive(Default)]
 pub struct Held(BTreeMap<Slot, BTreeSet<(Vec<u8>, Part)>>);
@@ -162,7 +165,7 @@ impl Held {
         Held::of(each_slot(self.0.keys().copied().collect(), visit).await)
     }
 
-    fn of(slots: anyhow::Result<Vec<(Slot, Vec<(Vec<u8>, Part)>)>>) -> anyhow::Result<Held> {
+    fn of(slots: anyhow::Result<Vec<(Slot, Parts)>>) -> anyhow::Result<Held> {
         let slots = slots
             .context("cannot change the deadlines of the copy")?
             .into_iter();
@@ -193,9 +196,9 @@ pub async fn retime_all(writer: &Writer, how: &Retiming) -> anyhow::Result<Held>
 async fn visit(
     writer: &Writer,
     slot: Slot,
-    mut parts: Vec<(Vec<u8>, Part)>,
+    mut parts: Parts,
     how: &Retiming,
-) -> anyhow::Result<(Slot, Vec<(Vec<u8>, Part)>)> {
+) -> anyhow::Result<(Slot, Parts)> {
     let (verb, kept) = match how.clone() {
         Retiming::Hold => ("hold", 0..0),
         Retiming::ReleaseExcept(kept) => ("release", kept),

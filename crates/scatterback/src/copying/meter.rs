@@ -13,10 +13,6 @@ pub struct Meter {
 }
 
 impl Meter {
-    #[expect(
-        clippy::new_without_default,
-        reason = "it takes a line of the terminal"
-    )]
     pub fn new() -> Meter {
         Meter {
             spinner: ProgressBar::new_spinner(),

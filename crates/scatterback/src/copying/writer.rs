@@ -369,8 +369,7 @@ impl Queue {
             // One that has been started must not come to wait again.
             let adds_no_wait =
                 || lanes().all(|it| it.numbers.front().is_none_or(|&it| it == number));
-            self.waiting(number).is_some_and(has_room)
-                && (adds_no_wait() || !self.is_ready(number))
+            self.waiting(number).is_some_and(has_room) && (adds_no_wait() || !self.is_ready(number))
         });
         let number = open.unwrap_or_else(|| self.push(Batch::default()));
         let index = self.index(number);
@@ -397,7 +396,10 @@ impl Queue {
 
     /// The same for a halt, which leaves the slot's stamp as it is.
     fn add_halt(&mut self, slot: Slot, halted: oneshot::Sender<Halt>) -> Option<u64> {
-        let step = Step { after: self.lanes[slot.index()].last_number, position: String::new() };
+        let step = Step {
+            after: self.lanes[slot.index()].last_number,
+            position: String::new(),
+        };
         let mut batch = Batch::default();
         (batch.slots, batch.halt) = ([(slot, step)].into(), Some(halted));
         let number = self.push(batch);
@@ -408,7 +410,11 @@ impl Queue {
     /// Returns the batches that need no longer wait, and the number below which all are saved.
     fn remove(&mut self, number: u64, batch: &Batch) -> (Vec<u64>, u64) {
         *self.state(number) = State::Saved;
-        while self.batches.pop_front_if(|it| matches!(it, State::Saved)).is_some() {}
+        while self
+            .batches
+            .pop_front_if(|it| matches!(it, State::Saved))
+            .is_some()
+        {}
         let mut ready = Vec::new();
         for slot in batch.slots.keys() {
             let numbers = &mut self.lanes[slot.index()].numbers;
@@ -445,7 +451,10 @@ impl Queue {
     }
 
     fn is_ready(&self, number: u64) -> bool {
-        let mut slots = self.waiting(number).into_iter().flat_map(|it| it.slots.keys());
+        let mut slots = self
+            .waiting(number)
+            .into_iter()
+            .flat_map(|it| it.slots.keys());
         slots.all(|it| self.lanes[it.index()].numbers.front() == Some(&number))
     }
 }

@@ -6,11 +6,12 @@ use tokio::sync::{Notify, oneshot};
 
 /// An offset, and a number that tells marks apart.
 type Place = (u64, u64);
+type Action = Box<dyn FnOnce()>;
 
 #[derive(Default)]
 pub struct Marks {
     /// A mark without an action is a [`Stop`].
-    ahead: RefCell<BTreeMap<Place, Option<Box<dyn FnOnce()>>>>,
+    ahead: RefCell<BTreeMap<Place, Option<Action>>>,
     count: Cell<u64>,
     is_closed: Cell<bool>,
     pub news: Notify,
@@ -55,7 +56,7 @@ impl Marks {
         self.ahead.borrow_mut().clear();
     }
 
-    fn add(&self, offset: u64, action: Option<Box<dyn FnOnce()>>) -> Place {
+    fn add(&self, offset: u64, action: Option<Action>) -> Place {
         let place = (offset, self.count.replace(self.count.get() + 1));
         self.ahead.borrow_mut().insert(place, action);
         self.news.notify_one();

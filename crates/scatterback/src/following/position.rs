@@ -39,7 +39,10 @@ impl Position<'_> {
     pub fn text(&self) -> String {
         let points = [self.own, self.floor].map(|it| [it.offset, it.parts, it.database]);
         let mut text = String::with_capacity(128) + self.history;
-        for number in [self.origin.into(), self.session.into()].iter().chain(points.as_flattened()) {
+        for number in [self.origin.into(), self.session.into()]
+            .iter()
+            .chain(points.as_flattened())
+        {
             text.push(' ');
             text += itoa::Buffer::new().format(*number);
         }

@@ -3,7 +3,7 @@
 use super::{FINISHED, FOLLOWS, Running, command, fails, run_until};
 use crate::fixture::Fixture;
 use crate::harness::{PROGRAM, eventually};
-use crate::snapshots::{assert_same, empty_cluster, read_cluster, say, succeed};
+use crate::snapshots::{assert_same, empty_cluster, read_cluster, say, succeed, tool};
 use crate::valkey::Valkey;
 use redis::{Commands, cmd};
 use scatterback_protocol::Slot;
@@ -54,6 +54,13 @@ fn the_manuals_commands_move_data_in_and_out_again() {
     let (expected, file) = (source.read(), folder.path().join(Path::new(dir).join(name)));
     assert_same(&read_cluster(&target), &expected);
     assert_same(&Valkey::start(Some(&file)).read(), &expected);
+    let words = ["--for", "redis", "--to", "redis"];
+    succeed(tool("snapshot", &target.cluster.client_addrs(), &words).current_dir(&folder));
+    assert!(
+        std::fs::read(folder.path().join("redis").join(name))
+            .unwrap()
+            .starts_with(b"REDIS0012")
+    );
     fails(
         command(source.addr, &target.cluster.client_addrs(), "--replace"),
         "has been switched from",
@@ -101,6 +108,16 @@ fn a_switch_that_breaks_off_is_undone_and_a_whole_one_leaves_every_deadline_true
     succeed(&mut scene.follow("--switch"));
     running.await_end(0, FINISHED);
     assert_same(&read_cluster(&scene.target), &scene.source.read());
+}
+
+#[test]
+fn a_write_is_not_taken_for_saved_once_its_slot_has_lost_its_position() {
+    let mut scene = Scene::new();
+    let running = run_until(FOLLOWS, scene.follow(""));
+    let emptying = format!("DEL {}scatterback:position", Slot::of(b"a").some_tag());
+    say(&mut scene.target.stock_client(), &emptying);
+    scene.write("SET a 1");
+    running.await_failure("been emptied");
 }
 
 /// One slot is followed, and the test can ask in the place of a `--switch`.
