@@ -736,6 +736,10 @@ Each file lists the changes and their verdicts. Their second and third readers a
 
 - [shared-checks.md](changed-fault-tests/shared-checks.md)
 
+## Deadlines that are dates
+
+- [dated-deadlines.md](changed-fault-tests/dated-deadlines.md)
+
 ## The dates of writes
 
 - [dated-writes.md](changed-fault-tests/dated-writes.md)
@@ -747,3 +751,8 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## Ends that rightly wait
 
 - [unproven-ends.md](changed-fault-tests/unproven-ends.md)
+
+## Standing heirs
+
+- [standing-heirs.md](changed-fault-tests/standing-heirs.md)
+- [jurors-first.md](changed-fault-tests/jurors-first.md)
