@@ -59,13 +59,12 @@ fn a_lone_server_is_followed_exactly_while_the_tool_its_link_and_a_master_are_ki
         pipe.rename("zset:20000", "board")
             .exec(&mut source.connection)
             .unwrap();
-        let second = run_until(FOLLOWS, follow(""));
+        let mut second = run_until(FOLLOWS, follow(""));
         say(&mut source.connection, "CLIENT KILL TYPE replica");
         await_saved(&mut source);
-        let third = run_until("It is safe to switch", follow(""));
-        assert!(!second.await_failure("taken over").contains("Copying"));
+        second.await_saying("It is safe to switch");
         succeed(&mut follow("--switch"));
-        assert!(!third.await_end(0, FINISHED).contains("Copying"));
+        assert!(!second.await_end(0, FINISHED).contains("Copying"));
         trades.join().unwrap()
     });
     let expected = source.read();

@@ -88,9 +88,9 @@ fn a_switch_that_breaks_off_is_undone_and_a_whole_one_leaves_every_deadline_true
     scene.write("COPY {a}bag {a}copy; RENAME {a}soon {a}renamed");
     scene.ask(3, &format!("release {soon}"));
     assert_eq!(scene.deadline("renamed"), soon);
-    drop(running);
 
-    running = run_until(FOLLOWS, scene.follow(""));
+    let first = std::mem::replace(&mut running, run_until(FOLLOWS, scene.follow("")));
+    first.await_failure("taken over");
     assert_eq!(scene.deadline("late"), before + HOLD_MS);
     scene.withdraw();
     succeed(&mut scene.follow("--compare"));
