@@ -3,9 +3,9 @@
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play, without_spares};
 use crate::{
-    clocks, commits, cuts, dates, ends, events, exits, functions, handovers, hidden_pauses, jobs,
-    juries, late, limits, losses, messages, old_stores, on_demand, pulses, racks, room, salvage,
-    scars, second_ends, steady_time, stranded, torn, trades, woken,
+    circles, clocks, commits, cuts, dates, ends, events, exits, functions, handovers,
+    hidden_pauses, jobs, juries, late, limits, losses, messages, old_stores, on_demand, pulses,
+    racks, room, salvage, scars, second_ends, steady_time, stranded, torn, trades, woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -58,6 +58,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         RedirectWhenLate => return Some((events::watched, events::renewals_are_late)),
         RecoverOneByOne => return Some((events::three_zones, events::zone_loses_power)),
+        SealAllFirst => return Some((circles::many, circles::master_with_a_will_crashes)),
         HeirsUnheard => {
             return Some((
                 events::watched,
@@ -148,6 +149,7 @@ fn script(mutant: Mutant) -> Option<Script> {
             races::recovery_master_deletes_a_key_and_dies_before_dropping_its_source
         }
         ExpiryWithoutWrite => steady_time::key_expires_unsaved_and_the_time_goes_back,
+        ReviveSpentDates => steady_time::date_passes_unwritten_and_the_clocks_step_back,
         IgnoreExpiryWatermark => steady_time::key_expires_unwritten_and_the_time_goes_back,
         DeadlineUnconfirmed | IgnoreJurors => clocks::master_wakes_to_a_write_with_a_lifetime,
         KeepOwnTime => steady_time::clock_of_the_master_leaps,
@@ -197,6 +199,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         IgnoreAuthor => woken::inherited_segments_are_searched_on_demand,
         WriteIgnoresReservation => return Some((jobs::setup, jobs::write_meets_a_job)),
         FunctionsAnsweredEarly => functions::one_node_gets_its_maps_late,
+        FunctionsNeedNoSlot => crate::functions::a_node_is_cut_off_and_called_without_keys,
         FunctionsIgnoreTheDead => functions::a_master_is_cut_off_with_its_backups,
         FunctionsWithoutReceipts => functions::a_change_in_doubt_is_taken_back,
         FunctionsOverwritten => functions::all_nodes_load_at_once,
@@ -272,6 +275,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         ReuseDirtyJournal => races::power_is_lost_while_only_the_journal_is_synced,
         TruncateJournal => crate::unproven::power_fails_during_start_ups,
         JournalEndsAtDamage => races::power_is_lost_after_the_journals_have_rotted,
+        ForgetFailedSync => crate::failed_disks::backups_die_as_their_syncs_fail,
         LeaveFailedSync => crate::failed_disks::backups_restart_after_failed_syncs,
         DisksNeverFail => {
             return Some((

@@ -3,8 +3,10 @@
 
 mod changes;
 mod library;
+mod vouching;
 
 pub use changes::{Messenger, Pending};
+pub use vouching::require_current;
 
 use crate::arguments::{Args, Keyword, excerpt, help, integer, unknown_subcommand};
 use crate::glob;
@@ -65,8 +67,17 @@ pub fn function(request: &mut Request) -> Outcome {
 
 /// What a library counts for against the limit, or the error that loading it would get.
 pub fn measure(code: &[u8]) -> Result<usize, String> {
+    inspect(code).map(|it| it.bytes())
+}
+
+/// Its name, or that error.
+pub fn name_of(code: &[u8]) -> Result<String, String> {
+    inspect(code).map(|it| it.name)
+}
+
+fn inspect(code: &[u8]) -> Result<scatterback_protocol::functions::Library, String> {
     match library::read_all(&[code], &mut 0) {
-        Ok(libraries) => Ok(libraries[0].bytes()),
+        Ok(mut libraries) => Ok(libraries.remove(0)),
         Err(Stop::Error(why)) => Err(why.into()),
         Err(_) => unreachable!("it uses no keys"),
     }
@@ -120,6 +131,9 @@ fn parse_change(name: &str, args: Args, work: &mut usize) -> Outcome<Change> {
 }
 
 fn describe(request: &mut Request, name: &str, options: Args) -> Outcome {
+    if name != "stats" {
+        require_current(request)?;
+    }
     let functions = &request.host.map().ok_or(NO_MAP)?.functions;
     let (libraries, reply) = (&functions.libraries, &mut *request.reply);
     request.tally.work += 4 * functions.bytes();
