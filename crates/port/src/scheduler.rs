@@ -5,6 +5,7 @@ use crate::connection::Hold;
 use crate::hold::{Policy, Waker};
 use crate::line::{Lane, Line};
 use scatterback_commands::Host;
+use scatterback_keyspace::outcome::Cause;
 use scatterback_protocol::Time;
 use scatterback_protocol::machine::ClientId;
 use std::collections::BTreeMap;
