@@ -7,8 +7,8 @@
 //!
 //! The close of a proxy's client does not show here. So its waiter gets an offer in place of an element.
 
-use crate::arguments::{Args, Keyword};
-use crate::claims::{Claims, removal_by};
+use crate::arguments::Args;
+use crate::claims::Claims;
 use crate::host::{Access, Host};
 use crate::jobs::{self, Task};
 use crate::offers::{Door, Offers};
@@ -29,7 +29,7 @@ use scatterback_protocol::stamp::{GRACE, door_of};
 use scatterback_protocol::time::earlier;
 use scatterback_protocol::{AssignmentId, Seq, Slot, Time};
 use scatterback_resp::shape::{Keys, stream_option};
-use scatterback_spec::Command;
+use scatterback_spec::{Command, End};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -64,39 +64,30 @@ pub struct Wait {
 /// How a waiter takes from its key.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Taking {
-    /// The command that adds at the other end.
-    appender: &'static str,
+    /// The other end, at which a push does not pass it.
+    filled_at: End,
     /// It writes another key too.
     moves: bool,
 }
 
 impl Taking {
     fn of(command: &Command, args: Args) -> Option<Taking> {
-        let opposite = |end: &[u8]| {
-            if end.eq_ignore_ascii_case(b"left") {
-                "rpush"
-            } else {
-                "lpush"
-            }
+        let after_keys = || args.get(command.keys.positions_in(args).last()? + 1);
+        let filled_at = match command.end? {
+            End::AfterKeys if after_keys()?.eq_ignore_ascii_case(b"left") => End::Right,
+            End::Left => End::Right,
+            End::Right | End::AfterKeys => End::Left,
+            End::Stream => End::Stream,
+            End::Scores => return None,
         };
-        let (appender, moves) = match command.name().as_str() {
-            "blpop" => ("rpush", false),
-            "brpop" => ("lpush", false),
-            "brpoplpush" => ("lpush", true),
-            "blmove" => (opposite(args[3]), true),
-            "blmpop" => (
-                opposite(args.get(3 + command.keys_in(args).count())?),
-                false,
-            ),
-            "xread" | "xreadgroup" => ("xadd", false),
-            _ => return None,
-        };
-        Some(Taking { appender, moves })
+        let moves = command.destination(args).is_some();
+        Some(Taking { filled_at, moves })
     }
 
     fn is_appended_by(self, command: &Command, args: Args) -> bool {
-        let trims = |word: &&[u8]| matches!(Keyword::new(word).as_str(), "maxlen" | "minid");
-        command.name().as_str() == self.appender && !args[2..].iter().any(trims)
+        command.end == Some(self.filled_at)
+            && command.timeout.is_none()
+            && command.removal(args).is_none()
     }
 }
 
@@ -176,11 +167,11 @@ pub fn run<'a>(
     let this = (request.session.id, request.session.requests);
     let proxied = (waiters.announced.get(&client).copied()).filter(|it| it.request == this);
     let door = proxied.map(|_| door_of(request.standing.stamp.writer));
-    if let Some(door) = door.filter(|_| request.session.wait.is_none()) {
+    if let Some(door) = door.filter(|_| request.session.front.wait.is_none()) {
         (waiters.offers.hear(door, now).iter()).for_each(|key| waiters.offer(key));
     }
     let finds_nothing = command.writes && is_all_set_aside(request, command, args, slot)?;
-    let wait = request.session.wait.as_deref();
+    let wait = request.session.front.wait.as_deref();
     let attempt = Attempt {
         may_block: wait.is_none_or(|wait| now < wait.until),
         ends_with_error: wait.is_some_and(|wait| wait.ends_with_error),
@@ -214,7 +205,7 @@ pub fn run<'a>(
             true => Seq(0),
             false => request.host.log().last_seq(),
         };
-        let wait = request.session.wait.get_or_insert_with(|| {
+        let wait = request.session.front.wait.get_or_insert_with(|| {
             Box::new(Wait {
                 slot,
                 assignment: None,
@@ -246,14 +237,14 @@ fn is_all_set_aside<'a>(
 ) -> Outcome<bool> {
     let (now, client) = (request.clock.now, request.session.origin.client);
     let (wait, offers) = (
-        request.session.wait.as_deref(),
+        request.session.front.wait.as_deref(),
         &request.shared.waiters.offers,
     );
     let door = (wait.and_then(|it| it.door)).filter(|_| !Mutant::PopWithoutLook.is_on());
     // It must not time out on what may be set aside for a client that has gone.
     let must_see_all = wait.is_some_and(|it| it.until <= now && now <= it.since + GRACE);
     let sees_all = offers.is_empty() || offers.has(client) || must_see_all;
-    if door.is_none() && sees_all || request.session.job.is_some() {
+    if door.is_none() && sees_all || request.session.front.job.is_some() {
         return Ok(false);
     }
     // This ends as if it had failed, so that nothing is written, or waits to be confirmed.
@@ -271,7 +262,12 @@ fn is_all_set_aside<'a>(
     match (stocks.iter().find(|it| is_spare(it, door)), door) {
         (Some(stock), Some(door)) => {
             let since = waiters.offers.make(client, door, stock, now);
-            let wait = request.session.wait.as_deref().expect("it has a door");
+            let wait = request
+                .session
+                .front
+                .wait
+                .as_deref()
+                .expect("it has a door");
             for key in &wait.blocked.keys {
                 let owed = stocks.iter().find(|it| it.key == key).map(|it| it.owed);
                 (waiters.claims).add(client, key, since, owed.unwrap_or(Owed::Element));
@@ -299,11 +295,11 @@ fn stocks_of<'a>(
     if command.keys == Keys::Streams {
         return deliveries::undelivered(call);
     }
-    let of = match command.name().as_str().starts_with("bz") {
+    let of = match command.end == Some(End::Scores) {
         true => Type::SortedSet,
         false => Type::List,
     };
-    let moves = Taking::of(command, args).is_some_and(|it| it.moves);
+    let moves = command.destination(args).is_some();
     let mut stocks = Vec::new();
     for key in command
         .keys_in(args)
@@ -337,7 +333,7 @@ fn enrol<'a>(request: &mut Request<'a>, args: Args<'a>, slot: Option<Slot>) {
 
 /// Makes the next run of the connection's blocked request its last.
 pub fn interrupt(session: &mut Session, with_error: bool) {
-    if let Some(wait) = &mut session.wait {
+    if let Some(wait) = &mut session.front.wait {
         (wait.until, wait.ends_with_error) = (Time(0), with_error);
     }
 }
@@ -463,7 +459,7 @@ impl Waiters {
         now: Time,
     ) -> bool {
         let removes_claimed = |(command, args): (&'static Command, Args<'a>)| {
-            (removal_by(command, args).is_some() || command.effect.discards())
+            (command.removal(args).is_some() || command.effect.discards())
                 && command.keys_in(args).any(|key| self.claims.has(key, now))
         };
         if !self.claims.is_empty() && commands.clone().any(removes_claimed) {
