@@ -9,6 +9,9 @@ use scatterback_protocol::segment::Size;
 use scatterback_protocol::will::{Standing, Will};
 use scatterback_protocol::{FeatureLevel, LogId, SegmentId};
 
+/// A master has more only in a small cluster, whose coordinator has time to read digests.
+const SYNOPSIS_SLOTS_MAX: usize = 256;
+
 #[derive(Default)]
 pub struct Testator {
     pub will: Will,
@@ -42,6 +45,9 @@ impl Testator {
                 will: self.will.clone(),
                 sizes,
                 size,
+                synopsis: (replication.synopsis())
+                    .filter(|it| it.slots.len() <= SYNOPSIS_SLOTS_MAX)
+                    .cloned(),
             })
         })
     }

@@ -3,8 +3,9 @@
 //! The coordinator draws it up, and the master keeps it, so that a new coordinator can learn it. It is in no store and
 //! no map, since nothing but speed depends on it (rule: a-will-is-a-cache). All of this needs feature level 10.
 
-use crate::segment::{SegmentInfo, Size};
-use crate::{Addr, LogId, NodeId, SegmentId, Slot, SlotRange};
+use crate::segment::{Digest, SegmentInfo, Size};
+use crate::stamp::Dates;
+use crate::{Addr, LogId, NodeId, SegmentId, Seq, Slot, SlotRange};
 use minicbor::{Decode, Encode};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -42,6 +43,35 @@ pub struct Standing {
     pub sizes: Vec<Size>,
     #[n(5)]
     pub size: Size,
+    /// That of the head's digest, unless it has too many slots.
+    #[n(6)]
+    pub synopsis: Option<Synopsis>,
+}
+
+/// All that a recovery needs of a digest until keys answer. Unlike the digest, it does not grow with the log.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Synopsis {
+    #[n(0)]
+    pub segments: ListSum,
+    /// The highest number before the head.
+    #[n(1)]
+    pub highest_seq: Seq,
+    /// These two are as in the digest.
+    #[n(2)]
+    pub slots: Vec<(Slot, Size)>,
+    #[n(3)]
+    pub date_watermark: Option<Dates>,
+}
+
+impl Synopsis {
+    pub fn of(digest: &Digest) -> Synopsis {
+        Synopsis {
+            segments: ListSum::of(&digest.segments),
+            highest_seq: digest.highest_seq(SegmentInfo::default()),
+            slots: digest.slots.clone(),
+            date_watermark: digest.date_watermark,
+        }
+    }
 }
 
 impl Will {

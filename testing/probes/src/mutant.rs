@@ -52,6 +52,8 @@ listed_enum! {
         AwaitTheDead,
         /// Each dead log's end and heirs are recorded as soon as they are known.
         RecoverOneByOne,
+        /// The synopsis of the last head that a master named stands for that of any other.
+        AnySynopsisWillDo,
         /// All backups are sealed at once, although the log has standing heirs.
         SealAllFirst,
         /// Slots go to nodes that have not answered the seal.

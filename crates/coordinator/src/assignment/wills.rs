@@ -10,7 +10,7 @@ use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::map::{Assignment, ClusterMap, Member};
 use scatterback_protocol::message::ToMaster;
 use scatterback_protocol::segment::Size;
-use scatterback_protocol::will::{Share, Standing, Will};
+use scatterback_protocol::will::{Share, Standing, Synopsis, Will};
 use scatterback_protocol::{COPIES, LogId, NodeId, SegmentId, Slot, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,6 +36,7 @@ pub struct Record {
     /// The newest head that its master has named, and that head's jury.
     pub head: SegmentId,
     pub jurors: Vec<NodeId>,
+    pub synopsis: Option<Synopsis>,
     /// The jury before that, whose head is the end if the newest was never opened.
     earlier_jurors: Vec<NodeId>,
     /// The version of the map that the will agrees with.
@@ -110,7 +111,7 @@ impl Wills {
         }
         let record = self.records.entry(ward.log).or_default();
         if standing.head > record.head {
-            record.head = standing.head;
+            (record.head, record.synopsis) = (standing.head, standing.synopsis.clone());
             record.earlier_jurors = std::mem::replace(&mut record.jurors, standing.jurors.clone());
         }
     }

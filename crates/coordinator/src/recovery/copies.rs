@@ -79,10 +79,7 @@ impl Copies {
         if held_on.len() >= COPIES || held_on.len() == COPIES - 1 && no_more_can_be_had {
             return true;
         }
-        // The head's own backups very likely have it, and are about to say so.
-        let is_expected =
-            |&node: &NodeId| !replica_map.has_answered(node) && !view.detector.is_in_doubt(node);
-        if turn.now >= declared + turn.config.timing.renewal() || !backups.iter().any(is_expected) {
+        if !awaits_any(backups, declared, replica_map, view, turn) {
             Mark::EndCopied.hit();
             self.start(&wanted, replica_map, view, turn);
             self.send_orders(replica_map, turn);
@@ -268,12 +265,37 @@ impl Copies {
     }
 }
 
+/// Whether the end and its digest are on three machines already.
+pub fn has_all(head: SegmentInfo, replica_map: &ReplicaMap, view: View) -> bool {
+    let wanted = Wanted {
+        segment: head,
+        digest: Bytes::new(),
+        purpose: Purpose::End,
+    };
+    wanted.machines(replica_map, view).len() >= COPIES
+}
+
+/// Whether one of the end's own backups is about to answer. It very likely has a copy.
+pub fn awaits_any(
+    backups: &[NodeId],
+    declared: Time,
+    replica_map: &ReplicaMap,
+    view: View,
+    turn: &Turn,
+) -> bool {
+    let is_expected =
+        |&node: &NodeId| !replica_map.has_answered(node) && !view.detector.is_in_doubt(node);
+    turn.now < declared + turn.config.timing.renewal() && backups.iter().any(is_expected)
+}
+
 impl Wanted {
     fn machines<'a>(&self, replica_map: &ReplicaMap, view: View<'a>) -> BTreeSet<&'a str> {
         let holders = replica_map
             .holders(self.segment)
             .filter(|(answer, _)| !answer.is_disk_failed)
-            .filter(|(_, replica)| replica.has_digest || self.digest.is_empty());
+            .filter(|(_, replica)| {
+                replica.has_digest || self.digest.is_empty() && self.purpose != Purpose::End
+            });
         holders
             .map(|(answer, _)| machine(answer.node, view))
             .collect()

@@ -3,8 +3,10 @@
 use super::replica_map::ReplicaMap;
 use crate::Turn;
 use bytes::Bytes;
+use scatterback_probes::Mutant;
 use scatterback_protocol::message::{ToBackup, decode};
 use scatterback_protocol::segment::{Digest, Size};
+use scatterback_protocol::will::Synopsis;
 use scatterback_protocol::{Addr, LogId, SegmentId, Slot, Time};
 
 pub struct DigestFetcher {
@@ -12,6 +14,8 @@ pub struct DigestFetcher {
     /// The head whose digest was last asked for, and when.
     asked: Option<(SegmentId, Time)>,
     latest: Option<HeadDigest>,
+    /// That of the latest digest. Until one has come, that of the last head that the master named.
+    synopsis: Option<(SegmentId, Synopsis)>,
 }
 
 pub struct HeadDigest {
@@ -22,11 +26,12 @@ pub struct HeadDigest {
 }
 
 impl DigestFetcher {
-    pub fn new(log: LogId) -> DigestFetcher {
+    pub fn new(log: LogId, synopsis: Option<(SegmentId, Synopsis)>) -> DigestFetcher {
         DigestFetcher {
             log,
             asked: None,
             latest: None,
+            synopsis,
         }
     }
 
@@ -41,8 +46,17 @@ impl DigestFetcher {
         Some(&latest.digest)
     }
 
+    pub fn synopsis_of(&self, head: SegmentId) -> Option<&Synopsis> {
+        let (its_head, synopsis) = self.synopsis.as_ref()?;
+        (*its_head == head || Mutant::AnySynopsisWillDo.is_on()).then_some(synopsis)
+    }
+
+    pub fn has_sizes(&self) -> bool {
+        self.synopsis.is_some()
+    }
+
     pub fn size_of(&self, slot: Slot) -> Option<Size> {
-        let slots = &self.latest()?.digest.slots;
+        let slots = &self.synopsis.as_ref()?.1.slots;
         let found = slots.binary_search_by_key(&slot, |(slot, _)| *slot).ok()?;
         Some(slots[found].1)
     }
@@ -84,6 +98,12 @@ impl DigestFetcher {
             && self.of(head).is_none()
             && let Ok(digest) = decode(&bytes)
         {
+            let synopsis = Synopsis::of(&digest);
+            assert!(
+                self.synopsis_of(head).is_none_or(|it| *it == synopsis) || Mutant::is_any_on(),
+                "a master's synopsis is that of its digest"
+            );
+            self.synopsis = Some((head, synopsis));
             self.latest = Some(HeadDigest {
                 head,
                 bytes,

@@ -23,6 +23,7 @@ use scatterback_protocol::lease::Confirm;
 use scatterback_protocol::map::{ClusterMap, Leader};
 use scatterback_protocol::message::{ToCoordinator, encode};
 use scatterback_protocol::segment::{DurableMark, ReadOnly, SegmentInfo};
+use scatterback_protocol::will::Synopsis;
 use scatterback_protocol::{Addr, COPIES, LogId, Retry, SegmentId, Seq, Time, Timing};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -37,6 +38,8 @@ pub struct Chain {
     timing: Timing,
     append_bytes: usize,
     head: Option<Head>,
+    /// That of the newest head's digest.
+    pub synopsis: Option<Synopsis>,
     stage: Stage,
     earlier: EarlierHeads,
     lease: Lease,
@@ -105,6 +108,7 @@ impl Chain {
             timing,
             append_bytes: APPEND_BYTES_MAX.min(segment_bytes / 4),
             head: None,
+            synopsis: None,
             stage: Stage::Opening {
                 after_trouble: false,
             },
@@ -599,11 +603,12 @@ impl Chain {
         if backups.len() == COPIES && may_publish {
             parts.segments.publish_revisions(id, parts.log);
         }
-        let digest = encode(&parts.segments.digest(parts.log, self.last_lasting));
+        let digest = parts.segments.digest(parts.log, self.last_lasting);
+        self.synopsis = Some(Synopsis::of(&digest));
         let mut head = Head::new(
             (self.log, id),
             (backups, spares),
-            digest,
+            encode(&digest),
             self.timing,
             turn.now,
         );

@@ -192,6 +192,10 @@ impl Replication {
         self.chain.head().map(Head::id)
     }
 
+    pub fn synopsis(&self) -> Option<&scatterback_protocol::will::Synopsis> {
+        self.chain.synopsis.as_ref()
+    }
+
     pub fn head_backups(&self) -> impl Iterator<Item = NodeId> {
         let backups = self.chain.head().into_iter().flat_map(Head::backups);
         backups.map(|backup| backup.node)

@@ -63,6 +63,7 @@ struct Node<'a> {
     backup: Backup,
     jury: Vec<Place>,
     will: Will,
+    synopsis: std::cell::OnceCell<scatterback_protocol::will::Synopsis>,
     master: Option<RecoveryMaster>,
     /// What its master last had of those two kinds of slots.
     slots_done: (usize, usize),
@@ -86,6 +87,7 @@ impl<'a> Cluster<'a> {
             backup: Backup::new(place, scenario.disk),
             jury: Vec::new(),
             will: Will::default(),
+            synopsis: Default::default(),
             master: None,
             slots_done: (0, 0),
         };
@@ -415,7 +417,7 @@ impl<'a> Cluster<'a> {
         Some(wills::standing(
             (log, slots),
             jurors.collect::<Option<_>>()?,
-            &node.will,
+            (&node.will, &node.synopsis),
             self.scenario,
         ))
     }

@@ -34,33 +34,38 @@ pub struct Key {
     pub name: [u8; 8],
 }
 
+pub fn digest_and_head(slots: SlotRange, scenario: &Scenario) -> (Digest, SegmentInfo) {
+    let full = scenario.log_bytes / u64::from(scenario.segment_bytes);
+    let segment = |id| SegmentInfo {
+        id: SegmentId(id),
+        length: scenario.segment_bytes / if id > full { 2 } else { 1 },
+        checksum: 0,
+        highest_seq: Seq(id * SEQS_PER_SEGMENT),
+    };
+    let bytes = scenario.live_bytes / slots.count() as u64;
+    let entries = bytes / u64::from(scenario.entry_bytes);
+    let digest = Digest {
+        era_start: None,
+        staged: None,
+        floor: None,
+        segments: (1..=full).map(segment).collect(),
+        slots: slots
+            .iter()
+            .map(|slot| (slot, Size { bytes, entries }))
+            .collect(),
+        date_watermark: None,
+    };
+    (digest, segment(full + 1))
+}
+
 impl DeadLog {
     pub fn new(log: LogId, slots: SlotRange, lease_until: Time, scenario: &Scenario) -> DeadLog {
-        let full = scenario.log_bytes / u64::from(scenario.segment_bytes);
-        let segment = |id| SegmentInfo {
-            id: SegmentId(id),
-            length: scenario.segment_bytes / if id > full { 2 } else { 1 },
-            checksum: 0,
-            highest_seq: Seq(id * SEQS_PER_SEGMENT),
-        };
-        let bytes = scenario.live_bytes / slots.count() as u64;
-        let entries = bytes / u64::from(scenario.entry_bytes);
-        let digest = Digest {
-            era_start: None,
-            staged: None,
-            floor: None,
-            segments: (1..=full).map(segment).collect(),
-            slots: slots
-                .iter()
-                .map(|slot| (slot, Size { bytes, entries }))
-                .collect(),
-            date_watermark: None,
-        };
+        let (digest, head) = digest_and_head(slots, scenario);
         DeadLog {
             log,
             slots,
             entry_bytes: scenario.entry_bytes,
-            segments: (1..=full + 1).map(segment).collect(),
+            segments: [&digest.segments[..], &[head]].concat(),
             digest: encode(&digest),
             lease_until,
         }

@@ -1,17 +1,18 @@
 //! What a stand-in master says of its jury and its will, and what its standing heirs are told.
 
 use super::Scenario;
-use super::dead_log::DeadLog;
+use super::dead_log::{DeadLog, digest_and_head};
 use super::network::{Place, addr_of};
 use scatterback_protocol::segment::Size;
-use scatterback_protocol::will::{Brief, BriefedSegment, ListSum, Page, Standing, Will};
+use scatterback_protocol::will::{Brief, BriefedSegment, ListSum, Page, Standing, Synopsis, Will};
 use scatterback_protocol::{COPIES, LogId, NodeId, SegmentId, SlotRange};
+use std::cell::OnceCell;
 
 /// All of a master's slots are equally large.
 pub fn standing(
     (log, slots): (LogId, SlotRange),
     jurors: Vec<NodeId>,
-    will: &Will,
+    (will, synopsis): (&Will, &OnceCell<Synopsis>),
     scenario: &Scenario,
 ) -> Box<Standing> {
     let size_of = |part: SlotRange| {
@@ -26,6 +27,11 @@ pub fn standing(
         will: will.clone(),
         sizes: will.shares.iter().map(|it| size_of(it.slots)).collect(),
         size: size_of(slots),
+        synopsis: Some(
+            synopsis
+                .get_or_init(|| Synopsis::of(&digest_and_head(slots, scenario).0))
+                .clone(),
+        ),
     })
 }
 

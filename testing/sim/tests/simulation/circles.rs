@@ -3,6 +3,7 @@
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToMaster, ToNode};
 use scatterback_protocol::will::Will;
+use scatterback_sim::clients::KeyKind;
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Promise, Setup, World};
@@ -18,7 +19,7 @@ pub fn many(seed: u64) -> Setup {
     }
 }
 
-fn few(seed: u64) -> Setup {
+pub fn few(seed: u64) -> Setup {
     Setup {
         watchers: true,
         ..Setup::plain(seed, 20)
@@ -90,20 +91,31 @@ fn only_jurors_and_heirs_hear_of_a_death_before_the_heirs_have_the_end() {
     play_with(many, master_with_a_will_crashes);
 }
 
+/// The heir knows only the heads that the coordinator does.
+pub fn last_heads_go_unreported(world: &mut World) {
+    let subject = world.subject();
+    will_of(world, subject);
+    world.obstruct(Fate::Lost, FOREVER, move |it| match &it.message {
+        Message::Coordinator(ToCoordinator::Standing(standing)) => standing.log == subject.log,
+        Message::Master(ToMaster::Brief(brief)) => brief.log == subject.log,
+        _ => false,
+    });
+    world.write_keys(|it| it.kind == KeyKind::String);
+    world.fill_heads(subject, 3);
+    let (.., took) = crash(world, subject);
+    assert!(took < MS * 30, "it took {took:?}");
+    world.obstruct(Fate::Held, MS * 200, |it| {
+        matches!(
+            it.message,
+            Message::Coordinator(ToCoordinator::Digest { .. })
+        )
+    });
+    world.read_keys(|_| true);
+}
+
 #[test]
 fn a_jury_that_the_coordinator_has_not_heard_of_costs_one_more_round() {
-    play_with(few, |world| {
-        let subject = world.subject();
-        will_of(world, subject);
-        world.obstruct(Fate::Lost, FOREVER, move |it| match &it.message {
-            Message::Coordinator(ToCoordinator::Standing(standing)) => standing.log == subject.log,
-            _ => false,
-        });
-        world.fill_heads(subject, 3);
-        let (.., took) = crash(world, subject);
-        assert!(took < MS * 30, "it took {took:?}");
-        world.read_keys(|_| true);
-    });
+    play_with(few, last_heads_go_unreported);
 }
 
 #[test]

@@ -58,6 +58,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         RedirectWhenLate => return Some((events::watched, events::renewals_are_late)),
         RecoverOneByOne => return Some((events::three_zones, events::zone_loses_power)),
+        AnySynopsisWillDo => return Some((circles::few, circles::last_heads_go_unreported)),
         SealAllFirst => return Some((circles::many, circles::master_with_a_will_crashes)),
         HeirsUnheard => {
             return Some((

@@ -6,7 +6,7 @@
 
 mod report;
 
-use super::copies::Copies;
+use super::copies::{self, Copies};
 use super::digest::DigestFetcher;
 use super::locator::{Located, Locator};
 use super::loss::Loss;
@@ -27,7 +27,6 @@ use scatterback_protocol::map::{Assignment, Member};
 use scatterback_protocol::message::{CopyReport, ToBackup, ToMaster};
 use scatterback_protocol::segment::{Inventory, SegmentInfo, Size};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
-use scatterback_protocol::will::ListSum;
 use scatterback_protocol::{
     Addr, AssignmentId, COPIES, LogId, NodeId, Retry, SegmentId, Seq, Slot, SlotRange, Time,
 };
@@ -97,6 +96,9 @@ impl Recovery {
         let circle =
             circle.and_then(|it| it.circle(dependents, |it| roll_call.contains_key(&it), map));
         roll_call.extend(circle.iter().flatten().map(|&node| (node, log)));
+        // Without a circle, the digest is needed at once in any case.
+        let synopsis = (will.filter(|_| circle.is_some()))
+            .and_then(|it| Some((it.head, it.synopsis.clone()?)));
         let mut recovery = Recovery {
             is_lent: load_time.is_some() && dependents.iter().all(|it| it.log != log),
             log,
@@ -105,7 +107,7 @@ impl Recovery {
             has_will: will.is_some_and(|it| !it.will.shares.is_empty()),
             is_guessing_sizes: false,
             has_news: true,
-            digests: DigestFetcher::new(log),
+            digests: DigestFetcher::new(log, synopsis),
             // Whoever recorded the end had sealed the log before, and that is all that is known.
             phase: record
                 .valid_end()
@@ -136,7 +138,7 @@ impl Recovery {
         };
         recovery.follow_map(dependents, view, turn);
         // The last head that the master has named is likely to be the end.
-        if let Some(will) = will.filter(|_| record.end.is_none()) {
+        if let Some(will) = will.filter(|_| record.end.is_none() && !recovery.digests.has_sizes()) {
             let backups = will
                 .jurors
                 .iter()
@@ -212,6 +214,11 @@ impl Recovery {
 
     pub fn widen(&mut self, view: View, turn: &mut Turn) {
         self.replica_map.widen(view, turn);
+        // The manifest will need it.
+        let end = view.state.logs[&self.log].valid_end();
+        if let Some(head) = end.and_then(|it| it.head).filter(|_| !self.is_narrow()) {
+            self.digests.fetch(head.id, &self.replica_map, turn);
+        }
     }
 
     pub fn is_sealed_by(&self, node: NodeId) -> bool {
@@ -289,7 +296,7 @@ impl Recovery {
     pub fn has_digest(&self) -> bool {
         // The digest of the likely end is asked for before any backup has answered the seal.
         let is_premature = self.is_unproven() && !self.is_guessing_sizes;
-        self.digests.latest().is_some() && !is_premature || self.phase.locator().is_some()
+        self.digests.has_sizes() && !is_premature || self.phase.locator().is_some()
     }
 
     pub fn is_unproven(&self) -> bool {
@@ -303,7 +310,12 @@ impl Recovery {
     /// The highest number in the log, if it has this end and that end's digest is at hand.
     pub fn highest_seq(&self, end: &End) -> Option<Seq> {
         let named = match end.head {
-            Some(head) => Some(self.digests.of(head.id)?.highest_seq(head)),
+            Some(head) => Some(
+                self.digests
+                    .synopsis_of(head.id)?
+                    .highest_seq
+                    .max(head.highest_seq),
+            ),
             None => None,
         };
         let salvaged = end.salvaged.iter().map(|it| it.highest_seq);
@@ -518,6 +530,22 @@ impl Recovery {
         let Some(head) = proven.head else {
             return Ok(end);
         };
+        // With a synopsis, only a copy or a guess needs the digest.
+        let is_plain = !is_guess && !self.loss.is_pending() && !record.has_lost_an_end();
+        if is_plain && self.digests.synopsis_of(head.id).is_some() {
+            if copies::has_all(head, &self.replica_map, view) {
+                return Ok(end);
+            }
+            if copies::awaits_any(
+                &proven.backups,
+                self.declared,
+                &self.replica_map,
+                view,
+                turn,
+            ) {
+                return Err(Phase::CopyingEnd);
+            }
+        }
         let fetched = self.digests.fetch(head.id, &self.replica_map, turn);
         let fetched = fetched.ok_or(Phase::ReadingDigest)?;
         if is_guess
@@ -679,7 +707,7 @@ impl Recovery {
         let mut locator = Locator::new(segments, end, seq_max);
         locator.date_watermark = end
             .head
-            .and_then(|it| self.digests.of(it.id)?.date_watermark);
+            .and_then(|it| self.digests.synopsis_of(it.id)?.date_watermark);
         locator
     }
 
@@ -692,11 +720,11 @@ impl Recovery {
             && !has_manifest
             && self.recovery_masters.does_any_lack_end()
             && let Some(head) = end.head
-            && let Some(digest) = self.digests.of(head.id)
+            && let Some(synopsis) = self.digests.synopsis_of(head.id)
         {
             let heads = Vec::from_iter(Some(head).filter(|it| it.length > 0));
             let mut locator = self.locator_of(heads, end, view);
-            locator.rest = Some(ListSum::of(&digest.segments));
+            locator.rest = Some(synopsis.segments);
             locator.poll(&self.replica_map, true, &mut 1, view, turn);
             if let Some(located) = locator.into_located().filter(|it| it.missing.is_empty()) {
                 Mark::EndSentAhead.hit();
