@@ -197,13 +197,14 @@ impl Recovery {
         turn: &Turn,
     ) -> Option<Option<Progress>> {
         let (age, timing) = (self.age(turn.now), turn.config.timing);
+        let has_heard_circle = || {
+            self.replica_map.has_nearly_all_answers(view)
+                || age >= timing.renewal() && !has_answers_queued
+        };
         let is_due = || match self.phase {
             _ if age >= timing.failure_timeout => true,
-            Phase::Proving => {
-                age >= timing.renewal() && !has_answers_queued
-                    || self.replica_map.has_nearly_all_answers(view)
-            }
-            Phase::CopyingEnd => !self.copies.is_under_way() && age >= timing.renewal(),
+            Phase::Proving => has_heard_circle(),
+            Phase::CopyingEnd => !self.copies.is_under_way() && has_heard_circle(),
             Phase::Recorded { .. } => is_map_out && self.recovery_masters.progress().is_some(),
             _ => false,
         };
