@@ -27,7 +27,7 @@ The driver now sets a file's sticky bit before each sync, and clears it after on
 | a note in `/dev/shm` | a new pod loses its notes, and the page cache stays |
 | **a mark on the inode** | Chosen. It lasts as long as the pages do. A file system without modes has no mark, and is as before. |
 
-The journal's own syncs are not marked, so small writes pay nothing.
+The journal's own syncs are not marked, so small writes pay nothing. On ext4 and a busy machine, the four calls took 20 to 27 µs beside a sync of 64 KiB that took 460 to 3,000 (the medians of three runs).
 The test is `a_file_is_written_again_if_its_process_dies_as_its_sync_fails`, with the mutant `ForgetFailedSync`.
 
 **The tests** are `a_master_that_dies_while_all_syncs_fail_is_recovered_when_they_work` and `a_restart_does_not_make_a_file_count_that_a_failed_sync_has_left_off_the_disk`, with the mutant `LeaveFailedSync`.

@@ -589,6 +589,10 @@ impl Workload {
         }
         let effects = match answer {
             None => command.possible_effects(),
+            // It has deleted the keys, as it would have with any count.
+            Some((_, reply)) if self.keys[key].is_scarred && reply.is_error("UNCOUNTED") => {
+                (command.effects(&Reply::Integer(0))).expect("only a deletion gets that")
+            }
             Some((_, reply)) => command.effects(reply).unwrap_or_else(|| {
                 let name = &self.keys[key].name;
                 Promise::RightAnswers.fail(format!("{command:?} on {name} got {reply:?}"))
@@ -643,8 +647,10 @@ impl Workload {
             (SetIfAbsent(_), Reply::Status(_) | Reply::Nil) => {
                 Outcome::Existed(*reply == Reply::Nil)
             }
-            // A refused key counts as there.
-            (Delete, Reply::Integer(1)) if *kind == KeyKind::Hash || *is_scarred => Outcome::Done,
+            (Delete, Reply::Error(_)) if *is_scarred && reply.is_error("UNCOUNTED") => {
+                Outcome::Done
+            }
+            (Delete, Reply::Integer(1)) if *kind == KeyKind::Hash => Outcome::Done,
             (Delete | DeleteField(_), Reply::Integer(count @ 0..=1)) => {
                 Outcome::Existed(*count == 1)
             }
