@@ -8,7 +8,7 @@
 //! counterexample for them.
 //!
 //! [`leases`] shows in the same way that no read is stale although a master's clock stands still.
-//! [`jury`] adds a head's spares to both, and has leases of two lengths.
+//! [`jury`] adds a head's spares to both, and has leases of two lengths. In [`witnesses`], the reader asks the jurors itself.
 //!
 //! [`late`] does the same for the writes of clients that have closed, and [`commits`] for a request
 //! whose writes take several records. [`instants`] shows that a snapshot is of one instant, and [`scars`] that
@@ -29,4 +29,5 @@ pub mod scars;
 pub mod steady;
 pub mod trades;
 pub mod waiters;
+pub mod witnesses;
 pub mod woken;

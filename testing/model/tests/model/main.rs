@@ -14,4 +14,5 @@ mod scars;
 mod steady;
 mod trades;
 mod waiters;
+mod witnesses;
 mod woken;
