@@ -178,6 +178,14 @@ impl Backup {
         self.inventories.announce_all(&self.catalog, heard_at);
     }
 
+    /// Whether it would confirm a read of this log in that incarnation's name (rule: witnesses-vouch).
+    pub fn vouches(&self, log: LogId, incarnation: LogId) -> bool {
+        let is_asked = |me: Membership| me.incarnation() == incarnation || Mutant::AnyProcessVouches.is_on();
+        self.membership.is_some_and(is_asked)
+            && !self.fenced.contains(log)
+            && (!self.seals.is_sealed(log) || Mutant::SealedWitnessVouches.is_on())
+    }
+
     /// Takes a message from a peer. It is dropped unless the node has joined.
     pub fn handle(&mut self, now: Time, from: Addr, message: ToBackup, out: &mut Outbox) {
         let Some(me) = self.membership else { return };

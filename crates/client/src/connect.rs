@@ -40,6 +40,11 @@ pub(crate) struct Greeting {
 pub trait Network: fmt::Debug + Send + Sync {
     /// A new connection, which is reset when it is dropped.
     fn connect(&self, node: SocketAddr) -> BoxFuture<'static, io::Result<Box<dyn Stream>>>;
+
+    /// Whether the machine's UDP sockets lead to the same nodes.
+    fn has_datagrams(&self) -> bool {
+        false
+    }
 }
 
 /// The machine's own.
@@ -57,6 +62,10 @@ impl Network for Tcp {
             close_when_dead(&socket)?;
             Ok(Box::new(socket) as Box<dyn Stream>)
         })
+    }
+
+    fn has_datagrams(&self) -> bool {
+        true
     }
 }
 

@@ -6,6 +6,7 @@
 use crate::Reply;
 use crate::access::denied;
 use crate::connect::{Network, Tcp};
+use crate::witnesses::{Asking, Witnesses};
 use scatterback_names::{Host, addresses};
 use scatterback_protocol::level::{FeatureLevel, FeatureLevels, OLDEST_PEER, UPGRADE_STEP};
 use std::net::SocketAddr;
@@ -20,6 +21,8 @@ const OUTDATED: &str = "ERR unknown subcommand or wrong number of arguments for 
 pub struct Home {
     pub(crate) seeds: Vec<Host>,
     pub(crate) network: Arc<dyn Network>,
+    /// What its connections for reads share.
+    pub witnesses: Arc<Witnesses>,
     known: Mutex<Known>,
 }
 
@@ -72,6 +75,7 @@ impl Home {
         Home {
             seeds: seeds.to_vec(),
             network: Arc::new(Tcp),
+            witnesses: Arc::default(),
             known: Mutex::default(),
         }
     }
@@ -100,6 +104,11 @@ impl Home {
     /// False for Redis or Valkey.
     pub fn is_scatterback(&self) -> bool {
         matches!(self.known().cluster, Some(Identity::Named(_)))
+    }
+
+    /// For a connection that has just been made, and will carry only reads. None if its node has no witnesses.
+    pub fn asking<T>(&self) -> Option<Asking<T>> {
+        (self.is_scatterback() && self.network.has_datagrams()).then(|| Asking::new(self.witnesses.clone()))
     }
 
     /// Why a node was last taken for one of another cluster, or why no cluster has been chosen yet.

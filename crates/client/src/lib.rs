@@ -71,6 +71,7 @@ mod shape;
 mod stream_ends;
 mod survey;
 mod watch;
+mod witnesses;
 
 pub use access::{Login, Tls};
 pub use client::{Client, Options};
@@ -92,6 +93,7 @@ pub mod routing {
     pub use crate::shape::{first_key_of, timeout_of};
     pub use crate::stream_ends::{BEFORE_ALL_IDS, open_stream_ends};
     pub use crate::survey::survey_seeds;
+    pub use crate::witnesses::{Asker, Asking, Fate, Load, UNCONFIRMED, Witnesses};
 
     /// The map, as a node pushes it.
     pub mod map {

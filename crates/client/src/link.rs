@@ -2,11 +2,14 @@
 
 use crate::access::{denied, is_denial};
 use crate::home::Home;
+use crate::map::Lane;
 use crate::once::Ticket;
 use crate::reply::Parser;
+use crate::witnesses::{Asking, Fate, UNCONFIRMED, Witnesses};
 use crate::{Command, Options, Reply, connect};
 use bytes::BytesMut;
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
@@ -33,6 +36,7 @@ pub struct Link {
     queued: AtomicU64,
     /// How many of those jobs have left the queue.
     taken: Arc<AtomicU64>,
+    witnesses: Arc<Witnesses>,
 }
 
 /// What all of a client's connections share.
@@ -51,6 +55,8 @@ pub struct Dialer {
 pub struct Frames {
     wire: Vec<u8>,
     count: usize,
+    /// None of them has an effect.
+    are_reads: bool,
     /// How long they may block.
     pub wait: Duration,
 }
@@ -78,9 +84,12 @@ struct Job {
     answer: oneshot::Sender<Outcome>,
 }
 
+type Batch = smallvec::SmallVec<[Job; 4]>;
+
 /// A job that has been sent.
 struct Owed {
     replies: usize,
+    unread: usize,
     wait: Duration,
     first_error: Option<Reply>,
     answer: oneshot::Sender<Outcome>,
@@ -88,27 +97,40 @@ struct Owed {
 
 #[derive(Default)]
 struct Pipeline {
-    /// It carries the requests of many callers.
-    is_shared: bool,
+    /// If it carries the requests of many callers.
+    lane: Option<Lane>,
+    /// The replies that it holds are those of the first jobs that are owed.
+    asking: Option<Box<Asking<Reply>>>,
     unsent: BytesMut,
     /// TLS may hold bytes that have left `unsent`.
     is_sending: bool,
     unparsed: BytesMut,
     parser: Parser,
+    /// How much that has taken for the next job.
+    reply_bytes: usize,
     owed: VecDeque<Owed>,
     taken: Arc<AtomicU64>,
 }
 
+impl Dialer {
+    async fn dial(self: Arc<Self>, node: SocketAddr) -> io::Result<Box<dyn connect::Stream>> {
+        let (tls, login) = (self.options.tls.as_ref(), self.options.login.as_ref());
+        connect::dial(node, &self.home, tls, login, self.options.timeout).await
+    }
+}
+
 impl Frames {
     pub fn new<'a>(commands: impl IntoIterator<Item = &'a Command>) -> Frames {
-        let mut wire = Vec::new();
+        let (mut wire, mut are_reads) = (Vec::new(), true);
         let count = commands
             .into_iter()
+            .inspect(|command| are_reads &= command.is_read)
             .map(|command| command.encode(&mut wire))
             .count();
         Frames {
             wire,
             count,
+            are_reads,
             wait: Duration::ZERO,
         }
     }
@@ -120,6 +142,7 @@ impl Frames {
             None => command.encode(&mut self.wire),
         }
         self.count += 1;
+        self.are_reads &= command.is_read;
         self
     }
 
@@ -127,6 +150,7 @@ impl Frames {
         Frames {
             wire: [&Frames::new([first]).wire[..], &self.wire].concat(),
             count: self.count + 1,
+            are_reads: self.are_reads && first.is_read,
             wait: self.wait,
         }
     }
@@ -141,18 +165,20 @@ impl Outcome {
 impl Link {
     /// If it owes answers and says nothing for a whole timeout, it closes: its machine may have
     /// rebooted. Failover does not wait for that.
-    pub fn open(addr: SocketAddr, dialer: Arc<Dialer>, is_shared: bool) -> Link {
+    pub fn open(addr: SocketAddr, dialer: Arc<Dialer>, lane: Option<Lane>) -> Link {
         let (queue, jobs) = mpsc::unbounded_channel();
         let pipeline = Pipeline {
-            is_shared,
+            lane,
             ..Pipeline::default()
         };
         let (queued, taken) = (AtomicU64::new(0), pipeline.taken.clone());
+        let witnesses = dialer.home.witnesses.clone();
         tokio::spawn(run(pipeline, addr, dialer, jobs));
         Link {
             queue,
             queued,
             taken,
+            witnesses,
         }
     }
 
@@ -162,6 +188,7 @@ impl Link {
 
     pub fn send(&self, frames: Frames) -> Answer {
         let (answer, outcome) = oneshot::channel();
+        self.witnesses.load.note_request();
         let is_queued = self.queue.send(Job { frames, answer }).is_ok();
         Answer {
             spare: None,
@@ -222,30 +249,30 @@ impl Pipeline {
     async fn connect_and_serve(
         &mut self,
         addr: SocketAddr,
-        Dialer { options, home, .. }: &Dialer,
+        dialer: &Arc<Dialer>,
         jobs: &mut mpsc::UnboundedReceiver<Job>,
     ) -> io::Result<()> {
-        let (tls, login) = (options.tls.as_ref(), options.login.as_ref());
-        let stream = connect::dial(addr, home, tls, login, options.timeout).await?;
-        self.serve(tokio::io::split(stream), options, jobs).await
+        let stream = dialer.clone().dial(addr).await?;
+        if let Some(Lane::Reads) = self.lane {
+            self.asking = dialer.home.asking().map(Box::new);
+        }
+        self.serve(tokio::io::split(stream), dialer, jobs).await
     }
 
     async fn serve(
         &mut self,
         (mut reader, mut writer): (impl AsyncRead + Unpin, impl AsyncWrite + Unpin),
-        options: &Options,
+        dialer: &Arc<Dialer>,
         jobs: &mut mpsc::UnboundedReceiver<Job>,
     ) -> io::Result<()> {
         // Nobody waits for this reply: Redis and Valkey refuse the command, and hold nothing
         // anyway.
-        self.push(
-            Frames::new([&Command::keyless("CLIENT").arg("NO-HOLD").arg("ON")]),
-            oneshot::channel().0,
-        );
-        if self.is_shared {
-            let shared = Command::keyless("CLIENT").arg("SHARED").arg("ON");
-            self.push(Frames::new([&shared]), oneshot::channel().0);
-        }
+        let switches = ["NO-HOLD"].into_iter().chain(self.lane.map(|_| "SHARED"));
+        let greetings = switches.map(|it| Job {
+            frames: Frames::new([&Command::keyless("CLIENT").arg(it).arg("ON")]),
+            answer: oneshot::channel().0,
+        });
+        self.push(greetings.collect(), dialer);
         let mut seconds = interval(Duration::from_secs(1));
         seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut silent_seconds, mut is_dropped) = (0, false);
@@ -253,7 +280,14 @@ impl Pipeline {
             self.unparsed.reserve(READ_BYTES);
             tokio::select! {
                 biased;
-                sent = send(&mut writer, &mut self.unsent), if self.is_sending => self.is_sending = sent.map(|()| false)?,
+                sent = send(&mut writer, &mut self.unsent), if self.is_sending => {
+                    self.is_sending = sent.map(|()| false)?;
+                    self.asking.iter_mut().for_each(|it| it.send_questions());
+                }
+                is_due = attend(&mut self.asking) => match is_due {
+                    true => self.push(Batch::new(), dialer),
+                    false => self.release(),
+                },
                 read = reader.read_buf(&mut self.unparsed) => {
                     if read? == 0 {
                         return Err(io::Error::other("it closed the connection"));
@@ -262,12 +296,12 @@ impl Pipeline {
                     self.hand_out_replies()?;
                 }
                 job = jobs.recv(), if !is_dropped && self.unsent.len() < UNSENT_BYTES_MAX => match job {
-                    Some(job) => self.take_jobs(job, jobs),
+                    Some(job) => self.take_jobs(job, jobs, dialer),
                     None => is_dropped = true,
                 },
                 _ = seconds.tick(), if !self.owed.is_empty() => {
                     silent_seconds += 1;
-                    if silent_seconds > (options.timeout + self.owed[0].wait).as_secs() + 1 {
+                    if silent_seconds > (dialer.options.timeout + self.owed[0].wait).as_secs() + 1 {
                         return Err(io::Error::other("it is silent"));
                     }
                 }
@@ -277,53 +311,115 @@ impl Pipeline {
     }
 
     /// Takes all that are waiting, so that they share one system call.
-    fn take_jobs(&mut self, first: Job, jobs: &mut mpsc::UnboundedReceiver<Job>) {
+    fn take_jobs(&mut self, first: Job, jobs: &mut mpsc::UnboundedReceiver<Job>, dialer: &Arc<Dialer>) {
+        let (mut batch, mut bytes) = (Batch::new(), self.unsent.len());
         let waiting = std::iter::once(first).chain(std::iter::from_fn(|| jobs.try_recv().ok()));
         for job in waiting {
             self.taken.fetch_add(1, Relaxed);
             if job.answer.is_closed() {
                 continue;
             }
-            self.push(job.frames, job.answer);
-            if self.unsent.len() >= UNSENT_BYTES_MAX {
+            bytes += job.frames.wire.len();
+            batch.push(job);
+            if bytes >= UNSENT_BYTES_MAX {
                 break;
             }
         }
+        dialer.home.witnesses.load.note_send();
+        self.push(batch, dialer);
     }
 
-    fn push(&mut self, frames: Frames, answer: oneshot::Sender<Outcome>) {
-        self.unsent.extend_from_slice(&frames.wire);
-        self.is_sending = true;
-        self.owed.push_back(Owed {
-            replies: frames.count,
-            wait: frames.wait,
-            first_error: None,
-            answer,
-        });
+    fn push(&mut self, batch: Batch, dialer: &Arc<Dialer>) {
+        if let Some(asking) = &mut self.asking {
+            let commands = batch.iter().map(|it| it.frames.count).sum();
+            let are_reads = batch.iter().all(|it| it.frames.are_reads);
+            let fetch = |node| {
+                let witnesses = dialer.home.witnesses.clone();
+                tokio::spawn(witnesses.fetch(node, dialer.clone().dial(node)));
+            };
+            let mut ahead = Vec::new();
+            asking.prepare((commands, are_reads), fetch, &mut ahead);
+            self.unsent.extend_from_slice(&ahead);
+        }
+        for Job { frames, answer } in batch {
+            self.unsent.extend_from_slice(&frames.wire);
+            self.owed.push_back(Owed {
+                replies: frames.count,
+                unread: frames.count,
+                wait: frames.wait,
+                first_error: None,
+                answer,
+            });
+        }
+        self.is_sending |= !self.unsent.is_empty();
     }
 
     fn hand_out_replies(&mut self) -> io::Result<()> {
-        while let Some(reply) = self.parser.next(&mut self.unparsed)? {
-            if matches!(&reply, Reply::Error(text) if text.starts_with("NOAUTH ")) {
-                return Err(denied("NOAUTH it wants a user and a password"));
+        loop {
+            let unparsed_bytes = self.unparsed.len();
+            let reply = self.parser.next(&mut self.unparsed)?;
+            self.reply_bytes += unparsed_bytes - self.unparsed.len();
+            match reply {
+                Some(Reply::Error(text)) if text.starts_with("NOAUTH ") => {
+                    return Err(denied("NOAUTH it wants a user and a password"));
+                }
+                Some(reply) => self.take_reply(reply)?,
+                None => return Ok(()),
             }
-            let mut owed = self
-                .owed
-                .pop_front()
-                .ok_or_else(|| io::Error::other("it spoke unasked"))?;
-            owed.replies -= 1;
-            let reply = match reply {
-                Reply::Error(_) => owed.first_error.get_or_insert(reply).clone(),
-                _ => reply,
-            };
-            if owed.replies == 0 {
-                let _ = owed.answer.send(Outcome::Answered(reply));
+            self.release();
+        }
+    }
+
+    fn take_reply(&mut self, reply: Reply) -> io::Result<()> {
+        if let Some(asking) = self.asking.as_mut().filter(|it| it.asker.is_next_own()) {
+            asking.hear_master(reply.text());
+            return Ok(());
+        }
+        let held = self.asking.as_ref().map_or(0, |it| it.asker.held());
+        let owed = (self.owed.get_mut(held)).ok_or_else(|| io::Error::other("it spoke unasked"))?;
+        owed.unread -= 1;
+        let reply = match reply {
+            Reply::Error(_) => owed.first_error.get_or_insert(reply).clone(),
+            _ => reply,
+        };
+        if owed.unread == 0 {
+            let bytes = std::mem::take(&mut self.reply_bytes);
+            if let Some(asking) = &mut self.asking
+                && !asking.asker.lets_pass(owed.replies)
+            {
+                asking.asker.hold(reply, bytes);
             } else {
-                self.owed.push_front(owed);
+                self.answer(reply);
             }
         }
         Ok(())
     }
+
+    /// Hands out the replies that have waited for witnesses, once their fate is known (rule: witnesses-vouch).
+    fn release(&mut self) {
+        while let Some((reply, fate)) = self.asking.as_mut().and_then(|it| it.asker.release()) {
+            self.answer(match fate {
+                Fate::Holds => reply,
+                Fate::Void => Reply::Error(UNCONFIRMED.into()),
+            });
+        }
+    }
+
+    fn answer(&mut self, reply: Reply) {
+        let owed = self.owed.pop_front().expect("a reply is owed");
+        let _ = owed.answer.send(Outcome::Answered(reply));
+    }
+}
+
+/// Returns false when witnesses have answered, and true when the asker has something to send.
+fn attend(asking: &mut Option<Box<Asking<Reply>>>) -> impl Future<Output = bool> {
+    poll_fn(move |context| match asking {
+        Some(it) => match it.poll_answers(context) {
+            true => Poll::Ready(false),
+            false => it.poll_due(context).map(|()| true),
+        },
+        None => Poll::Pending,
+    })
 }
 
 /// It may be dropped and called again.

@@ -175,7 +175,7 @@ impl Map {
         let mut links = self.links();
         let link = &mut links.entry(node).or_default().by_lane[lane as usize];
         link.take_if(|link| link.is_closed());
-        link.get_or_insert_with(|| Link::open(node, self.dialer.clone(), true))
+        link.get_or_insert_with(|| Link::open(node, self.dialer.clone(), Some(lane)))
             .send(frames)
     }
 
@@ -195,7 +195,7 @@ impl Map {
             .and_then(|links| links.spares.pop());
         spare
             .filter(|link| !link.is_closed())
-            .unwrap_or_else(|| Link::open(node, self.dialer.clone(), false))
+            .unwrap_or_else(|| Link::open(node, self.dialer.clone(), None))
     }
 
     pub fn keep_spare(&self, node: SocketAddr, link: Link) {

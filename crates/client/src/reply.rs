@@ -52,6 +52,16 @@ impl Reply {
         }
     }
 
+    /// None for an error, and empty unless it is a value or a status.
+    pub(crate) fn text(&self) -> Option<&[u8]> {
+        match self {
+            Reply::Error(_) => None,
+            Reply::Bytes(bytes) => Some(bytes),
+            Reply::Status(text) => Some(text.as_bytes()),
+            _ => Some(&[]),
+        }
+    }
+
     /// The number, whether it came as an integer or as a counter's value.
     pub fn as_integer(&self) -> Option<i64> {
         match self {

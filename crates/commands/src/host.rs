@@ -1,10 +1,11 @@
 //! What the client port needs from the node around it.
 
+use crate::families::witnesses::Juror;
 use scatterback_log::Log;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::takeover::{Fetch, FetchId};
-use scatterback_protocol::{Addr, FeatureLevel, Seq, Slot, SteadyClock, Time, Timing};
+use scatterback_protocol::{Addr, COPIES, FeatureLevel, Seq, Slot, SteadyClock, Time, Timing};
 use scatterback_workers::Lendable;
 use std::time::Duration;
 
@@ -38,6 +39,11 @@ pub trait Host {
 
     /// A request waits until [`Self::confirmed_at`] has reached this ticket.
     fn ask_confirmation(&mut self, _ticket: Time) {}
+
+    /// The backups of its head, while no recovery could do without all of them (rule: witnesses-vouch).
+    fn witnesses(&self) -> Option<[Juror; COPIES]> {
+        None
+    }
 
     /// For how long its clock has been found to have stood still, since the last call.
     fn take_hidden_pauses(&mut self) -> Duration {
@@ -159,6 +165,7 @@ pub enum Writes {
 pub struct Conditions {
     access: Access<'static>,
     writes: Writes,
+    has_lease: bool,
     confirmed_at: Time,
     /// The look-up that the request waits for.
     fetch: Option<FetchId>,
@@ -186,6 +193,7 @@ impl Conditions {
         Conditions {
             access,
             writes: host.writes(),
+            has_lease: host.map().is_some(),
             confirmed_at: host.confirmed_at(),
             fetch: None,
         }

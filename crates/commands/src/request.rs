@@ -267,6 +267,14 @@ impl<'a> Request<'a> {
         if self.reply.overflowed() {
             return Err(TOO_MUCH);
         }
+        // Witnesses would show too late that a key has expired by a clock that has leapt.
+        if !effects.writes.is_empty()
+            && self.session.is_witnessed()
+            && !Mutant::WitnessedExpiryUnconfirmed.is_on()
+            && !self.session.freshness.confirm_beforehand(self.host)
+        {
+            return Err(Stop::Held(slot, Cause::Unconfirmed));
+        }
         // The message would go out only once this node has joined, which may be much later.
         if !publications.is_empty() && self.host.myself().is_none() {
             return Err(refused("TRYAGAIN this node has not joined the cluster"));
@@ -443,7 +451,7 @@ impl<'a> Request<'a> {
     /// (rule: wait-out-the-lease).
     #[inline]
     pub(crate) fn confirm(&mut self, slot: Option<Slot>) -> Outcome {
-        let unconfirmed = slot.filter(|_| !self.session.freshness.confirm(self.host));
+        let unconfirmed = slot.filter(|_| !self.session.is_witnessed() && !self.session.freshness.confirm(self.host));
         unconfirmed.map_or(Ok(()), |slot| Err(Stop::Held(slot, Cause::Unconfirmed)))
     }
 

@@ -75,6 +75,8 @@ pub struct Session {
     /// That of its last write, on the cluster's clock, if this node is its door.
     pub(crate) last_date: Time,
     pub freshness: Freshness,
+    /// Until it has finished so many requests, their sender has them confirmed (rule: witnesses-vouch).
+    pub(crate) witnessed_until: u64,
     /// What the front request is blocked for.
     pub wait: Option<Box<Wait>>,
     /// The client sends nothing more, and may have gone.
@@ -117,6 +119,11 @@ impl Session {
     /// The name with which it has logged in, or nothing.
     pub fn user(&self) -> &[u8] {
         self.user.as_deref().map_or(&[], |name| name)
+    }
+
+    /// Whether the front request's sender has it confirmed.
+    pub(crate) fn is_witnessed(&self) -> bool {
+        self.requests < self.witnessed_until
     }
 
     pub fn is_go_redis(&self) -> bool {

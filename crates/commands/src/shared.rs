@@ -42,6 +42,8 @@ pub struct Config {
     /// Without it, only the work that a request is charged limits it, and every run repeats exactly.
     pub time_limit: Option<TimeLimit>,
     pub jobs: jobs::Config,
+    /// It must be new for each process. Without it, the node is no witness.
+    pub witness_secret: Option<scatterback_protocol::witness::Key>,
 }
 
 /// What lasts from one request to the next, on any connection. Only commands about the node or the
@@ -60,6 +62,7 @@ pub struct Shared {
     pub trades: crate::trades::Trades,
     pub announcements: crate::announcing::Announcements,
     pub walks: Walks,
+    pub consents: crate::families::witnesses::Consents,
     pub snapshots: crate::snapshots::Snapshots,
     pub jobs: Jobs,
     pub pubsub: Lendable<PubSub>,
@@ -149,6 +152,7 @@ impl Default for Config {
             users: Vec::new(),
             time_limit: None,
             jobs: jobs::Config::default(),
+            witness_secret: None,
         }
     }
 }

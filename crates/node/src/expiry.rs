@@ -197,6 +197,11 @@ impl ExpiryClock {
         }
     }
 
+    /// See [`SteadyTime::expected_of`].
+    pub fn expected_of(&self, juror: Addr, now: Time) -> Option<(u64, u64)> {
+        self.steady.expected_of(juror, now)
+    }
+
     /// How far the wall clock is ahead of the cluster's date, if they disagree.
     pub fn clock_ahead_ms(&self) -> i64 {
         if let Some(it) = &self.wall_time {

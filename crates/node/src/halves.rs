@@ -9,7 +9,7 @@ use scatterback_protocol::halves::{BackupOrder, BackupStatus};
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, MapChange};
 use scatterback_protocol::message::{Message, ToBackup};
-use scatterback_protocol::{Clock, ClusterId, Time, Timing};
+use scatterback_protocol::{Clock, ClusterId, LogId, Time, Timing};
 use std::time::Duration;
 
 /// The figures that the serving half has are at most this old.
@@ -66,6 +66,10 @@ impl BackupLink {
     pub fn cluster(&self) -> ClusterId {
         let here = self.here.as_ref();
         here.map_or(self.told.cluster, |backup| backup.identity().cluster)
+    }
+
+    pub fn vouches(&self, log: LogId, incarnation: LogId) -> bool {
+        (self.here.as_ref()).is_some_and(|it| it.vouches(log, incarnation))
     }
 
     pub fn status(&self, now: Time) -> BackupStatus {
@@ -182,6 +186,10 @@ impl Machine for BackupHalf {
 
     fn cluster(&self) -> ClusterId {
         self.backup.identity().cluster
+    }
+
+    fn vouches(&self, log: LogId, incarnation: LogId) -> bool {
+        self.backup.vouches(log, incarnation)
     }
 }
 

@@ -6,6 +6,7 @@ use crate::halves::BackupLink;
 use crate::neighbours::{self, Neighbours};
 use crate::traffic::Traffic;
 use scatterback_commands::{Access, Host, Writes};
+use scatterback_commands::families::witnesses::Juror;
 use scatterback_log::Log;
 use scatterback_master::{Master, Service};
 use scatterback_probes::{Mutant, Stopwatch};
@@ -13,7 +14,7 @@ use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::takeover::{Fetch, FetchId};
-use scatterback_protocol::{Addr, DISKS_FULL, Slot, SteadyClock, Time, Timing};
+use scatterback_protocol::{Addr, COPIES, DISKS_FULL, Slot, SteadyClock, Time, Timing};
 use scatterback_workers::Lendable;
 use std::time::Duration;
 
@@ -117,6 +118,17 @@ impl Host for NodeHost<'_> {
         if let Some(master) = self.master.as_deref_mut() {
             master.ask_confirmation(ticket);
         }
+    }
+
+    fn witnesses(&self) -> Option<[Juror; COPIES]> {
+        let [a, b, c] = self.master.as_deref()?.witnesses()?.map(|it| {
+            Some(Juror {
+                node: it.node,
+                incarnation: it.incarnation,
+                clock: self.expiry.expected_of(it.addr, self.now)?,
+            })
+        });
+        Some([a?, b?, c?])
     }
 
     fn take_hidden_pauses(&mut self) -> Duration {

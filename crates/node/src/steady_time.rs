@@ -141,6 +141,11 @@ impl SteadyTime {
         }
     }
 
+    /// See [`Jurors::expected`].
+    pub fn expected_of(&self, juror: Addr, now: Time) -> Option<(u64, u64)> {
+        self.jurors.expected(juror, now)
+    }
+
     pub fn asked(
         &mut self,
         (asker, question): (Addr, Question),

@@ -44,6 +44,7 @@ mod timeouts;
 pub mod trade;
 pub mod trail;
 pub mod will;
+pub mod witness;
 
 pub use average::{Average, Peak};
 pub use build::Build;

@@ -25,6 +25,11 @@ pub trait Machine {
 
     /// The driver sends this with each message.
     fn cluster(&self) -> ClusterId;
+
+    /// Whether it is the backup of this incarnation, and still serves this log (rule: witnesses-vouch).
+    fn vouches(&self, _log: crate::LogId, _incarnation: crate::LogId) -> bool {
+        false
+    }
 }
 
 #[derive(Debug)]

@@ -440,6 +440,7 @@ impl Cluster {
             login: caller.user.map(login),
             resp3: caller.resp3,
             is_read_only: caller.is_read_only,
+            is_deep: caller.is_deep,
             maps: self.maps.subscribe(),
             last_loss: self.last_loss.clone(),
             silence_max: SILENCE_MAX.min(self.timeout),

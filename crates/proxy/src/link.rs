@@ -3,12 +3,14 @@
 //! Replies are not decoded. Each is handed to a callback straight from the read buffer, so that a
 //! read which succeeds costs no task, no channel and no timer.
 
+mod witnessed;
+
 use crate::clients::{Clients, Latch};
 use crate::cluster::Lane;
 use crate::machine::{self, Link as _, LinkClock, Outcome};
 use crate::map::{Map, Node};
 use crate::outlet::SendThreads;
-use scatterback_client::routing::{Home, Stream, dial, is_denial};
+use scatterback_client::routing::{Asking, Home, Stream, Witnesses, dial, is_denial};
 use scatterback_client::{Command, Error, Login, Tls};
 use scatterback_resp::frames::Scanner;
 use std::cell::{Cell, RefCell};
@@ -44,6 +46,8 @@ pub struct Dial {
     pub login: Option<Login>,
     pub resp3: bool,
     pub is_read_only: bool,
+    /// As in [`Caller`](crate::cluster::Caller).
+    pub is_deep: bool,
     pub maps: watch::Receiver<Arc<Map>>,
     /// The version of the last map that a node had left.
     pub last_loss: Rc<Cell<i64>>,
@@ -62,6 +66,10 @@ pub struct Dial {
 #[derive(Default)]
 struct Shared {
     unsent: RefCell<Vec<u8>>,
+    unsent_commands: Cell<usize>,
+    witnesses: Arc<Witnesses>,
+    /// Only a link for reads has one, from when it is connected.
+    asking: RefCell<Option<Box<Asking<Vec<u8>>>>>,
     /// Those bytes, and the ones that are being written.
     backlog_bytes: Cell<usize>,
     clients: Option<Rc<Clients>>,
@@ -95,6 +103,7 @@ impl Link {
     pub fn open(dial: Dial) -> Link {
         let link = Link(Rc::new(Shared {
             clients: Some(dial.clients.clone()),
+            witnesses: dial.home.witnesses.clone(),
             clock: Rc::new(dial.clock.clone()),
             last_loss: match dial.take_unasked {
                 Some(_) => Rc::default(),
@@ -208,8 +217,11 @@ impl machine::Link for Link {
             self.0.progress.update(|it| it + 1);
         }
         let others = self.0.backlog_bytes.get() - unsent.len();
+        let replies = encode(&request, &mut unsent);
+        self.0.unsent_commands.update(|it| it + replies);
+        self.0.witnesses.load.note_request();
         owed.push_back(Owed {
-            replies: encode(&request, &mut unsent),
+            replies,
             then: Box::new(|outcome| then(request, outcome)),
         });
         self.0.set_backlog(others + unsent.len());
@@ -315,6 +327,7 @@ impl Shared {
         };
         self.closed.set();
         self.unsent.take();
+        self.asking.take();
         self.set_backlog(0);
         for owed in self.owed.take() {
             (owed.then)(Err(error.clone()));
@@ -332,16 +345,24 @@ impl Shared {
         let (reader, writer) = tokio::io::split(dial.connect().await?);
         let writer = dial.send_threads.outlet(writer);
         self.was_connected.set(true);
-        tokio::try_join!(self.write(writer), self.read(reader, dial)).map(drop)
+        if dial.lane == Some(Lane::Reads) && !dial.is_deep {
+            self.asking.replace(dial.home.asking().map(Box::new));
+        }
+        let (write, read) = (self.write(writer, dial), self.read(reader, dial));
+        // Answers that came ahead of a reply spare it from being held.
+        let (before, after) = (self.attend_witnesses(), self.attend_witnesses());
+        tokio::try_join!(biased; write, before, read, after).map(drop)
     }
 
-    async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
+    async fn write(&self, mut writer: impl AsyncWrite + Unpin, dial: &Dial) -> io::Result<()> {
         let mut sending = Vec::new();
         loop {
             self.has_unsent.notified().await;
             std::mem::swap(&mut sending, &mut self.unsent.borrow_mut());
+            self.prepare(dial, self.unsent_commands.take(), &mut sending);
             writer.write_all(&sending).await?;
             writer.flush().await?;
+            self.send_questions();
             self.set_backlog(self.unsent.borrow().len());
             sending.clear();
             sending.shrink_to(SPARE_BYTES);
@@ -364,17 +385,19 @@ impl Shared {
             self.is_reply_slow.set(is_slow);
             let mut rest = &buffer[..];
             while !rest.is_empty() {
-                let count = self.owed.borrow().front().map(|owed| owed.replies);
+                let count = self.next_count();
                 let scanned = scanner.scan(rest, count.unwrap_or(1));
                 let Some(length) = scanned.map_err(io::Error::other)? else {
                     break;
                 };
                 let replies;
                 (replies, rest) = rest.split_at(length);
-                if greetings.next().is_some()
+                if count.is_some_and(|it| self.withhold(replies, it)) {
+                    self.release();
+                } else if greetings.next().is_some()
                     || !dial.take_unasked.as_ref().is_some_and(|take| take(replies))
                 {
-                    let owed = self.owed.borrow_mut().pop_front();
+                    let owed = count.and_then(|_| self.owed.borrow_mut().pop_front());
                     (owed
                         .ok_or_else(|| io::Error::other("it spoke unasked"))?
                         .then)(Ok(replies));

@@ -14,6 +14,7 @@ use crate::send_thread::SendThread;
 use crate::spin::Spin;
 use crate::stalls::Stalls;
 use crate::tls::{Acceptor, PeerTls};
+use crate::witness::WitnessBox;
 use crate::worker::{Results, Worker};
 use crate::{Error, clock, sys};
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
@@ -49,6 +50,7 @@ pub struct Driver<M> {
     scratch: Box<[u8]>,
     network: Network,
     datagrams: Option<Datagrams>,
+    witness_box: Option<WitnessBox>,
     pulse: Option<PulseThread>,
     clients: Option<(Clients, PortOf<M>)>,
     disk: Option<Disk>,
@@ -83,6 +85,7 @@ pub(crate) enum Source {
     PeerListener,
     ClientListener,
     Datagram,
+    WitnessBox,
     Peer(usize),
     Client(usize),
 }
@@ -154,6 +157,7 @@ impl<M: Machine> Driver<M> {
             scratch: vec![0; SCRATCH_BYTES].into(),
             network,
             datagrams: None,
+            witness_box: None,
             pulse: None,
             clients: None,
             disk: None,
@@ -202,6 +206,14 @@ impl<M: Machine> Driver<M> {
             .inspect_err(
                 |error| tracing::warn!(%error, %listen, "cannot use UDP, so reads are slower"),
             )
+            .ok();
+        self
+    }
+
+    /// Answers clients' datagrams. This is for the thread that has the backup.
+    pub fn with_witness_box(mut self, listen: Addr, secret: scatterback_protocol::witness::Key) -> Self {
+        self.witness_box = WitnessBox::bind(listen, secret, self.poll.registry(), Source::WitnessBox.into())
+            .inspect_err(|error| tracing::warn!(%error, %listen, "cannot use UDP, so reads are slower"))
             .ok();
         self
     }
@@ -533,6 +545,9 @@ impl<M: Machine> Driver<M> {
                 (Source::Datagram, _) => {
                     (self.datagrams.iter_mut()).for_each(|it| it.is_readable = true)
                 }
+                (Source::WitnessBox, _) => {
+                    (self.witness_box.iter_mut()).for_each(|it| it.answer(&self.machine, self.poll.registry()))
+                }
                 (Source::Worker, _) => {
                     let questions = self.questions.iter().flat_map(Receiver::try_recv);
                     questions.for_each(|question| question(&mut self.machine));
@@ -553,6 +568,7 @@ impl From<Source> for Token {
             Source::PeerListener => 2,
             Source::ClientListener => 3,
             Source::Datagram => 4,
+            Source::WitnessBox => 5,
             Source::Peer(key) => 6 + 2 * key,
             Source::Client(key) => 7 + 2 * key,
         })
@@ -567,6 +583,7 @@ impl From<Token> for Source {
             2 => Source::PeerListener,
             3 => Source::ClientListener,
             4 => Source::Datagram,
+            5 => Source::WitnessBox,
             _ if number.is_multiple_of(2) => Source::Peer((number - 6) / 2),
             _ => Source::Client((number - 7) / 2),
         }

@@ -35,6 +35,7 @@ mod sys;
 pub mod tls;
 mod trash;
 pub mod watcher;
+mod witness;
 mod worker;
 
 pub use arrivals::{

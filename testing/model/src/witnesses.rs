@@ -244,7 +244,7 @@ impl Model for Reads {
             {
                 next.is_replaced = true
             }
-            Action::Tick { truly, for_master } => {
+            Action::Tick { truly, for_master } if !state.is_time_up && !state.seems_time_up => {
                 next.is_time_up |= truly;
                 next.seems_time_up |= for_master;
             }

@@ -22,6 +22,8 @@ listed_enum! {
         RequestHeld,
         ServedWhileRestoring,
         ReadFromSaved,
+        ReadWitnessed,
+        ReadConfirmedAfterwards,
         WatchFailed,
         JobCommitted,
         JobBroken,

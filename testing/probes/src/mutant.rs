@@ -179,6 +179,30 @@ listed_enum! {
         SealedBackupConfirms,
         /// A backup confirms reads in its predecessor's name (rule: seal-survives-restart).
         AnyProcessConfirms,
+        /// A sender believes a reply for which two witnesses have vouched (rule: witnesses-vouch).
+        TwoWitnessesDo,
+        /// A sender takes the answers to an earlier question for those to its last (rule: witnesses-vouch).
+        EarlierQuestionDoes,
+        /// A sender does not compare the witnesses' clocks with the master's (rule: witnesses-vouch).
+        WitnessClocksIgnored,
+        /// A master leaves reads to witnesses that are not its head's backups (rule: witnesses-vouch).
+        ConsentForAnyWitnesses,
+        /// A master leaves reads to a sender that asks about another log (rule: witnesses-vouch).
+        ConsentForAnyLog,
+        /// A master's consent holds for all later reads of its connection (rule: witnesses-vouch).
+        ConsentLasts,
+        /// A head's backups are witnesses before it counts (rule: witnesses-vouch).
+        WitnessesOfNewestHead,
+        /// A head's backups stay witnesses until the next one counts (rule: witnesses-vouch).
+        WitnessesOfOldestHead,
+        /// A backup vouches for a log that it has sealed (rule: witnesses-vouch).
+        SealedWitnessVouches,
+        /// A backup vouches in its predecessor's name (rule: witnesses-vouch).
+        AnyProcessVouches,
+        /// A master confirms earlier replies although its clock has since been corrected (rule: witnesses-vouch).
+        ConfirmIgnoresCorrection,
+        /// A read that is left to witnesses deletes an expired key unconfirmed (rule: witnesses-vouch).
+        WitnessedExpiryUnconfirmed,
         /// Half of the journal is overwritten before the files that it names are synced.
         ReuseDirtyJournal,
         /// Each start-up cuts the journal down to nothing before it fills it again.

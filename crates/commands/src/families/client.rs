@@ -125,6 +125,9 @@ pub fn client(request: &mut Request) -> Outcome {
             set_info(session, attribute, value)?;
             reply.ok();
         }
+        ("witness", []) => super::witnesses::pass(request)?,
+        ("witness", &[count, log, a, b, c]) => super::witnesses::rule(request, count, log, [a, b, c])?,
+        ("confirm", &[log, at]) => super::witnesses::confirm(request, log, at)?,
         // Clients of release 0.4.0 send their clocks, on which no answer may rest.
         ("stamp", &[_, _, _]) => reply.ok(),
         // It is too long for a keyword.

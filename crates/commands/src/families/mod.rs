@@ -35,3 +35,4 @@ pub(crate) mod sorted_sets;
 pub(crate) mod streams;
 pub(crate) mod strings;
 pub mod transactions;
+pub mod witnesses;

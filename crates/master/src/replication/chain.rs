@@ -144,6 +144,18 @@ impl Chain {
         &self.confirmations
     }
 
+    /// While the head counts, no recovery does without the seal of one of these (rule: witnesses-vouch).
+    pub fn witnesses(&self) -> Option<[BackupId; COPIES]> {
+        let head = match self.stage {
+            Stage::Counts => self.head(),
+            _ if Mutant::WitnessesOfNewestHead.is_on() => self.head(),
+            _ if Mutant::WitnessesOfOldestHead.is_on() => self.earlier.ended_heads().next(),
+            _ => None,
+        };
+        let mut backups = head?.backups();
+        Some([backups.next()?, backups.next()?, backups.next()?])
+    }
+
     pub fn take_hidden_pauses(&mut self) -> Duration {
         self.confirmations.pauses.take()
     }

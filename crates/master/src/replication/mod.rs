@@ -123,6 +123,10 @@ impl Replication {
         self.chain.confirmations().confirmed()
     }
 
+    pub fn witnesses(&self) -> Option<[scatterback_protocol::copies::BackupId; scatterback_protocol::COPIES]> {
+        self.chain.witnesses()
+    }
+
     pub fn answers(&self) -> Answers {
         self.chain.confirmations().answers()
     }

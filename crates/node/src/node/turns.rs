@@ -5,7 +5,7 @@ use crate::halves;
 use crate::leaving::Next;
 use scatterback_master::Master;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
-use scatterback_protocol::{Clock, ClusterId, Time};
+use scatterback_protocol::{Clock, ClusterId, LogId, Time};
 
 impl Machine for Node {
     fn handle(&mut self, now: Time, input: Input, out: &mut Outbox) {
@@ -90,6 +90,10 @@ impl Machine for Node {
         self.serving_due = if is_settled { due } else { Time(0) };
         self.lend_to_jobs();
         due.min(backup)
+    }
+
+    fn vouches(&self, log: LogId, incarnation: LogId) -> bool {
+        self.backup.vouches(log, incarnation)
     }
 
     fn cluster(&self) -> ClusterId {

@@ -11,6 +11,13 @@ use std::collections::BTreeMap;
 pub struct Jurors(BTreeMap<Addr, (Bounds, Time)>);
 
 impl Jurors {
+    /// The least and the most that a juror's clock can show now, if the two have kept step.
+    pub fn expected(&self, juror: Addr, now: Time) -> Option<(u64, u64)> {
+        let &(known, at) = self.0.get(&juror)?;
+        let bounds = known.widened(drift(now - at) + STEP_MIN);
+        Some([bounds.least, bounds.greatest].map(|it| now.0.saturating_add_signed(it)).into())
+    }
+
     /// False if one of the two clocks has stood still or leapt. No delay of an answer can cause that.
     pub fn keeps_step(
         &mut self,

@@ -254,6 +254,8 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     });
     let (notes, earlier_notes) = notes.ok().unzip();
     let has_notes = notes.is_some();
+    let mut witness_secret = scatterback_protocol::witness::Key([0; 16]);
+    getrandom::fill(&mut witness_secret.0)?;
     let mut node = Node::new(Config {
         profile: profile.clone(),
         coordinators: first_addresses(&flags.coordinators),
@@ -282,6 +284,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
             users: users.to_vec(),
             time_limit,
             jobs,
+            witness_secret: Some(witness_secret),
             ..Default::default()
         },
     });
@@ -300,12 +303,14 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         Choice::Off => Spinning::Never,
     };
     let (listen, addr, timing) = (common.peer_addr, profile.peer_addr, common.timing());
+    let client_addr = flags.client_addr;
     let driver = if has_replication_thread {
         let (backup, tls) = (node.divide(), peer_tls.clone());
         let thread = ReplicationThread::start(move || {
             let driver = Driver::new(backup, listen, addr, timing)?
                 .with_disk(folder)
                 .with_notes(notes)
+                .with_witness_box(client_addr, witness_secret)
                 .with_datagrams(listen, addr, tls.as_ref());
             Ok(driver.with_tls(tls, None).with_spinning(spinning))
         })?;
@@ -314,6 +319,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         Driver::new(node, listen, addr, timing)?
             .with_disk(folder)
             .with_notes(notes)
+            .with_witness_box(client_addr, witness_secret)
     };
     let mut driver = driver
         .with_clients(flags.client_addr, |node| node.clients())?

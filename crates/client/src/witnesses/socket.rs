@@ -1,0 +1,106 @@
+//! An [`Asker`] on tokio. Each has a socket of its own, so its answers wake only the task of its connection.
+
+use super::{Asker, Witnesses};
+use scatterback_protocol::witness::DATAGRAM_BYTES;
+use scatterback_protocol::{Addr, Time};
+use scatterback_uptime::now;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use tokio::io::ReadBuf;
+use tokio::net::UdpSocket;
+use tokio::time::{Instant, Sleep, sleep_until};
+
+/// So many are read at a time, so that a flood cannot hold up the connection.
+const AT_ONCE_MAX: usize = 256;
+
+/// The part of a connection for reads that asks its master's witnesses.
+pub struct Asking<T> {
+    /// The connection shows it every reply.
+    pub asker: Asker<T>,
+    shared: Arc<Witnesses>,
+    /// It is opened for the first question. Without one they are lost, which costs only time.
+    socket: Option<UdpSocket>,
+    /// And the time for which it is set. Most rounds end long before that, and leave it to the next.
+    timer: Option<(Pin<Box<Sleep>>, Time)>,
+}
+
+impl<T> Asking<T> {
+    /// For a new connection.
+    pub fn new(shared: Arc<Witnesses>) -> Asking<T> {
+        Asking {
+            asker: Asker::new(shared.new_connection()),
+            shared,
+            socket: None,
+            timer: None,
+        }
+    }
+
+    /// See [`Asker::prepare`]. `fetch` is to have [`Witnesses::fetch`] run for that node.
+    pub fn prepare(&mut self, (commands, are_reads): (usize, bool), mut fetch: impl FnMut(Addr), wire: &mut Vec<u8>) {
+        let (now, shared) = (now(), &self.shared);
+        let pass_for = |it| shared.pass_for(it, now, || fetch(it.client_addr));
+        (self.asker).prepare(now, (commands, are_reads && !shared.load.is_high()), pass_for, wire);
+    }
+
+    /// This comes after the commands have been sent, since the master takes longer over its part.
+    pub fn send_questions(&mut self) {
+        for (to, datagram) in self.asker.take_questions() {
+            if self.socket.is_none() {
+                self.socket = bind_for(to).ok();
+            }
+            if let Some(socket) = &self.socket {
+                // Tokio would send nothing until its next poll has shown a new socket to be writable.
+                drop(socket2::SockRef::from(socket).send_to(&datagram, &to.into()));
+            }
+        }
+    }
+
+    /// See [`Asker::hear_master`].
+    pub fn hear_master(&mut self, reply: Option<&[u8]>) {
+        self.asker.hear_master(now(), reply);
+    }
+
+    /// Hands the asker the datagrams that have come, and returns whether there were any.
+    pub fn poll_answers(&mut self, context: &mut Context) -> bool {
+        let (mut buffer, mut count) = ([0; DATAGRAM_BYTES + 1], 0);
+        while let Some(socket) = self.socket.as_ref().filter(|_| self.asker.awaits_witnesses()) {
+            let mut datagram = ReadBuf::new(&mut buffer);
+            if count == AT_ONCE_MAX {
+                context.waker().wake_by_ref();
+                break;
+            } else if socket.poll_recv(context, &mut datagram).is_pending() {
+                break;
+            }
+            self.asker.hear_witness(now(), datagram.filled());
+            count += 1;
+        }
+        count > 0
+    }
+
+    /// Ready when [`Self::prepare`] is to be called, even if there is nothing to send.
+    pub fn poll_due(&mut self, context: &mut Context) -> Poll<()> {
+        let due = self.asker.due();
+        while due < Time::NEVER {
+            let now = now();
+            if due <= now {
+                return Poll::Ready(());
+            }
+            (self.timer).take_if(|(sleep, at)| due < *at || sleep.is_elapsed());
+            let set = || (Box::pin(sleep_until(Instant::now() + (due - now))), due);
+            std::task::ready!(self.timer.get_or_insert_with(set).0.as_mut().poll(context));
+        }
+        Poll::Pending
+    }
+}
+
+fn bind_for(peer: Addr) -> std::io::Result<UdpSocket> {
+    let any = match peer {
+        Addr::V4(_) => IpAddr::from(Ipv4Addr::UNSPECIFIED),
+        Addr::V6(_) => IpAddr::from(Ipv6Addr::UNSPECIFIED),
+    };
+    let socket = std::net::UdpSocket::bind((any, 0))?;
+    socket.set_nonblocking(true)?;
+    UdpSocket::from_std(socket)
+}

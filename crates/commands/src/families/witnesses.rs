@@ -1,0 +1,119 @@
+//! `CLIENT WITNESS` and `CLIENT CONFIRM`, by which a sender has reads answered before they are confirmed
+//! (rule: witnesses-vouch). [`scatterback_protocol::witness`] has the whole exchange.
+
+use crate::arguments::integer;
+use crate::host::Host;
+use crate::outcome::{Cause, NO_MAP, Outcome, SYNTAX, Stop, refused};
+use crate::request::Request;
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::message::encode;
+use scatterback_protocol::witness::{Consent, Names, Ruling, Witness};
+use scatterback_protocol::{COPIES, FeatureLevel, LogId, NodeId, Slot, Time};
+use std::time::Duration;
+
+/// Each consent costs six datagrams. A master that is asked for more than this has so many reads in each turn that
+/// its own rounds are cheaper (journal/witnesses.md).
+const CONSENTS_MAX: u32 = 6_400;
+const PERIOD: Duration = Duration::from_millis(100);
+/// A pause goes unseen if it is under a 64th of the time since the master last heard its jurors' clocks.
+const UNHEARD_MAX: Duration = Duration::from_millis(64);
+
+/// A backup of the head, as its master knows it.
+#[derive(Clone, Copy)]
+pub struct Juror {
+    pub node: NodeId,
+    pub incarnation: LogId,
+    /// As in [`Consent::clocks`].
+    pub clock: (u64, u64),
+}
+
+#[derive(Default)]
+pub struct Consents {
+    /// How many requests this process has let their senders have confirmed.
+    pub requests: u64,
+    period: (Time, u32),
+}
+
+impl Consents {
+    fn has_room(&mut self, now: Time) -> bool {
+        if now >= self.period.0 + PERIOD {
+            self.period = (now, 0);
+        }
+        self.period.1 < CONSENTS_MAX
+    }
+}
+
+/// A connection's id is its number, so it gets no other's.
+pub fn pass(request: &mut Request) -> Outcome {
+    let incarnation = request.host.myself().ok_or(NO_MAP)?.log;
+    let secret = request.shared.config.witness_secret;
+    let pass = secret.map(|it| encode(&it.pass(incarnation, request.session.id)));
+    request.reply.optional(pass.as_deref());
+    Ok(())
+}
+
+pub fn rule(request: &mut Request, count: &[u8], log: &[u8], named: [&[u8]; COPIES]) -> Outcome {
+    let [a, b, c] = named.map(number);
+    let (count, log, named) = (number(count)?, LogId(number(log)?), [a?, b?, c?].map(LogId));
+    let (host, now) = (&mut *request.host, request.clock.now);
+    let consents = &mut request.shared.consents;
+    let is_allowed = request.shared.feature_level >= Some(FeatureLevel::SHORT_PATHS);
+    let ruling = match is_allowed && consents.has_room(now) {
+        true => ruling(host, log, named, now).unwrap_or(Ruling::Later),
+        false => Ruling::Rest,
+    };
+    if let Ruling::Consent(_) = ruling {
+        consents.period.1 += 1;
+        consents.requests = consents.requests.saturating_add(count);
+        let count = if Mutant::ConsentLasts.is_on() && count > 0 { u64::MAX } else { count };
+        request.session.witnessed_until = (request.session.requests + 1).saturating_add(count);
+        if host.confirmed_at() + UNHEARD_MAX < now {
+            host.ask_confirmation(host.next_ticket());
+        }
+    }
+    request.reply.bulk(encode(&ruling));
+    Ok(())
+}
+
+fn ruling(host: &dyn Host, log: LogId, named: [LogId; COPIES], now: Time) -> Option<Ruling> {
+    let (map, own) = (host.map()?, host.myself()?.log);
+    let mut jurors = host.witnesses().filter(|_| host.knows_time())?;
+    jurors.sort_unstable_by_key(|it| it.incarnation);
+    if (log == own || Mutant::ConsentForAnyLog.is_on())
+        && (named == jurors.map(|it| it.incarnation) || Mutant::ConsentForAnyWitnesses.is_on())
+    {
+        let clocks = jurors.map(|it| it.clock);
+        return Some(Ruling::Consent(Consent { at: now.0, clocks }));
+    }
+    let [a, b, c] = jurors.map(|it| {
+        Some(Witness {
+            incarnation: it.incarnation,
+            client_addr: map.alive(it.node, it.incarnation)?.profile.client_addr,
+        })
+    });
+    let witnesses = [a?, b?, c?];
+    Some(Ruling::Others(Names { log: own, witnesses }))
+}
+
+/// Says whether all still holds that this log has answered since its consent of that time.
+pub fn confirm(request: &mut Request, log: &[u8], at: &[u8]) -> Outcome {
+    let (log, at) = (LogId(number(log)?), Time(number(at)?));
+    let host = &mut *request.host;
+    if host.map().is_none() || host.myself().map(|it| it.log) != Some(log) {
+        return Err(refused("TRYAGAIN this node may have been declared dead"));
+    }
+    if !request.session.freshness.confirm_beforehand(host) {
+        return Err(Stop::Held(Slot::default(), Cause::Unconfirmed));
+    }
+    // The jurors' answers have shown their clocks.
+    if host.knows_time_since().is_none_or(|since| since > at) && !Mutant::ConfirmIgnoresCorrection.is_on() {
+        return Err(refused("TRYAGAIN this node's clock may have been wrong"));
+    }
+    Mark::ReadConfirmedAfterwards.hit();
+    request.reply.ok();
+    Ok(())
+}
+
+fn number(text: &[u8]) -> Outcome<u64> {
+    integer(text)?.try_into().or(Err(SYNTAX))
+}
