@@ -33,8 +33,8 @@ fn cluster<T>(tls: bool, flags: &[&str], meanwhile: impl Fn(&str) -> T) -> (Secu
 }
 
 /// Reads so often on each of so many connections. Returns how many answers the master has had for
-/// that by datagram, and how many over connections.
-fn read(secured: &Secured, connections: usize, reads: usize) -> [u64; 2] {
+/// that by datagram, how many over connections, and how many reads it has left to their sender's witnesses.
+fn read(secured: &Secured, connections: usize, reads: usize) -> [u64; 3] {
     let connect = async || {
         let (addrs, options) = (
             secured.cluster.client_addrs(),
@@ -46,7 +46,7 @@ fn read(secured: &Secured, connections: usize, reads: usize) -> [u64; 2] {
         let master = client.owner(Slot::of(KEY.as_bytes()));
         let info = client.call_node(master, Command::keyless("INFO")).await;
         let info = String::from_utf8(info.unwrap().into_bytes().unwrap()).unwrap();
-        ["confirmations_by_datagram:", "confirmations_by_connection:"].map(|name| {
+        ["confirmations_by_datagram:", "confirmations_by_connection:", "reads_witnessed:"].map(|name| {
             let number = info.lines().find_map(|line| line.strip_prefix(name));
             number.unwrap().parse::<u64>().unwrap()
         })
@@ -64,7 +64,7 @@ fn read(secured: &Secured, connections: usize, reads: usize) -> [u64; 2] {
             }
         }
         let after = count(&observer).await;
-        [0, 1].map(|way| after[way].saturating_sub(before[way]))
+        [0, 1, 2].map(|way| after[way].saturating_sub(before[way]))
     })
 }
 
@@ -74,7 +74,7 @@ fn reads_are_confirmed_by_datagram_with_and_without_tls_and_a_second_thread() {
         let (secured, _) = cluster(tls, &["--replication-thread", thread], |_| ());
         eventually("datagrams do most of the work", || {
             match read(&secured, 20, 1) {
-                [(40..), (..20)] => Ok(()),
+                [(40..), (..20), 0] => Ok(()),
                 answers => Err(answers),
             }
         });
@@ -84,7 +84,7 @@ fn reads_are_confirmed_by_datagram_with_and_without_tls_and_a_second_thread() {
 #[test]
 fn nodes_that_cannot_use_udp_confirm_reads_over_their_connections() {
     let (secured, _sockets) = cluster(false, &[], |addr| UdpSocket::bind(addr).unwrap());
-    let [by_datagram, by_connection] = read(&secured, 20, 1);
+    let [by_datagram, by_connection, _] = read(&secured, 20, 1);
     assert!(by_datagram == 0 && by_connection >= 20, "{by_connection}");
 }
 
@@ -92,6 +92,7 @@ fn nodes_that_cannot_use_udp_confirm_reads_over_their_connections() {
 fn each_read_of_the_rust_client_is_confirmed() {
     const READS: u64 = 2000;
     let (secured, _) = cluster(false, &[], |_| ());
-    let answers: u64 = read(&secured, 1, READS as usize).iter().sum();
-    assert!(answers >= 2 * READS, "{answers}");
+    let [by_datagram, by_connection, witnessed] = read(&secured, 1, READS as usize);
+    let answers = by_datagram + by_connection;
+    assert!(answers + 2 * witnessed >= 2 * READS, "{answers}, {witnessed}");
 }

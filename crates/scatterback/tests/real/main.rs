@@ -34,4 +34,5 @@ mod traffic;
 mod upgrades;
 mod users;
 mod watcher;
+mod witnesses;
 mod woken;

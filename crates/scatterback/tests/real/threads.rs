@@ -9,11 +9,11 @@ use std::fs;
 const NODE: &str = "node-0";
 
 /// Unlike a signal, a debugger can stop one thread alone. It runs again when this is dropped.
-struct StoppedThread(libc::pid_t);
+pub struct StoppedThread(libc::pid_t);
 
 #[expect(unsafe_code)]
 impl StoppedThread {
-    fn new(pid: u32, name: &str) -> StoppedThread {
+    pub fn new(pid: u32, name: &str) -> StoppedThread {
         let ids = fs::read_dir(format!("/proc/{pid}/task")).unwrap();
         let mut ids = ids.map(|it| it.unwrap().file_name().to_str().unwrap().parse().unwrap());
         let has_name = |id: &libc::pid_t| {
