@@ -183,7 +183,7 @@ impl Backup {
         let is_asked = |me: Membership| me.incarnation() == incarnation || Mutant::AnyProcessVouches.is_on();
         self.membership.is_some_and(is_asked)
             && !self.fenced.contains(log)
-            && (!self.seals.is_sealed(log) || Mutant::SealedWitnessVouches.is_on())
+            && self.seals.allow_vouching(log)
     }
 
     /// Takes a message from a peer. It is dropped unless the node has joined.

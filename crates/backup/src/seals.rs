@@ -25,6 +25,12 @@ impl Seals {
         self.0.contains(&log)
     }
 
+    pub fn allow_vouching(&self, log: LogId) -> bool {
+        !self.is_sealed(log)
+            || Mutant::SealedWitnessVouches.is_on()
+            || Mutant::WitnessLagsBehindSeal.is_on() && self.0.last() == Some(&log)
+    }
+
     /// Tells a master whether its log is sealed (rule: wait-out-the-lease). Only the incarnation that
     /// was asked may, since an earlier process's seals are forgotten.
     pub fn confirm(

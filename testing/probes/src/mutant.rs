@@ -197,6 +197,8 @@ listed_enum! {
         WitnessesOfOldestHead,
         /// A backup vouches for a log that it has sealed (rule: witnesses-vouch).
         SealedWitnessVouches,
+        /// A backup reports a seal before that holds for what it vouches (rule: witnesses-vouch).
+        WitnessLagsBehindSeal,
         /// A backup vouches in its predecessor's name (rule: witnesses-vouch).
         AnyProcessVouches,
         /// A master confirms earlier replies although its clock has since been corrected (rule: witnesses-vouch).

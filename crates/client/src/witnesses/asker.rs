@@ -234,7 +234,7 @@ impl<T> Asker<T> {
             return self.ask_for_names(wire);
         };
         for (pass, witness) in self.passes.iter_mut().zip(witnesses) {
-            let is_theirs = |it: &Pass| it.incarnation == witness.incarnation || Mutant::AnyProcessVouches.is_on();
+            let is_theirs = |it: &Pass| it.incarnation == witness.incarnation;
             *pass = pass.or_else(|| pass_for(witness).filter(is_theirs));
         }
         let [Some(a), Some(b), Some(c)] = self.passes else {

@@ -65,7 +65,7 @@ pub fn rule(request: &mut Request, count: &[u8], log: &[u8], named: [&[u8]; COPI
     if let Ruling::Consent(_) = ruling {
         consents.period.1 += 1;
         consents.requests = consents.requests.saturating_add(count);
-        let count = if Mutant::ConsentLasts.is_on() && count > 0 { u64::MAX } else { count };
+        let count = if Mutant::ConsentLasts.is_on() { u64::MAX } else { count };
         request.session.witnessed_until = (request.session.requests + 1).saturating_add(count);
         if host.confirmed_at() + UNHEARD_MAX < now {
             host.ask_confirmation(host.next_ticket());

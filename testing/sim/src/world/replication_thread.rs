@@ -37,6 +37,11 @@ impl ReplicationThread {
         &mut self.thread
     }
 
+    /// The backup, and when this thread is free.
+    pub fn witness(&self) -> (&dyn Machine, Time) {
+        (&self.backup, self.thread.busy_until())
+    }
+
     pub fn deliver(&mut self, cx: &mut Context, input: Input) {
         self.inbox.push(input);
         self.thread.wake(cx, cx.now);

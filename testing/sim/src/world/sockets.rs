@@ -5,6 +5,7 @@ use super::agenda::Event;
 use super::context::Context;
 use super::place::Place;
 use super::thread::Thread;
+use super::witnesses::{Canvass, Canvasser, WitnessEvent};
 use super::{Id, Incarnation};
 use crate::dice::Dice;
 use scatterback_protocol::Time;
@@ -18,10 +19,13 @@ pub(crate) struct Sockets {
     open: Vec<Vec<Option<usize>>>,
     /// When each last read its sockets, by its own clock.
     polled_at: Vec<Time>,
+    /// The callers that ask witnesses.
+    canvasses: Vec<(Caller, Canvass)>,
 }
 
 struct Socket {
     caller: Caller,
+    canvasser: Option<Box<Canvasser>>,
     node: Incarnation,
     /// It is the same each way and each time, which keeps the bytes in order.
     latency: Duration,
@@ -39,7 +43,7 @@ struct Socket {
     acknowledged_at: Time,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Caller {
     Client(usize),
     Listener(usize),
@@ -55,6 +59,7 @@ pub(crate) enum SocketEvent {
     InputEnds,
     ClientCloses,
     NodeCloses,
+    Witness(Box<WitnessEvent>),
 }
 
 /// Who has to learn of an event on a socket.
@@ -90,14 +95,22 @@ impl Sockets {
             all: Vec::new(),
             open: vec![Vec::new(); processes],
             polled_at: vec![Time(0); processes],
+            canvasses: Vec::new(),
         }
+    }
+
+    /// This caller will ask witnesses on all sockets that it opens from now on.
+    pub fn have_ask(&mut self, caller: Caller, canvass: Canvass) {
+        self.canvasses.push((caller, canvass));
     }
 
     /// The caller learns only from its first request whether anybody is there.
     pub fn connect(&mut self, cx: &mut Context, caller: Caller, place: &Place) -> usize {
         let (index, node) = (self.all.len(), place.incarnation());
+        let canvass = self.canvasses.iter().find(|it| it.0 == caller);
         self.all.push(Socket {
             caller,
+            canvasser: canvass.map(|it| Box::new(Canvasser::new(index, it.1))),
             node,
             latency: cx.rng.up_to(cx.setup.network_latency),
             is_accepted: false,
@@ -119,7 +132,12 @@ impl Sockets {
         index
     }
 
-    pub fn send(&self, cx: &mut Context, socket: usize, event: SocketEvent) {
+    pub fn send(&mut self, cx: &mut Context, socket: usize, mut event: SocketEvent) {
+        match (&mut self.all[socket].canvasser, &mut event) {
+            (Some(it), SocketEvent::ToNode(bytes)) => *bytes = it.prepare(cx, bytes),
+            (Some(it), SocketEvent::InputEnds | SocketEvent::ClientCloses) => it.is_shut = true,
+            _ => {}
+        }
         cx.schedule(self.all[socket].latency, Event::Socket(socket, event));
     }
 
@@ -127,15 +145,28 @@ impl Sockets {
     pub fn arrive(
         &mut self,
         cx: &mut Context,
-        places: &[Place],
+        places: &mut [Place],
         index: usize,
         event: SocketEvent,
     ) -> Option<Arrival> {
-        let Socket { caller, node, .. } = self.all[index];
+        let Socket { caller, node, latency, .. } = self.all[index];
+        let event = match (&mut self.all[index].canvasser, event) {
+            (Some(it), SocketEvent::ToClient(bytes)) => SocketEvent::ToClient(it.receive(cx, &bytes)),
+            (Some(it), SocketEvent::Witness(event)) => {
+                let own = it.handle(cx, places, *event);
+                if !own.is_empty() {
+                    cx.schedule(latency, Event::Socket(index, SocketEvent::ToNode(own)));
+                }
+                SocketEvent::ToClient(it.receive(cx, &[]))
+            }
+            (_, event) => event,
+        };
         let place = &places[node.id];
         let is_open = place.runs(node) && self.open[node.id].contains(&Some(index));
         match event {
+            SocketEvent::ToClient(bytes) if bytes.is_empty() => return None,
             SocketEvent::ToClient(bytes) => return Some(Arrival::Replies(caller, bytes)),
+            SocketEvent::Witness(_) => unreachable!("its canvasser has taken it"),
             SocketEvent::NodeCloses => return Some(Arrival::ClosedBy(node.id, caller)),
             SocketEvent::ToNode(_) if !is_open && place.has_power() => {
                 self.send(cx, index, SocketEvent::NodeCloses);

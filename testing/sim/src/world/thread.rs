@@ -41,6 +41,10 @@ impl Thread {
         self.wanted_at = Time::NEVER;
     }
 
+    pub fn busy_until(&self) -> Time {
+        self.busy_until
+    }
+
     pub fn set_busy_until(&mut self, until: Time) {
         self.busy_until = until;
     }

@@ -58,7 +58,7 @@ pub fn read_after_a_hidden_pause(world: &mut World, step: Step) {
 
 /// Pauses the master and these others, and has the key overwritten meanwhile. `meanwhile` comes just
 /// before they wake. Nobody tells the master that it is dead.
-fn depose_unawares(
+pub fn depose_unawares(
     world: &mut World,
     subject: Subject,
     others: &[Id],

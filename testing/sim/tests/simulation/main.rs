@@ -68,6 +68,7 @@ mod trust;
 mod unproven;
 mod upgrades;
 mod walks;
+mod witnesses;
 mod woken;
 
 use scatterback_sim::{QUIET_SEEDS, Sweep, WIDE_SEEDS};

@@ -5,7 +5,7 @@ use crate::stage::{threads, try_play, without_spares};
 use crate::{
     clocks, commits, cuts, dates, ends, events, exits, functions, handovers, hidden_pauses, jobs,
     juries, late, limits, losses, messages, old_stores, on_demand, pulses, racks, room, salvage,
-    scars, second_ends, steady_time, stranded, torn, trades, woken,
+    scars, second_ends, steady_time, stranded, torn, trades, witnesses, woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -423,9 +423,28 @@ fn script(mutant: Mutant) -> Option<Script> {
         RemovalPassesWaiter => late::waiter_returns_from_a_paused_proxy,
         OvertakeRefused => late::pipeline_meets_a_slow_replay,
         TrustHeadAfterReboot => return Some((setup_in_memory, races::power_is_lost_everywhere)),
+        _ if let Some(it) = script_for_witnesses(mutant) => return Some((hidden_pauses::roomy, it)),
         _ => return Some((crate::clock_stage::level_8, script_at_level_8(mutant)?)),
     };
     Some((setup, script))
+}
+
+fn script_for_witnesses(mutant: Mutant) -> Option<fn(&mut World)> {
+    use Mutant::*;
+    Some(match mutant {
+        SealedWitnessVouches | WitnessLagsBehindSeal => witnesses::all_are_sealed,
+        TwoWitnessesDo => witnesses::one_is_sealed,
+        EarlierQuestionDoes => witnesses::answers_are_repeated,
+        AnyProcessVouches => witnesses::witnesses_restart,
+        ConsentForAnyWitnesses => witnesses::names_are_of_an_earlier_head,
+        ConsentForAnyLog => witnesses::names_are_of_another_log,
+        ConsentLasts => witnesses::questions_are_lost,
+        WitnessesOfNewestHead => witnesses::end_is_the_older_of_two_heads,
+        WitnessesOfOldestHead => witnesses::end_is_the_newer_of_two_heads,
+        WitnessClocksIgnored | ConfirmIgnoresCorrection => witnesses::key_expires_in_a_hidden_pause,
+        WitnessedExpiryUnconfirmed => witnesses::clock_leaps_past_a_deadline,
+        _ => return None,
+    })
 }
 
 fn script_at_level_8(mutant: Mutant) -> Option<fn(&mut World)> {
