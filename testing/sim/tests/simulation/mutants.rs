@@ -441,7 +441,8 @@ fn script_for_witnesses(mutant: Mutant) -> Option<fn(&mut World)> {
         ConsentLasts => witnesses::questions_are_lost,
         WitnessesOfNewestHead => witnesses::end_is_the_older_of_two_heads,
         WitnessesOfOldestHead => witnesses::end_is_the_newer_of_two_heads,
-        WitnessClocksIgnored | ConfirmIgnoresCorrection => witnesses::key_expires_in_a_hidden_pause,
+        WitnessClocksIgnored => witnesses::key_expires_in_a_hidden_pause,
+        ConfirmIgnoresCorrection => witnesses::clock_is_corrected_before_a_witness_answers,
         WitnessedExpiryUnconfirmed => witnesses::clock_leaps_past_a_deadline,
         _ => return None,
     })

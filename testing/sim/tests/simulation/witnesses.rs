@@ -20,7 +20,7 @@ const MS: Duration = Duration::from_millis(1);
 struct Reader {
     listener: usize,
     subject: Subject,
-    key: String,
+    command: String,
 }
 
 /// Any number of clocks may have stood still with the master's, so none may be needed to show that it is dead.
@@ -42,7 +42,7 @@ impl Reader {
     fn new(world: &mut World, subject: Subject, canvass: Canvass) -> Reader {
         let reader = Reader {
             listener: world.listen_with_witnesses(subject.master, canvass),
-            key: world.workload.keys[subject.key].name.clone(),
+            command: format!("GET {}", world.workload.keys[subject.key].name),
             subject,
         };
         reader.longest_read(world, 12);
@@ -50,7 +50,7 @@ impl Reader {
     }
 
     fn send(&self, world: &mut World) -> usize {
-        world.say(self.listener, &format!("GET {}", self.key));
+        world.say(self.listener, &self.command);
         world.heard(self.listener).len()
     }
 
@@ -82,9 +82,13 @@ impl Reader {
     }
 
     fn read_at_a_deposed_master(&self, world: &mut World, meanwhile: impl FnOnce(&mut World)) {
-        let mut number = 0;
+        let (master, paused_at, mut number) = (self.subject.master, world.now, 0);
+        // Nothing may put it in doubt of the time, or it would leave no read to witnesses.
+        world.obstruct(Fate::Lost, FOREVER, move |it| it.to == master);
         depose_unawares(world, self.subject, &[], |world| {
             meanwhile(world);
+            let lost_ms = (world.now - paused_at).as_millis() as i64;
+            world.set_stray_wall_clock(world.processes[master].machine, -lost_ms);
             number = self.send(world);
         });
         match self.reply(world, number) {
@@ -93,10 +97,11 @@ impl Reader {
         }
     }
 
-    /// From now on it reads another key of that slot, which has so long to live.
-    fn turn_to_expiring_key(&mut self, world: &mut World, life: Duration) {
-        self.key += ":brief";
-        world.listen(self.subject.master, &format!("SET {} 1 PX {}", self.key, life.as_millis()));
+    /// From now on it makes this read, after this write. In both, `@` stands for another key of that slot.
+    fn turn_to(&mut self, world: &mut World, write: &str, read: &str) {
+        let key = format!("{}:brief", world.workload.keys[self.subject.key].name);
+        self.command = read.replace('@', &key);
+        world.listen(self.subject.master, &write.replace('@', &key));
         world.run_for(MS * 10);
         assert!(self.needs_no_jurors(world));
     }
@@ -272,16 +277,30 @@ pub fn end_is_the_newer_of_two_heads(world: &mut World) {
 #[test]
 fn a_master_that_has_hidden_a_pause_shows_no_expired_key_to_a_witnessed_read() {
     play_with(roomy, key_expires_in_a_hidden_pause);
+    play_with(roomy, clock_is_corrected_before_a_witness_answers);
+}
+
+pub fn key_expires_in_a_hidden_pause(world: &mut World) {
+    read_after_expiry(world, |_, _| ());
+}
+
+pub fn clock_is_corrected_before_a_witness_answers(world: &mut World) {
+    read_after_expiry(world, |world, subject| {
+        world.freeze(subject.backups[0], MS * 10);
+        world.run_for(MS / 5);
+        world.begin_at(subject.master, world.workload.read(subject.key));
+    });
 }
 
 /// The pause is too short for a verdict, and the read comes before any other news.
-pub fn key_expires_in_a_hidden_pause(world: &mut World) {
+fn read_after_expiry(world: &mut World, meanwhile: fn(&mut World, Subject)) {
     let subject @ Subject { master, .. } = settled_subject(world);
     let mut reader = Reader::new(world, subject, Canvass::default());
-    reader.turn_to_expiring_key(world, MS * 35);
-    world.obstruct(Fate::Held, MS * 21, move |it| it.to == master);
+    reader.turn_to(world, "SET @ 1 PX 35", "GET @");
+    world.obstruct(Fate::Held, MS * 20 + MS / 5, move |it| it.to == master);
     world.hide_pause(master, MS * 20);
     let number = reader.send(world);
+    meanwhile(world, subject);
     if let Some(Reply::Bulk(_)) = reader.reply(world, number) {
         Promise::RightAnswers.fail("a witnessed read showed an expired key");
     }
@@ -298,7 +317,8 @@ fn a_witnessed_read_deletes_no_key_by_a_clock_that_has_leapt() {
 pub fn clock_leaps_past_a_deadline(world: &mut World) {
     let subject @ Subject { master, .. } = settled_subject(world);
     let mut reader = Reader::new(world, subject, Canvass::default());
-    reader.turn_to_expiring_key(world, MS * 80);
+    // The sweep would delete a whole key at once, but comes to a field only every second.
+    reader.turn_to(world, "HSETEX @ PX 80 FIELDS 1 f 1", "HGET @ f");
     world.freeze(master, FOREVER);
     let number = reader.send(world);
     world.run_for(MS / 4);
