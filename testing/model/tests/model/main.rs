@@ -15,4 +15,5 @@ mod steady;
 mod trades;
 mod waiters;
 mod witnesses;
+mod will;
 mod woken;

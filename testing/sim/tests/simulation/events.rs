@@ -44,7 +44,7 @@ struct Course {
 
 fn follow(world: &mut World, dead: &[Id]) -> Course {
     let mut awaited = BTreeSet::from_iter(dead.iter().filter_map(|&it| world.observer.log_of(it)));
-    let mut course = Course::default();
+    let (mut course, mut published) = (Course::default(), BTreeSet::new());
     while !awaited.is_empty() {
         let packet = world.await_sent(|it| {
             matches!(
@@ -59,9 +59,9 @@ fn follow(world: &mut World, dead: &[Id]) -> Course {
             }) => {
                 for change in decode::<Vec<MapChange>>(&changes).unwrap() {
                     match change {
-                        MapChange::Member(it)
-                            if !it.up && course.maps_with_deaths.insert(version) =>
-                        {
+                        // Some nodes get a death only later, together with the heirs.
+                        MapChange::Member(it) if !it.up && published.insert(it.log) => {
+                            course.maps_with_deaths.insert(version);
                             course.declared = world.now;
                         }
                         MapChange::Assignment(it) if !it.sources.is_empty() => {
