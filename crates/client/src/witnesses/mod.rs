@@ -35,12 +35,13 @@ const PASS_TIMEOUT: Duration = Duration::from_secs(1);
 /// Addresses come and go, so all passes are forgotten when there are more than this.
 const PASSES_MAX: usize = 16_384;
 
-/// The passes of a client or a proxy, and how busy it is.
+/// The passes and sockets of a client or a proxy, and how busy it is.
 #[derive(Debug, Default)]
 pub struct Witnesses {
     /// All connections tell it of their requests.
     pub load: Load,
     passes: Mutex<HashMap<Addr, Entry>>,
+    sockets: socket::Sockets,
     connections: AtomicU64,
 }
 

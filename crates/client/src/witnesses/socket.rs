@@ -1,4 +1,4 @@
-//! An [`Asker`] on tokio. Each has a socket of its own, so its answers wake only the task of its connection.
+//! An [`Asker`] on tokio. It has a socket to itself while it waits, so answers wake only the task of its connection.
 
 use super::{Asker, Witnesses};
 use scatterback_protocol::witness::DATAGRAM_BYTES;
@@ -6,7 +6,7 @@ use scatterback_protocol::{Addr, Time};
 use scatterback_uptime::now;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use tokio::io::ReadBuf;
 use tokio::net::UdpSocket;
@@ -14,14 +14,30 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 /// So many are read at a time, so that a flood cannot hold up the connection.
 const AT_ONCE_MAX: usize = 256;
+/// A client of a thousand nodes has few files to spare.
+const SOCKETS_MAX: usize = 64;
+
+/// The UDP sockets of a process.
+#[derive(Debug, Default)]
+pub struct Sockets {
+    idle: Mutex<Vec<Socket>>,
+    /// Each socket has a clone.
+    open: Arc<()>,
+}
+
+#[derive(Debug)]
+struct Socket {
+    udp: UdpSocket,
+    _open: Arc<()>,
+}
 
 /// The part of a connection for reads that asks its master's witnesses.
 pub struct Asking<T> {
     /// The connection shows it every reply.
     pub asker: Asker<T>,
     shared: Arc<Witnesses>,
-    /// It is opened for the first question. Without one they are lost, which costs only time.
-    socket: Option<UdpSocket>,
+    /// Without one, its questions are lost, which costs only time.
+    socket: Option<Socket>,
     /// And the time for which it is set. Most rounds end long before that, and leave it to the next.
     timer: Option<(Pin<Box<Sleep>>, Time)>,
 }
@@ -48,11 +64,11 @@ impl<T> Asking<T> {
     pub fn send_questions(&mut self) {
         for (to, datagram) in self.asker.take_questions() {
             if self.socket.is_none() {
-                self.socket = bind_for(to).ok();
+                self.socket = self.shared.sockets.take(to);
             }
             if let Some(socket) = &self.socket {
                 // Tokio would send nothing until its next poll has shown a new socket to be writable.
-                drop(socket2::SockRef::from(socket).send_to(&datagram, &to.into()));
+                drop(socket2::SockRef::from(&socket.udp).send_to(&datagram, &to.into()));
             }
         }
     }
@@ -65,16 +81,22 @@ impl<T> Asking<T> {
     /// Hands the asker the datagrams that have come, and returns whether there were any.
     pub fn poll_answers(&mut self, context: &mut Context) -> bool {
         let (mut buffer, mut count) = ([0; DATAGRAM_BYTES + 1], 0);
-        while let Some(socket) = self.socket.as_ref().filter(|_| self.asker.awaits_witnesses()) {
+        while let Some(socket) = &self.socket {
             let mut datagram = ReadBuf::new(&mut buffer);
-            if count == AT_ONCE_MAX {
+            if !self.asker.awaits_witnesses() {
+                self.shared.sockets.idle().extend(self.socket.take());
+            } else if count == AT_ONCE_MAX {
                 context.waker().wake_by_ref();
                 break;
-            } else if socket.poll_recv(context, &mut datagram).is_pending() {
-                break;
+            } else {
+                match socket.udp.poll_recv(context, &mut datagram) {
+                    Poll::Ready(Ok(())) => self.asker.hear_witness(now(), datagram.filled()),
+                    // The runtime that opened it has ended.
+                    Poll::Ready(Err(_)) => self.socket = None,
+                    Poll::Pending => break,
+                }
+                count += 1;
             }
-            self.asker.hear_witness(now(), datagram.filled());
-            count += 1;
         }
         count > 0
     }
@@ -95,12 +117,25 @@ impl<T> Asking<T> {
     }
 }
 
-fn bind_for(peer: Addr) -> std::io::Result<UdpSocket> {
-    let any = match peer {
-        Addr::V4(_) => IpAddr::from(Ipv4Addr::UNSPECIFIED),
-        Addr::V6(_) => IpAddr::from(Ipv6Addr::UNSPECIFIED),
-    };
-    let socket = std::net::UdpSocket::bind((any, 0))?;
-    socket.set_nonblocking(true)?;
-    UdpSocket::from_std(socket)
+impl Sockets {
+    fn take(&self, peer: Addr) -> Option<Socket> {
+        let idle = self.idle().pop();
+        if idle.is_some() || Arc::strong_count(&self.open) > SOCKETS_MAX {
+            return idle;
+        }
+        let any = match peer {
+            Addr::V4(_) => IpAddr::from(Ipv4Addr::UNSPECIFIED),
+            Addr::V6(_) => IpAddr::from(Ipv6Addr::UNSPECIFIED),
+        };
+        let socket = std::net::UdpSocket::bind((any, 0)).ok()?;
+        socket.set_nonblocking(true).ok()?;
+        Some(Socket {
+            udp: UdpSocket::from_std(socket).ok()?,
+            _open: self.open.clone(),
+        })
+    }
+
+    fn idle(&self) -> std::sync::MutexGuard<'_, Vec<Socket>> {
+        self.idle.lock().expect("nothing panics under this lock")
+    }
 }
