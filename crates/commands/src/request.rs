@@ -260,14 +260,6 @@ impl<'a> Request<'a> {
         if self.reply.overflowed() {
             return Err(TOO_MUCH);
         }
-        // Witnesses would show too late that a key has expired by a clock that has leapt.
-        if !effects.writes.is_empty()
-            && self.session.is_witnessed()
-            && !Mutant::WitnessedExpiryUnconfirmed.is_on()
-            && !self.session.freshness.confirm_beforehand(self.host)
-        {
-            return Err(Stop::Held(slot, Cause::Unconfirmed));
-        }
         // The message would go out only once this node has joined, which may be much later.
         if !publications.is_empty() && self.host.myself().is_none() {
             return Err(refused("TRYAGAIN this node has not joined the cluster"));

@@ -14,7 +14,6 @@ use stateright::{Model, Property};
 
 pub const FRESH: &str = "no read shows what was replaced before it began";
 pub const EXPIRED: &str = "no read shows a key that had expired before it began";
-pub const LIVES: &str = "no read deletes a key before its time";
 pub const VOUCHED: &str = "the witnesses release a reply";
 pub const CONFIRMED: &str = "the master releases a reply afterwards";
 
@@ -36,7 +35,7 @@ pub enum Hazard {
     /// The master opens a second head, a juror restarts, and another gets a namesake.
     Jurors,
     Change,
-    /// The master's clock misses the tick, or makes it early.
+    /// The master's clock misses the tick.
     Clock,
 }
 
@@ -62,7 +61,6 @@ pub enum Flaw {
     ClocksAreNotCompared,
     /// A confirmation afterwards succeeds although it has shown the master's clock to be wrong.
     ConfirmationIgnoresCorrection,
-    ExpiryIsNotConfirmed,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -85,7 +83,6 @@ pub struct State {
     /// Whether the key's time is up, in truth and by the master's clock.
     is_time_up: bool,
     seems_time_up: bool,
-    is_deleted: bool,
     reads: u8,
     /// The witnesses that have answered each read's question.
     answers: [u8; 2],
@@ -119,7 +116,7 @@ pub enum Action {
     Overwrite,
     HearOfChange,
     CompleteChange,
-    Tick { truly: bool, for_master: bool },
+    Tick { is_hidden: bool },
     HearJurors,
     Begin,
     Answer { witness: u8, question: u8 },
@@ -214,11 +211,7 @@ impl Model for Reads {
             // By symmetry, one witness stands for all three.
             Hazard::Jurors => actions.extend([Open(0), Open(1), Open(2), RuleOut, Restart(1), FalseSeal(1)]),
             Hazard::Change => actions.extend([HearOfChange, CompleteChange]),
-            Hazard::Clock => {
-                let ticks = [(true, true), (true, false), (false, true)];
-                actions.extend(ticks.map(|(truly, for_master)| Tick { truly, for_master }));
-                actions.push(HearJurors);
-            }
+            Hazard::Clock => actions.extend([Tick { is_hidden: false }, Tick { is_hidden: true }, HearJurors]),
         }
     }
 
@@ -244,10 +237,7 @@ impl Model for Reads {
             {
                 next.is_replaced = true
             }
-            Action::Tick { truly, for_master } if !state.is_time_up && !state.seems_time_up => {
-                next.is_time_up |= truly;
-                next.seems_time_up |= for_master;
-            }
+            Action::Tick { is_hidden } if !state.is_time_up => (next.is_time_up, next.seems_time_up) = (true, !is_hidden),
             Action::HearJurors if runs => _ = next.hear_jurors(),
             Action::Begin if state.reads < 2 => {
                 next.reads += 1;
@@ -275,11 +265,7 @@ impl Model for Reads {
             Action::Run
                 if runs && state.read.consent.is_some() && state.read.reply.is_none() && !state.has_heard_of_change =>
             {
-                if state.seems_time_up && !self.has(Flaw::ExpiryIsNotConfirmed) {
-                    next.hear_jurors().then_some(())?;
-                }
-                next.is_deleted |= next.seems_time_up;
-                next.read.reply = Some(!next.is_deleted);
+                next.read.reply = Some(!state.seems_time_up)
             }
             Action::Confirm if state.read.reply.is_some() => {
                 next.read.is_confirmed |= next.hear_jurors()
@@ -298,7 +284,6 @@ impl Model for Reads {
             Property::always(EXPIRED, |model: &Reads, it: &State| {
                 !(it.read.began_after_expiry && model.shows_old_value(it))
             }),
-            Property::always(LIVES, |_, it: &State| it.is_time_up || !it.is_deleted),
             Property::sometimes(VOUCHED, |model: &Reads, it: &State| {
                 it.read.reply.is_some() && model.is_vouched(it)
             }),

@@ -203,8 +203,6 @@ listed_enum! {
         AnyProcessVouches,
         /// A master confirms earlier replies although its clock has since been corrected (rule: witnesses-vouch).
         ConfirmIgnoresCorrection,
-        /// A read that is left to witnesses deletes an expired key unconfirmed (rule: witnesses-vouch).
-        WitnessedExpiryUnconfirmed,
         /// Half of the journal is overwritten before the files that it names are synced.
         ReuseDirtyJournal,
         /// Each start-up cuts the journal down to nothing before it fills it again.

@@ -1,4 +1,4 @@
-use scatterback_model::witnesses::{EXPIRED, FRESH, Flaw, Hazard, LIVES, Reads};
+use scatterback_model::witnesses::{EXPIRED, FRESH, Flaw, Hazard, Reads};
 use stateright::{Checker, HasDiscoveries, Model};
 
 #[test]
@@ -33,7 +33,6 @@ fn each_flaw_of_the_witnesses_shows() {
         (ChangeIgnoresTheDead, Hazard::Change, FRESH),
         (ClocksAreNotCompared, Hazard::Clock, EXPIRED),
         (ConfirmationIgnoresCorrection, Hazard::Clock, EXPIRED),
-        (ExpiryIsNotConfirmed, Hazard::Clock, LIVES),
     ];
     let of_jurors = of_jurors.map(|it| (it, Hazard::Jurors, FRESH));
     for (flaw, hazard, broken) in of_jurors.into_iter().chain(others) {

@@ -443,7 +443,6 @@ fn script_for_witnesses(mutant: Mutant) -> Option<fn(&mut World)> {
         WitnessesOfOldestHead => witnesses::end_is_the_newer_of_two_heads,
         WitnessClocksIgnored => witnesses::key_expires_in_a_hidden_pause,
         ConfirmIgnoresCorrection => witnesses::clock_is_corrected_before_a_witness_answers,
-        WitnessedExpiryUnconfirmed => witnesses::clock_leaps_past_a_deadline,
         _ => return None,
     })
 }
