@@ -56,6 +56,7 @@ master's keys waited until its whole log had been replayed.
 - [where-requests-wait.md](where-requests-wait.md): what clients waited for after the verdict: a saturated proxy, its retries, and a crowded machine
 - [cut-off-coordinator.md](cut-off-coordinator.md): keeping a coordinator that is cut off with a few nodes from condemning the rest
 - [many-deaths.md](many-deaths.md): from a verdict to the manifests, for one death, a zone, and a thousand nodes
+- [jurors-first.md](jurors-first.md): who names the standing heirs, and who is told first of a death
 - [without-a-coordinator.md](without-a-coordinator.md): why one crash need not stop every master while the coordinators
   are down
 - [partial-partitions.md](partial-partitions.md): nodes that reach the coordinator, but not each other
@@ -127,6 +128,7 @@ master's keys waited until its whole log had been replayed.
 - [cuts.md](cuts.md): no half of a request across slots in a snapshot or after a loss, and the bugs that a search for a serial order found
 - [scars.md](scars.md): keeping what the key directory knows, so that accepting a loss changes no answer
 - [beyond-the-fault-model.md](beyond-the-fault-model.md): what no design can prevent, with two histories for each
+- [dated-deadlines.md](dated-deadlines.md): deadlines that stay dates when the cluster's date steps
 - [one-clock.md](one-clock.md): one steady time for lifetimes and the dates of writes, which no wall clock can step
 - [nobody-tells-the-time.md](nobody-tells-the-time.md): how each node works out the cluster's time, and why machines that are down keep their votes
 - [expiry-watermark.md](expiry-watermark.md): how a key expires while writes are refused

@@ -42,6 +42,8 @@ pub struct Session {
     pub is_shared: bool,
     /// It has sent `CLIENT ORDERED ON`.
     pub is_ordered: bool,
+    /// It has spelt `hello` so, and its `auth` too, as go-redis does.
+    pub has_greeted_in_lower_case: bool,
     /// The version that it gave with that. A node with an older map does not publish for it.
     pub map_version_min: u64,
     /// What it last gave to `CLIENT FENCE`.
@@ -75,8 +77,6 @@ pub struct Session {
     /// That of its last write, on the cluster's clock, if this node is its door.
     pub(crate) last_date: Time,
     pub freshness: Freshness,
-    /// Until it has finished so many requests, their sender has them confirmed (rule: witnesses-vouch).
-    pub(crate) witnessed_until: u64,
     /// What the front request is blocked for.
     pub wait: Option<Box<Wait>>,
     /// The client sends nothing more, and may have gone.
@@ -121,9 +121,9 @@ impl Session {
         self.user.as_deref().map_or(&[], |name| name)
     }
 
-    /// Whether the front request's sender has it confirmed.
-    pub(crate) fn is_witnessed(&self) -> bool {
-        self.requests < self.witnessed_until
+    /// Whether it is go-redis, or may be that with `DisableIdentity`.
+    pub fn may_be_go_redis(&self) -> bool {
+        self.is_go_redis() || self.library.is_none() && self.has_greeted_in_lower_case
     }
 
     pub fn is_go_redis(&self) -> bool {

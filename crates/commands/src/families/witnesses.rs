@@ -53,8 +53,8 @@ pub fn pass(request: &mut Request) -> Outcome {
 }
 
 pub fn rule(request: &mut Request, count: &[u8], log: &[u8], named: [&[u8]; COPIES]) -> Outcome {
-    let [a, b, c] = named.map(number);
-    let (count, log, named) = (number(count)?, LogId(number(log)?), [a?, b?, c?].map(LogId));
+    let [a, b, c] = named.map(number::<u64>);
+    let (count, log, named) = (number::<u16>(count)?, LogId(number(log)?), [a?, b?, c?].map(LogId));
     let (host, now) = (&mut *request.host, request.clock.now);
     let consents = &mut request.shared.consents;
     let is_allowed = request.shared.feature_level >= Some(FeatureLevel::SHORT_PATHS);
@@ -64,9 +64,8 @@ pub fn rule(request: &mut Request, count: &[u8], log: &[u8], named: [&[u8]; COPI
     };
     if let Ruling::Consent(_) = ruling {
         consents.period.1 += 1;
-        consents.requests = consents.requests.saturating_add(count);
-        let count = if Mutant::ConsentLasts.is_on() { u64::MAX } else { count };
-        request.session.witnessed_until = (request.session.requests + 1).saturating_add(count);
+        consents.requests += u64::from(count);
+        request.session.freshness.leave_to_witnesses(count);
         if host.confirmed_at() + UNHEARD_MAX < now {
             host.ask_confirmation(host.next_ticket());
         }
@@ -114,6 +113,6 @@ pub fn confirm(request: &mut Request, log: &[u8], at: &[u8]) -> Outcome {
     Ok(())
 }
 
-fn number(text: &[u8]) -> Outcome<u64> {
+fn number<T: TryFrom<i64>>(text: &[u8]) -> Outcome<T> {
     integer(text)?.try_into().or(Err(SYNTAX))
 }

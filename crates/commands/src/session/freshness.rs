@@ -8,6 +8,7 @@
 //! deadline back (rule: clocks-are-outvoted).
 
 use crate::host::Host;
+use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_spec::Command;
 
@@ -24,6 +25,8 @@ pub struct Freshness {
     is_newest_behind_write: bool,
     /// Since then, a command that could have written has done much work and only read.
     had_costly_read: bool,
+    /// So many requests, from the front one on, are confirmed by their sender (rule: witnesses-vouch).
+    witnessed: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -53,7 +56,23 @@ impl Freshness {
     /// Whether the front request may be answered without appending. If not, it soon may.
     #[inline]
     pub fn confirm(&mut self, host: &mut dyn Host) -> bool {
-        self.is_newest_behind_write || self.confirm_beforehand(host) || self.is_front_behind_write
+        self.witnessed > 0
+            || self.is_newest_behind_write
+            || self.confirm_beforehand(host)
+            || self.is_front_behind_write
+    }
+
+    /// The sender of so many requests behind the front one has them confirmed.
+    pub fn leave_to_witnesses(&mut self, count: u16) {
+        self.witnessed = 1 + u32::from(count);
+    }
+
+    /// The front request has its reply.
+    #[inline]
+    pub fn end_request(&mut self) {
+        if !Mutant::ConsentLasts.is_on() {
+            self.witnessed = self.witnessed.saturating_sub(1);
+        }
     }
 
     /// The same without relying on an answer to an append, which has yet to come.
