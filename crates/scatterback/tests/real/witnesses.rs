@@ -5,7 +5,8 @@ use crate::proxy::rig::{Line, Proxy};
 use crate::secure::Secured;
 use scatterback::local::{Credentials, Process, Settings};
 use scatterback_client::{Client, Command, Slot};
-use scatterback_protocol::Addr;
+use scatterback_protocol::witness::{Key, Slip};
+use scatterback_protocol::{Addr, LogId};
 use std::net::UdpSocket;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -166,6 +167,36 @@ fn no_read_waits_for_witnesses_where_udp_is_blocked_or_the_level_is_too_low() {
     });
     let unanswered: usize = unanswered.sum();
     assert!((6..100).contains(&unanswered), "{unanswered} trials");
+}
+
+#[test]
+fn bad_requests_get_errors_and_unsigned_datagrams_get_nothing() {
+    let secured = Secured::new(plain());
+    let master = secured.set(KEY, "old");
+    let mut line = Line::new(std::net::TcpStream::connect(master).unwrap());
+    for words in ["WITNESS 1", "WITNESS -1 1 2 3 4", "WITNESS 65536 1 2 3 4", "WITNESS 1 1 2 3 x", "CONFIRM 1 -1"] {
+        assert!(line.ask(&format!("CLIENT {words}")).starts_with("-ERR "), "{words}");
+    }
+    assert!(line.ask("CLIENT CONFIRM 999 0").starts_with("-TRYAGAIN "));
+
+    let (socket, observer) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Direct::new(&secured));
+    let log = LogId(observer.count("log"));
+    let question = Slip {
+        pass: 1,
+        connection: 0,
+        round: 1,
+        log,
+        incarnation: log,
+        reading: None,
+    };
+    for node in secured.cluster.client_addrs() {
+        for datagram in [&question.signed(Key([0; 16]))[..], &[], &[0; 71], &[0xff; 9000]] {
+            socket.send_to(datagram, node).unwrap();
+        }
+    }
+    Reader::Direct(Direct::new(&secured)).await_witnesses(&observer);
+    socket.set_nonblocking(true).unwrap();
+    assert!(socket.recv(&mut [0; 128]).is_err());
 }
 
 #[test]
