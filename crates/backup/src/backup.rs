@@ -180,7 +180,8 @@ impl Backup {
 
     /// Whether it would confirm a read of this log in that incarnation's name (rule: witnesses-vouch).
     pub fn vouches(&self, log: LogId, incarnation: LogId) -> bool {
-        let is_asked = |me: Membership| me.incarnation() == incarnation || Mutant::AnyProcessVouches.is_on();
+        let is_asked =
+            |me: Membership| me.incarnation() == incarnation || Mutant::AnyProcessVouches.is_on();
         self.membership.is_some_and(is_asked)
             && !self.fenced.contains(log)
             && self.seals.allow_vouching(log)

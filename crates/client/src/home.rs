@@ -108,7 +108,8 @@ impl Home {
 
     /// For a connection that has just been made, and will carry only reads. None if its node has no witnesses.
     pub fn asking<T>(&self) -> Option<Asking<T>> {
-        (self.is_scatterback() && self.network.has_datagrams()).then(|| Asking::new(self.witnesses.clone()))
+        (self.is_scatterback() && self.network.has_datagrams())
+            .then(|| Asking::new(self.witnesses.clone()))
     }
 
     /// Why a node was last taken for one of another cluster, or why no cluster has been chosen yet.

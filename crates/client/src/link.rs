@@ -311,7 +311,12 @@ impl Pipeline {
     }
 
     /// Takes all that are waiting, so that they share one system call.
-    fn take_jobs(&mut self, first: Job, jobs: &mut mpsc::UnboundedReceiver<Job>, dialer: &Arc<Dialer>) {
+    fn take_jobs(
+        &mut self,
+        first: Job,
+        jobs: &mut mpsc::UnboundedReceiver<Job>,
+        dialer: &Arc<Dialer>,
+    ) {
         let (mut batch, mut bytes) = (Batch::new(), self.unsent.len());
         let waiting = std::iter::once(first).chain(std::iter::from_fn(|| jobs.try_recv().ok()));
         for job in waiting {

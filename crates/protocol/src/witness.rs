@@ -142,7 +142,15 @@ impl Slip {
     pub fn signed(self, key: Key) -> Datagram {
         let (kind, reading) = self.reading.map_or((QUESTION, 0), |it| (ANSWER, it.0));
         let (log, incarnation) = (self.log.0, self.incarnation.0);
-        let numbers = [kind, self.pass, self.connection, self.round, log, incarnation, reading];
+        let numbers = [
+            kind,
+            self.pass,
+            self.connection,
+            self.round,
+            log,
+            incarnation,
+            reading,
+        ];
         let mut datagram = [0; DATAGRAM_BYTES];
         let (signed, tag) = datagram.split_at_mut(SIGNED_BYTES);
         signed.copy_from_slice(numbers.map(u64::to_le_bytes).as_flattened());

@@ -211,10 +211,19 @@ impl<M: Machine> Driver<M> {
     }
 
     /// Answers clients' datagrams. This is for the thread that has the backup.
-    pub fn with_witness_box(mut self, listen: Addr, secret: scatterback_protocol::witness::Key) -> Self {
-        self.witness_box = WitnessBox::bind(listen, secret, self.poll.registry(), Source::WitnessBox.into())
-            .inspect_err(|error| tracing::warn!(%error, %listen, "cannot use UDP, so reads are slower"))
-            .ok();
+    pub fn with_witness_box(
+        mut self,
+        listen: Addr,
+        secret: scatterback_protocol::witness::Key,
+    ) -> Self {
+        self.witness_box = WitnessBox::bind(
+            listen,
+            secret,
+            self.poll.registry(),
+            Source::WitnessBox.into(),
+        )
+        .inspect_err(|error| tracing::warn!(%error, %listen, "cannot use UDP, so reads are slower"))
+        .ok();
         self
     }
 
@@ -545,9 +554,8 @@ impl<M: Machine> Driver<M> {
                 (Source::Datagram, _) => {
                     (self.datagrams.iter_mut()).for_each(|it| it.is_readable = true)
                 }
-                (Source::WitnessBox, _) => {
-                    (self.witness_box.iter_mut()).for_each(|it| it.answer(&self.machine, self.poll.registry()))
-                }
+                (Source::WitnessBox, _) => (self.witness_box.iter_mut())
+                    .for_each(|it| it.answer(&self.machine, self.poll.registry())),
                 (Source::Worker, _) => {
                     let questions = self.questions.iter().flat_map(Receiver::try_recv);
                     questions.for_each(|question| question(&mut self.machine));

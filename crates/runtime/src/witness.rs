@@ -20,10 +20,19 @@ pub struct WitnessBox {
 }
 
 impl WitnessBox {
-    pub fn bind(listen: Addr, secret: Key, registry: &Registry, token: Token) -> io::Result<WitnessBox> {
+    pub fn bind(
+        listen: Addr,
+        secret: Key,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<WitnessBox> {
         let mut socket = UdpSocket::bind(listen)?;
         registry.register(&mut socket, token, Interest::READABLE)?;
-        Ok(WitnessBox { socket, secret, token })
+        Ok(WitnessBox {
+            socket,
+            secret,
+            token,
+        })
     }
 
     /// Whatever is not a signed question is dropped without a word.

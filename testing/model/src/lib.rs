@@ -29,6 +29,6 @@ pub mod scars;
 pub mod steady;
 pub mod trades;
 pub mod waiters;
-pub mod witnesses;
 pub mod will;
+pub mod witnesses;
 pub mod woken;

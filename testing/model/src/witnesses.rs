@@ -116,10 +116,15 @@ pub enum Action {
     Overwrite,
     HearOfChange,
     CompleteChange,
-    Tick { is_hidden: bool },
+    Tick {
+        is_hidden: bool,
+    },
     HearJurors,
     Begin,
-    Answer { witness: u8, question: u8 },
+    Answer {
+        witness: u8,
+        question: u8,
+    },
     Consent,
     Run,
     Confirm,
@@ -176,7 +181,8 @@ impl State {
     /// Three jurors of each head that stands say that they have not sealed the log. Their clocks correct the master's.
     fn hear_jurors(&mut self) -> bool {
         let mut standing = self.heads[self.oldest as usize..self.opened as usize].iter();
-        self.read.was_corrected |= self.read.consent.is_some() && self.seems_time_up != self.is_time_up;
+        self.read.was_corrected |=
+            self.read.consent.is_some() && self.seems_time_up != self.is_time_up;
         self.seems_time_up = self.is_time_up;
         !self.has_exited
             && standing.all(|&it| (jury(it) & !self.sealed & !self.restarted).count_ones() >= 3)
@@ -209,19 +215,29 @@ impl Model for Reads {
         }
         match self.hazard {
             // By symmetry, one witness stands for all three.
-            Hazard::Jurors => actions.extend([Open(0), Open(1), Open(2), RuleOut, Restart(1), FalseSeal(1)]),
+            Hazard::Jurors => {
+                actions.extend([Open(0), Open(1), Open(2), RuleOut, Restart(1), FalseSeal(1)])
+            }
             Hazard::Change => actions.extend([HearOfChange, CompleteChange]),
-            Hazard::Clock => actions.extend([Tick { is_hidden: false }, Tick { is_hidden: true }, HearJurors]),
+            Hazard::Clock => actions.extend([
+                Tick { is_hidden: false },
+                Tick { is_hidden: true },
+                HearJurors,
+            ]),
         }
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let (mut next, runs) = (*state, !state.has_exited);
         match action {
-            Action::Open(jury) if runs && state.opened == 1 => (next.heads[1], next.opened) = (jury, 2),
+            Action::Open(jury) if runs && state.opened == 1 => {
+                (next.heads[1], next.opened) = (jury, 2)
+            }
             Action::RuleOut if state.opened == 2 && state.end != Some(0) => next.oldest = 1,
             Action::Exit => next.has_exited = true,
-            Action::Seal(node) => (next.sealed, next.heard) = (state.sealed | node, state.heard | node),
+            Action::Seal(node) => {
+                (next.sealed, next.heard) = (state.sealed | node, state.heard | node)
+            }
             Action::FalseSeal(node)
                 if self.has(Flaw::SealIsReportedBeforeItHolds) || self.has(Flaw::NamesakeSeals) =>
             {
@@ -237,7 +253,9 @@ impl Model for Reads {
             {
                 next.is_replaced = true
             }
-            Action::Tick { is_hidden } if !state.is_time_up => (next.is_time_up, next.seems_time_up) = (true, !is_hidden),
+            Action::Tick { is_hidden } if !state.is_time_up => {
+                (next.is_time_up, next.seems_time_up) = (true, !is_hidden)
+            }
             Action::HearJurors if runs => _ = next.hear_jurors(),
             Action::Begin if state.reads < 2 => {
                 next.reads += 1;
@@ -252,7 +270,8 @@ impl Model for Reads {
                 let is_unsealed = state.sealed & witness == 0 || state.names_other_log;
                 let is_asked = state.restarted & witness == 0 || self.has(Flaw::AnyProcessAnswers);
                 let is_new = state.answers[question as usize] & witness == 0;
-                (is_new && is_asked && (is_unsealed || self.has(Flaw::SealedWitnessAnswers))).then_some(())?;
+                (is_new && is_asked && (is_unsealed || self.has(Flaw::SealedWitnessAnswers)))
+                    .then_some(())?;
                 next.answers[question as usize] |= witness;
                 if question + 1 == state.reads && state.is_time_up {
                     next.read.late_answers |= witness;
@@ -263,7 +282,10 @@ impl Model for Reads {
             }
             // Slots, functions and users are checked as each request runs.
             Action::Run
-                if runs && state.read.consent.is_some() && state.read.reply.is_none() && !state.has_heard_of_change =>
+                if runs
+                    && state.read.consent.is_some()
+                    && state.read.reply.is_none()
+                    && !state.has_heard_of_change =>
             {
                 next.read.reply = Some(!state.seems_time_up)
             }

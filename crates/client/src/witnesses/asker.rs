@@ -166,7 +166,9 @@ impl<T> Asker<T> {
             Own::Confirm(log, last) => {
                 let is_covered = |it: &Round| it.log == log && it.number <= last;
                 match reply {
-                    Some(b"OK") => self.rounds.retain(|it| !is_covered(it) || it.stage == Stage::Void),
+                    Some(b"OK") => self
+                        .rounds
+                        .retain(|it| !is_covered(it) || it.stage == Stage::Void),
                     _ => self.void(is_covered),
                 }
             }
@@ -175,16 +177,24 @@ impl<T> Asker<T> {
 
     /// Takes any datagram at all.
     pub fn hear_witness(&mut self, now: Time, datagram: &[u8]) {
-        let Some(slip) = Slip::unchecked(datagram).filter(|it| it.connection == self.connection) else {
+        let Some(slip) = Slip::unchecked(datagram).filter(|it| it.connection == self.connection)
+        else {
             return;
         };
         let is_asked = |it: &Round| it.number == slip.round || Mutant::EarlierQuestionDoes.is_on();
-        let Some(place) = self.rounds.iter().rposition(|it| is_asked(it) && it.log == slip.log) else {
+        let Some(place) = self
+            .rounds
+            .iter()
+            .rposition(|it| is_asked(it) && it.log == slip.log)
+        else {
             return;
         };
         let round = &mut self.rounds[place];
         for (pass, reading) in round.passes.iter().zip(&mut round.readings) {
-            if pass.incarnation == slip.incarnation && reading.is_none() && pass.key.has_signed(datagram) {
+            if pass.incarnation == slip.incarnation
+                && reading.is_none()
+                && pass.key.has_signed(datagram)
+            {
                 *reading = slip.reading;
             }
         }
@@ -229,7 +239,13 @@ impl<T> Asker<T> {
         }
     }
 
-    fn open(&mut self, now: Time, commands: u64, mut pass_for: impl FnMut(Witness) -> Option<Pass>, wire: &mut Vec<u8>) {
+    fn open(
+        &mut self,
+        now: Time,
+        commands: u64,
+        mut pass_for: impl FnMut(Witness) -> Option<Pass>,
+        wire: &mut Vec<u8>,
+    ) {
         let Some(Names { log, witnesses }) = self.names else {
             return self.ask_for_names(wire);
         };
@@ -247,7 +263,11 @@ impl<T> Asker<T> {
         self.last_round += 1;
         let (number, passes) = (self.last_round, [a, b, c]);
         let named = witnesses.map(|it| it.incarnation.0);
-        encode("WITNESS", &[commands, log.0, named[0], named[1], named[2]], wire);
+        encode(
+            "WITNESS",
+            &[commands, log.0, named[0], named[1], named[2]],
+            wire,
+        );
         self.own.push_back((self.sent, Own::Opening(Some(number))));
         for (pass, witness) in passes.into_iter().zip(witnesses) {
             let slip = Slip {
@@ -258,7 +278,8 @@ impl<T> Asker<T> {
                 incarnation: pass.incarnation,
                 reading: None,
             };
-            self.questions.push((witness.client_addr, slip.signed(pass.key)));
+            self.questions
+                .push((witness.client_addr, slip.signed(pass.key)));
         }
         self.rounds.push_back(Round {
             number,
@@ -313,11 +334,15 @@ impl<T> Asker<T> {
         let Some((consent, at)) = round.consent.filter(|_| round.stage != Stage::Void) else {
             return;
         };
-        if round.readings.iter().flatten().count() + usize::from(Mutant::TwoWitnessesDo.is_on()) < COPIES {
+        if round.readings.iter().flatten().count() + usize::from(Mutant::TwoWitnessesDo.is_on())
+            < COPIES
+        {
             return;
         }
         let mut clocks = round.readings.iter().zip(consent.clocks);
-        let is_in_step = clocks.all(|(reading, (least, most))| reading.is_none_or(|it| (least..=most).contains(&it.0)));
+        let is_in_step = clocks.all(|(reading, (least, most))| {
+            reading.is_none_or(|it| (least..=most).contains(&it.0))
+        });
         if is_in_step || Mutant::WitnessClocksIgnored.is_on() {
             if !round.commands.is_empty() {
                 Mark::ReadWitnessed.hit();
@@ -338,12 +363,16 @@ impl<T> Asker<T> {
         self.rounds.retain(|it| !it.commands.is_empty());
         let is_waiting = |it: &&mut Round| matches!(it.stage, Stage::Open | Stage::OutOfStep);
         let mut waiting = self.rounds.iter_mut().filter(is_waiting).peekable();
-        let Some((log, (consent, _))) = waiting.peek().and_then(|it| Some((it.log, it.consent?))) else {
+        let Some((log, (consent, _))) = waiting.peek().and_then(|it| Some((it.log, it.consent?)))
+        else {
             return;
         };
-        waiting.filter(|it| it.log == log).for_each(|it| it.stage = Stage::Confirming);
+        waiting
+            .filter(|it| it.log == log)
+            .for_each(|it| it.stage = Stage::Confirming);
         encode("CONFIRM", &[log.0, consent.at], wire);
-        self.own.push_back((self.sent, Own::Confirm(log, self.last_round)));
+        self.own
+            .push_back((self.sent, Own::Confirm(log, self.last_round)));
     }
 
     fn void(&mut self, is_chosen: impl Fn(&Round) -> bool) {
@@ -353,5 +382,8 @@ impl<T> Asker<T> {
 
 fn encode(subcommand: &str, numbers: &[u64], wire: &mut Vec<u8>) {
     let command = Command::keyless("CLIENT").arg(subcommand);
-    (numbers.iter().fold(command, |command, &it| command.number(it as i64))).encode(wire);
+    (numbers
+        .iter()
+        .fold(command, |command, &it| command.number(it as i64)))
+    .encode(wire);
 }

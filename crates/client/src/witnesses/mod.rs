@@ -72,7 +72,11 @@ impl Witnesses {
     }
 
     /// Asks a node for a pass, on a connection that has been logged in and checked like any other.
-    pub async fn fetch(self: Arc<Self>, node: Addr, connect: impl Future<Output = io::Result<Box<dyn Stream>>>) {
+    pub async fn fetch(
+        self: Arc<Self>,
+        node: Addr,
+        connect: impl Future<Output = io::Result<Box<dyn Stream>>>,
+    ) {
         let mut wire = Vec::new();
         Command::keyless("CLIENT").arg("WITNESS").encode(&mut wire);
         let ask = async { ask(&mut connect.await.ok()?, &wire, 1).await.ok()?.pop() };

@@ -90,7 +90,8 @@ impl Pace {
         }
         self.rest = (self.rest * 2).clamp(REST_MIN, REST_MAX);
         // Another setback soon afterwards begins the next.
-        (self.rests_until, self.trials_passed, self.debt) = (now + self.rest, 0, DEBT_MAX - LATE_DEBT);
+        (self.rests_until, self.trials_passed, self.debt) =
+            (now + self.rest, 0, DEBT_MAX - LATE_DEBT);
         true
     }
 }
@@ -112,9 +113,14 @@ impl Load {
     pub fn note_send(&self) {
         let queued = self.queued.swap(0, Relaxed).min(Self::QUEUED_MAX);
         if queued > 0 {
-            let at_once = (self.at_once.load(Relaxed) * (Self::WINDOW - 1) + queued * Self::ONE) / Self::WINDOW;
+            let at_once = (self.at_once.load(Relaxed) * (Self::WINDOW - 1) + queued * Self::ONE)
+                / Self::WINDOW;
             self.at_once.store(at_once, Relaxed);
-            let limit = if self.is_high() { Self::LOW } else { Self::HIGH };
+            let limit = if self.is_high() {
+                Self::LOW
+            } else {
+                Self::HIGH
+            };
             self.is_high.store(at_once > limit, Relaxed);
         }
     }

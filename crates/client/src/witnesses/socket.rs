@@ -54,10 +54,20 @@ impl<T> Asking<T> {
     }
 
     /// See [`Asker::prepare`]. `fetch` is to have [`Witnesses::fetch`] run for that node.
-    pub fn prepare(&mut self, (commands, are_reads): (usize, bool), mut fetch: impl FnMut(Addr), wire: &mut Vec<u8>) {
+    pub fn prepare(
+        &mut self,
+        (commands, are_reads): (usize, bool),
+        mut fetch: impl FnMut(Addr),
+        wire: &mut Vec<u8>,
+    ) {
         let (now, shared) = (now(), &self.shared);
         let pass_for = |it| shared.pass_for(it, now, || fetch(it.client_addr));
-        (self.asker).prepare(now, (commands, are_reads && !shared.load.is_high()), pass_for, wire);
+        (self.asker).prepare(
+            now,
+            (commands, are_reads && !shared.load.is_high()),
+            pass_for,
+            wire,
+        );
     }
 
     /// This comes after the commands have been sent, since the master takes longer over its part.

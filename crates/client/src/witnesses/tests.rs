@@ -19,7 +19,10 @@ fn names(log: u64) -> Ruling {
         incarnation: LogId(it),
         client_addr: ([10, 0, 0, it as u8], 7000).into(),
     });
-    Ruling::Others(Names { log: LogId(log), witnesses })
+    Ruling::Others(Names {
+        log: LogId(log),
+        witnesses,
+    })
 }
 
 struct Rig {
@@ -30,12 +33,19 @@ struct Rig {
 impl Rig {
     /// It has passed its trials.
     fn new() -> Rig {
-        let mut rig = Rig { asker: Asker::new(3), now: Time(0) };
+        let mut rig = Rig {
+            asker: Asker::new(3),
+            now: Time(0),
+        };
         for _ in 0..8 {
             let (own, questions) = rig.send(1);
             assert!(own.is_empty() || own.starts_with("WITNESS 0 "), "{own}");
             if !own.is_empty() {
-                rig.rule(if questions.is_empty() { names(1) } else { consent(0) });
+                rig.rule(if questions.is_empty() {
+                    names(1)
+                } else {
+                    consent(0)
+                });
             }
             assert!(rig.asker.lets_pass(1));
             rig.answer(&questions, READING);
@@ -45,11 +55,19 @@ impl Rig {
 
     /// Returns its own commands, and its questions.
     fn send(&mut self, commands: usize) -> (String, Vec<Datagram>) {
-        let (mut wire, pass_for) = (Vec::new(), |it: Witness| Some(SECRET.pass(it.incarnation, 1)));
-        self.asker.prepare(self.now, (commands, true), pass_for, &mut wire);
+        let (mut wire, pass_for) = (Vec::new(), |it: Witness| {
+            Some(SECRET.pass(it.incarnation, 1))
+        });
+        self.asker
+            .prepare(self.now, (commands, true), pass_for, &mut wire);
         let text = String::from_utf8(wire).unwrap();
-        let words = text.lines().filter(|it| !it.starts_with(['*', '$']) && *it != "CLIENT");
-        (Vec::from_iter(words).join(" "), self.asker.take_questions().map(|it| it.1).collect())
+        let words = text
+            .lines()
+            .filter(|it| !it.starts_with(['*', '$']) && *it != "CLIENT");
+        (
+            Vec::from_iter(words).join(" "),
+            self.asker.take_questions().map(|it| it.1).collect(),
+        )
     }
 
     fn rule(&mut self, ruling: Ruling) {
@@ -101,11 +119,22 @@ fn no_datagram_counts_that_is_forged_reflected_or_for_another_connection() {
     let mut rig = Rig::new();
     let questions = rig.read(1);
     rig.answer(&questions[1..], READING);
-    let genuine = SECRET.answer(&questions[0], Time(READING), |_, _| true).unwrap();
+    let genuine = SECRET
+        .answer(&questions[0], Time(READING), |_, _| true)
+        .unwrap();
     let slip = Slip::unchecked(&genuine).unwrap();
     let key = |number| SECRET.pass(slip.incarnation, number).key;
-    let elsewhere = Slip { connection: 4, ..slip };
-    for datagram in [&questions[0][..], &slip.signed(key(2)), &elsewhere.signed(key(1)), &genuine[1..], b""] {
+    let elsewhere = Slip {
+        connection: 4,
+        ..slip
+    };
+    for datagram in [
+        &questions[0][..],
+        &slip.signed(key(2)),
+        &elsewhere.signed(key(1)),
+        &genuine[1..],
+        b"",
+    ] {
         rig.asker.hear_witness(rig.now, datagram);
     }
     assert_eq!(rig.released(), []);
@@ -115,7 +144,11 @@ fn no_datagram_counts_that_is_forged_reflected_or_for_another_connection() {
 
 #[test]
 fn one_confirmation_decides_all_rounds_that_are_late_as_of_the_oldest() {
-    for (reply, fate) in [(Some(&b"OK"[..]), Fate::Holds), (Some(b""), Fate::Void), (None, Fate::Void)] {
+    for (reply, fate) in [
+        (Some(&b"OK"[..]), Fate::Holds),
+        (Some(b""), Fate::Void),
+        (None, Fate::Void),
+    ] {
         let mut rig = Rig::new();
         let questions = [rig.read(1), rig.read(2)];
         assert_eq!((rig.send(0).0, rig.asker.due()), ("".into(), rig.now + MS));
@@ -151,7 +184,10 @@ fn one_clock_that_is_ahead_or_behind_has_the_master_asked_at_once() {
         let questions = rig.read(1);
         rig.answer(&questions[..1], reading);
         rig.answer(&questions, READING);
-        assert_eq!((rig.released(), rig.send(0).0), (vec![], "CONFIRM 1 1".into()));
+        assert_eq!(
+            (rig.released(), rig.send(0).0),
+            (vec![], "CONFIRM 1 1".into())
+        );
     }
 }
 
@@ -169,7 +205,10 @@ fn replies_are_void_behind_a_ruling_that_is_not_understood_and_when_they_pile_up
     rig.hold(2, 2 << 20);
     assert_eq!(rig.released(), []);
     rig.hold(3, 1);
-    assert_eq!(rig.released(), [(1, Fate::Void), (2, Fate::Holds), (3, Fate::Holds)]);
+    assert_eq!(
+        rig.released(),
+        [(1, Fate::Void), (2, Fate::Holds), (3, Fate::Holds)]
+    );
 }
 
 /// A batch is sent every 100 µs for a minute. Returns how many were left to witnesses, and how many of those were late.
@@ -191,7 +230,8 @@ fn paced(mut is_answered: impl FnMut(Time) -> bool) -> (u32, u32) {
 }
 
 #[test]
-fn a_limit_on_datagrams_delays_few_reads_and_a_rare_loss_or_a_past_outage_does_not_end_the_asking() {
+fn a_limit_on_datagrams_delays_few_reads_and_a_rare_loss_or_a_past_outage_does_not_end_the_asking()
+{
     assert_eq!(paced(|_| false), (0, 0));
     // A firewall lets a thousand rounds pass in each second, and a hundred at once.
     let mut spent_until = Time(0);

@@ -124,7 +124,9 @@ pub fn client(request: &mut Request) -> Outcome {
             reply.ok();
         }
         ("witness", []) => super::witnesses::pass(request)?,
-        ("witness", &[count, log, a, b, c]) => super::witnesses::rule(request, count, log, [a, b, c])?,
+        ("witness", &[count, log, a, b, c]) => {
+            super::witnesses::rule(request, count, log, [a, b, c])?
+        }
         ("confirm", &[log, at]) => super::witnesses::confirm(request, log, at)?,
         // Clients of release 0.4.0 send their clocks, on which no answer may rest.
         ("stamp", &[_, _, _]) => reply.ok(),

@@ -169,7 +169,10 @@ fn keyspace(request: &mut Request) -> Lines {
 }
 
 fn scatterback(request: &mut Request) -> Lines {
-    let witnessed = ("reads_witnessed", request.shared.consents.requests.to_string());
+    let witnessed = (
+        "reads_witnessed",
+        request.shared.consents.requests.to_string(),
+    );
     let lines = request.host.info().into_iter().chain([witnessed]);
     lines
         .map(|(name, value)| (name.to_owned(), value))

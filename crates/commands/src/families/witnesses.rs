@@ -54,7 +54,11 @@ pub fn pass(request: &mut Request) -> Outcome {
 
 pub fn rule(request: &mut Request, count: &[u8], log: &[u8], named: [&[u8]; COPIES]) -> Outcome {
     let [a, b, c] = named.map(number::<u64>);
-    let (count, log, named) = (number::<u16>(count)?, LogId(number(log)?), [a?, b?, c?].map(LogId));
+    let (count, log, named) = (
+        number::<u16>(count)?,
+        LogId(number(log)?),
+        [a?, b?, c?].map(LogId),
+    );
     let (host, now) = (&mut *request.host, request.clock.now);
     let consents = &mut request.shared.consents;
     let is_allowed = request.shared.feature_level >= Some(FeatureLevel::SHORT_PATHS);
@@ -91,7 +95,10 @@ fn ruling(host: &dyn Host, log: LogId, named: [LogId; COPIES], now: Time) -> Opt
         })
     });
     let witnesses = [a?, b?, c?];
-    Some(Ruling::Others(Names { log: own, witnesses }))
+    Some(Ruling::Others(Names {
+        log: own,
+        witnesses,
+    }))
 }
 
 /// Says whether all still holds that this log has answered since its consent of that time.
@@ -105,7 +112,9 @@ pub fn confirm(request: &mut Request, log: &[u8], at: &[u8]) -> Outcome {
         return Err(Stop::Held(Slot::default(), Cause::Unconfirmed));
     }
     // The jurors' answers have shown their clocks.
-    if host.knows_time_since().is_none_or(|since| since > at) && !Mutant::ConfirmIgnoresCorrection.is_on() {
+    if host.knows_time_since().is_none_or(|since| since > at)
+        && !Mutant::ConfirmIgnoresCorrection.is_on()
+    {
         return Err(refused("TRYAGAIN this node's clock may have been wrong"));
     }
     Mark::ReadConfirmedAfterwards.hit();

@@ -124,7 +124,9 @@ impl Replication {
         self.chain.confirmations().confirmed()
     }
 
-    pub fn witnesses(&self) -> Option<[scatterback_protocol::copies::BackupId; scatterback_protocol::COPIES]> {
+    pub fn witnesses(
+        &self,
+    ) -> Option<[scatterback_protocol::copies::BackupId; scatterback_protocol::COPIES]> {
         self.chain.witnesses()
     }
 

@@ -15,7 +15,11 @@ impl Jurors {
     pub fn expected(&self, juror: Addr, now: Time) -> Option<(u64, u64)> {
         let &(known, at) = self.0.get(&juror)?;
         let bounds = known.widened(drift(now - at) + STEP_MIN);
-        Some([bounds.least, bounds.greatest].map(|it| now.0.saturating_add_signed(it)).into())
+        Some(
+            [bounds.least, bounds.greatest]
+                .map(|it| now.0.saturating_add_signed(it))
+                .into(),
+        )
     }
 
     /// False if one of the two clocks has stood still or leapt. No delay of an answer can cause that.

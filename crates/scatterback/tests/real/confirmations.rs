@@ -46,7 +46,12 @@ fn read(secured: &Secured, connections: usize, reads: usize) -> [u64; 3] {
         let master = client.owner(Slot::of(KEY.as_bytes()));
         let info = client.call_node(master, Command::keyless("INFO")).await;
         let info = String::from_utf8(info.unwrap().into_bytes().unwrap()).unwrap();
-        ["confirmations_by_datagram:", "confirmations_by_connection:", "reads_witnessed:"].map(|name| {
+        [
+            "confirmations_by_datagram:",
+            "confirmations_by_connection:",
+            "reads_witnessed:",
+        ]
+        .map(|name| {
             let number = info.lines().find_map(|line| line.strip_prefix(name));
             number.unwrap().parse::<u64>().unwrap()
         })
@@ -94,5 +99,8 @@ fn each_read_of_the_rust_client_is_confirmed() {
     let (secured, _) = cluster(false, &[], |_| ());
     let [by_datagram, by_connection, witnessed] = read(&secured, 1, READS as usize);
     let answers = by_datagram + by_connection;
-    assert!(answers + 2 * witnessed >= 2 * READS, "{answers}, {witnessed}");
+    assert!(
+        answers + 2 * witnessed >= 2 * READS,
+        "{answers}, {witnessed}"
+    );
 }

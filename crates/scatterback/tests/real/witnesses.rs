@@ -29,7 +29,10 @@ impl Direct {
     fn new(secured: &Secured) -> Direct {
         let mut options = secured.cluster.client_options().unwrap();
         options.timeout = Duration::from_secs(60);
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()
+            .unwrap();
         let client = runtime.block_on(Client::connect(&secured.cluster.client_addrs(), options));
         let client = client.unwrap();
         Direct { client, runtime }
@@ -47,10 +50,16 @@ impl Direct {
 
     /// A line of the master's `INFO`.
     fn info(&self, name: &str) -> String {
-        let info = self.client.call_node(self.master(), Command::keyless("INFO"));
-        let info = String::from_utf8(self.runtime.block_on(info).unwrap().into_bytes().unwrap()).unwrap();
+        let info = self
+            .client
+            .call_node(self.master(), Command::keyless("INFO"));
+        let info =
+            String::from_utf8(self.runtime.block_on(info).unwrap().into_bytes().unwrap()).unwrap();
         let mut lines = info.lines();
-        lines.find_map(|it| it.strip_prefix(name)?.strip_prefix(':')).unwrap().into()
+        lines
+            .find_map(|it| it.strip_prefix(name)?.strip_prefix(':'))
+            .unwrap()
+            .into()
     }
 
     fn count(&self, name: &str) -> u64 {
@@ -64,14 +73,24 @@ impl Reader {
         let password_file = credentials.password_file("admin");
         let flags = cluster.settings().tls.then(|| {
             let (authority, file) = (credentials.client_authority(), password_file.display());
-            format!("--ca-file {} --user admin --password-file {file}", authority.display())
+            format!(
+                "--ca-file {} --user admin --password-file {file}",
+                authority.display()
+            )
         });
-        let proxy = Proxy::in_front_of(cluster, cluster.settings().base_port - 1, &flags.unwrap_or_default());
+        let proxy = Proxy::in_front_of(
+            cluster,
+            cluster.settings().base_port - 1,
+            &flags.unwrap_or_default(),
+        );
         let mut line = proxy.connect();
         if let Ok(password) = std::fs::read_to_string(password_file) {
             assert_eq!(line.ask(&format!("AUTH admin {}", password.trim())), "+OK");
         }
-        [Reader::Direct(Direct::new(secured)), Reader::Proxied(line, proxy)]
+        [
+            Reader::Direct(Direct::new(secured)),
+            Reader::Proxied(line, proxy),
+        ]
     }
 
     fn get(&mut self) -> Option<String> {
@@ -85,13 +104,19 @@ impl Reader {
     fn await_witnesses(&mut self, observer: &Direct) {
         let counts = || {
             let ways = ["confirmations_by_datagram", "confirmations_by_connection"];
-            (observer.count("reads_witnessed"), ways.map(|it| observer.count(it)).iter().sum::<u64>())
+            (
+                observer.count("reads_witnessed"),
+                ways.map(|it| observer.count(it)).iter().sum::<u64>(),
+            )
         };
         eventually("witnesses vouch for the reads", || {
             let before = counts();
             (0..200).for_each(|_| drop(self.get()));
             let after = counts();
-            match (after.0.saturating_sub(before.0), after.1.saturating_sub(before.1)) {
+            match (
+                after.0.saturating_sub(before.0),
+                after.1.saturating_sub(before.1),
+            ) {
                 (180.., ..100) => Ok(()),
                 counts => Err(counts),
             }
@@ -112,7 +137,10 @@ fn plain() -> Settings {
 fn start(settings: Settings, mut change: impl FnMut(&Process, &mut Vec<String>)) -> Secured {
     let mut secured = Secured::new(settings);
     let nodes = secured.cluster.nodes().to_vec();
-    secured.cluster.kill(&Vec::from_iter(nodes.iter().map(|it| &it.name))).unwrap();
+    secured
+        .cluster
+        .kill(&Vec::from_iter(nodes.iter().map(|it| &it.name)))
+        .unwrap();
     for node in nodes {
         let mut argv = node.argv.clone();
         change(&node, &mut argv);
@@ -132,7 +160,10 @@ fn set_thread(argv: &mut Vec<String>, choice: &str) {
 
 fn node_at(secured: &Secured, addr: Addr) -> Process {
     let mut nodes = secured.cluster.nodes().iter();
-    nodes.find(|it| it.client_addr == Some(addr)).unwrap().clone()
+    nodes
+        .find(|it| it.client_addr == Some(addr))
+        .unwrap()
+        .clone()
 }
 
 #[test]
@@ -149,7 +180,9 @@ fn witnesses_vouch_with_and_without_tls_and_a_second_thread() {
 #[test]
 fn no_read_waits_for_witnesses_where_udp_is_blocked_or_the_level_is_too_low() {
     let mut sockets = Vec::new();
-    let blocked = start(plain(), |node, _| sockets.push(UdpSocket::bind(node.client_addr.unwrap()).unwrap()));
+    let blocked = start(plain(), |node, _| {
+        sockets.push(UdpSocket::bind(node.client_addr.unwrap()).unwrap())
+    });
     let old = Secured::new(Settings {
         feature_level_max: Some(9),
         ..plain()
@@ -174,12 +207,24 @@ fn bad_requests_get_errors_and_unsigned_datagrams_get_nothing() {
     let secured = Secured::new(plain());
     let master = secured.set(KEY, "old");
     let mut line = Line::new(std::net::TcpStream::connect(master).unwrap());
-    for words in ["WITNESS 1", "WITNESS -1 1 2 3 4", "WITNESS 65536 1 2 3 4", "WITNESS 1 1 2 3 x", "CONFIRM 1 -1"] {
-        assert!(line.ask(&format!("CLIENT {words}")).starts_with("-ERR "), "{words}");
+    for words in [
+        "WITNESS 1",
+        "WITNESS -1 1 2 3 4",
+        "WITNESS 65536 1 2 3 4",
+        "WITNESS 1 1 2 3 x",
+        "CONFIRM 1 -1",
+    ] {
+        assert!(
+            line.ask(&format!("CLIENT {words}")).starts_with("-ERR "),
+            "{words}"
+        );
     }
     assert!(line.ask("CLIENT CONFIRM 999 0").starts_with("-TRYAGAIN "));
 
-    let (socket, observer) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Direct::new(&secured));
+    let (socket, observer) = (
+        UdpSocket::bind("127.0.0.1:0").unwrap(),
+        Direct::new(&secured),
+    );
     let log = LogId(observer.count("log"));
     let question = Slip {
         pass: 1,
@@ -190,7 +235,12 @@ fn bad_requests_get_errors_and_unsigned_datagrams_get_nothing() {
         reading: None,
     };
     for node in secured.cluster.client_addrs() {
-        for datagram in [&question.signed(Key([0; 16]))[..], &[], &[0; 71], &[0xff; 9000]] {
+        for datagram in [
+            &question.signed(Key([0; 16]))[..],
+            &[],
+            &[0; 71],
+            &[0xff; 9000],
+        ] {
             socket.send_to(datagram, node).unwrap();
         }
     }
@@ -207,7 +257,10 @@ fn a_deep_pipeline_is_left_to_the_master() {
         unreachable!()
     };
     for _ in 0..100 {
-        assert_eq!(line.ask(&["GET key"; 100].join(";")), ["old"; 100].join(" "));
+        assert_eq!(
+            line.ask(&["GET key"; 100].join(";")),
+            ["old"; 100].join(" ")
+        );
     }
     assert!(Direct::new(&secured).count("reads_witnessed") < 500);
 }
@@ -221,13 +274,19 @@ fn no_read_is_stale_or_fails_through_pauses_crashes_and_moves() {
         ..plain()
     });
     secured.set(KEY, "0");
-    let (writer, observer, readers) = (Direct::new(&secured), Direct::new(&secured), Reader::both(&secured));
+    let (writer, observer, readers) = (
+        Direct::new(&secured),
+        Direct::new(&secured),
+        Reader::both(&secured),
+    );
     let (saved, is_over) = (&AtomicU64::new(0), &AtomicBool::new(false));
     let await_witnesses = || {
         let before = (observer.count("reads_witnessed"), saved.load(SeqCst));
         eventually("writes are saved, and reads are witnessed", || {
             let now = (observer.count("reads_witnessed"), saved.load(SeqCst));
-            (now.0 > before.0 + 500 && now.1 > before.1 + 10).then_some(()).ok_or(now)
+            (now.0 > before.0 + 500 && now.1 > before.1 + 10)
+                .then_some(())
+                .ok_or(now)
         })
     };
     std::thread::scope(|scope| {
@@ -242,16 +301,29 @@ fn no_read_is_stale_or_fails_through_pauses_crashes_and_moves() {
             scope.spawn(move || {
                 while !is_over.load(SeqCst) {
                     let (least, found) = (saved.load(SeqCst), reader.get().unwrap());
-                    assert!(found.parse().is_ok_and(|it: u64| it >= least), "{found} after {least}");
+                    assert!(
+                        found.parse().is_ok_and(|it: u64| it >= least),
+                        "{found} after {least}"
+                    );
                 }
             });
         }
         let faults = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-            for (is_of_master, fault) in [(false, "pause"), (false, "kill"), (true, "stop"), (true, "kill"), (true, "pause")] {
+            for (is_of_master, fault) in [
+                (false, "pause"),
+                (false, "kill"),
+                (true, "stop"),
+                (true, "kill"),
+                (true, "pause"),
+            ] {
                 await_witnesses();
                 let (master, backups) = (observer.master(), observer.info("head_backups"));
                 let backup = || backups.split(',').next()?.parse().ok();
-                let name = node_at(&secured, backup().filter(|_| !is_of_master).unwrap_or(master)).name;
+                let name = node_at(
+                    &secured,
+                    backup().filter(|_| !is_of_master).unwrap_or(master),
+                )
+                .name;
                 match fault {
                     "pause" => secured.cluster.pause(&name).unwrap(),
                     "kill" => secured.cluster.kill(&[&name]).unwrap(),
@@ -295,16 +367,34 @@ mod hidden_pauses {
     impl Hypervisor {
         fn new(failure_timeout: Duration) -> Hypervisor {
             let dir = TempDir::new().unwrap();
-            let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/audit/shim/shim.c");
+            let source = concat!(
+                env!("CARGO_MANIFEST_DIR"),
+                "/../../testing/audit/shim/shim.c"
+            );
             let library = dir.path().join("shim.so");
-            succeed(std::process::Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
-            let settings = Settings { failure_timeout, ..plain() };
+            succeed(
+                std::process::Command::new("cc")
+                    .args(["-shared", "-fPIC", source, "-o"])
+                    .arg(&library),
+            );
+            let settings = Settings {
+                failure_timeout,
+                ..plain()
+            };
             let secured = start(settings, |node, argv| {
-                let (control, script) = (dir.path().join(&node.name), dir.path().join(format!("{}.sh", node.name)));
+                let (control, script) = (
+                    dir.path().join(&node.name),
+                    dir.path().join(format!("{}.sh", node.name)),
+                );
                 fs::write(&control, [0; 64]).unwrap();
                 let (control, library) = (control.display(), library.display());
-                let variables = format!("AUDIT_HIDES_PAUSES=1 AUDIT_CONTROL={control} LD_PRELOAD={library}");
-                fs::write(&script, format!("#!/bin/sh\n{variables} exec {} \"$@\"", argv[0])).unwrap();
+                let variables =
+                    format!("AUDIT_HIDES_PAUSES=1 AUDIT_CONTROL={control} LD_PRELOAD={library}");
+                fs::write(
+                    &script,
+                    format!("#!/bin/sh\n{variables} exec {} \"$@\"", argv[0]),
+                )
+                .unwrap();
                 fs::set_permissions(&script, fs::Permissions::from_mode(0o700)).unwrap();
                 argv[0] = script.display().to_string();
                 set_thread(argv, "on");
@@ -320,11 +410,15 @@ mod hidden_pauses {
             });
             let began = Instant::now();
             meanwhile();
-            let control = fs::File::options().read(true).write(true).open(self.dir.path().join(&node.name));
+            let control = fs::File::options()
+                .read(true)
+                .write(true)
+                .open(self.dir.path().join(&node.name));
             let (control, mut hidden) = (control.unwrap(), [0; 8]);
             control.read_exact_at(&mut hidden, 24).unwrap();
             // Its other threads may have stopped a moment later, and no clock may go back.
-            let hidden = u64::from_le_bytes(hidden) + (began.elapsed().as_nanos() as u64).saturating_sub(20_000_000);
+            let hidden = u64::from_le_bytes(hidden)
+                + (began.elapsed().as_nanos() as u64).saturating_sub(20_000_000);
             control.write_all_at(&hidden.to_le_bytes(), 24).unwrap();
             self.secured.cluster.resume(&node.name).unwrap();
         }
@@ -340,7 +434,9 @@ mod hidden_pauses {
     impl Pinned {
         fn new(node: Addr) -> Pinned {
             let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-            socket.set_read_timeout(Some(Duration::from_millis(1))).unwrap();
+            socket
+                .set_read_timeout(Some(Duration::from_millis(1)))
+                .unwrap();
             Pinned {
                 asker: Asker::new(0),
                 connection: crate::traffic::connect(node, Duration::from_secs(60)).unwrap(),
@@ -350,12 +446,22 @@ mod hidden_pauses {
 
         fn send(&mut self, commands: &[u8]) {
             let pass_for = |it: Witness| {
-                let mut connection = crate::traffic::connect(it.client_addr, Duration::from_secs(60)).ok()?;
-                decode(&redis::cmd("CLIENT").arg("WITNESS").query::<Vec<u8>>(&mut connection).ok()?).ok()
+                let mut connection =
+                    crate::traffic::connect(it.client_addr, Duration::from_secs(60)).ok()?;
+                decode(
+                    &redis::cmd("CLIENT")
+                        .arg("WITNESS")
+                        .query::<Vec<u8>>(&mut connection)
+                        .ok()?,
+                )
+                .ok()
             };
             let (mut wire, count) = (Vec::new(), usize::from(!commands.is_empty()));
-            self.asker.prepare(now(), (count, true), pass_for, &mut wire);
-            self.connection.send_packed_command(&[&wire, commands].concat()).unwrap();
+            self.asker
+                .prepare(now(), (count, true), pass_for, &mut wire);
+            self.connection
+                .send_packed_command(&[&wire, commands].concat())
+                .unwrap();
             for (to, datagram) in self.asker.take_questions() {
                 self.socket.send_to(&datagram, to).unwrap();
             }
@@ -409,7 +515,10 @@ mod hidden_pauses {
                 pinned.send(b"GET key\r\n");
                 pinned.receive()
             };
-            (0..20).all(|_| read() == (old.clone(), Some(Fate::Holds))).then_some(()).ok_or(())
+            (0..20)
+                .all(|_| read() == (old.clone(), Some(Fate::Holds)))
+                .then_some(())
+                .ok_or(())
         });
         // No map and no refusal can reach the master without this thread.
         let _cut = StoppedThread::new(master.pid, "replication");
@@ -428,8 +537,14 @@ mod hidden_pauses {
         let master = node_at(&it.secured, observer.master());
         for mut reader in Reader::both(&it.secured) {
             reader.await_witnesses(&observer);
-            let set = Command::write("SET", KEY).arg("old").arg("PX").number(LIFE.as_millis() as i64);
-            observer.runtime.block_on(observer.client.call(set)).unwrap();
+            let set = Command::write("SET", KEY)
+                .arg("old")
+                .arg("PX")
+                .number(LIFE.as_millis() as i64);
+            observer
+                .runtime
+                .block_on(observer.client.call(set))
+                .unwrap();
             std::thread::scope(|scope| {
                 it.hide_pause(&master, || {
                     std::thread::sleep(LIFE + Duration::from_millis(10));

@@ -14,6 +14,6 @@ mod scars;
 mod steady;
 mod trades;
 mod waiters;
-mod witnesses;
 mod will;
+mod witnesses;
 mod woken;

@@ -39,6 +39,9 @@ fn each_flaw_of_the_witnesses_shows() {
         let flaw = Some(flaw);
         let search = Reads { hazard, flaw }.checker();
         let search = search.finish_when(HasDiscoveries::AnyFailures);
-        assert!(search.spawn_dfs().join().discovery(broken).is_some(), "{flaw:?}");
+        assert!(
+            search.spawn_dfs().join().discovery(broken).is_some(),
+            "{flaw:?}"
+        );
     }
 }

@@ -149,9 +149,16 @@ impl Sockets {
         index: usize,
         event: SocketEvent,
     ) -> Option<Arrival> {
-        let Socket { caller, node, latency, .. } = self.all[index];
+        let Socket {
+            caller,
+            node,
+            latency,
+            ..
+        } = self.all[index];
         let event = match (&mut self.all[index].canvasser, event) {
-            (Some(it), SocketEvent::ToClient(bytes)) => SocketEvent::ToClient(it.receive(cx, &bytes)),
+            (Some(it), SocketEvent::ToClient(bytes)) => {
+                SocketEvent::ToClient(it.receive(cx, &bytes))
+            }
             (Some(it), SocketEvent::Witness(event)) => {
                 let own = it.handle(cx, places, *event);
                 if !own.is_empty() {

@@ -15,7 +15,9 @@ use scatterback_protocol::witness::{Datagram, Key, Ruling, Witness};
 use scatterback_resp::frames::{self, Scanner};
 
 /// Only batches of these are left to witnesses.
-const READS: [&str; 8] = ["GET", "MGET", "HGET", "HGETALL", "LRANGE", "ZRANGE", "PTTL", "CLIENT"];
+const READS: [&str; 8] = [
+    "GET", "MGET", "HGET", "HGETALL", "LRANGE", "ZRANGE", "PTTL", "CLIENT",
+];
 
 /// How a caller fares. The default is for a script.
 #[derive(Clone, Copy, Default)]
@@ -70,7 +72,10 @@ impl Canvasser {
             let name = frames::items(command).and_then(|mut it| frames::string(it.next()?));
             READS.iter().any(|it| name == Some(it.as_bytes()))
         };
-        let batch = (frames::replies(commands).count(), frames::replies(commands).all(is_read));
+        let batch = (
+            frames::replies(commands).count(),
+            frames::replies(commands).all(is_read),
+        );
         let pass_for = |it: Witness| Some(secret(id_of(it.client_addr)).pass(it.incarnation, 0));
         let mut wire = Vec::new();
         self.asker.prepare(cx.now, batch, pass_for, &mut wire);
@@ -88,7 +93,10 @@ impl Canvasser {
     pub fn receive(&mut self, cx: &mut Context, bytes: &[u8]) -> Vec<u8> {
         let mut passed = Vec::new();
         self.received.extend_from_slice(bytes);
-        while let Some(length) = Scanner::default().scan(&self.received, 1).expect("a node speaks RESP") {
+        while let Some(length) = Scanner::default()
+            .scan(&self.received, 1)
+            .expect("a node speaks RESP")
+        {
             let reply = Vec::from_iter(self.received.drain(..length));
             if self.asker.is_next_own() {
                 let tampered = self.canvass.tamper.and_then(|tamper| {
@@ -118,7 +126,12 @@ impl Canvasser {
     }
 
     /// Returns what is to be sent to the master. [`Self::receive`] must follow.
-    pub fn handle(&mut self, cx: &mut Context, places: &mut [Place], event: WitnessEvent) -> Vec<u8> {
+    pub fn handle(
+        &mut self,
+        cx: &mut Context,
+        places: &mut [Place],
+        event: WitnessEvent,
+    ) -> Vec<u8> {
         match event {
             WitnessEvent::Question(node, datagram) => {
                 let Some(process) = &mut places[node].process else {
@@ -129,7 +142,8 @@ impl Canvasser {
                 if free_at > cx.now {
                     cx.agenda.add(free_at, self.event(event));
                 } else if let Some(answer) = secret(node).answer(&datagram, reading, vouches) {
-                    self.last_answers.extend(self.canvass.repeats_answers.then_some(answer));
+                    self.last_answers
+                        .extend(self.canvass.repeats_answers.then_some(answer));
                     self.transmit(cx, || WitnessEvent::Answer(answer));
                 }
             }

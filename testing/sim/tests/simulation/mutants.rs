@@ -5,7 +5,8 @@ use crate::stage::{threads, try_play, without_spares};
 use crate::{
     circles, clocks, commits, cuts, dates, ends, events, exits, functions, handovers,
     hidden_pauses, jobs, juries, late, limits, losses, messages, old_stores, on_demand, pulses,
-    racks, room, salvage, scars, second_ends, steady_time, stranded, torn, trades, witnesses, woken,
+    racks, room, salvage, scars, second_ends, steady_time, stranded, torn, trades, witnesses,
+    woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -430,7 +431,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         RemovalPassesWaiter => late::waiter_returns_from_a_paused_proxy,
         OvertakeRefused => late::pipeline_meets_a_slow_replay,
         TrustHeadAfterReboot => return Some((setup_in_memory, races::power_is_lost_everywhere)),
-        _ if let Some(it) = script_for_witnesses(mutant) => return Some((hidden_pauses::roomy, it)),
+        _ if let Some(it) = script_for_witnesses(mutant) => {
+            return Some((hidden_pauses::roomy, it));
+        }
         _ => return Some((crate::clock_stage::level_8, script_at_level_8(mutant)?)),
     };
     Some((setup, script))

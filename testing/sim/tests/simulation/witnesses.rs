@@ -7,10 +7,10 @@ use scatterback_protocol::message::Message::{Backup, Coordinator, Master};
 use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster};
 use scatterback_protocol::witness::Ruling;
 use scatterback_sim::clients::Reply;
+use scatterback_sim::world::Id;
 use scatterback_sim::world::network::Fate;
 use scatterback_sim::world::process::Step;
 use scatterback_sim::world::witnesses::Canvass;
-use scatterback_sim::world::Id;
 use scatterback_sim::{Promise, World};
 use std::time::Duration;
 
@@ -145,7 +145,10 @@ fn witnessed_reads_do_not_wait_for_a_witness_that_is_dead_or_paused() {
             fault(world, subject.backups[0]);
             let longest = reader.longest_read(world, 1500);
             assert!(longest < MS * 10, "a read waited {longest:?}");
-            assert!(reader.needs_no_jurors(world), "it has not come back to them");
+            assert!(
+                reader.needs_no_jurors(world),
+                "it has not come back to them"
+            );
         });
     }
 }
@@ -160,7 +163,9 @@ fn where_datagrams_are_blocked_no_read_waits_for_one_and_where_many_are_lost_few
             };
             let subject = settled_subject(world);
             let reader = Reader::new(world, subject, canvass);
-            let slow = (0..4000).filter(|_| reader.longest_read(world, 1) > MS).count();
+            let slow = (0..4000)
+                .filter(|_| reader.longest_read(world, 1) > MS)
+                .count();
             assert!(slow <= slow_max, "{slow} reads were slow");
         });
     }
@@ -180,7 +185,9 @@ fn no_witnessed_read_is_stale() {
         end_is_the_newer_of_two_heads,
     ];
     scripts.into_iter().for_each(|it| play_with(roomy, it));
-    scripts[..7].iter().for_each(|it| play_with(roomy_without_spares, it));
+    scripts[..7]
+        .iter()
+        .for_each(|it| play_with(roomy_without_spares, it));
 }
 
 fn depose_under(world: &mut World, canvass: Canvass) {
@@ -194,12 +201,24 @@ pub fn all_are_sealed(world: &mut World) {
 
 pub fn answers_are_repeated(world: &mut World) {
     let repeats_answers = true;
-    depose_under(world, Canvass { repeats_answers, ..blind() });
+    depose_under(
+        world,
+        Canvass {
+            repeats_answers,
+            ..blind()
+        },
+    );
 }
 
 pub fn questions_are_lost(world: &mut World) {
     let mishap_odds = Some(1);
-    depose_under(world, Canvass { mishap_odds, ..blind() });
+    depose_under(
+        world,
+        Canvass {
+            mishap_odds,
+            ..blind()
+        },
+    );
 }
 
 pub fn names_are_of_another_log(world: &mut World) {
@@ -211,7 +230,11 @@ pub fn names_are_of_another_log(world: &mut World) {
 }
 
 pub fn one_is_sealed(world: &mut World) {
-    let subject @ Subject { backups: [_, b, c], log, .. } = settled_subject(world);
+    let subject @ Subject {
+        backups: [_, b, c],
+        log,
+        ..
+    } = settled_subject(world);
     assert!(keep_unsealed(world, [b, c, c], &world.jury_of(log)));
     Reader::new(world, subject, blind()).read_at_a_deposed_master(world, |_| ());
 }
@@ -239,10 +262,17 @@ pub fn names_are_of_an_earlier_head(world: &mut World) {
 }
 
 /// The master opens its next head, which never counts. Returns that one's jury.
-fn stand_between_heads(world: &mut World, Subject { key, master, log, .. }: Subject) -> Vec<Id> {
+fn stand_between_heads(
+    world: &mut World,
+    Subject {
+        key, master, log, ..
+    }: Subject,
+) -> Vec<Id> {
     world.lose_briefs(master);
     world.obstruct(Fate::Lost, FOREVER, move |it| match it.message {
-        Backup(ToBackup::Close { .. }) | Coordinator(ToCoordinator::RaiseMinOpenSegment { .. }) => it.from == master,
+        Backup(ToBackup::Close { .. }) | Coordinator(ToCoordinator::RaiseMinOpenSegment { .. }) => {
+            it.from == master
+        }
         Master(ToMaster::Refused { .. }) => it.to == master,
         _ => false,
     });
@@ -259,7 +289,10 @@ fn stand_between_heads(world: &mut World, Subject { key, master, log, .. }: Subj
 
 pub fn end_is_the_older_of_two_heads(world: &mut World) {
     let subject = settled_subject(world);
-    let (reader, older) = (Reader::new(world, subject, blind()), world.jury_of(subject.log));
+    let (reader, older) = (
+        Reader::new(world, subject, blind()),
+        world.jury_of(subject.log),
+    );
     let newer = stand_between_heads(world, subject);
     keep_unsealed(world, [newer[0], newer[1], newer[2]], &older);
     reader.longest_read(world, 2);
