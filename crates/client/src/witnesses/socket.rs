@@ -114,7 +114,10 @@ impl<T> Asking<T> {
     /// Ready when [`Self::prepare`] is to be called, even if there is nothing to send.
     pub fn poll_due(&mut self, context: &mut Context) -> Poll<()> {
         let due = self.asker.due();
-        while due < Time::NEVER {
+        if due == Time::NEVER {
+            return Poll::Pending;
+        }
+        loop {
             let now = now();
             if due <= now {
                 return Poll::Ready(());
@@ -123,7 +126,6 @@ impl<T> Asking<T> {
             let set = || (Box::pin(sleep_until(Instant::now() + (due - now))), due);
             std::task::ready!(self.timer.get_or_insert_with(set).0.as_mut().poll(context));
         }
-        Poll::Pending
     }
 }
 
