@@ -103,6 +103,8 @@ impl Reader {
         self.command = read.replace('@', &key);
         world.listen(self.subject.master, &write.replace('@', &key));
         world.run_for(MS * 10);
+        // The write may have begun a head, whose witnesses this learns.
+        self.longest_read(world, 1);
         assert!(self.needs_no_jurors(world));
     }
 }
