@@ -123,6 +123,11 @@ pub fn client(request: &mut Request) -> Outcome {
             set_info(session, attribute, value)?;
             reply.ok();
         }
+        ("witness", []) => super::witnesses::pass(request)?,
+        ("witness", &[count, log, a, b, c]) => {
+            super::witnesses::rule(request, count, log, [a, b, c])?
+        }
+        ("confirm", &[log, at]) => super::witnesses::confirm(request, log, at)?,
         // It is too long for a keyword.
         (_, &[switch, ..]) if request.args[1].eq_ignore_ascii_case(b"maint_notifications") => {
             let is_on = is_on(switch)?;

@@ -36,4 +36,5 @@ mod upgrades;
 mod users;
 mod valkey;
 mod watcher;
+mod witnesses;
 mod woken;
