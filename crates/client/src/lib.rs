@@ -70,6 +70,7 @@ mod retry;
 mod stream_ends;
 mod survey;
 mod watch;
+mod witnesses;
 
 pub use access::{Login, Tls};
 pub use client::{Client, Options};
@@ -90,6 +91,7 @@ pub mod routing {
     };
     pub use crate::stream_ends::{BEFORE_ALL_IDS, open_stream_ends};
     pub use crate::survey::survey_seeds;
+    pub use crate::witnesses::{Asker, Asking, Fate, Load, UNCONFIRMED, Witnesses};
 
     /// The map, as a node pushes it.
     pub mod map {
