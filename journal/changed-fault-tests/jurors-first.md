@@ -5,3 +5,4 @@ Since [jurors are told first](../jurors-first.md), most nodes get a death togeth
 | test | change | why |
 |---|---|---|
 | `follow` in `events.rs`, which five scenes use | A death counts only in the first map that has it. | The later map would have passed for a new death, which makes the manifests look quicker than they are. |
+| `is_whole_or_unavailable` in `losses.rs` | It expects a refusal only if the subject's own slot waits, and otherwise checks the key's value. | A new draw had the subject's log go on in a sound head, while a backup's own log was incomplete. The right value then failed the test. |

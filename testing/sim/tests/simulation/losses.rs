@@ -308,17 +308,20 @@ pub fn is_whole_or_unavailable(world: &mut World, subject: Subject) {
         world.run_for(SECOND * 10);
     }
 
-    if world
-        .operator()
-        .status()
-        .expect("a coordinator answers")
-        .incomplete
-        .is_empty()
-    {
+    let status = world.operator().status().expect("a coordinator answers");
+    if status.incomplete.is_empty() {
         // The log went on in a head elsewhere. If not, this finds a write missing.
         return world.operator().demand_recovery(false);
     }
-    stays_unavailable(world, subject);
+    let slot = world.workload.keys[subject.key].slot;
+    let mut waiting = status.incomplete.iter().flat_map(|it| &it.slots);
+    if waiting.any(|it| it.contains(slot)) {
+        stays_unavailable(world, subject);
+    } else {
+        // Only a backup's own log is incomplete. The history is checked before any loss can excuse it.
+        world.read_keys(|it| it.slot == slot);
+        world.check_history();
+    }
     world.operator().demand_recovery(true);
 }
 
