@@ -14,14 +14,20 @@ use scatterback_rdb::Value;
 use scatterback_rdb::file::KeyRecord;
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::task::unconstrained;
+use tokio::time::{Instant, sleep_until};
 
 /// The keys of a lone server come in no order of slots, so it takes this much to gather a few for each.
 const QUEUED_BYTES_MAX: usize = 64 << 20;
 const CHANGE_OVERHEAD_BYTES: usize = 64;
 /// That is 25,000 batches a second over a link of 80 ms.
 const UNDER_WAY_MAX: usize = 2048;
+/// Small batches are spaced out, so that their slots' next changes can join them. Otherwise quick senders would
+/// take each change alone, and the thread that makes the batches would never get ahead. Each slot has three turns a second.
+const BETWEEN_SMALL_BATCHES: Duration = Duration::from_micros(20);
+const SMALL_WORDS_MAX: usize = 200;
 /// A batch takes no change that would bring it over these.
 const BATCH_BYTES_MAX: usize = 1 << 20;
 const BATCH_WORDS_MAX: usize = 20_000;
@@ -50,6 +56,7 @@ struct Shared {
     queue: Mutex<Queue>,
     room: Semaphore,
     under_way: Semaphore,
+    next_turn: Mutex<Instant>,
     /// All batches with lower numbers are saved.
     saved_below: watch::Sender<anyhow::Result<u64>>,
 }
@@ -61,6 +68,12 @@ struct Queue {
     lanes: Vec<Lane>,
     /// During a switch: what has been given a held deadline lately, and the horizon.
     held: Option<(Held, u64)>,
+}
+
+/// A batch that waits for no other.
+struct Ready {
+    number: u64,
+    is_small: bool,
 }
 
 enum State {
@@ -99,6 +112,7 @@ impl Writer {
             process,
             queue: queue.into(),
             room: Semaphore::new(QUEUED_BYTES_MAX),
+            next_turn: Instant::now().into(),
             under_way: Semaphore::new(UNDER_WAY_MAX),
             saved_below: watch::Sender::new(Ok(1)),
         })))
@@ -295,8 +309,31 @@ impl Writer {
         }
     }
 
-    fn start(&self, number: u64) {
-        tokio::spawn(self.clone().send(number));
+    fn start(&self, Ready { number, is_small }: Ready) {
+        let writer = self.clone();
+        tokio::spawn(async move {
+            if is_small {
+                writer.await_turn().await;
+            }
+            writer.send(number).await
+        });
+    }
+
+    async fn await_turn(&self) {
+        let now = Instant::now();
+        let turn = {
+            let mut next = self
+                .0
+                .next_turn
+                .lock()
+                .expect("nothing panics under this lock");
+            *next = now.max(*next) + BETWEEN_SMALL_BATCHES;
+            *next
+        };
+        // No timer is finer.
+        if turn > now + Duration::from_millis(1) {
+            sleep_until(turn).await;
+        }
     }
 
     async fn send(self, number: u64) {
@@ -347,8 +384,8 @@ impl Writer {
 }
 
 impl Queue {
-    /// Returns the number of a new batch that need not wait.
-    fn add(&mut self, mut change: Change, bytes: usize) -> Option<u64> {
+    /// Returns a new batch that need not wait.
+    fn add(&mut self, mut change: Change, bytes: usize) -> Option<Ready> {
         if let Some((held, horizon_ms)) = &mut self.held {
             (change.commands.iter_mut()).for_each(|it| held.note(it, *horizon_ms));
         }
@@ -391,11 +428,11 @@ impl Queue {
         }
         change.commands.iter().for_each(|it| batch.add(it));
         batch.bytes += bytes;
-        (open.is_none() && self.is_ready(number)).then_some(number)
+        open.map_or_else(|| self.ready(number), |_| None)
     }
 
     /// The same for a halt, which leaves the slot's stamp as it is.
-    fn add_halt(&mut self, slot: Slot, halted: oneshot::Sender<Halt>) -> Option<u64> {
+    fn add_halt(&mut self, slot: Slot, halted: oneshot::Sender<Halt>) -> Option<Ready> {
         let step = Step {
             after: self.lanes[slot.index()].last_number,
             position: String::new(),
@@ -404,11 +441,11 @@ impl Queue {
         (batch.slots, batch.halt) = ([(slot, step)].into(), Some(halted));
         let number = self.push(batch);
         self.lanes[slot.index()].numbers.push_back(number);
-        self.is_ready(number).then_some(number)
+        self.ready(number)
     }
 
     /// Returns the batches that need no longer wait, and the number below which all are saved.
-    fn remove(&mut self, number: u64, batch: &Batch) -> (Vec<u64>, u64) {
+    fn remove(&mut self, number: u64, batch: &Batch) -> (Vec<Ready>, u64) {
         *self.state(number) = State::Saved;
         while self
             .batches
@@ -419,7 +456,7 @@ impl Queue {
         for slot in batch.slots.keys() {
             let numbers = &mut self.lanes[slot.index()].numbers;
             assert_eq!(numbers.pop_front(), Some(number));
-            ready.extend(numbers.front().copied().filter(|&it| self.is_ready(it)));
+            ready.extend(numbers.front().copied().and_then(|it| self.ready(it)));
         }
         (ready, self.first_number())
     }
@@ -448,6 +485,12 @@ impl Queue {
             State::Waiting(batch) => Some(batch),
             State::UnderWay | State::Saved => None,
         }
+    }
+
+    fn ready(&self, number: u64) -> Option<Ready> {
+        let batch = self.waiting(number).filter(|_| self.is_ready(number))?;
+        let is_small = batch.halt.is_none() && batch.words() <= SMALL_WORDS_MAX;
+        Some(Ready { number, is_small })
     }
 
     fn is_ready(&self, number: u64) -> bool {

@@ -52,7 +52,7 @@ use std::sync::Arc;
 use tokio::runtime::{Builder, Handle};
 use tokio::task::spawn_blocking;
 
-const SENDERS_MAX: usize = 4;
+const SENDERS_MAX: usize = 2;
 
 #[derive(Args)]
 pub struct Flags {
