@@ -27,7 +27,7 @@ const UNDER_WAY_MAX: usize = 2048;
 /// Small batches are spaced out, so that their slots' next changes can join them. Otherwise quick senders would
 /// take each change alone, and the thread that makes the batches would never get ahead. Each slot has three turns a second.
 static BETWEEN_SMALL_BATCHES: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| Duration::from_micros(std::env::var("SPACING_US").map_or(20, |it| it.parse().unwrap())));
-const SMALL_WORDS_MAX: usize = 200;
+const SMALL_BYTES_MAX: usize = 8 << 10;
 /// A batch takes no change that would bring it over these.
 const BATCH_BYTES_MAX: usize = 1 << 20;
 const BATCH_WORDS_MAX: usize = 20_000;
@@ -489,7 +489,7 @@ impl Queue {
 
     fn ready(&self, number: u64) -> Option<Ready> {
         let batch = self.waiting(number).filter(|_| self.is_ready(number))?;
-        let is_small = batch.halt.is_none() && batch.words() <= SMALL_WORDS_MAX;
+        let is_small = batch.halt.is_none() && batch.bytes <= SMALL_BYTES_MAX;
         Some(Ready { number, is_small })
     }
 
