@@ -68,6 +68,22 @@ Two masters' streams have no common order, so a migrated slot is copied from a n
 
 ## Speed
 
+A lone Valkey 9.1.0, the tool and six nodes with their files in memory had a quiet machine of 32 cores, in a release build without LTO. The writes were `SET key value EX 3600`, over a million keys with values of 100 bytes.
+A rate counts from the start of `valkey-benchmark -P 32` until the master was told that all was saved. Each cell has the least and the most of three runs.
+
+| | one thread (a3c9971a) | four more that send (ff017566) |
+|---|---|---|
+| first copy | 7.5 to 8.4 s | 13.8 to 15.0 s |
+| `SET`s a second | 127,000 to 140,000 | 69,000 to 76,000 |
+| behind after 5 s of 149,000 a second | 1.7 to 2.0 s | 3.2 to 4.5 s |
+| `MSET`s of two slots | 10,000 to 11,100 | 13,100 to 14,400 |
+| `ZINCRBY`s of one board | 29,600 to 32,100 | 36,100 to 38,400 |
+
+**More threads made it slower.** Our reading is that the senders took each change as it came, so that the thread which makes the batches paid for a whole batch each time and never got ahead. Small batches are now spaced 20 µs apart.
+In neither version did a switch under 100,000 `SET`s a second end within the run's last half minute.
+
+### In 76535c61
+
 A lone Valkey 9.1.2 was the source, and five nodes with their files in memory the target. All shared 11 cores of a machine that was busy with compilers, in the dev profile. Each figure is one run, from the start of
 `redis-benchmark -P 32 -r 1000000` until the master was told that all was saved.
 

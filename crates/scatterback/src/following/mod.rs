@@ -124,11 +124,6 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         .worker_threads(senders)
         .enable_all()
         .build()?;
-    let runtime = match std::env::var("SENDERS").map(|it| it.parse().unwrap()) {
-        Ok(0) => Builder::new_current_thread().enable_all().build()?,
-        Ok(count) => Builder::new_multi_thread().worker_threads(count).enable_all().build()?,
-        Err(_) => runtime,
-    };
     runtime.block_on(follow(flags, handle))
 }
 
