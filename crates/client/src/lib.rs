@@ -67,10 +67,10 @@ mod pushed_map;
 mod reply;
 mod request;
 mod retry;
-mod shape;
 mod stream_ends;
 mod survey;
 mod watch;
+mod witnesses;
 
 pub use access::{Login, Tls};
 pub use client::{Client, Options};
@@ -89,9 +89,9 @@ pub mod routing {
     pub use crate::retry::{
         Departures, Losses, Redirection, Retries, Retry, error_of, is_lasting, pause,
     };
-    pub use crate::shape::{first_key_of, timeout_of};
     pub use crate::stream_ends::{BEFORE_ALL_IDS, open_stream_ends};
     pub use crate::survey::survey_seeds;
+    pub use crate::witnesses::{Asker, Asking, Fate, Load, UNCONFIRMED, Witnesses};
 
     /// The map, as a node pushes it.
     pub mod map {

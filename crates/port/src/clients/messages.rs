@@ -72,10 +72,10 @@ impl Clients {
             return false;
         }
         let is_subscribing = |client: &ClientId| {
-            self.connections
-                .get(*client)
-                .is_some_and(|it| it.session.subscribing.is_some())
-                || self.scheduler.cause_of(*client) == Some(Cause::Counting)
+            matches!(
+                self.scheduler.cause_of(*client),
+                Some(Cause::Announcing | Cause::Counting)
+            )
         };
         let waiting: Vec<_> = self.scheduler.held().filter(is_subscribing).collect();
         waiting.iter().for_each(|&client| self.schedule(client));
