@@ -26,13 +26,8 @@ const CHANGE_OVERHEAD_BYTES: usize = 64;
 const UNDER_WAY_MAX: usize = 2048;
 /// Small batches are spaced out, so that their slots' next changes can join them. Otherwise quick senders would
 /// take each change alone, and the thread that makes the batches would never get ahead. Each slot has three turns a second.
-<<<<<<< HEAD
-static BETWEEN_SMALL_BATCHES: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| Duration::from_micros(std::env::var("SPACING_US").map_or(20, |it| it.parse().unwrap())));
-const SMALL_BYTES_MAX: usize = 8 << 10;
-=======
 const BETWEEN_SMALL_BATCHES: Duration = Duration::from_micros(20);
-const SMALL_WORDS_MAX: usize = 200;
->>>>>>> parent of fbb5c25c (Choose the number of senders and the spacing by the environment, to compare them)
+const SMALL_BYTES_MAX: usize = 8 << 10;
 /// A batch takes no change that would bring it over these.
 const BATCH_BYTES_MAX: usize = 1 << 20;
 const BATCH_WORDS_MAX: usize = 20_000;
