@@ -343,6 +343,7 @@ mod tests {
             records: records.into(),
             is_partial: false,
             counter: None,
+            respite: None,
         }
     }
 

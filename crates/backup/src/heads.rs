@@ -150,7 +150,7 @@ impl Heads {
         let spare = cx.spares.take().map(spares::file_name);
         self.watch(key, Head::create(master, &header, open.digest, spare));
         cx.catalog.begin(key, header);
-        self.grant(key, open.ticket, cx)
+        self.grant(key, (open.ticket, None), cx)
             .acknowledge(cx.disk, cx.now, out);
     }
 
@@ -167,15 +167,16 @@ impl Heads {
             cx.disk.heard = cx.identity.get().counter;
             watched.awaits_counter = true;
         }
+        let terms = (append.ticket, append.respite);
         match watched.head.receive(&append) {
             // New records are answered when they are held.
             Fit::Follows(offset) => {
                 cx.directories.append(key, offset, &append.records);
-                self.grant(key, append.ticket, cx);
+                self.grant(key, terms, cx);
             }
             // A renewal must not wait for the disk.
             Fit::Renewal => self
-                .grant(key, append.ticket, cx)
+                .grant(key, terms, cx)
                 .acknowledge(cx.disk, cx.now, out),
             Fit::Gap => {
                 Mark::AppendOutOfOrder.hit();
@@ -502,12 +503,13 @@ impl Heads {
     }
 
     /// Notes a request from an open head's master. The lease that it asks for began before now.
-    fn grant(&mut self, key: Key, ticket: u64, cx: &mut Context) -> &Head {
+    fn grant(&mut self, key: Key, (ticket, respite): (u64, Option<u8>), cx: &mut Context) -> &Head {
         assert_unsealed(key, cx.seals);
         let Watched { head, report, .. } = self.open.get_mut(&key).expect("the head is open");
         cx.catalog.set_lease(key, cx.now + head.terms().lease);
         head.note_ticket(ticket);
-        *report = Retry::at(cx.now + self.timing.silence());
+        let respite = self.timing.resting() * respite.unwrap_or(0).min(COPIES as u8).into();
+        *report = Retry::at(cx.now + self.timing.silence() + respite);
         head
     }
 

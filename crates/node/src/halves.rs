@@ -33,6 +33,7 @@ pub struct BackupHalf {
     detours: Detours,
     told: BackupStatus,
     next_status: Time,
+    wants_turn: bool,
 }
 
 impl BackupLink {
@@ -55,6 +56,7 @@ impl BackupLink {
             detours: Detours::new(timing, End::Node),
             told: self.told,
             next_status: Time(0),
+            wants_turn: true,
         }
     }
 
@@ -133,6 +135,7 @@ impl BackupLink {
 impl Machine for BackupHalf {
     fn handle(&mut self, now: Time, input: Input, out: &mut Outbox) {
         let sent = out.messages.len();
+        self.wants_turn |= !is_mere_question(&input);
         match self.detours.unpack(input, self.cluster(), now) {
             Input::BackupOrder(BackupOrder::FollowMap {
                 is_whole,
@@ -160,6 +163,7 @@ impl Machine for BackupHalf {
 
     fn poll(&mut self, Clock { now, .. }: Clock, out: &mut Outbox) -> Time {
         let sent = out.messages.len();
+        self.wants_turn = false;
         let due = poll(
             (&mut self.backup, &mut self.early_opens),
             now,
@@ -180,9 +184,21 @@ impl Machine for BackupHalf {
         due
     }
 
+    fn wants_turn(&self) -> bool {
+        self.wants_turn
+    }
+
     fn cluster(&self) -> ClusterId {
         self.backup.identity().cluster
     }
+}
+
+/// The backup answers it at once, and has nothing more to do for it.
+pub fn is_mere_question(input: &Input) -> bool {
+    matches!(
+        input,
+        Input::Message { message: Message::Backup(ToBackup::Confirm(it)), .. } if !it.is_trial
+    )
 }
 
 pub fn is_only_for_backup(input: &Input) -> bool {

@@ -83,7 +83,7 @@ impl Host for NodeHost<'_> {
         };
         let lease = if master.has_lease(self.now) {
             Lease::Held
-        } else if self.now < master.lease_until() + self.neighbours.patience(self.now) {
+        } else if self.now < master.standing_until() + self.neighbours.patience(self.now) {
             Lease::JustLapsed
         } else {
             Lease::Lost

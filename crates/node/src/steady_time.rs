@@ -28,6 +28,8 @@ const PRECISE: Duration = Duration::from_millis(2);
 const STANDSTILL_MAX_MS: u64 = 100;
 /// A coordinator's pace holds for so many heartbeats.
 const PACE_LASTS: u32 = 4;
+/// Nodes hear of a new pace at different times, so a greater change sets them noticeably apart.
+const PACE_STEP_PPM: u64 = 25;
 
 pub struct SteadyTime {
     timing: Timing,
@@ -128,6 +130,9 @@ impl SteadyTime {
 
     pub fn set_pace(&mut self, ppm: i16, now: Time) {
         let ppm = i64::from(ppm).clamp(-PACE_MAX_PPM, PACE_MAX_PPM);
+        if ppm.abs_diff(self.pace.0) > PACE_STEP_PPM {
+            self.panel.quicken();
+        }
         self.pace = (ppm, now + self.timing.heartbeat() * PACE_LASTS);
     }
 
@@ -262,6 +267,10 @@ impl SteadyTime {
                 && self.panel.is_newer_than(self.nudged_at)
             {
                 let passed = now - std::mem::replace(&mut self.nudged_at, now);
+                let quickest = tally.heard.iter().map(|it| it.width()).min();
+                let width = quickest.filter(|_| self.doubt.is_none() && tally.silent == 0);
+                let error = Duration::from_nanos(offset.abs_diff(guess).max(1));
+                self.panel.note_error(error, width.unwrap_or_default());
                 offset = nudge(offset, guess, passed.min(self.timing.heartbeat()));
             }
         }

@@ -23,6 +23,11 @@ pub trait Machine {
     /// Does a bounded amount of work, and returns when to be polled again if nothing arrives.
     fn poll(&mut self, clock: Clock, out: &mut Outbox) -> Time;
 
+    /// False if nothing that it was handed since the last poll needs one. The driver may then go on waiting.
+    fn wants_turn(&self) -> bool {
+        true
+    }
+
     /// The driver sends this with each message.
     fn cluster(&self) -> ClusterId;
 }

@@ -741,6 +741,9 @@ pub struct Append {
     /// (rule: store-never-goes-back).
     #[n(5)]
     pub counter: Option<u64>,
+    /// So many beats may go to other backups before this one hears from the master again.
+    #[n(6)]
+    pub respite: Option<u8>,
 }
 
 /// Tells a backup to hold a segment, and where to fetch it unless it has it.

@@ -56,8 +56,10 @@ impl Timing {
 
     // Leases and failure detection.
     timeouts! {
-        /// Between an idle master's lease renewals.
+        /// Between the lease renewals of a master that is waiting for something.
         renewal = 1;
+        /// Between those of one that rests. Each goes to only one backup.
+        resting = 2;
         /// How long a master waits for a head backup's answer before it moves to a new head.
         stall = 2;
         /// How long unsaved writes wait for a fourth machine, once a head that takes none counts.
@@ -73,6 +75,10 @@ impl Timing {
         /// How long reads wait for a backup that is later than the others, and before the backups are
         /// asked again.
         confirmation = 1 / 25;
+        /// How soon a juror's slow answer counts for half as much.
+        trip_half_life = 10;
+        /// How long a juror is asked over its connection after datagrams were lost. Each relapse doubles it.
+        without_datagrams = 16..=512;
         /// How long a peer may be silent before it is reported.
         silence = 4;
         /// Between a backup's reports of one silent master.

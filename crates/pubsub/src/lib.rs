@@ -79,6 +79,8 @@ pub struct PubSub {
     /// It has had no lease for a while, and so could confirm no message.
     pub is_cut_off: bool,
     closes_at: Option<Time>,
+    /// Publishers and homes need a lease, which a master does not keep up unasked.
+    pub lease_wanted_until: Time,
     subscriptions: Subscriptions,
     inbox: Inbox,
     announcer: Announcer,
@@ -242,6 +244,7 @@ impl PubSub {
         self.follow(peers);
         let (members, directory) = (&self.members, &mut self.directory);
         let is_hasty = self.outbox.has_direct_publisher();
+        let was_used = directory.is_in_use;
         let wakes = [
             self.outbox.poll(members, peers),
             (self.announcer).poll((members, directory), peers, &mut self.inbox.missed),
@@ -251,7 +254,12 @@ impl PubSub {
             self.inbox.poll(members, peers),
             self.closes_at.unwrap_or(Time::NEVER),
         ];
-        match self.has_missed() {
+        let lacks_lease = self.lease_wanted_until <= peers.now;
+        let needs_lease = was_used || self.forwarder.delivered_below < self.forwarder.next_number();
+        if needs_lease {
+            self.lease_wanted_until = peers.now + peers.timing.subscription();
+        }
+        match self.has_missed() || needs_lease && lacks_lease {
             true => peers.now,
             false => wakes.into_iter().fold(Time::NEVER, Time::min),
         }
@@ -261,7 +269,7 @@ impl PubSub {
     fn check_lease(&mut self, peers: &Peers) {
         let (now, timing) = (peers.now, peers.timing);
         self.is_cut_off = peers.is_reliable()
-            && peers.lease_until + timing.direct_delivery() < now
+            && peers.standing_until + timing.direct_delivery() < now
             && !Mutant::ConfirmWithoutLease.is_on();
         if !self.is_cut_off {
             self.closes_at = None;

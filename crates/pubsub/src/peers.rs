@@ -26,6 +26,8 @@ pub struct Peers<'a> {
     pub myself: &'a Member,
     /// Until then, no other node answers for this one's slots.
     pub lease_until: Time,
+    /// Until then it could have a lease for the asking.
+    pub standing_until: Time,
     /// Takes the messages for other nodes.
     pub out: &'a mut Outbox,
 }

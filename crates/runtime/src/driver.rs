@@ -45,6 +45,8 @@ pub struct Driver<M> {
     nap: Option<(Duration, Cores)>,
     /// Its last wait began awake.
     is_spinning: bool,
+    /// That wait has brought something else than datagrams.
+    has_stream_events: bool,
     send_thread: Rc<SendThread>,
     scratch: Box<[u8]>,
     network: Network,
@@ -150,6 +152,7 @@ impl<M: Machine> Driver<M> {
             spin: None,
             nap: None,
             is_spinning: false,
+            has_stream_events: false,
             send_thread,
             scratch: vec![0; SCRATCH_BYTES].into(),
             network,
@@ -283,7 +286,7 @@ impl<M: Machine> Driver<M> {
         let (mut due, mut began) = (Time(0), clock::now());
         let (mut stalls, mut ended) = (Stalls::of_this_thread(self.timing), began);
         loop {
-            let looked = self.wait_until(due)?;
+            let looked = self.wait_for_turn(due)?;
             let expected = due.max(began);
             began = clock::now();
             let ready = due.max(ended).min(began);
@@ -306,11 +309,7 @@ impl<M: Machine> Driver<M> {
             self.hand_over();
             self.carry_out(now)?;
         }
-        if let Some(datagrams) = self.datagrams.as_mut().filter(|it| it.is_readable) {
-            datagrams.receive(&mut self.inputs);
-            self.hand_over();
-            self.carry_out(now)?;
-        }
+        self.serve_datagrams(now)?;
         self.inputs.extend(self.finished.try_iter());
         if let Some(peers) = self.network.peers() {
             peers.maintain(now);
@@ -343,6 +342,15 @@ impl<M: Machine> Driver<M> {
         } else {
             Time(0)
         })
+    }
+
+    fn serve_datagrams(&mut self, now: Time) -> io::Result<()> {
+        if let Some(datagrams) = self.datagrams.as_mut().filter(|it| it.is_readable) {
+            datagrams.receive(&mut self.inputs);
+            self.hand_over();
+            self.carry_out(now)?;
+        }
+        Ok(())
     }
 
     /// What is read may have come after a close that came after this turn's events, and no clock shows
@@ -433,6 +441,25 @@ impl<M: Machine> Driver<M> {
         Ok(())
     }
 
+    /// Most datagrams are questions that the machine answers at once, or answers that decide nothing yet.
+    /// Those cost no turn.
+    fn wait_for_turn(&mut self, due: Time) -> io::Result<Time> {
+        loop {
+            self.has_stream_events = false;
+            let looked = self.wait_until(due)?;
+            let now = clock::now();
+            if self.has_stream_events || now >= due || self.network.has_mail() {
+                return Ok(looked);
+            }
+            self.serve_datagrams(now)?;
+            let has_more = self.datagrams.as_ref().is_none_or(|it| it.is_readable);
+            let has_work = !self.inputs.is_empty() || self.network.due() < due;
+            if self.machine.wants_turn() || has_more || has_work {
+                return Ok(looked);
+            }
+        }
+    }
+
     /// Returns a time after which it last looked for events.
     fn wait_until(&mut self, due: Time) -> io::Result<Time> {
         let began = clock::now();
@@ -508,6 +535,7 @@ impl<M: Machine> Driver<M> {
 
     fn notice_events(&mut self) -> usize {
         for event in &self.events {
+            self.has_stream_events |= event.token() != Source::Datagram.into();
             match (Source::from(event.token()), &mut self.clients) {
                 (Source::Signal, _) => {
                     if self

@@ -429,6 +429,7 @@ impl Truth {
             ToBackup::Append(Append {
                 is_partial: false,
                 counter: None,
+                respite: None,
                 log,
                 segment,
                 ticket: 2,

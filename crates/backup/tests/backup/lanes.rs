@@ -109,6 +109,7 @@ fn bytes_held<const MASTERS: usize>(append_bytes: [usize; MASTERS]) -> [u32; MAS
                     records: records.into(),
                     is_partial: false,
                     counter: None,
+                    respite: None,
                 }));
             }
         }

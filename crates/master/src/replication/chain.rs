@@ -23,7 +23,7 @@ use scatterback_protocol::lease::Confirm;
 use scatterback_protocol::map::{ClusterMap, Leader};
 use scatterback_protocol::message::{ToCoordinator, encode};
 use scatterback_protocol::segment::{DurableMark, ReadOnly, SegmentInfo};
-use scatterback_protocol::{Addr, COPIES, LogId, Retry, SegmentId, Seq, Time, Timing};
+use scatterback_protocol::{Addr, COPIES, FeatureLevel, LogId, Retry, SegmentId, Seq, Time, Timing};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -45,6 +45,8 @@ pub struct Chain {
     driven: Time,
     /// A renewal is to be sent then, ahead of its time.
     renewal_wanted: Time,
+    /// Until then the master does not rest, but keeps its lease running.
+    lease_wanted_until: Time,
     changes: Changes,
     /// Records of which the present head does not have all yet.
     unsent: VecDeque<Appended>,
@@ -113,6 +115,7 @@ impl Chain {
             confirmations: Confirmations::new(log, timing),
             driven: now,
             renewal_wanted: Time::NEVER,
+            lease_wanted_until: Time(0),
             changes: Changes::new(log, timing, now),
             unsent: VecDeque::new(),
             last_appended: Seq(0),
@@ -150,6 +153,12 @@ impl Chain {
 
     pub fn ask_confirmation(&mut self, ticket: Time) {
         self.confirmations.want(ticket);
+    }
+
+    pub fn keep_lease(&mut self, until: Time, now: Time) {
+        if std::mem::replace(&mut self.lease_wanted_until, until) <= now && now < until {
+            self.renewal_wanted = self.renewal_wanted.min(now);
+        }
     }
 
     pub fn hear(&mut self, testimony: Testimony, now: Time) {
@@ -542,21 +551,45 @@ impl Chain {
         let Some(head) = &mut self.head else {
             return Time::NEVER;
         };
+        head.set_read_counter(self.read_counter);
+        if turn.map.feature_level >= FeatureLevel::SHORT_PATHS {
+            head.allow_rest();
+        }
+        self.review_rest(turn.now);
+        let head = self.head.as_mut().expect("there is one");
         let is_wanted = turn.now >= self.renewal_wanted;
         if is_wanted {
             self.renewal_wanted = Time::NEVER;
         }
-        if is_wanted || turn.now >= head.renewal_due() {
+        if is_wanted || turn.now >= head.renewal_due(self.lease.rested_until()) {
             // Oldest first, since a backup opens no head below one that it has opened.
             self.earlier.send_renewals(turn.now, turn.out);
-            head.set_read_counter(self.read_counter);
             head.send_renewal(turn.now, turn.out);
-            self.confirmations.rescue_lease(turn.now);
+            (self.confirmations).rescue_lease(self.lease.excused(), turn.now);
+            self.lease.end_rest(turn.now);
+        } else if head.beat_due().is_some_and(|it| turn.now >= it) {
+            head.send_beat(turn.now, turn.out);
+            self.lease.end_rest(turn.now);
         }
-        let renew_at = head.renewal_due().min(self.renewal_wanted);
+        let renew_at = (head.renewal_due(self.lease.rested_until()))
+            .min(head.beat_due().unwrap_or(Time::NEVER))
+            .min(self.renewal_wanted);
         let (changes, situation) = self.situation();
         let trouble_at = changes.trouble(situation, turn.now).err();
         renew_at.min(trouble_at.unwrap_or(Time::NEVER))
+    }
+
+    /// Notes whether the master rests, which it does whenever it is waiting for nothing.
+    pub fn review_rest(&mut self, now: Time) {
+        let waits = self.stage != Stage::Counts
+            || self.confirmations.is_waiting()
+            || !self.unsent.is_empty()
+            || now < self.lease_wanted_until;
+        let settled = self.head().filter(|it| !waits && it.is_settled());
+        match settled.and_then(Head::beat_due) {
+            Some(until) => self.lease.rest_until(until),
+            None => self.lease.end_rest(now),
+        }
     }
 
     fn send_appends(&mut self, log: &Log, turn: &mut Turn) {

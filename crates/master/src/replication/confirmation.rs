@@ -11,13 +11,14 @@
 //! come is also asked over its connection, which gets through any firewall that replication does.
 
 use super::head::Head;
+use super::line::Line;
 use super::pauses::{Pauses, Sample};
 use scatterback_probes::Mutant;
 use scatterback_protocol::copies::BackupId;
 use scatterback_protocol::lease::{Brief, Confirm};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::ToBackup;
-use scatterback_protocol::{Addr, Backoff, LogId, Retry, SegmentId, Time, Timing};
+use scatterback_protocol::{Addr, Backoff, COPIES, LogId, Retry, SegmentId, Time, Timing};
 use std::time::Duration;
 
 pub struct Confirmations {
@@ -31,6 +32,8 @@ pub struct Confirmations {
     again: Retry,
     /// The jurors of the head, and of those that are being closed.
     witnesses: Vec<Witness>,
+    /// There is only one such head, and it has three backups.
+    needs_any_three: bool,
     /// One of those heads has spares.
     has_spares: bool,
     /// The newest head with which a recovery could do without the earlier ones.
@@ -50,12 +53,8 @@ pub struct Answers {
 
 struct Witness {
     backup: BackupId,
-    /// The newest tickets that it was sent in a datagram and over its connection, and has answered.
-    asked: Time,
-    asked_by_connection: Time,
-    answered: Time,
+    line: Line,
     clock: Option<Sample>,
-    answers_datagrams: bool,
     /// It has had to be asked again, and has not caught up since.
     is_late: bool,
     /// It is a backup of one of the heads.
@@ -87,6 +86,7 @@ impl Confirmations {
             trip: Duration::ZERO,
             again: Retry::NEVER,
             witnesses: Vec::new(),
+            needs_any_three: false,
             has_spares: false,
             open_head: SegmentId(0),
             notices_at: Time(0),
@@ -110,15 +110,27 @@ impl Confirmations {
         self.wanted = self.wanted.max(ticket);
     }
 
+    pub fn is_waiting(&self) -> bool {
+        self.wanted > self.confirmed
+    }
+
+    /// Whether the answer that this juror has just given may confirm something, or lets it be asked again.
+    pub fn is_news(&self, juror: LogId) -> bool {
+        let ahead = (self.witnesses.iter()).filter(|it| it.line.answered > self.confirmed);
+        let is_held_back =
+            |it: &Witness| it.backup.incarnation == juror && it.line.is_held_back(self.wanted);
+        !self.needs_any_three || ahead.count() >= COPIES || self.witnesses.iter().any(is_held_back)
+    }
+
     pub fn put_off_notices(&mut self, until: Time) {
         self.notices_at = until;
     }
 
-    /// Has the spares asked if some backups answer renewals, and others have missed two.
-    pub fn rescue_lease(&mut self, now: Time) {
-        let stalls_at = self.confirmed + self.timing.renewal() * 3 / 2;
+    /// Has the spares asked if some backups answer renewals, and others have missed two since the master's rest.
+    pub fn rescue_lease(&mut self, excused: Time, now: Time) {
+        let stalls_at = self.confirmed.max(excused) + self.timing.renewal() * 3 / 2;
         if self.has_spares
-            && (self.witnesses.iter()).any(|it| it.is_backup && it.answered >= stalls_at)
+            && (self.witnesses.iter()).any(|it| it.is_backup && it.line.answered >= stalls_at)
         {
             self.want(now);
         }
@@ -144,15 +156,17 @@ impl Confirmations {
         let mut earlier = std::mem::take(&mut self.witnesses);
         (earlier.iter_mut()).for_each(|it| (it.is_backup, it.spare_of) = (false, SegmentId(0)));
         // A firewall that passes some datagrams probably passes all.
-        let answers_datagrams = earlier.iter().any(|it| it.answers_datagrams);
-        for head in heads {
+        let answers_datagrams = earlier.iter().any(|it| it.line.answers_datagrams);
+        for (place, head) in heads.enumerate() {
+            self.needs_any_three = place == 0 && head.takes_writes();
             for juror in head.jury.all() {
                 let take =
                     |all: &mut Vec<Witness>| all.extract_if(.., |it| it.backup == juror).next();
                 let known = take(&mut self.witnesses).or_else(|| take(&mut earlier));
-                let mut it = known.unwrap_or(Witness {
-                    answers_datagrams,
-                    ..Witness::new(juror)
+                let mut it = known.unwrap_or_else(|| {
+                    let mut new = Witness::new(juror);
+                    new.line.answers_datagrams = answers_datagrams;
+                    new
                 });
                 match head.backups().any(|it| it == juror) {
                     true => it.is_backup = true,
@@ -187,7 +201,7 @@ impl Confirmations {
         let is_first = self
             .witnesses
             .iter()
-            .all(|it| it.answered < testimony.ticket);
+            .all(|it| it.line.answered < testimony.ticket);
         if testimony.is_datagram && is_first {
             self.trip = now - testimony.ticket;
         }
@@ -197,12 +211,12 @@ impl Confirmations {
         };
         if testimony.is_datagram {
             self.answers.by_datagram += 1;
-        } else if testimony.ticket == it.asked_by_connection {
+        } else if testimony.ticket == it.line.asked_by_connection {
             self.answers.by_connection += 1;
         }
-        it.answered = it.answered.max(testimony.ticket.min(now));
-        it.answers_datagrams |= testimony.is_datagram;
-        it.is_late &= it.answered <= self.confirmed && it.answered < it.asked;
+        let ticket = testimony.ticket.min(now);
+        (it.line).hear(ticket, testimony.is_datagram, self.timing, now);
+        it.is_late &= it.line.answered <= self.confirmed && it.line.answered < it.line.asked;
         if let Some(reading) = testimony.reading {
             (self.pauses).note(&mut it.clock, (testimony.ticket, reading), now);
         }
@@ -222,7 +236,7 @@ impl Confirmations {
         if self.confirmed < self.wanted && !self.has_spares {
             let answered = |backup| {
                 let witness = self.witnesses.iter().find(|it| it.backup == backup);
-                witness.map_or(Time(0), |it| it.answered)
+                witness.map_or(Time(0), |it| it.line.answered)
             };
             let answers = provers.into_iter().flatten().map(answered);
             let by_all = match Mutant::ConfirmByOneBackup.is_on() {
@@ -246,9 +260,9 @@ impl Confirmations {
             } else if it.spare_of <= self.open_head {
                 // Every question has the brief too.
                 if it.tell.fire(now, self.timing.briefing())
-                    && it.asked.max(it.asked_by_connection) < now
+                    && it.line.asked.max(it.line.asked_by_connection) < now
                 {
-                    it.asked_by_connection = now;
+                    it.line.asked_by_connection = now;
                     out.send(it.backup.addr, question(it, false));
                 }
                 due = due.min(it.tell.due());
@@ -276,6 +290,16 @@ impl Confirmations {
         }
     }
 
+    /// How long to wait for the answers. One juror that was slow says nothing about the next, but two say
+    /// that the network or the processors are overloaded.
+    fn patience(&self, now: Time) -> Duration {
+        let (mut slowest, mut second) = (Duration::ZERO, self.trip);
+        for trip in (self.witnesses.iter()).map(|it| it.line.trip(self.timing, now)) {
+            (slowest, second) = (slowest.max(trip), second.max(slowest.min(trip)));
+        }
+        (second * 2).clamp(self.timing.confirmation(), self.timing.silence())
+    }
+
     /// Asks those that have yet to be asked, and returns when to be called again.
     pub fn ask(&mut self, now: Time, out: &mut Outbox) -> Time {
         let wanted = self.wanted;
@@ -284,35 +308,28 @@ impl Confirmations {
         } else if now < wanted {
             return wanted;
         }
-        let first = (self.trip * 2).clamp(self.timing.confirmation(), self.timing.silence());
+        let first = self.patience(now);
         let longest = first.max(self.timing.renewal());
         let is_repeat = self.again.fire(now, Backoff { first, longest });
+        let repeat = is_repeat.then(|| self.again.tries());
         if self.again == Retry::NEVER {
             self.again = Retry::at(now + first);
         }
         let question = self.question(now);
         // Spares are of no use until some backup has answered, and would only add to an overload.
-        let is_ahead = |it: &Witness| it.answered > self.confirmed;
+        let is_ahead = |it: &Witness| it.line.answered > self.confirmed;
         if is_repeat && self.witnesses.iter().any(|it| it.is_backup && is_ahead(it)) {
             (self.witnesses.iter_mut()).for_each(|it| it.is_late |= !is_ahead(it));
         }
         let needs_spares = self.witnesses.iter().any(|it| it.is_backup && it.is_late);
-        let is_due = |it: &&mut Witness| it.answered < wanted && (it.is_backup || needs_spares);
+        let is_due = |it: &&mut Witness| it.line.answered < wanted && (it.is_backup || needs_spares);
         for it in self.witnesses.iter_mut().filter(is_due) {
-            it.answers_datagrams &= !is_repeat || it.asked <= it.answered;
-            // A juror that others stand in for may be overloaded, and gets one question at a time.
             let is_spared = it.is_late && self.has_spares;
-            it.answers_datagrams &= !is_spared;
-            // A connection repeats a lost question by itself, if only after a while.
-            let is_on_its_way =
-                it.answered < it.asked_by_connection && now < it.asked + longest / 2;
-            if it.asked < wanted && !is_spared || is_repeat && !is_on_its_way {
-                it.asked = now;
+            let ways = it.line.ask(wanted, (repeat, is_spared), self.timing, now);
+            if ways.datagram {
                 out.send(it.backup.addr, question(it, true));
             }
-            // One at a time, its open included, so that none pile up for a backup that is paused.
-            if !it.answers_datagrams && it.asked_by_connection.max(Time(1)) <= it.answered {
-                it.asked_by_connection = now;
+            if ways.connection {
                 out.send(it.backup.addr, question(it, false));
             }
         }
@@ -324,11 +341,8 @@ impl Witness {
     fn new(backup: BackupId) -> Witness {
         Witness {
             backup,
-            asked: Time(0),
-            asked_by_connection: Time(0),
-            answered: Time(0),
+            line: Line::default(),
             clock: None,
-            answers_datagrams: false,
             is_late: false,
             is_backup: false,
             spare_of: SegmentId(0),

@@ -43,8 +43,20 @@ pub struct Head {
     may_be_unsynced: bool,
     /// When the last renewal was sent.
     renewed: Time,
+    /// None until its backups have been told to expect beats.
+    beat: Option<Beat>,
+    /// The cluster's builds all know of beats.
+    may_rest: bool,
     pub lateness: Lateness,
     is_broken: bool,
+}
+
+/// A master that waits for nothing *rests*: it sends each renewal to only one backup, in turn. After a
+/// request to all, it begins again with the first.
+#[derive(Clone, Copy)]
+struct Beat {
+    due: Time,
+    place: usize,
 }
 
 /// What is known of one backup of the head.
@@ -53,6 +65,8 @@ struct Link {
     /// When the newest request that it has answered was sent. Each request carries that time as its
     /// *ticket*, and the answer brings it back, so the lease is timed by the master's clock alone.
     granted: Time,
+    /// When the newest request was sent.
+    asked: Time,
     /// How many bytes of records it holds. None until it holds the digest.
     held: Option<u32>,
     is_disk_low: bool,
@@ -92,6 +106,7 @@ impl Head {
         let link = |&backup| Link {
             backup,
             granted: Time(0),
+            asked: Time(0),
             held: None,
             is_disk_low: false,
             takes_removals: false,
@@ -120,6 +135,8 @@ impl Head {
             read_counter: 0,
             may_be_unsynced: false,
             renewed: now,
+            beat: None,
+            may_rest: false,
             lateness: Lateness::new(backups, timing, now),
             is_broken: false,
         }
@@ -309,10 +326,16 @@ impl Head {
             records: Bytes::copy_from_slice(part),
             is_partial,
             counter: self.counter_awaited(),
+            respite: None,
         };
-        for link in &self.links {
-            out.send(link.backup.addr, ToBackup::Append(append.clone()));
+        for (place, link) in self.links.iter().enumerate() {
+            let append = Append {
+                respite: self.respite(place),
+                ..append.clone()
+            };
+            out.send(link.backup.addr, ToBackup::Append(append));
         }
+        self.note_asked_all(now);
         !is_partial
     }
 
@@ -417,52 +440,94 @@ impl Head {
         self.those(|link| link.counter < counter)
     }
 
-    /// The next multiple of the interval after the last renewal or answered append. Nodes that
-    /// share a machine share its clock, so they renew together, and each wakes once for several
-    /// messages.
-    pub fn renewal_due(&self) -> Time {
-        let (last, interval) = (self.granted().max(self.renewed), self.timing.renewal());
-        Time(last.0 - last.0 % interval.as_nanos() as u64) + interval
+    /// An interval after the last renewal or answered append, or after the master's rest has ended.
+    pub fn renewal_due(&self, rested_until: Time) -> Time {
+        self.granted().max(self.renewed).max(rested_until) + self.timing.renewal()
+    }
+
+    pub fn allow_rest(&mut self) {
+        self.may_rest = self.takes_writes();
+    }
+
+    /// When the next beat is due, if the backups expect beats.
+    pub fn beat_due(&self) -> Option<Time> {
+        Some(self.beat?.due)
+    }
+
+    /// Its backups have answered every request, and there is nothing to tell them.
+    pub fn is_settled(&self) -> bool {
+        let owes_nothing = |it: &Link| it.granted >= it.asked && it.heard >= self.read_counter;
+        self.links.iter().all(owes_nothing)
+            && self.is_drained()
+            && self.digest_counter_awaited().is_none()
+            && !self.is_broken
+    }
+
+    pub fn send_beat(&mut self, now: Time, out: &mut Outbox) {
+        let Some(Beat { place, .. }) = self.beat else {
+            return;
+        };
+        let link = &self.links[place];
+        out.send(link.backup.addr, self.renewal(link, COPIES - 1, now));
+        self.lateness.note_renewal(|it| it == link.backup, now);
+        self.links[place].asked = now;
+        self.beat = Some(Beat {
+            due: now + self.timing.resting(),
+            place: (place + 1) % COPIES,
+        });
     }
 
     pub fn send_renewal(&mut self, now: Time, out: &mut Outbox) {
         self.renewed = now;
-        self.send_renewal_to(|_| true, now, out);
-        self.lateness.note_renewal(now);
+        let links = self.links.iter().enumerate();
+        for (place, link) in links.filter(|(_, it)| !it.is_closed) {
+            out.send(link.backup.addr, self.renewal(link, place, now));
+        }
+        self.note_asked_all(now);
+        self.lateness.note_renewal(|_| true, now);
     }
 
-    pub fn send_renewal_to(&self, is_chosen: impl Fn(Addr) -> bool, now: Time, out: &mut Outbox) {
-        let open = self.links.iter().filter(|link| !link.is_closed);
+    fn note_asked_all(&mut self, now: Time) {
+        self.links.iter_mut().for_each(|it| it.asked = now);
+        self.beat = (self.may_rest && self.is_open()).then(|| Beat {
+            due: now + self.timing.resting(),
+            place: 0,
+        });
+    }
+
+    fn respite(&self, beats: usize) -> Option<u8> {
+        (self.may_rest && beats > 0).then_some(beats as u8)
+    }
+
+    /// So many `beats` to others may come before the next request to this backup.
+    fn renewal(&self, link: &Link, beats: usize, now: Time) -> ToBackup {
         let spare = |it: BackupId| Spare {
             node: it.node,
             incarnation: it.incarnation,
         };
-        for link in open.filter(|link| is_chosen(link.backup.addr)) {
-            // A backup that has yet to answer may have missed the open, for not having joined yet.
-            let message = if link.held.is_none() && link.granted == Time(0) {
-                ToBackup::Open(Open {
-                    log: self.log,
-                    segment: self.id(),
-                    incarnation: link.backup.incarnation,
-                    backups: self.backups().map(|backup| backup.node).collect(),
-                    spares: self.jury.spares().map(spare).collect(),
-                    lease: self.lease(),
-                    ticket: now.0,
-                    digest: self.digest.clone(),
-                })
-            } else {
-                ToBackup::Append(Append {
-                    log: self.log,
-                    segment: self.sent,
-                    ticket: now.0,
-                    records: Bytes::new(),
-                    is_partial: false,
-                    counter: (self.counter_awaited().max(self.digest_counter_awaited()))
-                        .max(Some(self.read_counter).filter(|&it| it > link.heard)),
-                })
-            };
-            out.send(link.backup.addr, message);
+        // A backup that has yet to answer may have missed the open, for not having joined yet.
+        if link.held.is_none() && link.granted == Time(0) {
+            return ToBackup::Open(Open {
+                log: self.log,
+                segment: self.id(),
+                incarnation: link.backup.incarnation,
+                backups: self.backups().map(|backup| backup.node).collect(),
+                spares: self.jury.spares().map(spare).collect(),
+                lease: self.lease(),
+                ticket: now.0,
+                digest: self.digest.clone(),
+            });
         }
+        ToBackup::Append(Append {
+            log: self.log,
+            segment: self.sent,
+            ticket: now.0,
+            records: Bytes::new(),
+            is_partial: false,
+            counter: (self.counter_awaited().max(self.digest_counter_awaited()))
+                .max(Some(self.read_counter).filter(|&it| it > link.heard)),
+            respite: self.respite(beats),
+        })
     }
 
     /// Ends it at what is saved, and returns the whole records beyond that, which the next head

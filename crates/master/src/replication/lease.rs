@@ -1,7 +1,8 @@
 //! Until when the master may answer for its slots, by its own clock (rule: wait-out-the-lease).
 //!
 //! That clock may have stood still, so it decides only when clients are sent elsewhere. A read needs a
-//! [`confirmation`](super::confirmation).
+//! [`confirmation`](super::confirmation). So a master that *rests*, since every request of its has been
+//! answered, lets the lease run out. It keeps its *standing*, as if it had been renewing all along.
 
 use scatterback_protocol::lease::Grant;
 use scatterback_protocol::time::drift;
@@ -14,6 +15,8 @@ pub struct Lease {
     until: Time,
     grant: Grant,
     answered_in_full: Time,
+    /// When the first request after its last rest was sent, or is due.
+    rested_until: Time,
 }
 
 impl Lease {
@@ -27,6 +30,7 @@ impl Lease {
                 length: Duration::ZERO,
             },
             answered_in_full: Time(0),
+            rested_until: Time(0),
         }
     }
 
@@ -37,6 +41,33 @@ impl Lease {
 
     pub fn until(&self) -> Time {
         self.until
+    }
+
+    /// Until then it has no reason to think that it has been declared dead.
+    pub fn standing_until(&self) -> Time {
+        let lease = self.timing.lease();
+        match self.rested_until {
+            Time(0) => self.until,
+            _ => self.until.max(self.excused() + (lease - drift(lease))),
+        }
+    }
+
+    pub fn rested_until(&self) -> Time {
+        self.rested_until
+    }
+
+    /// When a master that never rests would last have been answered.
+    pub fn excused(&self) -> Time {
+        self.rested_until.back_by(self.timing.renewal())
+    }
+
+    /// Nothing is owed to the master, and it asks nothing until then.
+    pub fn rest_until(&mut self, until: Time) {
+        self.rested_until = until;
+    }
+
+    pub fn end_rest(&mut self, now: Time) {
+        self.rested_until = self.rested_until.min(now);
     }
 
     pub fn grant(&self) -> Grant {
@@ -60,7 +91,7 @@ impl Lease {
 
     /// When the last request was sent that as many backups answered as the map offers, up to three.
     pub fn answered_in_full(&self) -> Time {
-        self.answered_in_full
+        self.answered_in_full.max(self.excused())
     }
 
     pub fn note_full_answer(&mut self, sent_at: Time) {
@@ -71,7 +102,7 @@ impl Lease {
     /// once the coordinator has had time to give the slots to a better connected node, and has
     /// found none.
     pub fn one_backup_will_do(&self, now: Time) -> bool {
-        now >= self.answered_in_full.max(self.began) + self.timing.before_lone_backup()
+        now >= self.answered_in_full().max(self.began) + self.timing.before_lone_backup()
     }
 }
 

@@ -11,6 +11,7 @@
 //! | `earlier_heads` | making sure that recovery cannot take an earlier head for the end |
 //! | `lease` | until when the master may answer |
 //! | `confirmation` | showing that it still could when a read arrived, whatever its clock says |
+//! | `line` | how one juror is asked for that |
 //! | `isolation` | finding out whether three backups can be reached at all |
 //! | `stranded` | dropping the writes that too few machines are left to save |
 //! | `placement` | choosing backups |
@@ -33,7 +34,7 @@ mod jury;
 mod keepers;
 mod lateness;
 mod lease;
-
+mod line;
 mod pauses;
 mod placement;
 mod racks;
@@ -117,6 +118,18 @@ impl Replication {
 
     pub fn lease_until(&self) -> Time {
         self.chain.lease().until()
+    }
+
+    pub fn standing_until(&self) -> Time {
+        self.chain.lease().standing_until()
+    }
+
+    pub fn keep_lease(&mut self, until: Time, now: Time) {
+        self.chain.keep_lease(until, now);
+    }
+
+    pub fn is_news(&self, incarnation: LogId) -> bool {
+        self.chain.confirmations().is_news(incarnation)
     }
 
     pub fn lease_confirmed_at(&self) -> Time {
@@ -370,6 +383,7 @@ impl Replication {
     pub fn count_confirmations(&mut self, log: &mut Log, now: Time) -> Vec<RevisionId> {
         self.chain.count_confirmations(log, &self.placement, now);
         self.chain.confirm_reads();
+        self.chain.review_rest(now);
         if self.chain.has_saved_its_digest() {
             self.segments.take_published()
         } else {

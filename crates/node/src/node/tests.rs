@@ -116,6 +116,7 @@ fn a_turn_of_the_backup_alone_does_not_run_the_master_and_the_client_port() {
             records: Default::default(),
             is_partial: false,
             counter: None,
+            respite: None,
         })))
     };
     assert_eq!(run(node, now, append()).0, 0);

@@ -5,16 +5,17 @@ use crate::halves;
 use crate::leaving::Next;
 use scatterback_master::Master;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
-use scatterback_protocol::{Clock, ClusterId, Time};
+use scatterback_protocol::clocks::Certainty;
+use scatterback_protocol::message::{Message, ToMaster};
+use scatterback_protocol::{Clock, ClusterId, LogId, Time};
 
 impl Machine for Node {
     fn handle(&mut self, now: Time, input: Input, out: &mut Outbox) {
         let sent = out.messages.len();
         let input = self.trade_routes.unpack(input, self.cluster(), now);
         let input = self.detours.unpack(input, self.cluster(), now);
-        if !halves::is_only_for_backup(&input) {
-            self.serving_due = Time(0);
-        }
+        let (juror, is_for_backup) = (juror_of(&input), halves::is_only_for_backup(&input));
+        self.has_backup_news |= is_for_backup && !halves::is_mere_question(&input);
         match input {
             Input::Message {
                 from,
@@ -41,6 +42,14 @@ impl Machine for Node {
                 }
             }
         }
+        // Of the answers to one question, only the last that is needed costs the master a turn.
+        let is_news = |juror| {
+            self.expiry.certainty(now) != Certainty::Sure
+                || self.master.as_ref().is_none_or(|it| it.is_news(juror))
+        };
+        if !is_for_backup && juror.is_none_or(is_news) {
+            self.serving_due = Time(0);
+        }
         self.backup.send_orders(out);
         self.detours.repeat(out, sent, now);
     }
@@ -48,6 +57,7 @@ impl Machine for Node {
     fn poll(&mut self, clock: Clock, out: &mut Outbox) -> Time {
         let sent = out.messages.len();
         let (now, window) = (clock.now, self.config.timing.traffic_window());
+        self.has_backup_news = false;
         // A backup needs two turns for each batch of writes, since another thread writes it.
         if now < self.serving_due && !self.clients.has_news() {
             self.lend_to_jobs();
@@ -92,7 +102,22 @@ impl Machine for Node {
         due.min(backup)
     }
 
+    fn wants_turn(&self) -> bool {
+        self.has_backup_news || self.serving_due == Time(0)
+    }
+
     fn cluster(&self) -> ClusterId {
         self.backup.cluster()
+    }
+}
+
+/// The juror whose answer to a question this is.
+fn juror_of(input: &Input) -> Option<LogId> {
+    match input {
+        Input::Message {
+            message: Message::Master(ToMaster::Confirmed { question, .. }),
+            ..
+        } if question.is_datagram => Some(question.incarnation),
+        _ => None,
     }
 }

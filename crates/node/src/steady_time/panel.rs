@@ -15,6 +15,8 @@ const SEATS: usize = 8;
 const SECOND_QUESTIONS: usize = 3;
 /// Crystals drift no slower where the failure timeout is long.
 const BETWEEN_ROUNDS_MAX: Duration = Duration::from_millis(800);
+/// While the offset needs no correction, the time between rounds doubles, at most so often.
+const DOUBLINGS_MAX: u32 = 3;
 /// New seats cost connections, so a node that is sure of the time draws them only after so many bad rounds in a row.
 const BAD_ROUNDS_MAX: u32 = 3;
 
@@ -26,6 +28,7 @@ pub struct Panel {
     /// It changes so that others are drawn.
     salt: u64,
     bad_rounds: u32,
+    doublings: u32,
     /// None if a new round is due.
     round_began: Option<Time>,
     retry_at: Time,
@@ -58,6 +61,7 @@ impl Panel {
             drawn_for: None,
             salt: 0,
             bad_rounds: 0,
+            doublings: 0,
             round_began: None,
             retry_at: Time(0),
             seconds_left: 0,
@@ -68,7 +72,21 @@ impl Panel {
     }
 
     pub fn abandon_round(&mut self) {
-        (self.round_began, self.has_news) = (None, false);
+        (self.round_began, self.has_news, self.doublings) = (None, false, 0);
+    }
+
+    /// This round has found the offset wrong by so much, and could have told it only to within `width`.
+    pub fn note_error(&mut self, error: Duration, width: Duration) {
+        self.doublings = match self.doublings {
+            times if error * 8 <= width => (times + 1).min(DOUBLINGS_MAX),
+            times if error * 4 <= width => times,
+            times if error * 2 <= width => times.saturating_sub(1),
+            _ => 0,
+        };
+    }
+
+    pub fn quicken(&mut self) {
+        self.doublings = 0;
     }
 
     pub fn forget_the_dead(&mut self, map: &ClusterMap) {
@@ -83,12 +101,11 @@ impl Panel {
     }
 
     fn round_ends_at(&self) -> Time {
-        let most = if self.is_complete() {
-            BETWEEN_ROUNDS_MAX
-        } else {
-            Duration::MAX
+        let length = match self.is_complete() {
+            true => self.timing.heartbeat().min(BETWEEN_ROUNDS_MAX) * (1 << self.doublings),
+            false => self.timing.heartbeat(),
         };
-        self.round_began.unwrap_or_default() + self.timing.heartbeat().min(most)
+        self.round_began.unwrap_or_default() + length
     }
 
     pub fn round_age(&self, now: Time) -> Duration {

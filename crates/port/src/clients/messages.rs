@@ -28,6 +28,11 @@ impl Clients {
         }
     }
 
+    /// Until then, messages need the master's lease.
+    pub fn lease_wanted_until(&self) -> Time {
+        self.shared.pubsub.lease_wanted_until
+    }
+
     /// For a node that has been asked to stop. The first call tells the proxies to subscribe elsewhere. Returns whether
     /// some have yet to, or messages have yet to leave.
     pub fn wind_down(&mut self) -> bool {

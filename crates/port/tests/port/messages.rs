@@ -136,6 +136,7 @@ fn hear_from(
         map: rig.host.map.as_ref().unwrap(),
         myself: &member(1),
         lease_until: rig.clock.now,
+        standing_until: rig.clock.now,
         out: &mut Outbox::default(),
     };
     rig.clients.hear(addr(node), message, &mut peers);

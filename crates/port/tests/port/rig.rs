@@ -208,6 +208,7 @@ impl Rig {
                 map,
                 myself: &self.host.myself,
                 lease_until: self.clock.now,
+                standing_until: self.clock.now,
                 out: &mut Outbox::default(),
             }));
         }
