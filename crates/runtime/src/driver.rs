@@ -11,7 +11,7 @@ use crate::peers::Peers;
 use crate::peers::datagrams::Datagrams;
 use crate::pulse::PulseThread;
 use crate::send_thread::SendThread;
-use crate::spin::Spin;
+use crate::spin::{Cause, Spin};
 use crate::stalls::Stalls;
 use crate::tls::{Acceptor, PeerTls};
 use crate::worker::{Results, Worker};
@@ -446,12 +446,23 @@ impl<M: Machine> Driver<M> {
     fn wait_for_turn(&mut self, due: Time) -> io::Result<Time> {
         loop {
             self.has_stream_events = false;
-            let looked = self.wait_until(due)?;
+            let began = clock::now();
+            let looked = self.wait_until(due, began)?;
             let now = clock::now();
             if self.has_stream_events || now >= due || self.network.has_mail() {
+                if began < due {
+                    (self.spin.iter_mut()).for_each(|it| it.waited_for(Cause::Other, now - began));
+                }
                 return Ok(looked);
             }
             self.serve_datagrams(now)?;
+            let cause = match &self.network {
+                // It has its core to itself.
+                Network::Replicating(..) => Cause::Other,
+                _ if self.datagrams.as_ref().is_some_and(Datagrams::was_asked) => Cause::Question,
+                _ => Cause::Answer,
+            };
+            (self.spin.iter_mut()).for_each(|it| it.waited_for(cause, now - began));
             let has_more = self.datagrams.as_ref().is_none_or(|it| it.is_readable);
             let has_work = !self.inputs.is_empty() || self.network.due() < due;
             if self.machine.wants_turn() || has_more || has_work {
@@ -461,8 +472,7 @@ impl<M: Machine> Driver<M> {
     }
 
     /// Returns a time after which it last looked for events.
-    fn wait_until(&mut self, due: Time) -> io::Result<Time> {
-        let began = clock::now();
+    fn wait_until(&mut self, due: Time, began: Time) -> io::Result<Time> {
         if due <= began {
             return self.collect_events(Duration::ZERO, began).map(|_| began);
         }
@@ -489,9 +499,6 @@ impl<M: Machine> Driver<M> {
             let was_due = now >= due || !timeout.is_zero();
             let looked = std::mem::replace(&mut now, clock::now());
             if has_news || was_due || self.network.has_mail() {
-                self.spin
-                    .iter_mut()
-                    .for_each(|spin| spin.waited(now - began));
                 return Ok(looked);
             }
             // The kernel may have queued a thread behind this one, although other cores are idle.

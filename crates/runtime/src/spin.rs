@@ -12,19 +12,30 @@ const SHORT_WAIT: Duration = Duration::from_micros(250);
 /// So nearly every wait ends awake, and a thread whose traffic has ended is asleep after this long.
 const SPIN_MAX: Duration = Duration::from_micros(1000);
 /// Each wait counts for one part in so many of the average.
-const WAITS_AVERAGED: u32 = 16;
+const WAITS_AVERAGED: u32 = 32;
 /// Enough that an idle node's bursts of renewals do not pass for traffic.
 const WAIT_COUNTED_MAX: Duration = Duration::from_millis(16);
 
 pub struct Spin {
     average_wait: Duration,
+    /// The waits that have yet to go into that, and what the events that ended them are worth.
+    uncounted: (Duration, u32),
     cores: Cores,
+}
+
+/// What has ended a wait. One read of a client ends up to seven on four nodes, and must not pass for seven.
+#[derive(Clone, Copy)]
+pub(crate) enum Cause {
+    Answer = 0,
+    Question = 1,
+    Other = 2,
 }
 
 impl Spin {
     pub fn new(cores: Cores) -> Spin {
         Spin {
             average_wait: SPIN_MAX,
+            uncounted: Default::default(),
             cores,
         }
     }
@@ -35,6 +46,14 @@ impl Spin {
             now + SPIN_MAX
         } else {
             now
+        }
+    }
+
+    pub(crate) fn waited_for(&mut self, cause: Cause, wait: Duration) {
+        self.uncounted = (self.uncounted.0 + wait, self.uncounted.1 + cause as u32);
+        if self.uncounted.1 >= Cause::Other as u32 || wait >= SPIN_MAX {
+            let (wait, _) = std::mem::take(&mut self.uncounted);
+            self.waited(wait);
         }
     }
 
@@ -97,6 +116,7 @@ mod tests {
         ));
         let mut blind = Spin {
             average_wait: Duration::ZERO,
+            uncounted: Default::default(),
             cores: Cores::with(32, None),
         };
         assert!(

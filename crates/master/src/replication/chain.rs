@@ -39,6 +39,8 @@ pub struct Chain {
     head: Option<Head>,
     stage: Stage,
     earlier: EarlierHeads,
+    /// In an ordinary change, when the closes count as late.
+    closes_due: Time,
     lease: Lease,
     confirmations: Confirmations,
     /// When requests may last have been sent to the backups.
@@ -111,6 +113,7 @@ impl Chain {
                 after_trouble: false,
             },
             earlier: EarlierHeads::default(),
+            closes_due: Time::NEVER,
             lease: Lease::new(timing, now),
             confirmations: Confirmations::new(log, timing),
             driven: now,
@@ -333,6 +336,7 @@ impl Chain {
             self.confirmations.put_off_notices(notices_at);
             let ask = Retry::at(notices_at + wait);
             self.stage = Stage::RulingOut { ask };
+            self.closes_due = if is_ordinary { notices_at } else { Time::NEVER };
         }
         let (changes, situation) = self.situation();
         changes.look_for_room(situation, placement, turn);
@@ -738,6 +742,13 @@ impl Chain {
     /// Asks at once if the head cannot count without it, and at leisure if it only lets replicas be
     /// freed.
     fn ask_for_min_open_segment(&mut self, segments: &Segments, turn: &mut Turn) -> Time {
+        // The spares can stand in for two late backups, but not for three.
+        if turn.now >= self.closes_due {
+            self.closes_due = Time::NEVER;
+            if (self.earlier.ended_heads()).any(|it| it.open_backups().count() == COPIES) {
+                self.hurry_min_open_segment(turn.now);
+            }
+        }
         let recorded = self.earlier.min_open_segment();
         let Some(head) = self.head.as_ref().filter(|head| head.id() > recorded) else {
             return Time::NEVER;

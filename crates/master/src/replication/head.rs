@@ -473,7 +473,7 @@ impl Head {
         self.links[place].asked = now;
         self.beat = Some(Beat {
             due: now + self.timing.resting(),
-            place: (place + 1) % COPIES,
+            place: (place + 1) % self.links.len(),
         });
     }
 

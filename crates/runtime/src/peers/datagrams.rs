@@ -82,6 +82,11 @@ impl Datagrams {
         self.keyring.is_some()
     }
 
+    /// Whether it last read some question.
+    pub fn was_asked(&self) -> bool {
+        !self.askers.is_empty()
+    }
+
     fn new(socket: UdpSocket, addr: Addr, keyring: Option<Keyring>) -> Datagrams {
         Datagrams {
             socket,

@@ -164,6 +164,8 @@ pub fn report_comes_after_a_restart(world: &mut World) {
     let successor = world.subject_of(key);
     assert_eq!(successor.master, master);
     races::watch_leases(world, successor);
+    // A master that rests has no lease, so this read gets it one.
+    world.try_get_at(master, key);
     world.obstruct(Fate::Lost, FOREVER, move |packet| {
         (packet.from == master || packet.to == master) && !is_report(packet)
     });
