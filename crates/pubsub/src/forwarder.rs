@@ -107,12 +107,13 @@ impl Forwarder {
         (members, directory): (&Members, &mut Directory),
         peers: &mut Peers,
     ) -> Time {
-        if self.queued_bytes > 0 {
+        if self.queued_bytes > 0 && !peers.awaits_lease() {
             directory.is_in_use = true;
             self.ask(peers, directory);
             self.forward(members, directory, peers);
         }
         let mut wake = match self.asked.front() {
+            _ if self.queued_bytes > 0 && peers.awaits_lease() => peers.standing_until,
             _ if !self.fresh.is_empty() => peers.now,
             Some((_, Audience::Awaited(until))) => peers.now.max(*until),
             Some(_) => peers.now,

@@ -16,6 +16,9 @@ const RECEIVED_BYTES_MAX: usize = QUEUED_BYTES_MAX + (16 << 20);
 /// One confirmation has about so many counts and shares at most.
 const COUNTS_MAX: usize = 1 << 15;
 
+/// So many questions may wait for a lease.
+const EARLY_QUESTIONS_MAX: usize = 1024;
+
 impl PubSub {
     pub fn handle(&mut self, sender: Addr, message: PubSubMessage, peers: &mut Peers) {
         self.follow(peers);
@@ -31,8 +34,21 @@ impl PubSub {
             }
             message => (sender, None, Some(message)),
         };
-        if let Some(answer) = message.and_then(|it| self.answer(it, via, peers)) {
-            peers.send(Route { addr, via }, answer);
+        let Some(message) = message else { return };
+        let route = Route { addr, via };
+        // Without a lease, a home could only have the message sent to every node.
+        if matches!(message, PubSubMessage::Ask { .. })
+            && peers.awaits_lease()
+            && self.early_questions.len() < EARLY_QUESTIONS_MAX
+        {
+            return self.early_questions.push((route, message));
+        }
+        self.reply(route, message, peers);
+    }
+
+    pub(crate) fn reply(&mut self, route: Route, message: PubSubMessage, peers: &mut Peers) {
+        if let Some(answer) = self.answer(message, route.via, peers) {
+            peers.send(route, answer);
         }
     }
 

@@ -58,10 +58,11 @@ use directory::Directory;
 use forwarder::Forwarder;
 use inbox::Inbox;
 use outbox::Outbox;
-use peers::Members;
+use peers::{Members, Route};
 use scatterback_log::Log;
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::ClientId;
+use scatterback_protocol::pubsub::PubSubMessage;
 use scatterback_protocol::{ClusterId, LogId, Seq, Slot, Time};
 use std::collections::BTreeMap;
 use subscriptions::Missed;
@@ -81,6 +82,7 @@ pub struct PubSub {
     closes_at: Option<Time>,
     /// Publishers and homes need a lease, which a master does not keep up unasked.
     pub lease_wanted_until: Time,
+    early_questions: Vec<(Route, PubSubMessage)>,
     subscriptions: Subscriptions,
     inbox: Inbox,
     announcer: Announcer,
@@ -243,9 +245,14 @@ impl PubSub {
         self.cluster = Some(peers.cluster);
         self.check_lease(peers);
         self.follow(peers);
+        if !peers.awaits_lease() {
+            for (route, question) in std::mem::take(&mut self.early_questions) {
+                self.reply(route, question, peers);
+            }
+        }
         let (members, directory) = (&self.members, &mut self.directory);
         let is_hasty = self.outbox.has_direct_publisher();
-        let was_used = directory.is_in_use;
+        let was_used = directory.is_in_use || !self.early_questions.is_empty();
         let wakes = [
             self.outbox.poll(members, peers),
             (self.announcer).poll((members, directory), peers, &mut self.inbox.missed),
@@ -258,7 +265,7 @@ impl PubSub {
         let lacks_lease = self.lease_wanted_until <= peers.now;
         let needs_lease = was_used || self.forwarder.delivered_below < self.forwarder.next_number();
         if needs_lease {
-            self.lease_wanted_until = peers.now + peers.timing.subscription();
+            self.lease_wanted_until = peers.now + peers.timing.heartbeat();
         }
         match self.has_missed() || needs_lease && lacks_lease {
             true => peers.now,

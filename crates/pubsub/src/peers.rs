@@ -94,6 +94,11 @@ impl<'a> Peers<'a> {
         self.now <= self.lease_until
     }
 
+    /// The master has been resting, and gets a lease within a round trip of wanting one.
+    pub(crate) fn awaits_lease(&self) -> bool {
+        self.lease_until < self.now && self.now < self.standing_until
+    }
+
     pub(crate) fn backoff(&self) -> Backoff {
         let first = self.timing.resend();
         let longest = first * 16;

@@ -161,6 +161,8 @@ impl Chain {
     pub fn keep_lease(&mut self, until: Time, now: Time) {
         if std::mem::replace(&mut self.lease_wanted_until, until) <= now && now < until {
             self.renewal_wanted = self.renewal_wanted.min(now);
+            // The spares then stand in for a backup that is silent.
+            self.confirmations.want(self.next_ticket(now));
         }
     }
 

@@ -390,7 +390,20 @@ fn an_idle_master_sends_its_backups_only_renewals_and_its_spares_nothing() {
             }
             false
         });
-        assert!((57..=63).contains(&sent), "{sent}");
+        assert!((9..=11).contains(&sent), "{sent}");
+    });
+}
+
+#[test]
+fn apart_from_its_pulse_an_idle_node_sends_at_most_30_messages_a_second() {
+    play_with(setup, |world| {
+        world.run_for(SECOND * 20);
+        let (nodes, mut sent) = (world.nodes(), 0);
+        world.run_until_sent(SECOND * 20, |it| {
+            sent += usize::from(nodes.contains(&it.from) && !matches!(it.message, scatterback_protocol::message::Message::Pulse(_)));
+            false
+        });
+        assert!(sent <= nodes.len() * 20 * 30, "{}", sent / nodes.len() / 20);
     });
 }
 
