@@ -343,7 +343,8 @@ mod tests {
             records: records.into(),
             is_partial: false,
             counter: None,
-            respite: None,
+            respite_ms: None,
+            is_beat: None,
         }
     }
 

@@ -25,6 +25,7 @@ use scatterback_protocol::segment::{
 };
 use scatterback_protocol::{Addr, COPIES, ClusterId, LogId, Retry, SegmentId, Time, Timing};
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 /// A silent master is reported to the coordinator this many times, each after twice the wait. Then
 /// its head is taken to be abandoned.
@@ -148,9 +149,9 @@ impl Heads {
         };
         let header = Header::new(cx.cluster, key, &open.digest, Some(terms));
         let spare = cx.spares.take().map(spares::file_name);
-        self.watch(key, Head::create(master, &header, open.digest, spare));
+        self.watch(key, Head::create(master, &header, open.digest, spare), cx.now);
         cx.catalog.begin(key, header);
-        self.grant(key, (open.ticket, None), cx)
+        self.grant(key, open.ticket, cx)
             .acknowledge(cx.disk, cx.now, out);
     }
 
@@ -167,16 +168,18 @@ impl Heads {
             cx.disk.heard = cx.identity.get().counter;
             watched.awaits_counter = true;
         }
-        let terms = (append.ticket, append.respite);
+        let respite = Duration::from_millis(append.respite_ms.unwrap_or(0).into());
+        watched.report = Retry::at(cx.now + self.timing.silence() + respite.min(self.timing.heartbeat()));
         match watched.head.receive(&append) {
             // New records are answered when they are held.
             Fit::Follows(offset) => {
                 cx.directories.append(key, offset, &append.records);
-                self.grant(key, terms, cx);
+                self.grant(key, append.ticket, cx);
             }
+            Fit::Renewal if append.is_beat == Some(true) => {}
             // A renewal must not wait for the disk.
             Fit::Renewal => self
-                .grant(key, terms, cx)
+                .grant(key, append.ticket, cx)
                 .acknowledge(cx.disk, cx.now, out),
             Fit::Gap => {
                 Mark::AppendOutOfOrder.hit();
@@ -493,23 +496,21 @@ impl Heads {
         self.closed.truncate(CLOSES_REMEMBERED);
     }
 
-    fn watch(&mut self, key: Key, head: Head) {
+    fn watch(&mut self, key: Key, head: Head, now: Time) {
         let watched = Watched {
             head,
-            report: Retry::NEVER,
+            report: Retry::at(now + self.timing.silence()),
             awaits_counter: false,
         };
         self.open.insert(key, watched);
     }
 
     /// Notes a request from an open head's master. The lease that it asks for began before now.
-    fn grant(&mut self, key: Key, (ticket, respite): (u64, Option<u8>), cx: &mut Context) -> &Head {
+    fn grant(&mut self, key: Key, ticket: u64, cx: &mut Context) -> &Head {
         assert_unsealed(key, cx.seals);
-        let Watched { head, report, .. } = self.open.get_mut(&key).expect("the head is open");
+        let Watched { head, .. } = self.open.get_mut(&key).expect("the head is open");
         cx.catalog.set_lease(key, cx.now + head.terms().lease);
         head.note_ticket(ticket);
-        let respite = self.timing.resting() * respite.unwrap_or(0).min(COPIES as u8).into();
-        *report = Retry::at(cx.now + self.timing.silence() + respite);
         head
     }
 
@@ -542,7 +543,7 @@ impl Heads {
             && !self.is_open(key)
             && !cx.seals.is_sealed(key.log)
         {
-            self.watch(key, Head::revive(master, header, replica.segment));
+            self.watch(key, Head::revive(master, header, replica.segment), cx.now);
         }
     }
 }

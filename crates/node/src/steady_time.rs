@@ -267,10 +267,7 @@ impl SteadyTime {
                 && self.panel.is_newer_than(self.nudged_at)
             {
                 let passed = now - std::mem::replace(&mut self.nudged_at, now);
-                let quickest = tally.heard.iter().map(|it| it.width()).min();
-                let width = quickest.filter(|_| self.doubt.is_none() && tally.silent == 0);
-                let error = Duration::from_nanos(offset.abs_diff(guess).max(1));
-                self.panel.note_error(error, width.unwrap_or_default());
+                self.panel.note_round(offset, self.doubt.is_none(), now);
                 offset = nudge(offset, guess, passed.min(self.timing.heartbeat()));
             }
         }

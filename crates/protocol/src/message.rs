@@ -561,9 +561,12 @@ pub struct Append {
     /// (rule: store-never-goes-back).
     #[n(5)]
     pub counter: Option<u64>,
-    /// So many beats may go to other backups before this one hears from the master again.
+    /// The master's next request to this backup may come so many milliseconds later than a renewal would.
     #[n(6)]
-    pub respite: Option<u8>,
+    pub respite_ms: Option<u32>,
+    /// It only shows that the master is there, and is not answered.
+    #[n(7)]
+    pub is_beat: Option<bool>,
 }
 
 /// Tells a backup to hold a segment, and where to fetch it unless it has it.

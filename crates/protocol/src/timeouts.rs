@@ -56,10 +56,10 @@ impl Timing {
 
     // Leases and failure detection.
     timeouts! {
-        /// Between the lease renewals of a master that is waiting for something.
+        /// Between the lease renewals of a master that is waiting for something, and the beats of one that rests.
         renewal = 1;
-        /// Between those of one that rests. Each goes to only one backup.
-        resting = 2;
+        /// Between the beats of a master that shares its core with many others.
+        crowded_beat = 2;
         /// How long a master waits for a head backup's answer before it moves to a new head.
         stall = 2;
         /// How long unsaved writes wait for a fourth machine, once a head that takes none counts.

@@ -429,7 +429,8 @@ impl Truth {
             ToBackup::Append(Append {
                 is_partial: false,
                 counter: None,
-                respite: None,
+                respite_ms: None,
+                is_beat: None,
                 log,
                 segment,
                 ticket: 2,

@@ -109,7 +109,8 @@ fn bytes_held<const MASTERS: usize>(append_bytes: [usize; MASTERS]) -> [u32; MAS
                     records: records.into(),
                     is_partial: false,
                     counter: None,
-                    respite: None,
+                    respite_ms: None,
+                    is_beat: None,
                 }));
             }
         }

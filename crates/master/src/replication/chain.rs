@@ -35,6 +35,7 @@ const UNCONFIRMED_BYTES_MAX: usize = 1 << 20;
 pub struct Chain {
     log: LogId,
     timing: Timing,
+    beat: Duration,
     append_bytes: usize,
     head: Option<Head>,
     stage: Stage,
@@ -100,6 +101,7 @@ impl Chain {
         Config {
             segment_bytes,
             timing,
+            beat,
             ..
         }: Config,
         now: Time,
@@ -107,6 +109,7 @@ impl Chain {
         Chain {
             log,
             timing,
+            beat,
             append_bytes: APPEND_BYTES_MAX.min(segment_bytes / 4),
             head: None,
             stage: Stage::Opening {
@@ -517,6 +520,7 @@ impl Chain {
             } => self.change_head((&backups, &spares), after_trouble, parts, turn),
         }
         self.tell_durable_mark(turn);
+        self.review_closes(parts.placement, turn);
         let min_open_segment = self.ask_for_min_open_segment(parts.segments, turn);
         let renewal = self.renew(turn).min(self.try_others(parts.placement, turn));
         let questions = self.confirmations.ask(turn.now, turn.out);
@@ -559,7 +563,7 @@ impl Chain {
         };
         head.set_read_counter(self.read_counter);
         if turn.map.feature_level >= FeatureLevel::SHORT_PATHS {
-            head.allow_rest();
+            head.allow_rest(self.beat);
         }
         self.review_rest(turn.now);
         let head = self.head.as_mut().expect("there is one");
@@ -575,8 +579,9 @@ impl Chain {
             self.lease.end_rest(turn.now);
         } else if head.beat_due().is_some_and(|it| turn.now >= it) {
             head.send_beat(turn.now, turn.out);
-            self.lease.end_rest(turn.now);
+            self.review_rest(turn.now);
         }
+        let head = self.head.as_ref().expect("there is one");
         let renew_at = (head.renewal_due(self.lease.rested_until()))
             .min(head.beat_due().unwrap_or(Time::NEVER))
             .min(self.renewal_wanted);
@@ -733,6 +738,19 @@ impl Chain {
         }
     }
 
+    /// The spares can stand in for two backups whose closes are late, but not for three.
+    fn review_closes(&mut self, placement: &mut Placement, turn: &Turn) {
+        if turn.now < self.closes_due {
+            return;
+        }
+        self.closes_due = Time::NEVER;
+        let unclosed = (self.earlier.ended_heads()).find(|it| it.open_backups().count() == COPIES);
+        if let Some(head) = unclosed {
+            head.backups().for_each(|it| placement.note_slow(it, turn));
+            self.hurry_min_open_segment(turn.now);
+        }
+    }
+
     fn hurry_min_open_segment(&mut self, at: Time) {
         if let Stage::RulingOut { ask } = &mut self.stage
             && (ask.tries() == 0 || at == Time(0))
@@ -744,13 +762,6 @@ impl Chain {
     /// Asks at once if the head cannot count without it, and at leisure if it only lets replicas be
     /// freed.
     fn ask_for_min_open_segment(&mut self, segments: &Segments, turn: &mut Turn) -> Time {
-        // The spares can stand in for two late backups, but not for three.
-        if turn.now >= self.closes_due {
-            self.closes_due = Time::NEVER;
-            if (self.earlier.ended_heads()).any(|it| it.open_backups().count() == COPIES) {
-                self.hurry_min_open_segment(turn.now);
-            }
-        }
         let recorded = self.earlier.min_open_segment();
         let Some(head) = self.head.as_ref().filter(|head| head.id() > recorded) else {
             return Time::NEVER;

@@ -3,6 +3,7 @@
 //! A head mirrors one stretch of one of the log's buffers. When it ends early, the next head simply
 //! carries on from there, and nothing moves in memory.
 
+use super::beats::{Beat, Beats};
 use super::hedging::Hedging;
 use super::jury::Jury;
 use super::lateness::{Lateness, Trouble};
@@ -43,20 +44,10 @@ pub struct Head {
     may_be_unsynced: bool,
     /// When the last renewal was sent.
     renewed: Time,
-    /// None until its backups have been told to expect beats.
-    beat: Option<Beat>,
-    /// The cluster's builds all know of beats.
-    may_rest: bool,
+    /// None while the master may not rest.
+    beats: Option<Beats>,
     pub lateness: Lateness,
     is_broken: bool,
-}
-
-/// A master that waits for nothing *rests*: it sends each renewal to only one backup, in turn. After a
-/// request to all, it begins again with the first.
-#[derive(Clone, Copy)]
-struct Beat {
-    due: Time,
-    place: usize,
 }
 
 /// What is known of one backup of the head.
@@ -135,8 +126,7 @@ impl Head {
             read_counter: 0,
             may_be_unsynced: false,
             renewed: now,
-            beat: None,
-            may_rest: false,
+            beats: None,
             lateness: Lateness::new(backups, timing, now),
             is_broken: false,
         }
@@ -326,11 +316,12 @@ impl Head {
             records: Bytes::copy_from_slice(part),
             is_partial,
             counter: self.counter_awaited(),
-            respite: None,
+            respite_ms: None,
+            is_beat: None,
         };
         for (place, link) in self.links.iter().enumerate() {
             let append = Append {
-                respite: self.respite(place),
+                respite_ms: self.respite_ms(place),
                 ..append.clone()
             };
             out.send(link.backup.addr, ToBackup::Append(append));
@@ -445,13 +436,15 @@ impl Head {
         self.granted().max(self.renewed).max(rested_until) + self.timing.renewal()
     }
 
-    pub fn allow_rest(&mut self) {
-        self.may_rest = self.takes_writes();
+    pub fn allow_rest(&mut self, interval: Duration) {
+        if self.links.len() == COPIES {
+            (self.beats).get_or_insert(Beats::new(interval, self.timing));
+        }
     }
 
     /// When the next beat is due, if the backups expect beats.
     pub fn beat_due(&self) -> Option<Time> {
-        Some(self.beat?.due)
+        self.beats.as_ref()?.due()
     }
 
     /// Its backups have answered every request, and there is nothing to tell them.
@@ -464,24 +457,22 @@ impl Head {
     }
 
     pub fn send_beat(&mut self, now: Time, out: &mut Outbox) {
-        let Some(Beat { place, .. }) = self.beat else {
+        let Some(Beat { place, is_renewal }) = self.beats.as_mut().map(|it| it.take(now)) else {
             return;
         };
         let link = &self.links[place];
-        out.send(link.backup.addr, self.renewal(link, COPIES - 1, now));
-        self.lateness.note_renewal(|it| it == link.backup, now);
-        self.links[place].asked = now;
-        self.beat = Some(Beat {
-            due: now + self.timing.resting(),
-            place: (place + 1) % self.links.len(),
-        });
+        out.send(link.backup.addr, self.renewal(link, (COPIES - 1, !is_renewal), now));
+        if is_renewal {
+            self.lateness.note_renewal(|it| it == link.backup, now);
+            self.links[place].asked = now;
+        }
     }
 
     pub fn send_renewal(&mut self, now: Time, out: &mut Outbox) {
         self.renewed = now;
         let links = self.links.iter().enumerate();
         for (place, link) in links.filter(|(_, it)| !it.is_closed) {
-            out.send(link.backup.addr, self.renewal(link, place, now));
+            out.send(link.backup.addr, self.renewal(link, (place, false), now));
         }
         self.note_asked_all(now);
         self.lateness.note_renewal(|_| true, now);
@@ -489,18 +480,17 @@ impl Head {
 
     fn note_asked_all(&mut self, now: Time) {
         self.links.iter_mut().for_each(|it| it.asked = now);
-        self.beat = (self.may_rest && self.is_open()).then(|| Beat {
-            due: now + self.timing.resting(),
-            place: 0,
-        });
+        if self.is_open() {
+            self.beats.iter_mut().for_each(|it| it.restart(now));
+        }
     }
 
-    fn respite(&self, beats: usize) -> Option<u8> {
-        (self.may_rest && beats > 0).then_some(beats as u8)
+    fn respite_ms(&self, place: usize) -> Option<u32> {
+        self.beats.as_ref()?.respite_ms(place)
     }
 
-    /// So many `beats` to others may come before the next request to this backup.
-    fn renewal(&self, link: &Link, beats: usize, now: Time) -> ToBackup {
+    /// The backup is to expect its next request as one in that `place` would.
+    fn renewal(&self, link: &Link, (place, is_beat): (usize, bool), now: Time) -> ToBackup {
         let spare = |it: BackupId| Spare {
             node: it.node,
             incarnation: it.incarnation,
@@ -526,7 +516,8 @@ impl Head {
             is_partial: false,
             counter: (self.counter_awaited().max(self.digest_counter_awaited()))
                 .max(Some(self.read_counter).filter(|&it| it > link.heard)),
-            respite: self.respite(beats),
+            respite_ms: self.respite_ms(place),
+            is_beat: is_beat.then_some(true),
         })
     }
 

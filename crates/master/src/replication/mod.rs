@@ -10,6 +10,7 @@
 //! | `hedging` | how long to wait for a backup that is later than the others |
 //! | `earlier_heads` | making sure that recovery cannot take an earlier head for the end |
 //! | `lease` | until when the master may answer |
+//! | `beats` | what it sends in place of renewals while it waits for nothing |
 //! | `confirmation` | showing that it still could when a read arrived, whatever its clock says |
 //! | `line` | how one juror is asked for that |
 //! | `isolation` | finding out whether three backups can be reached at all |
@@ -20,6 +21,7 @@
 //! | `keepers` | keeping each segment's key directory on a fourth node |
 //! | `copying`, `inventory` | keeping three copies of each segment, and checking that they are there |
 
+mod beats;
 mod chain;
 mod changes;
 mod confirmation;

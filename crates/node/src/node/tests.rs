@@ -21,6 +21,7 @@ fn node() -> Node {
         timing: Default::default(),
         scrub_interval: Duration::from_secs(3600),
         spares_max: scatterback_protocol::segment::SPARES_MAX,
+        is_crowded: false,
         repair_delay: Duration::ZERO,
         boot_id: 1,
         notes: Default::default(),
@@ -116,7 +117,8 @@ fn a_turn_of_the_backup_alone_does_not_run_the_master_and_the_client_port() {
             records: Default::default(),
             is_partial: false,
             counter: None,
-            respite: None,
+            respite_ms: None,
+            is_beat: None,
         })))
     };
     assert_eq!(run(node, now, append()).0, 0);

@@ -15,7 +15,8 @@ const SEATS: usize = 8;
 const SECOND_QUESTIONS: usize = 3;
 /// Crystals drift no slower where the failure timeout is long.
 const BETWEEN_ROUNDS_MAX: Duration = Duration::from_millis(800);
-/// While the offset needs no correction, the time between rounds doubles, at most so often.
+/// After so many calm rounds in a row, each further one doubles the time until the next, at most so often.
+const CALM_ROUNDS_MIN: u32 = 2;
 const DOUBLINGS_MAX: u32 = 3;
 /// New seats cost connections, so a node that is sure of the time draws them only after so many bad rounds in a row.
 const BAD_ROUNDS_MAX: u32 = 3;
@@ -28,7 +29,7 @@ pub struct Panel {
     /// It changes so that others are drawn.
     salt: u64,
     bad_rounds: u32,
-    doublings: u32,
+    calm_rounds: u32,
     /// None if a new round is due.
     round_began: Option<Time>,
     retry_at: Time,
@@ -61,7 +62,7 @@ impl Panel {
             drawn_for: None,
             salt: 0,
             bad_rounds: 0,
-            doublings: 0,
+            calm_rounds: 0,
             round_began: None,
             retry_at: Time(0),
             seconds_left: 0,
@@ -72,21 +73,21 @@ impl Panel {
     }
 
     pub fn abandon_round(&mut self) {
-        (self.round_began, self.has_news, self.doublings) = (None, false, 0);
+        (self.round_began, self.has_news, self.calm_rounds) = (None, false, 0);
     }
 
-    /// This round has found the offset wrong by so much, and could have told it only to within `width`.
-    pub fn note_error(&mut self, error: Duration, width: Duration) {
-        self.doublings = match self.doublings {
-            times if error * 8 <= width => (times + 1).min(DOUBLINGS_MAX),
-            times if error * 4 <= width => times,
-            times if error * 2 <= width => times.saturating_sub(1),
-            _ => 0,
+    /// A round is *calm* if it finds all clocks as close to this node's `offset` as it can tell.
+    pub fn note_round(&mut self, offset: i64, is_sure: bool, now: Time) {
+        let is_close = |it: Bounds| it.widened(it.width() / 2).contains(offset);
+        let is_calm = (self.seats.values()).all(|it| it.bounds(now).is_some_and(is_close));
+        self.calm_rounds = match is_sure && is_calm {
+            true => self.calm_rounds.saturating_add(1),
+            false => 0,
         };
     }
 
     pub fn quicken(&mut self) {
-        self.doublings = 0;
+        self.calm_rounds = 0;
     }
 
     pub fn forget_the_dead(&mut self, map: &ClusterMap) {
@@ -101,8 +102,9 @@ impl Panel {
     }
 
     fn round_ends_at(&self) -> Time {
+        let doublings = (self.calm_rounds.saturating_sub(CALM_ROUNDS_MIN)).min(DOUBLINGS_MAX);
         let length = match self.is_complete() {
-            true => self.timing.heartbeat().min(BETWEEN_ROUNDS_MAX) * (1 << self.doublings),
+            true => self.timing.heartbeat().min(BETWEEN_ROUNDS_MAX) * (1 << doublings),
             false => self.timing.heartbeat(),
         };
         self.round_began.unwrap_or_default() + length

@@ -268,6 +268,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         },
         scrub_interval: flags.scrub_interval,
         spares_max: scatterback_protocol::segment::SPARES_MAX,
+        is_crowded: flags.yield_cpu,
         repair_delay: flags.repair_delay,
         timing: common.timing(),
         boot_id,

@@ -390,20 +390,24 @@ fn an_idle_master_sends_its_backups_only_renewals_and_its_spares_nothing() {
             }
             false
         });
-        assert!((9..=11).contains(&sent), "{sent}");
+        assert!((19..=21).contains(&sent), "{sent}");
     });
 }
 
+/// The clocks' rounds add four where crystals agree, which these do not.
 #[test]
-fn apart_from_its_pulse_an_idle_node_sends_at_most_30_messages_a_second() {
+fn apart_from_its_pulse_and_its_clock_an_idle_node_sends_at_most_26_messages_a_second() {
+    use scatterback_protocol::message::Message::{Node, Pulse};
+    use scatterback_protocol::message::ToNode::{AskSteadyTime, SteadyTime};
     play_with(setup, |world| {
         world.run_for(SECOND * 20);
         let (nodes, mut sent) = (world.nodes(), 0);
         world.run_until_sent(SECOND * 20, |it| {
-            sent += usize::from(nodes.contains(&it.from) && !matches!(it.message, scatterback_protocol::message::Message::Pulse(_)));
+            let is_apart = matches!(it.message, Pulse(_) | Node(AskSteadyTime(_) | SteadyTime(_)));
+            sent += usize::from(nodes.contains(&it.from) && !is_apart);
             false
         });
-        assert!(sent <= nodes.len() * 20 * 30, "{}", sent / nodes.len() / 20);
+        assert!(sent <= nodes.len() * 20 * 26, "{}", sent / nodes.len());
     });
 }
 
