@@ -6,6 +6,8 @@ use std::process::Command;
 const ROOT: &str = "../..";
 
 fn main() {
+    // So that the code can be mapped in huge pages.
+    println!("cargo::rustc-link-arg-bins=-Wl,-z,max-page-size=2097152");
     println!("cargo::rerun-if-changed=commit");
     // Git would otherwise answer for any repository in which an archive has been unpacked.
     let is_checkout = Path::new(ROOT).join(".git").exists();

@@ -2,6 +2,7 @@
 
 use crate::clients::Clients;
 use crate::cores::{Cores, Spinning};
+use crate::crowding::Yielding;
 use crate::disk::{DataDir, Disk};
 use crate::inspector::{Inspector, Question};
 use crate::listener::Listener;
@@ -43,6 +44,7 @@ pub struct Driver<M> {
     spin: Option<Spin>,
     /// How long it sleeps at least, whatever arrives, while those cores are scarce.
     nap: Option<(Duration, Cores)>,
+    yielding: Option<(Yielding, IsUrgent<M>)>,
     /// Its last wait began awake.
     is_spinning: bool,
     /// That wait has brought something else than datagrams.
@@ -68,6 +70,7 @@ pub struct Driver<M> {
 /// The thread that runs a node's backup half, and talks to peers for both halves.
 pub struct ReplicationThread(Arc<Bridge>);
 
+type IsUrgent<M> = fn(&M) -> bool;
 type PortOf<M> = fn(&mut M) -> &mut dyn ClientPort;
 
 /// It is started when first needed, as the disk's workers are.
@@ -151,6 +154,7 @@ impl<M: Machine> Driver<M> {
             events: Events::with_capacity(EVENTS_MAX),
             spin: None,
             nap: None,
+            yielding: None,
             is_spinning: false,
             has_stream_events: false,
             send_thread,
@@ -236,6 +240,12 @@ impl<M: Machine> Driver<M> {
         self
     }
 
+    /// A thread that yields stops doing so while its machine has urgent work.
+    pub fn with_yielding(mut self, yielding: Option<Yielding>, is_urgent: IsUrgent<M>) -> Self {
+        self.yielding = yielding.map(|it| (it, is_urgent));
+        self
+    }
+
     /// Lets another thread take the log's memory from the system, if it has a core to do that on.
     pub fn with_page_worker(mut self, is_allowed: bool) -> Self {
         if is_allowed && std::thread::available_parallelism().is_ok_and(|cores| cores.get() > 1) {
@@ -292,6 +302,9 @@ impl<M: Machine> Driver<M> {
             let ready = due.max(ended).min(began);
             self.network.take_mail(began, expected, &mut self.inputs)?;
             due = self.turn(began, looked)?;
+            if let Some((yielding, is_urgent)) = &mut self.yielding {
+                yielding.set(!is_urgent(&self.machine));
+            }
             ended = clock::now();
             stalls.turn_ended(ready, ended);
             if let Some(exit) = self.outbox.exit.take() {

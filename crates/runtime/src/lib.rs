@@ -10,6 +10,7 @@ mod arrivals;
 mod clients;
 pub mod clock;
 mod cores;
+pub mod crowding;
 mod direct;
 mod disk;
 mod driver;
@@ -49,7 +50,7 @@ pub use notes::Notes;
 pub use spin::Spin;
 pub use sys::{
     HangUps, check_hang_ups, glimpse, has_gone, has_hung_up, keep_freed_memory, raise_file_limit,
-    since_last_sent, take_short_turns, unacknowledged_bytes, unread_bytes, yield_cpu,
+    since_last_sent, take_short_turns, unacknowledged_bytes, unread_bytes,
 };
 
 use scatterback_protocol::Addr;

@@ -61,23 +61,6 @@ pub fn merge_freed_memory_at_once() {
     };
 }
 
-/// A thread that is woken normally pushes its waker off the core. When nodes far outnumber cores, a
-/// client or coordinator that writes to many of them is pushed off at every write. So this thread,
-/// and those that it starts, wait their turn instead.
-#[expect(unsafe_code)]
-pub fn yield_cpu() {
-    const NICENESS: i32 = 5;
-    // SAFETY: the parameter outlives the call. Any thread may lower its own standing.
-    unsafe {
-        libc::sched_setscheduler(
-            0,
-            libc::SCHED_BATCH,
-            &libc::sched_param { sched_priority: 0 },
-        )
-    };
-    rustix::process::nice(NICENESS).ok();
-}
-
 /// Gives this thread the lowest real-time priority, so that it waits for no ordinary thread. Without
 /// root or a limit on such priorities above 0, this does nothing.
 #[expect(unsafe_code)]

@@ -9,6 +9,13 @@ use scatterback_protocol::clocks::Certainty;
 use scatterback_protocol::message::{Message, ToMaster};
 use scatterback_protocol::{Clock, ClusterId, LogId, Time};
 
+impl Node {
+    /// Whether it is taking over slots.
+    pub fn is_restoring(&self) -> bool {
+        (self.master.as_ref()).is_some_and(|it| it.slots_restoring() > 0)
+    }
+}
+
 impl Machine for Node {
     fn handle(&mut self, now: Time, input: Input, out: &mut Outbox) {
         let sent = out.messages.len();

@@ -273,3 +273,20 @@ fn two_halves_that_differ_come_together() {
         assert!(cluster.spread() < MS, "{count} nodes, seed {seed}");
     }
 }
+
+#[test]
+fn rounds_become_rare_only_where_the_crystals_agree() {
+    let links = Links {
+        late_one_in: u32::MAX,
+        ..LAN
+    };
+    for (ppm, expected) in [(0, 3..5), (400, 25..30)] {
+        let mut cluster = Cluster::new(12, links, 1);
+        cluster.crystals = (0..12).map(|it| (ppm * (it % 3 - 1), 0)).collect();
+        cluster.run(30 * SECOND);
+        let before = cluster.messages.len();
+        cluster.run(64 * SECOND);
+        let rate = (cluster.messages.len() - before) / 64 / 12;
+        assert!(expected.contains(&rate), "{rate} a second at {ppm}");
+    }
+}

@@ -260,6 +260,9 @@ impl Process {
                 command.env_remove(name);
             }
         }
+        if self.argv.iter().any(|it| it == "--yield-cpu") {
+            scatterback_runtime::crowding::use_fixed_addresses(&mut command);
+        }
         // Ctrl-C must reach only us, so that the cluster stops in the right order.
         let child = command
             .process_group(0)

@@ -12,6 +12,7 @@ use scatterback_probes::Stopwatch;
 use scatterback_protocol::exit::Watch;
 use scatterback_protocol::map::Profile;
 use scatterback_protocol::{Addr, Time, Timing, disk};
+use scatterback_runtime::crowding::{self, Yielding};
 use scatterback_runtime::tls::Acceptor;
 use scatterback_runtime::{
     DataDir, Driver, Inspector, Live, Notes, ReplicationThread, Spinning, allocator, clock,
@@ -127,8 +128,8 @@ pub struct Flags {
     /// crash, the node's keys then wait until its lease has run out
     #[arg(long)]
     no_watcher: bool,
-    /// Give way to other processes, such as clients and coordinators, and send no pulse. This is for
-    /// test machines that run many nodes on each core
+    /// Give way to other processes, such as clients and coordinators, except while taking over
+    /// slots. Send no pulse, and half as many beats. This is for test machines that run many nodes on each core
     #[arg(long)]
     yield_cpu: bool,
     /// While the machine is busy, let messages gather for this long before each turn. This is for test
@@ -223,8 +224,9 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     } else {
         watcher::start(common, &flags.data_dir, &flags.coordinators)
     };
+    let yielding = flags.yield_cpu.then(Yielding::begin);
     if flags.yield_cpu {
-        scatterback_runtime::yield_cpu();
+        crowding::map_code_in_huge_pages();
     } else {
         scatterback_runtime::take_short_turns();
     }
@@ -323,6 +325,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         .with_tls(peer_tls.clone(), client_tls)
         .with_spinning(spinning)
         .with_nap(flags.nap)
+        .with_yielding(yielding, Node::is_restoring)
         .with_page_worker(!flags.yield_cpu);
     // Among a thousand nodes on one machine, even slow pulses take a tenth of the cores
     // (journal/pulse.md).
