@@ -115,6 +115,30 @@ impl ReplicationThread {
         is_made.recv().expect("no thread panics")?;
         Ok(ReplicationThread(bridge))
     }
+
+    /// Starts the answering thread, and returns once `equip` has given it its sockets.
+    pub fn add_answering<M: Machine + Send + 'static>(
+        &self,
+        machine: M,
+        timing: Timing,
+        equip: impl FnOnce(Driver<M>) -> Driver<M> + Send + 'static,
+    ) -> Result<(), Error> {
+        let (bridge, (made, is_made)) = (self.0.clone(), channel());
+        let work = move || {
+            let network = Network::Answering(bridge.clone());
+            match Driver::with_network(machine, timing, |_, _, _| Ok(network)).map(equip) {
+                Err(error) => drop(made.send(Err(error))),
+                Ok(driver) => {
+                    drop(made.send(Ok(())));
+                    let stopped = || Error::Machine("the answering thread has stopped".into());
+                    bridge.fail(driver.run().err().unwrap_or_else(stopped));
+                }
+            }
+        };
+        let thread = std::thread::Builder::new().name("answering".into());
+        thread.spawn(work)?;
+        is_made.recv().expect("no thread panics")
+    }
 }
 
 impl<M: Machine> Driver<M> {
@@ -198,8 +222,11 @@ impl<M: Machine> Driver<M> {
 
     /// Gives this thread a socket for datagrams. Without one they are lost, which costs only time.
     pub fn with_datagrams(mut self, listen: Addr, addr: Addr, tls: Option<&PeerTls>) -> Self {
-        // The replication thread has the peer port, and gets the questions.
-        let port = self.network.peers().map_or(0, |_| listen.port());
+        // The thread with the backup has the peer port, and gets the questions.
+        let port = match self.network {
+            Network::Serving(_) => 0,
+            _ => listen.port(),
+        };
         let (listen, keyring) = (
             Addr::new(listen.ip(), port),
             tls.map(|it| it.keyring().clone()),
@@ -471,14 +498,14 @@ impl<M: Machine> Driver<M> {
             self.serve_datagrams(now)?;
             let cause = match &self.network {
                 // It has its core to itself.
-                Network::Replicating(..) => Cause::Other,
+                Network::Replicating(..) | Network::Answering(_) => Cause::Other,
                 _ if self.datagrams.as_ref().is_some_and(Datagrams::was_asked) => Cause::Question,
                 _ => Cause::Answer,
             };
             (self.spin.iter_mut()).for_each(|it| it.waited_for(cause, now - began));
             let has_more = self.datagrams.as_ref().is_none_or(|it| it.is_readable);
             let has_work = !self.inputs.is_empty() || self.network.due() < due;
-            if self.machine.wants_turn() || has_more || has_work {
+            if self.machine.wants_turn() || has_more || has_work || self.outbox.exit.is_some() {
                 return Ok(looked);
             }
         }

@@ -6,6 +6,7 @@
 
 pub mod admin;
 pub mod allocator;
+mod answering;
 mod arrivals;
 mod clients;
 pub mod clock;
@@ -38,6 +39,7 @@ mod trash;
 pub mod watcher;
 mod worker;
 
+pub use answering::Shared;
 pub use arrivals::{
     Almanac, Arrival, note_arrivals, peek_arrival, read_spare_with_arrival, read_with_arrival,
 };

@@ -30,6 +30,8 @@ pub enum Network {
     Own(Peers),
     Serving(ServingEnd),
     Replicating(Peers, ReplicatingEnd),
+    /// The replication thread sends what is no datagram.
+    Answering(Arc<Bridge>),
 }
 
 /// What the two threads share.
@@ -117,14 +119,14 @@ impl Network {
     pub fn peers(&mut self) -> Option<&mut Peers> {
         match self {
             Network::Own(peers) | Network::Replicating(peers, _) => Some(peers),
-            Network::Serving(_) => None,
+            Network::Serving(_) | Network::Answering(_) => None,
         }
     }
 
     /// Whether the other thread wants this one to take a turn.
     pub fn has_mail(&self) -> bool {
         match self {
-            Network::Own(_) => false,
+            Network::Own(_) | Network::Answering(_) => false,
             Network::Serving(end) => end.bridge.to_serving.is_rung(),
             Network::Replicating(_, end) => end.bridge.to_replicating.is_rung(),
         }
@@ -133,7 +135,7 @@ impl Network {
     /// See [`Mailbox::set_asleep`].
     pub fn set_asleep(&self, is_asleep: bool) {
         match self {
-            Network::Own(_) => {}
+            Network::Own(_) | Network::Answering(_) => {}
             Network::Serving(end) => end.bridge.to_serving.set_asleep(is_asleep),
             Network::Replicating(_, end) => end.bridge.to_replicating.set_asleep(is_asleep),
         }
@@ -147,7 +149,7 @@ impl Network {
         inputs: &mut Vec<Input>,
     ) -> Result<(), Error> {
         match self {
-            Network::Own(_) => {}
+            Network::Own(_) | Network::Answering(_) => {}
             Network::Serving(end) => {
                 if now - expected > end.pause_min {
                     end.catch_up(now);
@@ -161,7 +163,7 @@ impl Network {
 
     pub fn receive(&mut self, lane: Lane, now: Time, scratch: &mut [u8], inputs: &mut Vec<Input>) {
         match self {
-            Network::Serving(_) => {}
+            Network::Serving(_) | Network::Answering(_) => {}
             Network::Replicating(_, end) if !end.bridge.has_room(lane) => {}
             Network::Own(peers) | Network::Replicating(peers, _) => {
                 peers.receive(lane, now, scratch, inputs)
@@ -198,6 +200,10 @@ impl Network {
                 inputs.extend(outbox.backup_status.take().map(Input::backup_status));
                 send_all(peers, now, end.unsent.drain(..).chain(own), inputs);
             }
+            Network::Answering(bridge) => {
+                let sends = own.map(|(to, cluster, message)| Errand::Send(to, cluster, message));
+                bridge.to_replicating.post(&mut sends.collect());
+            }
             Network::Serving(end) => {
                 let orders = outbox.backup_orders.drain(..).map(Input::BackupOrder);
                 end.errands.extend(orders.map(Errand::Hand));
@@ -212,7 +218,7 @@ impl Network {
     pub fn due(&self) -> Time {
         match self {
             Network::Own(peers) => peers.due(|_| true),
-            Network::Serving(_) => Time::NEVER,
+            Network::Serving(_) | Network::Answering(_) => Time::NEVER,
             Network::Replicating(peers, end) => peers.due(|lane| end.bridge.has_room(lane)),
         }
     }

@@ -20,6 +20,7 @@ const NAPPING_NODES_MIN: usize = 64;
 const NAP_PER_NODE_US: usize = 200;
 /// A node cannot tell that it shares its cores with others, so it is told when they have fewer each.
 const CORES_PER_NODE_FOR_TWO_THREADS: usize = 4;
+const CORES_PER_NODE_FOR_THREE_THREADS: usize = 6;
 
 const STORE_MEMBERS: usize = 5;
 const ELECTION_TIMEOUT_MIN: Duration = Duration::from_millis(150);
@@ -100,6 +101,9 @@ impl Plan<'_> {
         } else {
             let has_room = settings.nodes * CORES_PER_NODE_FOR_TWO_THREADS <= cores;
             node.flag("replication-thread", if has_room { "on" } else { "off" });
+            if has_room && settings.nodes * CORES_PER_NODE_FOR_THREE_THREADS > cores {
+                node.flag("answering-thread", "off");
+            }
         }
         if settings.nodes >= NAPPING_NODES_MIN
             && (2..NODES_PER_CORE_MAX).contains(&(settings.nodes / cores))

@@ -15,7 +15,7 @@ use scatterback_protocol::{Addr, Time, Timing, disk};
 use scatterback_runtime::crowding::{self, Yielding};
 use scatterback_runtime::tls::Acceptor;
 use scatterback_runtime::{
-    DataDir, Driver, Inspector, Live, Notes, ReplicationThread, Spinning, allocator, clock,
+    DataDir, Driver, Inspector, Live, Notes, ReplicationThread, Shared, Spinning, allocator, clock,
     hardware, keeper,
 };
 use scatterback_workers::{self as workers, Limits, Pace};
@@ -27,6 +27,7 @@ use std::time::Duration;
 const NEWS_PAUSE: Duration = Duration::from_millis(250);
 /// Both threads wait awake, and the disk's workers and the kernel need cores too.
 const CORES_FOR_TWO_THREADS: usize = 4;
+const CORES_FOR_THREE_THREADS: usize = 6;
 /// The least that `--job-memory` is by default. A union of a million members takes about half of that.
 const JOB_BYTES_MIN: u64 = 512 << 20;
 /// It is at least as much as `--memory` up to this, which is enough for five million.
@@ -124,6 +125,10 @@ pub struct Flags {
     /// it has one if the node may use four cores. Turn it off where several nodes share their cores
     #[arg(long, default_value = "auto")]
     replication_thread: Choice,
+    /// Whether a node with a replication thread has another that confirms other nodes' reads. With
+    /// auto, it has one if it may use six cores
+    #[arg(long, default_value = "auto")]
+    answering_thread: Choice,
     /// Do not start the watcher, a small process that reports this node's exit at once. After a
     /// crash, the node's keys then wait until its lease has run out
     #[arg(long)]
@@ -295,6 +300,11 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
             .is_ok_and(|cores| cores.get() >= CORES_FOR_TWO_THREADS),
         choice => choice == Choice::On,
     };
+    let has_answering_thread = match flags.answering_thread {
+        Choice::Auto => std::thread::available_parallelism()
+            .is_ok_and(|cores| cores.get() >= CORES_FOR_THREE_THREADS),
+        choice => choice == Choice::On,
+    };
     let spinning = match flags.spin {
         Choice::Auto if flags.no_spin => Spinning::Never,
         Choice::Auto if has_replication_thread => Spinning::OnOwnCores,
@@ -304,14 +314,20 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     };
     let (listen, addr, timing) = (common.peer_addr, profile.peer_addr, common.timing());
     let driver = if has_replication_thread {
-        let (backup, tls) = (node.divide(), peer_tls.clone());
+        let (backup, tls) = (Shared::new(node.divide(), notes), peer_tls.clone());
+        let (for_answering, its_tls) = (backup.for_answering(), tls.clone());
+        let with_questions =
+            move |driver: Driver<_>| driver.with_datagrams(listen, addr, its_tls.as_ref());
+        let in_replication = (!has_answering_thread).then(|| with_questions.clone());
         let thread = ReplicationThread::start(move || {
-            let driver = Driver::new(backup, listen, addr, timing)?
-                .with_disk(folder)
-                .with_notes(notes)
-                .with_datagrams(listen, addr, tls.as_ref());
-            Ok(driver.with_tls(tls, None).with_spinning(spinning))
+            let driver = Driver::new(backup, listen, addr, timing)?.with_disk(folder);
+            let driver = driver.with_tls(tls, None).with_spinning(spinning);
+            Ok(in_replication.into_iter().fold(driver, |driver, with| with(driver)))
         })?;
+        if has_answering_thread {
+            let equip = move |driver| with_questions(driver).with_spinning(spinning);
+            thread.add_answering(for_answering, timing, equip)?;
+        }
         Driver::beside(node, thread, timing)?
     } else {
         Driver::new(node, listen, addr, timing)?
