@@ -71,7 +71,7 @@ pub struct Config {
     pub repair_delay: Duration,
     /// Only the simulator lowers it, so that large clusters have the juries of small ones.
     pub spares_max: usize,
-    /// It shares its core with many others, and shows half as often that it is there.
+    /// It shares its core with many others, so it has no pulse, and sends half as many beats.
     pub is_crowded: bool,
     /// Changes when the machine reboots.
     pub boot_id: u64,

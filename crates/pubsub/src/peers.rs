@@ -42,6 +42,8 @@ pub struct Route {
 /// The map's nodes, and what others have said that the map does not show yet.
 #[derive(Default)]
 pub struct Members {
+    /// The members in the last map.
+    followed: Vec<(NodeId, LogId, bool, Duty)>,
     version: Option<u64>,
     living: BTreeMap<NodeId, Party>,
     /// Each node's incarnations up to this one are dead.
@@ -157,7 +159,14 @@ impl Members {
             return;
         }
         let mut has_death = self.fenced_at == Time::NEVER;
-        for member in peers.map.members.values() {
+        let members = || peers.map.members.values();
+        let now = members().map(|it| (it.id, it.log, it.up, it.duty)).collect();
+        let earlier = std::mem::replace(&mut self.followed, now);
+        for (place, member) in members().enumerate() {
+            // Every node does this for every map, and just after a death clients are waiting.
+            if earlier.get(place) == self.followed.get(place) {
+                continue;
+            }
             let (node, log) = last_dead(member);
             if member.duty != Duty::Full && !self.is_dead(node, member.log) {
                 self.leaving.insert(member.log);
