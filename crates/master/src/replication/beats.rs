@@ -8,7 +8,8 @@ use scatterback_protocol::{COPIES, Time, Timing};
 use std::time::Duration;
 
 /// One beat in so many is a renewal. Its answer shows that the backup is there, and tells of its disk and its clock.
-const BEATS_PER_RENEWAL: usize = 8;
+/// If that is late, the rest is over, and all backups get renewals.
+const BEATS_PER_RENEWAL: usize = 5;
 
 #[derive(Clone, Copy)]
 pub struct Beats {

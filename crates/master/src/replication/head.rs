@@ -463,7 +463,6 @@ impl Head {
         let link = &self.links[place];
         out.send(link.backup.addr, self.renewal(link, (COPIES - 1, !is_renewal), now));
         if is_renewal {
-            self.lateness.note_renewal(|it| it == link.backup, now);
             self.links[place].asked = now;
         }
     }
@@ -475,7 +474,7 @@ impl Head {
             out.send(link.backup.addr, self.renewal(link, (place, false), now));
         }
         self.note_asked_all(now);
-        self.lateness.note_renewal(|_| true, now);
+        self.lateness.note_renewal(now);
     }
 
     fn note_asked_all(&mut self, now: Time) {

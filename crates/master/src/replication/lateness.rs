@@ -133,8 +133,8 @@ impl Lateness {
         });
     }
 
-    pub fn note_renewal(&mut self, is_asked: impl Fn(BackupId) -> bool, now: Time) {
-        for pace in self.paces.iter_mut().filter(|it| is_asked(it.backup)) {
+    pub fn note_renewal(&mut self, now: Time) {
+        for pace in &mut self.paces {
             pace.silent_since.get_or_insert(now);
         }
     }
