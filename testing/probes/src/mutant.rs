@@ -52,6 +52,8 @@ listed_enum! {
         AwaitTheDead,
         /// Each dead log's end and heirs are recorded as soon as they are known.
         RecoverOneByOne,
+        /// All backups are sealed at once, although the log has standing heirs.
+        SealAllFirst,
         /// Slots go to nodes that have not answered the seal.
         HeirsUnheard,
         /// A standby takes over from a coordinator that the nodes still hear.
@@ -63,6 +65,8 @@ listed_enum! {
         /// A key that expired without a write is left to its next owner's own clock
         /// (rule: only-saved-is-shown).
         IgnoreExpiryWatermark,
+        /// A step back revives the dates that had passed at the watermark (rule: dates-stay-dates).
+        ReviveSpentDates,
         /// The expiry watermark goes back before the keys that it hides have tombstones
         /// (rule: only-saved-is-shown).
         LowerExpiryWatermarkAtOnce,
@@ -387,6 +391,8 @@ listed_enum! {
         DisksNeverFail,
         /// A file whose sync has failed is not written again (rule: replicas-are-rechecked).
         LeaveFailedSync,
+        /// A new process believes a file whose sync failed for the last one (rule: replicas-are-rechecked).
+        ForgetFailedSync,
         /// Nobody replaces the lost replicas of a dead log (rule: replicas-are-rechecked).
         NoSourceRepair,
         /// The disk limit holds nothing back (rule: heads-go-first).
@@ -578,6 +584,8 @@ listed_enum! {
         FlushLeavesNoDate,
         /// A change of the functions is answered while a dead master may still serve (rule: functions-reach-all).
         FunctionsIgnoreTheDead,
+        /// A node that serves no slot runs functions all the same (rule: functions-reach-all).
+        FunctionsNeedNoSlot,
         /// A stamp is believed before the jurors can have shown a hidden pause (rule: no-late-writes).
         StampOutlivesPause,
         /// A proxy vouches for every write for ever (rule: no-late-writes).

@@ -17,6 +17,8 @@ pub struct Lease {
     answered_in_full: Time,
     /// When the first request after its last rest was sent, or is due.
     rested_until: Time,
+    /// The lease that it would have if it had not rested. Every request looks at this.
+    excused_until: Time,
 }
 
 impl Lease {
@@ -31,6 +33,7 @@ impl Lease {
             },
             answered_in_full: Time(0),
             rested_until: Time(0),
+            excused_until: Time(0),
         }
     }
 
@@ -45,11 +48,7 @@ impl Lease {
 
     /// Until then it has no reason to think that it has been declared dead.
     pub fn standing_until(&self) -> Time {
-        let lease = self.timing.lease();
-        match self.rested_until {
-            Time(0) => self.until,
-            _ => self.until.max(self.excused() + (lease - drift(lease))),
-        }
+        self.until.max(self.excused_until)
     }
 
     pub fn rested_until(&self) -> Time {
@@ -63,11 +62,14 @@ impl Lease {
 
     /// Nothing is owed to the master, and it asks nothing until then.
     pub fn rest_until(&mut self, until: Time) {
-        self.rested_until = until;
+        if std::mem::replace(&mut self.rested_until, until) != until {
+            let lease = self.timing.lease();
+            self.excused_until = self.excused() + (lease - drift(lease));
+        }
     }
 
     pub fn end_rest(&mut self, now: Time) {
-        self.rested_until = self.rested_until.min(now);
+        self.rest_until(self.rested_until.min(now));
     }
 
     pub fn grant(&self) -> Grant {
@@ -119,5 +121,17 @@ mod tests {
         assert!(sent_at < until && until < sent_at + timing.lease());
         lease.extend_from(Time(1), timing.lease());
         assert_eq!(lease.until(), until);
+    }
+
+    #[test]
+    fn a_rest_keeps_the_standing_until_a_request_goes_unanswered_and_gives_no_lease() {
+        let (timing, now) = (Timing::default(), Time(1 << 30));
+        let mut lease = Lease::new(timing, Time(0));
+        lease.rest_until(now + timing.heartbeat());
+        assert!(lease.standing_until() > now + timing.heartbeat());
+        lease.end_rest(now);
+        lease.end_rest(now + timing.stall());
+        assert!((now + timing.stall()..now + timing.lease()).contains(&lease.standing_until()));
+        assert_eq!(lease.until(), Time(0));
     }
 }

@@ -17,7 +17,7 @@ const SECOND_QUESTIONS: usize = 3;
 const BETWEEN_ROUNDS_MAX: Duration = Duration::from_millis(800);
 /// After so many calm rounds in a row, each further one doubles the time until the next, at most so often.
 const CALM_ROUNDS_MIN: u32 = 2;
-const DOUBLINGS_MAX: u32 = 3;
+const DOUBLINGS_MAX: u32 = 4;
 /// New seats cost connections, so a node that is sure of the time draws them only after so many bad rounds in a row.
 const BAD_ROUNDS_MAX: u32 = 3;
 

@@ -280,10 +280,10 @@ fn rounds_become_rare_only_where_the_crystals_agree() {
         late_one_in: u32::MAX,
         ..LAN
     };
-    for (ppm, expected) in [(0, 3..5), (400, 25..30)] {
+    for (ppm, expected) in [(0, 1..2), (400, 25..30)] {
         let mut cluster = Cluster::new(12, links, 1);
         cluster.crystals = (0..12).map(|it| (ppm * (it % 3 - 1), 0)).collect();
-        cluster.run(30 * SECOND);
+        cluster.run(40 * SECOND);
         let before = cluster.messages.len();
         cluster.run(64 * SECOND);
         let rate = (cluster.messages.len() - before) / 64 / 12;

@@ -136,6 +136,11 @@ impl Network {
 
     pub fn send(&mut self, at: Time, packet: Packet) {
         if let Some((counts, kind)) = self.counts.as_mut().zip(kind_of(&packet.message)) {
+            // Once the heirs have been told, they wait for nothing that the coordinator does.
+            let is_aside = counts.contains_key("manifest")
+                && [packet.from, packet.to].contains(&self.coordinator)
+                && kind != "manifest";
+            let kind = if is_aside { "aside" } else { kind };
             *counts.entry(kind).or_default() += 1;
         }
         let packet = Box::new(packet);

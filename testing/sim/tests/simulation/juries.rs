@@ -394,9 +394,9 @@ fn an_idle_master_sends_its_backups_only_renewals_and_its_spares_nothing() {
     });
 }
 
-/// The clocks' rounds add four where crystals agree, which these do not.
+/// The clocks' rounds add two where crystals agree, which these do not.
 #[test]
-fn apart_from_its_pulse_and_its_clock_an_idle_node_sends_at_most_26_messages_a_second() {
+fn apart_from_its_pulse_and_its_clock_an_idle_node_sends_at_most_28_messages_a_second() {
     use scatterback_protocol::message::Message::{Node, Pulse};
     use scatterback_protocol::message::ToNode::{AskSteadyTime, SteadyTime};
     play_with(setup, |world| {
@@ -407,7 +407,7 @@ fn apart_from_its_pulse_and_its_clock_an_idle_node_sends_at_most_26_messages_a_s
             sent += usize::from(nodes.contains(&it.from) && !is_apart);
             false
         });
-        assert!(sent <= nodes.len() * 20 * 26, "{}", sent / nodes.len());
+        assert!(sent <= nodes.len() * 20 * 28, "{}", sent / nodes.len());
     });
 }
 

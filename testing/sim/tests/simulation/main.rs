@@ -3,12 +3,14 @@
 
 mod bystanders;
 mod calm;
+mod circles;
 mod clock_stage;
 mod clock_steps;
 mod clocks;
 mod commits;
 mod coordinators_away;
 mod copysets;
+mod counts;
 mod cut_links;
 mod cuts;
 mod dates;

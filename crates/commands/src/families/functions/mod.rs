@@ -3,8 +3,10 @@
 
 mod changes;
 mod library;
+mod vouching;
 
 pub use changes::{Messenger, Pending};
+pub use vouching::require_current;
 
 use crate::arguments::{Args, Keyword, excerpt, help, integer, unknown_subcommand};
 use crate::glob;
@@ -119,6 +121,9 @@ fn parse_change(name: &str, args: Args, work: &mut usize) -> Outcome<Change> {
 }
 
 fn describe(request: &mut Request, name: &str, options: Args) -> Outcome {
+    if name != "stats" {
+        require_current(request)?;
+    }
     let functions = &request.host.map().ok_or(NO_MAP)?.functions;
     let (libraries, reply) = (&functions.libraries, &mut *request.reply);
     request.tally.work += 4 * functions.bytes();
