@@ -220,17 +220,10 @@ impl<M: Machine> Driver<M> {
         self
     }
 
-    /// Gives this thread a socket for datagrams. Without one they are lost, which costs only time.
+    /// Gives this thread a socket for datagrams. Without one they are lost, which costs only time. The thread
+    /// that has the peer port gets the questions, and one with port 0 only answers to its own.
     pub fn with_datagrams(mut self, listen: Addr, addr: Addr, tls: Option<&PeerTls>) -> Self {
-        // The thread with the backup has the peer port, and gets the questions.
-        let port = match self.network {
-            Network::Serving(_) => 0,
-            _ => listen.port(),
-        };
-        let (listen, keyring) = (
-            Addr::new(listen.ip(), port),
-            tls.map(|it| it.keyring().clone()),
-        );
+        let keyring = tls.map(|it| it.keyring().clone());
         let place = (self.poll.registry(), Source::Datagram.into());
         self.datagrams = Datagrams::bind((listen, addr), keyring, place)
             .inspect_err(
@@ -451,8 +444,12 @@ impl<M: Machine> Driver<M> {
             pulse.give(*order);
         }
         let cluster = self.machine.cluster();
-        let is_datagram = |(_, it): &mut (Addr, Message)| it.datagram().is_some();
-        for (to, message) in self.outbox.messages.extract_if(.., is_datagram) {
+        // A serving thread without a socket has the replication thread ask its questions.
+        let hands_on = self.datagrams.is_none() && matches!(self.network, Network::Serving(_));
+        let is_datagram = |(_, it): &mut (Addr, Message)| !hands_on && it.datagram().is_some();
+        let own = self.outbox.messages.extract_if(.., is_datagram);
+        let own = own.map(|(to, message)| (to, cluster, message));
+        for (to, cluster, message) in self.network.take_datagrams().chain(own) {
             if let Some(datagrams) = &mut self.datagrams {
                 datagrams.send(to, cluster, message);
             }

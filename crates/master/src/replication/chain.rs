@@ -35,7 +35,7 @@ const UNCONFIRMED_BYTES_MAX: usize = 1 << 20;
 pub struct Chain {
     log: LogId,
     timing: Timing,
-    beat: Duration,
+    is_crowded: bool,
     append_bytes: usize,
     head: Option<Head>,
     stage: Stage,
@@ -101,7 +101,7 @@ impl Chain {
         Config {
             segment_bytes,
             timing,
-            beat,
+            is_crowded,
             ..
         }: Config,
         now: Time,
@@ -109,7 +109,7 @@ impl Chain {
         Chain {
             log,
             timing,
-            beat,
+            is_crowded,
             append_bytes: APPEND_BYTES_MAX.min(segment_bytes / 4),
             head: None,
             stage: Stage::Opening {
@@ -341,7 +341,7 @@ impl Chain {
             self.confirmations.put_off_notices(notices_at);
             let ask = Retry::at(notices_at + wait);
             self.stage = Stage::RulingOut { ask };
-            self.closes_due = if is_ordinary { notices_at } else { Time::NEVER };
+            self.closes_due = if is_ordinary && !self.is_crowded { notices_at } else { Time::NEVER };
         }
         let (changes, situation) = self.situation();
         changes.look_for_room(situation, placement, turn);
@@ -505,6 +505,10 @@ impl Chain {
     /// Does whatever the head needs next, and returns when to look at it again.
     pub fn drive(&mut self, parts: &mut Parts, turn: &mut Turn) -> Time {
         self.driven = turn.now;
+        if self.is_crowded {
+            let trip = self.confirmations.usual_trip(turn.now);
+            self.changes.hedging.note_crowding(trip, turn.now);
+        }
         let closes = self.close_ended_heads(parts.segments, turn);
         if !self.head().is_some_and(Head::takes_writes) {
             parts.placement.probe_penalized(turn);
@@ -563,7 +567,10 @@ impl Chain {
         };
         head.set_read_counter(self.read_counter);
         if turn.map.feature_level >= FeatureLevel::SHORT_PATHS {
-            head.allow_rest(self.beat);
+            head.allow_rest(match self.is_crowded {
+                true => self.timing.crowded_beat(),
+                false => self.timing.renewal(),
+            });
         }
         self.review_rest(turn.now);
         let head = self.head.as_mut().expect("there is one");

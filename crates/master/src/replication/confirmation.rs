@@ -290,14 +290,14 @@ impl Confirmations {
         }
     }
 
-    /// How long to wait for the answers. One juror that was slow says nothing about the next, but two say
+    /// How long the answers may take. One juror that was slow says nothing about the next, but two say
     /// that the network or the processors are overloaded.
-    fn patience(&self, now: Time) -> Duration {
+    pub fn usual_trip(&self, now: Time) -> Duration {
         let (mut slowest, mut second) = (Duration::ZERO, self.trip);
         for trip in (self.witnesses.iter()).map(|it| it.line.trip(self.timing, now)) {
             (slowest, second) = (slowest.max(trip), second.max(slowest.min(trip)));
         }
-        (second * 2).clamp(self.timing.confirmation(), self.timing.silence())
+        second.min(self.timing.silence())
     }
 
     /// Asks those that have yet to be asked, and returns when to be called again.
@@ -308,7 +308,7 @@ impl Confirmations {
         } else if now < wanted {
             return wanted;
         }
-        let first = self.patience(now);
+        let first = (self.usual_trip(now) * 2).clamp(self.timing.confirmation(), self.timing.silence());
         let longest = first.max(self.timing.renewal());
         let is_repeat = self.again.fire(now, Backoff { first, longest });
         let repeat = is_repeat.then(|| self.again.tries());

@@ -30,6 +30,8 @@ pub struct Hedging {
     /// The longest that any other's has. One backup that paused says nothing about the next, but
     /// two say that the network or the processors are overloaded.
     second_slowest: Peak,
+    /// Only for a master that shares its core with many: how long jurors have lately waited for theirs.
+    crowding: Option<Peak>,
 }
 
 impl Hedging {
@@ -41,7 +43,19 @@ impl Hedging {
             change_time: Average::default(),
             slowest: None,
             second_slowest: Peak::default(),
+            crowding: None,
         }
+    }
+
+    /// Where nodes wait for cores, a spare that passes a trial has only been lucky, and a change of head
+    /// lengthens all those waits.
+    pub fn note_crowding(&mut self, trip: Duration, now: Time) {
+        (self.crowding.get_or_insert_default()).add(trip, now, self.timing.lag_half_life());
+    }
+
+    fn wait_for_a_core(&self, now: Time) -> Duration {
+        let trip = (self.crowding).map(|it| it.get(now, self.timing.lag_half_life()));
+        trip.map_or(Duration::ZERO, |it| self.timing.stall().max(it * GROWTH_MAX))
     }
 
     /// Before other nodes get a trial. `their_lag` is the worst that the prompt backups have shown in
@@ -49,7 +63,7 @@ impl Hedging {
     pub fn wait_for_one(&self, their_lag: Duration, now: Time) -> Duration {
         let lag = their_lag.max(self.lag.get(now, self.timing.lag_half_life()));
         let wait = (lag * 2).max(self.change_time.or_zero());
-        wait.clamp(self.timing.hedge(), self.timing.slow_disk_max())
+        (wait.max(self.wait_for_a_core(now))).clamp(self.timing.hedge(), self.timing.slow_disk_max())
     }
 
     /// For a backup that says itself that it is slow. That is no guess, so lags do not matter.
@@ -72,7 +86,8 @@ impl Hedging {
     pub fn wait_for_renewal(&self, now: Time) -> Duration {
         let stall = self.timing.stall();
         let round_trip = self.second_slowest.get(now, self.timing.lag_half_life());
-        (self.change_time.or_zero().max(round_trip) * 2).clamp(stall, stall * GROWTH_MAX)
+        let wait = (self.change_time.or_zero().max(round_trip) * 2).clamp(stall, stall * GROWTH_MAX);
+        wait.max(self.wait_for_a_core(now))
     }
 
     /// For the closes of the old head, before the coordinator is asked instead.
@@ -127,6 +142,16 @@ mod tests {
         let mut hedging = Hedging::new(Timing::default(), Time(0));
         hedging.note_change(MS * 3);
         assert_eq!(hedging.wait_for_one(MS, Time(0) + MS * 8000), MS * 5);
+    }
+
+    #[test]
+    fn in_a_crowd_it_waits_many_times_as_long_as_jurors_wait_for_cores() {
+        let (mut hedging, now) = (Hedging::new(Timing::default(), Time(0)), Time(0));
+        hedging.note_crowding(MS, now);
+        assert_eq!(hedging.wait_for_one(MS, now), MS * 100);
+        hedging.note_crowding(MS * 150, now);
+        assert_eq!(hedging.wait_for_one(MS, now), MS * 1200);
+        assert_eq!(hedging.wait_for_renewal(now), MS * 1200);
     }
 
     #[test]
