@@ -149,7 +149,11 @@ impl Heads {
         };
         let header = Header::new(cx.cluster, key, &open.digest, Some(terms));
         let spare = cx.spares.take().map(spares::file_name);
-        self.watch(key, Head::create(master, &header, open.digest, spare), cx.now);
+        self.watch(
+            key,
+            Head::create(master, &header, open.digest, spare),
+            cx.now,
+        );
         cx.catalog.begin(key, header);
         self.grant(key, open.ticket, cx)
             .acknowledge(cx.disk, cx.now, out);
@@ -169,7 +173,8 @@ impl Heads {
             watched.awaits_counter = true;
         }
         let respite = Duration::from_millis(append.respite_ms.unwrap_or(0).into());
-        watched.report = Retry::at(cx.now + self.timing.silence() + respite.min(self.timing.heartbeat()));
+        watched.report =
+            Retry::at(cx.now + self.timing.silence() + respite.min(self.timing.heartbeat()));
         match watched.head.receive(&append) {
             // New records are answered when they are held.
             Fit::Follows(offset) => {

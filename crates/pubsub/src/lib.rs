@@ -285,7 +285,7 @@ impl PubSub {
         let lacks_lease = self.lease_wanted_until <= peers.now;
         let needs_lease = was_used || self.forwarder.delivered_below < self.forwarder.next_number();
         if needs_lease {
-            self.lease_wanted_until = peers.now + peers.timing.heartbeat();
+            self.lease_wanted_until = peers.now + peers.timing.heartbeat() * 2;
         }
         match self.has_missed() || needs_lease && lacks_lease {
             true => peers.now,

@@ -160,7 +160,9 @@ impl Members {
         }
         let mut has_death = self.fenced_at == Time::NEVER;
         let members = || peers.map.members.values();
-        let now = members().map(|it| (it.id, it.log, it.up, it.duty)).collect();
+        let now = members()
+            .map(|it| (it.id, it.log, it.up, it.duty))
+            .collect();
         let earlier = std::mem::replace(&mut self.followed, now);
         for (place, member) in members().enumerate() {
             // Every node does this for every map, and just after a death clients are waiting.

@@ -56,7 +56,10 @@ pub fn map_code_in_huge_pages() {
         static etext: u8;
     }
     let start = (&raw const __executable_start).addr();
-    let (start, end) = (start.next_multiple_of(HUGE_PAGE_BYTES), (&raw const etext).addr());
+    let (start, end) = (
+        start.next_multiple_of(HUGE_PAGE_BYTES),
+        (&raw const etext).addr(),
+    );
     for page in (start..end.saturating_sub(HUGE_PAGE_BYTES - 1)).step_by(HUGE_PAGE_BYTES) {
         for advice in [libc::MADV_HUGEPAGE, MADV_COLLAPSE] {
             // SAFETY: neither changes what the memory holds, or how it may be used.

@@ -23,7 +23,9 @@ use scatterback_protocol::lease::Confirm;
 use scatterback_protocol::map::{ClusterMap, Leader};
 use scatterback_protocol::message::{ToCoordinator, encode};
 use scatterback_protocol::segment::{DurableMark, ReadOnly, SegmentInfo};
-use scatterback_protocol::{Addr, COPIES, FeatureLevel, LogId, Retry, SegmentId, Seq, Time, Timing};
+use scatterback_protocol::{
+    Addr, COPIES, FeatureLevel, LogId, Retry, SegmentId, Seq, Time, Timing,
+};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -341,7 +343,11 @@ impl Chain {
             self.confirmations.put_off_notices(notices_at);
             let ask = Retry::at(notices_at + wait);
             self.stage = Stage::RulingOut { ask };
-            self.closes_due = if is_ordinary && !self.is_crowded { notices_at } else { Time::NEVER };
+            self.closes_due = if is_ordinary && !self.is_crowded {
+                notices_at
+            } else {
+                Time::NEVER
+            };
         }
         let (changes, situation) = self.situation();
         changes.look_for_room(situation, placement, turn);

@@ -308,7 +308,8 @@ impl Confirmations {
         } else if now < wanted {
             return wanted;
         }
-        let first = (self.usual_trip(now) * 2).clamp(self.timing.confirmation(), self.timing.silence());
+        let first =
+            (self.usual_trip(now) * 2).clamp(self.timing.confirmation(), self.timing.silence());
         let longest = first.max(self.timing.renewal());
         let is_repeat = self.again.fire(now, Backoff { first, longest });
         let repeat = is_repeat.then(|| self.again.tries());
@@ -322,7 +323,8 @@ impl Confirmations {
             (self.witnesses.iter_mut()).for_each(|it| it.is_late |= !is_ahead(it));
         }
         let needs_spares = self.witnesses.iter().any(|it| it.is_backup && it.is_late);
-        let is_due = |it: &&mut Witness| it.line.answered < wanted && (it.is_backup || needs_spares);
+        let is_due =
+            |it: &&mut Witness| it.line.answered < wanted && (it.is_backup || needs_spares);
         for it in self.witnesses.iter_mut().filter(is_due) {
             let is_spared = it.is_late && self.has_spares;
             let ways = it.line.ask(wanted, (repeat, is_spared), self.timing, now);

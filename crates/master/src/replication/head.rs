@@ -461,7 +461,10 @@ impl Head {
             return;
         };
         let link = &self.links[place];
-        out.send(link.backup.addr, self.renewal(link, (COPIES - 1, !is_renewal), now));
+        out.send(
+            link.backup.addr,
+            self.renewal(link, (COPIES - 1, !is_renewal), now),
+        );
         if is_renewal {
             self.links[place].asked = now;
         }

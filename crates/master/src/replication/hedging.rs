@@ -55,7 +55,9 @@ impl Hedging {
 
     fn wait_for_a_core(&self, now: Time) -> Duration {
         let trip = (self.crowding).map(|it| it.get(now, self.timing.lag_half_life()));
-        trip.map_or(Duration::ZERO, |it| self.timing.stall().max(it * GROWTH_MAX))
+        trip.map_or(Duration::ZERO, |it| {
+            self.timing.stall().max(it * GROWTH_MAX)
+        })
     }
 
     /// Before other nodes get a trial. `their_lag` is the worst that the prompt backups have shown in
@@ -63,7 +65,8 @@ impl Hedging {
     pub fn wait_for_one(&self, their_lag: Duration, now: Time) -> Duration {
         let lag = their_lag.max(self.lag.get(now, self.timing.lag_half_life()));
         let wait = (lag * 2).max(self.change_time.or_zero());
-        (wait.max(self.wait_for_a_core(now))).clamp(self.timing.hedge(), self.timing.slow_disk_max())
+        (wait.max(self.wait_for_a_core(now)))
+            .clamp(self.timing.hedge(), self.timing.slow_disk_max())
     }
 
     /// For a backup that says itself that it is slow. That is no guess, so lags do not matter.
@@ -86,7 +89,8 @@ impl Hedging {
     pub fn wait_for_renewal(&self, now: Time) -> Duration {
         let stall = self.timing.stall();
         let round_trip = self.second_slowest.get(now, self.timing.lag_half_life());
-        let wait = (self.change_time.or_zero().max(round_trip) * 2).clamp(stall, stall * GROWTH_MAX);
+        let wait =
+            (self.change_time.or_zero().max(round_trip) * 2).clamp(stall, stall * GROWTH_MAX);
         wait.max(self.wait_for_a_core(now))
     }
 

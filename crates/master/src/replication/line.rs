@@ -79,7 +79,10 @@ impl Line {
     ) -> Ways {
         self.review_losses(timing, now);
         self.answers_datagrams &= repeat < Some(2) || self.owed.is_empty();
-        let (is_barred, is_old) = (now < self.barred.0, now >= self.asked + timing.renewal() / 2);
+        let (is_barred, is_old) = (
+            now < self.barred.0,
+            now >= self.asked + timing.renewal() / 2,
+        );
         let has_room = self.owed.len() < if is_spared { 1 } else { OWED_MAX };
         // A connection repeats a lost question by itself, if only after a while.
         let is_on_its_way = self.answered < self.asked_by_connection && !is_old && !is_barred;
@@ -92,7 +95,8 @@ impl Line {
         };
         if ways.datagram {
             self.owed.push_back(now);
-            self.owed.drain(..self.owed.len().saturating_sub(REMEMBERED_MAX));
+            self.owed
+                .drain(..self.owed.len().saturating_sub(REMEMBERED_MAX));
             self.asked = now;
         }
         if ways.connection {
@@ -106,7 +110,11 @@ impl Line {
         if now < until {
             (self.debt, self.answers_datagrams) = (0, false);
         } else if self.debt > LOSSES_MAX * ANSWERS_PER_LOSS {
-            let times = if now < until + pauses.longest { times } else { 0 };
+            let times = if now < until + pauses.longest {
+                times
+            } else {
+                0
+            };
             self.barred = (now + pauses.pause(times), times.saturating_add(1));
         }
     }

@@ -4,8 +4,8 @@ use super::Node;
 use crate::halves;
 use crate::leaving::Next;
 use scatterback_master::Master;
-use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::clocks::Certainty;
+use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::message::{Message, ToMaster};
 use scatterback_protocol::{Clock, ClusterId, LogId, Time};
 

@@ -125,7 +125,8 @@ pub struct Flags {
     /// it has one if the node may use four cores. Turn it off where several nodes share their cores
     #[arg(long, default_value = "auto")]
     replication_thread: Choice,
-    /// Whether a node with a replication thread has another that confirms other nodes' reads. With
+    /// Whether a node with a replication thread has another that confirms other nodes' reads. The
+    /// replication thread then asks for the confirmations of this node's. With
     /// auto, it has one if it may use six cores
     #[arg(long, default_value = "auto")]
     answering_thread: Choice,
@@ -316,28 +317,36 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let driver = if has_replication_thread {
         let (backup, tls) = (Shared::new(node.divide(), notes), peer_tls.clone());
         let (for_answering, its_tls) = (backup.for_answering(), tls.clone());
-        let with_questions =
-            move |driver: Driver<_>| driver.with_datagrams(listen, addr, its_tls.as_ref());
-        let in_replication = (!has_answering_thread).then(|| with_questions.clone());
+        // With a third thread, the serving one makes no system calls for its questions.
+        let any_port = Addr::new(listen.ip(), 0);
+        let its_port = if has_answering_thread {
+            any_port
+        } else {
+            listen
+        };
         let thread = ReplicationThread::start(move || {
-            let driver = Driver::new(backup, listen, addr, timing)?.with_disk(folder);
-            let driver = driver.with_tls(tls, None).with_spinning(spinning);
-            Ok(in_replication.into_iter().fold(driver, |driver, with| with(driver)))
+            let driver = Driver::new(backup, listen, addr, timing)?
+                .with_disk(folder)
+                .with_datagrams(its_port, addr, tls.as_ref());
+            Ok(driver.with_tls(tls, None).with_spinning(spinning))
         })?;
         if has_answering_thread {
-            let equip = move |driver| with_questions(driver).with_spinning(spinning);
-            thread.add_answering(for_answering, timing, equip)?;
+            thread.add_answering(for_answering, timing, move |driver| {
+                (driver.with_datagrams(listen, addr, its_tls.as_ref())).with_spinning(spinning)
+            })?;
+            Driver::beside(node, thread, timing)?
+        } else {
+            Driver::beside(node, thread, timing)?.with_datagrams(any_port, addr, peer_tls.as_ref())
         }
-        Driver::beside(node, thread, timing)?
     } else {
         Driver::new(node, listen, addr, timing)?
             .with_disk(folder)
             .with_notes(notes)
+            .with_datagrams(listen, addr, peer_tls.as_ref())
     };
     let mut driver = driver
         .with_clients(flags.client_addr, |node| node.clients())?
         .with_signals()?
-        .with_datagrams(listen, addr, peer_tls.as_ref())
         .with_tls(peer_tls.clone(), client_tls)
         .with_spinning(spinning)
         .with_nap(flags.nap)

@@ -70,8 +70,14 @@ fn read(secured: &Secured, connections: usize, reads: usize) -> [u64; 2] {
 
 #[test]
 fn reads_are_confirmed_by_datagram_with_and_without_tls_and_a_second_thread() {
-    for (tls, thread) in [(true, "on"), (true, "off"), (false, "on")] {
-        let (secured, _) = cluster(tls, &["--replication-thread", thread], |_| ());
+    for (tls, second, third) in [
+        (true, "on", "off"),
+        (true, "off", "off"),
+        (false, "on", "off"),
+        (true, "on", "on"),
+    ] {
+        let flags = ["--replication-thread", second, "--answering-thread", third];
+        let (secured, _) = cluster(tls, &flags, |_| ());
         eventually("datagrams do most of the work", || {
             match read(&secured, 20, 1) {
                 [(40..), (..20)] => Ok(()),

@@ -403,7 +403,10 @@ fn apart_from_its_pulse_and_its_clock_an_idle_node_sends_at_most_28_messages_a_s
         world.run_for(SECOND * 20);
         let (nodes, mut sent) = (world.nodes(), 0);
         world.run_until_sent(SECOND * 20, |it| {
-            let is_apart = matches!(it.message, Pulse(_) | Node(AskSteadyTime(_) | SteadyTime(_)));
+            let is_apart = matches!(
+                it.message,
+                Pulse(_) | Node(AskSteadyTime(_) | SteadyTime(_))
+            );
             sent += usize::from(nodes.contains(&it.from) && !is_apart);
             false
         });
