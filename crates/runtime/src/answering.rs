@@ -1,12 +1,12 @@
 //! The *answering thread*, which does nothing but tell masters and clients that a log is not sealed here.
 //!
-//! A busy node gets three such questions for each read that it serves. On the replication thread they waited
-//! behind the system calls for appends (journal/upkeep.md). The two threads share the backup half, and each
+//! A busy node gets three such questions for each read that it serves. Without them, the replication thread has
+//! the time to ask the serving thread's own (journal/upkeep.md). The two threads share the backup half, and each
 //! holds it only while it computes. So an answer is exactly what the one thread would have given.
 
 use crate::notes::Notes;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
-use scatterback_protocol::{Clock, ClusterId, Time};
+use scatterback_protocol::{Clock, ClusterId, LogId, Time};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// The other thread usually lets go within microseconds, and a sleep would take far longer.
@@ -86,6 +86,10 @@ impl<M: Machine> Machine for Shared<M> {
 
     fn wants_turn(&self) -> bool {
         self.takes_turns && self.lock().machine.wants_turn()
+    }
+
+    fn vouches(&self, log: LogId, incarnation: LogId) -> bool {
+        self.lock().machine.vouches(log, incarnation)
     }
 
     fn cluster(&self) -> ClusterId {

@@ -15,6 +15,7 @@ use crate::send_thread::SendThread;
 use crate::spin::{Cause, Spin};
 use crate::stalls::Stalls;
 use crate::tls::{Acceptor, PeerTls};
+use crate::witness::WitnessBox;
 use crate::worker::{Results, Worker};
 use crate::{Error, clock, sys};
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
@@ -47,12 +48,13 @@ pub struct Driver<M> {
     yielding: Option<(Yielding, IsUrgent<M>)>,
     /// Its last wait began awake.
     is_spinning: bool,
-    /// That wait has brought something else than datagrams.
-    has_stream_events: bool,
+    /// The weightiest of that wait's events. A peer's datagram passes for an answer until it is read.
+    woken_by: Cause,
     send_thread: Rc<SendThread>,
     scratch: Box<[u8]>,
     network: Network,
     datagrams: Option<Datagrams>,
+    witness_box: Option<WitnessBox>,
     pulse: Option<PulseThread>,
     clients: Option<(Clients, PortOf<M>)>,
     disk: Option<Disk>,
@@ -88,6 +90,7 @@ pub(crate) enum Source {
     PeerListener,
     ClientListener,
     Datagram,
+    WitnessBox,
     Peer(usize),
     Client(usize),
 }
@@ -180,11 +183,12 @@ impl<M: Machine> Driver<M> {
             nap: None,
             yielding: None,
             is_spinning: false,
-            has_stream_events: false,
+            woken_by: Cause::Answer,
             send_thread,
             scratch: vec![0; SCRATCH_BYTES].into(),
             network,
             datagrams: None,
+            witness_box: None,
             pulse: None,
             clients: None,
             disk: None,
@@ -230,6 +234,23 @@ impl<M: Machine> Driver<M> {
                 |error| tracing::warn!(%error, %listen, "cannot use UDP, so reads are slower"),
             )
             .ok();
+        self
+    }
+
+    /// Answers clients' datagrams. This is for the thread that has the backup.
+    pub fn with_witness_box(
+        mut self,
+        listen: Addr,
+        secret: scatterback_protocol::witness::Key,
+    ) -> Self {
+        self.witness_box = WitnessBox::bind(
+            listen,
+            secret,
+            self.poll.registry(),
+            Source::WitnessBox.into(),
+        )
+        .inspect_err(|error| tracing::warn!(%error, %listen, "cannot use UDP, so reads are slower"))
+        .ok();
         self
     }
 
@@ -482,11 +503,11 @@ impl<M: Machine> Driver<M> {
     /// Those cost no turn.
     fn wait_for_turn(&mut self, due: Time) -> io::Result<Time> {
         loop {
-            self.has_stream_events = false;
+            self.woken_by = Cause::Answer;
             let began = clock::now();
             let looked = self.wait_until(due, began)?;
             let now = clock::now();
-            if self.has_stream_events || now >= due || self.network.has_mail() {
+            if self.woken_by == Cause::Other || now >= due || self.network.has_mail() {
                 if began < due {
                     (self.spin.iter_mut()).for_each(|it| it.waited_for(Cause::Other, now - began));
                 }
@@ -497,7 +518,7 @@ impl<M: Machine> Driver<M> {
                 // It has its core to itself.
                 Network::Replicating(..) | Network::Answering(_) => Cause::Other,
                 _ if self.datagrams.as_ref().is_some_and(Datagrams::was_asked) => Cause::Question,
-                _ => Cause::Answer,
+                _ => self.woken_by,
             };
             (self.spin.iter_mut()).for_each(|it| it.waited_for(cause, now - began));
             let has_more = self.datagrams.as_ref().is_none_or(|it| it.is_readable);
@@ -579,7 +600,11 @@ impl<M: Machine> Driver<M> {
 
     fn notice_events(&mut self) -> usize {
         for event in &self.events {
-            self.has_stream_events |= event.token() != Source::Datagram.into();
+            self.woken_by = self.woken_by.max(match Source::from(event.token()) {
+                Source::Datagram => Cause::Answer,
+                Source::WitnessBox => Cause::Question,
+                _ => Cause::Other,
+            });
             match (Source::from(event.token()), &mut self.clients) {
                 (Source::Signal, _) => {
                     if self
@@ -605,6 +630,8 @@ impl<M: Machine> Driver<M> {
                 (Source::Datagram, _) => {
                     (self.datagrams.iter_mut()).for_each(|it| it.is_readable = true)
                 }
+                (Source::WitnessBox, _) => (self.witness_box.iter_mut())
+                    .for_each(|it| it.answer(&self.machine, self.poll.registry())),
                 (Source::Worker, _) => {
                     let questions = self.questions.iter().flat_map(Receiver::try_recv);
                     questions.for_each(|question| question(&mut self.machine));
@@ -625,6 +652,7 @@ impl From<Source> for Token {
             Source::PeerListener => 2,
             Source::ClientListener => 3,
             Source::Datagram => 4,
+            Source::WitnessBox => 5,
             Source::Peer(key) => 6 + 2 * key,
             Source::Client(key) => 7 + 2 * key,
         })
@@ -639,6 +667,7 @@ impl From<Token> for Source {
             2 => Source::PeerListener,
             3 => Source::ClientListener,
             4 => Source::Datagram,
+            5 => Source::WitnessBox,
             _ if number.is_multiple_of(2) => Source::Peer((number - 6) / 2),
             _ => Source::Client((number - 7) / 2),
         }

@@ -38,6 +38,7 @@ mod sys;
 pub mod tls;
 mod trash;
 pub mod watcher;
+mod witness;
 mod worker;
 
 pub use answering::Shared;

@@ -24,7 +24,7 @@ pub struct Spin {
 }
 
 /// What has ended a wait. One read of a client ends up to seven on four nodes, and must not pass for seven.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Cause {
     Answer = 0,
     Question = 1,

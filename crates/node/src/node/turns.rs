@@ -113,6 +113,10 @@ impl Machine for Node {
         self.has_backup_news || self.serving_due == Time(0)
     }
 
+    fn vouches(&self, log: LogId, incarnation: LogId) -> bool {
+        self.backup.vouches(log, incarnation)
+    }
+
     fn cluster(&self) -> ClusterId {
         self.backup.cluster()
     }

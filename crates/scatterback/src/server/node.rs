@@ -262,6 +262,8 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     });
     let (notes, earlier_notes) = notes.ok().unzip();
     let has_notes = notes.is_some();
+    let mut witness_secret = scatterback_protocol::witness::Key([0; 16]);
+    getrandom::fill(&mut witness_secret.0)?;
     let mut node = Node::new(Config {
         profile: profile.clone(),
         coordinators: first_addresses(&flags.coordinators),
@@ -291,6 +293,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
             users: users.to_vec(),
             time_limit,
             jobs,
+            witness_secret: Some(witness_secret),
             ..Default::default()
         },
     });
@@ -314,26 +317,27 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         Choice::Off => Spinning::Never,
     };
     let (listen, addr, timing) = (common.peer_addr, profile.peer_addr, common.timing());
+    let client_addr = flags.client_addr;
     let driver = if has_replication_thread {
         let (backup, tls) = (Shared::new(node.divide(), notes), peer_tls.clone());
         let (for_answering, its_tls) = (backup.for_answering(), tls.clone());
-        // With a third thread, the serving one makes no system calls for its questions.
-        let any_port = Addr::new(listen.ip(), 0);
-        let its_port = if has_answering_thread {
-            any_port
-        } else {
-            listen
+        let with_questions = move |driver: Driver<_>| {
+            (driver.with_datagrams(listen, addr, its_tls.as_ref()))
+                .with_witness_box(client_addr, witness_secret)
         };
+        let (any_port, with_its_own) = (Addr::new(listen.ip(), 0), with_questions.clone());
         let thread = ReplicationThread::start(move || {
-            let driver = Driver::new(backup, listen, addr, timing)?
-                .with_disk(folder)
-                .with_datagrams(its_port, addr, tls.as_ref());
+            let driver = Driver::new(backup, listen, addr, timing)?.with_disk(folder);
+            let driver = match has_answering_thread {
+                // It has the time to ask the serving thread's questions.
+                true => driver.with_datagrams(any_port, addr, tls.as_ref()),
+                false => with_its_own(driver),
+            };
             Ok(driver.with_tls(tls, None).with_spinning(spinning))
         })?;
         if has_answering_thread {
-            thread.add_answering(for_answering, timing, move |driver| {
-                (driver.with_datagrams(listen, addr, its_tls.as_ref())).with_spinning(spinning)
-            })?;
+            let equip = move |driver| with_questions(driver).with_spinning(spinning);
+            thread.add_answering(for_answering, timing, equip)?;
             Driver::beside(node, thread, timing)?
         } else {
             Driver::beside(node, thread, timing)?.with_datagrams(any_port, addr, peer_tls.as_ref())
@@ -343,6 +347,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
             .with_disk(folder)
             .with_notes(notes)
             .with_datagrams(listen, addr, peer_tls.as_ref())
+            .with_witness_box(client_addr, witness_secret)
     };
     let mut driver = driver
         .with_clients(flags.client_addr, |node| node.clients())?
