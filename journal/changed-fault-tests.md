@@ -744,6 +744,10 @@ Each file lists the changes and their verdicts. Their second and third readers a
 
 - [dated-writes.md](changed-fault-tests/dated-writes.md)
 
+## Beats in place of renewals
+
+- [upkeep.md](changed-fault-tests/upkeep.md)
+
 ## Refusals after a loss
 
 - [scars.md](changed-fault-tests/scars.md)
