@@ -45,6 +45,11 @@ A check in the background, as for ties, would have needed the operator's choice 
 `DEL` heals a refused key. It first counted it as one that was there, so a program that redeems a token by that count could redeem it twice. To count it as absent is as wrong, and to refuse it would leave a key with no way back to being absent.
 So it deletes the key and answers `-UNCOUNTED`. An error would end a script half way, so one that uses the count is refused whole, and one that drops it runs on.
 
+## Scars take memory
+
+A lost end leaves a scar of about 220 bytes, with its share of the index, in every slot of its log. The coordinator went by the digest, which called those slots empty. On the simulator's nodes of 256 KiB it so handed them to one full node after another, until every node had had them and none could take them again.
+It now counts the scars. `a_commit_whose_decision_is_lost_is_not_undone` met that when other changes had redrawn its seeds.
+
 ## What stays
 
 Ties, sums and eras are what `--serve-older` relies on to serve no half of a request, and feature level 8 has nothing else. To delete them would weaken both.

@@ -3,11 +3,15 @@
 use super::Inputs;
 use super::partition::Candidate;
 use crate::store::State;
+use scatterback_protocol::losses::LOST_END;
 use scatterback_protocol::map::{Assignment, Member, Source};
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::{AssignmentId, LogId, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
+
+/// About what the scar of a lost end takes in a log.
+const SCAR_BYTES: u64 = 48;
 
 /// Reads the sizes of slots from dead logs' digests, and guesses those that no digest gives.
 #[derive(Clone, Copy)]
@@ -42,9 +46,18 @@ impl<'a> Estimator<'a> {
             .iter()
             .filter_map(|&log| self.inputs.recoveries.get(log));
         let recoveries: Vec<_> = recoveries.collect();
+        // A lost end leaves a scar in every slot, even in those that its digest calls empty.
+        let wounds = self.draft.map.losses.wounds().iter();
+        let lost_ends = wounds.filter(|it| logs.contains(&it.log) && it.parts.contains(&LOST_END));
+        let scarred = Vec::from_iter(lost_ends.flat_map(|it| &it.slots));
         assignment.slots.iter().map(move |slot| {
             let known = recoveries.iter().filter_map(|it| it.size_of(slot));
-            known.max_by_key(|size| size.bytes).unwrap_or(guess)
+            let size = known.max_by_key(|size| size.bytes).unwrap_or(guess);
+            let scars = scarred.iter().filter(|it| it.contains(slot)).count() as u64;
+            Size {
+                bytes: size.bytes.saturating_add(scars * SCAR_BYTES),
+                entries: size.entries.saturating_add(scars),
+            }
         })
     }
 
