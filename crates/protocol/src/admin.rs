@@ -448,6 +448,8 @@ pub struct Figures {
     pub slots_warm: usize,
     #[cbor(n(93), default)]
     pub warm_bytes: u64,
+    #[cbor(n(94), default)]
+    pub warm_entries: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]

@@ -42,6 +42,7 @@ impl Snapshot for Report {
         metrics.gauge("node_slots_willed", figures.slots_willed, "Other masters' slots of which it is the standing heir");
         metrics.gauge("node_slots_warm", figures.slots_warm, "Those of them whose key directories it has in memory");
         metrics.gauge("node_warm_bytes", figures.warm_bytes, "Memory that those take");
+        metrics.gauge("node_warm_entries", figures.warm_entries, "Entries that those list");
         metrics.gauge("node_takes_writes", figures.takes_writes, "Whether it has a lease and three backups");
         metrics.gauge("node_keys", usage.keys, "Keys that it holds");
         metrics.gauge("node_live_bytes", figures.live_bytes, "Memory that live entries and the index need");

@@ -22,11 +22,11 @@ pub struct Backups {
 }
 
 impl Backups {
-    pub fn add(&mut self, addr: Addr) -> usize {
+    pub fn add(&mut self, addr: Addr) -> u32 {
         *self.indexes.entry(addr).or_insert_with(|| {
             self.addrs.push(addr);
             self.addrs.len() - 1
-        })
+        }) as u32
     }
 
     /// Returns whether some backup has gone down or come up.
@@ -54,8 +54,8 @@ impl Backups {
             .is_some_and(|busy| busy.contains(&backup))
     }
 
-    pub fn up(&self, holders: &[usize]) -> Vec<usize> {
-        let holders = holders.iter().copied();
+    pub fn up(&self, holders: &[u32]) -> Vec<usize> {
+        let holders = holders.iter().map(|&it| it as usize);
         holders.filter(|it| !self.down.contains(it)).collect()
     }
 }

@@ -16,7 +16,7 @@ const CELLS_PER_PROBE: usize = 32;
 
 /// A segment's directory.
 pub enum Listing {
-    Loose(Runs),
+    Loose(Box<Runs>),
     Merged(Number),
 }
 
@@ -42,11 +42,10 @@ impl Listing {
 }
 
 impl Locator {
-    /// The table has all segments but the `loose` ones.
-    pub fn new(table: Table, loose: impl Iterator<Item = usize>) -> Locator {
+    pub fn new(table: Table) -> Locator {
         Locator {
             table,
-            loose: loose.collect(),
+            loose: BTreeSet::new(),
             listed: BTreeSet::new(),
             came: (0, 0),
             probes: Cell::new(0),
@@ -157,8 +156,9 @@ mod tests {
 
     #[test]
     fn directories_are_merged_only_after_many_probes() {
-        let (runs, mut locator) = (runs_of(0..1000), Locator::new(Table::default(), 0..3));
-        (0..2).for_each(|it| locator.list(it, &Listing::Loose(runs.clone())));
+        let (runs, mut locator) = (runs_of(0..1000), Locator::new(Table::default()));
+        locator.loosen(2);
+        (0..2).for_each(|it| locator.list(it, &Listing::Loose(runs.clone().into())));
         locator.note_probes(10);
         assert!(!locator.is_merging());
         locator.note_probes(100);

@@ -3,7 +3,7 @@
 use super::Takeovers;
 use super::assignment::{Source, SourceState, Takeover};
 use super::dead_log::DeadLog;
-use super::ward::{Ward, Warmth};
+use super::ward::Ward;
 use crate::Turn;
 use scatterback_log::Log;
 use scatterback_probes::{Mark, Mutant};
@@ -23,7 +23,6 @@ const LARGE_SHARE_BYTES: u64 = 96 << 20;
 /// What the coordinator has said of a dead log.
 struct News<'a> {
     source: LogId,
-    /// It lists all the log's segments.
     manifest: &'a Manifest,
     checksum: u32,
     sizes: &'a [(Slot, Size)],
@@ -57,11 +56,14 @@ impl Takeovers {
         let warm = self.warm_takeovers(source);
         if manifest.rest.is_none() {
             self.take_whole(&news, &warm, log, turn);
-        } else if let Some(ward) = self.wards.get(source).filter(|_| !warm.is_empty())
-            && let Some(manifest) = &ward.complete(&manifest)
+        } else if !warm.is_empty()
+            && self
+                .wards
+                .get(source)
+                .is_some_and(|it| it.confirms(&manifest))
         {
             Mark::StartedFromEnd.hit();
-            self.begin_warm(&News { manifest, ..news }, &warm, log, turn);
+            self.begin_warm(&news, &warm, log, turn);
         }
         for it in self
             .assignments
@@ -116,25 +118,19 @@ impl Takeovers {
         if !warm.is_empty() {
             self.begin_warm(news, warm, log, turn);
         }
-        self.begin(news, Warmth::default(), |_| true, log, turn);
+        self.begin(news, None, |_| true, log, turn);
     }
 
     fn begin_warm(&mut self, news: &News, warm: &BTreeSet<Slot>, log: &mut Log, turn: &Turn) {
         let ward = self.wards.take(news.source).expect("it covers them");
-        self.begin(
-            news,
-            ward.into_warmth(),
-            |it| warm.contains(&it.first),
-            log,
-            turn,
-        );
+        self.begin(news, Some(ward), |it| warm.contains(&it.first), log, turn);
     }
 
     /// Has the chosen takeovers read the log together, unless they do so already.
     fn begin(
         &mut self,
         news: &News,
-        warmth: Warmth,
+        ward: Option<Ward>,
         is_chosen: impl Fn(SlotRange) -> bool,
         log: &mut Log,
         turn: &Turn,
@@ -177,7 +173,7 @@ impl Takeovers {
             let mut dead_log = DeadLog::new(
                 (source, ticket),
                 slots,
-                (manifest, warmth),
+                (manifest, ward),
                 turn.now,
                 self.timing,
             );

@@ -46,6 +46,8 @@ pub struct Table {
     merging: Option<Merging>,
     /// What the parts and the segments' earlier blocks take.
     bytes: usize,
+    /// The cells of the segments that are not removed.
+    entries: usize,
 }
 
 #[derive(Default)]
@@ -107,6 +109,11 @@ impl Table {
         self.bytes + self.segments.capacity() * size_of::<Segment>()
     }
 
+    /// Those of one key in one segment count as one. Slots that were dropped count until their segments are.
+    pub fn entries(&self) -> usize {
+        self.entries
+    }
+
     /// Takes in more of this segment's directory, until that has used up `cells_left`. Returns the segment's number
     /// once all is in. What was merged of any other unfinished directory is dropped.
     pub fn merge(
@@ -146,6 +153,7 @@ impl Table {
                 }
             }
             self.segments[number.index()].cells += (parts.cells - before) as u32;
+            self.entries += parts.cells - before;
             merging.buckets_done += 1;
             parts.split_if_crowded();
             self.bytes += parts.bytes();
@@ -185,6 +193,7 @@ impl Table {
         assert!(segment.state != State::Removed, "a number has one owner");
         segment.state = State::Removed;
         self.bytes -= size_of_val(&*std::mem::take(&mut segment.earlier));
+        self.entries -= segment.cells as usize;
         self.removed.0.push(number);
         self.removed.1 += segment.cells as usize;
     }

@@ -50,8 +50,7 @@ pub struct Ward {
 
 struct Segment {
     info: SegmentInfo,
-    /// Indexes into the ward's backups.
-    holders: [u16; COPIES],
+    holders: Holders,
     /// These two are known once its directory has come.
     author: u16,
     entry_bytes: u32,
@@ -66,19 +65,17 @@ struct Want {
     attempts: u32,
 }
 
-/// What a standing heir brings to a takeover. A cold one brings the default.
-#[derive(Default)]
-pub struct Warmth {
-    pub table: Table,
-    pub directories: Vec<WarmDirectory>,
+/// What a standing heir brings to a takeover, of one segment.
+pub struct Known {
+    pub info: SegmentInfo,
+    pub holders: Holders,
+    /// With its author, and about how large the heir's entries in the segment are.
+    pub directory: Option<(Listing, LogId, u32)>,
 }
 
-pub struct WarmDirectory {
-    pub segment: SegmentInfo,
-    pub author: LogId,
-    pub entry_bytes: u32,
-    pub listing: Listing,
-}
+/// Indexes into the ward's backups.
+#[derive(Clone, Copy)]
+pub struct Holders([u16; COPIES]);
 
 impl Ward {
     pub fn new(log: LogId, ticket: Ticket, slots: Vec<SlotRange>) -> Ward {
@@ -114,6 +111,11 @@ impl Ward {
         let lists = self.segments.capacity() * size_of::<Segment>()
             + self.wanted.capacity() * size_of::<Want>();
         self.table.bytes() + come + lists + self.backups.len() * 3 * size_of::<Addr>()
+    }
+
+    /// How many entries its table has cells for.
+    pub fn entries(&self) -> usize {
+        self.table.entries()
     }
 
     /// How many slots would answer after only a few directories more.
@@ -166,7 +168,7 @@ impl Ward {
         self.remove(left);
         // By then the backups have closed an ended head, and made its directory.
         let due = now + timing.renewal();
-        brief.segments.iter().for_each(|it| self.list(it, due));
+        brief.segments.iter().for_each(|it| self.add(it, due));
         if self.unlisted.is_none() && self.sum != brief.sum {
             self.list_anew();
         }
@@ -259,48 +261,46 @@ impl Ward {
         self.table.sweep(cells_left) || !self.come.is_empty() && self.table.has_room()
     }
 
-    /// The manifest of a log that has this end, with the briefs' holders as hints. There is none unless this list is
-    /// the one in the end's digest (rule: a-will-is-a-cache).
-    pub fn complete(&self, end: &Manifest) -> Option<Manifest> {
-        let is_unheld = |it: &Segment| it.holders[0] == NOBODY;
-        if end.rest != Some(self.sum) && !Mutant::HeirTrustsItsList.is_on()
-            || self.segments.iter().any(is_unheld)
-            || end
+    /// Whether this list is the one in the end's digest (rule: a-will-is-a-cache), and has a hint for every segment.
+    pub fn confirms(&self, end: &Manifest) -> bool {
+        let is_head = |it: &LocatedSegment| {
+            it.info.length == 0 || !it.holders.is_empty() && self.index_of(it.info.id).is_err()
+        };
+        (end.rest == Some(self.sum) || Mutant::HeirTrustsItsList.is_on())
+            && end.seq_max.is_some()
+            && end.segments.iter().all(is_head)
+            && self
                 .segments
                 .iter()
-                .any(|it| it.holders.is_empty() || self.index_of(it.info.id).is_ok())
-        {
-            return None;
-        }
-        let (mut manifest, offset) = (end.clone(), end.backups.len() as u32);
-        manifest.backups.extend(&self.backups);
-        manifest.segments.retain(|it| it.info.length > 0);
-        manifest
-            .segments
-            .extend(self.segments.iter().map(|it| LocatedSegment {
-                info: it.info,
-                holders: it.holders().map(|it| offset + it as u32).collect(),
-                keeper: None,
-            }));
-        Some(manifest)
+                .all(|it| it.holders.iter().next().is_some())
     }
 
-    pub fn into_warmth(mut self) -> Warmth {
+    pub fn list(&self) -> impl Iterator<Item = SegmentInfo> {
+        self.segments.iter().map(|it| it.info)
+    }
+
+    pub fn take_table(&mut self) -> Table {
         self.table.stop_merging();
+        std::mem::take(&mut self.table)
+    }
+
+    pub fn into_segments(self) -> impl Iterator<Item = Known> {
         let mut come = BTreeMap::from_iter(self.come);
-        let warm = |it: &Segment| {
-            let loose = || come.remove(&it.info.id).map(Listing::Loose);
-            Some(WarmDirectory {
-                listing: it.number.map(Listing::Merged).or_else(loose)?,
-                segment: it.info,
-                author: self.authors[usize::from(it.author)],
-                entry_bytes: it.entry_bytes,
-            })
-        };
-        Warmth {
-            directories: self.segments.iter().filter_map(warm).collect(),
-            table: self.table,
-        }
+        self.segments.into_iter().map(move |it| {
+            let loose = || Some(Listing::Loose(come.remove(&it.info.id)?.into()));
+            let listing = it.number.map(Listing::Merged).or_else(loose);
+            Known {
+                info: it.info,
+                holders: it.holders,
+                directory: listing.map(|listing| {
+                    (
+                        listing,
+                        self.authors[usize::from(it.author)],
+                        it.entry_bytes,
+                    )
+                }),
+            }
+        })
     }
 
     fn list_anew(&mut self) {
@@ -310,7 +310,7 @@ impl Ward {
         }
     }
 
-    fn list(&mut self, briefed: &BriefedSegment, due: Time) {
+    fn add(&mut self, briefed: &BriefedSegment, due: Time) {
         let mut holders = [NOBODY; COPIES];
         let indexes = briefed
             .holders
@@ -320,7 +320,7 @@ impl Ward {
             .iter_mut()
             .zip(indexes)
             .for_each(|(place, index)| *place = index);
-        let (info, id) = (briefed.info, briefed.info.id);
+        let (info, id, holders) = (briefed.info, briefed.info.id, Holders(holders));
         match self.index_of(id) {
             // A segment never changes once it is listed. If one did, the sums would differ.
             Ok(index) => self.segments[index].holders = holders,
@@ -361,7 +361,7 @@ impl Ward {
             return;
         };
         let segment = &self.segments[index];
-        let holders = Vec::from_iter(segment.holders());
+        let holders = Vec::from_iter(segment.holders.iter());
         let Some(turn_of) =
             (want.id.0 as usize + want.attempts as usize).checked_rem(holders.len())
         else {
@@ -417,9 +417,9 @@ impl Ward {
     }
 }
 
-impl Segment {
-    fn holders(&self) -> impl Iterator<Item = usize> {
-        self.holders
+impl Holders {
+    pub fn iter(self) -> impl Iterator<Item = usize> {
+        self.0
             .into_iter()
             .filter(|&it| it != NOBODY)
             .map(usize::from)

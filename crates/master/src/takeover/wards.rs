@@ -72,6 +72,10 @@ impl Wards {
         self.bytes
     }
 
+    pub fn entries(&self) -> usize {
+        self.wards().map(Ward::entries).sum()
+    }
+
     /// How many slots it is the standing heir of, and how many of those are warm.
     pub fn slots(&self) -> (usize, usize) {
         let slots = self
