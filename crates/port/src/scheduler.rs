@@ -2,6 +2,7 @@
 //! has to wait.
 
 use crate::connection::Hold;
+use crate::hold::{Policy, Waker};
 use crate::line::{Lane, Line};
 use scatterback_commands::Host;
 use scatterback_keyspace::outcome::Cause;
@@ -88,10 +89,8 @@ impl Scheduler {
         }
         self.held.retain(|&client, hold| {
             let is_due = hold.until <= now
-                || !matches!(
-                    hold.cause,
-                    Cause::OwnJob | Cause::Reserved | Cause::Guessing
-                ) && hold.conditions.have_changed(hold.slot, host);
+                || matches!(Policy::of(hold.cause).waker, Waker::Slot | Waker::Poll)
+                    && hold.conditions.have_changed(hold.slot, host);
             match is_due {
                 true => {
                     self.line.push(client, Lane::Ordinary);
