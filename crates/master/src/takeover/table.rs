@@ -46,8 +46,6 @@ pub struct Table {
     merging: Option<Merging>,
     /// What the parts and the segments' earlier blocks take.
     bytes: usize,
-    /// The cells of the segments that are not removed.
-    entries: usize,
 }
 
 #[derive(Default)]
@@ -109,9 +107,9 @@ impl Table {
         self.bytes + self.segments.capacity() * size_of::<Segment>()
     }
 
-    /// Those of one key in one segment count as one. Slots that were dropped count until their segments are.
+    /// About how many entries it lists. Those of one key in one segment count as one.
     pub fn entries(&self) -> usize {
-        self.entries
+        self.cells().saturating_sub(self.removed.1)
     }
 
     /// Takes in more of this segment's directory, until that has used up `cells_left`. Returns the segment's number
@@ -153,7 +151,6 @@ impl Table {
                 }
             }
             self.segments[number.index()].cells += (parts.cells - before) as u32;
-            self.entries += parts.cells - before;
             merging.buckets_done += 1;
             parts.split_if_crowded();
             self.bytes += parts.bytes();
@@ -193,7 +190,6 @@ impl Table {
         assert!(segment.state != State::Removed, "a number has one owner");
         segment.state = State::Removed;
         self.bytes -= size_of_val(&*std::mem::take(&mut segment.earlier));
-        self.entries -= segment.cells as usize;
         self.removed.0.push(number);
         self.removed.1 += segment.cells as usize;
     }
@@ -277,7 +273,11 @@ impl Table {
         // Small segments use up numbers, and hardly any cells.
         !numbers.is_empty()
             && (numbers.len() * 4 > self.segments.len()
-                || cells * SWEPT_SHARE > self.slots.values().map(|it| it.cells).sum())
+                || cells * SWEPT_SHARE > self.cells())
+    }
+
+    fn cells(&self) -> usize {
+        self.slots.values().map(|it| it.cells).sum()
     }
 
     fn new_number(&mut self) -> Option<Number> {
@@ -513,7 +513,7 @@ pub mod tests {
         let (mut table, runs) = (Table::default(), runs_of((0..20).cycle().take(4000)));
         let numbers = Vec::from_iter((0..300).map(|it| add(&mut table, it, &runs)));
         assert_eq!(
-            table.slots.values().map(|it| it.cells).sum::<usize>(),
+            table.entries(),
             20 * 300
         );
         let named = blocks(|before| table.last_candidate(numbers[7], hash_of(3), before));

@@ -288,6 +288,7 @@ pub fn receipt_from_a_fast_clock_is_lost(world: &mut World) {
 fn an_intact_key_is_read_while_the_replay_after_a_loss_is_unfinished() {
     play_with(setup, |world| {
         world.hinder_replays(1, Fate::Lost);
+        world.keep_heirs_cold();
         let subject = lose_writes(world);
         accept(world, subject);
         expect_refusals(world, subject, "-TORN");
