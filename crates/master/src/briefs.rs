@@ -44,20 +44,20 @@ impl Briefs {
         self.requests.insert(heir, (from, first));
     }
 
-    /// Returns when to be called again.
-    pub fn poll(&mut self, will: &Will, replication: &mut Replication, turn: &mut Turn) -> Time {
+    /// A master that `is_busy` collects the news of several heads. Returns when to be called again.
+    pub fn poll(&mut self, will: &Will, is_busy: bool, replication: &mut Replication, turn: &mut Turn) -> Time {
         let changed = replication.take_changed();
         if !changed.is_empty() && !self.will.shares.is_empty() {
             self.changed.extend(changed);
-            self.next.hurry(turn.now + self.timing.retry());
+            self.next.hurry(turn.now + self.timing.brief_repeat().first);
         }
         // The list changes only with the head. New holders can wait.
-        let is_urgent = self.head != replication.head_id() || self.will != *will;
+        let is_urgent = self.head != replication.head_id() && !is_busy || self.will != *will;
         if is_urgent || self.next.is_due(turn.now) {
             if is_urgent || !self.changed.is_empty() {
                 self.next = Retry::default();
             }
-            self.next.fire(turn.now, self.timing.will_repeat());
+            self.next.fire(turn.now, self.timing.brief_repeat());
             self.head = replication.head_id();
             self.tell_heirs(will, replication.segments(), turn);
         }

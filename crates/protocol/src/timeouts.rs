@@ -142,7 +142,9 @@ impl Timing {
         read_kept = 40;
         /// How long it keeps a block table that is not used.
         block_table_kept = 600;
-        /// Between briefs that have no news, and between a standing heir's attempts to get what it lacks.
+        /// Between briefs, unless there is a new head.
+        brief_repeat = 16..=256;
+        /// Between a standing heir's attempts to get what it lacks.
         will_repeat = 4..=256;
         /// How long a standing heir keeps a ward whose master sends no brief.
         ward_kept = 1200;

@@ -177,12 +177,15 @@ impl Wards {
         true
     }
 
-    /// Does a short turn's work, and returns when to be called again.
-    pub fn poll(&mut self, turn: &mut Turn) -> Time {
+    /// Does a short turn's work, and returns when to be called again. A master that `is_busy` asks for no directory.
+    pub fn poll(&mut self, is_busy: bool, turn: &mut Turn) -> Time {
         if turn.now < self.due {
             return self.due;
         }
         (self.all).retain(|_, it| turn.now < it.briefed_at + self.timing.ward_kept());
+        if is_busy {
+            self.next_read = self.next_read.max(turn.now + self.timing.retry());
+        }
         let (mut cells_left, mut due) = (TURN_CELLS, self.touch_connections(turn));
         for ward in self.all.values_mut().filter_map(|it| it.ward.as_mut()) {
             if ward.work(&mut cells_left) {
