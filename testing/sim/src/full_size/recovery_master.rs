@@ -69,7 +69,7 @@ impl RecoveryMaster {
                 (brief.segments, brief.page) = (Vec::new(), None);
                 (brief.number, briefed_at) = (brief.number + 1, Some(now));
             }
-            let due = wards.poll(turn);
+            let due = wards.poll(false, turn);
             if wards.slots().0 == wards.slots().1 && due > now {
                 return;
             }
