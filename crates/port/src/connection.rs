@@ -336,6 +336,7 @@ impl Connection {
     #[inline]
     fn finish(&mut self, tally: Tally, work: usize, context: &mut Context) -> usize {
         self.door.finish();
+        self.session.freshness.end_request();
         if !context.host.log().is_saved(tally.shown) && !Mutant::ReplyBeforeSaved.is_on() {
             self.output
                 .gate(tally.shown, tally.appended_bytes, context.clock.now);
