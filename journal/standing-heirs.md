@@ -1,0 +1,60 @@
+# Heirs that keep a living master's key directories warm
+
+**Summary.** Each slot has a *standing heir*, which loads its part of every key directory while the master is alive, and keeps them in one
+table. The table follows the cleaner without reloading, and takes 6.5 bytes an entry. After a death the heir needs only the recorded end and the head's directory,
+so neither its messages nor the bytes that it loads grow with the log. A cold heir fills the same table. [jurors-first.md](jurors-first.md) has the coordinator's side.
+
+## The problem
+
+Among 400 nodes, loading the directories and the backlog behind them were 260 to 850 ms of a large master's freeze ([the run](where-the-time-goes.md)).
+[cold-keys.md](cold-keys.md#not-built) had put this design aside, since a model said that it would spare at most 90 ms. That model was wrong by a factor of ten.
+A prototype showed the gain, and the risk: it took 10.2 bytes an entry, and reloaded everything whenever the cleaner merged.
+
+## The table
+
+| option | bytes an entry | verdict |
+|---|---|---|
+| The directories, and about 16 tables that name segments, as before | 10.2, measured in the prototype | Too large. Its cells have positions in an order that every merge changes. |
+| The directories, and two-byte cells that only name segments | 6.6 with long runs, and 11 with 256 KiB segments over 1,365 slots (computed) | A directory has a row for each slot, which outweighs short runs. |
+| One sorted table | about 5 (computed) | Each new segment touches all of it, so it needs levels that are merged, and twice the memory meanwhile. |
+| Open addressing | 6 at a load of one | It cannot stay near that load while it grows, nor grow in short turns. |
+| **Short unsorted lists for each slot, split one at a time** | 6.5, measured under steady cleaning | Built ([`table.rs`](../crates/master/src/takeover/table.rs)). We ruled the others out by arithmetic. |
+
+A cell has its segment's number, its block and 20 more bits. Merging appends it to a list of about 256, and a look-up scans one such list. A removed segment is only marked. When
+one cell in 32 is dead, a sweep passes over all lists, and only then are those numbers used again. Merging and sweeping get about 50 µs of a turn.
+
+- **A directory knows more than its cells say,** since the bucket is part of the hash. Without that, a slot of 4 million entries would have four false hits for each look-up. Each split of a list frees one bit
+  of the fingerprint, and those bits hold a window around the bucket. In the unit test, 5,000 absent keys among 1.5 million met 119 false hits, against 73 in the directories.
+- **A busy key would have a cell for every block,** all in one list. So only its last block of each segment has one, and the others are in a sorted list beside the segment.
+- **A scar is made of a directory,** which the table cannot give back. The heir asks the segment's keeper again. Below five machines there is none, so the scar then covers all older keys, as any later owner's would.
+
+A cold heir still searches the loose directories at first, and merges them once that pays. It now frees each that it has merged. The old tables, their signatures and their unmerging are gone.
+
+## Briefs
+
+At each new head, a master tells its heirs which segments have joined or left, and who holds them. A brief has a number, and a sum of the whole list. A heir that sees a gap or another sum asks for the list in pages of 512, and keeps the
+directories that it still names. So the master keeps nothing for each heir, and repeats nothing but an empty brief, ever more seldom.
+
+We had planned that a heir whose sum differs from the end's would read the digest from a holder. But the manifest comes a few milliseconds later, and the table serves it just as well. So that needed no code.
+We also dropped the plan to keep the list of the head before: a brief leaves in the same turn as the head's opening, and nearly always shares its fate.
+
+A heir whose share grows loads everything again, at 20 MB of whole directories a second. That is why wills are only amended.
+
+## Memory
+
+The tables count as used memory, so the cleaner makes room for them. A node drops its largest table when its own data, with what its replays will bring, comes within a segment and 4 MiB of its limit.
+It loads that again once there is room for twice as much. So no write is refused for a table's sake.
+
+## What went wrong
+
+- **The first start from the end still grew with the log.** It made a manifest of the heir's list, and gave that to the old code. That took 0.9 ms for 740 segments, but 8 ms for 7,500, and 22 to 34 in one run. We had guessed 3.
+  It touched 4 MB of new memory in 15,000 allocations. The takeover's records are now flat, and are filled straight from the list.
+- **Warmth slowed an overloaded cluster.** In the simulator, with 1 ms for each message, a burst took 2.7 s against 2.4, and the median of 36 runs' slowest reads was 146 ms against 120. A master whose writes take over 250 ms now
+  briefs once in 0.8 s, and asks for no directory. Together with rarer empty briefs, that gave 2.4 s and 122 ms.
+- **A warm read made backups put off their copies,** as a replay's read does. Only reads of a sealed log do that now.
+
+## How it is checked
+
+[The model](../testing/model/src/will.rs) lets the heir have any list and any directories, and the master go on after its end. It has 775,520 states, and a counterexample for each of seven flaws.
+[The scripts](../testing/sim/tests/simulation/standing_heirs.rs) withhold the manifest and every directory but the head's, after cleaning, moves, a waking and an heir's death. They also lose briefs, copies and whole segments, and fill the memory.
+Three mutants break the rule, and each is caught. Every random seed at level 10 has standing heirs.
