@@ -45,7 +45,13 @@ impl Briefs {
     }
 
     /// A master that `is_busy` collects the news of several heads. Returns when to be called again.
-    pub fn poll(&mut self, will: &Will, is_busy: bool, replication: &mut Replication, turn: &mut Turn) -> Time {
+    pub fn poll(
+        &mut self,
+        will: &Will,
+        is_busy: bool,
+        replication: &mut Replication,
+        turn: &mut Turn,
+    ) -> Time {
         let changed = replication.take_changed();
         if !changed.is_empty() && !self.will.shares.is_empty() {
             self.changed.extend(changed);

@@ -272,8 +272,7 @@ impl Table {
         let (numbers, cells) = &self.removed;
         // Small segments use up numbers, and hardly any cells.
         !numbers.is_empty()
-            && (numbers.len() * 4 > self.segments.len()
-                || cells * SWEPT_SHARE > self.cells())
+            && (numbers.len() * 4 > self.segments.len() || cells * SWEPT_SHARE > self.cells())
     }
 
     fn cells(&self) -> usize {
@@ -512,10 +511,7 @@ pub mod tests {
     fn a_key_that_is_in_every_block_takes_one_cell_for_each_segment() {
         let (mut table, runs) = (Table::default(), runs_of((0..20).cycle().take(4000)));
         let numbers = Vec::from_iter((0..300).map(|it| add(&mut table, it, &runs)));
-        assert_eq!(
-            table.entries(),
-            20 * 300
-        );
+        assert_eq!(table.entries(), 20 * 300);
         let named = blocks(|before| table.last_candidate(numbers[7], hash_of(3), before));
         assert!(named.len() > 20);
         assert_eq!(
