@@ -19,7 +19,8 @@
 //!
 //! [`Dates`] come last, and count in the value length too. They need feature level 9. The last 8 bytes
 //! have the date of the last change, and above it two bits that say when the key was last replaced: never,
-//! at that date, or at the one in the 8 bytes before.
+//! at that date, or at the one in the 8 bytes before. From level 10 on, their fourth value says that each date has
+//! its lag in the 4 bytes before it. The first three are then above the last date's lag.
 //!
 //! The checksum is the CRC-32C of everything from `kind` on, xored with a scramble of label and
 //! assignment. So a copy can be restamped without reading its value, and still has the checksum it
@@ -45,8 +46,10 @@ const GOES_ON: u16 = 1 << 15;
 
 const DATED: u8 = 1 << 5;
 const DATE_BYTES: usize = 8;
-const REPLACED_THEN: u64 = 1 << Date::BITS;
-const REPLACED_BEFORE: u64 = 2 << Date::BITS;
+const LAG_BYTES: usize = 4;
+const REPLACED_THEN: u8 = 1;
+const REPLACED_BEFORE: u8 = 2;
+const WITH_LAGS: u8 = 3;
 
 const TIES: u8 = 3 << 6;
 const LISTED: u8 = 1 << 6;
@@ -238,7 +241,8 @@ impl Ties<'_> {
 #[inline]
 pub fn date_bytes(dates: Dates) -> usize {
     let are_two = dates.replaced != Date::NONE && dates.replaced != dates.changed;
-    DATE_BYTES * (usize::from(dates.changed != Date::NONE) + usize::from(are_two))
+    let each = DATE_BYTES + LAG_BYTES * usize::from(dates.have_lag());
+    each * (usize::from(dates.changed != Date::NONE) + usize::from(are_two))
 }
 
 impl<'a> Write<'a> {
@@ -296,16 +300,25 @@ impl<'a> Write<'a> {
         put(out, key_at(label) + self.key.len(), self.value);
         let (dates_at, dates) = (out.len() - date_bytes, self.dates);
         if date_bytes > 0 {
-            let mut put_date = |at, date: u64| put(out, at, &date.to_le_bytes());
-            let mode = match dates.replaced.0 {
-                0 => 0,
-                _ if date_bytes == DATE_BYTES => REPLACED_THEN,
+            let lag_bytes = LAG_BYTES * usize::from(dates.have_lag());
+            let mut put_date = |at, date: Date, mut mode: u8| {
+                if lag_bytes > 0 {
+                    let above = u32::from(std::mem::replace(&mut mode, WITH_LAGS));
+                    put(out, at, &(date.lag_us | above << Date::LAG_BITS).to_le_bytes());
+                }
+                let word = date.word | u64::from(mode) << Date::BITS;
+                put(out, at + lag_bytes, &word.to_le_bytes())
+            };
+            let last_at = dates_at + date_bytes - lag_bytes - DATE_BYTES;
+            let mode = match dates.replaced {
+                Date::NONE => 0,
+                _ if last_at == dates_at => REPLACED_THEN,
                 earlier => {
-                    put_date(dates_at, earlier);
+                    put_date(dates_at, earlier, 0);
                     REPLACED_BEFORE
                 }
             };
-            put_date(dates_at + date_bytes - DATE_BYTES, dates.changed.0 | mode);
+            put_date(last_at, dates.changed, mode);
         }
         if let Ties::Listed(list) = self.ties {
             let last = dates_at - 1;
@@ -414,18 +427,28 @@ impl<'a> Encoded<'a> {
     fn rest_and_dates(self) -> (&'a [u8], Dates) {
         let all = &self.bytes[self.value_at()..];
         let last_date = |bytes: &'a [u8]| {
-            let (rest, date) = bytes.split_last_chunk()?;
-            Some((rest, u64::from_le_bytes(*date)))
+            let (rest, word) = bytes.split_last_chunk()?;
+            let word = u64::from_le_bytes(*word);
+            let mut date = Date::of_word(word % (1 << Date::BITS));
+            if (word >> Date::BITS) as u8 != WITH_LAGS {
+                return Some((rest, date, (word >> Date::BITS) as u8));
+            }
+            let (rest, lag) = rest.split_last_chunk()?;
+            date.lag_us = u32::from_le_bytes(*lag) % (1 << Date::LAG_BITS);
+            Some((rest, date, (u32::from_le_bytes(*lag) >> Date::LAG_BITS) as u8))
         };
         let split = || {
-            let (rest, last) = last_date(all)?;
-            let changed = last % REPLACED_THEN;
-            let (rest, replaced) = match last - changed {
-                0 => (rest, 0),
-                REPLACED_THEN => (rest, changed),
+            let (rest, changed, mode) = last_date(all)?;
+            let (rest, replaced, _) = match mode {
+                0 => (rest, Date::NONE, 0),
+                REPLACED_THEN => (rest, changed, 0),
                 _ => last_date(rest)?,
             };
-            let (changed, replaced) = (Date(changed), Date(replaced.min(changed)));
+            // Nothing but damage makes an overwrite later than all changes.
+            let replaced = match replaced.without_lag().word > changed.without_lag().word {
+                true => changed,
+                false => replaced,
+            };
             Some((rest, Dates { changed, replaced }))
         };
         let is_dated = self.header[KIND_AT] & DATED != 0;
@@ -594,13 +617,18 @@ mod tests {
     }
 
     #[test]
-    fn dates_follow_the_ties_and_take_eight_bytes_unless_they_differ() {
-        for (replaced, end) in [
-            (0, &b"list\x04\x02\x01\0\0\0\0\0\0"[..]),
-            (0x0102, b"list\x04\x02\x01\0\0\0\0\0\x40"),
-            (9, b"list\x04\x09\0\0\0\0\0\0\0\x02\x01\0\0\0\0\0\x80"),
+    fn dates_follow_the_ties_and_take_eight_bytes_unless_they_differ_or_lag() {
+        for (replaced, lags, end) in [
+            (0, [0, 0], &b"list\x04\x02\x01\0\0\0\0\0\0"[..]),
+            (0x0102, [0, 0], b"list\x04\x02\x01\0\0\0\0\0\x40"),
+            (9, [0, 0], b"list\x04\x09\0\0\0\0\0\0\0\x02\x01\0\0\0\0\0\x80"),
+            (0, [7, 0], b"list\x04\x07\0\0\0\x02\x01\0\0\0\0\0\xc0"),
+            (0x0102, [7, 7], b"list\x04\x07\0\0\x40\x02\x01\0\0\0\0\0\xc0"),
+            (9, [7, 5], b"\x04\x05\0\0\0\x09\0\0\0\0\0\0\xc0\x07\0\0\x80\x02\x01\0\0\0\0\0\xc0"),
         ] {
-            let (ties, changed, replaced) = (Ties::Listed(b"list"), Date(0x0102), Date(replaced));
+            let date = |word, lag_us| Date { word, lag_us };
+            let (changed, replaced) = (date(0x0102, lags[0]), date(replaced, lags[1]));
+            let ties = Ties::Listed(b"list");
             let dates = Dates { changed, replaced };
             let write = Write { ties, dates, ..SET };
             let mut bytes = vec![0; write.encoded_bytes()];

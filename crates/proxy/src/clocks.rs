@@ -27,6 +27,9 @@ pub async fn follow(cluster: &Rc<Cluster>) {
     cluster.await_map(|map| !map.nodes().is_empty()).await;
     loop {
         let (map, now) = (cluster.map(), cluster.time());
+        if !cluster.home.is_below_level_9() {
+            clock.expect();
+        }
         let asked = clock.nodes_to_ask(now, map.nodes());
         let is_of_use = |node: &Node| asked.is_empty() || asked.contains(node) || !clock.is_known();
         links.retain(|node, link| !link.is_closed() && !map.has_lost(*node) && is_of_use(node));

@@ -566,6 +566,8 @@ listed_enum! {
         RecordRunTime,
         /// A write counts from its date against other doors too (rule: no-late-writes).
         TrustDoorsClock,
+        /// An entry keeps only the date that its door has given it (rule: no-late-writes).
+        EntryTrustsDoorsClock,
         /// No key is kept for the repeat of a late write (rule: no-late-writes).
         NoKeeping,
         /// A write that changes nothing leaves no trace (rule: no-late-writes).

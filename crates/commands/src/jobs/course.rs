@@ -180,11 +180,13 @@ fn perform_as_job<'a>(
         Stage::Running(_) => Err(job.held()),
         Stage::Finished(..) => job.conclude(request, id),
     };
-    let jobs = &mut request.shared.jobs;
+    let (jobs, stamp) = (&mut request.shared.jobs, &request.standing.stamp);
+    // Or else each write that a closed client has left would hold its keys for that long.
+    let may_be_repeated = stamp.is_repeat || !stamp.may_have_left();
     match (&outcome, id, &job.stage) {
         (Err(Stop::Held(_, cause)), ..) if *cause != Cause::NoSlot => jobs.put(job),
         (Err(Stop::Unfinished), ..) => jobs.put(job),
-        (Err(Stop::Refused(text)), Some(id), Stage::Finished(..)) if text.starts_with(LATE) => {
+        (Err(Stop::Refused(text)), Some(id), Stage::Finished(..)) if text.starts_with(LATE) && may_be_repeated => {
             job.kept_for = Some(KeptFor {
                 client: id.client.into(),
                 request: (slot, id.seq, id.sent_ms),

@@ -16,6 +16,10 @@ pub struct Clocks {
     steady: Option<SteadyClock>,
     /// A stamp from the future has shown this offset. It holds until then, when the clock will know better.
     shown: (i64, Time),
+    /// So much of that is only a precaution.
+    padding: i64,
+    /// Entries can hold the lag of a date.
+    has_lags: bool,
     /// For how long undated stamps and jurors have shown this node's clock to have stood still.
     lost_ns: u64,
 }
@@ -34,6 +38,9 @@ pub struct Timed {
     pub to_steady: Option<i64>,
     /// The same for this node's own times.
     pub offset: i64,
+    /// So much of that is only a precaution, which makes this write older and must not make it count as later.
+    pub padding: i64,
+    pub has_lags: bool,
     /// Its date lies before this node's clock began, as after a reboot. The ring cannot place such times.
     pub is_before_clock: bool,
     /// Its client has closed at once, and so wants no reply. That matters only without dates.
@@ -58,6 +65,8 @@ impl Timed {
             arrived: stamp.sent,
             to_steady: None,
             offset: 0,
+            padding: 0,
+            has_lags: false,
             is_before_clock: false,
             is_hasty: stamp.undated == Some(Undated::ClosedAtOnce),
         }
@@ -77,7 +86,11 @@ impl Timed {
             (by, true) => shifted(self.stamp.date, by),
             (_, false) => self.steady(now),
         };
-        Some(Date::new(time, self.stamp.writer))
+        let date = Date::new(time, self.stamp.writer);
+        Some(match is_dated && self.has_lags && !Mutant::EntryTrustsDoorsClock.is_on() {
+            true => date.sent_by(self.steadily_counts_from()),
+            false => date,
+        })
     }
 
     /// None if the dates of entries cannot be held against it.
@@ -105,15 +118,27 @@ impl Timed {
     /// A write whose client has left is confirmed to nobody, so it counts from that client's last sign of life.
     /// Of the cluster's clock and the door's own, the one that makes that later is believed.
     #[inline]
+    fn counts_from(&self) -> Time {
+        let by_cluster = self.since.max(self.date).min(self.arrived);
+        let ago = self.stamp.sent - self.stamp.seen.max(self.stamp.date);
+        match Mutant::TrustDoorsClock.is_on() {
+            true => by_cluster,
+            false => by_cluster.max(Time(self.arrived.0.saturating_sub(ago.as_nanos() as u64))),
+        }
+    }
+
+    /// The same on the cluster's clock.
+    #[inline]
+    fn steadily_counts_from(&self) -> Time {
+        shifted(self.counts_from(), self.offset - self.padding)
+    }
+
+    #[inline]
     pub(super) fn deed(&self, now: Time) -> Deed {
         let (stamp, writer) = (&self.stamp, self.stamp.writer);
-        let by_cluster = self.since.max(self.date).min(self.arrived);
-        let ago = stamp.sent - stamp.seen.max(stamp.date);
-        let by_door = Time(self.arrived.0.saturating_sub(ago.as_nanos() as u64));
         let (at, date) = match stamp.undated {
             None if Mutant::RecordRunTime.is_on() => (now, Time::NEVER),
-            None if Mutant::TrustDoorsClock.is_on() => (by_cluster, stamp.date),
-            None => (by_cluster.max(by_door), stamp.date),
+            None => (self.counts_from(), stamp.date),
             Some(_) => (now, Time::NEVER),
         };
         let is_vague = stamp.date > stamp.seen;
@@ -121,7 +146,7 @@ impl Timed {
             writer,
             at,
             date,
-            steady: (self.steady_seen()).map_or(Time(0), |_| self.steady(self.date.min(at))),
+            steady: (self.steady_seen()).map_or(Time(0), |_| self.steadily_counts_from().max(self.steady(self.date.min(at)))),
             is_vague,
             trade: 0,
         }
@@ -134,6 +159,7 @@ impl Clocks {
         // Until it has learnt the cluster's time, the node goes by the doors.
         let is_shown = level >= Some(FeatureLevel::RELEASE_0_6) && self.shown.1 > Time(0);
         self.steady = (host.steady_clock()).or(is_shown.then_some(SteadyClock::new(self.shown.0)));
+        self.has_lags = level >= Some(FeatureLevel::SHORT_PATHS);
         let hidden_pauses = host.take_hidden_pauses();
         self.lost_ns +=
             (hidden_pauses.as_nanos() as u64).min(LOST_NS_MAX.saturating_sub(self.lost_ns));
@@ -164,10 +190,20 @@ impl Clocks {
 
     #[inline]
     fn offset(&self, now: Time) -> i64 {
+        self.offset_if_shown(self.shown.0, now)
+    }
+
+    #[inline]
+    fn proven_offset(&self, now: Time) -> i64 {
+        self.offset_if_shown(self.shown.0.saturating_sub(self.padding), now)
+    }
+
+    #[inline]
+    fn offset_if_shown(&self, shown: i64, now: Time) -> i64 {
         match self.steady {
             Some(it) if self.shown.1 <= now => it.offset(),
-            Some(it) => it.offset().max(self.shown.0),
-            None => self.shown.0,
+            Some(it) => it.offset().max(shown),
+            None => shown,
         }
     }
 
@@ -207,7 +243,8 @@ impl Clocks {
             // So much is no error of a clock. It is a pause, which may have ended well after the stamp was sent.
             let grace_ns = GRACE.as_nanos() as i64;
             let is_pause = (self.steady).is_some_and(|it| shown - it.offset() > grace_ns / 4);
-            self.shown = (shown + if is_pause { grace_ns } else { 0 }, now + GRACE);
+            self.padding = if is_pause { grace_ns } else { 0 };
+            self.shown = (shown + self.padding, now + GRACE);
         }
     }
 
@@ -227,6 +264,8 @@ impl Clocks {
             is_before_clock: (stamp.date.min(stamp.seen).0.checked_add_signed(by)).is_none()
                 && by < 0,
             offset,
+            padding: offset - self.proven_offset(now),
+            has_lags: self.has_lags,
             ..Timed::local(stamp)
         }
     }
@@ -242,6 +281,7 @@ impl Clocks {
             arrived: now,
             to_steady,
             offset: self.offset(now),
+            padding: self.offset(now) - self.proven_offset(now),
             ..Timed::local(stamp)
         }
     }

@@ -195,8 +195,7 @@ pub fn squeeze(writes: &mut [Write], slot: Slot, log: &mut Log) -> bool {
                 dates::raise_watermark(log, full);
                 write.dates = Dates::NONE;
             }
-            Some(_) if full.replaced != Date::NONE => write.dates.replaced = full.changed,
-            Some(_) => {}
+            Some(_) => write.dates = Dates::of(full.changed.without_lag(), full.replaced != Date::NONE),
         }
         has_changed |= write.dates != full;
     }
@@ -233,12 +232,8 @@ pub(super) fn judge(
             if source == key && (kind == Kind::Tombstone || dates == Dates::NONE) {
                 dates = dates.and(dates::watermark(log));
             }
-            let date = if is_touchy(name) {
-                dates.changed
-            } else {
-                dates.replaced
-            };
-            if date.may_follow(seen, writer) && date.time() <= horizon {
+            let is_rival = |it: Date| it.may_follow(seen, writer) && it.time() <= horizon;
+            if is_rival(dates.replaced) || is_touchy(name) && is_rival(dates.changed) {
                 return Verdict::Late;
             }
         }

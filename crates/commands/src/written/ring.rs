@@ -36,7 +36,7 @@ pub struct Deed {
     pub at: Time,
     /// On its door's clock. That counts against the door's other writes. `NEVER` if it has none.
     pub date: Time,
-    /// Its date on the cluster's clock, or zero. This node's own drifts from that, so an old stamp is judged by both.
+    /// The same as `at` on the cluster's clock, or zero. This node's own drifts from that, so an old stamp is judged by both.
     pub steady: Time,
     /// Its client may have closed before that date.
     pub is_vague: bool,

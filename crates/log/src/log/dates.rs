@@ -2,7 +2,7 @@
 
 use super::Log;
 use scatterback_format::entry::Kind;
-use scatterback_protocol::stamp::Dates;
+use scatterback_protocol::stamp::{Date, Dates};
 use scatterback_protocol::{Slot, Time};
 use std::time::Duration;
 
@@ -56,7 +56,11 @@ pub fn inherit_watermark(log: &mut Log, dates: Option<Dates>) {
 /// with dates that differ by the jitter of a clock.
 pub fn save_watermark(log: &mut Log, dates: Dates) -> bool {
     raise_watermark(log, dates);
-    let is_covered = |it: &(Dates, _)| dates.replaced.time() <= it.0.replaced.time() + JITTER;
+    let is_near = |own: Date, saved: Date| own.time() <= saved.time() + JITTER;
+    let is_covered = |(saved, _): &(Dates, _)| {
+        is_near(dates.replaced, saved.replaced)
+            && is_near(dates.replaced.without_lag(), saved.replaced.without_lag())
+    };
     let saving = log.sweeper.young.saving.filter(is_covered);
     let saving = saving.unwrap_or_else(|| (dates, log.renew_digest()));
     log.sweeper.young.saving = Some(saving);

@@ -7,7 +7,7 @@
 use super::request::encode_one;
 use super::{Link, Node};
 use scatterback_client::Command;
-use scatterback_protocol::stamp::GRACE;
+use scatterback_protocol::stamp::{CLOCK_ERROR, GRACE};
 use scatterback_protocol::steady::{Follower, QUESTION, nanos};
 use scatterback_protocol::{Steady, Time};
 use scatterback_resp::frames;
@@ -25,6 +25,8 @@ pub struct DoorClock {
     spans: RefCell<VecDeque<Span>>,
     /// Until then, the cluster had no clock. That is so below feature level 9.
     lacked_until: Cell<Option<Time>>,
+    /// The cluster has reached that level, even if no node has told the time yet.
+    is_expected: Cell<bool>,
 }
 
 #[derive(Clone, Copy)]
@@ -33,6 +35,8 @@ struct Span {
     offset: i64,
     /// The time runs on from this at half its speed, until the offset has caught up.
     floor: Time,
+    /// The sum of all corrections so far that no drift explains, such as those after hidden pauses.
+    leapt: Duration,
 }
 
 impl DoorClock {
@@ -41,6 +45,7 @@ impl DoorClock {
             follower: RefCell::new(Follower::new(seed)),
             spans: RefCell::default(),
             lacked_until: Cell::default(),
+            is_expected: Cell::default(),
         })
     }
 
@@ -69,6 +74,15 @@ impl DoorClock {
         !self.spans.borrow().is_empty()
     }
 
+    pub fn expect(&self) {
+        self.is_expected.set(true)
+    }
+
+    /// Whether the cluster is known to date writes. All that goes with dates is then promised for undated ones too.
+    pub fn is_expected(&self) -> bool {
+        self.is_expected.get() || self.is_known()
+    }
+
     /// Whether a node has said what the time is, or that there is none.
     pub fn has_heard(&self) -> bool {
         self.is_known() || self.lacked_until.get().is_some()
@@ -85,6 +99,17 @@ impl DoorClock {
     #[inline]
     pub fn at(&self, own: Time) -> Time {
         self.span_of(own).at(own)
+    }
+
+    /// The time `now`, as if it had not leapt `since` then. A master takes a write's age from this. One from before
+    /// a leap may be of the end of a hidden pause, and must count from then.
+    #[inline]
+    pub fn counting_on(&self, since: Time, now: Time) -> Time {
+        let last = self.span_of(now);
+        match last.from <= since {
+            true => last.at(now),
+            false => last.at(now).back_by(last.leapt - self.span_of(since).leapt),
+        }
     }
 
     /// By how much it may be behind the nodes that it follows.
@@ -122,6 +147,10 @@ impl DoorClock {
                 span.floor = span.floor.back_by(step);
             }
         }
+        let leapt = spans.back().map_or(Duration::ZERO, |last| {
+            let (step, drift) = (after - floor, (from - last.from) / 64);
+            last.leapt + step * u32::from(step > drift + CLOCK_ERROR)
+        });
         if spans.len() == SPANS_MAX {
             spans.pop_front();
             self.lacked_until.take();
@@ -130,6 +159,7 @@ impl DoorClock {
             from,
             offset,
             floor,
+            leapt,
         });
     }
 }
@@ -195,6 +225,16 @@ mod tests {
             [2000, 9000].map(|it| clock.at(ms(it))),
             [ms(87_000), ms(94_000)]
         );
+    }
+
+    #[test]
+    fn a_hidden_pause_adds_nothing_to_the_age_of_a_write() {
+        let (clock, ms) = (DoorClock::new(1), |it| Time(it * MS));
+        for (offset, from) in [(0, 1000), (2, 1250), (502, 1500), (503, 1750)] {
+            clock.correct(offset * MS as i64, ms(from));
+        }
+        let sent = [1100, 1600].map(|it| clock.counting_on(ms(it), ms(2000)));
+        assert_eq!(sent, [ms(2003), ms(2503)]);
     }
 
     #[test]

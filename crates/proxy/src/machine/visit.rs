@@ -6,7 +6,7 @@ use scatterback_client::Error;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_protocol::door::{Dates, Prospect, Read, Search, Socket, Verdict, Visitor};
-use scatterback_protocol::stamp::{self, CLOCK_ERROR, GRACE, Stamp, Undated, reading_in};
+use scatterback_protocol::stamp::{self, GRACE, Stamp, Undated, reading_in};
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
@@ -42,7 +42,7 @@ pub struct Stamping {
     is_repeat: bool,
     /// A pop must not take an element that has come since its client closed, however soon.
     pub has_no_grace: bool,
-    /// A watched transaction cannot be repeated with an undated stamp. So nothing makes it late before its deadline,
+    /// Below feature level 9, a watched transaction cannot be repeated. So nothing makes it late before its deadline,
     /// unless its client has hung up.
     pub is_sent_once: bool,
 }
@@ -222,10 +222,7 @@ impl Visit {
         now: Time,
     ) -> Stamp {
         let (clock, dates) = (host.routes().clock(), it.dates);
-        let seen = it.seen.max(self.visitor.borrow().seen(dates));
-        // Across a correction, the stamp would say that its client has been silent for that long.
-        let has_leapt = || clock.at(now) - clock.at(seen) > now - seen + CLOCK_ERROR;
-        if self.visitor.borrow().wants_look(now) || clock.covers(seen) && has_leapt() {
+        if self.visitor.borrow().wants_look(now) {
             self.look(host);
         }
         it.seen = it.seen.max(self.visitor.borrow().seen(dates));
@@ -233,10 +230,11 @@ impl Visit {
             it.seen = Time::NEVER;
         }
         if !clock.covers(dates.date) {
-            if it.is_sent_once && now < dates.deadline && !self.visitor.borrow().has_hung_up() {
+            let has_grace = now < dates.deadline && !clock.is_expected();
+            if it.is_sent_once && has_grace && !self.visitor.borrow().has_hung_up() {
                 it.seen = it.seen.max(dates.deadline);
             }
-            return self.undated_stamp(it, writer, (master, clock.is_known()), now);
+            return self.undated_stamp(it, writer, (master, clock.is_expected()), now);
         }
         it.undated = None;
         Stamp {
@@ -246,7 +244,7 @@ impl Visit {
                 true => Time(0),
                 false => clock.at(dates.deadline),
             },
-            sent: clock.at(now.max(self.looked_at())),
+            sent: clock.counting_on(it.seen.max(dates.date), now.max(self.looked_at())),
             writer,
             is_repeat: it.is_repeat,
             follows: None,
@@ -254,8 +252,8 @@ impl Visit {
         }
     }
 
-    /// For a write from when the cluster had no clock, as below feature level 9. Once it `has_dates`, none may
-    /// undo a newer one, so what its master may have forgotten always counts.
+    /// For a write from when this door had no clock of the cluster's, as below feature level 9. Once that `has_dates`,
+    /// none may undo a newer one, so there is no grace, and what its master may have forgotten always counts.
     #[cold]
     fn undated_stamp(
         &self,
@@ -282,7 +280,10 @@ impl Visit {
             date: at(it.dates.date),
             seen: at(it.seen),
             // A hidden pause may lie between any two times, so the grace is counted from its start.
-            deadline: clock.translate(Time(0) + (it.dates.deadline - (Time(0) + GRACE)), GRACE),
+            deadline: match has_dates {
+                true => Time(0),
+                false => clock.translate(it.dates.deadline.back_by(GRACE), GRACE),
+            },
             sent: clock.translate(now, Duration::ZERO),
             writer: if is_passed {
                 stamp::passed(writer)

@@ -172,7 +172,9 @@ impl Connection {
         } else {
             Time(0)
         };
-        let (requests, read) = this.sockets.borrow_mut().read(now, idle_at)?;
+        let (requests, mut read) = (this.sockets.borrow_mut()).read(this.around.now.get(), idle_at)?;
+        (read.began, read.ended) = (now, now);
+        read.arrived = read.arrived.map(|it| this.around.own(it));
         Some((requests, pipeline.note_read(read)))
     }
 
@@ -308,7 +310,7 @@ impl Connection {
 
     /// Sends the replies that are due. Returns whether there were any.
     pub fn send_replies(pipeline: &Rc<Pipeline<Connection>>, ledger: &mut Ledger) -> bool {
-        let (this, now) = (&pipeline.host, pipeline.host.around.time());
+        let (this, now) = (&pipeline.host, pipeline.host.around.now.get());
         let (mut session, mut sockets) = (this.session.borrow_mut(), this.sockets.borrow_mut());
         let before = session.sent;
         while let Some((request, Some(result))) = session.taken.get(session.sent) {
@@ -324,7 +326,7 @@ impl Connection {
         if !sockets.is_reset {
             let at = sockets.answer.map_or(now + sockets.delay, |it| it.0);
             sockets.answer = Some((at, sockets.is_closed));
-            pipeline.note_replies(now);
+            pipeline.note_replies(this.around.time());
         }
         let answered = Vec::from_iter(session.taken[before..session.sent].iter().map(|it| it.0));
         drop((session, sockets));
@@ -395,7 +397,7 @@ impl Host for Connection {
     }
 
     fn sight(&self) -> Sighting {
-        self.sockets.borrow_mut().sight(self.around.time())
+        self.sockets.borrow_mut().sight(self.around.now.get())
     }
 
     fn read_on(&self) -> Search {
@@ -404,7 +406,7 @@ impl Host for Connection {
     }
 
     fn told_until(&self) -> Time {
-        self.around.polled_at.get()
+        self.around.own(self.around.polled_at.get())
     }
 
     fn has_sent_all_before(&self, Place(place): Place) -> bool {

@@ -149,6 +149,12 @@ impl Ledger {
         Duration::from_nanos(offsets.map_or(0, |(most, own)| most - own)).min(GRACE)
     }
 
+    /// Whether the proxy has yet to answer a write from before it knew the cluster's clock.
+    pub fn has_undated(&self, proxy: usize) -> bool {
+        let mut early = (self.writes.iter()).take_while(|it| !self.was_dated(proxy, it.sent));
+        early.any(|it| it.proxy == proxy && it.answer == Answer::None)
+    }
+
     fn was_dated(&self, proxy: usize, at: Time) -> bool {
         self.dated_from.get(&proxy).is_some_and(|&it| it < at)
     }

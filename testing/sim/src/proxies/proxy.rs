@@ -15,7 +15,7 @@ use scatterback_client::{Command, Error};
 use scatterback_protocol::map::Member;
 use scatterback_protocol::stamp::GRACE;
 use scatterback_protocol::time::earlier;
-use scatterback_protocol::{Slot, Time};
+use scatterback_protocol::{FeatureLevel, Slot, Time};
 use scatterback_proxy::Counters;
 use scatterback_proxy::machine::{
     self, ColdSlots, DoorClock, Instant, Lane, LinkClock, Node, Order, Outcome, Pipeline, Routes,
@@ -25,6 +25,7 @@ use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,6 +47,9 @@ pub(super) struct Proxy {
     turn_at: Time,
     /// One tick in so many brings a fault.
     odds: u32,
+    hides_pauses: bool,
+    /// It has the cluster's clock, and no write from before that.
+    dates_all: bool,
     /// A master has told it of segments that cannot be found.
     pub has_met_gap: bool,
     last_steady: Time,
@@ -56,7 +60,9 @@ pub(super) struct Proxy {
 /// What the pipelines of one proxy share.
 pub(super) struct Surroundings {
     origin: Instant,
-    now: Cell<Time>,
+    /// The world's time, in which the proxy's own clock has stood still during the `hidden` pauses.
+    pub now: Cell<Time>,
+    hidden: RefCell<Vec<Range<Time>>>,
     timeout: Duration,
     nodes: RefCell<Vec<Node>>,
     owners: RefCell<BTreeMap<Slot, Option<Node>>>,
@@ -114,6 +120,7 @@ impl Proxy {
             // Only differences between instants are ever used.
             origin: Instant::now(),
             now: Cell::new(cx.now),
+            hidden: RefCell::default(),
             timeout: cx.timeout() * REQUEST_TIMEOUTS,
             nodes: RefCell::default(),
             owners: RefCell::new(slots.iter().map(|&slot| (slot, None)).collect()),
@@ -139,6 +146,8 @@ impl Proxy {
             pause_before_sending: None,
             turn_at: Time::NEVER,
             odds: cx.rng.pick(&[8, 30, 1000]),
+            hides_pauses: cx.rng.one_in(4),
+            dates_all: false,
             has_met_gap: false,
             last_steady: Time(0),
             wariness: Duration::ZERO,
@@ -150,7 +159,7 @@ impl Proxy {
         let delay = cx.rng.up_to(Duration::from_millis(2)) * cx.rng.u32(..2);
         let connection = Connection::new(self.around.clone(), delay);
         let id = 1 << 63 | (self.index as u64 + 1) << 48 | self.connections;
-        Pipeline::new(connection, id, self.order.clone(), cx.now)
+        Pipeline::new(connection, id, self.order.clone(), self.around.own(cx.now))
     }
 
     /// A client has sent something, or has hung up.
@@ -158,6 +167,11 @@ impl Proxy {
         self.pipelines.retain(|it| !Rc::ptr_eq(it, pipeline));
         self.pipelines.push(pipeline.clone());
         self.wake_at(cx, cx.now);
+    }
+
+    /// For how long its clock has stood still so far.
+    pub fn time_lost(&self, now: Time) -> Duration {
+        now - self.around.own(now)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -186,6 +200,9 @@ impl Proxy {
             log: Some(member.log.0),
         };
         self.around.nodes.replace(map.up().map(node_of).collect());
+        if map.feature_level >= FeatureLevel::RELEASE_0_6 {
+            self.around.clock.expect();
+        }
         for (&slot, owner) in self.around.owners.borrow_mut().iter_mut() {
             let member = map.assignment_of(slot).and_then(|it| map.owner(it));
             *owner = member.filter(|it| it.up).map(node_of);
@@ -195,8 +212,15 @@ impl Proxy {
                 cx.rng.spread(timeout / 16..timeout * 4),
                 self.around.wires.borrow(),
             );
+            // Without dates, nothing is promised for such a pause.
+            let may_hide = self.hides_pauses && self.dates_all;
             let wire = wires.get(cx.rng.usize(..=wires.len()));
             match (cx.rng.u32(..5), wire.map(|it| it.state.borrow_mut())) {
+                (0, _) if may_hide && self.paused_until < cx.now => {
+                    tracing::info!("p{} hides a pause of {duration:?}", self.index);
+                    self.paused_until = cx.now + duration;
+                    (self.around.hidden.borrow_mut()).push(cx.now..self.paused_until);
+                }
                 (0, _) => self.paused_until = self.paused_until.max(cx.now + duration),
                 (1, _) => self.pause_before_sending = Some(duration),
                 (2 | 3, Some(mut wire)) => wire.stalled_until = cx.now + duration,
@@ -235,11 +259,12 @@ impl Proxy {
         around.ask_clock();
         if around.clock.is_known() {
             ledger.dated_from.entry(self.index).or_insert(now);
-            let steady = around.clock.at(now);
+            self.dates_all |= !ledger.has_undated(self.index);
+            let steady = around.clock.at(around.time());
             ledger.note_offset(self.index, steady.0.wrapping_sub(now.0));
             // Dates from before the clock has gone back say nothing.
             self.has_met_gap |= steady + GRACE < std::mem::replace(&mut self.last_steady, steady);
-            self.wariness = self.wariness.max(around.clock.lag(now));
+            self.wariness = self.wariness.max(around.clock.lag(around.time()));
         }
         while let Some(ring) = around.next_due() {
             ring();
@@ -291,6 +316,12 @@ impl Proxy {
 impl Surroundings {
     pub fn instant(&self, time: Time) -> Instant {
         self.origin + (time - Time(0))
+    }
+
+    /// What the proxy's clock has shown at that time of the world.
+    pub fn own(&self, time: Time) -> Time {
+        let hidden = self.hidden.borrow();
+        time.back_by(hidden.iter().map(|it| it.end.min(time) - it.start).sum())
     }
 
     pub fn link(&self, node: Node, lane: Lane) -> Link {
@@ -374,7 +405,7 @@ impl Routes for Surroundings {
     }
 
     fn time(&self) -> Time {
-        self.now.get()
+        self.own(self.now.get())
     }
 
     fn clock(&self) -> &DoorClock {

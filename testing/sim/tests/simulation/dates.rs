@@ -279,6 +279,34 @@ fn a_newer_overwrite_counts_at_once_whatever_its_doors_clock_shows() {
     play(7, client_goes_on_at_once_at_a_door_that_lags);
 }
 
+/// The door has hidden a pause. Its own next write, with as early a date, must not be late for its first.
+fn door_lags_before(world: &mut World, fault: Fault) {
+    let mut scene = Scene::new(world);
+    let older = [0, 1, 2].map(|key| scene.write(Op::Set, key, 0));
+    let lagging = |scene: &mut Scene, op, key| {
+        let write = scene.write(op, key, 1);
+        let stamp = Stamp::fresh(write.stamp.date.back_by(SECOND), write.stamp.writer);
+        Write { stamp, ..write }
+    };
+    let newer = [(Op::Set, 0), (Op::Delete, 1), (Op::Add, 2)];
+    let newer = newer.map(|(op, key)| lagging(&mut scene, op, key));
+    let next = lagging(&mut scene, Op::Set, 0);
+    newer.iter().for_each(|&write| assert!(scene.until(|it| it.attempt(write, SECOND))));
+    scene.inflict(fault);
+    (older.into_iter().zip(newer)).for_each(|(older, newer)| scene.expect(older, Some(newer)));
+    scene.expect(next, None);
+}
+
+pub fn door_lags_before_a_crash(world: &mut World) {
+    door_lags_before(world, Fault::Crash)
+}
+
+#[test]
+fn and_it_does_when_only_the_log_remembers_it() {
+    play(7, door_lags_before_a_crash);
+    play(7, |world| door_lags_before(world, Fault::Restart));
+}
+
 #[test]
 fn a_newer_value_is_safe_although_its_slot_has_moved_since() {
     play(7, |world| {

@@ -407,6 +407,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         FlushLeavesNoDate => dates::flush_is_followed_by_crashes,
         ForgottenFieldsRun => dates::field_is_written_again_before_a_crash,
         OverwriteHasGrace | TrustDoorsClock => dates::client_goes_on_at_once_at_a_door_that_lags,
+        EntryTrustsDoorsClock => dates::door_lags_before_a_crash,
         NoKeeping => dates::repeat_meets_a_hot_key,
         IgnoreEarlierOwner => late::write_is_overtaken_before_a_crash,
         ForgetOldWrites => late::write_is_overtaken_long_ago,
