@@ -20,6 +20,7 @@ pub mod keeper;
 mod listener;
 mod live;
 pub mod lobby;
+mod local_peer;
 mod mailbox;
 mod network;
 mod notes;
@@ -31,6 +32,7 @@ mod slicing;
 mod spin;
 mod stalls;
 mod stream;
+mod sync_marks;
 mod sys;
 pub mod tls;
 mod trash;
@@ -47,6 +49,7 @@ pub use inspector::Inspector;
 pub use live::Live;
 pub use notes::Notes;
 pub use spin::Spin;
+pub use local_peer::local_peer_reads;
 pub use sys::{
     HangUps, check_hang_ups, glimpse, has_gone, has_hung_up, keep_freed_memory, raise_file_limit,
     since_last_sent, take_short_turns, unacknowledged_bytes, unread_bytes, yield_cpu,

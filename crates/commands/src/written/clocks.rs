@@ -262,7 +262,8 @@ impl Clocks {
             arrived,
             to_steady: self.steady.map(|_| to_steady),
             is_before_clock: (stamp.date.min(stamp.seen).0.checked_add_signed(by)).is_none()
-                && by < 0,
+                && by < 0
+                || stamp.undated.is_some() && stamp.seen == Time(0),
             offset,
             padding: offset - self.proven_offset(now),
             has_lags: self.has_lags,

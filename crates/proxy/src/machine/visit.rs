@@ -123,7 +123,12 @@ impl Visit {
     }
 
     pub fn look(&self, host: &impl Host) {
+        self.look_closely(host, || false)
+    }
+
+    fn look_closely(&self, host: &impl Host, still_reads: impl FnOnce() -> bool) {
         let (now, mut sighting) = (host.routes().time(), host.sight());
+        sighting.is_reading |= sighting.socket == Socket::HungUp && still_reads();
         if Mutant::ProxyTrustsFullSocket.is_on() && sighting.socket == Socket::Full {
             sighting.socket = Socket::Open;
         }
@@ -174,7 +179,7 @@ impl Visit {
 
     /// Looks for a sign of life from after `seen`. A reply that is due counts only if `may_wait`.
     pub fn judge(&self, host: &impl Host, ask: Ask, seen: Time, may_wait: bool) -> Verdict {
-        self.look(host);
+        self.look_closely(host, || host.still_reads());
         let mut prospect = Prospect {
             has_replies_due: may_wait && !host.has_sent_all_before(ask.place),
             search: Search::GoesOn,
@@ -275,16 +280,18 @@ impl Visit {
             Undated::Open => clock.translate(own, Duration::ZERO),
             Undated::Closed | Undated::ClosedAtOnce => clock.estimate(own),
         };
+        let sent = clock.translate(now, Duration::ZERO);
         let is_passed = self.is_passed.get() || self.hang_up.get().is_some_and(|it| it.was_hidden);
         Stamp {
-            date: at(it.dates.date),
+            // It gives the write's age, which no lack of readings may add to.
+            date: sent.back_by(now - it.dates.date),
             seen: at(it.seen),
             // A hidden pause may lie between any two times, so the grace is counted from its start.
             deadline: match has_dates {
                 true => Time(0),
                 false => clock.translate(it.dates.deadline.back_by(GRACE), GRACE),
             },
-            sent: clock.translate(now, Duration::ZERO),
+            sent,
             writer: if is_passed {
                 stamp::passed(writer)
             } else {
