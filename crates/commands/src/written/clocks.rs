@@ -88,7 +88,7 @@ impl Timed {
         };
         let date = Date::new(time, self.stamp.writer);
         Some(match is_dated && self.has_lags && !Mutant::EntryTrustsDoorsClock.is_on() {
-            true => date.sent_by(self.steadily_counts_from()),
+            true => date.sent_by(self.steadily_counts_from(self.to_steady?)),
             false => date,
         })
     }
@@ -127,10 +127,15 @@ impl Timed {
         }
     }
 
-    /// The same on the cluster's clock.
+    /// The same on the cluster's clock, which also has the times from before this node's began.
     #[inline]
-    fn steadily_counts_from(&self) -> Time {
-        shifted(self.counts_from(), self.offset - self.padding)
+    fn steadily_counts_from(&self, to_steady: i64) -> Time {
+        let (last, sent) = (self.stamp.seen.max(self.stamp.date), self.stamp.sent);
+        let arrived = shifted(self.arrived, self.offset - self.padding);
+        match Mutant::TrustDoorsClock.is_on() {
+            true => shifted(last, to_steady).min(arrived),
+            false => (shifted(last, to_steady).min(arrived)).max(arrived.back_by(sent - last)),
+        }
     }
 
     #[inline]
@@ -146,7 +151,8 @@ impl Timed {
             writer,
             at,
             date,
-            steady: (self.steady_seen()).map_or(Time(0), |_| self.steadily_counts_from().max(self.steady(self.date.min(at)))),
+            steady: (self.to_steady.filter(|_| stamp.undated.is_none()))
+                .map_or(Time(0), |by| self.steadily_counts_from(by)),
             is_vague,
             trade: 0,
         }

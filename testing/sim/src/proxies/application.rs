@@ -145,7 +145,7 @@ impl Application {
                 proxy,
                 connection: pipeline.id(),
                 sent: cx.now,
-                lag: ledger.lag_of(proxy) * cx.setup.drifting_clocks.into(),
+                lag: ledger.lag_of(proxy),
                 is_of_loader: length > WINDOW,
                 answer: Answer::None,
                 answered: Time::NEVER,

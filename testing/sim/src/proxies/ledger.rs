@@ -20,6 +20,8 @@ pub(super) struct Ledger {
     pub dated_from: BTreeMap<usize, Time>,
     /// The most by which the proxies' readings of that clock have differed, from each other or from their last.
     pub clock_error: Duration,
+    /// The most by which the nodes' crystals can take their clocks apart.
+    pub spread: Duration,
     offsets: BTreeMap<usize, u64>,
     /// The key that each application now writes in each slot. Without one, all share it.
     current: BTreeMap<(Option<usize>, Slot), usize>,
@@ -43,7 +45,7 @@ pub(super) struct Write {
     pub proxy: usize,
     pub connection: u64,
     pub sent: Time,
-    /// By how much its proxy's clock was then behind the other's, if crystals are far off. Otherwise zero.
+    /// By how much its proxy's clock was then behind the other's, as far as the nodes' crystals explain that.
     pub lag: Duration,
     /// Its pipeline has filled the socket.
     pub is_of_loader: bool,
@@ -143,10 +145,9 @@ impl Ledger {
         self.offsets.insert(proxy, offset);
     }
 
-    /// Beyond the grace, that excuses nothing.
     pub fn lag_of(&self, proxy: usize) -> Duration {
         let offsets = self.offsets.values().max().zip(self.offsets.get(&proxy));
-        Duration::from_nanos(offsets.map_or(0, |(most, own)| most - own)).min(GRACE)
+        Duration::from_nanos(offsets.map_or(0, |(most, own)| most - own)).min(self.spread)
     }
 
     /// Whether the proxy has yet to answer a write from before it knew the cluster's clock.
@@ -168,10 +169,11 @@ impl Ledger {
         let is_settled = older.answer != Answer::InDoubt;
         let is_dated = !self.has_old_level || self.was_dated(older.proxy, older.sent);
         let (closed, leeway) = match older.end {
-            // Bad crystals can put a door ahead of a master (pair C).
+            // A door can follow nodes that are ahead of its write's master (pair C).
             End::GaveUp(at) if newer.proxy != older.proxy => (at, newer.lag),
             End::ClosedAtOnce if newer.proxy != older.proxy && newer.replaces => {
-                (older.sent, newer.lag)
+                let is_measured = [older, newer].iter().all(|it| self.was_dated(it.proxy, it.sent));
+                (older.sent, if is_measured { newer.lag } else { self.spread })
             }
             End::GaveUp(at) => (at, Duration::ZERO),
             // Of two writes that one proxy takes at the same instant, neither is the later.

@@ -21,6 +21,7 @@ use crate::failure::Promise;
 use crate::nemesis::Nemesis;
 use crate::world::World;
 use crate::world::agenda::Event;
+use crate::world::clock::greatest_spread;
 use crate::world::context::Context;
 use application::Application;
 use ledger::Ledger;
@@ -80,6 +81,7 @@ impl Proxies {
 
     fn start(&mut self, around: &mut Surroundings) {
         let (cx, keys) = (&mut around.cx, &around.workload.keys);
+        self.ledger.spread = greatest_spread(cx.setup.drifting_clocks);
         self.ledger.has_old_level = cx.setup.mixed_builds;
         let slots = Vec::from_iter((0..3).map(|_| keys[cx.rng.usize(..keys.len())].slot));
         self.proxies = Vec::from_iter((0..PROXIES).map(|index| Proxy::start(cx, index, &slots)));

@@ -18,6 +18,11 @@ pub(super) fn greatest_gain(may_drift_far: bool) -> u64 {
     if may_drift_far { 64 } else { 1_000 }
 }
 
+/// How far the crystals can take two nodes' steady times apart, between two rounds of their agreement.
+pub(crate) fn greatest_spread(may_drift_far: bool) -> Duration {
+    Duration::from_millis(800) / greatest_gain(may_drift_far) as u32
+}
+
 impl MonotonicClock {
     pub fn random(rng: &mut Rng, may_drift_far: bool) -> MonotonicClock {
         let fastest = greatest_gain(may_drift_far);
