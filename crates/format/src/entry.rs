@@ -304,7 +304,11 @@ impl<'a> Write<'a> {
             let mut put_date = |at, date: Date, mut mode: u8| {
                 if lag_bytes > 0 {
                     let above = u32::from(std::mem::replace(&mut mode, WITH_LAGS));
-                    put(out, at, &(date.lag_us | above << Date::LAG_BITS).to_le_bytes());
+                    put(
+                        out,
+                        at,
+                        &(date.lag_us | above << Date::LAG_BITS).to_le_bytes(),
+                    );
                 }
                 let word = date.word | u64::from(mode) << Date::BITS;
                 put(out, at + lag_bytes, &word.to_le_bytes())
@@ -435,7 +439,11 @@ impl<'a> Encoded<'a> {
             }
             let (rest, lag) = rest.split_last_chunk()?;
             date.lag_us = u32::from_le_bytes(*lag) % (1 << Date::LAG_BITS);
-            Some((rest, date, (u32::from_le_bytes(*lag) >> Date::LAG_BITS) as u8))
+            Some((
+                rest,
+                date,
+                (u32::from_le_bytes(*lag) >> Date::LAG_BITS) as u8,
+            ))
         };
         let split = || {
             let (rest, changed, mode) = last_date(all)?;
@@ -621,10 +629,22 @@ mod tests {
         for (replaced, lags, end) in [
             (0, [0, 0], &b"list\x04\x02\x01\0\0\0\0\0\0"[..]),
             (0x0102, [0, 0], b"list\x04\x02\x01\0\0\0\0\0\x40"),
-            (9, [0, 0], b"list\x04\x09\0\0\0\0\0\0\0\x02\x01\0\0\0\0\0\x80"),
+            (
+                9,
+                [0, 0],
+                b"list\x04\x09\0\0\0\0\0\0\0\x02\x01\0\0\0\0\0\x80",
+            ),
             (0, [7, 0], b"list\x04\x07\0\0\0\x02\x01\0\0\0\0\0\xc0"),
-            (0x0102, [7, 7], b"list\x04\x07\0\0\x40\x02\x01\0\0\0\0\0\xc0"),
-            (9, [7, 5], b"\x04\x05\0\0\0\x09\0\0\0\0\0\0\xc0\x07\0\0\x80\x02\x01\0\0\0\0\0\xc0"),
+            (
+                0x0102,
+                [7, 7],
+                b"list\x04\x07\0\0\x40\x02\x01\0\0\0\0\0\xc0",
+            ),
+            (
+                9,
+                [7, 5],
+                b"\x04\x05\0\0\0\x09\0\0\0\0\0\0\xc0\x07\0\0\x80\x02\x01\0\0\0\0\0\xc0",
+            ),
         ] {
             let date = |word, lag_us| Date { word, lag_us };
             let (changed, replaced) = (date(0x0102, lags[0]), date(replaced, lags[1]));

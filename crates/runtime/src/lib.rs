@@ -48,9 +48,9 @@ pub use disk::DataDir;
 pub use driver::{Driver, ReplicationThread};
 pub use inspector::Inspector;
 pub use live::Live;
+pub use local_peer::local_peer_reads;
 pub use notes::Notes;
 pub use spin::Spin;
-pub use local_peer::local_peer_reads;
 pub use sys::{
     HangUps, check_hang_ups, glimpse, has_gone, has_hung_up, keep_freed_memory, raise_file_limit,
     since_last_sent, take_short_turns, unacknowledged_bytes, unread_bytes, yield_cpu,

@@ -27,7 +27,8 @@ pub fn local_peer_reads(socket: RawFd) -> bool {
         let own = SocketAddr::try_from(net::getsockname(socket).ok()?).ok()?;
         let peer = SocketAddr::try_from(net::getpeername(socket).ok()??).ok()?;
         let (family, flags) = (AddressFamily::NETLINK, SocketFlags::CLOEXEC);
-        let kernel = net::socket_with(family, SocketType::DGRAM, flags, Some(netlink::SOCK_DIAG)).ok()?;
+        let kernel =
+            net::socket_with(family, SocketType::DGRAM, flags, Some(netlink::SOCK_DIAG)).ok()?;
         net::send(&kernel, &request(peer, own), SendFlags::DONTWAIT).ok()?;
         // The kernel has answered within that call.
         let mut answer = [0; 512];
@@ -68,7 +69,9 @@ fn request(from: SocketAddr, to: SocketAddr) -> Vec<u8> {
 /// None unless the answer is of a socket that has sent the end of its input, and is more than a remnant.
 fn shutdown_in(answer: &[u8]) -> Option<u8> {
     let short_at = |at: usize| Some(u16::from_ne_bytes(*answer.get(at..)?.first_chunk()?));
-    if short_at(4)? != SOCK_DIAG_BY_FAMILY || ![FIN_WAIT_1, FIN_WAIT_2].contains(answer.get(STATE_AT)?) {
+    if short_at(4)? != SOCK_DIAG_BY_FAMILY
+        || ![FIN_WAIT_1, FIN_WAIT_2].contains(answer.get(STATE_AT)?)
+    {
         return None;
     }
     let mut at = ATTRIBUTES_AT;
@@ -86,7 +89,11 @@ mod tests {
 
     #[test]
     fn only_a_peer_that_has_merely_ended_its_input_still_reads() {
-        for (listens, calls) in [("127.0.0.1", "127.0.0.1"), ("::1", "::1"), ("::ffff:127.0.0.1", "127.0.0.1")] {
+        for (listens, calls) in [
+            ("127.0.0.1", "127.0.0.1"),
+            ("::1", "::1"),
+            ("::ffff:127.0.0.1", "127.0.0.1"),
+        ] {
             let listener = match TcpListener::bind((listens, 0)) {
                 Err(_) if listens.contains(':') => continue,
                 listener => listener.unwrap(),

@@ -189,7 +189,9 @@ fn perform_as_job<'a>(
     match (&outcome, id, &job.stage) {
         (Err(Stop::Held(_, cause)), ..) if *cause != Cause::NoSlot => jobs.put(job),
         (Err(Stop::Unfinished), ..) => jobs.put(job),
-        (Err(Stop::Refused(text)), Some(id), Stage::Finished(..)) if text.starts_with(LATE) && may_be_repeated => {
+        (Err(Stop::Refused(text)), Some(id), Stage::Finished(..))
+            if text.starts_with(LATE) && may_be_repeated =>
+        {
             job.kept_for = Some(KeptFor {
                 client: id.client.into(),
                 request: (slot, id.seq, id.sent_ms),

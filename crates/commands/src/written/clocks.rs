@@ -87,10 +87,12 @@ impl Timed {
             (_, false) => self.steady(now),
         };
         let date = Date::new(time, self.stamp.writer);
-        Some(match is_dated && self.has_lags && !Mutant::EntryTrustsDoorsClock.is_on() {
-            true => date.sent_by(self.steadily_counts_from(self.to_steady?)),
-            false => date,
-        })
+        Some(
+            match is_dated && self.has_lags && !Mutant::EntryTrustsDoorsClock.is_on() {
+                true => date.sent_by(self.steadily_counts_from(self.to_steady?)),
+                false => date,
+            },
+        )
     }
 
     /// None if the dates of entries cannot be held against it.

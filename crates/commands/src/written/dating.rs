@@ -195,7 +195,9 @@ pub fn squeeze(writes: &mut [Write], slot: Slot, log: &mut Log) -> bool {
                 dates::raise_watermark(log, full);
                 write.dates = Dates::NONE;
             }
-            Some(_) => write.dates = Dates::of(full.changed.without_lag(), full.replaced != Date::NONE),
+            Some(_) => {
+                write.dates = Dates::of(full.changed.without_lag(), full.replaced != Date::NONE)
+            }
         }
         has_changed |= write.dates != full;
     }

@@ -172,7 +172,8 @@ impl Connection {
         } else {
             Time(0)
         };
-        let (requests, mut read) = (this.sockets.borrow_mut()).read(this.around.now.get(), idle_at)?;
+        let (requests, mut read) =
+            (this.sockets.borrow_mut()).read(this.around.now.get(), idle_at)?;
         (read.began, read.ended) = (now, now);
         read.arrived = read.arrived.map(|it| this.around.own(it));
         Some((requests, pipeline.note_read(read)))

@@ -172,8 +172,13 @@ impl Ledger {
             // A door can follow nodes that are ahead of its write's master (pair C).
             End::GaveUp(at) if newer.proxy != older.proxy => (at, newer.lag),
             End::ClosedAtOnce if newer.proxy != older.proxy && newer.replaces => {
-                let is_measured = [older, newer].iter().all(|it| self.was_dated(it.proxy, it.sent));
-                (older.sent, if is_measured { newer.lag } else { self.spread })
+                let is_measured = [older, newer]
+                    .iter()
+                    .all(|it| self.was_dated(it.proxy, it.sent));
+                (
+                    older.sent,
+                    if is_measured { newer.lag } else { self.spread },
+                )
             }
             End::GaveUp(at) => (at, Duration::ZERO),
             // Of two writes that one proxy takes at the same instant, neither is the later.

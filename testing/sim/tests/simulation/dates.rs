@@ -291,7 +291,9 @@ fn door_lags_before(world: &mut World, fault: Fault) {
     let newer = [(Op::Set, 0), (Op::Delete, 1), (Op::Add, 2)];
     let newer = newer.map(|(op, key)| lagging(&mut scene, op, key));
     let next = lagging(&mut scene, Op::Set, 0);
-    newer.iter().for_each(|&write| assert!(scene.until(|it| it.attempt(write, SECOND))));
+    newer
+        .iter()
+        .for_each(|&write| assert!(scene.until(|it| it.attempt(write, SECOND))));
     scene.inflict(fault);
     (older.into_iter().zip(newer)).for_each(|(older, newer)| scene.expect(older, Some(newer)));
     scene.expect(next, None);
