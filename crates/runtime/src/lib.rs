@@ -20,6 +20,7 @@ pub mod keeper;
 mod listener;
 mod live;
 pub mod lobby;
+mod local_peer;
 mod mailbox;
 mod network;
 mod notes;
@@ -47,6 +48,7 @@ pub use disk::DataDir;
 pub use driver::{Driver, ReplicationThread};
 pub use inspector::Inspector;
 pub use live::Live;
+pub use local_peer::local_peer_reads;
 pub use notes::Notes;
 pub use spin::Spin;
 pub use sys::{
