@@ -61,11 +61,11 @@ use directory::Directory;
 use forwarder::Forwarder;
 use inbox::Inbox;
 use outbox::Outbox;
-use peers::Members;
+use peers::{Members, Route};
 use scatterback_log::Log;
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::ClientId;
-use scatterback_protocol::pubsub::Poll;
+use scatterback_protocol::pubsub::{Poll, PubSubMessage};
 use scatterback_protocol::{ClusterId, LogId, Seq, Slot, Time};
 use std::collections::BTreeMap;
 use subscriptions::Missed;
@@ -83,6 +83,9 @@ pub struct PubSub {
     /// It has had no lease for a while, and so could confirm no message.
     pub is_cut_off: bool,
     closes_at: Option<Time>,
+    /// Publishers and homes need a lease, which a master does not keep up unasked.
+    pub lease_wanted_until: Time,
+    early_questions: Vec<(Route, PubSubMessage)>,
     subscriptions: Subscriptions,
     inbox: Inbox,
     announcer: Announcer,
@@ -253,8 +256,14 @@ impl PubSub {
         self.cluster = Some(peers.cluster);
         self.check_lease(peers);
         self.follow(peers);
+        if !peers.awaits_lease() {
+            for (route, question) in std::mem::take(&mut self.early_questions) {
+                self.reply(route, question, peers);
+            }
+        }
         let (members, directory) = (&self.members, &mut self.directory);
         let is_hasty = self.outbox.has_direct_publisher();
+        let was_used = directory.is_in_use || !self.early_questions.is_empty();
         let subscriptions = &self.subscriptions;
         let wakes = [
             self.census.poll(
@@ -273,7 +282,12 @@ impl PubSub {
             self.inbox.poll(members, peers),
             self.closes_at.unwrap_or(Time::NEVER),
         ];
-        match self.has_missed() {
+        let lacks_lease = self.lease_wanted_until <= peers.now;
+        let needs_lease = was_used || self.forwarder.delivered_below < self.forwarder.next_number();
+        if needs_lease {
+            self.lease_wanted_until = peers.now + peers.timing.heartbeat() * 2;
+        }
+        match self.has_missed() || needs_lease && lacks_lease {
             true => peers.now,
             false => wakes.into_iter().fold(Time::NEVER, Time::min),
         }
@@ -283,7 +297,7 @@ impl PubSub {
     fn check_lease(&mut self, peers: &Peers) {
         let (now, timing) = (peers.now, peers.timing);
         self.is_cut_off = peers.is_reliable()
-            && peers.lease_until + timing.direct_delivery() < now
+            && peers.standing_until + timing.direct_delivery() < now
             && !Mutant::ConfirmWithoutLease.is_on();
         if !self.is_cut_off {
             self.closes_at = None;

@@ -24,7 +24,9 @@ use scatterback_protocol::map::{ClusterMap, Leader};
 use scatterback_protocol::message::{ToCoordinator, encode};
 use scatterback_protocol::segment::{DurableMark, ReadOnly, SegmentInfo};
 use scatterback_protocol::will::Synopsis;
-use scatterback_protocol::{Addr, COPIES, LogId, Retry, SegmentId, Seq, Time, Timing};
+use scatterback_protocol::{
+    Addr, COPIES, FeatureLevel, LogId, Retry, SegmentId, Seq, Time, Timing,
+};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -36,18 +38,23 @@ const UNCONFIRMED_BYTES_MAX: usize = 1 << 20;
 pub struct Chain {
     log: LogId,
     timing: Timing,
+    is_crowded: bool,
     append_bytes: usize,
     head: Option<Head>,
     /// That of the newest head's digest.
     pub synopsis: Option<Synopsis>,
     stage: Stage,
     earlier: EarlierHeads,
+    /// In an ordinary change, when the closes count as late.
+    closes_due: Time,
     lease: Lease,
     confirmations: Confirmations,
     /// When requests may last have been sent to the backups.
     driven: Time,
     /// A renewal is to be sent then, ahead of its time.
     renewal_wanted: Time,
+    /// Until then the master does not rest, but keeps its lease running.
+    lease_wanted_until: Time,
     changes: Changes,
     /// Records of which the present head does not have all yet.
     unsent: VecDeque<Appended>,
@@ -99,6 +106,7 @@ impl Chain {
         Config {
             segment_bytes,
             timing,
+            is_crowded,
             ..
         }: Config,
         now: Time,
@@ -106,6 +114,7 @@ impl Chain {
         Chain {
             log,
             timing,
+            is_crowded,
             append_bytes: APPEND_BYTES_MAX.min(segment_bytes / 4),
             head: None,
             synopsis: None,
@@ -113,10 +122,12 @@ impl Chain {
                 after_trouble: false,
             },
             earlier: EarlierHeads::default(),
+            closes_due: Time::NEVER,
             lease: Lease::new(timing, now),
             confirmations: Confirmations::new(log, timing),
             driven: now,
             renewal_wanted: Time::NEVER,
+            lease_wanted_until: Time(0),
             changes: Changes::new(log, timing, now),
             unsent: VecDeque::new(),
             last_appended: Seq(0),
@@ -166,6 +177,14 @@ impl Chain {
 
     pub fn ask_confirmation(&mut self, ticket: Time) {
         self.confirmations.want(ticket);
+    }
+
+    pub fn keep_lease(&mut self, until: Time, now: Time) {
+        if std::mem::replace(&mut self.lease_wanted_until, until) <= now && now < until {
+            self.renewal_wanted = self.renewal_wanted.min(now);
+            // The spares then stand in for a backup that is silent.
+            self.confirmations.want(self.next_ticket(now));
+        }
     }
 
     pub fn hear(&mut self, testimony: Testimony, now: Time) {
@@ -340,6 +359,11 @@ impl Chain {
             self.confirmations.put_off_notices(notices_at);
             let ask = Retry::at(notices_at + wait);
             self.stage = Stage::RulingOut { ask };
+            self.closes_due = if is_ordinary && !self.is_crowded {
+                notices_at
+            } else {
+                Time::NEVER
+            };
         }
         let (changes, situation) = self.situation();
         changes.look_for_room(situation, placement, turn);
@@ -503,6 +527,10 @@ impl Chain {
     /// Does whatever the head needs next, and returns when to look at it again.
     pub fn drive(&mut self, parts: &mut Parts, turn: &mut Turn) -> Time {
         self.driven = turn.now;
+        if self.is_crowded {
+            let trip = self.confirmations.usual_trip(turn.now);
+            self.changes.hedging.note_crowding(trip, turn.now);
+        }
         let closes = self.close_ended_heads(parts.segments, turn);
         if !self.head().is_some_and(Head::takes_writes) {
             parts.placement.probe_penalized(turn);
@@ -518,6 +546,7 @@ impl Chain {
             } => self.change_head((&backups, &spares), after_trouble, parts, turn),
         }
         self.tell_durable_mark(turn);
+        self.review_closes(parts.placement, turn);
         let min_open_segment = self.ask_for_min_open_segment(parts.segments, turn);
         let renewal = self.renew(turn).min(self.try_others(parts.placement, turn));
         let questions = self.confirmations.ask(turn.now, turn.out);
@@ -558,21 +587,49 @@ impl Chain {
         let Some(head) = &mut self.head else {
             return Time::NEVER;
         };
+        head.set_read_counter(self.read_counter);
+        if turn.map.feature_level >= FeatureLevel::SHORT_PATHS {
+            head.allow_rest(match self.is_crowded {
+                true => self.timing.crowded_beat(),
+                false => self.timing.renewal(),
+            });
+        }
+        self.review_rest(turn.now);
+        let head = self.head.as_mut().expect("there is one");
         let is_wanted = turn.now >= self.renewal_wanted;
         if is_wanted {
             self.renewal_wanted = Time::NEVER;
         }
-        if is_wanted || turn.now >= head.renewal_due() {
+        if is_wanted || turn.now >= head.renewal_due(self.lease.rested_until()) {
             // Oldest first, since a backup opens no head below one that it has opened.
             self.earlier.send_renewals(turn.now, turn.out);
-            head.set_read_counter(self.read_counter);
             head.send_renewal(turn.now, turn.out);
-            self.confirmations.rescue_lease(turn.now);
+            (self.confirmations).rescue_lease(self.lease.excused(), turn.now);
+            self.lease.end_rest(turn.now);
+        } else if head.beat_due().is_some_and(|it| turn.now >= it) {
+            head.send_beat(turn.now, turn.out);
+            self.review_rest(turn.now);
         }
-        let renew_at = head.renewal_due().min(self.renewal_wanted);
+        let head = self.head.as_ref().expect("there is one");
+        let renew_at = (head.renewal_due(self.lease.rested_until()))
+            .min(head.beat_due().unwrap_or(Time::NEVER))
+            .min(self.renewal_wanted);
         let (changes, situation) = self.situation();
         let trouble_at = changes.trouble(situation, turn.now).err();
         renew_at.min(trouble_at.unwrap_or(Time::NEVER))
+    }
+
+    /// Notes whether the master rests, which it does whenever it is waiting for nothing.
+    pub fn review_rest(&mut self, now: Time) {
+        let waits = self.stage != Stage::Counts
+            || self.confirmations.is_waiting()
+            || !self.unsent.is_empty()
+            || now < self.lease_wanted_until;
+        let settled = self.head().filter(|it| !waits && it.is_settled());
+        match settled.and_then(Head::beat_due) {
+            Some(until) => self.lease.rest_until(until),
+            None => self.lease.end_rest(now),
+        }
     }
 
     fn send_appends(&mut self, log: &Log, turn: &mut Turn) {
@@ -708,6 +765,19 @@ impl Chain {
             self.durable_mark = (durable_mark, turn.now);
             let log = self.log;
             turn.tell_coordinator(ToCoordinator::Reached { log, durable_mark });
+        }
+    }
+
+    /// The spares can stand in for two backups whose closes are late, but not for three.
+    fn review_closes(&mut self, placement: &mut Placement, turn: &Turn) {
+        if turn.now < self.closes_due {
+            return;
+        }
+        self.closes_due = Time::NEVER;
+        let unclosed = (self.earlier.ended_heads()).find(|it| it.open_backups().count() == COPIES);
+        if let Some(head) = unclosed {
+            head.backups().for_each(|it| placement.note_slow(it, turn));
+            self.hurry_min_open_segment(turn.now);
         }
     }
 

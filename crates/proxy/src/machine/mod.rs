@@ -113,6 +113,11 @@ pub trait Host: 'static {
 
     /// Looks at the client's socket.
     fn sight(&self) -> Sighting;
+    /// A dearer look at a client that has hung up. True if it has only ended its input.
+    fn still_reads(&self) -> bool {
+        false
+    }
+
     /// Has the client's input read ahead of its turn, since a close may be stuck behind it.
     fn read_on(&self) -> Search;
     /// A close that the proxy has yet to notice came after this time.

@@ -12,9 +12,10 @@ use scatterback_probes::Stopwatch;
 use scatterback_protocol::exit::Watch;
 use scatterback_protocol::map::Profile;
 use scatterback_protocol::{Addr, Time, Timing, disk};
+use scatterback_runtime::crowding::{self, Yielding};
 use scatterback_runtime::tls::Acceptor;
 use scatterback_runtime::{
-    DataDir, Driver, Inspector, Live, Notes, ReplicationThread, Spinning, allocator, clock,
+    DataDir, Driver, Inspector, Live, Notes, ReplicationThread, Shared, Spinning, allocator, clock,
     hardware, keeper,
 };
 use scatterback_workers::{self as workers, Limits, Pace};
@@ -26,6 +27,7 @@ use std::time::Duration;
 const NEWS_PAUSE: Duration = Duration::from_millis(250);
 /// Both threads wait awake, and the disk's workers and the kernel need cores too.
 const CORES_FOR_TWO_THREADS: usize = 4;
+const CORES_FOR_THREE_THREADS: usize = 6;
 /// The least that `--job-memory` is by default. A union of a million members takes about half of that.
 const JOB_BYTES_MIN: u64 = 512 << 20;
 /// It is at least as much as `--memory` up to this, which is enough for five million.
@@ -123,12 +125,17 @@ pub struct Flags {
     /// it has one if the node may use four cores. Turn it off where several nodes share their cores
     #[arg(long, default_value = "auto")]
     replication_thread: Choice,
+    /// Whether a node with a replication thread has another that confirms other nodes' reads. The
+    /// replication thread then asks for the confirmations of this node's. With
+    /// auto, it has one if it may use six cores
+    #[arg(long, default_value = "auto")]
+    answering_thread: Choice,
     /// Do not start the watcher, a small process that reports this node's exit at once. After a
     /// crash, the node's keys then wait until its lease has run out
     #[arg(long)]
     no_watcher: bool,
-    /// Give way to other processes, such as clients and coordinators, and send no pulse. This is for
-    /// test machines that run many nodes on each core
+    /// Give way to other processes, such as clients and coordinators, except while taking over
+    /// slots. Send no pulse, and half as many beats. This is for test machines that run many nodes on each core
     #[arg(long)]
     yield_cpu: bool,
     /// While the machine is busy, let messages gather for this long before each turn. This is for test
@@ -223,8 +230,9 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     } else {
         watcher::start(common, &flags.data_dir, &flags.coordinators)
     };
+    let yielding = flags.yield_cpu.then(Yielding::begin);
     if flags.yield_cpu {
-        scatterback_runtime::yield_cpu();
+        crowding::map_code_in_huge_pages();
     } else {
         scatterback_runtime::take_short_turns();
     }
@@ -270,6 +278,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         },
         scrub_interval: flags.scrub_interval,
         spares_max: scatterback_protocol::segment::SPARES_MAX,
+        is_crowded: flags.yield_cpu,
         repair_delay: flags.repair_delay,
         timing: common.timing(),
         boot_id,
@@ -295,6 +304,11 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
             .is_ok_and(|cores| cores.get() >= CORES_FOR_TWO_THREADS),
         choice => choice == Choice::On,
     };
+    let has_answering_thread = match flags.answering_thread {
+        Choice::Auto => std::thread::available_parallelism()
+            .is_ok_and(|cores| cores.get() >= CORES_FOR_THREE_THREADS),
+        choice => choice == Choice::On,
+    };
     let spinning = match flags.spin {
         Choice::Auto if flags.no_spin => Spinning::Never,
         Choice::Auto if has_replication_thread => Spinning::OnOwnCores,
@@ -305,29 +319,43 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let (listen, addr, timing) = (common.peer_addr, profile.peer_addr, common.timing());
     let client_addr = flags.client_addr;
     let driver = if has_replication_thread {
-        let (backup, tls) = (node.divide(), peer_tls.clone());
-        let thread = ReplicationThread::start(move || {
-            let driver = Driver::new(backup, listen, addr, timing)?
-                .with_disk(folder)
-                .with_notes(notes)
+        let (backup, tls) = (Shared::new(node.divide(), notes), peer_tls.clone());
+        let (for_answering, its_tls) = (backup.for_answering(), tls.clone());
+        let with_questions = move |driver: Driver<_>| {
+            (driver.with_datagrams(listen, addr, its_tls.as_ref()))
                 .with_witness_box(client_addr, witness_secret)
-                .with_datagrams(listen, addr, tls.as_ref());
+        };
+        let (any_port, with_its_own) = (Addr::new(listen.ip(), 0), with_questions.clone());
+        let thread = ReplicationThread::start(move || {
+            let driver = Driver::new(backup, listen, addr, timing)?.with_disk(folder);
+            let driver = match has_answering_thread {
+                // It has the time to ask the serving thread's questions.
+                true => driver.with_datagrams(any_port, addr, tls.as_ref()),
+                false => with_its_own(driver),
+            };
             Ok(driver.with_tls(tls, None).with_spinning(spinning))
         })?;
-        Driver::beside(node, thread, timing)?
+        if has_answering_thread {
+            let equip = move |driver| with_questions(driver).with_spinning(spinning);
+            thread.add_answering(for_answering, timing, equip)?;
+            Driver::beside(node, thread, timing)?
+        } else {
+            Driver::beside(node, thread, timing)?.with_datagrams(any_port, addr, peer_tls.as_ref())
+        }
     } else {
         Driver::new(node, listen, addr, timing)?
             .with_disk(folder)
             .with_notes(notes)
+            .with_datagrams(listen, addr, peer_tls.as_ref())
             .with_witness_box(client_addr, witness_secret)
     };
     let mut driver = driver
         .with_clients(flags.client_addr, |node| node.clients())?
         .with_signals()?
-        .with_datagrams(listen, addr, peer_tls.as_ref())
         .with_tls(peer_tls.clone(), client_tls)
         .with_spinning(spinning)
         .with_nap(flags.nap)
+        .with_yielding(yielding, Node::is_restoring)
         .with_page_worker(!flags.yield_cpu);
     // Among a thousand nodes on one machine, even slow pulses take a tenth of the cores
     // (journal/pulse.md).

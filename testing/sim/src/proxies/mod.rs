@@ -21,6 +21,7 @@ use crate::failure::Promise;
 use crate::nemesis::Nemesis;
 use crate::world::World;
 use crate::world::agenda::Event;
+use crate::world::clock::greatest_spread;
 use crate::world::context::Context;
 use application::Application;
 use ledger::Ledger;
@@ -80,6 +81,7 @@ impl Proxies {
 
     fn start(&mut self, around: &mut Surroundings) {
         let (cx, keys) = (&mut around.cx, &around.workload.keys);
+        self.ledger.spread = greatest_spread(cx.setup.drifting_clocks);
         self.ledger.has_old_level = cx.setup.mixed_builds;
         let slots = Vec::from_iter((0..3).map(|_| keys[cx.rng.usize(..keys.len())].slot));
         self.proxies = Vec::from_iter((0..PROXIES).map(|index| Proxy::start(cx, index, &slots)));
@@ -145,7 +147,9 @@ pub fn through_proxies(world: &mut World, faults: impl FnOnce(&mut World)) {
         let (proxies, has_dates) = (&world.proxies.proxies, !world.setup.mixed_builds);
         let had_gap = Mark::LogIncomplete.hits() > gaps || proxies.iter().any(|it| it.has_met_gap);
         let wariness: Duration = proxies.iter().map(|it| it.wariness * 2).sum();
-        let leeway = JUST_BEFORE + world.time_lost + wariness + world.proxies.ledger.clock_error;
+        let hidden: Duration = proxies.iter().map(|it| it.time_lost(world.now)).sum();
+        let leeway =
+            JUST_BEFORE + world.time_lost + hidden + wariness + world.proxies.ledger.clock_error;
         world.proxies.ledger.check(has_dates && !had_gap, leeway);
     }
 }

@@ -58,6 +58,8 @@ struct Side {
     has_ended_input: bool,
     is_closed: bool,
     resets_on_close: bool,
+    /// The proxy's kernel can show this side too.
+    is_beside_proxy: bool,
     /// The other side's end of input or reset has come.
     has_heard_end: bool,
     is_reset: bool,
@@ -103,6 +105,10 @@ impl Socket {
 
     pub fn reset_on_close(&self) {
         self.handle().change(|it| it.resets_on_close = true)
+    }
+
+    pub fn put_beside_proxy(&self) {
+        self.handle().change(|it| it.is_beside_proxy = true)
     }
 
     pub fn set_read_timeout(&self, time: Duration) {
@@ -377,6 +383,11 @@ impl kernel::Socket for Handle {
     fn has_gone(&self) -> bool {
         let side = &self.wire().sides[self.1];
         side.is_reset || side.has_heard_end && side.has_ended_input
+    }
+
+    fn still_reads(&self) -> bool {
+        let client = &self.wire().sides[1 - self.1];
+        client.is_beside_proxy && !client.is_closed
     }
 
     fn unread_bytes(&self) -> usize {
