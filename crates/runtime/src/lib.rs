@@ -6,10 +6,12 @@
 
 pub mod admin;
 pub mod allocator;
+mod answering;
 mod arrivals;
 mod clients;
 pub mod clock;
 mod cores;
+pub mod crowding;
 mod direct;
 mod disk;
 mod driver;
@@ -20,6 +22,7 @@ pub mod keeper;
 mod listener;
 mod live;
 pub mod lobby;
+mod local_peer;
 mod mailbox;
 mod network;
 mod notes;
@@ -39,6 +42,7 @@ pub mod watcher;
 mod witness;
 mod worker;
 
+pub use answering::Shared;
 pub use arrivals::{
     Almanac, Arrival, note_arrivals, peek_arrival, read_spare_with_arrival, read_with_arrival,
 };
@@ -47,11 +51,12 @@ pub use disk::DataDir;
 pub use driver::{Driver, ReplicationThread};
 pub use inspector::Inspector;
 pub use live::Live;
+pub use local_peer::local_peer_reads;
 pub use notes::Notes;
 pub use spin::Spin;
 pub use sys::{
     HangUps, check_hang_ups, glimpse, has_gone, has_hung_up, keep_freed_memory, raise_file_limit,
-    since_last_sent, take_short_turns, unacknowledged_bytes, unread_bytes, yield_cpu,
+    since_last_sent, take_short_turns, unacknowledged_bytes, unread_bytes,
 };
 
 use scatterback_protocol::Addr;
