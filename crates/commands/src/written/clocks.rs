@@ -5,6 +5,7 @@ use crate::host::Host;
 use scatterback_log::DATES_KEPT;
 use scatterback_probes::Mutant;
 use scatterback_protocol::stamp::{CLOCK_ERROR, Date, GRACE, Stamp, Undated};
+use scatterback_protocol::time::earlier;
 use scatterback_protocol::{FeatureLevel, SteadyClock, Time};
 
 /// Whatever a door claims, a reading of the clock still fits a reply.
@@ -136,7 +137,7 @@ impl Timed {
         let arrived = shifted(self.arrived, self.offset - self.padding);
         match Mutant::TrustDoorsClock.is_on() {
             true => shifted(last, to_steady).min(arrived),
-            false => (shifted(last, to_steady).min(arrived)).max(arrived.back_by(sent - last)),
+            false => (shifted(last, to_steady).min(arrived)).max(earlier(arrived, sent - last)),
         }
     }
 

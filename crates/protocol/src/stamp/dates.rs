@@ -2,6 +2,7 @@
 
 use super::door_of;
 use crate::Time;
+use crate::time::earlier;
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use std::time::Duration;
 
@@ -72,7 +73,7 @@ impl Date {
     pub fn sent_by(self, time: Time) -> Date {
         match self.door() {
             0 => self,
-            door => Date::between(self.us(), time.back_by(CLOCK_ERROR).0.div_ceil(1000), door),
+            door => Date::between(self.us(), earlier(time, CLOCK_ERROR).0.div_ceil(1000), door),
         }
     }
 

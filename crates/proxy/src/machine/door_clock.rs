@@ -9,6 +9,7 @@ use super::{Link, Node};
 use scatterback_client::Command;
 use scatterback_protocol::stamp::{CLOCK_ERROR, GRACE};
 use scatterback_protocol::steady::{Follower, QUESTION, nanos};
+use scatterback_protocol::time::earlier;
 use scatterback_protocol::{Steady, Time};
 use scatterback_resp::frames;
 use std::cell::{Cell, RefCell};
@@ -108,7 +109,7 @@ impl DoorClock {
         let last = self.span_of(now);
         match last.from <= since {
             true => last.at(now),
-            false => last.at(now).back_by(last.leapt - self.span_of(since).leapt),
+            false => earlier(last.at(now), last.leapt - self.span_of(since).leapt),
         }
     }
 
@@ -144,7 +145,7 @@ impl DoorClock {
             let step = std::mem::replace(&mut floor, after) - after;
             for span in spans.iter_mut() {
                 span.offset = span.offset.saturating_sub(nanos(step));
-                span.floor = span.floor.back_by(step);
+                span.floor = earlier(span.floor, step);
             }
         }
         let leapt = spans.back().map_or(Duration::ZERO, |last| {

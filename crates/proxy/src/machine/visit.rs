@@ -7,6 +7,7 @@ use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_protocol::door::{Dates, Prospect, Read, Search, Socket, Verdict, Visitor};
 use scatterback_protocol::stamp::{self, GRACE, Stamp, Undated, reading_in};
+use scatterback_protocol::time::earlier;
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
@@ -284,12 +285,12 @@ impl Visit {
         let is_passed = self.is_passed.get() || self.hang_up.get().is_some_and(|it| it.was_hidden);
         Stamp {
             // It gives the write's age, which no lack of readings may add to.
-            date: sent.back_by(now - it.dates.date),
+            date: earlier(sent, now - it.dates.date),
             seen: at(it.seen),
             // A hidden pause may lie between any two times, so the grace is counted from its start.
             deadline: match has_dates {
                 true => Time(0),
-                false => clock.translate(it.dates.deadline.back_by(GRACE), GRACE),
+                false => clock.translate(earlier(it.dates.deadline, GRACE), GRACE),
             },
             sent,
             writer: if is_passed {

@@ -7,6 +7,7 @@ use crate::hidden_pauses::settled_subject;
 use crate::late::{await_replies, flood, without_pulses};
 use crate::stage::{FOREVER, SECOND, play, play_with};
 use scatterback_protocol::stamp::{GRACE, Stamp};
+use scatterback_protocol::time::earlier;
 use scatterback_protocol::{Slot, Time};
 use scatterback_sim::clients::Reply;
 use scatterback_sim::world::process::Step;
@@ -285,7 +286,7 @@ fn door_lags_before(world: &mut World, fault: Fault) {
     let older = [0, 1, 2].map(|key| scene.write(Op::Set, key, 0));
     let lagging = |scene: &mut Scene, op, key| {
         let write = scene.write(op, key, 1);
-        let stamp = Stamp::fresh(write.stamp.date.back_by(SECOND), write.stamp.writer);
+        let stamp = Stamp::fresh(earlier(write.stamp.date, SECOND), write.stamp.writer);
         Write { stamp, ..write }
     };
     let newer = [(Op::Set, 0), (Op::Delete, 1), (Op::Add, 2)];
