@@ -26,6 +26,8 @@ pub struct Peers<'a> {
     pub myself: &'a Member,
     /// Until then, no other node answers for this one's slots.
     pub lease_until: Time,
+    /// Until then it could have a lease for the asking.
+    pub standing_until: Time,
     /// Takes the messages for other nodes.
     pub out: &'a mut Outbox,
 }
@@ -40,6 +42,8 @@ pub struct Route {
 /// The map's nodes, and what others have said that the map does not show yet.
 #[derive(Default)]
 pub struct Members {
+    /// The members in the last map.
+    followed: Vec<(NodeId, LogId, bool, Duty)>,
     version: Option<u64>,
     living: BTreeMap<NodeId, Party>,
     /// Each node's incarnations up to this one are dead.
@@ -90,6 +94,11 @@ impl<'a> Peers<'a> {
     /// Without one it may be dead, and nobody tells a dead node of subscribers.
     pub(crate) fn has_lease(&self) -> bool {
         self.now <= self.lease_until
+    }
+
+    /// The master has been resting, and gets a lease within a round trip of wanting one.
+    pub(crate) fn awaits_lease(&self) -> bool {
+        self.lease_until < self.now && self.now < self.standing_until
     }
 
     pub(crate) fn backoff(&self) -> Backoff {
@@ -150,7 +159,16 @@ impl Members {
             return;
         }
         let mut has_death = self.fenced_at == Time::NEVER;
-        for member in peers.map.members.values() {
+        let members = || peers.map.members.values();
+        let now = members()
+            .map(|it| (it.id, it.log, it.up, it.duty))
+            .collect();
+        let earlier = std::mem::replace(&mut self.followed, now);
+        for (place, member) in members().enumerate() {
+            // Every node does this for every map, and just after a death clients are waiting.
+            if earlier.get(place) == self.followed.get(place) {
+                continue;
+            }
             let (node, log) = last_dead(member);
             if member.duty != Duty::Full && !self.is_dead(node, member.log) {
                 self.leaving.insert(member.log);
