@@ -321,7 +321,10 @@ impl Surroundings {
     /// What the proxy's clock has shown at that time of the world.
     pub fn own(&self, time: Time) -> Time {
         let hidden = self.hidden.borrow();
-        earlier(time, hidden.iter().map(|it| it.end.min(time) - it.start).sum())
+        earlier(
+            time,
+            hidden.iter().map(|it| it.end.min(time) - it.start).sum(),
+        )
     }
 
     pub fn link(&self, node: Node, lane: Lane) -> Link {
