@@ -89,13 +89,24 @@ static COMMANDS: LazyLock<Vec<Command>> = LazyLock::new(|| {
         .collect()
 });
 
-static BY_NAME: LazyLock<Vec<(u128, &Command)>> = LazyLock::new(|| {
-    let mut commands: Vec<_> = Command::all()
-        .map(|command| (command.name().as_number(), command))
-        .collect();
-    commands.sort_by_key(|&(name, _)| name);
-    commands
+/// A hash table with linear probing, which is about a quarter full.
+static BY_NAME: LazyLock<[Option<(u128, &Command)>; PLACES]> = LazyLock::new(|| {
+    let mut table = [None; PLACES];
+    for command in Command::all() {
+        let name = command.name().as_number();
+        let free = places_of(name).find(|&it| table[it].is_none());
+        table[free.expect("there are more places than commands")] = Some((name, command));
+    }
+    table
 });
+const PLACES: usize = 1024;
+
+fn places_of(name: u128) -> impl Iterator<Item = usize> {
+    let hash = ((name >> 64) as u64 ^ name as u64)
+        .swap_bytes()
+        .wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (0..PLACES).map(move |step| ((hash >> 54) as usize + step) % PLACES)
+}
 
 /// The list of commands in `docs/commands.md`.
 pub fn reference() -> String {
@@ -117,10 +128,8 @@ impl Command {
     /// Looks a command up, whatever the case of its name.
     pub fn named(name: &[u8]) -> Option<&'static Command> {
         let (commands, name) = (&*BY_NAME, Keyword::new(name).as_number());
-        commands
-            .binary_search_by_key(&name, |&(name, _)| name)
-            .ok()
-            .map(|position| commands[position].1)
+        let mut taken = places_of(name).map_while(|it| commands[it]);
+        taken.find(|it| it.0 == name).map(|it| it.1)
     }
 
     /// The command that these arguments call, if they are as many as it needs.
@@ -246,6 +255,7 @@ impl Command {
     }
 
     /// The one slot of its keys, if it has any.
+    #[inline]
     pub fn slot(&self, args: Args) -> Result<Option<Slot>, Mistake> {
         common_slot(self.keys_in(args).map(Slot::of))
     }
