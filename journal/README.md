@@ -93,6 +93,7 @@ master's keys waited until its whole log had been replayed.
 ## Clients
 
 - [client-port.md](client-port.md): how commands keep the rules without knowing them
+- [one-table.md](one-table.md): one table of commands for node, proxy and client, and named states for a request
 - [exactly-once.md](exactly-once.md): how a server may forget the replies that it has saved
 - [news-of-a-death.md](news-of-a-death.md): how proxies, the Rust client and stock clients hear of a new owner
 - [stock-clients.md](stock-clients.md): what stock Redis clients need to ride out a failure
