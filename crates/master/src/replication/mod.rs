@@ -124,6 +124,12 @@ impl Replication {
         self.chain.confirmations().confirmed()
     }
 
+    pub fn witnesses(
+        &self,
+    ) -> Option<[scatterback_protocol::copies::BackupId; scatterback_protocol::COPIES]> {
+        self.chain.witnesses()
+    }
+
     pub fn answers(&self) -> Answers {
         self.chain.confirmations().answers()
     }
@@ -190,6 +196,10 @@ impl Replication {
 
     pub fn head_id(&self) -> Option<scatterback_protocol::SegmentId> {
         self.chain.head().map(Head::id)
+    }
+
+    pub fn synopsis(&self) -> Option<&scatterback_protocol::will::Synopsis> {
+        self.chain.synopsis.as_ref()
     }
 
     pub fn head_backups(&self) -> impl Iterator<Item = NodeId> {

@@ -15,4 +15,5 @@ mod steady;
 mod trades;
 mod waiters;
 mod will;
+mod witnesses;
 mod woken;
