@@ -66,6 +66,8 @@ pub trait Socket {
     fn has_hung_up(&self) -> bool;
     /// Whether the client is known to read no more either. Over TCP, only a reset shows that.
     fn has_gone(&self) -> bool;
+    /// Whether a client that has hung up is known to read on. Over TCP, that shows only if it is on this machine.
+    fn still_reads(&self) -> bool;
     fn unread_bytes(&self) -> usize;
     /// Of the replies.
     fn unacknowledged_bytes(&self) -> usize;

@@ -3,6 +3,7 @@
 //! A head mirrors one stretch of one of the log's buffers. When it ends early, the next head simply
 //! carries on from there, and nothing moves in memory.
 
+use super::beats::{Beat, Beats};
 use super::hedging::Hedging;
 use super::jury::Jury;
 use super::lateness::{Lateness, Trouble};
@@ -43,6 +44,8 @@ pub struct Head {
     may_be_unsynced: bool,
     /// When the last renewal was sent.
     renewed: Time,
+    /// None while the master may not rest.
+    beats: Option<Beats>,
     pub lateness: Lateness,
     is_broken: bool,
 }
@@ -53,6 +56,8 @@ struct Link {
     /// When the newest request that it has answered was sent. Each request carries that time as its
     /// *ticket*, and the answer brings it back, so the lease is timed by the master's clock alone.
     granted: Time,
+    /// When the newest request was sent.
+    asked: Time,
     /// How many bytes of records it holds. None until it holds the digest.
     held: Option<u32>,
     is_disk_low: bool,
@@ -92,6 +97,7 @@ impl Head {
         let link = |&backup| Link {
             backup,
             granted: Time(0),
+            asked: Time(0),
             held: None,
             is_disk_low: false,
             takes_removals: false,
@@ -120,6 +126,7 @@ impl Head {
             read_counter: 0,
             may_be_unsynced: false,
             renewed: now,
+            beats: None,
             lateness: Lateness::new(backups, timing, now),
             is_broken: false,
         }
@@ -309,10 +316,17 @@ impl Head {
             records: Bytes::copy_from_slice(part),
             is_partial,
             counter: self.counter_awaited(),
+            respite_ms: None,
+            is_beat: None,
         };
-        for link in &self.links {
-            out.send(link.backup.addr, ToBackup::Append(append.clone()));
+        for (place, link) in self.links.iter().enumerate() {
+            let append = Append {
+                respite_ms: self.respite_ms(place),
+                ..append.clone()
+            };
+            out.send(link.backup.addr, ToBackup::Append(append));
         }
+        self.note_asked_all(now);
         !is_partial
     }
 
@@ -417,52 +431,96 @@ impl Head {
         self.those(|link| link.counter < counter)
     }
 
-    /// The next multiple of the interval after the last renewal or answered append. Nodes that
-    /// share a machine share its clock, so they renew together, and each wakes once for several
-    /// messages.
-    pub fn renewal_due(&self) -> Time {
-        let (last, interval) = (self.granted().max(self.renewed), self.timing.renewal());
-        Time(last.0 - last.0 % interval.as_nanos() as u64) + interval
+    /// An interval after the last renewal or answered append, or after the master's rest has ended.
+    pub fn renewal_due(&self, rested_until: Time) -> Time {
+        self.granted().max(self.renewed).max(rested_until) + self.timing.renewal()
+    }
+
+    pub fn allow_rest(&mut self, interval: Duration) {
+        if self.links.len() == COPIES {
+            (self.beats).get_or_insert(Beats::new(interval, self.timing));
+        }
+    }
+
+    /// When the next beat is due, if the backups expect beats.
+    pub fn beat_due(&self) -> Option<Time> {
+        self.beats.as_ref()?.due()
+    }
+
+    /// Its backups have answered every request, and there is nothing to tell them.
+    pub fn is_settled(&self) -> bool {
+        let owes_nothing = |it: &Link| it.granted >= it.asked && it.heard >= self.read_counter;
+        self.links.iter().all(owes_nothing)
+            && self.is_drained()
+            && self.digest_counter_awaited().is_none()
+            && !self.is_broken
+    }
+
+    pub fn send_beat(&mut self, now: Time, out: &mut Outbox) {
+        let Some(Beat { place, is_renewal }) = self.beats.as_mut().map(|it| it.take(now)) else {
+            return;
+        };
+        let link = &self.links[place];
+        out.send(
+            link.backup.addr,
+            self.renewal(link, (COPIES - 1, !is_renewal), now),
+        );
+        if is_renewal {
+            self.links[place].asked = now;
+        }
     }
 
     pub fn send_renewal(&mut self, now: Time, out: &mut Outbox) {
         self.renewed = now;
-        self.send_renewal_to(|_| true, now, out);
+        let links = self.links.iter().enumerate();
+        for (place, link) in links.filter(|(_, it)| !it.is_closed) {
+            out.send(link.backup.addr, self.renewal(link, (place, false), now));
+        }
+        self.note_asked_all(now);
         self.lateness.note_renewal(now);
     }
 
-    pub fn send_renewal_to(&self, is_chosen: impl Fn(Addr) -> bool, now: Time, out: &mut Outbox) {
-        let open = self.links.iter().filter(|link| !link.is_closed);
+    fn note_asked_all(&mut self, now: Time) {
+        self.links.iter_mut().for_each(|it| it.asked = now);
+        if self.is_open() {
+            self.beats.iter_mut().for_each(|it| it.restart(now));
+        }
+    }
+
+    fn respite_ms(&self, place: usize) -> Option<u32> {
+        self.beats.as_ref()?.respite_ms(place)
+    }
+
+    /// The backup is to expect its next request as one in that `place` would.
+    fn renewal(&self, link: &Link, (place, is_beat): (usize, bool), now: Time) -> ToBackup {
         let spare = |it: BackupId| Spare {
             node: it.node,
             incarnation: it.incarnation,
         };
-        for link in open.filter(|link| is_chosen(link.backup.addr)) {
-            // A backup that has yet to answer may have missed the open, for not having joined yet.
-            let message = if link.held.is_none() && link.granted == Time(0) {
-                ToBackup::Open(Open {
-                    log: self.log,
-                    segment: self.id(),
-                    incarnation: link.backup.incarnation,
-                    backups: self.backups().map(|backup| backup.node).collect(),
-                    spares: self.jury.spares().map(spare).collect(),
-                    lease: self.lease(),
-                    ticket: now.0,
-                    digest: self.digest.clone(),
-                })
-            } else {
-                ToBackup::Append(Append {
-                    log: self.log,
-                    segment: self.sent,
-                    ticket: now.0,
-                    records: Bytes::new(),
-                    is_partial: false,
-                    counter: (self.counter_awaited().max(self.digest_counter_awaited()))
-                        .max(Some(self.read_counter).filter(|&it| it > link.heard)),
-                })
-            };
-            out.send(link.backup.addr, message);
+        // A backup that has yet to answer may have missed the open, for not having joined yet.
+        if link.held.is_none() && link.granted == Time(0) {
+            return ToBackup::Open(Open {
+                log: self.log,
+                segment: self.id(),
+                incarnation: link.backup.incarnation,
+                backups: self.backups().map(|backup| backup.node).collect(),
+                spares: self.jury.spares().map(spare).collect(),
+                lease: self.lease(),
+                ticket: now.0,
+                digest: self.digest.clone(),
+            });
         }
+        ToBackup::Append(Append {
+            log: self.log,
+            segment: self.sent,
+            ticket: now.0,
+            records: Bytes::new(),
+            is_partial: false,
+            counter: (self.counter_awaited().max(self.digest_counter_awaited()))
+                .max(Some(self.read_counter).filter(|&it| it > link.heard)),
+            respite_ms: self.respite_ms(place),
+            is_beat: is_beat.then_some(true),
+        })
     }
 
     /// Ends it at what is saved, and returns the whole records beyond that, which the next head

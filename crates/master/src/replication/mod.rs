@@ -10,7 +10,9 @@
 //! | `hedging` | how long to wait for a backup that is later than the others |
 //! | `earlier_heads` | making sure that recovery cannot take an earlier head for the end |
 //! | `lease` | until when the master may answer |
+//! | `beats` | what it sends in place of renewals while it waits for nothing |
 //! | `confirmation` | showing that it still could when a read arrived, whatever its clock says |
+//! | `line` | how one juror is asked for that |
 //! | `isolation` | finding out whether three backups can be reached at all |
 //! | `stranded` | dropping the writes that too few machines are left to save |
 //! | `placement` | choosing backups |
@@ -19,6 +21,7 @@
 //! | `keepers` | keeping each segment's key directory on a fourth node |
 //! | `copying`, `inventory` | keeping three copies of each segment, and checking that they are there |
 
+mod beats;
 mod chain;
 mod changes;
 mod confirmation;
@@ -33,7 +36,7 @@ mod jury;
 mod keepers;
 mod lateness;
 mod lease;
-
+mod line;
 mod pauses;
 mod placement;
 mod racks;
@@ -118,6 +121,18 @@ impl Replication {
 
     pub fn lease_until(&self) -> Time {
         self.chain.lease().until()
+    }
+
+    pub fn standing_until(&self) -> Time {
+        self.chain.lease().standing_until()
+    }
+
+    pub fn keep_lease(&mut self, until: Time, now: Time) {
+        self.chain.keep_lease(until, now);
+    }
+
+    pub fn is_news(&self, incarnation: LogId) -> bool {
+        self.chain.confirmations().is_news(incarnation)
     }
 
     pub fn lease_confirmed_at(&self) -> Time {
@@ -406,6 +421,7 @@ impl Replication {
     pub fn count_confirmations(&mut self, log: &mut Log, now: Time) -> Vec<RevisionId> {
         self.chain.count_confirmations(log, &self.placement, now);
         self.chain.confirm_reads();
+        self.chain.review_rest(now);
         if self.chain.has_saved_its_digest() {
             self.segments.take_published()
         } else {

@@ -1,6 +1,6 @@
 //! Long requests. Here a job takes one step in each millisecond, so a test can act in the middle of one.
 
-use crate::rig::{Rig, addr, encode};
+use crate::rig::{Rig, START_MS, addr, encode};
 use scatterback_commands::jobs::{Limits, Pace};
 use scatterback_commands::{Access, Config, Writes, jobs};
 use scatterback_log::Kind;
@@ -126,6 +126,27 @@ fn a_job_whose_stamp_has_expired_commits_under_a_new_one_without_running_again()
     attempt(rig, 2);
     rig.save();
     assert_eq!(rig.read(2), ":2");
+}
+
+#[test]
+fn a_late_job_whose_client_has_left_holds_no_key_for_a_repeat() {
+    let rig = &mut rig();
+    rig.wait_ms(1000);
+    let stamp = Stamp::fresh(rig.clock.now, 1 << 63);
+    rig.wait_ms(100);
+    rig.ask("SET k new");
+    let mut sent_ms = START_MS.to_string().into_bytes();
+    let sent = rig.clock.now;
+    Stamp { sent, ..stamp }.encode(|it| sent_ms.extend(it));
+    let script = format!("redis.call('SET', 'k', 'old') {SPIN}");
+    let mut words = ["ONCE", "c", "1", "0", "", "EVAL", &script, "1", "k"].map(str::as_bytes);
+    words[4] = &sent_ms;
+    rig.send_bytes(1, &encode(&words));
+    rig.wait_ms(100);
+    assert!(rig.read(1).starts_with("-LATE"));
+    rig.send(2, "APPEND k er");
+    rig.save();
+    assert_eq!(rig.read(2), ":5");
 }
 
 #[test]

@@ -205,6 +205,10 @@ impl Socket for LinuxSocket {
         runtime::has_gone(self.socket)
     }
 
+    fn still_reads(&self) -> bool {
+        self.tcp.is_some() && runtime::local_peer_reads(self.socket)
+    }
+
     fn unread_bytes(&self) -> usize {
         runtime::unread_bytes(self.socket)
     }

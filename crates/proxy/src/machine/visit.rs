@@ -6,7 +6,7 @@ use scatterback_client::Error;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_protocol::door::{Dates, Prospect, Read, Search, Socket, Verdict, Visitor};
-use scatterback_protocol::stamp::{self, CLOCK_ERROR, GRACE, Stamp, Undated, reading_in};
+use scatterback_protocol::stamp::{self, GRACE, Stamp, Undated, reading_in};
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
@@ -42,7 +42,7 @@ pub struct Stamping {
     is_repeat: bool,
     /// A pop must not take an element that has come since its client closed, however soon.
     pub has_no_grace: bool,
-    /// A watched transaction cannot be repeated with an undated stamp. So nothing makes it late before its deadline,
+    /// Below feature level 9, a watched transaction cannot be repeated. So nothing makes it late before its deadline,
     /// unless its client has hung up.
     pub is_sent_once: bool,
 }
@@ -123,7 +123,12 @@ impl Visit {
     }
 
     pub fn look(&self, host: &impl Host) {
+        self.look_closely(host, || false)
+    }
+
+    fn look_closely(&self, host: &impl Host, still_reads: impl FnOnce() -> bool) {
         let (now, mut sighting) = (host.routes().time(), host.sight());
+        sighting.is_reading |= sighting.socket == Socket::HungUp && still_reads();
         if Mutant::ProxyTrustsFullSocket.is_on() && sighting.socket == Socket::Full {
             sighting.socket = Socket::Open;
         }
@@ -174,7 +179,7 @@ impl Visit {
 
     /// Looks for a sign of life from after `seen`. A reply that is due counts only if `may_wait`.
     pub fn judge(&self, host: &impl Host, ask: Ask, seen: Time, may_wait: bool) -> Verdict {
-        self.look(host);
+        self.look_closely(host, || host.still_reads());
         let mut prospect = Prospect {
             has_replies_due: may_wait && !host.has_sent_all_before(ask.place),
             search: Search::GoesOn,
@@ -222,10 +227,7 @@ impl Visit {
         now: Time,
     ) -> Stamp {
         let (clock, dates) = (host.routes().clock(), it.dates);
-        let seen = it.seen.max(self.visitor.borrow().seen(dates));
-        // Across a correction, the stamp would say that its client has been silent for that long.
-        let has_leapt = || clock.at(now) - clock.at(seen) > now - seen + CLOCK_ERROR;
-        if self.visitor.borrow().wants_look(now) || clock.covers(seen) && has_leapt() {
+        if self.visitor.borrow().wants_look(now) {
             self.look(host);
         }
         it.seen = it.seen.max(self.visitor.borrow().seen(dates));
@@ -233,10 +235,11 @@ impl Visit {
             it.seen = Time::NEVER;
         }
         if !clock.covers(dates.date) {
-            if it.is_sent_once && now < dates.deadline && !self.visitor.borrow().has_hung_up() {
+            let has_grace = now < dates.deadline && !clock.is_expected();
+            if it.is_sent_once && has_grace && !self.visitor.borrow().has_hung_up() {
                 it.seen = it.seen.max(dates.deadline);
             }
-            return self.undated_stamp(it, writer, (master, clock.is_known()), now);
+            return self.undated_stamp(it, writer, (master, clock.is_expected()), now);
         }
         it.undated = None;
         Stamp {
@@ -246,7 +249,7 @@ impl Visit {
                 true => Time(0),
                 false => clock.at(dates.deadline),
             },
-            sent: clock.at(now.max(self.looked_at())),
+            sent: clock.counting_on(it.seen.max(dates.date), now.max(self.looked_at())),
             writer,
             is_repeat: it.is_repeat,
             follows: None,
@@ -254,8 +257,8 @@ impl Visit {
         }
     }
 
-    /// For a write from when the cluster had no clock, as below feature level 9. Once it `has_dates`, none may
-    /// undo a newer one, so what its master may have forgotten always counts.
+    /// For a write from when this door had no clock of the cluster's, as below feature level 9. Once that `has_dates`,
+    /// none may undo a newer one, so there is no grace, and what its master may have forgotten always counts.
     #[cold]
     fn undated_stamp(
         &self,
@@ -277,13 +280,18 @@ impl Visit {
             Undated::Open => clock.translate(own, Duration::ZERO),
             Undated::Closed | Undated::ClosedAtOnce => clock.estimate(own),
         };
+        let sent = clock.translate(now, Duration::ZERO);
         let is_passed = self.is_passed.get() || self.hang_up.get().is_some_and(|it| it.was_hidden);
         Stamp {
-            date: at(it.dates.date),
+            // It gives the write's age, which no lack of readings may add to.
+            date: sent.back_by(now - it.dates.date),
             seen: at(it.seen),
             // A hidden pause may lie between any two times, so the grace is counted from its start.
-            deadline: clock.translate(Time(0) + (it.dates.deadline - (Time(0) + GRACE)), GRACE),
-            sent: clock.translate(now, Duration::ZERO),
+            deadline: match has_dates {
+                true => Time(0),
+                false => clock.translate(it.dates.deadline.back_by(GRACE), GRACE),
+            },
+            sent,
             writer: if is_passed {
                 stamp::passed(writer)
             } else {

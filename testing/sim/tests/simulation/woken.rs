@@ -7,7 +7,8 @@ use crate::races::{self, is_data};
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
 use crate::torn::accept_loss;
 use scatterback_probes::Mark;
-use scatterback_protocol::message::Message::{Backup, Coordinator, Master, Node};
+use scatterback_protocol::detour::{Cargo, Detour};
+use scatterback_protocol::message::Message::{self, Backup, Coordinator, Master, Node};
 use scatterback_protocol::message::{Purpose, ToBackup, ToCoordinator, ToMaster, ToNode};
 use scatterback_protocol::takeover::ReadPart;
 use scatterback_sim::clients::KeyKind;
@@ -270,6 +271,10 @@ fn slots_that_return_after_their_memory_was_given_up_end_the_log() {
         put_to_sleep(world, subject);
         let is_claim = |it: &Packet| matches!(it.message, Coordinator(ToCoordinator::Woken { .. }));
         world.obstruct(Fate::Lost, SECOND * 20, is_claim);
+        world.obstruct(Fate::Lost, SECOND * 20, |it| {
+            matches!(&it.message, Message::Detour(Detour::To(_, cargo))
+                if matches!(**cargo, Cargo::Coordinator(ToCoordinator::Woken { .. })))
+        });
         world.resume(subject.master);
         let claim = world.await_sent(is_claim);
         world.run_for(SECOND * 21);
