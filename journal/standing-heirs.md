@@ -51,6 +51,7 @@ It loads that again once there is room for twice as much. So no write is refused
   It touched 4 MB of new memory in 15,000 allocations. The takeover's records are now flat, and are filled straight from the list.
 - **Warmth slowed an overloaded cluster.** In the simulator, with 1 ms for each message, a burst took 2.7 s against 2.4, and the median of 36 runs' slowest reads was 146 ms against 120. A master whose writes take over 250 ms now
   briefs once in 0.8 s, and asks for no directory. Together with rarer empty briefs, that gave 2.4 s and 122 ms.
+- **A table would have kept a wrong directory for ever,** although the backups' scrubbers mend theirs. We noticed when two mutants escaped, whose scenes damage directories. A heir now loads one of each ward's anew every 10 s, which at full size is all in 35 hours.
 - **A warm read made backups put off their copies,** as a replay's read does. Only reads of a sealed log do that now.
 
 ## How it is checked

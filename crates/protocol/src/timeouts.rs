@@ -154,6 +154,8 @@ impl Timing {
         will_repeat = 4..=256;
         /// How long a standing heir keeps a ward whose master sends no brief.
         ward_kept = 1200;
+        /// It loads one of each ward's directories anew so often.
+        ward_renewal = 200;
         /// It uses its connection to each of its wards' backups so often, which is well before that counts as idle.
         connections_touched = 400;
     }

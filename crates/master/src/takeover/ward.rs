@@ -44,17 +44,19 @@ pub struct Ward {
     /// Each segment that is not merged is in one of these three, and some that have left the list are too.
     wanted: VecDeque<Want>,
     asked: Vec<Want>,
-    come: VecDeque<(SegmentId, Runs)>,
+    /// With their authors. A link and a copy of one segment have different ones.
+    come: VecDeque<(SegmentId, Runs, u16)>,
     is_warm: bool,
+    /// The segment whose directory was last loaded anew, and when the next one is.
+    renewed: (SegmentId, Retry),
 }
 
 struct Segment {
     info: SegmentInfo,
     holders: Holders,
-    /// These two are known once its directory has come.
-    author: u16,
     entry_bytes: u32,
-    number: Option<Number>,
+    /// Its number in the table, and the author of the directory that was merged.
+    merged: Option<(Number, u16)>,
 }
 
 #[derive(Clone, Copy)]
@@ -95,6 +97,7 @@ impl Ward {
             asked: Vec::new(),
             come: VecDeque::new(),
             is_warm: false,
+            renewed: Default::default(),
         }
     }
 
@@ -190,15 +193,13 @@ impl Ward {
         let author = answer.author.unwrap_or(self.log);
         let known = self.authors.iter().position(|&it| it == author);
         let segment = &mut self.segments[index];
-        (segment.author, segment.entry_bytes) = (
-            known.unwrap_or(self.authors.len()) as u16,
-            answer.entry_bytes,
-        );
+        segment.entry_bytes = answer.entry_bytes;
+        let author_index = known.unwrap_or(self.authors.len()) as u16;
         self.authors.extend(known.is_none().then_some(author));
         let length = segment.info.length as usize;
         let whole =
             (runs.words() * size_of::<u32>() * length).checked_div(answer.entry_bytes as usize);
-        self.come.push_back((answer.segment, runs));
+        self.come.push_back((answer.segment, runs, author_index));
         whole.unwrap_or(length / 64)
     }
 
@@ -210,7 +211,7 @@ impl Ward {
 
     /// Asks for what it lacks, but for no directory before `not_before`. Returns when to be called again.
     pub fn ask(&mut self, not_before: Time, timing: Timing, turn: &mut Turn) -> Time {
-        let mut deadline = Time::NEVER;
+        let mut deadline = self.renew(timing, turn.now);
         if let Some((first, retry)) = &mut self.unlisted {
             if retry.fire(turn.now, timing.will_repeat())
                 && let Some(master) = turn.map.master_of(self.log)
@@ -245,13 +246,13 @@ impl Ward {
     /// Merges and sweeps until that has used up `cells_left`. Returns whether more is to be done at once.
     pub fn work(&mut self, cells_left: &mut usize) -> bool {
         while *cells_left > 0
-            && let Some((id, runs)) = self.come.front()
+            && let Some((id, runs, author)) = self.come.front()
         {
             if let Ok(index) = self.index_of(*id) {
                 let Some(number) = self.table.merge(*id, runs, cells_left) else {
                     break;
                 };
-                if let Some(earlier) = self.segments[index].number.replace(number) {
+                if let Some((earlier, _)) = self.segments[index].merged.replace((number, *author)) {
                     self.table.remove(earlier);
                 }
             }
@@ -285,22 +286,36 @@ impl Ward {
     }
 
     pub fn into_segments(self) -> impl Iterator<Item = Known> {
-        let mut come = BTreeMap::from_iter(self.come);
+        let mut come = BTreeMap::from_iter(self.come.into_iter().map(|it| (it.0, (it.1, it.2))));
         self.segments.into_iter().map(move |it| {
-            let loose = || Some(Listing::Loose(come.remove(&it.info.id)?.into()));
-            let listing = it.number.map(Listing::Merged).or_else(loose);
+            let loose = || come.remove(&it.info.id).map(|it| (Listing::Loose(it.0.into()), it.1));
+            let listing = it.merged.map(|it| (Listing::Merged(it.0), it.1)).or_else(loose);
             Known {
                 info: it.info,
                 holders: it.holders,
-                directory: listing.map(|listing| {
+                directory: listing.map(|(listing, author)| {
                     (
                         listing,
-                        self.authors[usize::from(it.author)],
+                        self.authors[usize::from(author)],
                         it.entry_bytes,
                     )
                 }),
             }
         })
+    }
+
+    /// A directory may have been wrong when it was loaded, or have gone bad here since. So all are loaded again, one
+    /// by one (rule: directories-are-scrubbed). Returns when the next is due.
+    fn renew(&mut self, timing: Timing, now: Time) -> Time {
+        let (last, next) = &mut self.renewed;
+        if next.fire(now, timing.ward_renewal()) && self.is_warm && self.wanted.is_empty() {
+            let index = self.segments.partition_point(|it| it.info.id <= *last);
+            if let Some(segment) = self.segments.get(index).or(self.segments.first()) {
+                *last = segment.info.id;
+                self.wanted.push_back(Want { id: *last, due: now, attempts: 0 });
+            }
+        }
+        next.due()
     }
 
     fn list_anew(&mut self) {
@@ -328,9 +343,8 @@ impl Ward {
                 let segment = Segment {
                     info,
                     holders,
-                    author: 0,
                     entry_bytes: 0,
-                    number: None,
+                    merged: None,
                 };
                 super::table::push_sparingly(&mut self.segments, segment);
                 self.segments[index..].rotate_right(1);
@@ -351,7 +365,7 @@ impl Ward {
         ids.sort_unstable();
         for gone in (self.segments).extract_if(.., |it| ids.binary_search(&it.info.id).is_ok()) {
             self.sum.remove(&gone.info);
-            gone.number.into_iter().for_each(|it| self.table.remove(it));
+            gone.merged.into_iter().for_each(|it| self.table.remove(it.0));
         }
     }
 

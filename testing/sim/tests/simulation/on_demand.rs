@@ -30,6 +30,16 @@ macro_rules! tests {
                 super::play_with(super::races::setup, super::$script);
             }
         )*}
+
+        mod right_at_a_cold_heir {$(
+            #[test]
+            fn $script() {
+                super::play_with(super::races::setup, |world| {
+                    super::Stage::keep_heirs_cold(world);
+                    super::$script(world)
+                });
+            }
+        )*}
     };
 }
 
@@ -345,6 +355,7 @@ pub fn slot_has_been_in_the_log_before(world: &mut World) {
 }
 
 pub fn every_directory_is_rotten(world: &mut World) {
+    world.keep_heirs_cold();
     let subject = subject_with_closed_segments(world);
     for replica in closed_replicas(world, subject.log) {
         // This is the fingerprint of the last cell.
@@ -355,6 +366,7 @@ pub fn every_directory_is_rotten(world: &mut World) {
 }
 
 fn every_directory_is_cut_off(world: &mut World) {
+    world.keep_heirs_cold();
     let subject = subject_with_closed_segments(world);
     for replica in closed_replicas(world, subject.log) {
         let kept = world.rng.usize(replica.directory());
@@ -369,6 +381,7 @@ fn every_directory_is_cut_off(world: &mut World) {
 
 /// As if the backups had built them in faulty memory.
 pub fn wrong_directories_with_good_checksums_lie_for_long(world: &mut World) {
+    world.keep_heirs_cold();
     let subject = subject_with_closed_segments(world);
     for replica in closed_replicas(world, subject.log) {
         forge_directory(world, &replica);
@@ -729,7 +742,7 @@ pub fn segment_with_mark(world: &World, log: LogId) -> SegmentId {
 }
 
 /// Changes the fingerprints of all cells. The segment has only one slot, and so only one run.
-fn forge_directory(world: &mut World, replica: &ReplicaFile) {
+pub fn forge_directory(world: &mut World, replica: &ReplicaFile) {
     let (mut entries, mut rest) = (0, &replica.bytes[replica.records.clone()]);
     while let Ok(entry) = Encoded::parse(rest) {
         (entries, rest) = (entries + 1, &rest[entry.len()..]);

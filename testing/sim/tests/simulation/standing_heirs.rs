@@ -42,6 +42,7 @@ tests!(
     woken_master_gets_new_heirs,
     slots_move_and_get_new_heirs,
     warm_segment_is_lost_and_leaves_a_scar,
+    heir_has_loaded_wrong_directories,
     connections_to_a_wards_backups_are_used
 );
 
@@ -322,6 +323,21 @@ fn warm_segment_is_lost_and_leaves_a_scar(world: &mut World) {
     expect(world, owner, "MGET @older @never", "[1 nil]");
     expect(world, owner, "GET @changed", "-TORN");
     world.operator().end_scars("DELETE");
+}
+
+/// The backups' scrubbers mend them only after the heir has loaded them.
+fn heir_has_loaded_wrong_directories(world: &mut World) {
+    let subject = world.subject();
+    world.keep_heirs_cold();
+    write_in_own_segment(world, subject, "SET @cold 1");
+    let replicas = closed_replicas(world, subject.log);
+    replicas.iter().for_each(|it| crate::on_demand::forge_directory(world, it));
+    world.heal_network();
+    world.fill_heads(subject, 1);
+    world.run_for(world.setup.timing.ward_renewal() * (replicas.len() as u32 / 3 + 4));
+    let owner = crash_with_end_alone(world, subject);
+    expect(world, owner, "GET @cold", "1");
+    world.read_keys(|_| true);
 }
 
 fn connections_to_a_wards_backups_are_used(world: &mut World) {
