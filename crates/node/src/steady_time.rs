@@ -198,6 +198,9 @@ impl SteadyTime {
         }
         (self.polled_at, self.wall) = (now, wall);
         if now >= self.paced_at + STEP_MIN {
+            if self.pace.0 != 0 && now > self.pace.1 {
+                self.panel.quicken();
+            }
             let passed = now.min(self.pace.1) - std::mem::replace(&mut self.paced_at, now);
             if let Some(it) = &mut self.clock {
                 it.slew(nanos(passed) * self.pace.0 / 1_000_000);
@@ -272,7 +275,6 @@ impl SteadyTime {
                 && self.panel.is_newer_than(self.nudged_at)
             {
                 let passed = now - std::mem::replace(&mut self.nudged_at, now);
-                self.panel.note_round(offset, self.doubt.is_none(), now);
                 offset = nudge(offset, guess, passed.min(self.timing.heartbeat()));
             }
         }

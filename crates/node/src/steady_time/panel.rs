@@ -15,8 +15,9 @@ const SEATS: usize = 8;
 const SECOND_QUESTIONS: usize = 3;
 /// Crystals drift no slower where the failure timeout is long.
 const BETWEEN_ROUNDS_MAX: Duration = Duration::from_millis(800);
-/// After so many calm rounds in a row, each further one doubles the time until the next, at most so often.
-const CALM_ROUNDS_MIN: u32 = 2;
+/// A cluster on loopback has one crystal, so nothing drifts apart. There, after so many complete rounds without a
+/// doubt, each further one doubles the time until the next, at most so often.
+const CALM_ROUNDS_MIN: u32 = 4;
 const DOUBLINGS_MAX: u32 = 4;
 /// New seats cost connections, so a node that is sure of the time draws them only after so many bad rounds in a row.
 const BAD_ROUNDS_MAX: u32 = 3;
@@ -29,6 +30,7 @@ pub struct Panel {
     /// It changes so that others are drawn.
     salt: u64,
     bad_rounds: u32,
+    has_one_crystal: bool,
     calm_rounds: u32,
     /// None if a new round is due.
     round_began: Option<Time>,
@@ -62,6 +64,7 @@ impl Panel {
             drawn_for: None,
             salt: 0,
             bad_rounds: 0,
+            has_one_crystal: false,
             calm_rounds: 0,
             round_began: None,
             retry_at: Time(0),
@@ -74,16 +77,6 @@ impl Panel {
 
     pub fn abandon_round(&mut self) {
         (self.round_began, self.has_news, self.calm_rounds) = (None, false, 0);
-    }
-
-    /// A round is *calm* if it finds all clocks as close to this node's `offset` as it can tell.
-    pub fn note_round(&mut self, offset: i64, is_sure: bool, now: Time) {
-        let is_close = |it: Bounds| it.widened(it.width() / 2).contains(offset);
-        let is_calm = (self.seats.values()).all(|it| it.bounds(now).is_some_and(is_close));
-        self.calm_rounds = match is_sure && is_calm {
-            true => self.calm_rounds.saturating_add(1),
-            false => 0,
-        };
     }
 
     pub fn quicken(&mut self) {
@@ -172,6 +165,8 @@ impl Panel {
         let now = Time(question.asked_at);
         let is_over = self.is_round_over(now);
         if is_over {
+            let is_calm = self.is_complete() && !is_in_doubt && self.has_one_crystal;
+            self.calm_rounds = self.calm_rounds.saturating_add(1) * u32::from(is_calm);
             // With fixed seats, two groups could each outvote the other in their own panels, and drift apart for good.
             let own = question.time.map(|it| it.offset_from(now));
             let heard = self.tally(now).heard;
@@ -190,7 +185,8 @@ impl Panel {
                 (seat.said, seat.is_due) = (Said::Nothing, true);
             }
         }
-        let ends_at = self.round_ends_at();
+        // A longer time between two polls would pass for a pause.
+        let ends_at = self.round_ends_at().min(now + self.timing.heartbeat());
         if !is_new && !is_in_doubt {
             self.ask_again(question, out);
             return ends_at;
@@ -236,6 +232,9 @@ impl Panel {
 
     /// Each seat is on another machine. They are spread evenly over the racks, whose machines may be paused together.
     fn draw(&mut self, me: &Member, map: &ClusterMap, founder: Option<LogId>) {
+        let hardware = |it: &Member| Some(it.profile.stamp?.machine);
+        self.has_one_crystal = me.profile.peer_addr.ip().is_loopback()
+            && hardware(me).is_some_and(|own| map.up().all(|it| hardware(it) == Some(own)));
         let mut machines = BTreeMap::<_, Vec<&Member>>::new();
         for member in map.up().filter(|it| it.log != me.log) {
             let place = (&member.profile.rack, &member.profile.machine);

@@ -275,18 +275,27 @@ fn two_halves_that_differ_come_together() {
 }
 
 #[test]
-fn rounds_become_rare_only_where_the_crystals_agree() {
+fn rounds_become_rare_only_on_loopback() {
     let links = Links {
         late_one_in: u32::MAX,
         ..LAN
     };
-    for (ppm, expected) in [(0, 1..2), (400, 25..30)] {
+    for (net, expected) in [(127, 1..2), (10, 25..30)] {
         let mut cluster = Cluster::new(12, links, 1);
-        cluster.crystals = (0..12).map(|it| (ppm * (it % 3 - 1), 0)).collect();
+        for (place, member) in cluster.members.iter_mut().enumerate() {
+            member
+                .profile
+                .peer_addr
+                .set_ip([net, 0, 0, place as u8].into());
+            member.profile.stamp = Some(Default::default());
+            cluster.map.apply(MapChange::Member(member.clone()));
+        }
+        cluster.crystals.fill((0, 0));
         cluster.run(40 * SECOND);
         let before = cluster.messages.len();
         cluster.run(64 * SECOND);
         let rate = (cluster.messages.len() - before) / 64 / 12;
-        assert!(expected.contains(&rate), "{rate} a second at {ppm}");
+        assert!(expected.contains(&rate), "{rate} a second at {net}");
+        assert!(cluster.spread() < 300 * US);
     }
 }

@@ -394,7 +394,7 @@ fn an_idle_master_sends_its_backups_only_renewals_and_its_spares_nothing() {
     });
 }
 
-/// The clocks' rounds add two where crystals agree, which these do not.
+/// The clocks' rounds add two on loopback, and 27 between machines.
 #[test]
 fn apart_from_its_pulse_and_its_clock_an_idle_node_sends_at_most_28_messages_a_second() {
     use scatterback_protocol::message::Message::{Node, Pulse};
