@@ -288,17 +288,19 @@ impl Ward {
     pub fn into_segments(self) -> impl Iterator<Item = Known> {
         let mut come = BTreeMap::from_iter(self.come.into_iter().map(|it| (it.0, (it.1, it.2))));
         self.segments.into_iter().map(move |it| {
-            let loose = || come.remove(&it.info.id).map(|it| (Listing::Loose(it.0.into()), it.1));
-            let listing = it.merged.map(|it| (Listing::Merged(it.0), it.1)).or_else(loose);
+            let loose = || {
+                come.remove(&it.info.id)
+                    .map(|it| (Listing::Loose(it.0.into()), it.1))
+            };
+            let listing = it
+                .merged
+                .map(|it| (Listing::Merged(it.0), it.1))
+                .or_else(loose);
             Known {
                 info: it.info,
                 holders: it.holders,
                 directory: listing.map(|(listing, author)| {
-                    (
-                        listing,
-                        self.authors[usize::from(author)],
-                        it.entry_bytes,
-                    )
+                    (listing, self.authors[usize::from(author)], it.entry_bytes)
                 }),
             }
         })
@@ -312,7 +314,11 @@ impl Ward {
             let index = self.segments.partition_point(|it| it.info.id <= *last);
             if let Some(segment) = self.segments.get(index).or(self.segments.first()) {
                 *last = segment.info.id;
-                self.wanted.push_back(Want { id: *last, due: now, attempts: 0 });
+                self.wanted.push_back(Want {
+                    id: *last,
+                    due: now,
+                    attempts: 0,
+                });
             }
         }
         next.due()
@@ -365,7 +371,9 @@ impl Ward {
         ids.sort_unstable();
         for gone in (self.segments).extract_if(.., |it| ids.binary_search(&it.info.id).is_ok()) {
             self.sum.remove(&gone.info);
-            gone.merged.into_iter().for_each(|it| self.table.remove(it.0));
+            gone.merged
+                .into_iter()
+                .for_each(|it| self.table.remove(it.0));
         }
     }
 

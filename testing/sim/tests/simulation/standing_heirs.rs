@@ -331,7 +331,9 @@ fn heir_has_loaded_wrong_directories(world: &mut World) {
     world.keep_heirs_cold();
     write_in_own_segment(world, subject, "SET @cold 1");
     let replicas = closed_replicas(world, subject.log);
-    replicas.iter().for_each(|it| crate::on_demand::forge_directory(world, it));
+    replicas
+        .iter()
+        .for_each(|it| crate::on_demand::forge_directory(world, it));
     world.heal_network();
     world.fill_heads(subject, 1);
     world.run_for(world.setup.timing.ward_renewal() * (replicas.len() as u32 / 3 + 4));
