@@ -128,9 +128,11 @@ impl Hedging {
         self.lag.add(lag, now, self.timing.lag_half_life());
     }
 
-    /// One outage of the coordinator must not make the master patient for long afterwards.
+    /// One outage of the coordinator must not make the master patient for long afterwards. Nor must its first head,
+    /// which always waits for the store, and often for the cluster to form.
     pub fn note_change(&mut self, took: Duration) {
-        let most = self.change_time.or_zero().max(self.timing.hedge()) * GROWTH_MAX;
+        let hedge = self.timing.hedge();
+        let most = (self.change_time.get()).map_or(hedge, |it| it.max(hedge) * GROWTH_MAX);
         self.change_time.add(took.min(most));
     }
 }
@@ -146,6 +148,13 @@ mod tests {
         let mut hedging = Hedging::new(Timing::default(), Time(0));
         hedging.note_change(MS * 3);
         assert_eq!(hedging.wait_for_one(MS, Time(0) + MS * 8000), MS * 5);
+    }
+
+    #[test]
+    fn a_slow_first_head_does_not_make_later_changes_wait() {
+        let mut hedging = Hedging::new(Timing::default(), Time(0));
+        hedging.note_change(MS * 200);
+        assert_eq!(hedging.wait_for_slow_disk(), MS * 5);
     }
 
     #[test]
