@@ -644,6 +644,39 @@ mod tests {
     }
 
     #[test]
+    fn the_segments_of_a_dead_backup_are_all_found_although_not_in_one_turn() {
+        let mut log = Log::new(Config {
+            memory_bytes: 64 << 20,
+            segment_bytes: 1 << 20,
+            hash_seed: [1, 2],
+        });
+        let (mut segments, map) = (Segments::new(LogId(1)), ClusterMap::default());
+        let backup = BackupId {
+            node: NodeId(2),
+            incarnation: LogId(2),
+            addr: ([127, 0, 0, 1], 2).into(),
+        };
+        let count = CHECKS_PER_TURN * 2 + 1;
+        for buffer in 0..count {
+            let info = SegmentInfo {
+                id: segments.new_id(),
+                ..SegmentInfo::default()
+            };
+            let start = (BufferId(buffer as _), 0);
+            segments.add_ended_head(info, start, std::iter::empty(), &mut log, &map);
+            segments.add_holder(info.id, backup, 0);
+        }
+        let held = |it: &Segments| it.all.values().filter(|it| !it.holders.is_empty()).count();
+        segments.follow_map(&map);
+        assert_eq!(held(&segments), count - CHECKS_PER_TURN);
+        // A later map neither restarts the search nor ends it.
+        segments.follow_map(&map);
+        assert_eq!((held(&segments), segments.is_checking()), (1, true));
+        segments.check_some(&map);
+        assert_eq!((held(&segments), segments.is_checking()), (0, false));
+    }
+
+    #[test]
     fn short_heads_are_merged_although_they_hold_no_garbage() {
         assert!(most_segments(b"value") <= SEGMENTS_PER_BUFFER_MAX);
     }

@@ -5,7 +5,7 @@ mod faults;
 
 use super::backup::{Backup, DeadLogs};
 use super::dead_log::Key;
-use super::figures::{RACKS, SERVING_SHARE, STORE_WRITE, ZONES};
+use super::figures::{RACKS, ZONES};
 use super::network::{Event, Network, Packet, Place, addr_of, place_of};
 use super::recovery_master::RecoveryMaster;
 use super::thread::{Thread, Work};
@@ -82,7 +82,7 @@ impl<'a> Cluster<'a> {
         let node = |place| Node {
             nonce: 1,
             incarnation: None,
-            thread: Thread::new(scenario, place, 1.0 - SERVING_SHARE),
+            thread: Thread::new(scenario, place, scenario.thread_share),
             backup: Backup::new(place, scenario.disk),
             jury: Vec::new(),
             will: Will::default(),
@@ -503,7 +503,8 @@ impl<'a> Cluster<'a> {
         for request in out.store {
             let reply = Work::Input(Box::new(Input::Store(self.store.execute(request))));
             let event = Event::Work(self.network.coordinator, reply);
-            self.network.schedule(now + took + STORE_WRITE, event);
+            self.network
+                .schedule(now + took + self.scenario.store_write, event);
         }
         self.outcome.coordinator_busy += took;
         let longest = &mut self.outcome.coordinator_longest_turn;

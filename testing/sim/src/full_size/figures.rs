@@ -14,7 +14,7 @@ pub const ENCRYPTION_RATE: f64 = 2000.0 * MB;
 /// Checking a segment, and cutting it into chunks.
 pub const SPLIT_RATE: f64 = 820.0 * MB;
 /// The part of a node's thread that goes to its own keys and to other masters' heads.
-pub const SERVING_SHARE: f64 = 0.1;
+const SERVING_SHARE: f64 = 0.1;
 
 /// What a turn costs besides its messages, and what each of those costs to encode or decode.
 pub const TURN_COST: Duration = Duration::from_micros(2);
@@ -31,8 +31,8 @@ pub const HANDSHAKE_COSTS: [Duration; 2] = [Duration::from_micros(270), Duration
 /// What an end or a manifest costs an heir that is only a stand-in, for each segment of the log.
 pub const SEGMENT_COST: Duration = Duration::from_nanos(400);
 
-pub const ONE_WAY: Duration = Duration::from_micros(100);
-pub const STORE_WRITE: Duration = Duration::from_millis(3);
+const ONE_WAY: Duration = Duration::from_micros(100);
+const STORE_WRITE: Duration = Duration::from_millis(3);
 
 /// In a cluster that has them. The nodes are dealt out to them in turn.
 pub const ZONES: usize = 3;
@@ -46,8 +46,7 @@ const DISK_WRITES_PER_WRITE: u64 = 6;
 /// At most: each backup notes how much it holds once a batch, and a batch may have only one write.
 const WATERMARK_BYTES_PER_WRITE: u64 = 3 * 64;
 
-/// A run of the real system, on one quiet machine with 32 cores. Times are from the declaration of
-/// the death.
+/// A run of the real system, without standing heirs. Times are from the declaration of the death.
 pub struct Measured {
     pub name: &'static str,
     pub scenario: Scenario,
@@ -55,6 +54,7 @@ pub struct Measured {
     pub replayed: Duration,
 }
 
+/// On one quiet machine with 32 cores.
 pub fn measured() -> Vec<Measured> {
     let runs = [
         // The name, nodes, log bytes, segment bytes, entry bytes, slow disks, and ms until any key
@@ -97,6 +97,35 @@ pub fn measured() -> Vec<Measured> {
     runs.map(run).into()
 }
 
+/// The medians of three crashes each among 400 nodes on 206 small machines, from
+/// `journal/data/where-the-time-goes.csv`. The model has none of their noise, so these are the times of the median heir.
+pub fn measured_apart() -> Vec<Measured> {
+    let runs = [
+        ("small, apart", 29_000_000, 56, 276),
+        ("large, apart", 2_200_000_000, 214, 1421),
+    ];
+    let run = |(name, bytes, answering, replayed)| Measured {
+        name,
+        scenario: Scenario {
+            live_bytes: bytes,
+            log_bytes: bytes,
+            segment_bytes: 256 << 10,
+            keys_per_second: 200,
+            link_rate: 110.0 * MB,
+            one_way: Duration::from_micros(925),
+            // Two round trips and a sync.
+            store_write: Duration::from_micros(4600),
+            // Their threads were queued for a core about as long as they ran.
+            thread_share: 0.5,
+            has_warm_heirs: false,
+            ..customer(400, 590)
+        },
+        answering: Duration::from_millis(answering),
+        replayed: Duration::from_millis(replayed),
+    };
+    runs.map(run).into()
+}
+
 /// One process crashes among healthy masters of 60 GB, which have SSDs and no garbage on them.
 pub fn customer(nodes: usize, entry_bytes: u32) -> Scenario {
     let rate = 100.0 * MB;
@@ -124,6 +153,9 @@ pub fn customer(nodes: usize, entry_bytes: u32) -> Scenario {
         },
         slow_disks: (0, 0.0),
         link_rate: 25.0 * GBIT,
+        one_way: ONE_WAY,
+        store_write: STORE_WRITE,
+        thread_share: 1.0 - SERVING_SHARE,
         all_are_connected: false,
         has_tls: false,
         replay_rate: replay_rate(nodes, entry_bytes),

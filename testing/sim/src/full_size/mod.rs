@@ -51,6 +51,10 @@ pub struct Scenario {
     /// How many disks are slow, and their rate.
     pub slow_disks: (usize, f64),
     pub link_rate: f64,
+    pub one_way: Duration,
+    pub store_write: Duration,
+    /// The part of its time that a node's thread has for the recovery.
+    pub thread_share: f64,
     /// Otherwise nodes are connected only to the coordinator when the fault strikes.
     pub all_are_connected: bool,
     pub has_tls: bool,

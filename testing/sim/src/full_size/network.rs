@@ -4,13 +4,13 @@
 //! between them loses nothing and is never the limit. Each lane has the link's whole rate, so
 //! urgent messages pass the chunks.
 
-use super::figures::ONE_WAY;
 use super::thread::Work;
 use super::{Scenario, time_for};
 use scatterback_protocol::message::{Lane, Message, ToBackup, ToCoordinator, ToMaster, ToNode};
 use scatterback_protocol::takeover::ReadPart;
 use scatterback_protocol::{Addr, LogId, Time};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// A machine's place in the cluster. The coordinator's is after the nodes'.
 pub type Place = usize;
@@ -48,6 +48,7 @@ pub struct Network {
     /// The messages that have been sent, by their kinds, while they are counted.
     pub counts: Option<BTreeMap<&'static str, usize>>,
     rate: f64,
+    one_way: Duration,
     /// When each machine's link is free, for each lane, outwards and inwards.
     links: Vec<[[Time; 2]; 2]>,
     /// For each pair of machines, and each lane.
@@ -115,6 +116,7 @@ impl Network {
             coordinator: scenario.nodes,
             counts: None,
             rate: scenario.link_rate,
+            one_way: scenario.one_way,
             links: vec![Default::default(); places],
             connected: vec![[scenario.all_are_connected; 2]; places * places],
             events: BTreeMap::new(),
@@ -146,13 +148,16 @@ impl Network {
         let packet = Box::new(packet);
         match self.occupy(packet.from, 0, at, &packet.message) {
             Some(left) => self.schedule(left, Event::Switched(packet)),
-            None => self.schedule(at + ONE_WAY, Event::Work(packet.to, Work::Packet(packet))),
+            None => self.schedule(
+                at + self.one_way,
+                Event::Work(packet.to, Work::Packet(packet)),
+            ),
         }
     }
 
     pub fn switched(&mut self, packet: Box<Packet>) {
         let arrived = self.occupy(packet.to, 1, self.now, &packet.message);
-        let at = arrived.unwrap_or(self.now) + ONE_WAY;
+        let at = arrived.unwrap_or(self.now) + self.one_way;
         self.schedule(at, Event::Work(packet.to, Work::Packet(packet)));
     }
 

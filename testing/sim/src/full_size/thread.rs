@@ -1,7 +1,7 @@
 //! A process's one thread. A turn takes in a bounded amount, does its work, and then sends.
 
 use super::dead_log::Key;
-use super::figures::{CONNECTION_COSTS, ENCRYPTION_RATE, HANDSHAKE_COSTS, MESSAGE_COST, ONE_WAY};
+use super::figures::{CONNECTION_COSTS, ENCRYPTION_RATE, HANDSHAKE_COSTS, MESSAGE_COST};
 use super::figures::{READ_COST, REQUEST_COST, SOCKET_RATE, TURN_COST, WRITE_COST};
 use super::network::{Event, Network, Packet, Place, bytes_of, place_of};
 use super::{Scenario, time_for};
@@ -132,7 +132,10 @@ impl<'a> Thread<'a> {
             let is_first = network.connect(from, to, lane);
             if connection.replace((to, lane)) != Some((to, lane)) {
                 let round_trips = u32::from(is_first) * (1 + u32::from(self.scenario.has_tls));
-                (self.spent, delay) = (self.spent + WRITE_COST, ONE_WAY * 2 * round_trips);
+                (self.spent, delay) = (
+                    self.spent + WRITE_COST,
+                    self.scenario.one_way * 2 * round_trips,
+                );
             }
             let packet = Packet {
                 from,

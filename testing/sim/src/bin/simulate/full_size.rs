@@ -18,7 +18,7 @@ pub struct Options {
     /// Each case is one or more of these, joined by `+`.
     #[arg(long, value_delimiter = ',', default_value = "crash,dark,tls,seeks", long_help = CASES_HELP)]
     cases: Vec<String>,
-    /// Instead, compare the model with measured runs of small clusters.
+    /// Instead, compare the model with measured runs.
     #[arg(long)]
     measured: bool,
 }
@@ -116,7 +116,10 @@ fn compare_with_measured(options: &Options) -> Option<()> {
         "| workload | directories, measured | simulated | in memory, measured | simulated |\n{}|",
         "|---".repeat(5)
     );
-    for measured in figures::measured() {
+    for measured in figures::measured()
+        .into_iter()
+        .chain(figures::measured_apart())
+    {
         let outcomes = run_seeds(&measured.scenario, options)?;
         println!(
             "| {} | {} | {} | {} | {} |",

@@ -3,7 +3,7 @@
 use super::{Cluster, Node, coordinator, secret_of};
 use crate::full_size::Fault;
 use crate::full_size::dead_log::DeadLog;
-use crate::full_size::figures::{ONE_WAY, RACKS, SEGMENT_COST, ZONES};
+use crate::full_size::figures::{RACKS, SEGMENT_COST, ZONES};
 use crate::full_size::network::{Event, Place, addr_of, place_of};
 use crate::full_size::recovery_master::RecoveryMaster;
 use crate::full_size::wills;
@@ -61,7 +61,7 @@ impl Cluster<'_> {
         (victims.iter()).for_each(|&it| self.nodes[it].incarnation = None);
         for (&victim, log) in victims.iter().zip(logs) {
             if self.scenario.fault == Fault::Crash {
-                let noticed = self.fault_at + ONE_WAY;
+                let noticed = self.fault_at + self.scenario.one_way;
                 let secret = secret_of(victim, self.nodes[victim].nonce);
                 self.tell_at(noticed, victim, ToCoordinator::Exited { secret });
                 for backup in self.nodes[victim].jury.clone().into_iter().take(COPIES) {
