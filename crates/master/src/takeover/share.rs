@@ -26,7 +26,7 @@ pub struct Share {
     began: Time,
     /// Its bytes, until it has been timed.
     untimed: Option<usize>,
-    /// None until a slice has taken any time.
+    /// None until a slice has been timed, so the first is the shortest.
     bytes_per_second: Option<f64>,
     rests_until: Time,
 }
@@ -52,7 +52,7 @@ impl Share {
             SLICE_TIME
         };
         let fastest = SLICE_BYTES_MAX as f64 / SLICE_TIME.as_secs_f64();
-        let speed = self.bytes_per_second.map_or(fastest, |it| it.min(fastest));
+        let speed = self.bytes_per_second.map_or(0.0, |it| it.min(fastest));
         let fitting = (speed * time.as_secs_f64()) as usize;
         let earned = (since.as_micros() * BYTES_PER_MICROSECOND).min(SLICE_BYTES_MAX as u128);
         // Nothing is earned while there is nothing to replay.
@@ -76,7 +76,7 @@ mod tests {
     use super::*;
 
     /// Replays for a second on a machine of this speed, whose clients take so long in each turn. Returns the
-    /// megabytes, the share of the time, and the longest slice after the first.
+    /// megabytes, the share of the time, and the longest slice.
     fn replay(speed: f64, clients: Duration, is_key_awaited: bool) -> (f64, f64, Duration) {
         let (mut share, mut now) = (Share::default(), Time(0) + Duration::from_secs(1));
         let (end, mut slices) = (now + Duration::from_secs(1), Vec::new());
@@ -91,7 +91,7 @@ mod tests {
             }
         }
         let busy = slices.iter().sum::<Duration>().as_secs_f64();
-        let longest = slices[1..].iter().max().unwrap();
+        let longest = slices.iter().max().unwrap();
         (busy * speed / 1e6, busy, *longest)
     }
 
