@@ -40,6 +40,11 @@ pub(crate) struct Greeting {
 pub trait Network: fmt::Debug + Send + Sync {
     /// A new connection, which is reset when it is dropped.
     fn connect(&self, node: SocketAddr) -> BoxFuture<'static, io::Result<Box<dyn Stream>>>;
+
+    /// Whether the machine's UDP sockets lead to the same nodes.
+    fn has_datagrams(&self) -> bool {
+        false
+    }
 }
 
 /// The machine's own.
@@ -57,6 +62,10 @@ impl Network for Tcp {
             close_when_dead(&socket)?;
             Ok(Box::new(socket) as Box<dyn Stream>)
         })
+    }
+
+    fn has_datagrams(&self) -> bool {
+        true
     }
 }
 
@@ -137,6 +146,9 @@ pub(crate) async fn ask(
     let (mut parser, mut bytes, mut replies) = (Parser::default(), BytesMut::new(), Vec::new());
     while replies.len() < count {
         match parser.next(&mut bytes)? {
+            Some(Reply::Error(text)) if text.starts_with("LOADING ") => {
+                return Err(io::Error::other(text));
+            }
             Some(Reply::Error(text)) if replies.len() + 1 < count => return Err(denied(text)),
             Some(reply) => replies.push(reply),
             None if stream.read_buf(&mut bytes).await? == 0 => {

@@ -175,7 +175,7 @@ impl Map {
         let mut links = self.links();
         let link = &mut links.entry(node).or_default().by_lane[lane as usize];
         link.take_if(|link| link.is_closed());
-        link.get_or_insert_with(|| Link::open(node, self.dialer.clone(), true))
+        link.get_or_insert_with(|| Link::open(node, self.dialer.clone(), Some(lane)))
             .send(frames)
     }
 
@@ -195,7 +195,7 @@ impl Map {
             .and_then(|links| links.spares.pop());
         spare
             .filter(|link| !link.is_closed())
-            .unwrap_or_else(|| Link::open(node, self.dialer.clone(), false))
+            .unwrap_or_else(|| Link::open(node, self.dialer.clone(), None))
     }
 
     pub fn keep_spare(&self, node: SocketAddr, link: Link) {
@@ -236,7 +236,8 @@ impl Map {
                 Lane::Reads,
                 Frames::new([&Command::keyless("CLUSTER").arg("SLOTS")]),
             );
-            polls.spawn(async move { (asked, Owners::parse(answer.await, node)) });
+            let may_be_lone = !self.dialer.options.exactly_once;
+            polls.spawn(async move { (asked, Owners::parse(answer.await, node, may_be_lone)) });
             let answered = loop {
                 let (started, owners) = tokio::select! {
                     Some(Ok(poll)) = polls.join_next() => poll,
@@ -359,11 +360,19 @@ impl Owners {
     }
 
     /// A slot that the reply leaves out goes to its author, who will say what is wrong with it.
-    fn parse(outcome: Outcome, author: SocketAddr) -> Option<Owners> {
-        let Outcome::Answered(Reply::Array(ranges)) = outcome else {
-            return None;
-        };
+    fn parse(outcome: Outcome, author: SocketAddr, may_be_lone: bool) -> Option<Owners> {
         let (mut by_slot, mut nodes) = (vec![author; SLOT_COUNT], BTreeSet::new());
+        let ranges = match outcome {
+            Outcome::Answered(Reply::Array(ranges)) => ranges,
+            // A lone Redis or Valkey has every slot.
+            Outcome::Answered(Reply::Error(why))
+                if may_be_lone && why.contains("cluster support disabled") =>
+            {
+                nodes.insert(author);
+                Vec::new()
+            }
+            _ => return None,
+        };
         for range in &ranges {
             let (slots, owner) = parse_range(range, author)?;
             by_slot.get_mut(slots)?.fill(owner);

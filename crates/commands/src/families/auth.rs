@@ -1,9 +1,10 @@
 //! `AUTH`, and the check that every request passes.
 
 use super::transactions;
-use crate::guesses::{Attempt, Guesser, LoginWait, NOT_CHECKED};
-use crate::outcome::{Cause, Outcome, SYNTAX, Stop, error, error_from, refused};
+use crate::guesses::{Attempt, Guesser, NOT_CHECKED};
+use crate::outcome::{Cause, Outcome, SYNTAX, Stop, error, error_from};
 use crate::request::Request;
+use crate::session::Stage;
 use scatterback_protocol::Slot;
 use scatterback_spec::Command;
 use scatterback_spec::role_of;
@@ -12,8 +13,6 @@ use scatterback_spec::role_of;
 /// than this. So an unauthenticated client can make a node hold next to nothing.
 pub const UNAUTHENTICATED_BYTES_MAX: usize = 4 << 10;
 pub const UNAUTHENTICATED_REQUESTS_MAX: u8 = 16;
-
-pub const NOT_AUTHENTICATED: Stop = refused("NOAUTH Authentication required.");
 
 pub fn auth(request: &mut Request) -> Outcome {
     match request.args[1..] {
@@ -43,8 +42,9 @@ pub fn log_in(request: &mut Request, name: &[u8], password: &[u8]) -> Outcome {
         is_logged_in: session.role.is_some(),
     };
     let role = role_of(users, name, password);
-    if guesses.are_many_from(guesser, now) && session.login_wait != LoginWait::Over {
-        request.session.login_wait = role.map_or(LoginWait::Wrong, |_| LoginWait::Right);
+    if guesses.are_many_from(guesser, now) && !matches!(session.front.stage, Stage::LoginIsDue) {
+        let is_right = role.is_some();
+        request.session.front.stage = Stage::LoggingIn { is_right };
         return Err(Stop::Held(Slot::default(), Cause::Guessing));
     }
     let attempt = session
@@ -71,17 +71,8 @@ pub fn log_in(request: &mut Request, name: &[u8], password: &[u8]) -> Outcome {
 }
 
 pub fn permit(request: &mut Request, command: &Command) -> Outcome {
-    match (request.session.role, command.role_needed(request.args)) {
-        (Some(role), Some(needed)) if role < needed => {
-            transactions::spoil(request.session);
-            let (role, name) = (role.name(), command.name());
-            let text = format!(
-                "NOPERM a {role} user has no permissions to run this '{}' command",
-                name.as_str()
-            );
-            Err(Stop::Refused(text.into()))
-        }
-        (None, Some(_)) => Err(NOT_AUTHENTICATED),
-        _ => Ok(()),
-    }
+    let permitted = command.permit(request.args, request.session.role);
+    permitted
+        .map_err(Stop::Refused)
+        .inspect_err(|_| transactions::spoil(request.session))
 }

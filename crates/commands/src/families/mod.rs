@@ -16,3 +16,4 @@ pub(crate) mod server;
 pub(crate) mod session;
 pub mod slowlog;
 pub mod transactions;
+pub mod witnesses;

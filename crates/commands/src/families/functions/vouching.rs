@@ -42,7 +42,7 @@ pub fn require_current(request: &mut Request) -> Outcome {
     if served.is_some() {
         return request.confirm(served);
     }
-    let began = request.session.began.unwrap_or(request.clock.now);
+    let began = request.session.front.began.unwrap_or(request.clock.now);
     let vouching = &mut request.shared.functions.vouching;
     let is_vouched_for = (vouching.vouched).is_some_and(|it| it.0 >= began && it.1 <= revision);
     vouching.is_wanted |= may_ask && !is_vouched_for;
