@@ -36,6 +36,7 @@ master's keys waited until its whole log had been replayed.
 - [hidden-pauses.md](hidden-pauses.md): confirming reads by datagram, or by another machine's clock, since the master's may have stood still
 - [core-protocol.md](core-protocol.md): where the protocol departs from RAMCloud's, and why
 - [replay.md](replay.md): how fast a master replays its share of a dead one's log
+- [paced-replay.md](paced-replay.md): how much of the link and of the thread a replay and its copies get
 - [full-size.md](full-size.md): 400 and 1,000 masters of 60 GB, simulated
 - [measuring-the-freeze.md](measuring-the-freeze.md): timing the return of every key without timing the probes
 - [baseline.md](baseline.md): RAMCloud's plain recovery, which the others are measured against

@@ -134,3 +134,41 @@ They are of 896da2cb, with entries of 590 bytes, in a test build on a busy machi
 | 400 | silent machine, detected at 53 | 81 | 177 | 280 | 2,597 |
 | 1,000 | crash | 48 | 190 | 699 | 7,544 |
 | 1,000 | crash, with 100 GB and 100,000 cold requests a second | 68 | 275 | 974 | 12,261 |
+
+## Release 0.6.0
+
+The model now has racks, zones, wills and warm heirs. Clients ask for one dead master's keys. That master's heirs run the real code, and those of other dead masters are stand-ins, which are charged 0.4 µs a segment.
+
+**Five faults of the model are mended.**
+
+- The fault came 3 s after the start, while the coordinator was still patient with the nodes that had joined. It now comes 10 s after the last join.
+- A partner reported a silence only twice. A busy coordinator took both reports in one turn, and so never gave a verdict.
+- A small message could pass a large one on its connection. So after a rack's loss the ends came before their map, and were ignored. That looked like a freeze of 0.9 s.
+- Nodes showed no clocks, so the coordinator kept pinging all of them.
+- Backups answered no test of a link, so heirs on slow links could be thought cut off.
+
+**It found a real bug.** A thousand nodes with racks never formed a cluster. Each join compared three names with those of all members, with several allocations for each, and the joins were repeated faster than that.
+
+### Against the runs on separate machines
+
+We gave the model the round trips, links and queueing for cores of [the run among 400 nodes](where-the-time-goes.md), and tuned nothing else. Times are ms from the verdict, with cold heirs.
+
+| master | directories: median heir, last heir | the model | in memory: median heir, last heir | the model |
+|---|---|---|---|---|
+| 29 MB | 56, 67 | 32, 33 | 276, 277 | 267, 267 |
+| 2.2 GB in 8,400 segments | 214, 618 | 226, 228 | 1,421, 2,926 | 1,863, 1,864 |
+
+So **the model gives about the median heir's time, and the last real heir took up to three times as long.** Its replay is paced, and the measured one was not.
+For [the master of 20 GB](cold-keys.md#a-master-of-20-gb), it now has the directories after 279 ms and every key after 612, in a test build. The real one took 1,186 and 1,251. We did not find the rest of that gap, and no real run with warm heirs has checked the model.
+
+### Results
+
+These are single runs with TLS and entries of 590 bytes, in a test build on a very busy machine. Times are ms from the fault.
+
+| 1,000 masters of 100 GB | verdict | first answer | every key | aim | the coordinator's longest turn | a node's |
+|---|---|---|---|---|---|---|
+| one is silent, cold heirs, already connected | 81 | 380 | 1,334 | | 49 | 50 |
+| one is silent | 60 | 88 | **114** | 100 | 36 | 12 |
+| a rack of 42 is silent | 62 | 153 | 209 | 300 | 51 | 17 |
+
+After the verdict, a warm heir spends 6 ms on reading the requests that have piled up, 5 on the end, and 20 on their look-ups.

@@ -26,6 +26,7 @@ pub mod lease;
 pub mod level;
 pub mod losses;
 pub mod machine;
+pub mod manifest_reader;
 pub mod map;
 pub mod message;
 pub mod pages;

@@ -5,11 +5,12 @@ use super::assignment::{Source, SourceState, Takeover};
 use super::dead_log::DeadLog;
 use super::ward::Ward;
 use crate::Turn;
+use bytes::Bytes;
 use scatterback_log::Log;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::losses::LOST_END;
-use scatterback_protocol::message::decode;
+use scatterback_protocol::manifest_reader::ManifestReader;
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::takeover::{Manifest, Ticket};
 use scatterback_protocol::time::drift;
@@ -19,6 +20,16 @@ use std::time::Duration;
 
 /// For a smaller share, a thread that prepares memory would only take a core from others.
 const LARGE_SHARE_BYTES: u64 = 96 << 20;
+/// So many segments of a manifest are decoded in one turn.
+const SEGMENTS_PER_TURN: u64 = 512;
+
+/// A manifest that is being decoded, with what came beside it.
+pub struct Arrival {
+    reader: ManifestReader,
+    /// The dead master answers for nothing after this.
+    fence_at: Time,
+    sizes: Vec<(Slot, Size)>,
+}
 
 /// What the coordinator has said of a dead log.
 struct News<'a> {
@@ -33,25 +44,64 @@ impl Takeovers {
     /// data is to come here.
     pub fn take_manifest(
         &mut self,
-        (source, encoded): (LogId, &[u8]),
+        (source, encoded): (LogId, Bytes),
         (told_at, fence): (Time, Duration),
-        sizes: &[(Slot, Size)],
+        sizes: Vec<(Slot, Size)>,
         log: &mut Log,
         turn: &Turn,
     ) {
-        let Ok(manifest) = decode::<Manifest>(encoded) else {
+        // The coordinator repeats it until this master reports that it has it.
+        let earlier = self.arrivals.remove(&source).map(|it| it.reader);
+        let earlier = earlier.filter(|it| *it.encoded() == encoded);
+        let Ok(reader) = earlier.map_or_else(|| ManifestReader::new(encoded), Ok) else {
             return;
         };
-        scatterback_log::dates::inherit_watermark(log, manifest.date_watermark);
         let fence_at = match Mutant::NoWaitForLease.is_on() {
             true => turn.now,
             false => told_at + fence.saturating_add(drift(fence)),
         };
+        self.read_some(
+            (
+                source,
+                Arrival {
+                    reader,
+                    fence_at,
+                    sizes,
+                },
+            ),
+            log,
+            turn,
+        );
+    }
+
+    /// Does one turn of decoding a manifest, and acts on it if that was the last.
+    pub(super) fn read_some(
+        &mut self,
+        (source, mut arrival): (LogId, Arrival),
+        log: &mut Log,
+        turn: &Turn,
+    ) {
+        match arrival.reader.read(SEGMENTS_PER_TURN) {
+            Ok(Some(manifest)) => self.act_on((source, manifest), &arrival, log, turn),
+            Ok(None) => drop(self.arrivals.insert(source, arrival)),
+            Err(_) => {}
+        }
+    }
+
+    fn act_on(
+        &mut self,
+        (source, manifest): (LogId, Manifest),
+        arrival: &Arrival,
+        log: &mut Log,
+        turn: &Turn,
+    ) {
+        scatterback_log::dates::inherit_watermark(log, manifest.date_watermark);
+        let fence_at = arrival.fence_at;
         let news = News {
             source,
             manifest: &manifest,
-            checksum: checksum(encoded),
-            sizes,
+            checksum: checksum(arrival.reader.encoded()),
+            sizes: &arrival.sizes,
         };
         let warm = self.warm_takeovers(source);
         if manifest.rest.is_none() {

@@ -177,6 +177,10 @@ impl Backup {
                 let (me, copy) = ((backup, incarnation), (order.log, order.segment));
                 out.send(from, self.report(me, copy, CopyOutcome::Working));
             }
+            ToBackup::TestLink(ticket) => {
+                let padding = scatterback_protocol::detour::PADDING.clone();
+                out.send(from, ToMaster::LinkTested { ticket, padding });
+            }
             ToBackup::Read(read) => self.serve(from, read, dead, out),
             _ => {}
         }

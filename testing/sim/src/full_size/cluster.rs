@@ -22,6 +22,7 @@ use scatterback_protocol::map::copysets::{self, Spot};
 use scatterback_protocol::map::site::Site;
 use scatterback_protocol::map::{ClusterMap, MapChange, Profile};
 use scatterback_protocol::message::{Message, ToCoordinator, ToMaster, ToNode, decode};
+use scatterback_protocol::steady::{ClockId, Clocks};
 use scatterback_protocol::will::{Standing, Will};
 use scatterback_protocol::{COPIES, Clock, FeatureLevels, LogId, NodeId, SegmentId, Time, Timing};
 use std::collections::BTreeSet;
@@ -354,6 +355,12 @@ impl<'a> Cluster<'a> {
                     capacity_bytes: free_bytes + live_bytes,
                     live_bytes: if node.nonce == 1 { live_bytes } else { 0 },
                     map_version: self.map.version,
+                    clocks: Some(Clocks {
+                        id: ClockId(to as _),
+                        own: now.0,
+                        wall: 0,
+                        kept: self.map.era.map(|it| (it.number, it.offset)),
+                    }),
                     ..Health::default()
                 };
                 let incarnation = me.map(|(_, log)| Box::new((log, health)));

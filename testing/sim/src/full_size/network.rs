@@ -53,8 +53,16 @@ pub struct Network {
     links: Vec<[[Time; 2]; 2]>,
     /// For each pair of machines, and each lane.
     connected: Vec<[bool; 2]>,
+    orders: BTreeMap<(Place, Place, usize), Order>,
     events: BTreeMap<(Time, u64), Event>,
     scheduled: u64,
+}
+
+/// The large messages of one connection.
+#[derive(Clone, Copy, Default)]
+struct Order {
+    unswitched: usize,
+    last_arrival: Time,
 }
 
 pub fn addr_of(place: Place) -> Addr {
@@ -119,6 +127,7 @@ impl Network {
             one_way: scenario.one_way,
             links: vec![Default::default(); places],
             connected: vec![[scenario.all_are_connected; 2]; places * places],
+            orders: BTreeMap::new(),
             events: BTreeMap::new(),
             scheduled: 0,
         }
@@ -146,18 +155,28 @@ impl Network {
             *counts.entry(kind).or_default() += 1;
         }
         let packet = Box::new(packet);
-        match self.occupy(packet.from, 0, at, &packet.message) {
-            Some(left) => self.schedule(left, Event::Switched(packet)),
-            None => self.schedule(
-                at + self.one_way,
-                Event::Work(packet.to, Work::Packet(packet)),
-            ),
+        // Nothing passes a large message on its own connection.
+        let order = self
+            .orders
+            .get(&packet.connection())
+            .copied()
+            .unwrap_or_default();
+        if order.unswitched == 0 && bytes_of(&packet.message) <= PACKET_BYTES {
+            let at = (at + self.one_way).max(order.last_arrival);
+            return self.schedule(at, Event::Work(packet.to, Work::Packet(packet)));
         }
+        self.orders
+            .entry(packet.connection())
+            .or_default()
+            .unswitched += 1;
+        let left = self.occupy(packet.from, 0, at, &packet.message);
+        self.schedule(left, Event::Switched(packet));
     }
 
     pub fn switched(&mut self, packet: Box<Packet>) {
-        let arrived = self.occupy(packet.to, 1, self.now, &packet.message);
-        let at = arrived.unwrap_or(self.now) + self.one_way;
+        let at = self.occupy(packet.to, 1, self.now, &packet.message) + self.one_way;
+        let order = self.orders.entry(packet.connection()).or_default();
+        (order.unswitched, order.last_arrival) = (order.unswitched - 1, at);
         self.schedule(at, Event::Work(packet.to, Work::Packet(packet)));
     }
 
@@ -168,11 +187,16 @@ impl Network {
         event
     }
 
-    /// When a large message will have crossed a link.
-    fn occupy(&mut self, place: Place, way: usize, at: Time, message: &Message) -> Option<Time> {
-        let bytes = Some(bytes_of(message)).filter(|&bytes| bytes > PACKET_BYTES)?;
+    /// When the message will have crossed a link.
+    fn occupy(&mut self, place: Place, way: usize, at: Time, message: &Message) -> Time {
         let free_at = &mut self.links[place][message.lane() as usize][way];
-        *free_at = at.max(*free_at) + time_for(bytes, self.rate);
-        Some(*free_at)
+        *free_at = at.max(*free_at) + time_for(bytes_of(message), self.rate);
+        *free_at
+    }
+}
+
+impl Packet {
+    fn connection(&self) -> (Place, Place, usize) {
+        (self.from, self.to, self.message.lane() as usize)
     }
 }

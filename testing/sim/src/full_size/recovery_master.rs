@@ -107,11 +107,12 @@ impl RecoveryMaster {
                 fence,
                 sizes,
                 ..
-            } => takeovers.take_manifest((source, &manifest), (turn.now, fence), &sizes, log, turn),
+            } => takeovers.take_manifest((source, manifest), (turn.now, fence), sizes, log, turn),
             ToMaster::Directory(runs) => takeovers.take_directory(from, runs, log, turn.now),
             ToMaster::Found { ticket, entry } => {
                 takeovers.take_found(from, ticket, entry, turn.now)
             }
+            ToMaster::LinkTested { ticket, .. } => takeovers.link_tested(from, None, ticket),
             ToMaster::Chunk(chunk) => self.chunks.push_back((from, chunk)),
             _ => {}
         }
