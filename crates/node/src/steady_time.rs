@@ -28,6 +28,8 @@ const PRECISE: Duration = Duration::from_millis(2);
 const STANDSTILL_MAX_MS: u64 = 100;
 /// A coordinator's pace holds for so many heartbeats.
 const PACE_LASTS: u32 = 4;
+/// Nodes hear of a new pace at different times, so a greater change sets them noticeably apart.
+const PACE_STEP_PPM: u64 = 25;
 
 pub struct SteadyTime {
     timing: Timing,
@@ -128,6 +130,9 @@ impl SteadyTime {
 
     pub fn set_pace(&mut self, ppm: i16, now: Time) {
         let ppm = i64::from(ppm).clamp(-PACE_MAX_PPM, PACE_MAX_PPM);
+        if ppm.abs_diff(self.pace.0) > PACE_STEP_PPM {
+            self.panel.quicken();
+        }
         self.pace = (ppm, now + self.timing.heartbeat() * PACE_LASTS);
     }
 
@@ -193,6 +198,9 @@ impl SteadyTime {
         }
         (self.polled_at, self.wall) = (now, wall);
         if now >= self.paced_at + STEP_MIN {
+            if self.pace.0 != 0 && now > self.pace.1 {
+                self.panel.quicken();
+            }
             let passed = now.min(self.pace.1) - std::mem::replace(&mut self.paced_at, now);
             if let Some(it) = &mut self.clock {
                 it.slew(nanos(passed) * self.pace.0 / 1_000_000);

@@ -160,6 +160,10 @@ impl Host for Seat {
         self.socket_with_replies().map_or(ended, |it| it.sight())
     }
 
+    fn still_reads(&self) -> bool {
+        self.socket().is_some_and(|it| it.still_reads())
+    }
+
     fn read_on(&self) -> Search {
         self.must_read_on.notify_one();
         self.search.get()

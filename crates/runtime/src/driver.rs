@@ -2,6 +2,7 @@
 
 use crate::clients::Clients;
 use crate::cores::{Cores, Spinning};
+use crate::crowding::Yielding;
 use crate::disk::{DataDir, Disk};
 use crate::inspector::{Inspector, Question};
 use crate::listener::Listener;
@@ -11,7 +12,7 @@ use crate::peers::Peers;
 use crate::peers::datagrams::Datagrams;
 use crate::pulse::PulseThread;
 use crate::send_thread::SendThread;
-use crate::spin::Spin;
+use crate::spin::{Cause, Spin};
 use crate::stalls::Stalls;
 use crate::tls::{Acceptor, PeerTls};
 use crate::witness::WitnessBox;
@@ -44,8 +45,11 @@ pub struct Driver<M> {
     spin: Option<Spin>,
     /// How long it sleeps at least, whatever arrives, while those cores are scarce.
     nap: Option<(Duration, Cores)>,
+    yielding: Option<(Yielding, IsUrgent<M>)>,
     /// Its last wait began awake.
     is_spinning: bool,
+    /// The weightiest of that wait's events. A peer's datagram passes for an answer until it is read.
+    woken_by: Cause,
     send_thread: Rc<SendThread>,
     scratch: Box<[u8]>,
     network: Network,
@@ -68,6 +72,7 @@ pub struct Driver<M> {
 /// The thread that runs a node's backup half, and talks to peers for both halves.
 pub struct ReplicationThread(Arc<Bridge>);
 
+type IsUrgent<M> = fn(&M) -> bool;
 type PortOf<M> = fn(&mut M) -> &mut dyn ClientPort;
 
 /// It is started when first needed, as the disk's workers are.
@@ -113,6 +118,30 @@ impl ReplicationThread {
         is_made.recv().expect("no thread panics")?;
         Ok(ReplicationThread(bridge))
     }
+
+    /// Starts the answering thread, and returns once `equip` has given it its sockets.
+    pub fn add_answering<M: Machine + Send + 'static>(
+        &self,
+        machine: M,
+        timing: Timing,
+        equip: impl FnOnce(Driver<M>) -> Driver<M> + Send + 'static,
+    ) -> Result<(), Error> {
+        let (bridge, (made, is_made)) = (self.0.clone(), channel());
+        let work = move || {
+            let network = Network::Answering(bridge.clone());
+            match Driver::with_network(machine, timing, |_, _, _| Ok(network)).map(equip) {
+                Err(error) => drop(made.send(Err(error))),
+                Ok(driver) => {
+                    drop(made.send(Ok(())));
+                    let stopped = || Error::Machine("the answering thread has stopped".into());
+                    bridge.fail(driver.run().err().unwrap_or_else(stopped));
+                }
+            }
+        };
+        let thread = std::thread::Builder::new().name("answering".into());
+        thread.spawn(work)?;
+        is_made.recv().expect("no thread panics")
+    }
 }
 
 impl<M: Machine> Driver<M> {
@@ -152,7 +181,9 @@ impl<M: Machine> Driver<M> {
             events: Events::with_capacity(EVENTS_MAX),
             spin: None,
             nap: None,
+            yielding: None,
             is_spinning: false,
+            woken_by: Cause::Answer,
             send_thread,
             scratch: vec![0; SCRATCH_BYTES].into(),
             network,
@@ -193,14 +224,10 @@ impl<M: Machine> Driver<M> {
         self
     }
 
-    /// Gives this thread a socket for datagrams. Without one they are lost, which costs only time.
+    /// Gives this thread a socket for datagrams. Without one they are lost, which costs only time. The thread
+    /// that has the peer port gets the questions, and one with port 0 only answers to its own.
     pub fn with_datagrams(mut self, listen: Addr, addr: Addr, tls: Option<&PeerTls>) -> Self {
-        // The replication thread has the peer port, and gets the questions.
-        let port = self.network.peers().map_or(0, |_| listen.port());
-        let (listen, keyring) = (
-            Addr::new(listen.ip(), port),
-            tls.map(|it| it.keyring().clone()),
-        );
+        let keyring = tls.map(|it| it.keyring().clone());
         let place = (self.poll.registry(), Source::Datagram.into());
         self.datagrams = Datagrams::bind((listen, addr), keyring, place)
             .inspect_err(
@@ -254,6 +281,12 @@ impl<M: Machine> Driver<M> {
         self
     }
 
+    /// A thread that yields stops doing so while its machine has urgent work.
+    pub fn with_yielding(mut self, yielding: Option<Yielding>, is_urgent: IsUrgent<M>) -> Self {
+        self.yielding = yielding.map(|it| (it, is_urgent));
+        self
+    }
+
     /// Lets another thread take the log's memory from the system, if it has a core to do that on.
     pub fn with_page_worker(mut self, is_allowed: bool) -> Self {
         if is_allowed && std::thread::available_parallelism().is_ok_and(|cores| cores.get() > 1) {
@@ -304,12 +337,15 @@ impl<M: Machine> Driver<M> {
         let (mut due, mut began) = (Time(0), clock::now());
         let (mut stalls, mut ended) = (Stalls::of_this_thread(self.timing), began);
         loop {
-            let looked = self.wait_until(due)?;
+            let looked = self.wait_for_turn(due)?;
             let expected = due.max(began);
             began = clock::now();
             let ready = due.max(ended).min(began);
             self.network.take_mail(began, expected, &mut self.inputs)?;
             due = self.turn(began, looked)?;
+            if let Some((yielding, is_urgent)) = &mut self.yielding {
+                yielding.set(!is_urgent(&self.machine));
+            }
             ended = clock::now();
             stalls.turn_ended(ready, ended);
             if let Some(exit) = self.outbox.exit.take() {
@@ -327,11 +363,7 @@ impl<M: Machine> Driver<M> {
             self.hand_over();
             self.carry_out(now)?;
         }
-        if let Some(datagrams) = self.datagrams.as_mut().filter(|it| it.is_readable) {
-            datagrams.receive(&mut self.inputs);
-            self.hand_over();
-            self.carry_out(now)?;
-        }
+        self.serve_datagrams(now)?;
         self.inputs.extend(self.finished.try_iter());
         if let Some(peers) = self.network.peers() {
             peers.maintain(now);
@@ -364,6 +396,15 @@ impl<M: Machine> Driver<M> {
         } else {
             Time(0)
         })
+    }
+
+    fn serve_datagrams(&mut self, now: Time) -> io::Result<()> {
+        if let Some(datagrams) = self.datagrams.as_mut().filter(|it| it.is_readable) {
+            datagrams.receive(&mut self.inputs);
+            self.hand_over();
+            self.carry_out(now)?;
+        }
+        Ok(())
     }
 
     /// What is read may have come after a close that came after this turn's events, and no clock shows
@@ -424,8 +465,12 @@ impl<M: Machine> Driver<M> {
             pulse.give(*order);
         }
         let cluster = self.machine.cluster();
-        let is_datagram = |(_, it): &mut (Addr, Message)| it.datagram().is_some();
-        for (to, message) in self.outbox.messages.extract_if(.., is_datagram) {
+        // A serving thread without a socket has the replication thread ask its questions.
+        let hands_on = self.datagrams.is_none() && matches!(self.network, Network::Serving(_));
+        let is_datagram = |(_, it): &mut (Addr, Message)| !hands_on && it.datagram().is_some();
+        let own = self.outbox.messages.extract_if(.., is_datagram);
+        let own = own.map(|(to, message)| (to, cluster, message));
+        for (to, cluster, message) in self.network.take_datagrams().chain(own) {
             if let Some(datagrams) = &mut self.datagrams {
                 datagrams.send(to, cluster, message);
             }
@@ -454,9 +499,38 @@ impl<M: Machine> Driver<M> {
         Ok(())
     }
 
+    /// Most datagrams are questions that the machine answers at once, or answers that decide nothing yet.
+    /// Those cost no turn.
+    fn wait_for_turn(&mut self, due: Time) -> io::Result<Time> {
+        loop {
+            self.woken_by = Cause::Answer;
+            let began = clock::now();
+            let looked = self.wait_until(due, began)?;
+            let now = clock::now();
+            if self.woken_by == Cause::Other || now >= due || self.network.has_mail() {
+                if began < due {
+                    (self.spin.iter_mut()).for_each(|it| it.waited_for(Cause::Other, now - began));
+                }
+                return Ok(looked);
+            }
+            self.serve_datagrams(now)?;
+            let cause = match &self.network {
+                // It has its core to itself.
+                Network::Replicating(..) | Network::Answering(_) => Cause::Other,
+                _ if self.datagrams.as_ref().is_some_and(Datagrams::was_asked) => Cause::Question,
+                _ => self.woken_by,
+            };
+            (self.spin.iter_mut()).for_each(|it| it.waited_for(cause, now - began));
+            let has_more = self.datagrams.as_ref().is_none_or(|it| it.is_readable);
+            let has_work = !self.inputs.is_empty() || self.network.due() < due;
+            if self.machine.wants_turn() || has_more || has_work || self.outbox.exit.is_some() {
+                return Ok(looked);
+            }
+        }
+    }
+
     /// Returns a time after which it last looked for events.
-    fn wait_until(&mut self, due: Time) -> io::Result<Time> {
-        let began = clock::now();
+    fn wait_until(&mut self, due: Time, began: Time) -> io::Result<Time> {
         if due <= began {
             return self.collect_events(Duration::ZERO, began).map(|_| began);
         }
@@ -483,9 +557,6 @@ impl<M: Machine> Driver<M> {
             let was_due = now >= due || !timeout.is_zero();
             let looked = std::mem::replace(&mut now, clock::now());
             if has_news || was_due || self.network.has_mail() {
-                self.spin
-                    .iter_mut()
-                    .for_each(|spin| spin.waited(now - began));
                 return Ok(looked);
             }
             // The kernel may have queued a thread behind this one, although other cores are idle.
@@ -529,6 +600,11 @@ impl<M: Machine> Driver<M> {
 
     fn notice_events(&mut self) -> usize {
         for event in &self.events {
+            self.woken_by = self.woken_by.max(match Source::from(event.token()) {
+                Source::Datagram => Cause::Answer,
+                Source::WitnessBox => Cause::Question,
+                _ => Cause::Other,
+            });
             match (Source::from(event.token()), &mut self.clients) {
                 (Source::Signal, _) => {
                     if self

@@ -273,3 +273,29 @@ fn two_halves_that_differ_come_together() {
         assert!(cluster.spread() < MS, "{count} nodes, seed {seed}");
     }
 }
+
+#[test]
+fn rounds_become_rare_only_on_loopback() {
+    let links = Links {
+        late_one_in: u32::MAX,
+        ..LAN
+    };
+    for (net, expected) in [(127, 1..2), (10, 25..30)] {
+        let mut cluster = Cluster::new(12, links, 1);
+        for (place, member) in cluster.members.iter_mut().enumerate() {
+            member
+                .profile
+                .peer_addr
+                .set_ip([net, 0, 0, place as u8].into());
+            member.profile.stamp = Some(Default::default());
+            cluster.map.apply(MapChange::Member(member.clone()));
+        }
+        cluster.crystals.fill((0, 0));
+        cluster.run(40 * SECOND);
+        let before = cluster.messages.len();
+        cluster.run(64 * SECOND);
+        let rate = (cluster.messages.len() - before) / 64 / 12;
+        assert!(expected.contains(&rate), "{rate} a second at {net}");
+        assert!(cluster.spread() < 300 * US);
+    }
+}

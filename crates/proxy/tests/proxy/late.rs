@@ -585,6 +585,24 @@ fn on_a_contested_key_it_is_refused_only_until_it_has_taken_a_reply() {
     );
 }
 
+#[test]
+fn on_the_proxys_own_machine_it_is_not_refused_at_all_until_it_closes() {
+    for_each([false, true], |closes| {
+        let node = Node::new(Fault::Refuses);
+        let client = node.waiting("APPEND k old;APPEND k 1");
+        client.0.put_beside_proxy();
+        client.0.shutdown(Shutdown::Write);
+        sleep(PATIENCE);
+        let client = (!closes).then_some(client);
+        node.write_elsewhere("SET k new");
+        let value = node.finally("GET k");
+        match client {
+            Some(mut client) => assert_eq!([client.read(2), value], [":6 :7", "$7 newold1"]),
+            None => assert_eq!(value, NEW),
+        }
+    });
+}
+
 /// Its close lies behind far more than the proxy's socket holds, and its first reply takes long.
 fn load_against(rival: &str) -> (Node, String) {
     let rest = format!(";SET {{k}}b {}", "v".repeat(200)).repeat(3000);
