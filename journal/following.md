@@ -106,7 +106,8 @@ That was in 76535c61. After the fixes below, a separate comparison found every v
 With all our nodes paused for 14 s during a first copy, 500 of 500 sessions of 3 s survived, and a limit of 4 MB on the master's output buffer was never met, although 80 MiB waited. Without the hold, the first test in `following.rs` fails.
 
 The present code ran about 85 kinds of random writes against lone servers and clusters of Redis 8.8.0 and Valkey 9.1.0. The tool was killed and paused, its links were cut, our nodes and the source's masters were killed, 150 slots were resharded, and switches were killed halfway.
-Each run then switched under load, and a separate script read every value and deadline of about 23,000 keys by ordinary commands. None differed, and the writes stopped for 0.04 to 0.07 s. Everything shared two cores.
+Each run then switched under load, and a separate script read every value and deadline of about 23,000 keys by ordinary commands. None differed, and the writes stopped for 0.03 to 0.08 s in those eight runs. Everything shared two cores.
+With 3,000 new keys a second that lived for 20 s, a hash of 100,000 fields that expire and a list of 220 MB, they stopped for 0.31 s.
 
 ## Wrong guesses
 
