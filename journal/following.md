@@ -79,7 +79,7 @@ A rate counts from the start of `valkey-benchmark -P 32` until the master was to
 | `MSET`s of two slots | 10,000 to 11,100 | 13,100 to 14,400 |
 | `ZINCRBY`s of one board | 29,600 to 32,100 | 36,100 to 38,400 |
 
-**More threads made it slower.** Our reading is that the senders took each change as it came, so that the thread which makes the batches paid for a whole batch each time and never got ahead. Small batches are now spaced 20 µs apart.
+**More threads made it slower.** Our reading is that the senders took each change as it came, so that the thread which makes the batches paid for a whole batch each time and never got ahead. Two threads now send, and small batches are spaced 20 µs apart. **That version has not been timed,** so the aim of 150,000 a second is not shown.
 In neither version did a switch under 100,000 `SET`s a second end within the run's last half minute.
 
 ### In 76535c61
