@@ -5,7 +5,7 @@ mod faults;
 
 use super::backup::{Backup, DeadLogs};
 use super::dead_log::Key;
-use super::figures::{RACKS, SERVING_SHARE, STORE_WRITE, ZONES};
+use super::figures::{RACKS, ZONES};
 use super::network::{Event, Network, Packet, Place, addr_of, place_of};
 use super::recovery_master::RecoveryMaster;
 use super::thread::{Thread, Work};
@@ -22,6 +22,7 @@ use scatterback_protocol::map::copysets::{self, Spot};
 use scatterback_protocol::map::site::Site;
 use scatterback_protocol::map::{ClusterMap, MapChange, Profile};
 use scatterback_protocol::message::{Message, ToCoordinator, ToMaster, ToNode, decode};
+use scatterback_protocol::steady::{ClockId, Clocks};
 use scatterback_protocol::will::{Standing, Will};
 use scatterback_protocol::{COPIES, Clock, FeatureLevels, LogId, NodeId, SegmentId, Time, Timing};
 use std::collections::BTreeSet;
@@ -83,7 +84,7 @@ impl<'a> Cluster<'a> {
         let node = |place| Node {
             nonce: 1,
             incarnation: None,
-            thread: Thread::new(scenario, place, 1.0 - SERVING_SHARE),
+            thread: Thread::new(scenario, place, scenario.thread_share),
             backup: Backup::new(place, scenario.disk),
             jury: Vec::new(),
             will: Will::default(),
@@ -354,6 +355,12 @@ impl<'a> Cluster<'a> {
                     capacity_bytes: free_bytes + live_bytes,
                     live_bytes: if node.nonce == 1 { live_bytes } else { 0 },
                     map_version: self.map.version,
+                    clocks: Some(Clocks {
+                        id: ClockId(to as _),
+                        own: now.0,
+                        wall: 0,
+                        kept: self.map.era.map(|it| (it.number, it.offset)),
+                    }),
                     ..Health::default()
                 };
                 let incarnation = me.map(|(_, log)| Box::new((log, health)));
@@ -505,7 +512,8 @@ impl<'a> Cluster<'a> {
         for request in out.store {
             let reply = Work::Input(Box::new(Input::Store(self.store.execute(request))));
             let event = Event::Work(self.network.coordinator, reply);
-            self.network.schedule(now + took + STORE_WRITE, event);
+            self.network
+                .schedule(now + took + self.scenario.store_write, event);
         }
         self.outcome.coordinator_busy += took;
         let longest = &mut self.outcome.coordinator_longest_turn;
