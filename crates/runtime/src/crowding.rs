@@ -6,7 +6,7 @@
 use rustix::process::{getpriority_process, setpriority_process};
 use std::process::Command;
 
-const NICENESS: i32 = 10;
+const NICENESS: i32 = 5;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// A thread that is woken normally pushes its waker off the core. When nodes far outnumber cores, a

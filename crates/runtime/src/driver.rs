@@ -267,7 +267,10 @@ impl<M: Machine> Driver<M> {
 
     /// Says when a busy thread may wait awake, and have a send thread.
     pub fn with_spinning(mut self, spinning: Spinning) -> Self {
-        self.spin = Cores::for_spinning(spinning).map(Spin::new);
+        self.spin = Cores::for_spinning(spinning).map(match spinning {
+            Spinning::OnSpareCores => Spin::for_both_halves,
+            _ => Spin::new,
+        });
         self.send_thread
             .cores
             .replace(Cores::for_spinning(spinning));

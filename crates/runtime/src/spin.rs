@@ -17,6 +17,7 @@ const WAITS_AVERAGED: u32 = 32;
 const WAIT_COUNTED_MAX: Duration = Duration::from_millis(16);
 
 pub struct Spin {
+    short_wait: Duration,
     average_wait: Duration,
     /// The waits that have yet to go into that, and what the events that ended them are worth.
     uncounted: (Duration, u32),
@@ -34,15 +35,24 @@ pub(crate) enum Cause {
 impl Spin {
     pub fn new(cores: Cores) -> Spin {
         Spin {
+            short_wait: SHORT_WAIT,
             average_wait: SPIN_MAX,
             uncounted: Default::default(),
             cores,
         }
     }
 
+    /// One thread that is both a master and a backup has several events for each request.
+    pub(crate) fn for_both_halves(cores: Cores) -> Spin {
+        Spin {
+            short_wait: SHORT_WAIT / 2,
+            ..Spin::new(cores)
+        }
+    }
+
     /// Until when to stay awake, in a wait that begins now.
     pub fn until(&mut self, now: Time) -> Time {
-        if self.average_wait < SHORT_WAIT && self.cores.are_spare(now) {
+        if self.average_wait < self.short_wait && self.cores.are_spare(now) {
             now + SPIN_MAX
         } else {
             now
@@ -115,6 +125,7 @@ mod tests {
             1
         ));
         let mut blind = Spin {
+            short_wait: SHORT_WAIT,
             average_wait: Duration::ZERO,
             uncounted: Default::default(),
             cores: Cores::with(32, None),

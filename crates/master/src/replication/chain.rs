@@ -530,6 +530,10 @@ impl Chain {
         if self.is_crowded {
             let trip = self.confirmations.usual_trip(turn.now);
             self.changes.hedging.note_crowding(trip, turn.now);
+            // Renewals, repeats and probes would only lengthen the waits that have caused them.
+            let wait = self.changes.hedging.wait_for_a_core(turn.now);
+            self.lease.set_slack(wait);
+            self.confirmations.least_patience = wait / 2;
         }
         let closes = self.close_ended_heads(parts.segments, turn);
         if !self.head().is_some_and(Head::takes_writes) {
@@ -600,7 +604,7 @@ impl Chain {
         if is_wanted {
             self.renewal_wanted = Time::NEVER;
         }
-        if is_wanted || turn.now >= head.renewal_due(self.lease.rested_until()) {
+        if is_wanted || turn.now >= head.renewal_due(&self.lease) {
             // Oldest first, since a backup opens no head below one that it has opened.
             self.earlier.send_renewals(turn.now, turn.out);
             head.send_renewal(turn.now, turn.out);
@@ -611,7 +615,7 @@ impl Chain {
             self.review_rest(turn.now);
         }
         let head = self.head.as_ref().expect("there is one");
-        let renew_at = (head.renewal_due(self.lease.rested_until()))
+        let renew_at = (head.renewal_due(&self.lease))
             .min(head.beat_due().unwrap_or(Time::NEVER))
             .min(self.renewal_wanted);
         let (changes, situation) = self.situation();

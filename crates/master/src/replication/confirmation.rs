@@ -42,6 +42,8 @@ pub struct Confirmations {
     notices_at: Time,
     answers: Answers,
     pub pauses: Pauses,
+    /// No question is repeated sooner.
+    pub least_patience: Duration,
 }
 
 /// How many questions the backups have answered, and how.
@@ -92,6 +94,7 @@ impl Confirmations {
             notices_at: Time(0),
             answers: Answers::default(),
             pauses: Pauses::default(),
+            least_patience: Duration::ZERO,
         }
     }
 
@@ -310,6 +313,7 @@ impl Confirmations {
         }
         let first =
             (self.usual_trip(now) * 2).clamp(self.timing.confirmation(), self.timing.silence());
+        let first = first.max(self.least_patience);
         let longest = first.max(self.timing.renewal());
         let is_repeat = self.again.fire(now, Backoff { first, longest });
         let repeat = is_repeat.then(|| self.again.tries());

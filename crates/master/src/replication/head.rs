@@ -7,6 +7,7 @@ use super::beats::{Beat, Beats};
 use super::hedging::Hedging;
 use super::jury::Jury;
 use super::lateness::{Lateness, Trouble};
+use super::lease::Lease;
 use bytes::Bytes;
 use scatterback_log::{Appended, BufferId};
 use scatterback_probes::Mutant;
@@ -432,8 +433,10 @@ impl Head {
     }
 
     /// An interval after the last renewal or answered append, or after the master's rest has ended.
-    pub fn renewal_due(&self, rested_until: Time) -> Time {
-        self.granted().max(self.renewed).max(rested_until) + self.timing.renewal()
+    pub fn renewal_due(&self, lease: &Lease) -> Time {
+        let last = self.granted().max(self.renewed);
+        // Until there are beats, nothing else shows the backups that the master is there.
+        self.beat_due().map_or(last, |_| lease.calm_until(last)) + self.timing.renewal()
     }
 
     pub fn allow_rest(&mut self, interval: Duration) {

@@ -53,7 +53,8 @@ impl Hedging {
         (self.crowding.get_or_insert_default()).add(trip, now, self.timing.lag_half_life());
     }
 
-    fn wait_for_a_core(&self, now: Time) -> Duration {
+    /// Zero unless the master is in a crowd.
+    pub fn wait_for_a_core(&self, now: Time) -> Duration {
         let trip = (self.crowding).map(|it| it.get(now, self.timing.lag_half_life()));
         trip.map_or(Duration::ZERO, |it| {
             self.timing.stall().max(it * GROWTH_MAX)

@@ -19,6 +19,7 @@ pub struct Lease {
     rested_until: Time,
     /// The lease that it would have if it had not rested. Every request looks at this.
     excused_until: Time,
+    slack: Duration,
 }
 
 impl Lease {
@@ -34,6 +35,7 @@ impl Lease {
             answered_in_full: Time(0),
             rested_until: Time(0),
             excused_until: Time(0),
+            slack: Duration::ZERO,
         }
     }
 
@@ -48,11 +50,18 @@ impl Lease {
 
     /// Until then it has no reason to think that it has been declared dead.
     pub fn standing_until(&self) -> Time {
-        self.until.max(self.excused_until)
+        let has_had_one = self.grant.from > Time(0);
+        self.until.max(self.excused_until) + self.slack * u32::from(has_had_one)
     }
 
-    pub fn rested_until(&self) -> Time {
-        self.rested_until
+    /// Answers may come so much later before the master takes itself to be cut off. The lease is no longer.
+    pub fn set_slack(&mut self, slack: Duration) {
+        self.slack = slack;
+    }
+
+    /// From then on, the next renewal is timed.
+    pub fn calm_until(&self, last_renewal: Time) -> Time {
+        last_renewal.max(self.rested_until) + self.slack
     }
 
     /// When a master that never rests would last have been answered.
@@ -93,7 +102,10 @@ impl Lease {
 
     /// When the last request was sent that as many backups answered as the map offers, up to three.
     pub fn answered_in_full(&self) -> Time {
-        self.answered_in_full.max(self.excused())
+        match self.answered_in_full.max(self.excused()) {
+            Time(0) => Time(0),
+            at => at + self.slack,
+        }
     }
 
     pub fn note_full_answer(&mut self, sent_at: Time) {
