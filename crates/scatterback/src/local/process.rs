@@ -261,6 +261,9 @@ impl Process {
             }
         }
         if self.argv.iter().any(|it| it == "--yield-cpu") {
+            // The pages are shared, and are more easily joined before a thousand processes have them.
+            static JOINED: std::sync::Once = std::sync::Once::new();
+            JOINED.call_once(scatterback_runtime::crowding::map_code_in_huge_pages);
             scatterback_runtime::crowding::use_fixed_addresses(&mut command);
         }
         // Ctrl-C must reach only us, so that the cluster stops in the right order.
