@@ -450,9 +450,11 @@ impl Head {
         self.beats.as_ref()?.due()
     }
 
-    /// Its backups have answered every request, and there is nothing to tell them.
+    /// Its backups have answered every request, and there is nothing to tell them or to hear of their disks.
     pub fn is_settled(&self) -> bool {
-        let owes_nothing = |it: &Link| it.granted >= it.asked && it.heard >= self.read_counter;
+        let owes_nothing = |it: &Link| {
+            it.granted >= it.asked && it.heard >= self.read_counter && it.has_synced_digest
+        };
         self.links.iter().all(owes_nothing)
             && self.is_drained()
             && self.digest_counter_awaited().is_none()
