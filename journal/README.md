@@ -32,6 +32,7 @@ master's keys waited until its whole log had been replayed.
 - [busy-collections.md](busy-collections.md): why a large, busy sorted set still waits after a crash, and what has shortened that
 - [after-a-power-cut.md](after-a-power-cut.md): why keys took seconds to answer after every machine lost power
 - [pulse.md](pulse.md): noticing a silent machine in 50 ms, and how often that verdict is wrong
+- [upkeep.md](upkeep.md): beats in place of renewals, patient questions, and what still holds up a thousand nodes on one machine
 - [watcher.md](watcher.md): proving that a process has exited, so that nobody waits for its lease
 - [hidden-pauses.md](hidden-pauses.md): confirming reads by datagram, or by another machine's clock, since the master's may have stood still
 - [core-protocol.md](core-protocol.md): where the protocol departs from RAMCloud's, and why
