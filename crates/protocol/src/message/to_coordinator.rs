@@ -153,7 +153,7 @@ pub enum ToCoordinator {
     Leading {
         #[n(0)]
         counter: u64,
-        /// As in [`ToNode::Ping`].
+        /// As in a [`Ping`](super::ToNode::Ping).
         #[n(5)]
         heard_ms: Option<u64>,
         #[n(6)]
