@@ -1,7 +1,7 @@
 # Beats, patient questions, and a thousand nodes
 
 **Summary.** An idle master sends beats in place of renewals, questions are repeated patiently and answered without a turn, and nodes in a crowd no longer feed an overload by leaving heads.
-With 1,000 nodes on 32 cores, keys are back within 0.5 s in the best runs. **But the promise does not hold in every run**, and a stock client's read still takes 2.6 times as long as Valkey's.
+With 1,000 nodes on 32 cores, keys are back within 0.5 s in the best runs. **But only two runs of thirteen, on four builds, kept the promise**, and a stock client's read still takes 2.6 times as long as Valkey's.
 
 All timings are from a virtual machine of 32 EPYC cores that ran nothing else, unless they say otherwise. Its speed differs from one hour to the next, so single runs show only large effects.
 
@@ -54,15 +54,19 @@ Each row is one run of 30,000 requests a second, with a kill and then a cut. Key
 | | 3 | 0% | 348; 469 | **1,099** | 150 | 0; 0 | 18.0 |
 | | 4 | | the keys could not be loaded | | | | |
 | | 5 | 8% | 1,399; 845 | **2,018** | 73 | 0; 0 | 19.7 |
+| and renewals put off, niceness 5 | 1 | | the keys could not be loaded | | | | |
+| | 2 | 25% of the run | **4,029**; **12,344** | **5,143** | 1,369 | 0; 2 | 19.8 |
+| | 3 | 31% of the run | **10,443**; **5,272** | **5,088** | 1,189 | 0; 0 | 13.3 |
+| | 4 | 22% of the run | **3,006**; **2,899** | **4,753** | 156 | 0; 1 | 17.8 |
 
-Other changes to recoveries arrived between these builds, so no row shows one change by itself.
+The last build met a starved host, and has not run on a quiet one. We do not know why two loads failed. Other changes to recoveries arrived between these builds, so no row shows one change by itself.
 
 - **A waking costs about 85 µs**, two thirds of it in the kernel, and a request needs seven. That hardly changed from build to build. What is left is the six datagrams of each read.
-- **A fifth of the cores stays idle even while 660 threads wait.** We do not know why. So the machine is nearly full before any fault, and a host that withholds 5% tips it over.
+- **The machine is nearly full before any fault,** and a host that withholds 5% tips it over. A fifth of the cores' time seemed idle, but much of that is waiting for the one disk. In two of the last runs, disks counted as failed, and a thousand heads were left because they did not count (`Uncounted`). That feedback is still there, and is the next thing to cut.
 - **Heads.** A spare that passes a trial in a crowd has only been lucky. A crowded master now waits eight times its jurors' recent trips, and at least 100 ms. In an overload it then left 20 to 70 heads, and not 2,000.
 - **Renewals came back.** Once answers took 50 ms, the rest ended, and from 250 ms on a master probed 32 nodes and asked for the map. The same wait now delays all that too.
 - **A niceness of 10** showed no gain, as 15 [had not](bugs/thousand-on-one-machine.md), and is 5 again. An heir gets its usual priority back while it restores slots, fully so only as root.
-- **One address for the code, and huge pages,** had saved 16% each in a trial on eight cores. Here they and the beats together saved 4%. The huge pages may not have taken hold in those runs.
+- **One address for the code, and huge pages,** had saved 16% each in a trial on eight cores. Here they and the beats together saved 4%. The huge pages took hold on our development machine, but not in these runs.
 
 ## Polling
 
