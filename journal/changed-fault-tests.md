@@ -760,3 +760,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 
 - [standing-heirs.md](changed-fault-tests/standing-heirs.md)
 - [jurors-first.md](changed-fault-tests/jurors-first.md)
+
+## A second reading for release 0.6.0
+
+- [review-0.6.0.md](changed-fault-tests/review-0.6.0.md)

@@ -1,0 +1,51 @@
+# A second reading of the tests that changed after 15ff7d8e
+
+A reader who wrote none of the changes compared every existing test and checker with that of 15ff7d8e, up to COMMIT. The verdicts come from reading the differences, and no test was run for them.
+No mutant was removed, and no test is newly ignored or expected to fail. Three checks became weaker.
+
+## Weaker
+
+| test | how |
+|---|---|
+| The simulator's ledger, for a write that is left out ([recorded](clocks-that-lag.md)) | Such a write needs a rival that is later, give or take a leeway. That leeway now has twice each proxy's worst lag, and all the pauses that the proxies hid, which last up to four failure timeouts each. It is one figure for the whole seed, so it also excuses writes from before any pause. A needless `-LATE` can hide there. An undone write cannot. |
+| `each_read_of_the_rust_client_is_confirmed` ([recorded](witnesses.md)) | For a witnessed read it counts the master's consent, and not the witnesses' answers. The test that the record cites has the real `Asker`, but in a sender of its own. The real Rust client and proxy meet a hidden pause only with a key that has expired. The audit's `hidden-pauses` covers the proxy. |
+| `every_key_answers_long_before_the_replay_ends_for_which_all_disks_read` and `nothing_is_read_again_for_links_that_are_only_slow` (**not recorded**) | Their limits are the same, but the model's heirs are now warm by default. So these limits no longer bind a cold heir, which a cluster still has after a move or when memory is short. |
+
+## As strict, or stricter
+
+| test | verdict |
+|---|---|
+| The ledger, for an undone write | It is stricter. It checks a trade's second key, overwrites within the first 20 ms, and writes from before a proxy has a clock. Its excuse for two doors has fallen from 20 ms to at most 12.5 ms. |
+| The rig of `doubts.rs` and `moves.rs` | The assertions are the same, but **the timing changed** by 100 µs after each direct write. We accept that, since no real write takes no time, and the extra attempt that it avoids gives no wrong answer. |
+| The tests of `Follower` and `DoorClock` | They are as strict for the new rule. A clock may no longer lead at all, and dates must rise strictly. |
+| [Those that sent `CLIENT STAMP`](client-stamp.md) | They are as strict. The two that are gone differed only in ignored arguments. |
+| `dates_are_named_while_the_clocks_step` | With `a_client_whose_clock_has_stepped_back_too_keeps_its_key`, it demands the same lifetimes at the old timing. Only `PEXPIRETIME` is free during the hold, which follows from the restored promise that a brief step back changes nothing. |
+| [The rest that came with dates](dated-deadlines.md) | The audit's `clocks` and both checks of `DEL` are stricter. The check of memory is as strict. The three former expected failures demand what they did, in more cases. |
+| `follow` in `events.rs` | It is stricter. The first map with a death starts the clock, and fewer maps count as having one. |
+| `is_whole_or_unavailable` | It is as strict. Where it demands no refusal, it reads the slot and checks the history before any loss is accepted. |
+| [The scenes that need a cold heir](standing-heirs.md) | They are as strict, since every heir was cold before. |
+| [Those that the beats changed](upkeep.md) | They are as strict. The added read and the lost detours only set the scenes up again, and the count of messages has as narrow a range. |
+| `reads_are_confirmed_by_datagram_with_and_without_tls_and_a_second_thread`, and the random seeds | They are stricter, with more cases and more clients. |
+
+## Not recorded, and harmless
+
+| test | verdict |
+|---|---|
+| `a_look_up_costs_no_more_in_a_long_log`, and two more tests of the locator | They went with its tables. Those of `takeover/table.rs` bound the probes, the bytes and the false hits. |
+| `the_rust_client_finds_first_keys_and_timeouts_where_the_servers_table_has_them` | It is gone, since the client now reads that same table. |
+| Two tests of the `Publisher` | They expect another order, and one message in place of three, with the same contents. |
+| `check_every_entry_is_found`, for directories | It demands the same of buckets as it did of signatures. |
+| `nothing_is_read_again_for_masters_that_are_only_behind`, and the model's measured runs | They name cold heirs, as they had before. |
+| The simulated disk | It keeps a mark on a file whose sync has failed, as the real one now does. It loses the same bytes as before. |
+
+## Promises that became weaker
+
+All three are in [the guarantees](../../docs/guarantees.md).
+
+| promise | at 15ff7d8e | now |
+|---|---|---|
+| No wall clock shortens a lifetime. | A date that was named just after a step back was converted by the new date. | The two minutes after a step back are a further exception. That is the price of holding the date, as 0.5.0 did. |
+| The same, after a reboot of every machine | The exception needed most clocks to be fast by the same amount. Clocks that were a second wrong were a known issue. | It needs only that most are fast, and the known issue is gone. A minority of fast clocks has a new test. |
+| An abandoned write undoes no write that is sent after the close. | Case C allowed only that the abandoned write is left out. An undone write at a proxy whose clock lagged was a known issue. | Case C admits an undone write at another door, within the difference of two nodes' clocks. The known issue is gone. |
+
+The last two thus moved from the bugs to the limits, in part. Case B, `XADD` and the count of `DEL` became stronger.
