@@ -242,14 +242,14 @@ impl Wills {
         let rank = |it: &&Member| {
             let stakes = self.stakes.get(&it.id).map_or(&[][..], Vec::as_slice);
             let neighbours = stakes.iter().filter(|it| rack.is_some() && it.rack == rack);
-            let own = view.detector.health(it.id).map_or(0, |it| it.slots_kept);
-            let slots = (own + stakes.iter().map(|it| it.slots).sum::<usize>()) as u128;
+            let slots: u128 = stakes.iter().map(|it| it.slots as u128).sum();
+            let free_bytes = view.detector.health(it.id).map_or(0, |it| it.free_bytes());
             (
                 !has_room(it.id, bytes, view),
                 it.profile.site().crowding(ward.profile.site()),
                 is_heir(&(it.id, it.log)),
                 neighbours.count(),
-                ((slots + 1) << 64) / u128::from(it.profile.memory_bytes.max(1)),
+                ((slots + 1) << 64) / u128::from(free_bytes.max(1)),
             )
         };
         let best = members

@@ -27,7 +27,7 @@ pub fn few(seed: u64) -> Setup {
 }
 
 /// As its master repeats it.
-fn will_of(world: &mut World, subject: Subject) -> Will {
+pub fn will_of(world: &mut World, subject: Subject) -> Will {
     world.run_for(SECOND * 3);
     let packet = world.await_sent(|it| {
         matches!(it.message, Message::Coordinator(ToCoordinator::Pong { .. }))
@@ -39,7 +39,7 @@ fn will_of(world: &mut World, subject: Subject) -> Will {
     }
 }
 
-fn heirs_of(will: &Will, world: &World) -> BTreeSet<Id> {
+pub fn heirs_of(will: &Will, world: &World) -> BTreeSet<Id> {
     let is_heir =
         |node: &Id| (will.shares.iter()).any(|it| world.observer.log_of(*node) == Some(it.heir));
     world.nodes().filter(is_heir).collect()

@@ -1,6 +1,7 @@
 //! A master that was wrongly declared dead gets its slots back out of its own memory
 //! (rule: woken-memory-is-a-prefix).
 
+use crate::circles;
 use crate::on_demand::{await_missing, destroy_segment, expect, segment_with};
 use crate::on_demand::{show, write_in_own_segment};
 use crate::races::{self, is_data};
@@ -351,14 +352,21 @@ pub fn heir_dies_before_its_first_head_counts(world: &mut World) {
     let is_bystander = |it: &Id| *it != subject.master && !jury.contains(it);
     let heir = world.nodes().find(is_bystander).unwrap();
     world.kill(heir);
-    world.run_for(SECOND * 20);
+    world.run_for(SECOND * 17);
+    let will = circles::will_of(world, subject);
     world.obstruct(Fate::Lost, FOREVER, move |it| match it.message {
         Coordinator(ToCoordinator::RaiseMinOpenSegment { .. }) => it.from == heir,
         Master(ToMaster::Pull(_)) => it.to == heir,
         _ => false,
     });
     world.start(heir);
-    world.run_for(SECOND / 2);
+    world.run_for(SECOND / 10);
+    // The new node stands for nothing yet, so it takes this one's place in the will.
+    let standing = circles::heirs_of(&will, world).pop_first().unwrap();
+    world.kill(standing);
+    world.await_sent(
+        |it| matches!(it.message, Master(ToMaster::Will { log, .. }) if log == subject.log),
+    );
     world.isolate(&[subject.master], SECOND / 2);
     world.await_death(subject.log);
     world.run_for(SECOND);
