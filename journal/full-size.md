@@ -168,6 +168,7 @@ These are single runs with TLS and entries of 590 bytes, in a test build on a ve
 | 1,000 masters of 100 GB | verdict | first answer | every key | aim | the coordinator's longest turn | a node's |
 |---|---|---|---|---|---|---|
 | one is silent, cold heirs, already connected | 81 | 380 | 1,334 | | 49 | 50 |
+| one crashes | 6 | 21 | 33 | 50 | 32 | 12 |
 | one is silent | 60 | 88 | **114** | 100 | 36 | 12 |
 | a rack of 42 is silent | 62 | 153 | 209 | 300 | 51 | 17 |
 

@@ -33,6 +33,9 @@ The copy of a dead log's end now goes in steps that double, up to eight chunks, 
 
 **A mistake.** The first slice was the largest, and on a slow machine it earned a second of 1 ms. It is now the smallest.
 
+**None of this has been timed on real processes yet.** So it is open whether other keys wait at most 25 ms more, and whether a restore takes at most twice as long as before.
+Where the thread is the limit, it should take half as long again. Where the disks are, the model's four small clusters end within 0.1 s of their measured, unpaced times, or before them.
+
 ## Why the copies were slow
 
 A master copied four segments at a time. Each copy needs an order, a fetch and a sync for each chunk, a closing block with two more syncs, and a report.

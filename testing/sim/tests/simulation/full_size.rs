@@ -18,6 +18,13 @@ fn small() -> Scenario {
     }
 }
 
+fn warm_and_cold(scenario: Scenario) -> [Scenario; 2] {
+    [true, false].map(|has_warm_heirs| Scenario {
+        has_warm_heirs,
+        ..scenario.clone()
+    })
+}
+
 fn recover(scenario: &Scenario) -> Outcome {
     scenario.run(1).expect("the recovery ends")
 }
@@ -53,7 +60,7 @@ fn every_key_answers_long_before_the_replay_ends_for_which_all_disks_read() {
         slow_disks: (2, 10.0 * MB),
         ..small()
     };
-    for scenario in [small(), dark, slow_disks] {
+    for scenario in [small(), dark, slow_disks].map(warm_and_cold).concat() {
         let (outcome, floor) = (recover(&scenario), scenario.floor());
         let reading = outcome.replayed - outcome.answering - Timing::default().replay_pause();
         assert!(
@@ -86,9 +93,11 @@ fn nothing_is_read_again_for_links_that_are_only_slow() {
         link_rate: 10.0 * MB,
         ..figures::customer(7, 590)
     };
-    let outcome = recover(&scenario);
-    assert!(outcome.replayed > scenario.floor() * 3);
-    assert_segments_are_read_once(&scenario, &outcome);
+    for scenario in warm_and_cold(scenario) {
+        let outcome = recover(&scenario);
+        assert!(outcome.replayed > scenario.floor() * 3);
+        assert_segments_are_read_once(&scenario, &outcome);
+    }
 }
 
 #[test]
