@@ -171,5 +171,9 @@ These are single runs with TLS and entries of 590 bytes, in a test build on a ve
 | one crashes | 6 | 21 | 33 | 50 | 32 | 12 |
 | one is silent | 60 | 88 | **114** | 100 | 36 | 12 |
 | a rack of 42 is silent | 62 | 153 | 209 | 300 | 51 | 17 |
+| a zone of 333 is silent | 93 | 842 | **6,249** | 500 | 154 | 66 |
+
+In the zone's run, 620 slots went to nodes that were not their standing heirs, and had to wait for whole manifests. Their directories are not modelled, so the real time would be longer.
+All of a crashed master of 60 GB among 400 was in memory after 4.8 s, against 4.2 in the first table. For 100 GB among 1,000 it took 22 s.
 
 After the verdict, a warm heir spends 6 ms on reading the requests that have piled up, 5 on the end, and 20 on their look-ups.
