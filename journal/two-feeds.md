@@ -49,6 +49,6 @@ A script acts on its count before the message goes out, and a receipt keeps it. 
 | keep counts for a while | a program that waits for its `SUBSCRIBE` and then runs the script must be counted |
 | **drop the run, ask the nodes, and run it again** | Chosen. It is a hold like any other. The dropped run goes to its end, so all its channels are counted together. |
 
-The interpreter knows whether a call's result is used. Locks and queues that publish and drop the count therefore pay nothing.
+The interpreter knows whether a call's result is used. Locks and queues that publish and drop the count therefore pay nothing. Through a proxy to five nodes on three cores of a very busy machine, a script that drops its count took 598, 690 and 353 µs, and one that returns it 960, 706 and 992 (medians of 500, in turn). A transaction with `PUBLISH` takes the same path.
 
 `PUBSUB CHANNELS` and `NUMPAT` in a script still describe its own node. They would need every node's names, without a bound.

@@ -295,11 +295,13 @@ impl<'a> Request<'a> {
             (self.session.freshness).note_read(self.tally.command, effects.work);
             self.confirm(slot_if_any)?;
         } else if has_used_time
-            && effects.first_expiry_ms.is_some()
+            && (effects.first_expiry_ms.is_some()
+                || effects.expired > 0
+                || effects.expired_fields > 0)
             && !Mutant::DeadlineUnconfirmed.is_on()
             && !self.session.freshness.confirm_beforehand(self.host)
         {
-            // The backups' answer to the write itself would show a hidden pause too late.
+            // The backups' answer to the write itself would show a hidden pause or a leap too late.
             return Err(Stop::Held(slot, Cause::Unconfirmed));
         }
         let appended = if needs_no_append {

@@ -170,9 +170,16 @@ impl FieldSweeper {
         let first = Some(due.earliest().end_ms(&calendar)).filter(|&it| it < u64::MAX);
         self.credit = (self.credit + earned).min(CREDIT_PER_TURN_MAX / 4);
         if first.is_some_and(|it| it <= wall_ms) && now >= self.rests_until {
-            let lanes = calendar.passed_at(wall_ms);
+            // Only the jurors' answers show a leap of this clock (rule: clocks-are-outvoted).
+            let unconfirmed = now - context.host.confirmed_at().min(now);
+            context.clock.wall_ms = wall_ms.saturating_sub(unconfirmed.as_millis() as u64);
+            if first > Some(context.clock.wall_ms) {
+                context.host.ask_confirmation(context.host.next_ticket());
+            }
+            let lanes = calendar.passed_at(context.clock.wall_ms);
             let has_more = context.host.knows_time()
                 && lanes.map(|it| self.take_turn(context, it)).contains(&true);
+            context.clock.wall_ms = wall_ms;
             let is_eager = has_more && context.host.log().has_few_unsaved();
             self.rests_until = now + BETWEEN_TURNS / if is_eager { 10 } else { 1 };
         }

@@ -816,9 +816,14 @@ impl Log {
         })
     }
 
-    /// [`Self::maintain`] judges by this whether a date has passed.
-    pub fn set_calendar(&mut self, calendar: Calendar) {
-        self.sweeper.calendar = calendar;
+    /// [`Self::maintain`] judges dates by this calendar, and leaves the keys that have expired in the last `unconfirmed_ms`.
+    pub fn set_expiry_terms(&mut self, calendar: Calendar, unconfirmed_ms: u64) {
+        (self.sweeper.calendar, self.sweeper.unconfirmed_ms) = (calendar, unconfirmed_ms);
+    }
+
+    /// Whether it has left any since the last call.
+    pub fn take_unconfirmed_expiry(&mut self) -> bool {
+        std::mem::take(&mut self.sweeper.awaits_jurors)
     }
 
     // Background work.

@@ -31,6 +31,10 @@ const SWEEP_INTERVAL_MS: u64 = 100;
 pub(crate) struct Sweeper {
     pub young: young::Young,
     pub calendar: Calendar,
+    /// The clock may have leapt in so many last milliseconds, since no juror has been heard in them.
+    pub unconfirmed_ms: u64,
+    /// A key has been left for that reason.
+    pub awaits_jurors: bool,
     sweep: Option<Sweep>,
     /// How many sweeps there have been, which salts the next filter.
     sweeps: u64,
@@ -159,7 +163,8 @@ impl Sweeper {
                 } else if store.find_live(lookup).is_some() {
                     // The date may have stepped back since its batch was read.
                     let end_ms = entry.expires_at_ms().map(|it| self.calendar.end_ms(it));
-                    if end_ms > Some(wall_ms) {
+                    if end_ms > Some(wall_ms.saturating_sub(self.unconfirmed_ms)) {
+                        self.awaits_jurors = true;
                         sweep.walk.leave_expired();
                         continue;
                     }

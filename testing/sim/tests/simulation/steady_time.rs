@@ -376,6 +376,28 @@ pub fn clock_of_the_master_leaps(world: &mut World) {
     }
 }
 
+/// The master is idle, and the leap too short for it to miss its jurors.
+#[test]
+fn nor_does_a_short_leap_let_a_sweep_or_a_write_take_a_key_for_expired() {
+    for (set, leap_ms, pause_ms, then, expected) in [
+        ("SET KEY 1 PX 600", 320, 150, "EXISTS KEY", 1),
+        ("HSETEX KEY PX 600 FIELDS 1 f 1", 320, 150, "HLEN KEY", 1),
+        ("SET KEY 1 PX 320", 30, 0, "INCR KEY", 2),
+    ] {
+        play(6, |world| {
+            let master = expiring_subject(world).master;
+            for _ in 0..3 {
+                world.run_for(MS * world.setup.seed as u32 * 70 + SECOND * 2);
+                call(world, set);
+                world.run_for(MS * 200);
+                world.leap_clock(master, MS * leap_ms);
+                world.run_for(MS * pause_ms);
+                assert_eq!(number(world, then), expected, "{then}");
+            }
+        });
+    }
+}
+
 #[test]
 fn a_master_whose_clock_leaps_expires_nothing() {
     play(6, clock_of_the_master_leaps);

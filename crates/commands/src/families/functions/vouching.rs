@@ -15,6 +15,8 @@ use scatterback_protocol::{FeatureLevel, Slot, Time};
 use std::time::Duration;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(1);
+/// An idle master must first renew its lease.
+const TRIES_PER_OWNER: usize = 16;
 
 #[derive(Default)]
 pub struct Vouching {
@@ -60,7 +62,7 @@ impl Vouching {
         }
         (self.next_at, self.questions) = (now + ASK_AGAIN_AFTER, self.questions + 1);
         let owners = Vec::from_iter(map.assignments().filter_map(|it| map.owner(it)));
-        if let Some(owner) = owners.get(self.questions % owners.len().max(1)) {
+        if let Some(owner) = owners.get(self.questions / TRIES_PER_OWNER % owners.len().max(1)) {
             let question = FunctionsMessage::Vouch(now.0);
             out.send(owner.profile.peer_addr, ToNode::Functions(question));
         }
