@@ -99,7 +99,7 @@ If most crystals are wrong by over 500 millionths, the pace cannot keep up. Fast
 - **One answer with a time was assumed to do** once the silent were given up. The model found a joining node that took a wrong clock's. It now does only if most machines lack the time.
 - **A round was a heartbeat,** like every timer. With a failure timeout of 5 s that is 11 s, and nodes stayed 385 µs apart. Crystals do not know the timeout, so a complete round is now followed by the next within 0.8 s.
 - **Every era after a restart waited for the standbys,** which kept the 0.8 s in a cluster that had only just been created. A carrier that agrees with the wall clocks needs no further witness.
-- **A leap was assumed to show before it did harm.** One that is too short to end the lease shows only in the jurors' next answers, and the sweeps, or a write such as `INCR`, could delete keys before those. The sweeps now go by the time of the last confirmation, and ask for one when that leaves a key. Such a write waits for its confirmation.
+- **A leap was assumed to show before it did harm.** One that is too short to end the lease shows only in the jurors' next answers, and the sweeps, or a write such as `INCR`, could delete keys before those. The sweeps now go by the time of the last confirmation, and ask for one when that leaves a key. Such a write waits for its confirmation. A leap of under 0.1 s still counts, since the time that commands see does not go back by so little.
 
 ## What can go
 
