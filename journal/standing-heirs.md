@@ -45,6 +45,24 @@ A heir whose share grows loads everything again, at 20 MB of whole directories a
 The tables count as used memory, so the cleaner makes room for them. A node drops its largest table when its own data, with what its replays will bring, comes within a segment and 4 MiB of its limit.
 It loads that again once there is room for twice as much. So no write is refused for a table's sake.
 
+## Measured
+
+These are single runs of the referee's workloads on 32 quiet cores: 12 nodes, segments of 256 KiB, and a master that is paused. They are from **before** the start from the end was made cheap, as told below, and were not repeated. No answer was wrong. Times are ms.
+
+| workload | segments | the ends were taken, after the verdict | taking one: median, longest | sample back | other keys' extra wait |
+|---|---|---|---|---|---|
+| `few-segments` | 737 | 7 to 8 | 0.9, 1.7 | 75 | 9 |
+| `many-segments` | 7,318 | 33 to 62 | 22, 34 | 228 | 53 |
+| the same, with 20 MB/s of overwrites | 7,533 | 21 to 24 | 8, 9 | 198 | 18 |
+
+So `many-segments` missed its bar of 15 ms over `few-segments` by far, and taking the end explains only a part of that. The heirs could answer 64 to 79 ms after the verdict in that run, and 26 to 41 in the last, in which one of eight started from the manifest.
+After the change, on a crowded machine, the quickest of six heirs took an end of 5,852 segments in 2.0 ms. The others were interrupted.
+
+**The cost.** One pair of runs had 120,000 requests a second on 12 nodes, half of them writes, with and without briefs. It took 113.8 and 114.6 s of processor time for a million requests. The reads' p99 was 4.9 and 4.8 ms, and the writes' 15.3 and 10.4.
+The host withheld ten times as much time from the first run, so the writes' figure shows neither a cost nor its absence.
+
+**The memory** is about 6.4 bytes an entry, and 75 for each segment. Real heirs with 125 and 63 entries of each segment took 7.0 and 7.6 bytes an entry, so the bar of 7 needs more than 125. Segments of 8 MiB give each heir about 900.
+
 ## What went wrong
 
 - **The first start from the end still grew with the log.** It made a manifest of the heir's list, and gave that to the old code. That took 0.9 ms for 740 segments, but 8 ms for 7,500, and 22 to 34 in one run. We had guessed 3.

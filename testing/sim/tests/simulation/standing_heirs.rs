@@ -189,6 +189,10 @@ pub fn end_is_longer_than_the_briefed_head(world: &mut World) {
     });
     let write = world.workload.text(0, "SET @unsaved 1");
     world.begin_at(master, write);
+    world.run_for(SECOND / 200);
+    // A master that had waited for the write to time out would be overloaded, and put off its brief.
+    let backup = world.jury_of(log)[0];
+    world.hint(master, backup, false);
     let is_loaded =
         |it: &Packet| matches!(&it.message, Master(ToMaster::Directory(it)) if it.segment == head);
     // The heir may be that backup itself.
