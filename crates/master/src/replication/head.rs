@@ -7,6 +7,7 @@ use super::beats::{Beat, Beats};
 use super::hedging::Hedging;
 use super::jury::Jury;
 use super::lateness::{Lateness, Trouble};
+use super::lease::Lease;
 use bytes::Bytes;
 use scatterback_log::{Appended, BufferId};
 use scatterback_probes::Mutant;
@@ -432,8 +433,10 @@ impl Head {
     }
 
     /// An interval after the last renewal or answered append, or after the master's rest has ended.
-    pub fn renewal_due(&self, rested_until: Time) -> Time {
-        self.granted().max(self.renewed).max(rested_until) + self.timing.renewal()
+    pub fn renewal_due(&self, lease: &Lease) -> Time {
+        let last = self.granted().max(self.renewed);
+        // Until there are beats, nothing else shows the backups that the master is there.
+        self.beat_due().map_or(last, |_| lease.calm_until(last)) + self.timing.renewal()
     }
 
     pub fn allow_rest(&mut self, interval: Duration) {
@@ -447,9 +450,11 @@ impl Head {
         self.beats.as_ref()?.due()
     }
 
-    /// Its backups have answered every request, and there is nothing to tell them.
+    /// Its backups have answered every request, and there is nothing to tell them or to hear of their disks.
     pub fn is_settled(&self) -> bool {
-        let owes_nothing = |it: &Link| it.granted >= it.asked && it.heard >= self.read_counter;
+        let owes_nothing = |it: &Link| {
+            it.granted >= it.asked && it.heard >= self.read_counter && it.has_synced_digest
+        };
         self.links.iter().all(owes_nothing)
             && self.is_drained()
             && self.digest_counter_awaited().is_none()
