@@ -47,3 +47,10 @@ Neither change has had a second reading.
 |---|---|---|
 | `a_restart_does_not_make_a_file_count_that_a_failed_sync_has_left_off_the_disk` | The nodes die 5 ms after their syncs have stopped failing, and not at that instant. | In seed 3 of 113a1cfa a file was only in the page cache. We take it that the kill fell between its failed sync and its rewrite. That gap is as old as the rewrite, and is now a known issue. |
 | `a_move_does_not_queue_behind_the_cleaners` | It waits up to 10 s for the backlog that it needs, where it looked once. | Seed 0 had too little at that instant. The backlog's size and the limit of 9 s are the same. |
+
+## A spare that has lost its disk
+
+Seed 840 of 4094e61f left a log without a proven end. A spare of its head had lost its disk, and the master had not yet replaced it, which it puts off for 1.6 s. The simulator took the cluster for whole
+meanwhile, crashed all processes, and harmed two more jurors' disks. That is three lost disks of one jury.
+
+The simulator now waits until such a spare is replaced, and fails if it never is. No excuse was added. But it no longer harms further disks within those 1.6 s, in which `status` already shows all copies as made. This has had no second reading.

@@ -51,6 +51,12 @@ pub(crate) fn check(world: &World, status: Option<&Status>) -> Result<(), String
             status.slots_served
         ));
     }
+    let mut logs = world.observer.map.up().map(|it| it.log);
+    if let Some(log) = logs.find(|&it| world.observer.keeps_a_lost_spare(it)) {
+        return Err(format!(
+            "the head of log {log} has a spare that has lost its disk"
+        ));
+    }
     for node in &status.nodes {
         if world.processes[id_of(node.member.profile.peer_addr)].is_gone() && !node.member.up {
             continue;

@@ -190,6 +190,14 @@ impl Observer {
             })
     }
 
+    /// A master replaces a dead spare at leisure. Until then, the harm to that disk still counts.
+    pub(crate) fn keeps_a_lost_spare(&self, log: LogId) -> bool {
+        let spares = self.head(log).into_iter().flat_map(|it| &it.open.spares);
+        let dead = spares.filter(|it| self.map.alive(it.node, it.incarnation).is_none());
+        let dead = self.processes(dead.map(|it| &it.node));
+        dead.into_iter().any(|id| self.damaged[id] > Time(0))
+    }
+
     fn is_harmed(&self, id: Id, head: &Head) -> bool {
         self.damaged[id].max(self.journal_lost[id]) >= head.opened_at
     }
