@@ -416,13 +416,16 @@ impl Pipeline {
     }
 }
 
-/// Returns false when witnesses have answered, and true when the asker has something to send.
+/// Returns false when a reply can be released, and true when the asker has something to send.
 fn attend(asking: &mut Option<Box<Asking<Reply>>>) -> impl Future<Output = bool> {
     poll_fn(move |context| match asking {
-        Some(it) => match it.poll_answers(context) {
-            true => Poll::Ready(false),
-            false => it.poll_due(context).map(|()| true),
-        },
+        Some(it) => {
+            it.poll_answers(context);
+            match it.asker.can_release() {
+                true => Poll::Ready(false),
+                false => it.poll_due(context).map(|()| true),
+            }
+        }
         None => Poll::Pending,
     })
 }

@@ -227,6 +227,11 @@ impl<T> Asker<T> {
         Some((answer, fate))
     }
 
+    /// Whether [`Self::release`] would return something.
+    pub fn can_release(&self) -> bool {
+        self.held.front().is_some_and(|it| self.fate(it.0).is_some())
+    }
+
     /// How many requests' replies are held.
     pub fn held(&self) -> usize {
         self.held.len()

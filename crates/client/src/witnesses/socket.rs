@@ -88,8 +88,8 @@ impl<T> Asking<T> {
         self.asker.hear_master(now(), reply);
     }
 
-    /// Hands the asker the datagrams that have come, and returns whether there were any.
-    pub fn poll_answers(&mut self, context: &mut Context) -> bool {
+    /// Hands the asker the datagrams that have come.
+    pub fn poll_answers(&mut self, context: &mut Context) {
         let (mut buffer, mut count) = ([0; DATAGRAM_BYTES + 1], 0);
         while let Some(socket) = &self.socket {
             let mut datagram = ReadBuf::new(&mut buffer);
@@ -108,7 +108,6 @@ impl<T> Asking<T> {
                 count += 1;
             }
         }
-        count > 0
     }
 
     /// Ready when [`Self::prepare`] is to be called, even if there is nothing to send.
