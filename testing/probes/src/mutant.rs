@@ -52,6 +52,8 @@ listed_enum! {
         AwaitTheDead,
         /// Each dead log's end and heirs are recorded as soon as they are known.
         RecoverOneByOne,
+        /// The synopsis of the last head that a master named stands for that of any other.
+        AnySynopsisWillDo,
         /// All backups are sealed at once, although the log has standing heirs.
         SealAllFirst,
         /// Slots go to nodes that have not answered the seal.
@@ -596,6 +598,8 @@ listed_enum! {
         RecordRunTime,
         /// A write counts from its date against other doors too (rule: no-late-writes).
         TrustDoorsClock,
+        /// An entry keeps only the date that its door has given it (rule: no-late-writes).
+        EntryTrustsDoorsClock,
         /// No key is kept for the repeat of a late write (rule: no-late-writes).
         NoKeeping,
         /// A write that changes nothing leaves no trace (rule: no-late-writes).

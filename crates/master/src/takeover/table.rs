@@ -107,6 +107,11 @@ impl Table {
         self.bytes + self.segments.capacity() * size_of::<Segment>()
     }
 
+    /// About how many entries it lists. Those of one key in one segment count as one.
+    pub fn entries(&self) -> usize {
+        self.cells().saturating_sub(self.removed.1)
+    }
+
     /// Takes in more of this segment's directory, until that has used up `cells_left`. Returns the segment's number
     /// once all is in. What was merged of any other unfinished directory is dropped.
     pub fn merge(
@@ -267,8 +272,11 @@ impl Table {
         let (numbers, cells) = &self.removed;
         // Small segments use up numbers, and hardly any cells.
         !numbers.is_empty()
-            && (numbers.len() * 4 > self.segments.len()
-                || cells * SWEPT_SHARE > self.slots.values().map(|it| it.cells).sum())
+            && (numbers.len() * 4 > self.segments.len() || cells * SWEPT_SHARE > self.cells())
+    }
+
+    fn cells(&self) -> usize {
+        self.slots.values().map(|it| it.cells).sum()
     }
 
     fn new_number(&mut self) -> Option<Number> {
@@ -503,10 +511,7 @@ pub mod tests {
     fn a_key_that_is_in_every_block_takes_one_cell_for_each_segment() {
         let (mut table, runs) = (Table::default(), runs_of((0..20).cycle().take(4000)));
         let numbers = Vec::from_iter((0..300).map(|it| add(&mut table, it, &runs)));
-        assert_eq!(
-            table.slots.values().map(|it| it.cells).sum::<usize>(),
-            20 * 300
-        );
+        assert_eq!(table.entries(), 20 * 300);
         let named = blocks(|before| table.last_candidate(numbers[7], hash_of(3), before));
         assert!(named.len() > 20);
         assert_eq!(

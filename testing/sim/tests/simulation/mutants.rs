@@ -59,6 +59,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         RedirectWhenLate => return Some((events::watched, events::renewals_are_late)),
         RecoverOneByOne => return Some((events::three_zones, events::zone_loses_power)),
+        AnySynopsisWillDo => return Some((circles::few, circles::last_heads_go_unreported)),
         SealAllFirst => return Some((circles::many, circles::master_with_a_will_crashes)),
         HeirsUnheard => {
             return Some((
@@ -412,6 +413,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         FlushLeavesNoDate => dates::flush_is_followed_by_crashes,
         ForgottenFieldsRun => dates::field_is_written_again_before_a_crash,
         OverwriteHasGrace | TrustDoorsClock => dates::client_goes_on_at_once_at_a_door_that_lags,
+        EntryTrustsDoorsClock => dates::door_lags_before_a_crash,
         NoKeeping => dates::repeat_meets_a_hot_key,
         IgnoreEarlierOwner => late::write_is_overtaken_before_a_crash,
         ForgetOldWrites => late::write_is_overtaken_long_ago,
