@@ -5,7 +5,7 @@ use crate::home::Home;
 use crate::map::Lane;
 use crate::once::Ticket;
 use crate::reply::Parser;
-use crate::witnesses::{Asking, Fate, UNCONFIRMED, Witnesses};
+use crate::witnesses::{Asking, Fate, UNCONFIRMED, UnderWay, Witnesses};
 use crate::{Command, Options, Reply, connect};
 use bytes::BytesMut;
 use std::collections::VecDeque;
@@ -74,6 +74,7 @@ pub struct Answer {
     outcome: oneshot::Receiver<Outcome>,
     /// The connection, if the request has it to itself. It is dropped second, and so finds that nobody waits.
     pub spare: Option<Box<(SocketAddr, Link)>>,
+    _under_way: UnderWay,
     is_queued: bool,
     number: u64,
     taken: Arc<AtomicU64>,
@@ -188,10 +189,12 @@ impl Link {
 
     pub fn send(&self, frames: Frames) -> Answer {
         let (answer, outcome) = oneshot::channel();
-        self.witnesses.load.note_request();
+        let is_read = frames.are_reads && frames.wait.is_zero();
+        let _under_way = self.witnesses.load.note_request(is_read);
         let is_queued = self.queue.send(Job { frames, answer }).is_ok();
         Answer {
             spare: None,
+            _under_way,
             outcome,
             is_queued,
             number: self.queued.fetch_add(1, Relaxed),
@@ -330,7 +333,7 @@ impl Pipeline {
                 break;
             }
         }
-        dialer.home.witnesses.load.note_send();
+        dialer.home.witnesses.note_send();
         self.push(batch, dialer);
     }
 

@@ -10,7 +10,7 @@ use crate::cluster::Lane;
 use crate::machine::{self, Link as _, LinkClock, Outcome};
 use crate::map::{Map, Node};
 use crate::outlet::SendThreads;
-use scatterback_client::routing::{Asking, Home, Stream, Witnesses, dial, is_denial};
+use scatterback_client::routing::{Asking, Home, Stream, UnderWay, Witnesses, dial, is_denial};
 use scatterback_client::{Command, Error, Login, Tls};
 use scatterback_resp::frames::Scanner;
 use std::cell::{Cell, RefCell};
@@ -68,7 +68,8 @@ struct Shared {
     unsent: RefCell<Vec<u8>>,
     unsent_commands: Cell<usize>,
     witnesses: Arc<Witnesses>,
-    /// Only a link for reads has one, from when it is connected.
+    /// It carries reads, and none of deep pipelines. It then has an asker from when it is connected.
+    may_ask: bool,
     asking: RefCell<Option<Box<Asking<Vec<u8>>>>>,
     /// Those bytes, and the ones that are being written.
     backlog_bytes: Cell<usize>,
@@ -95,6 +96,7 @@ struct Shared {
 }
 
 struct Owed {
+    _under_way: UnderWay,
     replies: usize,
     then: Box<dyn FnOnce(Outcome)>,
 }
@@ -104,6 +106,7 @@ impl Link {
         let link = Link(Rc::new(Shared {
             clients: Some(dial.clients.clone()),
             witnesses: dial.home.witnesses.clone(),
+            may_ask: dial.lane == Some(Lane::Reads) && !dial.is_deep,
             clock: Rc::new(dial.clock.clone()),
             last_loss: match dial.take_unasked {
                 Some(_) => Rc::default(),
@@ -219,8 +222,8 @@ impl machine::Link for Link {
         let others = self.0.backlog_bytes.get() - unsent.len();
         let replies = encode(&request, &mut unsent);
         self.0.unsent_commands.update(|it| it + replies);
-        self.0.witnesses.load.note_request();
         owed.push_back(Owed {
+            _under_way: self.0.witnesses.load.note_request(self.0.may_ask),
             replies,
             then: Box::new(|outcome| then(request, outcome)),
         });
@@ -345,7 +348,7 @@ impl Shared {
         let (reader, writer) = tokio::io::split(dial.connect().await?);
         let writer = dial.send_threads.outlet(writer);
         self.was_connected.set(true);
-        if dial.lane == Some(Lane::Reads) && !dial.is_deep {
+        if self.may_ask {
             self.asking.replace(dial.home.asking().map(Box::new));
         }
         let (write, read) = (self.write(writer, dial), self.read(reader, dial));

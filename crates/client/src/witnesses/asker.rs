@@ -229,7 +229,9 @@ impl<T> Asker<T> {
 
     /// Whether [`Self::release`] would return something.
     pub fn can_release(&self) -> bool {
-        self.held.front().is_some_and(|it| self.fate(it.0).is_some())
+        self.held
+            .front()
+            .is_some_and(|it| self.fate(it.0).is_some())
     }
 
     /// How many requests' replies are held.

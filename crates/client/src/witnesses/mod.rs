@@ -15,7 +15,7 @@ mod socket;
 mod tests;
 
 pub use asker::{Asker, Fate, UNCONFIRMED};
-pub use pace::Load;
+pub use pace::{Load, UnderWay};
 pub use socket::Asking;
 
 use crate::connect::{Stream, ask};
@@ -53,6 +53,11 @@ struct Entry {
 }
 
 impl Witnesses {
+    /// See [`Load::note_send`].
+    pub fn note_send(&self) {
+        self.load.note_send(scatterback_uptime::now());
+    }
+
     /// If it has none, it may call `fetch`, which is to have [`Self::fetch`] run.
     fn pass_for(&self, witness: Witness, now: Time, fetch: impl FnOnce()) -> Option<Pass> {
         let mut passes = self.passes();

@@ -72,7 +72,9 @@ impl<T> Asking<T> {
 
     /// This comes after the commands have been sent, since the master takes longer over its part.
     pub fn send_questions(&mut self) {
+        let mut began = None;
         for (to, datagram) in self.asker.take_questions() {
+            began.get_or_insert_with(now);
             if self.socket.is_none() {
                 self.socket = self.shared.sockets.take(to);
             }
@@ -81,6 +83,7 @@ impl<T> Asking<T> {
                 drop(socket2::SockRef::from(&socket.udp).send_to(&datagram, &to.into()));
             }
         }
+        began.inspect(|&it| self.shared.load.note_cost(now() - it));
     }
 
     /// See [`Asker::hear_master`].

@@ -253,8 +253,8 @@ fn the_load_is_high_while_requests_come_several_at_a_time_and_does_not_flap() {
     let load = Load::default();
     let run = |sizes: &[u32]| {
         let send = |&size: &u32| {
-            (0..size).for_each(|_| load.note_request());
-            load.note_send();
+            (0..size).for_each(|_| drop(load.note_request(true)));
+            load.note_send(Time(0));
             load.is_high()
         };
         Vec::from_iter(sizes.iter().cycle().take(1000).map(send))
@@ -263,4 +263,18 @@ fn the_load_is_high_while_requests_come_several_at_a_time_and_does_not_flap() {
     assert!(!run(&one_deep_pipeline).contains(&true) && !run(&[1, 3]).contains(&true));
     assert!(run(&[8, 0, 0])[100] && !run(&[1, 3]).contains(&false));
     assert!(!run(&[1])[100]);
+}
+
+#[test]
+fn the_load_is_high_while_several_reads_are_under_way_only_if_asking_takes_much_of_the_time() {
+    for (others, gap_us, is_high) in [(3, 50, true), (3, 200, false), (0, 30, false)] {
+        let load = Load::default();
+        let _others = Vec::from_iter((0..others).map(|_| load.note_request(true)));
+        for now in (0..1000).map(|it| Time(it * gap_us * 1000)) {
+            let _read = load.note_request(true);
+            load.note_send(now);
+            load.note_cost(Duration::from_micros(20));
+        }
+        assert_eq!(load.is_high(), is_high, "{others} others, {gap_us} µs");
+    }
 }
