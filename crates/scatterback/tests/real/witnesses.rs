@@ -202,6 +202,40 @@ fn no_read_waits_for_witnesses_where_udp_is_blocked_or_the_level_is_too_low() {
     assert!((6..100).contains(&unanswered), "{unanswered} trials");
 }
 
+/// The master has replied, and all that could vouch for it are silent. It might as well have been deposed.
+#[test]
+fn neither_sender_believes_a_reply_for_which_nobody_has_vouched() {
+    let secured = Secured::new(Settings {
+        failure_timeout: Duration::from_secs(10),
+        ..plain()
+    });
+    let (master, observer) = (secured.set(KEY, "old"), Direct::new(&secured));
+    let others = (secured.cluster.nodes().iter()).filter(|it| it.client_addr != Some(master));
+    let mut line = Line::new(std::net::TcpStream::connect(master).unwrap());
+    let mut witnessed = || {
+        let info = line.ask("INFO scatterback");
+        let count = (info.split(' ')).find_map(|it| it.strip_prefix("reads_witnessed:"));
+        count.unwrap().parse::<u64>().unwrap()
+    };
+    for mut reader in Reader::both(&secured) {
+        eventually("the master has left that read to witnesses", || {
+            reader.await_witnesses(&observer);
+            let before = witnessed();
+            (others.clone()).for_each(|it| secured.cluster.pause(&it.name).unwrap());
+            // All their threads have stopped by then.
+            std::thread::sleep(Duration::from_millis(100));
+            std::thread::scope(|scope| {
+                let read = scope.spawn(|| reader.get());
+                std::thread::sleep(Duration::from_millis(300));
+                let (was_believed, after) = (read.is_finished(), witnessed());
+                (others.clone()).for_each(|it| secured.cluster.resume(&it.name).unwrap());
+                assert!(!was_believed && read.join().unwrap().unwrap() == "old");
+                (after > before).then_some(()).ok_or(after)
+            })
+        });
+    }
+}
+
 #[test]
 fn bad_requests_get_errors_and_unsigned_datagrams_get_nothing() {
     let secured = Secured::new(plain());
