@@ -70,9 +70,31 @@ Datagrams are signed with or without TLS. So the port answers no stranger, and n
 - **Trials come first.** A connection asks three times beside reads that the master still confirms. So blocked datagrams delay no read at all.
 - **A late round costs about as much as 64 others gain.** A connection keeps that account, and rests for 50 ms when it is four behind. Each rest doubles, up to 10 s, and shrinks only after a second of success.
   In a unit test, a firewall that passes a tenth of 10,000 rounds a second delays fewer than 60 reads in a minute.
+- **A slow answer is no lost one.** We first counted every round that was 1 ms late. On a machine with a load of 100, senders then rested for good, although the master's own rounds were just as late. A round now counts only if an answer is still missing when the master has confirmed it.
 - **A busy sender does not ask.** A rate would be wrong on the next machine, and the number of reads under way on the next network. The number of requests that it has whenever it sends depends on neither.
+  That alone was too lax, as the figures show. So it also stops while it has several reads under way, and its datagrams would take a fifth of its time, which it measures.
 - **A busy master declines,** beyond 64,000 consents a second.
 - **Sockets are shared.** We first gave each connection its own, which would have taken a client of 400 nodes past 1,024 files.
+
+## The figures
+
+These are three alternating runs of one build at feature levels 9 and 10, on a quiet virtual machine of 32 EPYC cores, where a system call that sends is slow. Four masters got 18,750 requests a second each, 80% of them reads.
+The senders were four threads with a Rust client each, or four proxies. Valkey's median read was 72, 69 and 71 µs.
+
+**The first build (c77bd626) missed both aims by far:** 0.6 of Valkey's time from the Rust client, and 100 µs through the proxy. Its backups still answered on the replication thread.
+
+| | the master confirms | witnesses | questions sent before the read | asking whatever the load |
+|---|---|---|---|---|
+| the Rust client's median read, µs | 344, 250, 335 | 245, 305, 243 | 252, 257, 237 | |
+| through a proxy | 494, 445, 455 | 425, 429, 363 | 514, 431, 417 | |
+| one busy client of a proxy, thousands a second | 2, 2, 2 | 3, 3, 5 | | 3, 3, 5 |
+| four | 20, 20, 21 | 18, 18, 19 | | 19, 18, 18 |
+| eight | 34, 35, 31 | 24, 24, 25 | | 22, 18, 24 |
+| fifty | 100, 80, 89 | 100, 89, 100 | | 57, 53, 62 |
+| fifty with pipelines of 16 | 599, 685, 685 | 685, 799, 685 | | 532, 533, 599 |
+
+The Rust client's threads began their requests 27 to 36 µs late, against 1 to 7, so the three sends had nearly filled them. The stand-in that took 21 µs had one master, one read at a time, and a quicker machine.
+The order of the sends made no clear difference, so the read goes first.
 
 ## The tests
 

@@ -165,6 +165,7 @@ impl<T> Asker<T> {
             Own::Opening(round) => self.hear_ruling(now, round, reply),
             Own::Confirm(log, last) => {
                 let is_covered = |it: &Round| it.log == log && it.number <= last;
+                self.blame(now, is_covered);
                 match reply {
                     Some(b"OK") => self
                         .rounds
@@ -366,7 +367,7 @@ impl<T> Asker<T> {
 
     /// One confirmation covers all rounds so far, so it is asked as of the oldest.
     fn give_up_waiting(&mut self, now: Time, wire: &mut Vec<u8>) {
-        self.pace.set_back(now, Setback::Late);
+        self.blame(now, |it| it.commands.is_empty());
         self.rounds.retain(|it| !it.commands.is_empty());
         let is_waiting = |it: &&mut Round| matches!(it.stage, Stage::Open | Stage::OutOfStep);
         let mut waiting = self.rounds.iter_mut().filter(is_waiting).peekable();
@@ -380,6 +381,20 @@ impl<T> Asker<T> {
         encode("CONFIRM", &[log.0, consent.at], wire);
         self.own
             .push_back((self.sent, Own::Confirm(log, self.last_round)));
+    }
+
+    /// These rounds end without the witnesses. If all those have answered by now, the machines were only slow, and the
+    /// master's own round would have been too.
+    fn blame(&mut self, now: Time, is_chosen: impl Fn(&Round) -> bool) {
+        let rounds = self.rounds.iter().filter(|it| is_chosen(it));
+        if let Some(is_lost) = rounds.map(|it| it.readings.contains(&None)).max() {
+            let setback = if is_lost {
+                Setback::Late
+            } else {
+                Setback::Unready
+            };
+            self.pace.set_back(now, setback);
+        }
     }
 
     fn void(&mut self, is_chosen: impl Fn(&Round) -> bool) {

@@ -41,8 +41,9 @@ pub enum Step {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Setback {
-    /// The names were old or a pass was missing, which has delayed no read.
+    /// The names were old, a pass was missing or a machine was slow. The master alone would have been no quicker.
     Unready,
+    /// Some witness had not answered when the master had confirmed the reads, or when a trial ended.
     Late,
     Refused,
 }

@@ -192,6 +192,25 @@ fn one_clock_that_is_ahead_or_behind_has_the_master_asked_at_once() {
 }
 
 #[test]
+fn lost_answers_soon_end_the_asking_and_slow_ones_do_not() {
+    for (answers, rounds) in [(2, 4), (3, 20)] {
+        let mut rig = Rig::new();
+        let mut ask = || {
+            let (_, questions) = rig.send(1);
+            questions.first()?;
+            rig.rule(consent(1));
+            rig.hold(1, 1);
+            rig.now = rig.now + MS;
+            rig.send(0);
+            rig.answer(&questions[..answers], READING + 1);
+            rig.asker.hear_master(rig.now, Some(b"OK"));
+            rig.released().pop()
+        };
+        assert_eq!(std::iter::from_fn(&mut ask).take(20).count(), rounds);
+    }
+}
+
+#[test]
 fn replies_are_void_behind_a_ruling_that_is_not_understood_and_when_they_pile_up() {
     let mut rig = Rig::new();
     rig.send(1);
