@@ -96,6 +96,9 @@ The senders were four threads with a Rust client each, or four proxies. Valkey's
 The Rust client's threads began their requests 27 to 36 µs late, against 1 to 7, so the three sends had nearly filled them. The stand-in that took 21 µs had one master, one read at a time, and a quicker machine.
 The order of the sends made no clear difference, so the read goes first.
 
+**What has changed since is not measured.** Nodes have a thread that only answers, and a sender stops asking once that would take a fifth of its time. On that machine, one thread with 15,000 reads a second will therefore mostly leave them to the master.
+To gain there, the sends would have to leave the sender's thread, as the proxy's replies do when it is busy.
+
 ## The tests
 
 [The model](../testing/model/src/witnesses.rs) has two heads, six jurors, a restart, moves and other changes, and a hidden pause. It finds no stale read, and one for each of 17 flaws.
