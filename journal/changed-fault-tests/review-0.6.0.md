@@ -1,15 +1,23 @@
 # A second reading of the tests that changed after 15ff7d8e
 
-A reader who wrote none of the changes compared every existing test and checker with that of 15ff7d8e, up to COMMIT. The verdicts come from reading the differences, and no test was run for them.
-No mutant was removed, and no test is newly ignored or expected to fail. Three checks became weaker.
+A reader who wrote none of the changes compared every existing test and checker with that of 15ff7d8e, up to 042f4dbf and 082a0897. The verdicts come from reading the differences, and no test was run for them.
+No mutant was removed, and no test is newly ignored or expected to fail. Four checks are weaker, and two more were for a while.
 
 ## Weaker
 
 | test | how |
 |---|---|
-| The simulator's ledger, for a write that is left out ([recorded](clocks-that-lag.md)) | Such a write needs a rival that is later, give or take a leeway. That leeway now has twice each proxy's worst lag, and all the pauses that the proxies hid, which last up to four failure timeouts each. It is one figure for the whole seed, so it also excuses writes from before any pause. A needless `-LATE` can hide there. An undone write cannot. |
-| `each_read_of_the_rust_client_is_confirmed` ([recorded](witnesses.md)) | For a witnessed read it counts the master's consent, and not the witnesses' answers. The test that the record cites has the real `Asker`, but in a sender of its own. The real Rust client and proxy meet a hidden pause only with a key that has expired. The audit's `hidden-pauses` covers the proxy. |
-| `every_key_answers_long_before_the_replay_ends_for_which_all_disks_read` and `nothing_is_read_again_for_links_that_are_only_slow` (**not recorded**) | Their limits are the same, but the model's heirs are now warm by default. So these limits no longer bind a cold heir, which a cluster still has after a move or when memory is short. |
+| The simulator's ledger, for a write that is left out | Such a write needs a rival that is later, give or take a leeway. That leeway now has twice each proxy's worst lag, and all the pauses that the proxies hid, which last up to four failure timeouts each. It is one figure for the whole seed, so it also excuses writes from before any pause. A needless `-LATE` can hide there. An undone write cannot. |
+| The storms' wait for a healed cluster ([recorded](unproven-ends.md#a-spare-that-has-lost-its-disk)) | A seed failed, and the test's timing changed, not the system. No further disk is harmed while a head keeps a spare that has lost its own. For those 1.6 s, `status` shows a healed cluster in which two more losses can leave a log's end unproven. No answer would be wrong. |
+| `nothing_is_read_again_for_masters_that_are_only_behind` ([recorded](paced-replay.md)) | It has its old limit and its old, cold heirs. But warm ones are now the default, and with them it read 6.3% twice, where 5% is allowed. |
+| `every_mutant_is_caught` ([recorded](jurors-first.md)) | A script has 96 worlds to catch its mutant, where it had 12. Each mutant must still be caught. |
+
+## Mended after this reading
+
+| test | what was weaker | now |
+|---|---|---|
+| `each_read_of_the_rust_client_is_confirmed` | For a witnessed read it counts the master's consent, and not the witnesses' answers. Only a sender that a test had made showed that those are awaited. | `neither_sender_believes_a_reply_for_which_nobody_has_vouched` shows it of the Rust client and the proxy. |
+| `every_key_answers_long_before_the_replay_ends_for_which_all_disks_read`, `nothing_is_read_again_for_links_that_are_only_slow` | The model's heirs had become warm, so their limits no longer bound a cold one. That was not recorded. | They run with both. |
 
 ## As strict, or stricter
 
@@ -24,6 +32,8 @@ No mutant was removed, and no test is newly ignored or expected to fail. Three c
 | `follow` in `events.rs` | It is stricter. The first map with a death starts the clock, and fewer maps count as having one. |
 | `is_whole_or_unavailable` | It is as strict. Where it demands no refusal, it reads the slot and checks the history before any loss is accepted. |
 | [The scenes that need a cold heir](standing-heirs.md) | They are as strict, since every heir was cold before. |
+| `heir_dies_before_its_first_head_counts` | It is as strict. The added crash only sets the scene up again, and its mutant must still be caught. |
+| The model's measured runs, and its restart | They name the settings that they had before. |
 | [Those that the beats changed](upkeep.md) | They are as strict. The added read and the lost detours only set the scenes up again, and the count of messages has as narrow a range. |
 | `reads_are_confirmed_by_datagram_with_and_without_tls_and_a_second_thread`, and the random seeds | They are stricter, with more cases and more clients. |
 
@@ -35,17 +45,17 @@ No mutant was removed, and no test is newly ignored or expected to fail. Three c
 | `the_rust_client_finds_first_keys_and_timeouts_where_the_servers_table_has_them` | It is gone, since the client now reads that same table. |
 | Two tests of the `Publisher` | They expect another order, and one message in place of three, with the same contents. |
 | `check_every_entry_is_found`, for directories | It demands the same of buckets as it did of signatures. |
-| `nothing_is_read_again_for_masters_that_are_only_behind`, and the model's measured runs | They name cold heirs, as they had before. |
 | The simulated disk | It keeps a mark on a file whose sync has failed, as the real one now does. It loses the same bytes as before. |
 
 ## Promises that became weaker
 
-All three are in [the guarantees](../../docs/guarantees.md).
+All four are in [the guarantees](../../docs/guarantees.md).
 
 | promise | at 15ff7d8e | now |
 |---|---|---|
 | No wall clock shortens a lifetime. | A date that was named just after a step back was converted by the new date. | The two minutes after a step back are a further exception. That is the price of holding the date, as 0.5.0 did. |
 | The same, after a reboot of every machine | The exception needed most clocks to be fast by the same amount. Clocks that were a second wrong were a known issue. | It needs only that most are fast, and the known issue is gone. A minority of fast clocks has a new test. |
+| A master whose clock leaps expires nothing early. | There was no exception, unless most clocks leapt together. | Its leap of under 0.1 s can end a lifetime that much early. |
 | An abandoned write undoes no write that is sent after the close. | Case C allowed only that the abandoned write is left out. An undone write at a proxy whose clock lagged was a known issue. | Case C admits an undone write at another door, within the difference of two nodes' clocks. The known issue is gone. |
 
-The last two thus moved from the bugs to the limits, in part. Case B, `XADD` and the count of `DEL` became stronger.
+The second and the last thus moved from the bugs to the limits, in part. Case B, `XADD` and the count of `DEL` became stronger.

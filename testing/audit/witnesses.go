@@ -5,14 +5,15 @@ import (
 	"time"
 )
 
-// witnessedReads is so many in a row that the load's busy proxies, which hardly ever ask witnesses, cannot explain them.
+// witnessedReads is how many reads the master must leave to witnesses while the reader makes as many.
 const witnessedReads = 20
 
 // witnessPauses gives one reader a proxy of its own, since only a proxy with little to do asks witnesses.
 func (s *scene) witnessPauses() {
 	proxy := s.newProxy(9)
-	for range 8 {
-		s.readWitnessedAfterHiddenPause(proxy)
+	// In most rounds the proxy hears of the new owner before it sends the read.
+	for round, met := 0, 0; round < 24 && met < 3; round++ {
+		met += count(s.readWitnessedAfterHiddenPause(proxy))
 		s.settle()
 		s.restartProxies(func(*proc) {}, proxy) // so that it does not rest from asking
 	}
@@ -21,7 +22,7 @@ func (s *scene) witnessPauses() {
 
 // readWitnessedAfterHiddenPause overwrites a key while its master and the proxy hide a pause. The master wakes cut off,
 // and leaves the next read to its witnesses, so only the proxy can keep the old value from the client.
-func (s *scene) readWitnessedAfterHiddenPause(proxy *proc) {
+func (s *scene) readWitnessedAfterHiddenPause(proxy *proc) (isMet bool) {
 	m, c := s.master(), s.newClient(proxied)
 	defer c.close()
 	at := slices.IndexFunc(s.wide.groups, func(g *group) bool { return s.ownerOf(g.slot) == m })
@@ -55,10 +56,12 @@ func (s *scene) readWitnessedAfterHiddenPause(proxy *proc) {
 	})
 	s.sleep(700, 700)
 	after := witnessed()
-	if s.say("%v has left %d more reads to witnesses", m, after-before); isOverwritten && after > before {
+	s.say("%v has left %d more reads to witnesses", m, after-before)
+	if isMet = isOverwritten && after > before; isMet {
 		s.riders.meet("witnessed reads at a deposed master")
 	}
 	s.mend(still...)
 	<-done
 	step()
+	return isMet
 }
