@@ -86,6 +86,16 @@ fn nothing_is_read_again_for_masters_that_are_only_behind() {
 }
 
 #[test]
+#[should_panic(expected = "Outcome")]
+fn known_bug_segments_are_read_again_for_warm_heirs_that_are_only_behind() {
+    let scenario = Scenario {
+        replay_rate: 20.0 * MB,
+        ..small()
+    };
+    assert_segments_are_read_once(&scenario, &recover(&scenario));
+}
+
+#[test]
 fn nothing_is_read_again_for_links_that_are_only_slow() {
     let scenario = Scenario {
         live_bytes: 300_000_000,
