@@ -80,3 +80,8 @@ leaked.
 - Claims are not stored, and they last an hour. A node that is away for longer, or across a change of coordinator, is
   filled as before.
 - Assignments fall less than ranges do, because slots that come home in separate moves stay separate assignments.
+
+## Slots that went back and forth for ever
+
+A simulated cluster moved the same 2,818 slots between two nodes every 300 ms. A third of them held one tiny entry each. A node's weight counted its index, 205 kB in all, but the slots that it
+offered counted only their entries, 41 kB. So what looked like a part of its excess was all that it had. An offer now counts the index too.

@@ -8,3 +8,4 @@ Since [jurors are told first](../jurors-first.md), most nodes get a death togeth
 | `is_whole_or_unavailable` in `losses.rs` | It expects a refusal only if the subject's own slot waits, and otherwise checks the key's value. | A new draw had the subject's log go on in a sound head, while a backup's own log was incomplete. The right value then failed the test. |
 | `heir_dies_before_its_first_head_counts` | A standing heir is killed too, so that the new node enters the will. | The new node used to inherit because it was the emptiest. It no longer did, and the mutant `ReturnFromNewHeir` escaped. |
 | `every_mutant_is_caught` | A script that misses its mutant in 12 worlds is given up to 96, and must pass those without the mutant. **This is weaker:** such a mutant need no longer fail the script's own test. | `FreeBeforeSynced` showed in one world of 12, and in none after the next change. Its scene depends on which backups the next head draws. |
+| `segment_becomes_unreadable_after_serving_began` | The master's briefs are lost. | A warm heir has the unreadable segment's directory, and so can answer for keys that the scene expects it to refuse. |

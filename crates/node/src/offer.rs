@@ -80,7 +80,7 @@ impl Offer {
     pub fn send(self, log: LogId, sizes: Vec<(Slot, Size)>, traffic: &Traffic, out: &mut Outbox) {
         let slots = sizes.into_iter().map(|(slot, size)| SlotLoad {
             slot,
-            bytes: size.bytes,
+            bytes: size.memory_bytes(),
             requests_per_second: traffic.rate_of(slot),
         });
         let loads = ToCoordinator::Loads {

@@ -290,3 +290,31 @@ fn known_bug_a_draining_node_is_no_backup_even_if_writes_need_it() {
         world.operator().drain(drained, true);
     });
 }
+
+/// Otherwise a donor of many small slots gives all of them away, and then gets them back.
+#[test]
+fn the_slots_of_an_offer_weigh_as_much_as_their_node() {
+    use scatterback_protocol::message::{Message::Coordinator, ToCoordinator::Loads};
+    let setup = |seed| Setup {
+        slots_used: 1000,
+        cold_keys: 1000,
+        value_bytes_max: 8,
+        memory_bytes: 1 << 20,
+        ..Setup::plain(seed, 6)
+    };
+    play_with(setup, |world| {
+        let subject = world.subject();
+        world.run_for(SECOND * 2);
+        let status = world.operator().status().expect("a coordinator answers");
+        let node = status.nodes.iter().find(|it| it.member.log == subject.log);
+        let live_bytes = node.and_then(|it| it.health).unwrap().live_bytes;
+        world.operator().drain(subject.master, false);
+        let offer = world.await_sent(|it| matches!(it.message, Coordinator(Loads { .. })));
+        let Coordinator(Loads { slots, .. }) = offer.message else {
+            unreachable!()
+        };
+        let offered: u64 = slots.iter().map(|it| it.bytes).sum();
+        assert!(offered > live_bytes / 10 * 9, "{offered} of {live_bytes}");
+        world.operator().drain(subject.master, true);
+    });
+}

@@ -693,6 +693,7 @@ pub fn source_loses_one_disk_after_another(world: &mut World) {
 }
 
 pub fn segment_becomes_unreadable_after_serving_began(world: &mut World) {
+    world.keep_heirs_cold();
     let subject = world.subject();
     world.fill_heads(subject, 1);
     world.run_for(SECOND);
