@@ -43,3 +43,13 @@ report is an optional field of a node's health, so a node of release `8b5a952` c
 - A node that is being drained or stopped must give its slots away regardless, and overloaded nodes may take them.
 - Between the offer and the start of the move lies one write to the coordinators' store. Writes that arrive in that time, or
   disks that slow down in it, can still make that one move wait.
+
+## A donor that lost its lease to a slow store
+
+With a store that takes 600 ms, one seed of the drain's test made a read wait 10.6 s. It had two causes.
+
+- **The donor lost track of its earlier heads.** It had left four in a row, none of which counted yet, and then left a
+  fifth for a late backup. It kept only four, so it had no lease until the store had recorded the new head. It now keeps
+  eight. It still stops at four while it hears no coordinator. A ninth in a row would stop its reads as the fifth did.
+- **Without a lease it offered its slots at once,** with seconds of writes unsaved, and held no new ones. It now waits
+  for its writes whenever its backups answer. With this change alone the read took 2.4 s, all of it without a lease.

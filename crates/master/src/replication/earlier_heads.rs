@@ -12,7 +12,10 @@ use scatterback_protocol::{Addr, Retry, SegmentId, Time, Timing};
 use std::collections::VecDeque;
 
 /// A master that is cut off gives up head after head. Backups report the older ones in the end.
-const ENDED_MAX: usize = 4;
+const ENDED_MAX: usize = 8;
+/// With so many, it leaves no more heads in the hope of doing without a coordinator. The other places are for heads
+/// that it must leave, since reads stop once it loses track of one.
+const ENDED_UNAIDED_MAX: usize = 4;
 
 #[derive(Default)]
 pub struct EarlierHeads {
@@ -59,9 +62,9 @@ impl EarlierHeads {
         self.is_complete && self.ended.iter().all(|it| it.jury.can_do_without(&is_away))
     }
 
-    /// Whether one more ended head would be too many to keep track of.
+    /// Whether one more ended head would be too many for a master that hears no coordinator.
     pub fn is_full(&self) -> bool {
-        self.ended.len() == ENDED_MAX
+        self.ended.len() >= ENDED_UNAIDED_MAX
     }
 
     pub fn is_closing(&self, id: SegmentId) -> bool {
