@@ -494,6 +494,8 @@ A separate script had 0.5.0 store 1,385 keys of every type, stopped it cleanly a
 | P3, P23, P60 and P183 in the new `stepped-dates`, twice. | Our faults. The model first assumed that dates pass in their order, and then masked them only from the first step on. |
 | The new `refused-end` was in error. | It gave the acceptance and all the copies 40 s together, and the starved copies took 45 s. The copies now have the 90 s of every other scenario. |
 
+The undone values have since been [explained and fixed](clocks-that-lag.md).
+
 | check | change |
 |---|---|
 | P33, P41 | A subscriber must get every confirmed message or be closed. Before, any fault of its node or the publisher's excused a gap. Sharded channels and scripts through the proxy are new. |

@@ -719,6 +719,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 - [node-as-a-door.md](changed-fault-tests/node-as-a-door.md)
 - [offers-to-waiters.md](changed-fault-tests/offers-to-waiters.md)
 - [the-proxy-as-a-door.md](changed-fault-tests/the-proxy-as-a-door.md)
+- [clocks-that-lag.md](changed-fault-tests/clocks-that-lag.md)
 
 ## Found by a later check
 

@@ -25,7 +25,7 @@ Its date stays that of its arrival. With the earlier one, a loader that is there
 ## Other choices
 
 - **One offset for each span of time.** With only the latest, a correction would reorder two dates of one door, which the master compares exactly. After a hidden pause it would also move old dates forward.
-  The simulator found the exception: a first answer that took 800 ms put dates 400 ms late for good. So an offset that may be off by over 20 ms gives way to a better one, and until then signs of life count from the earliest time that they can mean.
+  The simulator found the exception: a first answer that took 800 ms put dates 400 ms late for good. So an offset that may be off by over 20 ms gives way to a better one, and until then signs of life count from the earliest time that they can mean. That exception was a bug, and [is gone](clocks-that-lag.md).
 - **The 20 ms for unknown keys count in polls as well as in time.** Otherwise a pause of the proxy would use them up before the closed client's input was looked through.
 - **Known keys are held for as long as it takes**, but after a second only at the masters that hold the client up. Otherwise one dead master would stop a loader's keys everywhere.
 - **A flush has two passes.** It cannot be refused whole, since it is not atomic. The first leaves newer keys, and only a client that is still there gets a second.

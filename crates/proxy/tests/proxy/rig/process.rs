@@ -123,9 +123,9 @@ impl Process {
         client
     }
 
-    /// Its clocks miss so much of the pause that it is in.
+    /// Its clocks miss the last so much of the pause that it is in. That works once.
     pub fn hide(&self, time: Duration) {
-        self.machine.events.lock().unwrap().hidden += time;
+        self.machine.events.lock().unwrap().hidden = now() - time..now();
         self.ran_at.update(|it| it + time);
     }
 
@@ -222,7 +222,7 @@ impl Network for Machine {
 
 impl Kernel for Fake {
     fn now(&self) -> Time {
-        Time(0) + (now() - self.0.events.lock().unwrap().hidden)
+        Time(0) + (now() - self.0.events.lock().unwrap().missed_by(now()))
     }
 
     fn compare_clocks(&self, _: Time) {}

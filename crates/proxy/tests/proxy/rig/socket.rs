@@ -8,6 +8,7 @@ use scatterback_proxy::kernel;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::Shutdown;
+use std::ops::Range;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker, ready};
@@ -40,8 +41,8 @@ pub struct Events {
     pub awaits_news: Option<Waker>,
     /// Like gVisor, its kernel tells neither when data came nor what is unacknowledged.
     pub lacks_dates: bool,
-    /// For how long its clock has stood still.
-    pub hidden: Duration,
+    /// When its clock has stood still. All that came then has one date.
+    pub hidden: Range<Duration>,
     pub misdates_by: Duration,
 }
 
@@ -77,6 +78,11 @@ struct Side {
 }
 
 impl Events {
+    /// How much of the time until then its clock has missed.
+    pub fn missed_by(&self, time: Duration) -> Duration {
+        self.hidden.end.min(time).saturating_sub(self.hidden.start)
+    }
+
     pub fn report(&mut self, id: u64) {
         if !self.news.contains(&id) {
             self.news.push(id);
@@ -163,7 +169,7 @@ impl Handle {
 
     fn date_of(&self, arrival: Duration) -> Option<Time> {
         let events = self.wire().sides[self.1].events.clone().unwrap_or_default();
-        let early = events.lock().map(|it| it.hidden + it.misdates_by).unwrap();
+        let early = events.lock().map(|it| it.missed_by(arrival) + it.misdates_by).unwrap();
         (self.has_dates()).then(|| Time(0) + arrival.saturating_sub(early))
     }
 
