@@ -31,10 +31,11 @@ A write that seems too *new* undoes others, and no master can tell that from a s
 | The lower bound, less a 1,000th of the time since | Built (8370cff1). One slow round set a door back by 250 µs, and ten doors on quick links spread over 296 µs, where a write takes 300. |
 | **The lower bound, less a 4,000th** | Chosen. They spread over 132 µs, as the middles did. A crystal that is worse than that can lead, until an answer contradicts it. |
 
-Three more faults of the same kind came out of this.
+Four more faults of the same kind came out of this.
 
 - A clock that was set back stood still, so two writes could share a date. It now runs at half its speed.
-- When the cluster's clock went back after a power cut, a held write became younger (seed 1286 of ce275dbe). The door's past now goes back too.
+- When the cluster's clock went back after a power cut, a held write became younger (seed 1286 of ce275dbe). Its signs of life now go back too. Taking its dates back as well (3a8ef158) exposed them to a door that had missed the step (seed 410).
+- A deadline that lay just after a correction moved with it, so a hidden pause lengthened the grace (seed 545). It now counts from its start.
 - After a hidden pause, the correction added to the age of a write that was still waiting, which then counted from before the pause. Its age now leaves leaps out.
 
 **The door also dates by its order.** A write that passes a closed client is dated after that client's last sign of life. If a master's `-LATE` has put that ahead of the door's clock, the write goes as another door's, and so counts from its arrival.
@@ -77,6 +78,22 @@ The stamps and their arrivals are the same. Asking the master's clock afterwards
 The second takes nodes that differ by more than a round trip, since the door lags by an answer's way and the newer write counts from the end of its own. The simulator meets it with no time between the close and the next write, and crystals that are off by a 1,000th or a 64th.
 
 Two unread writes can also still change places if the later is behind a full socket, since it is dated by its client's last sign of life. That is pair C too. The simulator does not excuse it, and we know of one seed that met it.
+
+## What it costs
+
+These are release builds on a quiet machine, before and after the lag in entries (5ec07563 and e7943540), with pipelines of 500 and values of 100 bytes. Each figure is ns of processor time, in three alternating runs. The runs vary by more than any change.
+
+| | before | after |
+|---|---|---|
+| `SET` through a proxy, at its master | 5,406, 4,243, 4,538 | 4,586, 4,619, 4,838 |
+| the same at the proxy | 2,302, 1,672, 1,922 | 1,881, 1,960, 1,922 |
+| a direct `SET` | 3,782, 2,639, 3,849 | 3,411, 3,427, 3,521 |
+
+The keys took the same memory. We did not time the earlier changes: the door's clock, its order, and the two hashes that each `XADD` now takes.
+
+## The evidence
+
+Seven scenarios of the audit kept every promise that they check, with P81 and P89, in 5.2 million requests and 224 faults (seed 60211, b6aeccd5, a development build). They were `hidden-pauses`, `short-hidden-pauses`, `stutter`, `stalls`, `hasty-clients`, `minority-clocks` and `trades`.
 
 ## What is left
 

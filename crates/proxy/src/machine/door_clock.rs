@@ -8,7 +8,7 @@ use super::request::encode_one;
 use super::{Link, Node};
 use scatterback_client::Command;
 use scatterback_protocol::stamp::{CLOCK_ERROR, GRACE};
-use scatterback_protocol::steady::{Follower, QUESTION, nanos};
+use scatterback_protocol::steady::{Follower, QUESTION};
 use scatterback_protocol::time::earlier;
 use scatterback_protocol::{Steady, Time};
 use scatterback_resp::frames;
@@ -38,6 +38,8 @@ struct Span {
     floor: Time,
     /// The sum of all corrections so far that no drift explains, such as those after hidden pauses.
     leapt: Duration,
+    /// The same for its steps back.
+    fallen: Duration,
 }
 
 impl DoorClock {
@@ -102,6 +104,14 @@ impl DoorClock {
         self.span_of(own).at(own)
     }
 
+    /// For a sign of life. It goes back with the cluster's clock, or its write would seem younger than it is. A date
+    /// does not, since other doors may have missed that step.
+    #[inline]
+    pub fn warily_at(&self, own: Time) -> Time {
+        let (span, spans) = (self.span_of(own), self.spans.borrow());
+        earlier(span.at(own), spans.back().map_or(span.fallen, |it| it.fallen) - span.fallen)
+    }
+
     /// The time `now`, as if it had not leapt `since` then. A master takes a write's age from this. One from before
     /// a leap may be of the end of a hidden pause, and must count from then.
     #[inline]
@@ -138,16 +148,10 @@ impl DoorClock {
             self.is_known().then(|| self.at(from)),
             Time(from.0.saturating_add_signed(offset)),
         );
-        let (mut floor, mut spans) = (before.unwrap_or(after), self.spans.borrow_mut());
-        // The cluster's clock goes back by more only when all its machines have been restarted. The past goes back
-        // with it, or a write from before would seem younger than it is.
-        if floor > after + GRACE {
-            let step = std::mem::replace(&mut floor, after) - after;
-            for span in spans.iter_mut() {
-                span.offset = span.offset.saturating_sub(nanos(step));
-                span.floor = earlier(span.floor, step);
-            }
-        }
+        // The cluster's clock goes back by more only when most of its machines have been restarted.
+        let floor = before.filter(|&it| it <= after + GRACE).unwrap_or(after);
+        let mut spans = self.spans.borrow_mut();
+        let fallen = (spans.back().zip(before)).map_or(Duration::ZERO, |(last, before)| last.fallen + (before - floor));
         let leapt = spans.back().map_or(Duration::ZERO, |last| {
             let (step, drift) = (after - floor, (from - last.from) / 64);
             last.leapt + step * u32::from(step > drift + CLOCK_ERROR)
@@ -161,6 +165,7 @@ impl DoorClock {
             offset,
             floor,
             leapt,
+            fallen,
         });
     }
 }
@@ -223,9 +228,10 @@ mod tests {
         clock.correct(90_000 * MS as i64, ms(1000));
         clock.correct(85_000 * MS as i64, ms(8000));
         assert_eq!(
-            [2000, 9000].map(|it| clock.at(ms(it))),
+            [2000, 9000].map(|it| clock.warily_at(ms(it))),
             [ms(87_000), ms(94_000)]
         );
+        assert_eq!(clock.at(ms(2000)), ms(92_000));
     }
 
     #[test]

@@ -245,10 +245,11 @@ impl Visit {
         it.undated = None;
         Stamp {
             date: clock.at(dates.date),
-            seen: clock.at(it.seen).max(it.outlived),
+            seen: clock.warily_at(it.seen).max(it.outlived),
             deadline: match it.has_no_grace {
                 true => Time(0),
-                false => clock.at(dates.deadline),
+                // A hidden pause may lie between any two times, so the grace is counted from its start.
+                false => clock.warily_at(earlier(dates.deadline, GRACE)) + GRACE,
             },
             sent: clock.counting_on(it.seen.max(dates.date), now.max(self.looked_at())),
             writer,

@@ -4,6 +4,7 @@ use crate::late::{Fault, NEW, Node, PATIENCE};
 use crate::rig::{Rig, for_each, sleep};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 const SCRIPT: &str = "EVAL \"return redis.call('SET', 'k', 'old')\" 0";
 
@@ -43,6 +44,24 @@ fn so_does_one_from_the_same_hidden_pause() {
         });
         node.assert_newer_value_stays(newer.unwrap());
     });
+}
+
+/// Its deadline lies after the correction of the proxy's clock, by that clock.
+#[test]
+fn a_hidden_pause_does_not_lengthen_the_grace() {
+    let node = Node::new(Fault::Refuses);
+    let mut client = node.rig.connect();
+    // The proxy asks for the time every 250 ms.
+    sleep(Duration::from_millis(240));
+    client.ask("SET k old", 0);
+    node.rig.await_request("old", 0);
+    drop(client);
+    node.rig.hide_pause(|| {
+        sleep(PATIENCE);
+        node.write_elsewhere("APPEND k new")
+    });
+    sleep(Duration::from_millis(12));
+    assert_eq!(node.finally("GET k"), NEW);
 }
 
 /// The repeat names the master's time, which the proxy's clock has yet to reach.

@@ -146,6 +146,7 @@ impl Application {
                 connection: pipeline.id(),
                 sent: cx.now,
                 lag: ledger.lag_of(proxy),
+                earliness: proxies[proxy].earliness(cx.now),
                 is_of_loader: length > WINDOW,
                 answer: Answer::None,
                 answered: Time::NEVER,

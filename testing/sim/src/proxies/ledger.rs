@@ -47,6 +47,8 @@ pub(super) struct Write {
     pub sent: Time,
     /// By how much its proxy's clock was then behind the other's, as far as the nodes' crystals explain that.
     pub lag: Duration,
+    /// Its date may be so much too early.
+    pub earliness: Duration,
     /// Its pipeline has filled the socket.
     pub is_of_loader: bool,
     /// The proxy's answer, whether or not the client was still there.
@@ -97,7 +99,7 @@ impl Ledger {
     }
 
     /// Unless the dates of all entries could be had all along, a write may be left out for one that its master cannot rule out.
-    /// After a hidden pause or a slow reading of the clock, so it may for one that is up to the `leeway` earlier.
+    /// After a master's hidden pause, or with clocks that differ, so it may for one that is up to the `leeway` earlier.
     pub fn check(&self, has_dates: bool, leeway: Duration) {
         let mut runs = vec![[0; 2]; self.writes.len()];
         let mut orders = Vec::new();
@@ -208,7 +210,7 @@ impl Ledger {
 impl Write {
     /// For one that has run on a key of the other. A full socket hides when its input was sent.
     fn may_be_rival_of(&self, other: &Write, leeway: Duration) -> bool {
-        let is_later = other.sent - self.answered <= leeway || self.answer == Answer::InDoubt;
+        let is_later = other.sent - self.answered <= leeway.saturating_add(other.earliness) || self.answer == Answer::InDoubt;
         (self.replaces || other.replaces)
             && (is_later && self.connection != other.connection || other.is_of_loader)
     }

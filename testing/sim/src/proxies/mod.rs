@@ -146,10 +146,7 @@ pub fn through_proxies(world: &mut World, faults: impl FnOnce(&mut World)) {
     if world.observer.losses_accepted == 0 {
         let (proxies, has_dates) = (&world.proxies.proxies, !world.setup.mixed_builds);
         let had_gap = Mark::LogIncomplete.hits() > gaps || proxies.iter().any(|it| it.has_met_gap);
-        let wariness: Duration = proxies.iter().map(|it| it.wariness * 2).sum();
-        let hidden: Duration = proxies.iter().map(|it| it.time_lost(world.now)).sum();
-        let leeway =
-            JUST_BEFORE + world.time_lost + hidden + wariness + world.proxies.ledger.clock_error;
+        let leeway = JUST_BEFORE + world.time_lost + world.proxies.ledger.clock_error;
         world.proxies.ledger.check(has_dates && !had_gap, leeway);
     }
 }

@@ -53,8 +53,9 @@ pub(super) struct Proxy {
     /// A master has told it of segments that cannot be found.
     pub has_met_gap: bool,
     last_steady: Time,
-    /// The most by which its clock may have lagged, for slow answers.
-    pub wariness: Duration,
+    /// The length of the hidden pauses that its clock has yet to make up for, and all its leaps so far.
+    unmended: Duration,
+    leapt: Duration,
 }
 
 /// What the pipelines of one proxy share.
@@ -150,7 +151,8 @@ impl Proxy {
             dates_all: false,
             has_met_gap: false,
             last_steady: Time(0),
-            wariness: Duration::ZERO,
+            unmended: Duration::ZERO,
+            leapt: Duration::ZERO,
         }
     }
 
@@ -169,9 +171,9 @@ impl Proxy {
         self.wake_at(cx, cx.now);
     }
 
-    /// For how long its clock has stood still so far.
-    pub fn time_lost(&self, now: Time) -> Duration {
-        now - self.around.own(now)
+    /// By how much too early it may date what comes now, for slow answers and for hidden pauses.
+    pub fn earliness(&self, now: Time) -> Duration {
+        (self.around.clock.lag(self.around.own(now))).saturating_add(self.unmended)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -219,6 +221,7 @@ impl Proxy {
                 (0, _) if may_hide && self.paused_until < cx.now => {
                     tracing::info!("p{} hides a pause of {duration:?}", self.index);
                     self.paused_until = cx.now + duration;
+                    self.unmended += duration;
                     (self.around.hidden.borrow_mut()).push(cx.now..self.paused_until);
                 }
                 (0, _) => self.paused_until = self.paused_until.max(cx.now + duration),
@@ -264,7 +267,9 @@ impl Proxy {
             ledger.note_offset(self.index, steady.0.wrapping_sub(now.0));
             // Dates from before the clock has gone back say nothing.
             self.has_met_gap |= steady + GRACE < std::mem::replace(&mut self.last_steady, steady);
-            self.wariness = self.wariness.max(around.clock.lag(around.time()));
+            let leapt = steady - around.clock.counting_on(Time(0), around.time());
+            let step = leapt.saturating_sub(std::mem::replace(&mut self.leapt, leapt));
+            self.unmended = self.unmended.saturating_sub(step);
         }
         while let Some(ring) = around.next_due() {
             ring();
@@ -321,10 +326,9 @@ impl Surroundings {
     /// What the proxy's clock has shown at that time of the world.
     pub fn own(&self, time: Time) -> Time {
         let hidden = self.hidden.borrow();
-        earlier(
-            time,
-            hidden.iter().map(|it| it.end.min(time) - it.start).sum(),
-        )
+        let missed: Duration = hidden.iter().map(|it| it.end.min(time) - it.start).sum();
+        // What has come meanwhile is dated on resuming, quickly but in its order.
+        earlier(time, missed - missed / 1000)
     }
 
     pub fn link(&self, node: Node, lane: Lane) -> Link {
