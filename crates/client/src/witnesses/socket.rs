@@ -72,7 +72,9 @@ impl<T> Asking<T> {
 
     /// This comes after the commands have been sent, since the master takes longer over its part.
     pub fn send_questions(&mut self) {
+        let mut began = None;
         for (to, datagram) in self.asker.take_questions() {
+            began.get_or_insert_with(now);
             if self.socket.is_none() {
                 self.socket = self.shared.sockets.take(to);
             }
@@ -81,6 +83,7 @@ impl<T> Asking<T> {
                 drop(socket2::SockRef::from(&socket.udp).send_to(&datagram, &to.into()));
             }
         }
+        began.inspect(|&it| self.shared.load.note_cost(now() - it));
     }
 
     /// See [`Asker::hear_master`].
@@ -88,8 +91,8 @@ impl<T> Asking<T> {
         self.asker.hear_master(now(), reply);
     }
 
-    /// Hands the asker the datagrams that have come, and returns whether there were any.
-    pub fn poll_answers(&mut self, context: &mut Context) -> bool {
+    /// Hands the asker the datagrams that have come.
+    pub fn poll_answers(&mut self, context: &mut Context) {
         let (mut buffer, mut count) = ([0; DATAGRAM_BYTES + 1], 0);
         while let Some(socket) = &self.socket {
             let mut datagram = ReadBuf::new(&mut buffer);
@@ -108,7 +111,6 @@ impl<T> Asking<T> {
                 count += 1;
             }
         }
-        count > 0
     }
 
     /// Ready when [`Self::prepare`] is to be called, even if there is nothing to send.
