@@ -109,7 +109,10 @@ impl DoorClock {
     #[inline]
     pub fn warily_at(&self, own: Time) -> Time {
         let (span, spans) = (self.span_of(own), self.spans.borrow());
-        earlier(span.at(own), spans.back().map_or(span.fallen, |it| it.fallen) - span.fallen)
+        earlier(
+            span.at(own),
+            spans.back().map_or(span.fallen, |it| it.fallen) - span.fallen,
+        )
     }
 
     /// The time `now`, as if it had not leapt `since` then. A master takes a write's age from this. One from before
@@ -151,7 +154,9 @@ impl DoorClock {
         // The cluster's clock goes back by more only when most of its machines have been restarted.
         let floor = before.filter(|&it| it <= after + GRACE).unwrap_or(after);
         let mut spans = self.spans.borrow_mut();
-        let fallen = (spans.back().zip(before)).map_or(Duration::ZERO, |(last, before)| last.fallen + (before - floor));
+        let fallen = (spans.back().zip(before)).map_or(Duration::ZERO, |(last, before)| {
+            last.fallen + (before - floor)
+        });
         let leapt = spans.back().map_or(Duration::ZERO, |last| {
             let (step, drift) = (after - floor, (from - last.from) / 64);
             last.leapt + step * u32::from(step > drift + CLOCK_ERROR)

@@ -210,7 +210,8 @@ impl Ledger {
 impl Write {
     /// For one that has run on a key of the other. A full socket hides when its input was sent.
     fn may_be_rival_of(&self, other: &Write, leeway: Duration) -> bool {
-        let is_later = other.sent - self.answered <= leeway.saturating_add(other.earliness) || self.answer == Answer::InDoubt;
+        let is_later = other.sent - self.answered <= leeway.saturating_add(other.earliness)
+            || self.answer == Answer::InDoubt;
         (self.replaces || other.replaces)
             && (is_later && self.connection != other.connection || other.is_of_loader)
     }

@@ -169,7 +169,10 @@ impl Handle {
 
     fn date_of(&self, arrival: Duration) -> Option<Time> {
         let events = self.wire().sides[self.1].events.clone().unwrap_or_default();
-        let early = events.lock().map(|it| it.missed_by(arrival) + it.misdates_by).unwrap();
+        let early = events
+            .lock()
+            .map(|it| it.missed_by(arrival) + it.misdates_by)
+            .unwrap();
         (self.has_dates()).then(|| Time(0) + arrival.saturating_sub(early))
     }
 
