@@ -59,6 +59,7 @@ When two dates merge, the door of the one that counts for longer is kept. With t
 - **A transaction that is late keeps its watch,** and its refusal says so. Without a repeat it would answer nil whenever it overwrote a hot key. Sending it again as a trade would need the watch too.
 - **The entries of a stream count as fields,** named by their numbers. To count every `XADD MAXLEN` as a change would drop the unread entries of any busy, capped stream. A trim of over 256 does count so.
 - **A write without a date gets no grace once the cluster has dates.** A door that had yet to learn the time treated it as at level 8 (seeds 89, 247 and 547).
+- **A new master that lacks the time goes by the entries.** It took the time from the stamps, so a lagging door's old write seemed newer than the takeover (seed 1861).
 - **A long request that is late holds no keys for a client that has left.** Each had held them for 250 ms, so that 30 of them stopped a key for 8 s (seed 236).
 
 ## A client that only ends its input

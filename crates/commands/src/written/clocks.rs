@@ -19,6 +19,8 @@ pub struct Clocks {
     shown: (i64, Time),
     /// So much of that is only a precaution.
     padding: i64,
+    /// The cluster has dates, but this node knows the time only from the doors.
+    is_borrowed: bool,
     /// Entries can hold the lag of a date.
     has_lags: bool,
     /// For how long undated stamps and jurors have shown this node's clock to have stood still.
@@ -42,6 +44,8 @@ pub struct Timed {
     /// So much of that is only a precaution, which makes this write older and must not make it count as later.
     pub padding: i64,
     pub has_lags: bool,
+    /// This node knows the time only from stamps, so this one may be older than it seems.
+    pub is_unplaced: bool,
     /// Its date lies before this node's clock began, as after a reboot. The ring cannot place such times.
     pub is_before_clock: bool,
     /// Its client has closed at once, and so wants no reply. That matters only without dates.
@@ -68,6 +72,7 @@ impl Timed {
             offset: 0,
             padding: 0,
             has_lags: false,
+            is_unplaced: false,
             is_before_clock: false,
             is_hasty: stamp.undated == Some(Undated::ClosedAtOnce),
         }
@@ -168,6 +173,7 @@ impl Clocks {
         // Until it has learnt the cluster's time, the node goes by the doors.
         let is_shown = level >= Some(FeatureLevel::RELEASE_0_6) && self.shown.1 > Time(0);
         self.steady = (host.steady_clock()).or(is_shown.then_some(SteadyClock::new(self.shown.0)));
+        self.is_borrowed = level >= Some(FeatureLevel::RELEASE_0_6) && host.steady_clock().is_none();
         self.has_lags = level >= Some(FeatureLevel::SHORT_PATHS);
         let hidden_pauses = host.take_hidden_pauses();
         self.lost_ns +=
@@ -254,6 +260,7 @@ impl Clocks {
             let is_pause = (self.steady).is_some_and(|it| shown - it.offset() > grace_ns / 4);
             self.padding = if is_pause { grace_ns } else { 0 };
             self.shown = (shown + self.padding, now + GRACE);
+            self.steady = self.steady.or(self.is_borrowed.then_some(SteadyClock::new(shown)));
         }
     }
 
@@ -276,6 +283,8 @@ impl Clocks {
             offset,
             padding: offset - self.proven_offset(now),
             has_lags: self.has_lags,
+            // A repeat may name this node's own guess of the time, and would be late for ever.
+            is_unplaced: self.is_borrowed && stamp.undated.is_none() && !stamp.is_repeat,
             ..Timed::local(stamp)
         }
     }

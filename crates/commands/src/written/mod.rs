@@ -114,6 +114,7 @@ impl Written {
         }
         let inherited_until = match Mutant::IgnoreEarlierOwner.is_on() {
             true => Time(0),
+            false if timed.is_unplaced && host.inherited_until() > Time(0) => Time::NEVER,
             false => (host.inherited_until()).max(Time(timed.is_before_clock.into())),
         };
         let are_fields_lost = timed.since < self.fields.known_since.max(inherited_until)

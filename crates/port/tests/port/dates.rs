@@ -373,6 +373,22 @@ fn a_new_master_allows_for_the_error_of_another_doors_clock_and_of_no_other() {
     }
 }
 
+/// The door has hidden a pause of a second, so by its clock the write has only just been sent.
+#[test]
+fn a_new_master_that_lacks_the_time_does_not_take_a_lagging_doors_write_for_fresh() {
+    for (key, reply) in [("s", "-LATE"), ("{s}2", "+OK")] {
+        let rig = &mut Rig::new();
+        rig.host.steady_offset = 3_600_000_000_000;
+        let stamp = Stamp::fresh(begin(rig).date + Duration::from_secs(3600), DOOR);
+        rig.ask("SET s new");
+        fail_over(rig);
+        rig.host.lacks_steady_clock = true;
+        rig.wait_ms(1000);
+        let found = forward_as_sent(rig, stamp, words_of(&format!("SET {key} old")));
+        assert!(found.starts_with(reply), "{found}");
+    }
+}
+
 /// Its machine has just been booted, so all of that happened before its clock's zero.
 #[test]
 fn a_master_keeps_the_order_of_writes_that_are_older_than_its_own_clock() {

@@ -44,6 +44,7 @@ pub struct Scripted {
     pub inherited_until: Time,
     /// How far the cluster's clock is ahead of the node's.
     pub steady_offset: i64,
+    pub lacks_steady_clock: bool,
     pub knows_time_since: Option<Time>,
     pub requests: u64,
     /// How often it has been asked about a slot.
@@ -115,6 +116,7 @@ impl Rig {
             backlogged_after: None,
             inherited_until: Time(0),
             steady_offset: 0,
+            lacks_steady_clock: false,
             knows_time_since: Some(Time(0)),
             requests: 0,
             accesses: Default::default(),
@@ -470,7 +472,7 @@ impl Host for Scripted {
     fn steady_clock(&self) -> Option<scatterback_protocol::SteadyClock> {
         let has_one =
             self.map.as_ref()?.feature_level >= scatterback_protocol::FeatureLevel::RELEASE_0_6;
-        has_one.then(|| scatterback_protocol::SteadyClock::new(self.steady_offset))
+        (has_one && !self.lacks_steady_clock).then(|| scatterback_protocol::SteadyClock::new(self.steady_offset))
     }
 
     fn inherited_until(&self) -> Time {
