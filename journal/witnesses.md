@@ -96,8 +96,25 @@ The senders were four threads with a Rust client each, or four proxies. Valkey's
 The Rust client's threads began their requests 27 to 36 µs late, against 1 to 7, so the three sends had nearly filled them. The stand-in that took 21 µs had one master, one read at a time, and a quicker machine.
 The order of the sends made no clear difference, so the read goes first.
 
-**What has changed since is not measured.** Nodes have a thread that only answers, and a sender stops asking once that would take a fifth of its time. On that machine, one thread with 15,000 reads a second will therefore mostly leave them to the master.
-To gain there, the sends would have to leave the sender's thread, as the proxy's replies do when it is busy.
+**The second build (9d693ad8) still misses both.** Its nodes have a thread that only answers, and a sender stops asking once that would take a fifth of its time. These runs had a tenth of the keys, so nothing was cleaned.
+Valkey took 69, 57 and 62 µs, and a stock client 189, 179 and 285. The stricter limits were a twelfth of the time, and 1.4 reads under way.
+
+| | the master confirms | witnesses | reads witnessed | stricter limits |
+|---|---|---|---|---|
+| the Rust client's median read on ten threads, µs | 316, 306, 373 | 134, 127, 128 | 78 to 86% | 271, 247, 310 |
+| on four threads | 268, 255, 234 | 271, 230, 306 | none | 230, 246, 236 |
+| through four proxies | 461, 453, 578 | 460, 446, 430 | 0 to 1% | 340, 394, 436 |
+| the same at 40% of the load | 269, 244, 302 | 221, 223, 213 | 97 to 99% | 247, 252, 259 |
+| one busy client of a proxy, thousands a second | 2.0, 2.1, 1.9 | 3.4, 3.2, 3.1 | 99% | 3.5, 5.1, 3.3 |
+| two | 6.2, 8.4, 4.7 | 11.9, 10.0, 11.6 | all | 7.8, 5.9, 7.8 |
+| four | 19, 24, 18 | 24, 23, 21 | 2% | 25, 18, 22 |
+| eight | 38, 36, 35 | 38, 37, 34 | none | 40, 34, 33 |
+| sixteen | 50, 56, 37 | 51, 44, 56 | none | 55, 50, 50 |
+| fifty | 68, 72, 57 | 72, 70, 72 | none | 73, 70, 70 |
+| fifty with pipelines of 16 | 788, 820, 688 | 746, 643, 757 | none | 879, 754, 631 |
+
+Wherever witnesses were asked, reads were quicker, and the stricter limits gave most of that up. Rows in which none were asked show the noise, which is about a fifth. Both trials of limits and order are kept, as cb87fd5e and 12d82523.
+On that machine, one thread with 15,000 reads a second leaves them to the master. To gain there, the sends would have to leave the sender's thread, as the proxy's replies do when it is busy. We did not time TLS, or a real network.
 
 ## The tests
 
