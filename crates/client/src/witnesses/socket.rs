@@ -16,6 +16,9 @@ use tokio::time::{Instant, Sleep, sleep_until};
 const AT_ONCE_MAX: usize = 256;
 /// A client of a thousand nodes has few files to spare.
 const SOCKETS_MAX: usize = 64;
+/// 1 sends the questions first, and 2 asks whatever the load.
+static TRY: std::sync::LazyLock<u8> =
+    std::sync::LazyLock::new(|| std::env::var("TRY_WITNESS").map_or(0, |it| it.parse().unwrap_or(0)));
 
 /// The UDP sockets of a process.
 #[derive(Debug, Default)]
@@ -64,10 +67,13 @@ impl<T> Asking<T> {
         let pass_for = |it| shared.pass_for(it, now, || fetch(it.client_addr));
         (self.asker).prepare(
             now,
-            (commands, are_reads && !shared.load.is_high()),
+            (commands, are_reads && (*TRY == 2 || !shared.load.is_high())),
             pass_for,
             wire,
         );
+        if *TRY == 1 {
+            self.send_questions();
+        }
     }
 
     /// This comes after the commands have been sent, since the master takes longer over its part.
