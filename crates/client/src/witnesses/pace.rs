@@ -114,6 +114,9 @@ impl Pace {
     }
 }
 
+static STRICT: std::sync::LazyLock<bool> =
+    std::sync::LazyLock::new(|| std::env::var("TRY_WITNESS").is_ok_and(|it| it == "2"));
+
 impl Load {
     const ONE: u64 = 1 << 10;
     /// One client's deep pipeline counts for no more than this.
@@ -135,7 +138,7 @@ impl Load {
     /// Some connection is about to send its requests.
     pub fn note_send(&self, now: Time) {
         let gap = (now - Time(self.sent_at.swap(now.0, Relaxed))).min(Self::GAP_MAX);
-        let is_costly = self.cost.0.load(Relaxed) * 5 > self.gap.add(gap.as_nanos() as u64);
+        let is_costly = self.cost.0.load(Relaxed) * (if *STRICT { 12 } else { 5 }) > self.gap.add(gap.as_nanos() as u64);
         let queued = self.queued.swap(0, Relaxed);
         if queued > 0 {
             let reads = if is_costly {
@@ -151,6 +154,7 @@ impl Load {
             } else {
                 Self::HIGH
             };
+            let limit = if *STRICT { Self::ONE + (limit - Self::ONE) / 4 } else { limit };
             self.is_high.store(at_once > limit, Relaxed);
         }
     }
