@@ -356,6 +356,10 @@ pub fn power_takes_a_write_that_a_replay_has_met(world: &mut World) {
     world.run_for(SECOND / 20);
     expect(world, heir, "SET @overwritten new", "OK");
     world.heal_network();
+    // Another heir's new head would have the backups sync that write too.
+    world.obstruct(Fate::Held, SECOND * 6 / 10, move |it| {
+        it.from != heir && matches!(it.message, Message::Backup(ToBackup::Open(_)))
+    });
     world.await_sent(|it| {
         it.from == heir && matches!(it.message, Message::Backup(ToBackup::Open(_)))
     });

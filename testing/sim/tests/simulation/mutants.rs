@@ -1,7 +1,7 @@
 //! Each rule is broken on purpose, and the simulator must notice.
 
 use crate::races::{self, setup, setup_in_memory};
-use crate::stage::{SEEDS, threads, try_play, without_spares};
+use crate::stage::{threads, try_play, without_spares};
 use crate::{
     circles, clocks, commits, cuts, dates, ends, events, exits, functions, handovers,
     hidden_pauses, jobs, juries, late, limits, losses, messages, old_stores, on_demand, pulses,
@@ -14,7 +14,6 @@ use std::sync::Mutex;
 
 /// Random seeds catch the other mutants within a few hundred.
 const SEEDS_MAX: u64 = 10_000;
-const ROUNDS_MAX: u64 = 8;
 
 type Script = (fn(u64) -> Setup, fn(&mut World));
 
@@ -482,16 +481,10 @@ fn script_at_level_8(mutant: Mutant) -> Option<fn(&mut World)> {
 
 fn hunt(mutant: Mutant) -> Option<(u64, Failure)> {
     if let Some((setup, script)) = script(mutant) {
-        // Some scripts need luck too, and any change to the program draws their worlds anew.
-        return (0..ROUNDS_MAX).find_map(|round| {
-            let setup = |seed| setup(seed + round * SEEDS);
-            Mutant::activate(Some(mutant));
-            let caught = try_play(setup, script).err();
-            Mutant::activate(None);
-            // The script's own test has only the first round's worlds.
-            let is_sound = || round == 0 || try_play(setup, script).is_ok();
-            caught.filter(|_| is_sound())
-        });
+        Mutant::activate(Some(mutant));
+        let caught = try_play(setup, script).err();
+        Mutant::activate(None);
+        return caught;
     }
     let sweep = Sweep {
         seeds: 0..SEEDS_MAX,

@@ -12,7 +12,7 @@ pub const SECOND: Duration = Duration::from_secs(1);
 pub const FOREVER: Duration = Duration::from_secs(3600);
 
 /// Each script runs in this many worlds, which differ in their small delays and random choices.
-pub const SEEDS: u64 = 12;
+const SEEDS: u64 = 12;
 
 /// A string key that has been written, and those who keep it.
 #[derive(Clone, Copy)]
