@@ -173,7 +173,8 @@ impl Clocks {
         // Until it has learnt the cluster's time, the node goes by the doors.
         let is_shown = level >= Some(FeatureLevel::RELEASE_0_6) && self.shown.1 > Time(0);
         self.steady = (host.steady_clock()).or(is_shown.then_some(SteadyClock::new(self.shown.0)));
-        self.is_borrowed = level >= Some(FeatureLevel::RELEASE_0_6) && host.steady_clock().is_none();
+        self.is_borrowed =
+            level >= Some(FeatureLevel::RELEASE_0_6) && host.steady_clock().is_none();
         self.has_lags = level >= Some(FeatureLevel::SHORT_PATHS);
         let hidden_pauses = host.take_hidden_pauses();
         self.lost_ns +=
@@ -260,7 +261,9 @@ impl Clocks {
             let is_pause = (self.steady).is_some_and(|it| shown - it.offset() > grace_ns / 4);
             self.padding = if is_pause { grace_ns } else { 0 };
             self.shown = (shown + self.padding, now + GRACE);
-            self.steady = self.steady.or(self.is_borrowed.then_some(SteadyClock::new(shown)));
+            self.steady = self
+                .steady
+                .or(self.is_borrowed.then_some(SteadyClock::new(shown)));
         }
     }
 

@@ -472,7 +472,8 @@ impl Host for Scripted {
     fn steady_clock(&self) -> Option<scatterback_protocol::SteadyClock> {
         let has_one =
             self.map.as_ref()?.feature_level >= scatterback_protocol::FeatureLevel::RELEASE_0_6;
-        (has_one && !self.lacks_steady_clock).then(|| scatterback_protocol::SteadyClock::new(self.steady_offset))
+        (has_one && !self.lacks_steady_clock)
+            .then(|| scatterback_protocol::SteadyClock::new(self.steady_offset))
     }
 
     fn inherited_until(&self) -> Time {
