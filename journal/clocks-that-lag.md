@@ -35,7 +35,7 @@ Four more faults of the same kind came out of this.
 
 - A clock that was set back stood still, so two writes could share a date. It now runs at half its speed.
 - When the cluster's clock went back after a power cut, a held write became younger (seed 1286 of ce275dbe). Its signs of life now go back too. Taking its dates back as well (3a8ef158) exposed them to a door that had missed the step (seed 410).
-- A deadline that lay just after a correction moved with it, so a hidden pause lengthened the grace (seed 545). It now counts from its start.
+- A deadline that lay just after a correction moved with it, so a hidden pause lengthened the grace (seed 545). It now counts from its start. The 20 ms for which a taken reply counts had the same fault (seed 2952).
 - After a hidden pause, the correction added to the age of a write that was still waiting, which then counted from before the pause. Its age now leaves leaps out.
 
 **The door also dates by its order.** A write that passes a closed client is dated after that client's last sign of life. If a master's `-LATE` has put that ahead of the door's clock, the write goes as another door's, and so counts from its arrival.
@@ -100,4 +100,5 @@ Seven scenarios of the audit kept every promise that they check, with P81 and P8
 
 - **A write that changed nothing loses its protection when its trace is dropped early.** To count the watermark against keys that exist would drop every held overwrite after 100,000 deletions. A second watermark for traces would mend it, in digests, moves and images.
 - **A master dates its direct writes itself,** so it records no lag for its own hidden pause. We have not reproduced that.
+- **Seed 3697 of f68fd527 leaves out a write for no rival that we could find.** It undid nothing.
 - **Needless refusals after a failover** are as before. Fields have no dates, and absent keys share one.

@@ -209,7 +209,13 @@ impl Visit {
         };
         match verdict {
             Verdict::There => {
-                (it.seen, it.outlived) = (self.looked_at(), it.outlived.max(it.refused_at.get()))
+                let (now, clock) = (self.looked_at(), host.routes().clock());
+                // A reply that it has taken counts only for the grace, which a hidden pause must not lengthen.
+                let latest = match self.last_seen() < now && clock.is_known() {
+                    true => clock.at(now) + GRACE,
+                    false => Time::NEVER,
+                };
+                (it.seen, it.outlived) = (now, it.outlived.max(it.refused_at.get().min(latest)))
             }
             Verdict::WasThere(at) => it.seen = at,
             Verdict::Undecided | Verdict::Gone => return verdict,
