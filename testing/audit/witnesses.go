@@ -1,7 +1,10 @@
 package main
 
 import (
+	"fmt"
+	"os/exec"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -11,7 +14,6 @@ const witnessedReads = 20
 // witnessPauses gives one reader a proxy of its own, since only a proxy with little to do asks witnesses.
 func (s *scene) witnessPauses() {
 	proxy := s.newProxy(9)
-	// In most rounds the proxy hears of the new owner before it sends the read.
 	for round, met := 0, 0; round < 24 && met < 3; round++ {
 		met += count(s.readWitnessedAfterHiddenPause(proxy))
 		s.settle()
@@ -44,6 +46,7 @@ func (s *scene) readWitnessedAfterHiddenPause(proxy *proc) (isMet bool) {
 		s.say("the proxy does not ask the witnesses of %v", m)
 		return
 	}
+	s.deafenExceptTo(proxy, m)
 	still, done, isOverwritten := []*proc{m, proxy}, make(chan bool), false
 	step := s.hiddenPause(still, func() {
 		s.cut("both", []*proc{m})
@@ -64,4 +67,19 @@ func (s *scene) readWitnessedAfterHiddenPause(proxy *proc) (isMet bool) {
 	<-done
 	step()
 	return isMet
+}
+
+// deafenExceptTo drops what other nodes send on the proxy's present connections, so that it gets no new map. Datagrams still pass.
+func (s *scene) deafenExceptTo(proxy, m *proc) {
+	sockets, err := exec.Command("ss", "-Htnp").Output()
+	s.must(err)
+	for line := range strings.Lines(string(sockets)) {
+		it := strings.Fields(line)
+		if strings.Contains(line, fmt.Sprintf("pid=%d,", proxy.pid.Load())) && it[3] != proxy.clientAddr && it[4] != m.clientAddr {
+			_, own, _ := strings.Cut(it[3], ":")
+			_, other, _ := strings.Cut(it[4], ":")
+			s.rules[proxy] = append(s.rules[proxy], "tcp sport "+other+" tcp dport "+own)
+		}
+	}
+	s.applyRules()
 }
