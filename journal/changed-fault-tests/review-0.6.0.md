@@ -1,16 +1,15 @@
 # A second reading of the tests that changed after 15ff7d8e
 
-A reader who wrote none of the changes compared every existing test and checker with that of 15ff7d8e, up to 042f4dbf and 082a0897. The verdicts come from reading the differences, and no test was run for them.
-No mutant was removed, and no test is newly ignored or expected to fail. Four checks are weaker, and two more were for a while.
+A reader who wrote none of the changes compared every existing test and checker with that of 15ff7d8e, up to 4d5ba806. The verdicts come from reading the differences, and no test was run for them.
+No mutant was removed, and no test is newly ignored. Three checks are weaker, and others were for a while.
 
 ## Weaker
 
 | test | how |
 |---|---|
-| The simulator's ledger, for a write that is left out | Such a write needs a rival that is later, give or take a leeway. That leeway now has twice each proxy's worst lag, and all the pauses that the proxies hid, which last up to four failure timeouts each. It is one figure for the whole seed, so it also excuses writes from before any pause. A needless `-LATE` can hide there. An undone write cannot. |
-| The storms' wait for a healed cluster ([recorded](unproven-ends.md#a-spare-that-has-lost-its-disk)) | A seed failed, and the test's timing changed, not the system. No further disk is harmed while a head keeps a spare that has lost its own. For those 1.6 s, `status` shows a healed cluster in which two more losses can leave a log's end unproven. No answer would be wrong. |
-| `nothing_is_read_again_for_masters_that_are_only_behind` ([recorded](paced-replay.md)) | It has its old limit and its old, cold heirs. But warm ones are now the default, and with them it read 6.3% twice, where 5% is allowed. |
-| `every_mutant_is_caught` ([recorded](jurors-first.md)) | A script has 96 worlds to catch its mutant, where it had 12. Each mutant must still be caught. |
+| The simulator's ledger, for a write that is left out ([recorded](clocks-that-lag.md)) | It is slightly weaker. The rival may now be earlier by the lag that the write's own proxy admits, which is a round trip. Before, only a doubt beyond 20 ms counted, though twice and for the whole seed. A needless `-LATE` can hide there, but no undone write. |
+| The storms' wait for a healed cluster ([recorded](unproven-ends.md#a-spare-that-has-lost-its-disk)) | A seed failed, and the test's timing changed, not the system. No further disk is harmed while a head keeps a spare that has lost its own. For those 1.6 s, `status` shows a healed cluster in which two more losses can leave a log's end unproven. No answer would be wrong. It is now a known issue, with no test. |
+| `nothing_is_read_again_for_masters_that_are_only_behind` ([recorded](paced-replay.md)) | It has its old limit and its old, cold heirs. But warm ones are now the default, and with them it read 6.3% twice, where 5% is allowed. That is now an expected failure. |
 
 ## Mended after this reading
 
@@ -18,6 +17,8 @@ No mutant was removed, and no test is newly ignored or expected to fail. Four ch
 |---|---|---|
 | `each_read_of_the_rust_client_is_confirmed` | For a witnessed read it counts the master's consent, and not the witnesses' answers. Only a sender that a test had made showed that those are awaited. | `neither_sender_believes_a_reply_for_which_nobody_has_vouched` shows it of the Rust client and the proxy. |
 | `every_key_answers_long_before_the_replay_ends_for_which_all_disks_read`, `nothing_is_read_again_for_links_that_are_only_slow` | The model's heirs had become warm, so their limits no longer bound a cold one. That was not recorded. | They run with both. |
+| The ledger, for a write that is left out | It excused every write by the worst lag and all hidden pauses of its seed. | Each write has only its own proxy's, as of when it was sent. |
+| `every_mutant_is_caught` | A script had 96 worlds to catch its mutant. | It has 12 again. |
 
 ## As strict, or stricter
 
@@ -32,10 +33,19 @@ No mutant was removed, and no test is newly ignored or expected to fail. Four ch
 | `follow` in `events.rs` | It is stricter. The first map with a death starts the clock, and fewer maps count as having one. |
 | `is_whole_or_unavailable` | It is as strict. Where it demands no refusal, it reads the slot and checks the history before any loss is accepted. |
 | [The scenes that need a cold heir](standing-heirs.md) | They are as strict, since every heir was cold before. |
-| `heir_dies_before_its_first_head_counts` | It is as strict. The added crash only sets the scene up again, and its mutant must still be caught. |
+| `heir_dies_before_its_first_head_counts`, `power_takes_a_write_that_a_replay_has_met` | They are as strict. The added crash and delay only set the scenes up again, and their mutants must still be caught. |
+| `segment_becomes_unreadable_after_serving_began` | It is as strict, since its heir was cold before too. |
 | The model's measured runs, and its restart | They name the settings that they had before. |
 | [Those that the beats changed](upkeep.md) | They are as strict. The added read and the lost detours only set the scenes up again, and the count of messages has as narrow a range. |
 | `reads_are_confirmed_by_datagram_with_and_without_tls_and_a_second_thread`, and the random seeds | They are stricter, with more cases and more clients. |
+
+## New since 15ff7d8e, and changed since
+
+| test | verdict |
+|---|---|
+| The simulated proxies' hidden pauses | Three seeds failed while all that arrived in a pause had one date, and the fault was changed so that dates keep their order. That is a milder fault. We find it right for a kernel with a fine clock, but nobody has measured one, and a coarse clock would give such ties. The proxy's own rig still gives one date, in one scene of a write that passes an abandoned script. |
+| `end_is_longer_than_the_briefed_head` | It is as strict. The hint only makes the master leave its head sooner, and the expected values and the mutant are the same. |
+| `neither_sender_believes_a_reply_for_which_nobody_has_vouched` | It is sound. It repeats only until the read was left to witnesses, and a believed reply fails it in any attempt. |
 
 ## Not recorded, and harmless
 
