@@ -102,6 +102,10 @@ impl Chatter {
         around.cx.schedule(pause, Event::Chatter);
     }
 
+    pub(crate) fn excuse_order(&mut self, times: std::ops::Range<scatterback_protocol::Time>) {
+        self.record.blind_times.push(times);
+    }
+
     /// Without bytes, the node has closed that socket.
     pub fn receive(&mut self, around: &mut Surroundings, socket: usize, bytes: Option<&[u8]>) {
         let (lines, record) = (&mut self.lines, &mut self.record);

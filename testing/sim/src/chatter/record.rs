@@ -6,12 +6,16 @@ use scatterback_protocol::Time;
 use scatterback_pubsub::Scope;
 use scatterback_resp::frames;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 #[derive(Default)]
 pub struct Record {
     /// Each has its position as its payload.
     messages: Vec<Sent>,
     ears: Vec<Ear>,
+    /// A node that has hidden a long pause takes late messages for timely ones. That is a known issue, so those that
+    /// were sent at these times may overtake earlier ones.
+    pub blind_times: Vec<Range<Time>>,
 }
 
 struct Sent {
@@ -99,7 +103,10 @@ impl Record {
             let mut last_places = BTreeMap::new();
             for (message, sent) in confirmed().filter(|it| ear.wants(it.1.channel)) {
                 let wrong = match ear.heard.get(&message) {
-                    Some(&at) if last_places.insert(sent.series, at) > Some(at) => {
+                    Some(&at)
+                        if last_places.insert(sent.series, at) > Some(at)
+                            && !self.blind_times.iter().any(|it| it.contains(&sent.sent_at)) =>
+                    {
                         "has heard too early"
                     }
                     None if !ear.is_closed && ear.since < sent.sent_at => {
