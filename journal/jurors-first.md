@@ -56,7 +56,20 @@ for a log that is a source, and below feature level 10. A heir that turns out to
 - **Two nodes that crashed in turn passed the same slots back and forth,** 1,255 times in one test, because each came back as the emptiest and got the first run.
   The runs are now given out in a random order.
 
+## Many deaths at once
+
+We traced the coordinator's turns in [the model](full-size.md), with 1,000 masters of 100 GB and TLS. These are single runs on an overloaded machine, so trust only the large differences.
+
+| step | what the trace showed | the change | a rack's ends are sent at, ms |
+|---|---|---|---|
+| at first | A heartbeat cost 200 µs, since a share of one slot counted as too heavy and was reviewed each time. Turns took up to 286 ms. Heirs whose answers were only queued lost their shares. | | 2,500 |
+| 1 | Each suspect had its own witnesses drawn from all nodes, and each log called all its heirs. Other logs' seals widened meanwhile. | Those reviews rest. Deaths that come together share their witnesses and one roll call. The round waits for answers that have come. Nothing widens while a key waits for the coordinator. | 234 to 283 |
+| 2 | Three digests of 250 kB came for each log, at about 35 ms for 39 of them. | The master's hint carries a *synopsis* of the digest: the sum of its list, its highest number and its slots' sizes. The digest is read only for a copy, and for the manifest. | 133 to 162 |
+
+The changes of step 1 were not timed apart. A synopsis counts only for the head that it names, and must equal the digest when that arrives. A master with over 256 slots sends none.
+
 ## What is left
 
-The coordinator still reads each digest, and takes the jurors' whole lists of replicas. For one death that is a millisecond or two. For a zone at full size it is
-333 digests of 250 kB, and each end that lacks a copy sends its digest out again. The master's hint could carry the digest's sum, and a copy could fetch the digest from its origin.
+- **A zone takes seconds in the model.** Nearly every end has lost a copy there, so its digest passes through the coordinator after all. A copy could fetch the digest from its origin. Commits that touch 333 recoveries take 30 to 120 ms each.
+- **Jurors list all their replicas.** Among 12 nodes the circle is nearly everyone, and an end of 7,500 segments was proven in 13 ms, against 4 for 740. A seal could list only the last heads, if the proof then used no missing file as evidence.
+- **Proxies do not ask the heirs,** so their news still takes a time that grows with the cluster: 1.6 ms for each slice in the model.

@@ -135,6 +135,9 @@ impl Chatter {
     fn start(&mut self, around: &mut Surroundings) {
         use Manner::*;
         let manners = [Direct, Direct, Ordered, Ordered, Script, Script];
+        self.record.direct = (0..manners.len())
+            .filter(|&it| manners[it] == Direct)
+            .collect();
         self.publishers = Vec::from_iter((0..).zip(manners).map(Publisher::new));
         self.subscribers = Vec::from_iter((0..5).map(|_| Subscriber::default()));
         self.hubs = Vec::from_iter((0..2).map(|_| Hub::new(around)));

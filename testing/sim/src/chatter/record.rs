@@ -5,7 +5,7 @@ use crate::failure::Promise;
 use scatterback_protocol::Time;
 use scatterback_pubsub::Scope;
 use scatterback_resp::frames;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 #[derive(Default)]
@@ -16,6 +16,8 @@ pub struct Record {
     /// A node that has hidden a long pause takes late messages for timely ones. That is a known issue, so those that
     /// were sent at these times may overtake earlier ones.
     pub blind_times: Vec<Range<Time>>,
+    /// The publishers whose order rests on no clock, since each keeps to one node.
+    pub direct: BTreeSet<usize>,
 }
 
 struct Sent {
@@ -91,6 +93,11 @@ impl Record {
         open.filter(|it| it.wants(channel)).count()
     }
 
+    fn may_overtake(&self, sent: &Sent) -> bool {
+        !self.direct.contains(&sent.series.0)
+            && self.blind_times.iter().any(|it| it.contains(&sent.sent_at))
+    }
+
     pub fn check(&self) {
         let confirmed = || {
             self.messages
@@ -105,7 +112,7 @@ impl Record {
                 let wrong = match ear.heard.get(&message) {
                     Some(&at)
                         if last_places.insert(sent.series, at) > Some(at)
-                            && !self.blind_times.iter().any(|it| it.contains(&sent.sent_at)) =>
+                            && !self.may_overtake(sent) =>
                     {
                         "has heard too early"
                     }
