@@ -47,7 +47,7 @@ It loads that again once there is room for twice as much. So no write is refused
 
 ## Measured
 
-These are single runs of the referee's workloads on 32 quiet cores: 12 nodes, segments of 256 KiB, and a master that is paused. They are from **before** the start from the end was made cheap, as told below, and were not repeated. No answer was wrong. Times are ms.
+These are single runs of the referee's workloads on 32 quiet cores: 12 nodes, segments of 256 KiB, and a master that is paused. They are from **before** the start from the end was made cheap, as told below, and only `few-segments` was repeated to its end. No answer was wrong. Times are ms.
 
 | workload | segments | the ends were taken, after the verdict | taking one: median, longest | sample back | other keys' extra wait |
 |---|---|---|---|---|---|
@@ -57,6 +57,21 @@ These are single runs of the referee's workloads on 32 quiet cores: 12 nodes, se
 
 So `many-segments` missed its bar of 15 ms over `few-segments` by far, and taking the end explains only a part of that. The heirs could answer 64 to 79 ms after the verdict in that run, and 26 to 41 in the last, in which one of eight started from the manifest.
 After the change, on a crowded machine, the quickest of six heirs took an end of 5,852 segments in 2.0 ms. The others were interrupted.
+
+**`few-segments` again, at a6ebdd15,** three times on a quiet machine of 32 cores. Each run passed, and no answer was wrong. Times are ms.
+
+| run | segments | log proven, heirs answering, after the verdict | sample back | the victim's longest wait | other keys' extra wait | restored |
+|---|---|---|---|---|---|---|
+| 1 | 753 | 4, 9 | 72 | 63 | 11 | 646 |
+| 2 | 752 | 3, 7 | 67 | 56 | 18 | 569 |
+| 3 | 751 | 4, 106 | 71 | 62 | 13 | 575 |
+
+So it meets its bars of 100 ms for the sample and 25 for other keys, though in three runs and not five. We did not find out why the coordinator logged 106 ms in the third.
+The host withheld 2, 8 and 44 s of processor time in the four minutes around each run, but the referee saw no steal during the traffic.
+
+**`many-segments` has no new figure.** We allowed a run 100 s, and none reached a verdict in that time: three of add62693, three of a6ebdd15, and three of a6ebdd15 with a kill for the pause.
+One of the killed masters, of 7,468 segments, was logged as proven 13 ms after the verdict and answering after 37. That run's answers were not checked.
+So the bars of 100 ms, of 50 after a kill, of 25 for other keys and of 15 over `few-segments` are **not shown** for a large master, and the misses in the first table stand. `many-backups` was not run.
 
 **The cost.** One pair of runs had 120,000 requests a second on 12 nodes, half of them writes, with and without briefs. It took 113.8 and 114.6 s of processor time for a million requests. The reads' p99 was 4.9 and 4.8 ms, and the writes' 15.3 and 10.4.
 The host withheld ten times as much time from the first run, so the writes' figure shows neither a cost nor its absence.
