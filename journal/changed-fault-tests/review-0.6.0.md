@@ -1,12 +1,13 @@
 # A second reading of the tests that changed after 15ff7d8e
 
-A reader who wrote none of the changes compared every existing test and checker with that of 15ff7d8e, up to 4d5ba806. The verdicts come from reading the differences, and no test was run for them.
-No mutant was removed, and no test is newly ignored. Three checks are weaker, and others were for a while.
+A reader who wrote none of the changes compared every existing test and checker with that of 15ff7d8e, up to 9bd1f369. The verdicts come from reading the differences, and no test was run for them.
+No mutant was removed, and no test is newly ignored. Four checks are weaker, and others were for a while.
 
 ## Weaker
 
 | test | how |
 |---|---|
+| The simulator's order of messages ([recorded](kept-messages.md#the-order-of-messages-after-a-hidden-pause)) | A seed found a bug, and the check was changed, not the system. A message that is sent during any node's long hidden pause may overtake others. That is wider than the known issue, since it also excuses direct publishers and the subscribers of other nodes. No test shows the bug any more. |
 | The simulator's ledger, for a write that is left out ([recorded](clocks-that-lag.md)) | It is slightly weaker. The rival may now be earlier by the lag that the write's own proxy admits, which is a round trip. Before, only a doubt beyond 20 ms counted, though twice and for the whole seed. A needless `-LATE` can hide there, but no undone write. |
 | The storms' wait for a healed cluster ([recorded](unproven-ends.md#a-spare-that-has-lost-its-disk)) | A seed failed, and the test's timing changed, not the system. No further disk is harmed while a head keeps a spare that has lost its own. For those 1.6 s, `status` shows a healed cluster in which two more losses can leave a log's end unproven. No answer would be wrong. It is now a known issue, with no test. |
 | `nothing_is_read_again_for_masters_that_are_only_behind` ([recorded](paced-replay.md)) | It has its old limit and its old, cold heirs. But warm ones are now the default, and with them it read 6.3% twice, where 5% is allowed. That is now an expected failure. |
