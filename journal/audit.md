@@ -18,10 +18,11 @@ Some earlier runs broke P81 too, and P5 beside a slow disk.**
 [The runs for release 0.3.0](#the-runs-for-release-030) kept P5 and found no illegal history, but two more such values and one panic.
 [The runs for release 0.4.0](#the-runs-for-release-040) found six bugs, among them a cause of such values. On the last code, they found none.
 [The runs for release 0.6.0](#the-runs-for-release-060) found no illegal history, but a lost message, which is fixed, and more such values. **P81 is broken at 113a1cfa**, in one case that 0.5.0 got right.
+[The last runs for it](#the-last-runs-for-release-060) did not meet that case again, but **P81 is broken at e3972cf0** in another, once in 62,100 abandoned writes.
 
 ## The audit in this repository
 
-[testing/audit](../testing/audit/README.md) has the program and its [150 promises](../testing/audit/PROMISES.md). It checks 131 of them, in 124 scenarios. For release 0.4.0, it checked 127 of 137, in 115. For release 0.3.0, it checked 114 of 121, in 100. For release 0.2.0, it checked 100 of 105, in 87. Up to release 0.1.0, it checked 80 of 82, in 70. Up to 954f715, it checked 76 of 80, in 58.
+[testing/audit](../testing/audit/README.md) has the program and its [165 promises](../testing/audit/PROMISES.md). It checks 132 of them, in 125 scenarios. For release 0.4.0, it checked 127 of 137, in 115. For release 0.3.0, it checked 114 of 121, in 100. For release 0.2.0, it checked 100 of 105, in 87. Up to release 0.1.0, it checked 80 of 82, in 70. Up to 954f715, it checked 76 of 80, in 58.
 [Some scenarios had to change](changed-fault-tests.md) with the fixes. Every whole run is listed here. The machine had 32 cores. In all but [the run at 6737967](#the-run-at-6737967) it was overloaded with other work, so the audit ran at a
 raised priority. Before 6737967, two timed scenarios ran at once, beside untimed ones. No history in these runs was illegal, apart from the losses that a scenario accepts on purpose.
 
@@ -502,6 +503,30 @@ The undone values have since been [explained and fixed](clocks-that-lag.md).
 | P23, P85 | At level 9, wrong clocks and one node's hidden pause no longer excuse 2 s and 15 s. A client also times short lifetimes. |
 | P81, P89 | At level 9, some riders wait only 0 to 5 ms, and write the newer value at any door. They met 20 of the 24 undone values. |
 | P40 | No `MSET` may be refused during an upgrade, and its proxies have default settings. |
+
+### The last runs for release 0.6.0
+
+A model that wrote none of the product added 15 promises, of which the audit checks only P185, and [read the changed fault tests](changed-fault-tests/review-0.6.0.md). It read the code of witnessed reads to write `witnessed-pauses`.
+All builds were optimised ones with debug assertions, and the old program was add62693. Two or three scenarios shared ten cores with other work, at a load of up to 147. So **no timed scenario ran**, and nothing here checks P5 or P6.
+
+| commit | seed | scenarios | requests | faults | broken |
+|---|---|---|---|---|---|
+| 672c0b40 | 60201 | 10 | 5,620,255 | 294 | **P51** |
+| 672c0b40, 042f4dbf, f959eb69 | 60202, 60203, 60213 | `witnessed-pauses` while it was written. The first was in error, and we stopped a fourth run. | 1,226,613 | 29 | none |
+| f959eb69 | 60211 | 8 | 9,726,220 | 297 | none |
+| f68fd527 | 60221 | 2 | 2,227,311 | 49 | none |
+| **e3972cf0**, after the last fixes | 60231 | 15 | 7,914,181 | 386 | **P81** |
+
+We stopped the runs with seeds 60201, 60211 and 60221 early, and they count only the scenarios that had ended. No history in any run was illegal.
+The last run kept 59 promises, left none undecided and 105 unchecked, and caught all 421 forgeries. It had `upgrade-by-manual`, `hidden-pauses`, `short-hidden-pauses`, `witnessed-pauses`, `short-pauses`, `stalls`, `stutter`, `trades-stutter`, `hasty-clients`, `clocks`, `drained-and-dead`, `scans`, `slow-replay`, `zombie` and `chaos`.
+Of the README's short list, `trades`, `restarts`, `patches`, `cuts`, `split-juries`, `long-requests`, `pairs` and `minority-clocks` ran only on earlier commits, and `verdict-pairs`, `full-disks-crash` and `reused-address` on none.
+A separate script had 0.5.0 and 15ff7d8e each store 1,385 keys, stopped them cleanly and by a kill, and opened their folders with e3972cf0. No key differed, nor did any after the level was raised, all were changed, and the cluster was killed.
+
+| finding | what is known |
+|---|---|
+| **P81, in `short-hidden-pauses`.** A master hid a pause of 92 ms. During it a client sent `GET` and `SET` to a proxy, closed after 50 ms, and sent a newer `SET` straight to that master. That was confirmed 79 ms after the pause. Soon the master hid another pause and was declared dead, and the older value stayed. | **Open.** It fits [the known issue](../docs/known-issues.md#an-abandoned-write-can-run-last) of a direct write just after a master's hidden pause, but no log shows when the older write ran. The master logged no correction of its clock for the first pause, and no wait for a core. |
+| P51, in the same scenario on 672c0b40: five masters could not reach three backups 90 s after the last fault. | We take it for starvation. The recoveries had ended after 15 s. In the stalls that the nodes logged, they waited 290 s for a core and ran for 5 s. All keys could be read and written once the load was off. The cluster healed in both later runs. |
+| The audit hardly tested witnessed reads. On 672c0b40, a scenario's nodes counted under 60, and even a proxy with one reader hardly asked. | From 042f4dbf on proxies ask on a slow machine too, and the last run counted 49,301. In `witnessed-pauses`, a deposed master left reads to witnesses in three rounds of three, and no client saw an old value. Its count includes other proxies' reads, and we have not run the scenario on a build with a planted flaw. |
 
 ## The audit of the second version
 
