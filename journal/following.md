@@ -79,8 +79,18 @@ A rate counts from the start of `valkey-benchmark -P 32` until the master was to
 | `MSET`s of two slots | 10,000 to 11,100 | 13,100 to 14,400 |
 | `ZINCRBY`s of one board | 29,600 to 32,100 | 36,100 to 38,400 |
 
-**More threads made it slower.** Our reading is that the senders took each change as it came, so that the thread which makes the batches paid for a whole batch each time and never got ahead. Two threads now send, and small batches are spaced 20 µs apart. **That version has not been timed,** so the aim of 150,000 a second is not shown.
+**More threads made it slower.** Our reading is that the senders took each change as it came, so that the thread which makes the batches paid for a whole batch each time and never got ahead. Two threads now send, and small batches are spaced 20 µs apart.
 In neither version did a switch under 100,000 `SET`s a second end within the run's last half minute.
+
+**The version with two senders (cfa7464d) missed the aim of 150,000 a second** in three runs on a machine of 32 cores. It was not quiet this time: the host withheld much processor time, so these figures do not settle whether one thread is faster.
+
+| run | first copy | `SET`s a second | behind after 5 s of paced writes | `MSET`s of two slots | time withheld (and used) |
+|---|---|---|---|---|---|
+| 1 | 12.4 s | 79,331 | 1.8 s, at 100,000 a second | 9,819 | 378 s (579) |
+| 2 | 13.3 s | 89,275 | 3.5 s, at 149,000 | 6,624 | 363 s (587) |
+| 3 | 12.1 s | 99,896 | 4.0 s, at 148,000 | 6,786 | 292 s (676) |
+
+Each run was cut off at 90 s, with no result for the switch under 100,000 `SET`s a second. All are below the 127,000 at which we meant to go back to one thread; that has not been done.
 
 ### In 76535c61
 

@@ -47,7 +47,7 @@ It loads that again once there is room for twice as much. So no write is refused
 
 ## Measured
 
-These are single runs of the referee's workloads on 32 quiet cores: 12 nodes, segments of 256 KiB, and a master that is paused. They are from **before** the start from the end was made cheap, as told below, and only `few-segments` was repeated to its end. No answer was wrong. Times are ms.
+These are single runs of the referee's workloads on 32 quiet cores: 12 nodes, segments of 256 KiB, and a master that is paused. They are from **before** the start from the end was made cheap, as told below; the later tables are from after it. No answer was wrong. Times are ms.
 
 | workload | segments | the ends were taken, after the verdict | taking one: median, longest | sample back | other keys' extra wait |
 |---|---|---|---|---|---|
@@ -69,9 +69,19 @@ After the change, on a crowded machine, the quickest of six heirs took an end of
 So it meets its bars of 100 ms for the sample and 25 for other keys, though in three runs and not five. We did not find out why the coordinator logged 106 ms in the third.
 The host withheld 2, 8 and 44 s of processor time in the four minutes around each run, but the referee saw no steal during the traffic.
 
-**`many-segments` has no new figure.** We allowed a run 100 s, and none reached a verdict in that time: three of add62693, three of a6ebdd15, and three of a6ebdd15 with a kill for the pause.
-One of the killed masters, of 7,468 segments, was logged as proven 13 ms after the verdict and answering after 37. That run's answers were not checked.
-So the bars of 100 ms, of 50 after a kill, of 25 for other keys and of 15 over `few-segments` are **not shown** for a large master, and the misses in the first table stand. `many-backups` was not run.
+**`many-segments` again, at 9bd1f369,** three times on a quiet machine of 32 cores. **Each run failed a bar,** and no answer was wrong. The host withheld 0.9, 1.1 and 2.3 s of processor time. Times are ms.
+
+| run | sample back | the victim's longest wait | other keys' extra wait | all back | restored |
+|---|---|---|---|---|---|
+| 1 | 126.2 | 137.1 | 31.6 | 329 | 2,786 |
+| 2 | 107.3 | 91.0 | 28.1 | 235 | 2,321 |
+| 3 | at most 100 (the figure was not kept) | 123.8 | 21.2 | 272 | 2,361 |
+
+The sample is back sooner than the first table's 228, but it **misses** its bar of 100 ms in two runs of three. Those two also **miss** the bar of 15 over `few-segments` (67 to 72), which the third leaves open, and that of 25 for other keys.
+The victim's longest wait misses its 100 in runs 1 and 3.
+
+Nine earlier runs, of add62693 and a6ebdd15, were cut off at 100 s without a verdict; a run takes 136 to 153 s. In one with a kill for the pause, a master of 7,468 segments was logged as proven 13 ms after the verdict and answering after 37.
+That run's answers were not checked, so the bar of 50 ms after a kill is **not shown**. `many-backups` was not run.
 
 **The cost.** One pair of runs had 120,000 requests a second on 12 nodes, half of them writes, with and without briefs. It took 113.8 and 114.6 s of processor time for a million requests. The reads' p99 was 4.9 and 4.8 ms, and the writes' 15.3 and 10.4.
 The host withheld ten times as much time from the first run, so the writes' figure shows neither a cost nor its absence.
