@@ -99,6 +99,6 @@ Seven scenarios of the audit kept every promise that they check, with P81 and P8
 ## What is left
 
 - **A write that changed nothing loses its protection when its trace is dropped early.** To count the watermark against keys that exist would drop every held overwrite after 100,000 deletions. A second watermark for traces would mend it, in digests, moves and images.
-- **A master dates its direct writes itself,** so it records no lag for its own hidden pause. We have not reproduced that.
+- **A master dates its direct writes itself,** so it records no lag for its own hidden pause. The audit of e3972cf0 probably met that, once in 62,100 abandoned writes.
 - **Seed 3697 of f68fd527 leaves out a write for no rival that we could find.** It undid nothing.
 - **Needless refusals after a failover** are as before. Fields have no dates, and absent keys share one.
