@@ -459,7 +459,7 @@ impl Waiters {
         now: Time,
     ) -> bool {
         let removes_claimed = |(command, args): (&'static Command, Args<'a>)| {
-            (command.removal(args).is_some() || command.effect.discards())
+            (command.removal(args).is_some() || command.effect.discards() || command.is_script())
                 && command.keys_in(args).any(|key| self.claims.has(key, now))
         };
         if !self.claims.is_empty() && commands.clone().any(removes_claimed) {

@@ -47,6 +47,14 @@ pub struct Compiled {
     /// Its first line has the flag `no-writes`.
     pub is_read_only: bool,
     may_write: bool,
+    is_confined: OnceLock<bool>,
+}
+
+impl Compiled {
+    /// Whether a proxy takes it to use only its declared keys.
+    pub fn is_confined(&self) -> bool {
+        *(self.is_confined).get_or_init(|| scatterback_lua::is_confined(&self.source))
+    }
 }
 
 impl ScriptCache {
@@ -172,6 +180,7 @@ fn compile(source: &[u8], keys: &mut View) -> Outcome<Compiled> {
     Ok(Compiled {
         source: source.to_vec(),
         is_read_only,
+        is_confined: OnceLock::new(),
         may_write: !is_read_only && scatterback_lua::may_run_commands(body),
         script: script.map_err(|error| match error {
             CompileError::Syntax(why) => {

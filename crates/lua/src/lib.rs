@@ -14,10 +14,12 @@
 //! | `vm`, `operators` | running them |
 //! | `value`, `table`, `heap`, `number` | what they work on |
 //! | `library` | the functions that scripts may call |
+//! | `confinement` | the proof that a script uses only its declared keys |
 //! | `replies` | between Lua values and RESP |
 
 mod code;
 mod compiler;
+mod confinement;
 mod emitter;
 mod heap;
 mod holes;
@@ -32,6 +34,7 @@ mod value;
 mod vm;
 
 pub use compiler::CompileError;
+pub use confinement::is_confined;
 pub use library::loading::is_valid_name;
 pub use meter::{Halt, MEMORY_BYTES_MAX};
 pub use scatterback_cost::Deadline;

@@ -1,6 +1,7 @@
 //! The proxy's side toward the nodes: the map, and the links that all clients share.
 
 use crate::clients::Clients;
+use crate::commands::scripts::Scripts;
 use crate::commands::waiters::Waiters;
 use crate::hang_ups::HangUps;
 use crate::kernel::Kernel;
@@ -12,11 +13,11 @@ use crate::outlet::SendThreads;
 use crate::stats::Counters;
 use crate::{Access, Config};
 use foldhash::HashMap;
-use scatterback_client::Login;
 use scatterback_client::routing::{
     Departures, Follower, Home, OVERDUE, SILENCE_MAX, Senders, Stream, Ticket, survey_seeds,
 };
-use scatterback_protocol::Time;
+use scatterback_client::{Command, Login};
+use scatterback_protocol::{FeatureLevel, Time};
 use scatterback_resp::slot::{Slot, SlotRange};
 use scatterback_runtime::Live;
 use scatterback_spec::guesses::Guesses;
@@ -47,6 +48,7 @@ pub struct Cluster {
     pub guesses: RefCell<Guesses>,
     pub order: Rc<Order>,
     pub waiters: Waiters,
+    pub scripts: Scripts,
     pub kernel: Rc<dyn Kernel>,
     pub clock: Rc<DoorClock>,
     pub send_threads: Rc<SendThreads>,
@@ -172,6 +174,10 @@ impl Routes for Cluster {
         &self.cold
     }
 
+    fn spell_out(&self, command: &Command) -> Option<Command> {
+        self.scripts.spell_out(command)
+    }
+
     fn outwaits(&self, refusal: &str) -> bool {
         self.outages.note(refusal, self.now(), self.timeout)
     }
@@ -233,6 +239,7 @@ impl Cluster {
             guesses: RefCell::default(),
             order: Rc::default(),
             waiters: Waiters::default(),
+            scripts: Scripts::default(),
             kernel: kernel.clone(),
             clock: DoorClock::new(fastrand::u64(..)),
             send_threads: kernel.send_threads(),
@@ -263,6 +270,11 @@ impl Cluster {
 
     pub fn owner(&self, slot: Slot) -> Option<Node> {
         self.map.borrow().owner(slot)
+    }
+
+    /// Whether all nodes keep a confined script to its keys, and serve blocked clients between the scripts of a batch.
+    pub fn confines_scripts(&self) -> bool {
+        self.map.borrow().level >= FeatureLevel::HEAVY_LOADS.0
     }
 
     /// Returns when the map is as wanted.

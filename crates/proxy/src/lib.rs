@@ -57,7 +57,6 @@ use commands::glance::Glances;
 use commands::info::Sums;
 use commands::pubsub::Hub;
 use commands::queues::Lines;
-use commands::scripts::Scripts;
 use commands::waiters;
 use futures_util::future::join_all;
 use kernel::{Kernel, Listener};
@@ -112,7 +111,6 @@ pub struct Proxy {
     hub: Rc<Hub>,
     glances: Glances,
     lines: Lines,
-    scripts: Scripts,
     sums: Sums,
     started_at: Instant,
     /// A client has sent something.
@@ -133,7 +131,6 @@ impl Proxy {
             hub: Hub::new(cluster.clone()),
             glances: Glances::default(),
             lines: Lines::default(),
-            scripts: Scripts::default(),
             sums: Sums::default(),
             started_at: Instant::now(),
             has_input: Notify::new(),

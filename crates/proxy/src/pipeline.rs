@@ -21,6 +21,7 @@ use scatterback_protocol::stamp::{GRACE, LATE};
 use scatterback_resp::slot::Slot;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -30,6 +31,9 @@ pub const OVERHEAD_BYTES: usize = 512;
 
 /// A client has at most so many requests across slots under way, since each takes a link.
 const TRADES_MAX: usize = 32;
+
+/// A node takes a much earlier close for that of a client which wants no reply.
+const SHOWS_A_WAIT: Duration = Duration::from_millis(100);
 
 pub type Pipeline = machine::Pipeline<Seat>;
 
@@ -187,6 +191,15 @@ impl Host for Seat {
         }
     }
 
+    fn follow_long_script(&self, ask: Ask, link: &Rc<Link>) -> Option<Alarm> {
+        let (pipeline, link) = (self.cluster.hang_ups.pipeline_of(ask)?, link.clone());
+        let task = spawn_local(async move {
+            pipeline.expose_if_given_up(ask).await;
+            link.hang_up();
+        });
+        Some(Alarm(task.abort_handle()))
+    }
+
     fn answer(&self, place: Place, result: Result<&[u8], Error>) {
         match result {
             Ok(reply) => self.output.fill(place, reply),
@@ -304,6 +317,13 @@ impl Pipeline {
         if !has_timed_out || self.confirm(ask, Instant::now()).await.is_ok() {
             std::future::pending().await
         }
+    }
+
+    /// The same for a long script. Only its node can tell whether that is in another's way, and must be told next.
+    pub async fn expose_if_given_up(&self, ask: Ask) {
+        sleep(SHOWS_A_WAIT).await;
+        self.await_timeout(ask).await;
+        self.expose(ask);
     }
 
     /// Before a change that has no date, such as that of a setting. It could undo any other, so it fails unless it is

@@ -17,12 +17,8 @@ use scatterback_resp::slot::Slot;
 use std::ops::{Deref, DerefMut};
 use std::pin::pin;
 use std::rc::Rc;
-use std::time::Duration;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
-
-/// A node takes a much earlier close for that of a client which wants no reply.
-const SHOWS_A_WAIT: Duration = Duration::from_millis(100);
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 /// Makes the attempts at a request, and the pauses between them.
 pub struct Attempts<'c> {
@@ -178,14 +174,12 @@ impl<'c> Attempts<'c> {
         }
     }
 
-    /// Only its node can tell whether a long script is in another's way. So that is told when the client gives up,
-    /// and this returns the error for the case that it ends the script. None for any other request.
+    /// Returns when the client has given up a long script, with the error for the case that its node ends that. None
+    /// for any other request.
     async fn await_giving_up(&self) -> Option<Error> {
         let ask = (self.origin.client).filter(|_| self.retries.is_alone && self.has_script)?;
         let pipeline = self.cluster.hang_ups.pipeline_of(ask)?;
-        sleep(SHOWS_A_WAIT).await;
-        pipeline.await_timeout(ask).await;
-        pipeline.expose_job(ask);
+        pipeline.expose_if_given_up(ask).await;
         Some(Error::Server(format!("{LATE} {GIVEN_UP}")))
     }
 

@@ -2,15 +2,18 @@
 //!
 //! A command on keys goes into the [`Pipeline`], and the next is read at once. A command that waits
 //! alone, such as `SCAN`, `WATCH` or `BLPOP`, begins when all earlier ones are answered, and later
-//! ones begin after it. Nothing begins behind a script until that is answered, since it may use any key.
+//! ones begin after it. A confined script is such a command on keys.
+//! Nothing begins behind another until that is answered, since it may use any key.
 //! A script or a transaction that may publish also waits for the earlier ones, so
 //! that its messages overtake none. If a script does not look as if it did, only its messages wait.
+
+mod eval;
 
 use crate::clients::{Charge, Client};
 use crate::commands::blocking::Blocking;
 use crate::commands::connection::Identity;
 use crate::commands::once::Once;
-use crate::commands::plan::{Plan, Slots, needs_several_nodes, permit_across};
+use crate::commands::plan::{Plan, Slots, Step, needs_several_nodes, permit_across};
 use crate::commands::pubsub::{Family, Subscriptions};
 use crate::commands::watch::Watch;
 use crate::commands::{flush, functions, info, queues, slowlog, whole};
@@ -30,8 +33,9 @@ use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
-use scatterback_spec::{Command as Entry, Does, Role, Script, Trait, not_in_transaction};
+use scatterback_spec::{Command as Entry, Does, Role, Trait, not_in_transaction};
 use smallvec::SmallVec;
+use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -108,7 +112,15 @@ pub async fn serve(
         pipeline: pipeline.clone(),
     };
     let converse = async {
-        session.read_requests().await;
+        {
+            let mut reading = pin!(session.read_requests());
+            poll_fn(|context| {
+                let poll = reading.as_mut().poll(context);
+                pipeline.send_gathered();
+                poll
+            })
+            .await;
+        }
         // That ends its subscriptions and its watch.
         drop(session);
         pipeline.pass(u64::MAX);
@@ -209,6 +221,9 @@ impl Session {
                         let args: SmallVec<[&[u8]; 8]> =
                             ranges.map(|it| &at.rest[it.clone()]).collect();
                         self.has_come_alone = request_bytes == buffer.len();
+                        if start + request_bytes < buffer.len() {
+                            self.pipeline.gather();
+                        }
                         if !args.is_empty() {
                             let dispatched =
                                 input.beside(at, self.dispatch(&args, &mut arrived)).await;
@@ -242,6 +257,7 @@ impl Session {
                     charge.set(buffer.capacity());
                 }
             }
+            self.pipeline.send_gathered();
             if start > 0 && !self.client.ending.may_read_on() {
                 return;
             }
@@ -350,11 +366,7 @@ impl Session {
             && !entry.is_script()
             && !entry.publishes();
         if is_plain && let Slots::One(slot) = Slots::of(entry, args) {
-            let keys = Keys::of(entry.keys_in(args).take_while(|_| entry.writes));
-            let command = Command::from_words(args);
-            self.output().reserve(command.bytes() + OVERHEAD_BYTES);
-            self.pipeline.submit(slot, keys, command, origin);
-            return Ok(None);
+            return self.submit(slot, (entry, args), entry.writes, origin);
         }
         // The rest is rare, and would make every request's future large.
         let dispatched = Box::pin(self.dispatch_other(entry, name, args, origin)).await;
@@ -362,6 +374,21 @@ impl Session {
             *arrived = Instant::now();
         }
         dispatched
+    }
+
+    #[inline]
+    fn submit(
+        &self,
+        slot: Slot,
+        (entry, args): (&Entry, Args),
+        writes: bool,
+        origin: Origin,
+    ) -> Dispatched {
+        let keys = Keys::of(entry.keys_in(args).take_while(|_| writes));
+        let command = Command::from_words(args);
+        self.output().reserve(command.bytes() + OVERHEAD_BYTES);
+        self.pipeline.submit(slot, keys, command, origin);
+        Ok(None)
     }
 
     /// The nodes check the role again, for all that reaches them.
@@ -421,7 +448,7 @@ impl Session {
             _ if entry.is_script() => {
                 return self.eval(entry, args, None, origin).await;
             }
-            _ if self.transaction.is_some() => self.queue(entry, name, args)?,
+            _ if self.transaction.is_some() => self.queue(Step::of(entry, args), name)?,
             ("multi", _) => {
                 self.transaction = Some(Transaction {
                     plan: Some(Plan::default()),
@@ -487,7 +514,7 @@ impl Session {
             Slots::Several if !is_cut => permit_across(&self.proxy, entry.writes)?,
             Slots::One(_) | Slots::Several => {}
         }
-        let plan = Plan::of(entry, args, self.writes(entry));
+        let plan = Plan::of(Step::of(entry, args), self.writes(entry));
         self.start_plan(plan, origin).await
     }
 
@@ -614,8 +641,10 @@ impl Session {
                 (failures.in_turn(cluster, demand, hub.publish(origin, family, args))).await
             }
             "pubsub" => proxy.hub.pubsub(origin, args).await,
-            "script" => proxy.scripts.script(cluster, origin, args).await,
-            "function" => functions::function(cluster, &proxy.scripts, origin, (entry, args)).await,
+            "script" => cluster.scripts.script(cluster, origin, args).await,
+            "function" => {
+                functions::function(cluster, &cluster.scripts, origin, (entry, args)).await
+            }
             "info" => Ok(info::info(&proxy, origin, args).await),
             "dbsize" => whole::dbsize(cluster, origin).await,
             "keys" => whole::keys(cluster, &self.client, origin, args).await,
@@ -645,54 +674,6 @@ impl Session {
         entry.writes && self.identity.role > Some(Role::ReadOnly)
     }
 
-    /// A script whose text is known goes as `EVAL`, so that no node need have seen it.
-    async fn eval(
-        &mut self,
-        entry: &'static Entry,
-        args: Args<'_>,
-        once: Option<Once>,
-        origin: Origin,
-    ) -> Dispatched {
-        let proxy = self.proxy.clone();
-        let text;
-        let mut words = args.to_vec();
-        let mut is_by_name = entry.script == Some(Script::Digest);
-        let is_function = entry.script == Some(Script::Function);
-        if is_by_name {
-            let slot = entry.keys_in(args).next().map(Slot::of);
-            let found = proxy
-                .scripts
-                .find(&proxy.cluster, origin, args[1], slot)
-                .await;
-            text = found.map_err(|error| self.spoil(error))?;
-            match &text {
-                Some(text) => (is_by_name, words[1]) = (false, text),
-                None if self.transaction.is_some()
-                    || once.as_ref().is_some_and(Once::is_settling) => {}
-                None => return Err(mistake("NOSCRIPT No matching script. Please use EVAL.")),
-            }
-        } else if !is_function {
-            proxy.scripts.remember(args[1]);
-        }
-        // What goes without `ONCE` must not write, even if the user has since been allowed to.
-        words[0] = match (is_by_name, self.writes(entry)) {
-            (_, true) if is_function => b"FCALL",
-            // Its link then forbids writes.
-            (_, false) if is_function && entry.writes => b"FCALL",
-            (_, false) if is_function => b"FCALL_RO",
-            (false, true) => b"EVAL",
-            (false, false) => b"EVAL_RO",
-            (true, true) => b"EVALSHA",
-            (true, false) => b"EVALSHA_RO",
-        };
-        let name = if entry.writes { "eval" } else { "eval_ro" };
-        if self.transaction.is_some() {
-            return self.queue(entry, name, &words).map(Some);
-        }
-        let plan = Plan::of(entry, &words, self.writes(entry));
-        self.run_plan(plan, once, origin).await
-    }
-
     /// A client's own `ONCE` is sent under the name that the client has chosen.
     async fn once(&mut self, args: Args<'_>, origin: Origin) -> Dispatched {
         let (once, wrapped) = Once::parse(args).map_err(|error| self.spoil(error))?;
@@ -709,7 +690,7 @@ impl Session {
             self.output().put_messages_behind_next();
             return self.eval(entry, wrapped, Some(once), origin).await;
         }
-        let plan = Plan::of(entry, wrapped, entry.writes);
+        let plan = Plan::of(Step::of(entry, wrapped), entry.writes);
         self.run_plan(plan, Some(once), origin).await
     }
 
@@ -740,14 +721,15 @@ impl Session {
         OK.to_vec()
     }
 
-    fn queue(&mut self, entry: &Entry, name: &str, args: Args) -> Result<Vec<u8>, Error> {
+    fn queue(&mut self, step: Step, name: &str) -> Result<Vec<u8>, Error> {
+        let Step { entry, args, .. } = step;
         if !entry.fits_transaction() && name != "unwatch" || needs_several_nodes(name, args) {
             return Err(self.spoil(mistake(not_in_transaction(args))));
         }
         if let ("script", [_, load, text]) = (name, args)
             && load.eq_ignore_ascii_case(b"load")
         {
-            self.proxy.scripts.remember(text);
+            self.proxy.cluster.scripts.remember(text);
         }
         let writes = self.writes(entry);
         if let Some(Transaction {
@@ -759,7 +741,7 @@ impl Session {
                 Slots::Several => permit_across(&self.proxy, writes),
                 Slots::None | Slots::One(_) => Ok(()),
             };
-            plan.add(entry, args, writes);
+            plan.add(step, writes);
             if writes {
                 changes_of(entry, args, &mut |change| self.input.note_queued(change));
             }

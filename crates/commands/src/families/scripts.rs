@@ -8,7 +8,7 @@ use crate::arguments::help;
 use crate::arguments::{Args, Keyword, integer};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error, refused};
 use crate::request::Call;
-use crate::script_cache::{Origin, ScriptCache};
+use crate::script_cache::{Compiled, Origin, ScriptCache};
 use crate::view::STEP_WORK;
 use scatterback_datatypes::check_name;
 use scatterback_lua::{Answer, Invocation, Script, Server};
@@ -19,6 +19,7 @@ use scatterback_spec::Role;
 use scatterback_spec::{Effect, Trait};
 
 const NO_SCRIPT: &str = "NOSCRIPT No matching script.";
+const NOT_CONFINED: &str = "ERR the script has had no effect, since it was wrongly taken to use only KEYS: please report this";
 
 /// The codes by which a node or a proxy tells clients whether a request has had an effect, or makes
 /// them send it again. A script has run when it returns, so it may not use them.
@@ -53,6 +54,8 @@ const RESERVED_TEXTS: [&[u8]; 4] = [
 /// Runs a script's commands.
 struct Gateway<'c, 'a, 'log> {
     call: &'c mut Call<'a, 'log>,
+    /// In order, the keys of a script that may use no others (rule: confined-scripts-keep-to-their-keys).
+    declared: Option<Vec<&'c [u8]>>,
     may_write: bool,
     /// How much of the request's reply was written before the script began. Each command's reply is
     /// written after that, and taken back when the script has read it.
@@ -148,12 +151,14 @@ fn run_text(call: &mut Call, may_write: bool) -> Outcome {
         Origin::Evaluated,
         &mut call.data.keys,
     )?;
-    run(
-        call,
-        (&compiled.script, None),
-        lists,
-        may_write && !compiled.is_read_only,
-    )
+    run_compiled(call, &compiled, lists, may_write)
+}
+
+fn run_compiled(call: &mut Call, it: &Compiled, lists: (Args, Args), may_write: bool) -> Outcome {
+    // Only a proxy lets anything rest on that.
+    let is_confined = call.is_ordered && it.is_confined();
+    let may_write = may_write && !it.is_read_only;
+    run(call, (&it.script, None), lists, (may_write, is_confined))
 }
 
 fn run_cached(call: &mut Call, may_write: bool) -> Outcome {
@@ -162,12 +167,7 @@ fn run_cached(call: &mut Call, may_write: bool) -> Outcome {
         split_arguments(call.args)?;
     }
     match call.scripts.with(|it| it.get(call.data.args[1]))? {
-        Some(it) => run(
-            call,
-            (&it.script, None),
-            split_arguments(call.args)?,
-            may_write && !it.is_read_only,
-        ),
+        Some(it) => run_compiled(call, &it, split_arguments(call.args)?, may_write),
         // This answer must not be kept as the request's, which is to be sent again with the text.
         None if call.first_sent_ms.is_some() => Err(refused(NO_SCRIPT)),
         None => Err(error(NO_SCRIPT)),
@@ -192,7 +192,7 @@ fn run_function(call: &mut Call, may_write: bool) -> Outcome {
             "ERR Can not execute a script with write flag using *_ro command.",
         ));
     }
-    run(call, (&library, Some(name)), lists, writes)
+    run(call, (&library, Some(name)), lists, (writes, false))
 }
 
 /// Into `KEYS` and `ARGV`.
@@ -209,7 +209,7 @@ fn run(
     call: &mut Call,
     (script, function): (&Script, Option<&[u8]>),
     (keys, args): (Args, Args),
-    may_write: bool,
+    (may_write, is_confined): (bool, bool),
 ) -> Outcome {
     let invocation = Invocation {
         function,
@@ -225,6 +225,11 @@ fn run(
     let (mut sandbox, mut reply) = (call.sandbox.take().unwrap_or_default(), Vec::new());
     call.is_scripted = true;
     let mut gateway = Gateway {
+        declared: is_confined.then(|| {
+            let mut sorted = keys.to_vec();
+            sorted.sort_unstable();
+            sorted
+        }),
         replied: call.reply.written().len(),
         may_write,
         call,
@@ -238,7 +243,7 @@ fn run(
         charged,
         stop,
         ..
-    } = gateway;
+    } = { gateway };
     (*call.sandbox, call.is_scripted) = (Some(sandbox), false);
     call.reply.rewind(replied);
     call.reply.resp3 = invocation.resp3;
@@ -308,6 +313,12 @@ impl Gateway<'_, '_, '_> {
             return Err(error(
                 "NOPERM the user has no permissions to run this command from a script",
             ));
+        }
+        if let Some(declared) = &self.declared
+            && (command.publishes()
+                || (command.keys_in(args)).any(|key| declared.binary_search(&key).is_err()))
+        {
+            return Err(refused(NOT_CONFINED));
         }
         let needed = match self.call.keys.is_across() {
             true => {

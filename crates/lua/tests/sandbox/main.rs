@@ -1,6 +1,7 @@
 //! What no script can do. That scripts do the right thing is shown by the differential test, which
 //! compares `programs.lua` and random calls with Valkey.
 
+mod confinement;
 mod rig;
 
 use rig::{WORK_MAX, hostile_scripts, run};

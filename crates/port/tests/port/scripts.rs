@@ -285,3 +285,16 @@ fn a_connection_can_give_up_its_right_to_write() {
         "$1 1"
     );
 }
+
+/// One could push the element that the other removes, before the waiter has had it.
+#[test]
+fn a_proxys_batch_of_scripts_is_refused_if_one_declares_a_claimed_key() {
+    let batch = "MULTI; EVAL return 1 q; EVAL return 1 q; PING batched-writes; EXEC";
+    let mut rig = Rig::new();
+    assert!(rig.ask(batch).ends_with("batched-writes"));
+    rig.send(1, "CLIENT CLAIM ON q");
+    assert!(
+        rig.ask(batch)
+            .ends_with("must be served between these writes")
+    );
+}

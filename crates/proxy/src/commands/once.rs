@@ -9,6 +9,7 @@ use crate::replies::{mistake, unexpected, unless_error};
 use crate::request::{Attempts, Body, Kind, Origin, Request};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use scatterback_client::{Command, Error};
+use scatterback_lua::Digest;
 use scatterback_resp::frames;
 use scatterback_resp::shape::ONCE_PREFIX_ARGS;
 use scatterback_resp::slot::Slot;
@@ -65,9 +66,8 @@ impl Once {
     /// What only this request has, in all its attempts.
     pub fn digest(&self) -> String {
         let [name, seq, _, sent_ms] = self.0.each_ref().map(Vec::as_slice);
-        sha1_smol::Sha1::from([seq, sent_ms, name].join(&b' '))
-            .digest()
-            .to_string()
+        let Digest(digits) = Digest::of(&[seq, sent_ms, name].join(&b' '));
+        digits.escape_ascii().to_string()
     }
 
     /// For a further write that all attempts together must make once.

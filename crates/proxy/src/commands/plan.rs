@@ -2,11 +2,12 @@
 //! *home*, which runs and decides it. So the proxy only wraps it, and sends it until it has its reply.
 
 use super::once::{Once, Receipt};
-use super::pubsub::{Family, may_publish};
+use super::pubsub::Family;
+use super::scripts::Known;
 use super::watch::Watch;
 use crate::cluster::Cluster;
 use crate::feeds::has_shares;
-use crate::machine::{Keys, Place};
+use crate::machine::{Keys, Place, lacks_script};
 use crate::output::Output;
 use crate::pipeline::Pipeline;
 use crate::replies::{self, mistake, unexpected};
@@ -30,6 +31,8 @@ pub struct Plan {
     commands: Vec<Command>,
     /// The client has sent just one command, and gets that one's reply.
     is_single: bool,
+    /// That is a long script, which goes in this form until a node lacks it.
+    pub by_digest: Option<Command>,
     /// That only reads each of its keys by itself.
     may_glance: bool,
     /// That of the first key. Without one, a script's first key decides where its receipt lies.
@@ -37,11 +40,12 @@ pub struct Plan {
     /// What it may change in each slot that it names.
     slots: BTreeMap<Slot, Keys>,
     has_effect: bool,
-    /// It has a script that may write, and so may publish.
+    runs_script: bool,
+    /// It has a script that may write and is not confined, and so may publish.
     has_script: bool,
     /// That is a function, whose text the proxy cannot look through for messages.
     pub has_function: bool,
-    /// It has any script, and only running that shows which keys it uses (rule: scripts-hold-all-keys).
+    /// It has a script that is not confined, so only running that shows which keys it uses (rule: scripts-hold-all-keys).
     uses_any_key: bool,
     /// It has a `SORT` that may use keys of other slots.
     strays: bool,
@@ -57,6 +61,37 @@ pub struct Plan {
     watch: Option<Watch>,
     once: Option<Once>,
     bytes: usize,
+}
+
+/// One of a client's commands, and its script if that is known.
+#[derive(Clone, Copy)]
+pub struct Step<'a> {
+    pub entry: &'a Entry,
+    pub args: Args<'a>,
+    pub script: Option<&'a Known>,
+    /// The proxy goes by that script's proof.
+    pub is_confined: bool,
+}
+
+impl<'a> Step<'a> {
+    pub fn of(entry: &'a Entry, args: Args<'a>) -> Step<'a> {
+        Step {
+            entry,
+            args,
+            script: None,
+            is_confined: false,
+        }
+    }
+
+    /// Of a script that is not confined this can only be guessed, from its text and arguments.
+    fn may_publish(self) -> bool {
+        let is_command = |word: &&[u8]| Entry::named(word).is_some_and(Entry::publishes);
+        match self.script {
+            Some(_) if self.is_confined || !self.args[0].eq_ignore_ascii_case(b"eval") => false,
+            Some(it) => it.mentions_publishing || self.args[2..].iter().any(is_command),
+            None => self.entry.publishes(),
+        }
+    }
 }
 
 /// Where a command's keys are.
@@ -101,30 +136,32 @@ pub fn attempts_across<'c>(
 }
 
 impl Plan {
-    pub fn of(entry: &Entry, args: Args, has_effect: bool) -> Plan {
+    pub fn of(step: Step, has_effect: bool) -> Plan {
         let mut plan = Plan {
             is_single: true,
-            may_glance: entry.split.is_some() && !entry.writes,
+            may_glance: step.entry.split.is_some() && !step.entry.writes,
             ..Plan::default()
         };
-        plan.add(entry, args, has_effect);
+        plan.add(step, has_effect);
         plan
     }
 
     /// Adds one of the client's commands. `has_effect` if repeating it could do harm.
-    pub fn add(&mut self, entry: &Entry, args: Args, has_effect: bool) {
+    pub fn add(&mut self, step: Step, has_effect: bool) {
+        let Step { entry, args, .. } = step;
+        let uses_any_key = entry.is_script() && !step.is_confined;
         for key in entry.keys_in(args) {
             let slot = Slot::of(key);
             self.home.get_or_insert(slot);
             let keys = self.slots.entry(slot).or_default();
-            if has_effect && entry.writes && entry.is_script() {
+            if has_effect && entry.writes && uses_any_key {
                 keys.extend(Keys::any());
             }
             if has_effect && !entry.publishes() {
                 keys.extend(Keys::of([key]));
             }
         }
-        let (command, publishes) = (Command::from_words(args), may_publish(args));
+        let command = Command::from_words(args);
         if let Some(family) = entry.scope.filter(|_| entry.writes) {
             if family == Family::Shard {
                 // Below feature level 9, only the owner of its slot can deliver it.
@@ -134,10 +171,11 @@ impl Plan {
         }
         self.has_effect |= has_effect;
         self.strays |= entry.strays(args);
-        self.has_script |= command.is_script();
+        self.runs_script |= entry.is_script();
+        self.has_script |= uses_any_key && command.is_script();
         self.has_function |= args[0].eq_ignore_ascii_case(b"fcall");
-        self.uses_any_key |= entry.is_script();
-        self.seems_to_publish |= publishes;
+        self.uses_any_key |= uses_any_key;
+        self.seems_to_publish |= step.may_publish();
         self.bytes += command.bytes() + 2 * size_of::<Command>();
         self.commands.push(command);
     }
@@ -379,6 +417,27 @@ impl Plan {
         once.settle(home, cluster, origin).await
     }
 
+    /// A long script goes by its digest first.
+    async fn until_answered(
+        &self,
+        attempts: &mut Attempts<'_>,
+        request: &Request<'_>,
+    ) -> Result<Vec<u8>, Error> {
+        if let Some(first) = &self.by_digest {
+            let rest = self.commands[1..].iter().cloned();
+            let commands = Vec::from_iter([first.clone()].into_iter().chain(rest));
+            let body = match request.body {
+                Body::Command(_) => Body::Command(first),
+                Body::Transaction(_) => Body::Transaction(&commands),
+            };
+            let reply = (attempts.until_answered(&Request { body, ..*request })).await?;
+            if !lacks_script(&reply) {
+                return Ok(reply);
+            }
+        }
+        attempts.until_answered(request).await
+    }
+
     /// None if its watch is lost, and this attempt has had no effect.
     async fn send(
         &mut self,
@@ -410,18 +469,18 @@ impl Plan {
                 },
             };
             let mut attempts = request.attempts(cluster, origin);
-            attempts.has_script = self.uses_any_key;
+            attempts.has_script = self.runs_script;
             self.once.iter().for_each(|it| it.name(&mut attempts));
-            let reply = match watch.take() {
-                Some(watch) => return watch.commit(attempts, &request).await,
-                None => match attempts.until_answered(&request).await? {
-                    // Settling would use up the client's name. The trade has the same name and home instead.
-                    reply if self.once.is_some() && needs_trade(&reply) => {
-                        in_doubt = attempts.retries.in_doubt;
-                        reply
-                    }
-                    reply => attempts.confirm(&request, reply).await?,
-                },
+            if let Some(watch) = watch.take() {
+                return watch.commit(attempts, &request).await;
+            }
+            let reply = match self.until_answered(&mut attempts, &request).await? {
+                // Settling would use up the client's name. The trade has the same name and home instead.
+                reply if self.once.is_some() && needs_trade(&reply) => {
+                    in_doubt = attempts.retries.in_doubt;
+                    reply
+                }
+                reply => attempts.confirm(&request, reply).await?,
             };
             if !needs_trade(&reply) {
                 return Ok(Some(reply));
@@ -457,7 +516,7 @@ impl Plan {
         let request = Request::new(slot, kind, &command);
         let mut attempts = attempts_across(&request, cluster, origin);
         (attempts.is_unlisted, attempts.retries.in_doubt) = (is_unlisted, in_doubt);
-        attempts.has_script = self.uses_any_key;
+        attempts.has_script = self.runs_script;
         self.once.iter().for_each(|it| it.name(&mut attempts));
         let reply = attempts.run(&request).await;
         watch.into_iter().for_each(|it| it.end(cluster));

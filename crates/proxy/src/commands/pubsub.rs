@@ -24,7 +24,6 @@ use scatterback_resp::frames;
 use scatterback_resp::glob;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
-use scatterback_spec::Command as Entry;
 use scatterback_spec::{CHANNEL_BYTES_MAX, NAME_TOO_LONG};
 use scatterback_spec::{NO_KEYSPACE_EVENTS, asks_for_keyspace_events};
 use std::cell::{Cell, RefCell};
@@ -84,20 +83,6 @@ pub struct Subscriptions {
     pipeline: Rc<Pipeline>,
     topics: BTreeMap<(Family, Vec<u8>), (Rc<Topic>, Charge)>,
     shard_count: usize,
-}
-
-/// Whether a command publishes. Of a script that can only be guessed, from its text and arguments.
-pub fn may_publish(args: Args) -> bool {
-    const WORD: &[u8] = b"publish";
-    let is_command = |word: &[u8]| Entry::named(word).is_some_and(Entry::publishes);
-    match args {
-        [name, text, rest @ ..] if name.eq_ignore_ascii_case(b"eval") => {
-            text.windows(WORD.len())
-                .any(|it| it.eq_ignore_ascii_case(WORD))
-                || rest.iter().any(|word| is_command(word))
-        }
-        _ => is_command(args[0]),
-    }
 }
 
 impl Hub {

@@ -1,5 +1,5 @@
 //! The texts of scripts. Each node has a cache of its own, which a slot's new owner would lack. So
-//! the proxy keeps the texts, and sends `EVAL` where its client says `EVALSHA`.
+//! the proxy keeps the texts. It sends a short one in place of its digest, and a long one once a node has lacked it.
 //!
 //! `SCRIPT LOAD` also leaves the text with one node, chosen by the script's name, where other
 //! proxies can find it.
@@ -12,43 +12,84 @@ use crate::request::{Kind, Origin, Request};
 use foldhash::HashMap;
 use scatterback_client::routing::SILENCE_MAX;
 use scatterback_client::{Command, Error};
+use scatterback_lua::{Digest, is_confined};
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
-use std::cell::RefCell;
-use std::rc::Rc;
+use scatterback_spec::Script;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 /// For the scripts that were used lately, and as much again for those before them.
 const GENERATION_BYTES_MAX: usize = 16 << 20;
 const OVERHEAD_BYTES: usize = 128;
+/// Such a text costs a node little more than its digest, and never a second round trip.
+const SHORT_BYTES_MAX: usize = 256;
 
 /// Two generations make a cheap form of "least recently used".
 #[derive(Default)]
-pub struct Scripts(RefCell<Generations>);
+pub struct Scripts(Mutex<Generations>);
 
 #[derive(Default)]
 struct Generations {
-    young: HashMap<Vec<u8>, Rc<[u8]>>,
-    old: HashMap<Vec<u8>, Rc<[u8]>>,
+    young: HashMap<[u8; 40], Arc<Known>>,
+    old: HashMap<[u8; 40], Arc<Known>>,
     young_bytes: usize,
 }
 
+/// A script, and what its text shows.
+pub struct Known {
+    pub text: Box<[u8]>,
+    /// It is proved to use only its declared keys (rule: confined-scripts-keep-to-their-keys).
+    pub is_confined: bool,
+    pub mentions_publishing: bool,
+}
+
+impl Known {
+    pub fn is_long(&self) -> bool {
+        self.text.len() > SHORT_BYTES_MAX
+    }
+}
+
 impl Scripts {
-    pub fn remember(&self, text: &[u8]) {
-        let name = name_of(text);
-        if self.get(&name).is_none() {
-            self.0.borrow_mut().insert(name, text.into());
-        }
+    pub fn remember(&self, text: &[u8]) -> Arc<Known> {
+        const WORD: &[u8] = b"publish";
+        let Digest(name) = Digest::of(text);
+        self.get(&name).unwrap_or_else(|| {
+            let known = Arc::new(Known {
+                text: text.into(),
+                is_confined: is_confined(text),
+                mentions_publishing: (text.windows(WORD.len()))
+                    .any(|it| it.eq_ignore_ascii_case(WORD)),
+            });
+            self.lock().insert(name, known.clone());
+            known
+        })
     }
 
-    pub fn get(&self, name: &[u8]) -> Option<Rc<[u8]>> {
-        let (mut generations, name) = (self.0.borrow_mut(), name.to_ascii_lowercase());
-        if let Some(text) = generations.young.get(&name) {
-            return Some(text.clone());
+    pub fn get(&self, name: &[u8]) -> Option<Arc<Known>> {
+        let (Digest(name), mut generations) = (Digest::parse(name)?, self.lock());
+        if let Some(known) = generations.young.get(&name) {
+            return Some(known.clone());
         }
-        let text = generations.old.remove(&name)?;
-        generations.insert(name, text.clone());
-        Some(text)
+        let known = generations.old.remove(&name)?;
+        generations.insert(name, known.clone());
+        Some(known)
+    }
+
+    /// The same `EVALSHA` or `EVALSHA_RO` with its script's text. None for any other command, or if that is not here.
+    pub fn spell_out(&self, command: &Command) -> Option<Command> {
+        let entry = command
+            .entry()
+            .filter(|it| it.script == Some(Script::Digest))?;
+        let mut words = Vec::from_iter(command.each_word());
+        let known = self.get(words[1])?;
+        words[0] = if entry.writes { b"EVAL" } else { b"EVAL_RO" };
+        words[1] = &known.text;
+        Some(Command::from_words(&words))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Generations> {
+        self.0.lock().expect("nothing panics under this lock")
     }
 
     /// Looks here, then at the node where `SCRIPT LOAD` leaves it, and then at the owner of `slot`.
@@ -58,17 +99,21 @@ impl Scripts {
         origin: Origin,
         name: &[u8],
         slot: Option<Slot>,
-    ) -> Result<Option<Rc<[u8]>>, Error> {
+    ) -> Result<Option<Arc<Known>>, Error> {
+        if let Some(known) = self.get(name) {
+            return Ok(Some(known));
+        }
         for slot in [home_of(name)].into_iter().chain(slot) {
-            if self.get(name).is_none() {
-                let show = Command::keyless("SCRIPT").arg("SHOW").arg(name);
-                let reply = Request::new(slot, Kind::Question, &show)
-                    .run(cluster, origin)
-                    .await?;
-                frames::string(&reply).inspect(|text| self.remember(text));
+            let show = Command::keyless("SCRIPT").arg("SHOW").arg(name);
+            let reply = Request::new(slot, Kind::Question, &show)
+                .run(cluster, origin)
+                .await?;
+            frames::string(&reply).map(|text| self.remember(text));
+            if let Some(known) = self.get(name) {
+                return Ok(Some(known));
             }
         }
-        Ok(self.get(name))
+        Ok(None)
     }
 
     /// The text of an `EVAL` is remembered before any node has compiled it.
@@ -78,10 +123,10 @@ impl Scripts {
         origin: Origin,
         name: &[u8],
     ) -> Result<(), Error> {
-        if let Some(text) = self.get(name) {
-            let load = Command::keyless("SCRIPT").arg("LOAD").arg(&text);
+        if let Some((known, Digest(name))) = self.get(name).zip(Digest::parse(name)) {
+            let load = Command::keyless("SCRIPT").arg("LOAD").arg(&known.text);
             if (any_node::question(cluster, origin, load).await?).starts_with(b"-ERR") {
-                self.0.borrow_mut().young.remove(&name.to_ascii_lowercase());
+                self.lock().young.remove(&name);
             }
         }
         Ok(())
@@ -101,7 +146,7 @@ impl Scripts {
         };
         match (Keyword::new(args[1]).as_str(), &args[2..]) {
             ("load", [text]) => {
-                let reply = unless_error(ask(home_of(&name_of(text))).await?)?;
+                let reply = unless_error(ask(home_of(&Digest::of(text).0)).await?)?;
                 self.remember(text);
                 Ok(reply)
             }
@@ -117,13 +162,13 @@ impl Scripts {
             ("show", [name]) => {
                 self.forget_if_broken(cluster, origin, name).await?;
                 match self.get(name) {
-                    Some(text) => Ok(replies::build(false, |reply| reply.bulk(text))),
+                    Some(it) => Ok(replies::build(false, |reply| reply.bulk(&it.text))),
                     None => ask(home_of(name)).await,
                 }
             }
             ("flush", _) => {
                 let reply = whole::tell_all(cluster, origin, args).await?;
-                self.0.take();
+                *self.lock() = Generations::default();
                 Ok(reply)
             }
             ("kill", []) => {
@@ -137,20 +182,13 @@ impl Scripts {
 }
 
 impl Generations {
-    fn insert(&mut self, name: Vec<u8>, text: Rc<[u8]>) {
+    fn insert(&mut self, name: [u8; 40], known: Arc<Known>) {
         if self.young_bytes > GENERATION_BYTES_MAX {
             (self.old, self.young_bytes) = (std::mem::take(&mut self.young), 0);
         }
-        self.young_bytes += text.len() + OVERHEAD_BYTES;
-        self.young.insert(name, text);
+        self.young_bytes += known.text.len() + OVERHEAD_BYTES;
+        self.young.insert(name, known);
     }
-}
-
-fn name_of(text: &[u8]) -> Vec<u8> {
-    sha1_smol::Sha1::from(text)
-        .digest()
-        .to_string()
-        .into_bytes()
 }
 
 fn home_of(name: &[u8]) -> Slot {

@@ -2,9 +2,10 @@
 //! so they keep their order through retries, and share one receipt and one wait for the backups.
 
 use super::order::Claim;
-use super::request::unless_refused;
+use super::request::{lacks_script, unless_refused};
 use super::{Ask, Body, Course, Host, Kind, Node, Origin, Outcome, Request, Routes};
 use crate::replies;
+use foldhash::HashSet;
 use scatterback_client::routing::{Losses, is_lasting};
 use scatterback_client::{Command, Error};
 use scatterback_protocol::ALONE;
@@ -16,6 +17,8 @@ use tokio::time::Instant;
 
 const COMMANDS_MAX: usize = 256;
 const BYTES_MAX: usize = 32 << 10;
+/// A script counts as at least so many, since a batch that takes a node long is refused.
+const SCRIPT_BYTES: usize = 1 << 10;
 
 /// One command that can be part of a transaction.
 pub(super) struct Single {
@@ -37,6 +40,8 @@ pub(super) struct Batch {
     /// One for each ask. Several are followed by [`END_OF_BATCH`], whose reply is dropped.
     commands: SmallVec<[Command; 1]>,
     bytes: usize,
+    /// It has been given the texts of its scripts.
+    is_spelt_out: bool,
     /// A harmless command that goes under the ticket of a transaction which is in doubt. It either finds
     /// the saved reply, or takes the transaction's place, so that that can never run.
     probe: Option<Box<Command>>,
@@ -53,6 +58,16 @@ pub(super) enum Next {
     OneByOne,
 }
 
+impl Single {
+    fn weight(&self) -> usize {
+        (self.command.bytes()).max(SCRIPT_BYTES * usize::from(runs_script(&self.command)))
+    }
+}
+
+fn runs_script(command: &Command) -> bool {
+    command.entry().is_some_and(|it| it.is_script())
+}
+
 impl Batch {
     pub fn new(routes: &impl Routes, slot: Slot, kind: Kind, first: Single) -> Box<Batch> {
         let mut batch = Box::new(Batch {
@@ -60,7 +75,8 @@ impl Batch {
             kind,
             claims: SmallVec::new(),
             asks: SmallVec::from_buf([first.ask]),
-            bytes: first.command.bytes(),
+            bytes: first.weight(),
+            is_spelt_out: false,
             commands: SmallVec::from_buf([first.command]),
             probe: None,
         });
@@ -70,13 +86,13 @@ impl Batch {
         batch
     }
 
-    pub fn has_room_for(&self, command: &Command) -> bool {
-        self.asks.len() < COMMANDS_MAX && self.bytes + command.bytes() <= BYTES_MAX
+    pub fn has_room_for(&self, single: &Single) -> bool {
+        self.asks.len() < COMMANDS_MAX && self.bytes + single.weight() <= BYTES_MAX
     }
 
     /// The whole has the date of its last write, and the deadline of its first.
     pub fn add(&mut self, single: Single) {
-        self.bytes += single.command.bytes();
+        self.bytes += single.weight();
         let dates = &mut self.course.stamping.dates;
         (dates.date, dates.seen) = (single.ask.dates.date, single.ask.dates.seen);
         self.commands.insert(self.asks.len(), single.command);
@@ -89,6 +105,12 @@ impl Batch {
     /// Whether its next attempt may change a key.
     pub fn writes(&self) -> bool {
         self.kind.writes() && self.probe.is_none()
+    }
+
+    /// Its first request, if it has a script that has turned out to be long.
+    pub fn long_script(&self) -> Option<Ask> {
+        (self.course.retries.is_alone && self.commands.iter().any(runs_script))
+            .then(|| self.asks[0])
     }
 
     pub fn encode(&self, wire: &mut Vec<u8>) -> usize {
@@ -149,6 +171,10 @@ impl Batch {
 
     fn take_reply(&mut self, host: &impl Host, reply: &[u8]) -> Result<Next, Error> {
         let (is_error, is_whole) = (frames::error(reply).is_some(), self.probe.is_none());
+        if lacks_script(reply) && !std::mem::replace(&mut self.is_spelt_out, true) {
+            self.spell_out(host.routes());
+            return Ok(Next::AttemptAt(host.routes().now()));
+        }
         if is_error && self.is_transaction() {
             return Ok(self.take_apart(host));
         }
@@ -159,6 +185,18 @@ impl Batch {
             None => Ok(Next::AttemptAt(host.routes().now())),
             Some(reply) if !is_whole && frames::items(&reply).is_none() => Ok(Next::OneByOne),
             Some(reply) => self.answer(host, &reply),
+        }
+    }
+
+    /// A node keeps a script that it has run, so each needs its text only once.
+    fn spell_out(&mut self, routes: &impl Routes) {
+        let mut digests = HashSet::default();
+        for command in self.commands.iter_mut().filter(|it| runs_script(it)) {
+            if digests.insert(command.each_word().nth(1).map(<[u8]>::to_vec))
+                && let Some(longer) = routes.spell_out(command)
+            {
+                *command = longer;
+            }
         }
     }
 

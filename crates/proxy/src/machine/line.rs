@@ -2,7 +2,7 @@
 
 use super::batch::{Batch, Single};
 use super::order::Claim;
-use super::{Ask, Host, Lane, Node, Outcome, Routes, unless_refused};
+use super::{Ask, Host, Lane, Node, Outcome, Routes, lacks_script, unless_refused};
 use foldhash::HashMap;
 use scatterback_client::Error;
 use scatterback_resp::slot::Slot;
@@ -41,6 +41,7 @@ pub(super) struct Wait<H: Host> {
     /// The attempt itself has been sent there.
     pub is_sent: bool,
     pub _alarm: Option<H::Alarm>,
+    pub _long_script: Option<H::Alarm>,
 }
 
 pub(super) enum Work {
@@ -55,6 +56,20 @@ pub(super) enum Work {
 }
 
 impl<H: Host> Line<H> {
+    /// Those of what is under way, and then of what waits.
+    pub fn claims(&mut self) -> impl Iterator<Item = &mut Claim> {
+        let first = match &mut self.turn {
+            Turn::Batch(batch, _) => &mut batch.claims[..],
+            Turn::Job(claim) => std::slice::from_mut(claim),
+            Turn::Nothing | Turn::Reads(_) => &mut [],
+        };
+        let waiting = self.waiting.iter_mut().filter_map(|work| match work {
+            Work::Write(_, claim) | Work::Rewrite(_, claim) | Work::Job(_, claim) => Some(claim),
+            Work::Read(_) | Work::Reread(_) => None,
+        });
+        first.iter_mut().chain(waiting)
+    }
+
     pub fn end_read(&mut self, host: &H, slot: Slot, mut read: Single, outcome: Outcome) {
         let Turn::Reads(reads) = &mut self.turn else {
             panic!("a read was answered while its slot had none under way");
@@ -63,7 +78,7 @@ impl<H: Host> Line<H> {
             read.losses.note(reads.node);
         }
         match outcome.and_then(unless_refused) {
-            Ok(reply) if reads.to_repeat.is_empty() => {
+            Ok(reply) if reads.to_repeat.is_empty() && !lacks_script(reply) => {
                 host.answer_read(read.ask.place, reply, &reads.link, reads.lane)
             }
             other => {

@@ -40,13 +40,13 @@ pub use door_clock::DoorClock;
 pub use link_clock::{LinkClock, read_clock};
 pub use order::{Keys, Order};
 pub use pipeline::Pipeline;
-pub use request::{Ask, Body, Kind, Origin, Place, Request, unless_refused};
+pub use request::{Ask, Body, Kind, Origin, Place, Request, lacks_script, unless_refused};
 pub use tokio::time::Instant;
 pub use visit::{GIVEN_UP, Stamping};
 
 use crate::stats::Counters;
-use scatterback_client::Error;
 use scatterback_client::routing::{Departures, Ticket};
+use scatterback_client::{Command, Error};
 use scatterback_protocol::Time;
 use scatterback_protocol::door::{Search, Sighting};
 use scatterback_resp::slot::Slot;
@@ -77,6 +77,11 @@ pub trait Routes {
     /// Whether a request that has just got this `-UNAVAILABLE` is to be sent again.
     fn outwaits(&self, _refusal: &str) -> bool {
         false
+    }
+
+    /// The same command with its script's text, if it has a digest whose text is known.
+    fn spell_out(&self, _: &Command) -> Option<Command> {
+        None
     }
 
     /// Whose links a request for this slot shares.
@@ -131,6 +136,12 @@ pub trait Host: 'static {
     /// The client has left input whose keys are not known. After the grace, the host is to call
     /// [`Pipeline::release_unknown`].
     fn note_unknown(&self, _client: u64) {}
+
+    /// A long script has gone on this link of its own. Until the result is dropped, the host is to end the link's
+    /// input if the client gives up, and to [expose](Pipeline::expose) the script.
+    fn follow_long_script(&self, _: Ask, _: &Rc<Self::Link>) -> Option<Self::Alarm> {
+        None
+    }
 
     fn answer(&self, place: Place, result: Result<&[u8], Error>);
 

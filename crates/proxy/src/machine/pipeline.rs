@@ -51,6 +51,8 @@ pub struct Pipeline<H: Host> {
     passed: Cell<u64>,
     /// Only the slots on which something is under way.
     lines: RefCell<HashMap<Slot, Line<H>>>,
+    /// While the session takes requests, the slots whose first writes wait for the rest.
+    gathered: RefCell<Option<Vec<Slot>>>,
     waits: Cell<u64>,
 }
 
@@ -76,6 +78,7 @@ impl<H: Host> Pipeline<H> {
             rest: RefCell::default(),
             passed: Cell::new(0),
             lines: RefCell::default(),
+            gathered: RefCell::default(),
             waits: Cell::new(0),
         })
     }
@@ -190,12 +193,12 @@ impl<H: Host> Pipeline<H> {
         self.release_rest(|rest| rest.release_slots(|slot| !stuck.contains(&routes.owner(slot))))
     }
 
-    /// Nothing waits any more for this job or the input behind it, since its master can end it for another request.
-    pub fn expose_job(&self, ask: Ask) {
+    /// Nothing waits any more for this long script or what is behind it, since its master can end it for another request.
+    pub fn expose(&self, ask: Ask) {
         for line in self.lines.borrow_mut().values_mut() {
-            match &mut line.turn {
-                Turn::Job(claim) if claim.number == ask.number => claim.unlist(),
-                _ => {}
+            let is_first = |claim: &&mut Claim| claim.number == ask.number;
+            if line.claims().next().as_ref().is_some_and(is_first) {
+                line.claims().for_each(Claim::unlist);
             }
         }
         self.note_passed();
@@ -244,6 +247,20 @@ impl<H: Host> Pipeline<H> {
             }
         };
         self.enqueue(slot, work);
+    }
+
+    /// The writes that are submitted from now on wait for [`Self::send_gathered`], so that those to one slot go as
+    /// one batch. That must be called before any other client has a turn.
+    #[inline]
+    pub fn gather(&self) {
+        self.gathered.borrow_mut().get_or_insert_default();
+    }
+
+    #[inline]
+    pub fn send_gathered(self: &Rc<Self>) {
+        for slot in self.gathered.take().into_iter().flatten() {
+            self.change(slot, |_| {});
+        }
     }
 
     /// For anything else. `slots` must not be empty or name a slot twice, and says of each what the job may
@@ -516,30 +533,25 @@ impl<H: Host> Pipeline<H> {
             self.host.note_unknown(self.id);
         }
         for (&slot, line) in self.lines.borrow_mut().iter_mut() {
-            let list = |claim: &mut Claim| claim.list(&self.order, Some(slot), self.id);
-            match &mut line.turn {
-                Turn::Batch(batch, wait) => {
-                    let target = wait.target.as_ref().filter(|_| wait.is_sent);
-                    let way = target.map(|it| it.1.clock()).zip(batch.course.sent_ahead());
-                    for claim in &mut batch.claims {
-                        list(claim);
-                        claim.set_way(way);
-                    }
-                }
-                Turn::Job(claim) => list(claim),
-                Turn::Nothing | Turn::Reads(_) => {}
-            }
-            for work in &mut line.waiting {
-                if let Work::Write(_, claim) | Work::Rewrite(_, claim) | Work::Job(_, claim) = work
-                {
-                    list(claim);
-                }
+            (line.claims()).for_each(|claim| claim.list(&self.order, Some(slot), self.id));
+            if let Turn::Batch(batch, wait) = &line.turn {
+                let target = wait.target.as_ref().filter(|_| wait.is_sent);
+                let way = target.map(|it| it.1.clock()).zip(batch.course.sent_ahead());
+                batch.claims.iter().for_each(|claim| claim.set_way(way));
             }
         }
     }
 
     fn enqueue(self: &Rc<Self>, slot: Slot, work: Work) {
         match self.lines.borrow_mut().entry(slot) {
+            Entry::Vacant(free)
+                if let (Work::Write(..), Some(slots)) =
+                    (&work, &mut *self.gathered.borrow_mut()) =>
+            {
+                slots.push(slot);
+                let (turn, waiting) = (Turn::Nothing, VecDeque::from([work]));
+                free.insert(Line { turn, waiting });
+            }
             Entry::Vacant(free) => {
                 let mut line = Line {
                     turn: Turn::Nothing,
@@ -625,7 +637,7 @@ impl<H: Host> Pipeline<H> {
                 };
                 while let Some(Work::Write(next, claim)) = line.waiting.pop_front_if(|work| {
                     matches!(work, Work::Write(next, claim)
-                        if gathers && batch.has_room_for(&next.command) && is_free(next.ask, claim))
+                        if gathers && batch.has_room_for(next) && is_free(next.ask, claim))
                 }) {
                     batch.add(next);
                     batch.claims.push(claim);
@@ -718,6 +730,8 @@ impl<H: Host> Pipeline<H> {
                 link.send((), encode, move |(), it| this.end_attempt(slot, number, it));
                 let way = Some(link.clock()).zip(batch.course.sent_ahead());
                 batch.claims.iter().for_each(|claim| claim.set_way(way));
+                wait._long_script =
+                    (batch.long_script()).and_then(|it| self.host.follow_long_script(it, &link));
             }
         }
         wait.target = Some((node, link));
@@ -811,6 +825,7 @@ impl<H: Host> Pipeline<H> {
             target: None,
             is_sent: false,
             _alarm: None,
+            _long_script: None,
         }
     }
 }

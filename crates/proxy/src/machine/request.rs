@@ -139,6 +139,12 @@ pub fn unless_refused<R: AsRef<[u8]>>(reply: R) -> Result<R, Error> {
     }
 }
 
+/// Whether a node has refused a request because it has only the digest of a script. No script can answer so.
+#[inline]
+pub fn lacks_script(reply: &[u8]) -> bool {
+    reply.starts_with(b"-NOSCRIPT ")
+}
+
 pub(super) fn encode_one(command: &Command, wire: &mut Vec<u8>) -> usize {
     command.encode(wire);
     1

@@ -14,7 +14,9 @@ fn waits_whole(pipeline: &str) -> bool {
             false => "+apart".into(),
         }
     });
-    let replies = rig.connect().ask(&format!("DEL a;{pipeline}"), 3);
+    let replies = rig
+        .connect()
+        .ask_first_apart(&format!("DEL a;{pipeline}"), 3);
     assert!(rig.seen().iter().any(|it| is_batch(it)));
     assert!(["+apart +whole +whole", "+apart +apart +apart"].contains(&&*replies));
     replies.ends_with("+whole")

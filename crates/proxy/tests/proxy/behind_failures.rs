@@ -59,7 +59,9 @@ fn requests_that_are_out_of_time_behind_one_that_has_timed_out_fail_with_it() {
             },
         );
         let mut client = rig.connect();
-        rig.while_paused(|| drop(client.ask(&format!("SET a stuck;{later};{later}"), 0)));
+        // It fills a batch by itself.
+        let stuck = format!("SET a stuck{}", "!".repeat(32 << 10));
+        rig.while_paused(|| drop(client.ask(&format!("{stuck};{later};{later}"), 0)));
         let replies = client.read(3);
         assert_eq!(
             replies.matches("has timed out").count(),

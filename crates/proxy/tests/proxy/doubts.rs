@@ -343,6 +343,7 @@ impl Rig {
             bystanders,
             is_real: false,
             gathers_replies: true,
+            confines_scripts: false,
         };
         let adjust = |it: &mut Config| {
             (it.timeout, it.clients_max) = (LONG_TIMEOUT, 10);

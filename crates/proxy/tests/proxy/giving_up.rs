@@ -349,9 +349,10 @@ fn a_client_that_wants_no_replies_loses_no_write_by_closing_during_an_outage() {
         sleep(PATIENCE * 3 / 2);
         drop(client);
         sleep(PATIENCE / 2);
+        let refused = rig.seen("SET slow 1,SET slow old").len();
         is_over.store(true, SeqCst);
         assert!(await_clients(&rig, 0, 60));
-        assert_eq!(rig.seen("old").len(), 1);
+        assert_eq!(rig.seen("old").len(), refused + 1);
     }
 }
 

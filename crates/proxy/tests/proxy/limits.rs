@@ -244,8 +244,7 @@ fn pipelined_writes_do_not_pass_for_a_transaction_of_the_clients() {
     let rig = Rig::new(1, |_| None);
     let mut client = rig.connect();
     let replies = client.ask("INCR {t}a;INCR {t}b;INCR {t}c", 3);
-    // The first goes alone.
-    assert_eq!(replies, "+OK :1 :1");
+    assert_eq!(replies, ":1 :1 :1");
     let batch = rig.await_request("EXEC", 0).command;
     assert!(
         batch.ends_with("INCR {t}c,PING batched-writes,EXEC"),
@@ -281,7 +280,10 @@ fn a_long_request_runs_although_it_has_queued_beyond_the_timeout() {
             _ => None,
         },
     );
-    assert_eq!(rig.connect().ask("SET a long;SET a next", 2), "+OK +OK");
+    assert_eq!(
+        rig.connect().ask_first_apart("SET a long;SET a next", 2),
+        "+OK +OK"
+    );
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod batches;
 mod behind_failures;
 mod clocks;
+mod confined;
 mod doubts;
 mod giving_up;
 mod known_bugs;

@@ -166,7 +166,7 @@ fn writes_that_are_refused_together_are_tried_one_by_one() {
         }
         .into()
     });
-    let replies = rig.connect().ask("DEL a;SET a 1;DEL a", 3);
+    let replies = rig.connect().ask_first_apart("DEL a;SET a 1;DEL a", 3);
     assert_eq!(replies, ":1 -OOM full :1");
     assert_eq!(
         rig.seen()[1].command,
@@ -177,7 +177,10 @@ fn writes_that_are_refused_together_are_tried_one_by_one() {
 #[test]
 fn writes_that_are_in_doubt_together_are_not_tried_one_by_one_until_that_is_settled() {
     let rig = Rig::in_turn(&[":1", HANG_UP, "-ERR too much", "*2\r\n:2\r\n:3"]);
-    assert_eq!(rig.connect().ask("INCR a;INCR a;INCR a", 3), ":1 :2 :3");
+    assert_eq!(
+        rig.connect().ask_first_apart("INCR a;INCR a;INCR a", 3),
+        ":1 :2 :3"
+    );
     let seen = rig.seen();
     assert!(seen[3].command.starts_with("EXISTS") && seen[3].once == seen[1].once);
 }

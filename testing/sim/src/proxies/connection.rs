@@ -220,6 +220,7 @@ impl Connection {
     /// Takes as many requests as there is room for. Returns whether there were any.
     pub fn take_requests(pipeline: &Rc<Pipeline<Connection>>, ledger: &Ledger) -> bool {
         let (this, mut has_taken) = (&pipeline.host, false);
+        pipeline.gather();
         while let Some(request) = Connection::next_request(pipeline) {
             let (key, command) = match request {
                 Request::Write(number) => {
@@ -275,6 +276,7 @@ impl Connection {
             pipeline.pass(place.0 + 1);
             has_taken = true;
         }
+        pipeline.send_gathered();
         Connection::foresee(pipeline, ledger);
         has_taken
     }

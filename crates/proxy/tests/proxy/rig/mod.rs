@@ -254,6 +254,14 @@ impl Connection {
         self.read(replies)
     }
 
+    /// The same, but the proxy reads the first command by itself, so that shares no batch with the others.
+    pub fn ask_first_apart(&mut self, commands: &str, replies: usize) -> String {
+        let (first, rest) = commands.split_once(';').unwrap();
+        self.ask(first, 0);
+        world::take_turns();
+        self.ask(rest, replies)
+    }
+
     pub fn read(&mut self, replies: usize) -> String {
         let (mut bytes, mut scanner) = (Vec::new(), Scanner::default());
         while scanner.scan(&bytes, replies).unwrap().is_none() {

@@ -23,6 +23,8 @@ pub struct Layout {
     pub is_real: bool,
     /// Replies are sent only when no further request has arrived, so a failure loses several.
     pub gathers_replies: bool,
+    /// The map names feature level 11, and not 9.
+    pub confines_scripts: bool,
 }
 
 pub struct Nodes {
@@ -216,11 +218,11 @@ impl Nodes {
             text += &format!("\r\n:{last}\r\n:{owner}");
         }
         // Scripted nodes name no feature level, like those of release 0.5.0.
-        text + if self.layout.is_real {
-            "\r\n:864\r\n*0\r\n:9"
-        } else {
-            ""
+        let level = if self.layout.confines_scripts { 11 } else { 9 };
+        if self.layout.is_real {
+            text += &format!("\r\n:864\r\n*0\r\n:{level}");
         }
+        text
     }
 }
 
