@@ -154,6 +154,7 @@ master's keys waited until its whole log had been replayed.
 - [replication-thread.md](replication-thread.md): taking replication off the thread that serves reads
 - [slowest-writes.md](slowest-writes.md): what the slowest writes waited for, why one sync is in flight at a time, and disk wear
 - [epoll-or-io-uring.md](epoll-or-io-uring.md): why io_uring was built, measured and removed
+- [narrow-links.md](narrow-links.md): links that drop only large packets, and why the detours stay
 - [peer-connections.md](peer-connections.md): reconnecting after a partition, bulk data, and the cost of idle nodes
 - [tls.md](tls.md): what TLS costs, and how it was made cheap
 

@@ -765,3 +765,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## A second reading for release 0.6.0
 
 - [review-0.6.0.md](changed-fault-tests/review-0.6.0.md)
+
+## Links that drop large packets
+
+- [narrow-links.md](changed-fault-tests/narrow-links.md)

@@ -89,6 +89,21 @@ The lease had ended before every verdict. So detection is within 16 ms of its fl
 In the fourth workload requests waited up to 110 and 164 ms even before the first fault. We guess that a saturated proxy was slow to work off its backlog, and have not shown that.
 One profile supports it. With nine nodes on three cores, a debug build and only 2,000 requests a second, the proxy's single thread ran for 250 ms of the 1.1 s around a fault, in which the test probed some keys of each of 1,821 slots. The cores were 84% busy, so that run cannot show a needless pause.
 
+## A machine that is switched off
+
+Linux keeps the datagrams for a neighbour whose hardware address it is asking for, and charges them to their socket. That queue is as large as the socket's buffer.
+Five nodes pulse to each coordinator for ever. So from 42 s after a coordinator's machine went off, their sockets were full for 0.5 s in every 3. Among six nodes of release 0.5.0, that caused 3, 6 and 4 false deaths in 45 s.
+A master that asks a dead juror to confirm reads can fill its socket in the same way.
+
+| option | verdict |
+|---|---|
+| A larger buffer | Older kernels allow only twice the default, which a second dead machine fills. Not built. |
+| Send rarely to a peer that has long been silent | It needs a table of peers on the path of every read, delays the healing of a partition, and a dead rack still fills the socket. Not built. |
+| A socket for each peer | A node answers thousands of proxies. Not built. |
+| **What does not fit leaves by a spare socket on the same port, which is replaced when it is full too** | Chosen ([`outlet.rs`](../crates/runtime/src/outlet.rs)). It costs nothing until a send fails, and any number of machines may be off. |
+
+With it, the same six nodes were never missed in 45 s, in one run. It serves all of a server's sockets for datagrams. A proxy's are left as they were: each serves one connection at a time, which soon stops asking a silent witness.
+
 ## What went wrong
 
 - **A thousand nodes on one machine cannot afford any pulse.** We expected the pace to take care of that, and e4af3e40 also gave nodes with `--yield-cpu` an interval of at least 40 ms. Their pulses still took 2.5 cores of a saturated machine, for a limit of 200 to 350 ms. Since 516b7407 such nodes have none.

@@ -26,6 +26,7 @@ mod local_peer;
 mod mailbox;
 mod network;
 mod notes;
+mod outlet;
 mod peers;
 mod pulse;
 mod readiness;

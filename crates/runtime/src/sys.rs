@@ -309,6 +309,8 @@ pub fn since_last_sent(socket: std::os::fd::RawFd) -> Duration {
 pub struct TcpInfo {
     pub since_sent: Duration,
     pub packets_under_way: u64,
+    /// Its oldest packet under way has been sent again after a timeout.
+    pub is_repeating: bool,
 }
 
 #[expect(unsafe_code)]
@@ -323,6 +325,7 @@ pub fn tcp_info(socket: std::os::fd::RawFd) -> TcpInfo {
     TcpInfo {
         since_sent: Duration::from_millis(word(44)),
         packets_under_way: word(24),
+        is_repeating: info[2] > 0,
     }
 }
 

@@ -3,6 +3,7 @@
 //! The thread that has the backup answers them, so no seal can be reported before it holds here. That takes no turn.
 
 use crate::clock;
+use crate::outlet::Outlet;
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use scatterback_protocol::Addr;
@@ -15,6 +16,7 @@ const AT_ONCE_MAX: usize = 64;
 
 pub struct WitnessBox {
     socket: UdpSocket,
+    outlet: Outlet,
     secret: Key,
     token: Token,
 }
@@ -30,6 +32,7 @@ impl WitnessBox {
         registry.register(&mut socket, token, Interest::READABLE)?;
         Ok(WitnessBox {
             socket,
+            outlet: Outlet::default(),
             secret,
             token,
         })
@@ -45,7 +48,7 @@ impl WitnessBox {
             };
             let vouches = |log, incarnation| machine.vouches(log, incarnation);
             if let Some(answer) = self.secret.answer(&buffer[..length], clock::now(), vouches) {
-                drop(self.socket.send_to(&answer, source));
+                self.outlet.send((&self.socket).into(), &answer, source);
             }
         }
         // The next poll then reports the rest.

@@ -1,8 +1,12 @@
 //! Drivers on real sockets, around machines that only pass on what the test tells them and what
 //! they hear.
 
+mod own_network;
+
+use own_network::{ETHERNET, drop_large_packets, is_in_own_network};
+use scatterback_protocol::lease::Confirm;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
-use scatterback_protocol::message::{Message, ToMaster, ToNode};
+use scatterback_protocol::message::{Message, ToBackup, ToMaster, ToNode};
 use scatterback_protocol::takeover::{Chunk, Ticket};
 use scatterback_protocol::{Addr, Clock, ClusterId, LogId, SegmentId, Time, Timing};
 use scatterback_runtime::Driver;
@@ -54,8 +58,11 @@ impl Machine for Puppet {
 
 impl Peer {
     fn start(timing: Timing) -> Peer {
-        let (addr, (orders, their_orders), (their_heard, heard)) =
-            (unused_addr(), channel(), channel());
+        Peer::start_at(unused_addr(), timing)
+    }
+
+    fn start_at(addr: Addr, timing: Timing) -> Peer {
+        let ((orders, their_orders), (their_heard, heard)) = (channel(), channel());
         let (listens, is_listening) = channel();
         std::thread::spawn(move || {
             let driver = Driver::new(
@@ -67,7 +74,8 @@ impl Peer {
                 addr,
                 timing,
             )
-            .unwrap();
+            .unwrap()
+            .with_datagrams(addr, addr, None);
             listens.send(()).unwrap();
             driver.run().unwrap();
         });
@@ -286,4 +294,56 @@ fn a_server_lets_no_freed_blocks_pile_up_to_be_merged_in_one_call() {
     // SAFETY: it takes no pointer, and any thread may call it.
     let unmerged = unsafe { libc::mallinfo() }.smblks;
     assert!(unmerged < 10_000, "{unmerged}");
+}
+
+#[test]
+fn large_messages_pass_a_link_that_drops_large_packets() {
+    if !is_in_own_network(ETHERNET) {
+        return;
+    }
+    drop_large_packets("");
+    let (asker, backup) = (
+        Peer::start(Timing::default()),
+        Peer::start(Timing::default()),
+    );
+    // Only the backup notices a stall. The asker calls it again and again, and knows of no trouble.
+    let is_answered = (0..100).any(|_| {
+        asker.send(backup.addr, bulk(1));
+        let wait = Duration::from_millis(100);
+        if let Ok(Input::Message { .. }) = backup.heard.recv_timeout(wait) {
+            backup.send(asker.addr, bulk(1 << 20));
+        }
+        matches!(asker.heard.recv_timeout(wait), Ok(Input::Message { .. }))
+    });
+    assert!(is_answered);
+    asker.send(backup.addr, bulk(2 << 20));
+    assert!((0..100).any(|_| backup.next_message().1 == bulk(2 << 20)));
+}
+
+#[test]
+fn machines_that_are_switched_off_hold_up_no_datagram_for_another() {
+    let subnet = "ip link add name a type veth peer name b && ip addr add 10.9.0.1/24 dev a \
+        && ip link set dev a up && ip link set dev b up";
+    if !is_in_own_network(subnet) {
+        return;
+    }
+    let start = |port| Peer::start_at(Addr::from(([10, 9, 0, 1], port)), SLOW);
+    let (master, backup) = (start(7001), start(7002));
+    for ticket in 0..10 {
+        let question = Confirm {
+            log: LogId(1),
+            incarnation: LogId(2),
+            ticket,
+            is_datagram: true,
+            brief: None,
+            is_trial: false,
+        };
+        let dead = Addr::from(([10, 9, 0, 100 + ticket as u8], 7001));
+        (0..1000).for_each(|_| master.send(dead, ToBackup::Confirm(question).into()));
+        master.send(backup.addr, ToBackup::Confirm(question).into());
+        assert_eq!(backup.next_message().0, master.addr);
+        let answer = Message::from(ToMaster::Confirmed { question, clock: 0 });
+        backup.send(master.addr, answer.clone());
+        assert_eq!(master.next_message(), (backup.addr, answer));
+    }
 }

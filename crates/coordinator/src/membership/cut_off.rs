@@ -153,23 +153,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "a cut-off master keeps its slots"]
-    fn known_bug_a_master_whose_probes_pass_keeps_its_slots_without_a_majority() {
-        let (store, mut driver) = (testing::store(4), Driver::new());
-        let detector = driver.detector(&store, |node| Health {
-            is_cut_off: node.0 <= 2,
-            slots_kept: (node.0 > 1).into(),
-            ..healthy(node)
-        });
-        let (view, mut cut_off) = (View::new(&store, &detector), CutOff::default());
-        cut_off.suspected.insert(NodeId(1));
-        assert_eq!(cut_off.verdicts(view, &driver.turn()), []);
-        driver.ticks += driver.config.ticks_in(Timing::cut_off);
-        let dead = cut_off.verdicts(view, &driver.turn());
-        assert_eq!(dead, [LogId(2)], "a cut-off master keeps its slots");
-    }
-
-    #[test]
     fn only_a_master_whose_probes_go_unanswered_dies_sooner() {
         let (store, mut driver) = (testing::store(6), Driver::new());
         let detector = driver.detector(&store, |node| Health {

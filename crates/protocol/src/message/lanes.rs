@@ -17,6 +17,18 @@ pub enum Lane {
     Bulk,
 }
 
+impl Lane {
+    /// A connection is given up once its packets have gone unacknowledged for so long. The kernel counts from its
+    /// first retransmission, which itself comes after up to 400 ms. It also counts the time for which a busy peer
+    /// has no room, and losing bulk data costs more.
+    pub fn unacknowledged_max(self, timing: crate::Timing) -> std::time::Duration {
+        match self {
+            Lane::Urgent => timing.failure_timeout / 2,
+            Lane::Bulk => timing.failure_timeout * 3,
+        }
+    }
+}
+
 /// A message that uses no lane, but is sent as a datagram by the thread that made it. It may be
 /// overtaken, and a firewall may drop all such messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,6 +1,7 @@
 //! One socket to a peer.
 
 use super::datagrams::Key;
+use super::narrow;
 use super::queue::SendQueue;
 use super::wire::{Decoder, Item, WireError};
 use crate::readiness::Readiness;
@@ -11,9 +12,10 @@ use mio::net::TcpStream;
 use rustix::buffer::spare_capacity;
 use scatterback_protocol::message::Lane;
 use scatterback_protocol::{Addr, Time};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, Type};
 use std::io::{self, ErrorKind, Read};
 use std::net::IpAddr;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
 /// Below this, a read of its own costs more than the copy that it saves.
@@ -34,6 +36,8 @@ pub struct Connection {
     pub trusted_under: Option<Arc<PeerSettings>>,
     /// Its session's key for datagrams, once a member has said hello.
     pub datagram_key: Option<Key>,
+    /// Its packets are small, at the wish of either end.
+    pub is_narrow: bool,
     pub opened: Time,
     pub last_used: Time,
     pub said_goodbye: bool,
@@ -58,7 +62,9 @@ pub enum End {
     /// The peer closed or reset it.
     Closed,
     Refused,
-    /// It is idle, or silent, or the fault is ours: nothing that speaks against the peer.
+    /// Nothing gets through, which need not be the peer's fault.
+    Stalled,
+    /// It is idle, or the fault is ours.
     Dropped,
     Garbled(WireError),
 }
@@ -75,8 +81,11 @@ pub fn socket_for(own_ip: IpAddr, to: Addr) -> io::Result<Socket> {
 }
 
 /// Starts to connect.
-pub fn dial(own_ip: IpAddr, to: Addr) -> io::Result<TcpStream> {
+pub fn dial(own_ip: IpAddr, to: Addr, is_narrow: bool) -> io::Result<TcpStream> {
     let socket = socket_for(own_ip, to)?;
+    if is_narrow {
+        socket.set_tcp_mss(narrow::SEGMENT_BYTES)?;
+    }
     socket.set_nonblocking(true)?;
     match socket.connect(&to.into()) {
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
@@ -86,7 +95,9 @@ pub fn dial(own_ip: IpAddr, to: Addr) -> io::Result<TcpStream> {
 
 impl Connection {
     pub fn new(stream: Stream, now: Time) -> Connection {
+        let segment_bytes = SockRef::from(&*stream.socket).tcp_mss();
         Connection {
+            is_narrow: segment_bytes.is_ok_and(|it| it <= narrow::SEGMENT_BYTES),
             stream,
             peer: None,
             lane: Lane::Urgent,
@@ -103,6 +114,13 @@ impl Connection {
             queue: SendQueue::default(),
             decoder: Decoder::default(),
         }
+    }
+
+    /// Whether it may have stalled for the size of its packets. The other half of a handshake is large.
+    pub fn awaits_large_packet(&self) -> bool {
+        let socket = self.stream.socket.as_raw_fd();
+        let is_large = sys::unacknowledged_bytes(socket) > narrow::SEGMENT_BYTES as usize;
+        is_large && sys::tcp_info(socket).is_repeating || self.stream.is_handshaking()
     }
 
     /// Makes one read, and returns its length.
@@ -176,6 +194,7 @@ impl From<io::Error> for End {
     fn from(error: io::Error) -> End {
         match error.kind() {
             ErrorKind::ConnectionRefused => End::Refused,
+            ErrorKind::TimedOut | ErrorKind::HostUnreachable => End::Stalled,
             ErrorKind::ConnectionReset | ErrorKind::BrokenPipe => End::Closed,
             _ => error
                 .downcast()

@@ -14,6 +14,7 @@
 //! sends them needs another way.
 
 use super::wire::{self, Decoder, Item};
+use crate::outlet::Outlet;
 use aws_lc_rs::hmac;
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
@@ -32,6 +33,7 @@ const PER_TURN_MAX: usize = 256;
 
 pub struct Datagrams {
     socket: UdpSocket,
+    outlet: Outlet,
     addr: Addr,
     keyring: Option<Keyring>,
     pub is_readable: bool,
@@ -90,6 +92,7 @@ impl Datagrams {
     fn new(socket: UdpSocket, addr: Addr, keyring: Option<Keyring>) -> Datagrams {
         Datagrams {
             socket,
+            outlet: Outlet::default(),
             addr,
             keyring,
             is_readable: false,
@@ -140,7 +143,7 @@ impl Datagrams {
             };
             self.bytes.extend_from_slice(tag.as_ref());
         }
-        drop(self.socket.send_to(&self.bytes, target));
+        (self.outlet).send(SockRef::from(&self.socket), &self.bytes, target);
     }
 
     fn open(&mut self, bytes: &[u8]) -> Option<(Addr, ClusterId, Message)> {

@@ -7,6 +7,7 @@
 
 mod connection;
 pub(crate) mod datagrams;
+mod narrow;
 mod queue;
 pub(crate) mod wire;
 
@@ -21,6 +22,7 @@ use crate::tls::{PeerSettings, PeerTls};
 use connection::{Connection, End};
 use mio::event::Event;
 use mio::net::TcpStream;
+use narrow::NarrowLinks;
 use scatterback_protocol::machine::Input;
 use scatterback_protocol::message::{Lane, Message, ToCoordinator, ToNode};
 use scatterback_protocol::{Addr, ClusterId, Time, Timing};
@@ -75,6 +77,7 @@ pub struct Peers {
     outsiders_max: usize,
     /// The newest connection with each peer, whichever side made it. Older ones are only read.
     routes: HashMap<(Addr, Lane), usize>,
+    narrow: NarrowLinks,
     /// The keys of the connections that have something to read or to write, by lane.
     to_read: [VecDeque<usize>; 2],
     to_write: [VecDeque<usize>; 2],
@@ -116,6 +119,7 @@ impl Peers {
             outsiders_to_read: Default::default(),
             outsiders_max: OUTSIDERS_MAX.min(files_max / 8),
             routes: HashMap::new(),
+            narrow: NarrowLinks::default(),
             to_read: Default::default(),
             to_write: Default::default(),
             dials: VecDeque::new(),
@@ -419,8 +423,9 @@ impl Peers {
     }
 
     fn dial(&mut self, to: Addr, lane: Lane, now: Time) -> io::Result<usize> {
-        let socket = connection::dial(self.own_ip, to)?;
+        let socket = connection::dial(self.own_ip, to, self.narrow.has(to))?;
         let key = self.adopt(socket, |tls| Ok(tls.dial(to)?.into()), now)?;
+        self.connections[key].is_narrow = self.narrow.has(to);
         self.dials.push_back(Dial {
             due: now + self.timing.failure_timeout / 2,
             key,
@@ -441,14 +446,41 @@ impl Peers {
         let timeout = self.timing.failure_timeout;
         let is_overdue = stream.is_handshaking() && now - opened > timeout * HANDSHAKE_TIMEOUTS;
         // A readable one has its answer, which may be a refusal to report.
-        if !readiness.readable && (is_overdue || stream.socket.peer_addr().is_err()) {
-            self.remove(key);
+        if !readiness.readable && stream.socket.peer_addr().is_err() {
+            let connection = self.remove(key);
+            connection.peer.inspect(|&it| self.narrow.remove(it));
+        } else if !readiness.readable && is_overdue {
+            let connection = self.remove(key);
+            self.judge_stall(&connection);
         } else if stream.is_handshaking() {
             self.dials.push_back(Dial {
                 due: now + timeout / 2,
                 key,
                 opened,
             });
+        }
+    }
+
+    /// Chooses the size of the next connection's packets.
+    fn judge_stall(&mut self, stalled: &Connection) {
+        let Some(peer) = stalled.peer.filter(|_| !stalled.is_operator) else {
+            return;
+        };
+        if stalled.is_narrow {
+            self.narrow.remove(peer);
+        } else if stalled.awaits_large_packet() && self.narrow.add(peer, stalled.last_used) {
+            tracing::info!(%peer, "a large packet got no answer, so this peer now gets small ones");
+            self.forget_routes(peer, false);
+        }
+    }
+
+    /// The next messages make new connections in place of those that are narrow, or of those that are not.
+    fn forget_routes(&mut self, peer: Addr, are_narrow: bool) {
+        for lane in [Lane::Urgent, Lane::Bulk] {
+            let key = self.routes.get(&(peer, lane));
+            if key.is_some_and(|&it| self.connections[it].is_narrow == are_narrow) {
+                self.routes.remove(&(peer, lane));
+            }
         }
     }
 
@@ -467,15 +499,17 @@ impl Peers {
         Ok(self.connections.insert(connection))
     }
 
-    /// Makes this the connection for sending to the peer. Our hello goes out with the first
-    /// message.
+    /// Makes this the connection for sending to the peer, unless its packets are too large. Our hello goes out
+    /// with the first message.
     fn introduce(&mut self, key: usize, peer: Addr, lane: Lane) -> io::Result<()> {
         let connection = &mut self.connections[key];
-        let timeout = unacknowledged_max(lane, self.timing);
+        let timeout = lane.unacknowledged_max(self.timing);
         SockRef::from(&*connection.stream.socket).set_tcp_user_timeout(Some(timeout))?;
         (connection.peer, connection.lane) = (Some(peer), lane);
         wire::write_hello(lane, self.addr, &mut connection.queue.tail);
-        self.routes.insert((peer, lane), key);
+        if connection.is_narrow || !self.narrow.has(peer) {
+            self.routes.insert((peer, lane), key);
+        }
         Ok(())
     }
 
@@ -483,6 +517,9 @@ impl Peers {
     fn sweep(&mut self, now: Time) {
         let interval = self.timing.failure_timeout * SWEEP_TIMEOUTS;
         self.next_sweep = now + interval;
+        for peer in self.narrow.expire(now) {
+            self.forget_routes(peer, true);
+        }
         // A stranger gains no time by sending a byte now and then.
         let quiet = self
             .connections
@@ -529,6 +566,11 @@ impl Peers {
         let mut connection = self.remove(key);
         if let Some(peer) = connection.peer.filter(|_| was_route) {
             report(peer, connection.lane, &end, inputs);
+        }
+        match (&end, connection.peer) {
+            (End::Stalled, _) => self.judge_stall(&connection),
+            (End::Refused, Some(peer)) => self.narrow.remove(peer),
+            _ => {}
         }
         let End::Garbled(error) = end else { return };
         if self.next_complaint <= connection.last_used {
@@ -605,14 +647,5 @@ fn queue_bytes_max(lane: Lane) -> usize {
     match lane {
         Lane::Urgent => 64 << 20,
         Lane::Bulk => 256 << 20,
-    }
-}
-
-/// The kernel counts from its first retransmission, which itself comes after up to 400 ms. It also
-/// counts the time for which a busy peer has no room, and losing bulk data costs more.
-fn unacknowledged_max(lane: Lane, timing: Timing) -> Duration {
-    match lane {
-        Lane::Urgent => timing.failure_timeout / 2,
-        Lane::Bulk => timing.failure_timeout * 3,
     }
 }

@@ -16,6 +16,7 @@ mod harness;
 mod intruders;
 mod members;
 mod monitoring;
+mod narrow_links;
 mod operations;
 mod overload;
 mod page;

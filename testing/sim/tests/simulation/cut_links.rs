@@ -127,7 +127,7 @@ pub fn heir_gets_no_answer_to_a_read_by_any_route(world: &mut World) {
     let subject = settled_subject(world);
     world.kill(subject.master);
     let heir = world.await_recovery_master(subject);
-    lose_answers_to_reads(world, heir);
+    obstruct_answers_to_reads(world, heir, Fate::Lost);
     let client = world.begin(&[world.workload.read(subject.key)]);
     must_end_within_2_s(world, client);
 }
@@ -247,11 +247,10 @@ fn masters_that_reach_too_few_backups_lose_their_slots_although_half_of_the_node
 }
 
 #[test]
-#[should_panic = "a key is away for over 2 s"]
-fn known_bug_an_heir_that_gets_no_large_answer_by_any_route_during_its_replay_keeps_its_slots() {
+fn an_heir_whose_links_all_drop_large_packets_during_its_replay_answers() {
     play_with(setup, |world| {
         let (subject, heir) = replay_all_but_the_head(world);
-        lose_answers_to_reads(world, heir);
+        obstruct_answers_to_reads(world, heir, Fate::TooLarge);
         let client = world.begin(&[world.workload.read(subject.key)]);
         must_end_within_2_s(world, client);
     });
@@ -263,8 +262,8 @@ fn known_bug_a_node_with_an_empty_disk_cannot_join_without_its_link_to_the_coord
     play_with(setup, |world| rejoin_behind_a_cut_link(world, true));
 }
 
-fn lose_answers_to_reads(world: &mut World, heir: Id) {
-    world.obstruct(Fate::Lost, FOREVER, move |it| {
+fn obstruct_answers_to_reads(world: &mut World, heir: Id, fate: Fate) {
+    world.obstruct(fate, FOREVER, move |it| {
         it.to == heir
             && match &it.message {
                 Message::Master(it) => reader_of(it).is_some(),
