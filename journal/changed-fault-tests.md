@@ -769,3 +769,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## Batches from a whole read
 
 - [gathered-writes.md](changed-fault-tests/gathered-writes.md)
+
+## Links that drop large packets
+
+- [narrow-links.md](changed-fault-tests/narrow-links.md)
