@@ -23,7 +23,7 @@ pub struct Home {
     pub(crate) network: Arc<dyn Network>,
     /// What its connections for reads share.
     pub witnesses: Arc<Witnesses>,
-    known: Mutex<Known>,
+    known: Arc<Mutex<Known>>,
 }
 
 #[derive(Debug, Default)]
@@ -76,13 +76,23 @@ impl Home {
             seeds: seeds.to_vec(),
             network: Arc::new(Tcp),
             witnesses: Arc::default(),
-            known: Mutex::default(),
+            known: Arc::default(),
         }
     }
 
     /// Its nodes are reached in this way.
     pub fn over(self, network: Arc<dyn Network>) -> Home {
         Home { network, ..self }
+    }
+
+    /// The same cluster, for connections on another runtime.
+    pub fn for_another_thread(&self) -> Home {
+        Home {
+            seeds: self.seeds.clone(),
+            network: self.network.clone(),
+            witnesses: Arc::default(),
+            known: self.known.clone(),
+        }
     }
 
     /// The present addresses of the hosts that were given at the start. There may be none.

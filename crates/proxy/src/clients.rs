@@ -1,4 +1,4 @@
-//! All client connections, and the memory that they hold together.
+//! One thread's client connections, and the memory that all threads' hold together.
 //!
 //! Whatever the proxy keeps for a client is charged to it. When the sum passes the limit, the
 //! client that holds most is disconnected, so a slow or hostile client harms only itself.
@@ -10,41 +10,58 @@
 //! client and leave only their bytes there.
 
 use crate::ending::Ending;
+use crate::seats::Guest;
+use crate::threads::Common;
 use scatterback_client::Error;
-use scatterback_runtime::lobby::Lobby;
 use scatterback_spec::Command as Entry;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::net::IpAddr;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+/// A thread keeps a smaller change of a sum to itself, for a few milliseconds.
+const UNTOLD_BYTES_MAX: usize = 128 << 10;
+
 pub struct Clients {
+    pub common: Arc<Common>,
+    pub thread: usize,
     bytes_max: usize,
-    clients_max: usize,
     /// What a client may hold even while memory is short.
     share_bytes: usize,
-    bytes: Cell<usize>,
-    /// The part of `bytes` that clients have left behind, which no eviction can free.
-    lingering_bytes: Cell<usize>,
-    /// What the links to the nodes have yet to send. Most of it is a copy of what `bytes` counts.
-    unsent_bytes: Cell<usize>,
+    /// For each [`Sum`], what the other threads have yet to be told.
+    untold: [Cell<isize>; 3],
+    untold_max: usize,
     /// Memory has stopped being short.
     relieved: Notify,
-    evictions: Cell<u64>,
-    last_id: Cell<u64>,
-    /// How many of the clients have hung up.
-    departed: Cell<usize>,
     by_id: RefCell<BTreeMap<u64, Weak<Client>>>,
-    /// Those that have yet to finish their handshakes or to log in.
-    strangers: RefCell<Lobby>,
-    /// They may not use up the files that other clients and the links need.
-    strangers_max: usize,
+    has_newcomer: Notify,
+}
+
+/// What all threads' clients hold.
+#[derive(Default)]
+#[repr(align(128))]
+pub struct Memory {
+    sums: [AtomicIsize; 3],
+    /// A thread has yet to evict the client that another has chosen.
+    is_evicting: AtomicBool,
+    pub evictions: AtomicU64,
+}
+
+#[derive(Clone, Copy)]
+enum Sum {
+    Held,
+    /// The part of that which clients have left behind, and no eviction can free.
+    Lingering,
+    /// What the links to the nodes have yet to send. Most of it is a copy of what is held.
+    Unsent,
 }
 
 /// What others may know of one connection, and do to it.
 pub struct Client {
+    pub guest: Arc<Guest>,
     pub id: u64,
     pub addr: String,
     pub connected_at: Instant,
@@ -58,12 +75,9 @@ pub struct Client {
     pub killed: Latch,
     /// It has hung up, and the proxy does not go on with its requests, since that would harm others.
     pub is_dismissed: Latch,
-    /// A node is checking its password.
-    pub is_logging_in: Cell<bool>,
     has_departed: Cell<bool>,
     /// The part of `bytes` that its unanswered requests take.
     request_bytes: Cell<usize>,
-    bytes: Cell<usize>,
     all: Rc<Clients>,
 }
 
@@ -81,28 +95,25 @@ pub struct Latch {
 }
 
 impl Clients {
-    pub fn new(bytes_max: usize, clients_max: usize) -> Rc<Clients> {
+    pub fn new(common: Arc<Common>, thread: usize) -> Rc<Clients> {
+        let (bytes_max, clients_max) = (common.config.buffer_bytes_max, common.config.clients_max);
         Rc::new(Clients {
             bytes_max,
-            clients_max,
             share_bytes: bytes_max / 2 / clients_max.max(1),
-            bytes: Cell::new(0),
-            lingering_bytes: Cell::new(0),
-            unsent_bytes: Cell::new(0),
+            untold: Default::default(),
+            untold_max: UNTOLD_BYTES_MAX.min(bytes_max / 64 / common.mail.threads()),
             relieved: Notify::new(),
-            evictions: Cell::new(0),
-            last_id: Cell::new(0),
-            departed: Cell::new(0),
             by_id: RefCell::default(),
-            strangers: RefCell::default(),
-            strangers_max: scatterback_runtime::raise_file_limit() / 2,
+            has_newcomer: Notify::new(),
+            common,
+            thread,
         })
     }
 
-    pub fn add(self: &Rc<Clients>, addr: String) -> Rc<Client> {
-        self.last_id.update(|id| id + 1);
+    pub fn add(self: &Rc<Clients>, guest: Arc<Guest>, addr: String) -> Rc<Client> {
         let client = Rc::new(Client {
-            id: self.last_id.get(),
+            id: guest.number,
+            guest,
             addr,
             connected_at: Instant::now(),
             name: RefCell::default(),
@@ -112,82 +123,83 @@ impl Clients {
             ending: Ending::default(),
             killed: Latch::default(),
             is_dismissed: Latch::default(),
-            is_logging_in: Cell::new(false),
             has_departed: Cell::new(false),
             request_bytes: Cell::new(0),
-            bytes: Cell::new(0),
             all: self.clone(),
         });
-        self.by_id
-            .borrow_mut()
-            .insert(client.id, Rc::downgrade(&client));
+        (self.by_id.borrow_mut()).insert(client.id, Rc::downgrade(&client));
+        self.has_newcomer.notify_waiters();
         client
     }
 
     pub fn all(&self) -> Vec<Rc<Client>> {
-        self.by_id
-            .borrow()
-            .values()
-            .filter_map(Weak::upgrade)
-            .collect()
+        Vec::from_iter(self.by_id.borrow().values().filter_map(Weak::upgrade))
     }
 
-    /// A client counts until the last of its requests has ended, even if it has hung up.
-    pub fn count(&self) -> usize {
-        self.by_id.borrow().len()
+    pub fn kill(&self, id: u64) {
+        let client = self.by_id.borrow().get(&id).and_then(Weak::upgrade);
+        client.inspect(|it| it.kill());
     }
 
-    /// Those that have hung up have as many seats again. So their writes can wait out an outage in their
-    /// order, and keep nobody out until those seats are taken too.
-    pub fn has_seat(&self) -> bool {
-        self.count() - self.departed.get().min(self.clients_max) < self.clients_max
-    }
-
-    /// Closes strangers' connections while one more client would be too many.
-    pub fn make_room(&self, newcomer: IpAddr) {
-        while (!self.has_seat() || self.strangers.borrow().len() >= self.strangers_max)
-            && let Some(stranger) = self.push_out_stranger(newcomer)
-        {
-            stranger.kill();
+    /// Returns once this thread has a client.
+    pub async fn await_any(&self) {
+        if self.by_id.borrow().is_empty() {
+            self.tell_others();
+            self.has_newcomer.notified().await
         }
     }
 
-    fn push_out_stranger(&self, newcomer: IpAddr) -> Option<Rc<Client>> {
-        let client = |id| self.by_id.borrow().get(&(id as u64))?.upgrade();
-        let is_busy = |id| client(id).is_some_and(|it| it.is_logging_in.get());
-        let id = self
-            .strangers
-            .borrow_mut()
-            .push_out_for(newcomer, is_busy)?;
-        client(id)
-    }
-
-    pub fn count_ever(&self) -> u64 {
-        self.last_id.get()
-    }
-
     pub fn bytes(&self) -> usize {
-        self.bytes.get()
+        self.sum(Sum::Held)
     }
 
-    pub fn evictions(&self) -> u64 {
-        self.evictions.get()
+    #[inline]
+    fn sum(&self, sum: Sum) -> usize {
+        let told = self.common.memory.sums[sum as usize].load(Relaxed);
+        (told + self.untold[sum as usize].get()).max(0) as usize
+    }
+
+    #[inline]
+    fn adjust(&self, sum: Sum, before: usize, after: usize) {
+        let (untold, was_short) = (&self.untold[sum as usize], self.is_short());
+        untold.update(|it| it + after as isize - before as isize);
+        if untold.get().unsigned_abs() > self.untold_max {
+            self.tell_others();
+        }
+        if was_short && !self.is_short() {
+            self.relieved.notify_waiters();
+        }
+    }
+
+    fn tell_others(&self) {
+        for (sum, untold) in self.common.memory.sums.iter().zip(&self.untold) {
+            sum.fetch_add(untold.take(), Relaxed);
+        }
+    }
+
+    /// It is to be called every few milliseconds.
+    pub fn compare_with_others(&self) {
+        self.tell_others();
+        if !self.is_short() {
+            self.relieved.notify_waiters();
+        }
+    }
+
+    #[inline]
+    fn is_short(&self) -> bool {
+        self.bytes().max(self.sum(Sum::Unsent)) > self.bytes_max
     }
 
     /// Whether a client that holds this much must wait before it reads or begins more.
     #[inline]
     pub fn must_wait(&self, held_bytes: usize) -> bool {
-        self.bytes().max(self.unsent_bytes.get()) > self.bytes_max && held_bytes > self.share_bytes
+        held_bytes > self.share_bytes && self.is_short()
     }
 
     /// What one link has yet to send has changed.
     #[inline]
     pub fn adjust_unsent(&self, before: usize, after: usize) {
-        let earlier = self.unsent_bytes.get();
-        self.unsent_bytes.set(earlier + after - before);
-        if earlier > self.bytes_max && self.unsent_bytes.get() <= self.bytes_max {
-            self.relieved.notify_waiters();
-        }
+        self.adjust(Sum::Unsent, before, after)
     }
 
     /// Returns when the sum next falls below the limit.
@@ -197,27 +209,41 @@ impl Clients {
 
     #[cold]
     fn evict_largest(&self) {
-        let living = self.all().into_iter().filter(|it| !it.killed.is_set());
-        if let Some(largest) = living.max_by_key(|client| client.bytes()) {
+        if self.common.memory.is_evicting.swap(true, SeqCst) {
+            return;
+        }
+        match self.common.seats.largest() {
+            Some(guest) if guest.thread != self.thread => {
+                let id = Some(guest.number);
+                (self.common.mail).send(guest.thread, move |it| it.clients.evict(id))
+            }
+            guest => self.evict(guest.map(|it| it.number)),
+        }
+    }
+
+    fn evict(&self, id: Option<u64>) {
+        let (client, memory) = (
+            id.and_then(|it| self.by_id.borrow().get(&it)?.upgrade()),
+            &self.common.memory,
+        );
+        if let Some(client) = client.filter(|it| !it.killed.is_set()) {
             tracing::warn!(
-                addr = largest.addr,
-                bytes = largest.bytes(),
+                addr = client.addr,
+                bytes = client.bytes(),
                 "closing the client that holds most memory"
             );
-            self.evictions.update(|count| count + 1);
-            largest.kill();
+            memory.evictions.fetch_add(1, Relaxed);
+            client.kill();
+            self.tell_others();
         }
+        memory.is_evicting.store(false, SeqCst);
     }
 }
 
 impl Client {
-    /// Until it is [welcomed](Self::welcome), it may be closed to make room.
-    pub fn treat_as_stranger(&self, ip: IpAddr) {
-        self.all.strangers.borrow_mut().enter(self.id as usize, ip);
-    }
-
+    /// It is no longer closed to make room for strangers.
     pub fn welcome(&self) {
-        self.all.strangers.borrow_mut().leave(self.id as usize);
+        self.all.common.seats.welcome(&self.guest);
     }
 
     #[inline]
@@ -237,8 +263,9 @@ impl Client {
         }
     }
 
+    #[inline]
     pub fn bytes(&self) -> usize {
-        self.bytes.get()
+        self.guest.bytes.load(Relaxed)
     }
 
     /// How many bytes of replies it may leave unread before its requests wait. The room is generous
@@ -249,12 +276,12 @@ impl Client {
 
     /// Whether the clients that have hung up, and hold so much, take over half of their seats or of the memory.
     pub fn are_departed_too_many(&self, their_bytes: usize) -> bool {
-        self.all.departed.get() > self.all.clients_max / 2 || their_bytes > self.all.bytes_max / 2
+        self.all.common.seats.are_departed_too_many() || their_bytes > self.all.bytes_max / 2
     }
 
     pub fn note_departure(&self) {
-        let is_news = !self.change(|| self.has_departed.replace(true));
-        self.all.departed.update(|it| it + usize::from(is_news));
+        self.change(|| self.has_departed.set(true));
+        self.all.common.seats.note_departure(&self.guest);
     }
 
     pub fn is_memory_ample(&self) -> bool {
@@ -269,6 +296,7 @@ impl Client {
     pub fn kill(&self) {
         self.note_departure();
         self.ending.set();
+        self.guest.is_killed.store(true, Relaxed);
         self.change(|| self.killed.set());
     }
 
@@ -291,24 +319,22 @@ impl Client {
             (true, true) => self.bytes(),
         };
         let (before, result) = (lingering(), change());
-        (self.all.lingering_bytes).update(|it| it + lingering() - before);
+        if self.has_departed.get() {
+            self.all.adjust(Sum::Lingering, before, lingering());
+        }
         result
     }
 
     #[inline]
     fn adjust(&self, before: usize, after: usize) {
-        let (all, change) = (&self.all, |bytes| bytes + after - before);
-        let was_short = all.bytes() > all.bytes_max;
-        self.change(|| self.bytes.update(change));
-        all.bytes.update(change);
+        let all = &self.all;
+        self.change(|| (self.guest.bytes).store(self.bytes() + after - before, Relaxed));
+        all.adjust(Sum::Held, before, after);
         if after > before
-            && all.bytes() > all.bytes_max + all.lingering_bytes.get()
+            && all.bytes() > all.bytes_max + all.sum(Sum::Lingering)
             && !self.killed.is_set()
         {
             all.evict_largest();
-        }
-        if was_short && all.bytes() <= all.bytes_max {
-            all.relieved.notify_waiters();
         }
     }
 }
@@ -316,8 +342,7 @@ impl Client {
 impl Drop for Client {
     fn drop(&mut self) {
         self.all.by_id.borrow_mut().remove(&self.id);
-        self.all.strangers.borrow_mut().leave(self.id as usize);
-        (self.all.departed).update(|it| it - usize::from(self.has_departed.get()));
+        self.all.common.seats.vacate(&self.guest);
     }
 }
 
@@ -372,11 +397,25 @@ impl Latch {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Config;
 
     #[test]
     fn only_the_client_that_holds_most_is_evicted() {
-        let clients = Clients::new(100, 10);
-        let [large, small] = ["large", "small"].map(|addr| clients.add(addr.into()));
+        let config = Config {
+            seeds: vec![std::net::SocketAddr::from(([127, 0, 0, 1], 1)).into()],
+            splits_writes: true,
+            timeout: Default::default(),
+            clients_max: 10,
+            buffer_bytes_max: 100,
+            access: scatterback_runtime::Live::fixed(Default::default()),
+            client_tls: None,
+        };
+        let common = Common::new(config, 1).unwrap();
+        let clients = Clients::new(common.clone(), 0);
+        let [large, small] = ["large", "small"].map(|addr| {
+            let guest = common.seats.take(Default::default(), &common.mail);
+            clients.add(guest.unwrap(), addr.into())
+        });
         let (much, mut little) = (Charge::new(&large, 90), Charge::new(&small, 10));
         little.add(5);
         little.add(5);

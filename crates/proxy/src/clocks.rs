@@ -11,6 +11,7 @@ use foldhash::HashMap;
 use scatterback_client::Command;
 use scatterback_protocol::{FeatureLevel, Time};
 use std::rc::Rc;
+use std::sync::Arc;
 use tokio::task::spawn_local;
 use tokio::time::timeout;
 
@@ -19,7 +20,7 @@ const QUESTIONS_MAX: usize = 64;
 
 /// It never returns.
 pub async fn follow(cluster: &Rc<Cluster>) {
-    let (mut links, clock) = (HashMap::<Node, Rc<Link>>::default(), &cluster.clock);
+    let (mut links, clock) = (HashMap::<Node, Rc<Link>>::default(), &cluster.common.clock);
     let time = || {
         let kernel = cluster.kernel.clone();
         move || kernel.now()
@@ -70,7 +71,7 @@ pub async fn follow(cluster: &Rc<Cluster>) {
 fn ask_once_open(
     node: Node,
     link: Rc<Link>,
-    clock: Rc<DoorClock>,
+    clock: Arc<DoorClock>,
     time: impl Fn() -> Time + 'static,
 ) {
     spawn_local(async move {

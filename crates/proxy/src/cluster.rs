@@ -1,28 +1,22 @@
-//! The proxy's side toward the nodes: the map, and the links that all clients share.
+//! One thread's side toward the nodes: the map, and the links that all its clients share.
 
 use crate::clients::Clients;
-use crate::commands::scripts::Scripts;
 use crate::commands::waiters::Waiters;
 use crate::hang_ups::HangUps;
 use crate::kernel::Kernel;
 use crate::link::{Dial, Link};
 use crate::machine::{ColdSlots, Coldness, DoorClock, LinkClock, Order, Routes};
 use crate::map::{Map, Node};
-use crate::outages::Outages;
-use crate::outlet::SendThreads;
 use crate::stats::Counters;
-use crate::{Access, Config};
+use crate::threads::Common;
 use foldhash::HashMap;
 use scatterback_client::routing::{
-    Departures, Follower, Home, OVERDUE, SILENCE_MAX, Senders, Stream, Ticket, survey_seeds,
+    Departures, Follower, Home, OVERDUE, SILENCE_MAX, Stream, Ticket, survey_seeds,
 };
 use scatterback_client::{Command, Login};
 use scatterback_protocol::{FeatureLevel, Time};
 use scatterback_resp::slot::{Slot, SlotRange};
-use scatterback_runtime::Live;
-use scatterback_spec::guesses::Guesses;
 use std::cell::{Cell, RefCell};
-use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -35,32 +29,22 @@ use tokio::time::{Instant, sleep, timeout_at};
 const SPARES_MAX: usize = 32;
 
 pub struct Cluster {
+    pub common: Arc<Common>,
+    pub thread: usize,
     /// How long a request is tried.
     pub timeout: Duration,
     pub home: Rc<Home>,
     clients: Rc<Clients>,
-    pub counters: Counters,
     /// The node that last answered a question that any node could.
     pub answerer: Cell<Option<Node>>,
     pub departures: RefCell<Departures<Node>>,
     pub hang_ups: HangUps,
-    /// Only for the log, since the nodes see no client's address. They do the slowing.
-    pub guesses: RefCell<Guesses>,
     pub order: Rc<Order>,
     pub waiters: Waiters,
-    pub scripts: Scripts,
     pub kernel: Rc<dyn Kernel>,
-    pub clock: Rc<DoorClock>,
-    pub send_threads: Rc<SendThreads>,
-    /// Sets this process's links apart from all others' in `CLIENT FENCE`.
-    id: u128,
     generation: Cell<i64>,
-    access: Live<Access>,
     /// Those that a node has accepted, so there are as few as the cluster has users.
     logins: RefCell<Vec<Login>>,
-    senders: Arc<Senders>,
-    /// A ticket of `senders` is good for one slot only, since each slot has its own numbers.
-    roaming_senders: Arc<Senders>,
     map: RefCell<Arc<Map>>,
     maps: watch::Sender<Arc<Map>>,
     last_loss: Rc<Cell<i64>>,
@@ -68,7 +52,6 @@ pub struct Cluster {
     pub last_loss_at: Cell<Option<Instant>>,
     pub loss_told_to_all: tokio::sync::Mutex<Option<Instant>>,
     cold: ColdSlots,
-    outages: Outages,
     clocks: RefCell<HashMap<Node, LinkClock>>,
     shared: RefCell<HashMap<(Node, Caller, Lane), Rc<Link>>>,
     /// The links of [`Lane::Alone`]. One is in use for as long as anybody else has it.
@@ -143,7 +126,7 @@ impl Routes for Cluster {
     }
 
     fn clock(&self) -> &DoorClock {
-        &self.clock
+        &self.common.clock
     }
 
     fn timeout(&self) -> Duration {
@@ -163,11 +146,11 @@ impl Routes for Cluster {
     }
 
     fn counters(&self) -> &Counters {
-        &self.counters
+        &self.common.counters[self.thread]
     }
 
     fn ticket(&self, slot: Slot) -> Ticket {
-        self.senders.ticket(slot)
+        self.common.senders.ticket(slot)
     }
 
     fn cold(&self) -> &ColdSlots {
@@ -175,11 +158,11 @@ impl Routes for Cluster {
     }
 
     fn spell_out(&self, command: &Command) -> Option<Command> {
-        self.scripts.spell_out(command)
+        self.common.scripts.spell_out(command)
     }
 
     fn outwaits(&self, refusal: &str) -> bool {
-        self.outages.note(refusal, self.now(), self.timeout)
+        self.common.outages.note(refusal, self.now(), self.timeout)
     }
 }
 
@@ -204,64 +187,85 @@ impl Follower for Cluster {
         self.await_map(|map| map.has_lost(node)).await
     }
 
-    /// Requests have no timers of their own, so the links are looked at.
     async fn await_trouble(&self) {
-        loop {
-            let links = self
-                .shared
-                .borrow()
-                .values()
-                .filter(|it| it.is_stalled())
-                .count();
-            if links > 0 {
-                return;
-            }
-            sleep(OVERDUE).await;
+        tokio::select! {
+            biased;
+            () = self.await_stall() => {}
+            () = self.common.trouble.notified() => {}
         }
     }
 }
 
 impl Cluster {
-    pub fn new(
-        config: &Config,
-        clients: Rc<Clients>,
-        kernel: Rc<dyn Kernel>,
-    ) -> std::io::Result<Cluster> {
-        let map = Arc::new(Map::empty());
-        Ok(Cluster {
-            timeout: config.timeout,
-            home: Rc::new(Home::new(&config.seeds).over(kernel.network())),
-            clients,
-            counters: Counters::default(),
+    pub fn new(clients: Rc<Clients>, kernel: Rc<dyn Kernel>) -> Cluster {
+        let (common, thread, map) = (
+            clients.common.clone(),
+            clients.thread,
+            Arc::new(Map::empty()),
+        );
+        Cluster {
+            timeout: common.config.timeout,
+            home: Rc::new(common.home.for_another_thread().over(kernel.network())),
             answerer: Cell::new(None),
             departures: RefCell::default(),
-            hang_ups: HangUps::new(kernel.clone()),
-            guesses: RefCell::default(),
-            order: Rc::default(),
+            hang_ups: HangUps::new(clients.clone(), kernel.clone()),
+            order: Rc::new(Order::of(common.list.clone())),
             waiters: Waiters::default(),
-            scripts: Scripts::default(),
-            kernel: kernel.clone(),
-            clock: DoorClock::new(fastrand::u64(..)),
-            send_threads: kernel.send_threads(),
-            id: u128::from(RandomState::new().hash_one(0)) << 64
-                | u128::from(fastrand::u64(..) | 1 << 31),
             generation: Cell::new(0),
-            access: config.access.clone(),
             logins: RefCell::default(),
-            senders: Arc::new(Senders::new()?),
-            roaming_senders: Arc::new(Senders::new()?),
             map: RefCell::new(map.clone()),
             maps: watch::Sender::new(map),
             last_loss: Rc::default(),
             last_loss_at: Cell::new(None),
             loss_told_to_all: Default::default(),
             cold: ColdSlots::default(),
-            outages: Outages::default(),
             clocks: RefCell::default(),
             shared: RefCell::default(),
             alone: RefCell::default(),
             spares: RefCell::default(),
-        })
+            common,
+            thread,
+            clients,
+            kernel,
+        }
+    }
+
+    /// Requests have no timers of their own, so the links are looked at.
+    async fn await_stall(&self) {
+        while !self.has_stalled() {
+            sleep(OVERDUE).await;
+        }
+    }
+
+    fn has_stalled(&self) -> bool {
+        let links = self.shared.borrow();
+        links.values().filter(|it| it.is_stalled()).count() > 0
+    }
+
+    /// For any thread but the first: takes the maps from that one, and tells it of overdue requests. It never returns.
+    pub async fn follow_first_thread(&self) {
+        let take_maps = async {
+            let (mut maps, mut last_version) = (self.common.maps.subscribe(), 0);
+            loop {
+                let map = maps.borrow_and_update().clone();
+                // A request may have brought this thread a newer one.
+                let has_gone_back = map.version < std::mem::replace(&mut last_version, map.version);
+                if has_gone_back || map.version >= self.map().version {
+                    self.adopt(map);
+                }
+                maps.changed().await.expect("this thread has the sender");
+            }
+        };
+        let tell = async {
+            loop {
+                self.clients.await_any().await;
+                sleep(OVERDUE).await;
+                if self.has_stalled() {
+                    self.common.trouble.notify_waiters();
+                }
+            }
+        };
+        tokio::join!(take_maps, tell);
     }
 
     pub fn map(&self) -> Arc<Map> {
@@ -287,12 +291,10 @@ impl Cluster {
         let _ = timeout_at(at, self.await_map(|map| map.owner(slot) != owner)).await;
     }
 
-    /// Sets a client apart from those of all other proxies. The upper half stands for the proxy.
-    pub fn id_of_client(&self, number: u64) -> u64 {
-        (self.id as u64) << 32 | number & u64::from(u32::MAX)
-    }
-
     pub fn adopt(&self, map: Arc<Map>) {
+        if self.thread == 0 && !Arc::ptr_eq(&map, &self.map()) {
+            self.common.maps.send_replace(map.clone());
+        }
         let old = self.map.replace(map.clone());
         if old.digest == map.digest {
             return;
@@ -315,8 +317,10 @@ impl Cluster {
         }
         // The versions go back if the store has lost its latest state.
         self.last_loss.update(|it| it.min(map.version));
-        tracing::info!(version = map.version, nodes = map.nodes().len(), "new map");
-        self.counters.maps.add(1);
+        if self.thread == 0 {
+            tracing::info!(version = map.version, nodes = map.nodes().len(), "new map");
+            self.counters().maps.add(1);
+        }
         let mut shared = self.shared.borrow_mut();
         shared.retain(|&(node, ..), link| !link.is_closed() && !map.has_lost(node));
         self.spares
@@ -332,7 +336,10 @@ impl Cluster {
     }
 
     pub fn ticket_for_any_slot(&self) -> Ticket {
-        self.roaming_senders.ticket(Slot::default()).for_any_slot()
+        self.common
+            .roaming_senders
+            .ticket(Slot::default())
+            .for_any_slot()
     }
 
     /// The name of a caller's series of fenced links, and a number above all that it has had.
@@ -341,15 +348,16 @@ impl Cluster {
         self.generation.update(|it| it + 1);
         let user = caller.user.map_or(0, |UserId(position)| position + 1);
         let name = format!(
-            "{:x}-{user}-{}",
-            self.id,
+            "{:x}-{}-{user}-{}",
+            self.common.id,
+            self.thread,
             u8::from(caller.resp3) + 2 * u8::from(caller.is_read_only)
         );
         (name, self.generation.get())
     }
 
     pub fn has_users(&self) -> bool {
-        self.access.get().login.is_some()
+        self.common.has_users()
     }
 
     /// `login` must have been accepted by a node.
@@ -424,7 +432,7 @@ impl Cluster {
 
     /// Fails if the seeds are of more than one cluster.
     pub async fn survey_seeds(&self) -> Result<(), String> {
-        let access = self.access.get();
+        let access = self.common.config.access.get();
         let name = access.cluster_name.as_deref();
         survey_seeds(&self.home, name, access.tls.as_ref(), access.login.as_ref()).await
     }
@@ -436,19 +444,19 @@ impl Cluster {
 
     fn own_dial(&self, node: Node) -> Dial {
         Dial {
-            login: self.access.get().login.clone(),
+            login: self.common.config.access.get().login.clone(),
             ..self.dial(node, Caller::default())
         }
     }
 
     pub fn dial(&self, node: Node, caller: Caller) -> Dial {
-        self.counters.node_connections.add(1);
+        self.counters().node_connections.add(1);
         let login = |UserId(position)| self.logins.borrow()[position as usize].clone();
         Dial {
             node,
             clock: self.clock_of(node),
             home: self.home.clone(),
-            tls: self.access.get().tls.clone(),
+            tls: self.common.config.access.get().tls.clone(),
             login: caller.user.map(login),
             resp3: caller.resp3,
             is_read_only: caller.is_read_only,
@@ -457,7 +465,6 @@ impl Cluster {
             last_loss: self.last_loss.clone(),
             silence_max: SILENCE_MAX.min(self.timeout),
             clients: self.clients.clone(),
-            send_threads: self.send_threads.clone(),
             lane: None,
             take_unasked: None,
         }

@@ -4,20 +4,20 @@
 mod dated;
 mod linux;
 
-pub use linux::{Linux, LinuxListener};
+pub use linux::{Linux, LinuxListener, LinuxProcess};
 
 use scatterback_client::routing::Network;
 use scatterback_protocol::Time;
 use scatterback_protocol::door::Sighting;
 use std::io;
 use std::net::SocketAddr;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-/// It has a set of sockets that it watches for hang-ups, and of listeners that it watches for connections.
+/// As one thread sees it. All threads share its set of sockets that it watches for hang-ups, and of listeners that it
+/// watches for connections.
 pub trait Kernel {
     /// The process's own clock, which no time service slews.
     fn now(&self) -> Time;
@@ -25,18 +25,18 @@ pub trait Kernel {
     fn compare_clocks(&self, now: Time);
     /// The way to the nodes.
     fn network(&self) -> Arc<dyn Network>;
-    fn send_threads(&self) -> Rc<crate::SendThreads>;
 
-    /// Tells the ids of those in the set that have had news since the last call, in that order.
+    /// Tells the ids of those in the set that have had news since any thread's last call, in that order.
     fn take_news(&self, report: &mut dyn FnMut(u64));
-    /// Whether the runtime's last poll has shown any that this has not told. It takes no system call.
+    /// Whether this thread's last poll has shown any that this has not told. It takes no system call.
     fn has_polled_news(&self) -> bool;
     /// Ready when that is so.
     fn poll_news(&self, context: &mut Context) -> Poll<()>;
 }
 
-pub trait Listener {
+pub trait Listener: Send + Sync {
     fn is_tcp(&self) -> bool;
+    /// For the thread that has opened it.
     fn poll_accept(&self, context: &mut Context) -> Poll<io::Result<Accepted>>;
     /// The same for a connection that the runtime may not know of yet. It fails if none is waiting.
     fn accept_now(&self) -> io::Result<Accepted>;
@@ -45,10 +45,13 @@ pub trait Listener {
 }
 
 pub struct Accepted {
-    pub stream: Box<dyn Stream>,
-    pub socket: Rc<dyn Socket>,
+    /// It is called on the thread that is to serve the connection.
+    pub stream: Box<dyn FnOnce() -> io::Result<Box<dyn Stream>> + Send>,
+    pub socket: Arc<dyn Socket>,
     /// None on a Unix socket.
     pub addr: Option<SocketAddr>,
+    /// That thread, unless the proxy is to choose it.
+    pub thread: Option<usize>,
 }
 
 pub trait Stream: AsyncRead + AsyncWrite + Unpin {}
@@ -56,11 +59,9 @@ pub trait Stream: AsyncRead + AsyncWrite + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
 
 /// What can be learnt of a client's connection, for as long as its stream lasts.
-pub trait Socket {
+pub trait Socket: Send + Sync {
     /// Adds it to the kernel's set, which reports its hang-up once.
     fn watch(&self, id: u64) -> io::Result<()>;
-    /// Afterwards the socket has all the replies that were written, unless it is full.
-    fn flush(&self);
     fn sight(&self) -> Sighting;
     /// Whether the client's close or reset has arrived, however much is unread before it.
     fn has_hung_up(&self) -> bool;

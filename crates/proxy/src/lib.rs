@@ -2,11 +2,13 @@
 //! Through any fault that the cluster recovers from, its clients see only a short wait, and each
 //! write is applied exactly once. `docs/applications.md` says what it promises.
 //!
-//! All but its sends runs on one thread, so its parts share their state without locks.
+//! Each connection stays with one thread, so most parts share their state without locks.
 //!
 //! | file | concept |
 //! |---|---|
-//! | `listener`, `clients` | accepting connections, and the memory that they hold |
+//! | `threads` | what all threads share |
+//! | `door`, `seats` | finding connections and closes in one order, and choosing a thread for each client |
+//! | `listener`, `clients` | beginning to serve a connection, and the memory that all hold |
 //! | `input`, `session` | one client's requests, and how each is run |
 //! | [`machine`] | the core, without I/O: the order of effects, retries, and stamps against late writes |
 //! | `pipeline`, `hang_ups` | what that core needs of a client's socket, and of the runtime |
@@ -21,13 +23,13 @@
 //! | `last_message` | keeping a dead node's last message from coming after later ones |
 //! | `fence`, `any_node` | requests that `ONCE` cannot guard, and those that need no particular node |
 //! | `cluster`, `link` | connections to nodes |
-//! | `outlet` | the threads that make a busy proxy's sends |
 
 mod any_node;
 mod clients;
 mod clocks;
 mod cluster;
 mod commands;
+mod door;
 mod ending;
 pub mod feeds;
 mod fence;
@@ -40,35 +42,38 @@ mod link;
 mod listener;
 pub mod machine;
 mod outages;
-mod outlet;
 mod output;
 mod pipeline;
 mod replies;
 mod request;
+mod seats;
 mod session;
 mod stats;
+mod threads;
 
-pub use outlet::SendThreads;
 pub use stats::{Counter, Counters, Stats};
+pub use threads::Common;
 
 use clients::Clients;
 use cluster::Cluster;
 use commands::glance::Glances;
-use commands::info::Sums;
 use commands::pubsub::Hub;
 use commands::queues::Lines;
 use commands::waiters;
 use futures_util::future::join_all;
 use kernel::{Kernel, Listener};
-use scatterback_client::routing::{Informants, map};
+use listener::Greeter;
+use scatterback_client::routing::map;
 use scatterback_client::{Host, Login, Tls};
 use scatterback_runtime::Live;
 use scatterback_runtime::tls::Acceptor;
 use std::io;
 use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 /// How often a proxy that is stopping looks whether its clients have gone.
 const DRAIN_POLL: Duration = Duration::from_millis(5);
@@ -103,55 +108,60 @@ pub struct Access {
     pub cluster_name: Option<String>,
 }
 
+/// One of its threads. It must be made and run in that thread's local runtime.
 pub struct Proxy {
-    config: Config,
+    common: Arc<Common>,
     cluster: Rc<Cluster>,
-    informants: Informants,
     clients: Rc<Clients>,
     hub: Rc<Hub>,
     glances: Glances,
     lines: Lines,
-    sums: Sums,
-    started_at: Instant,
+    greeter: Greeter,
     /// A client has sent something.
     has_input: Notify,
 }
 
 impl Proxy {
-    pub fn new(config: Config, kernel: Rc<dyn Kernel>) -> io::Result<Rc<Proxy>> {
-        assert!(
-            !config.seeds.is_empty(),
-            "a proxy needs a node to start from"
-        );
-        let clients = Clients::new(config.buffer_bytes_max, config.clients_max);
-        let cluster = Rc::new(Cluster::new(&config, clients.clone(), kernel)?);
-        Ok(Rc::new(Proxy {
-            informants: Informants::default(),
-            clients,
-            hub: Hub::new(cluster.clone()),
-            glances: Glances::default(),
-            lines: Lines::default(),
-            sums: Sums::default(),
-            started_at: Instant::now(),
-            has_input: Notify::new(),
-            cluster,
-            config,
-        }))
+    /// Thread 0 is to [run](Self::run), and all others to [help](Self::help).
+    pub fn new(common: Arc<Common>, thread: usize, kernel: Rc<dyn Kernel>) -> Rc<Proxy> {
+        let clients = Clients::new(common.clone(), thread);
+        let cluster = Rc::new(Cluster::new(clients.clone(), kernel));
+        Rc::new_cyclic(|proxy| {
+            cluster.hang_ups.proxy.replace(proxy.clone());
+            Proxy {
+                common,
+                clients,
+                hub: Hub::new(cluster.clone()),
+                glances: Glances::default(),
+                lines: Lines::default(),
+                greeter: Greeter::default(),
+                has_input: Notify::new(),
+                cluster,
+            }
+        })
     }
 
-    /// Serves clients from when it has a map until `stop`, and then finishes the commands that have
-    /// begun. It must run in a local runtime. It fails only if the cluster
-    /// refuses its login or it refuses the cluster's certificate, at the start.
+    /// Serves the clients that this thread is given. It never returns.
+    pub async fn help(self: Rc<Proxy>) {
+        tokio::join!(
+            self.cluster.follow_first_thread(),
+            hang_ups::follow(&self.cluster),
+            self.lines.claims.keep_telling(&self.cluster),
+        );
+    }
+
+    /// Takes clients from when it has a map until `stop`, and then waits until all threads have finished the commands
+    /// that have begun. It fails only if the cluster refuses its login or it refuses the cluster's certificate, at the start.
     pub async fn run(
         self: Rc<Proxy>,
-        listeners: Vec<Rc<dyn Listener>>,
+        listeners: Vec<Arc<dyn Listener>>,
         stop: impl Future<Output = ()>,
     ) -> io::Result<()> {
         let accept = async {
             self.cluster.await_map(|map| !map.nodes().is_empty()).await;
             // Without the cluster's clock, a write is stamped as below feature level 9.
             let has_heard = async {
-                while !self.cluster.clock.has_heard() {
+                while !self.common.clock.has_heard() {
                     sleep(CLOCK_POLL).await;
                 }
             };
@@ -174,7 +184,7 @@ impl Proxy {
                 .survey_seeds()
                 .await
                 .map_err(io::Error::other)?;
-            Err(self.informants.follow(&*self.cluster).await)
+            Err(self.common.informants.follow(&*self.cluster).await)
         };
         tokio::select! {
             () = serve => Ok(()),
@@ -194,29 +204,37 @@ impl Proxy {
     pub fn stats(&self) -> Stats {
         let nodes = self.cluster.map().nodes().len();
         Stats {
-            has_map: nodes > 0 && !self.informants.is_stale(),
+            has_map: nodes > 0 && !self.common.informants.is_stale(),
             nodes,
-            clients: self.clients.count(),
-            connections: self.clients.count_ever(),
+            clients: self.common.seats.count(),
+            connections: self.common.seats.count_ever(),
             buffer_bytes: self.clients.bytes(),
-            evictions: self.clients.evictions(),
-            counters: self.cluster.counters.clone(),
+            evictions: self.common.memory.evictions.load(Relaxed),
+            counters: Counters::sum(&self.common.counters),
         }
     }
 
     /// Every command has its answer within the timeout. A client that does not read it is then cut
     /// off.
     async fn drain(&self) {
-        tracing::info!(clients = self.clients.count(), "stopping");
-        self.clients
-            .all()
-            .iter()
-            .for_each(|client| client.ending.set_after_input());
+        let Common { seats, mail, .. } = &*self.common;
+        tracing::info!(clients = seats.count(), "stopping");
+        self.common.door.close();
+        for thread in 0..mail.threads() {
+            mail.send(thread, |it| {
+                (it.clients.all().iter()).for_each(|client| client.ending.set_after_input())
+            });
+        }
+        self.cluster.hang_ups.take_mail();
         let all_gone = async {
-            while self.clients.count() > 0 {
+            while seats.count() > 0 {
                 sleep(DRAIN_POLL).await;
             }
         };
-        let _ = timeout(self.config.timeout + Duration::from_secs(1), all_gone).await;
+        let _ = timeout(self.cluster.timeout + Duration::from_secs(1), all_gone).await;
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no thread panics")
 }

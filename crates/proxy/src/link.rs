@@ -9,7 +9,6 @@ use crate::clients::{Clients, Latch};
 use crate::cluster::Lane;
 use crate::machine::{self, Link as _, LinkClock, Outcome};
 use crate::map::{Map, Node};
-use crate::outlet::SendThreads;
 use scatterback_client::routing::{Asking, Home, Stream, UnderWay, Witnesses, dial, is_denial};
 use scatterback_client::{Command, Error, Login, Tls};
 use scatterback_resp::frames::Scanner;
@@ -58,7 +57,6 @@ pub struct Dial {
     pub lane: Option<Lane>,
     /// They are told how much the link has yet to send.
     pub clients: Rc<Clients>,
-    pub send_threads: Rc<SendThreads>,
     /// For a link with subscriptions, whose requests must have one reply each.
     pub take_unasked: Option<TakeUnasked>,
 }
@@ -346,7 +344,6 @@ impl Shared {
 
     async fn serve(&self, dial: &Dial) -> io::Result<()> {
         let (reader, writer) = tokio::io::split(dial.connect().await?);
-        let writer = dial.send_threads.outlet(writer);
         self.was_connected.set(true);
         if self.may_ask {
             self.asking.replace(dial.home.asking().map(Box::new));

@@ -1,17 +1,16 @@
 //! Accepts clients, by TCP or on a Unix socket.
 
 use crate::Proxy;
-use crate::hang_ups::Accept;
 use crate::kernel::{Accepted, Listener};
-use crate::machine::Routes;
 use crate::pipeline::{Pipeline, Seat};
+use crate::seats::Guest;
 use crate::session::{self, UNAUTHENTICATED_TIMEOUT};
-use scatterback_protocol::time::earlier;
+use scatterback_protocol::Time;
 use scatterback_runtime::tls::Acceptor;
 use std::future::poll_fn;
 use std::io;
-use std::net::Ipv4Addr;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Mutex;
@@ -22,12 +21,17 @@ use tokio_rustls::server::TlsStream;
 
 /// The process may be out of files for a while.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
-/// More than a listener lets wait. A flood of connections must not keep the proxy accepting for ever.
-const WAITING_MAX: usize = 8192;
 
-/// Makes the TLS handshakes of one listener.
-struct Greeter {
-    acceptor: Acceptor,
+/// What the door knows of a connection that it gives to a thread.
+pub struct Entrance {
+    pub connected_after: Time,
+    pub has_tls: bool,
+    pub has_hung_up: bool,
+}
+
+/// Makes the TLS handshakes of one thread.
+#[derive(Default)]
+pub struct Greeter {
     line: Mutex<()>,
 }
 
@@ -36,6 +40,7 @@ impl Greeter {
     /// sockets are served between any two.
     async fn greet<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
+        acceptor: &Acceptor,
         socket: S,
         seat: &Seat,
     ) -> io::Result<TlsStream<S>> {
@@ -44,87 +49,66 @@ impl Greeter {
             _turn = self.line.lock() => yield_now().await,
             () = seat.has_hung_up.wait() => return Err(io::ErrorKind::UnexpectedEof.into()),
         }
-        hello.into_stream(self.acceptor.config()).await
+        hello.into_stream(acceptor.config()).await
     }
 }
 
 /// It never returns.
-pub async fn accept_for(listener: Rc<dyn Listener>, proxy: &Rc<Proxy>) {
-    let acceptor = (proxy.config.client_tls.clone()).filter(|_| listener.is_tcp());
-    let line = Mutex::default();
-    let greeter = acceptor.map(|acceptor| Rc::new(Greeter { acceptor, line }));
+pub async fn accept_for(listener: Arc<dyn Listener>, proxy: &Proxy) {
+    let hang_ups = &proxy.cluster.hang_ups;
+    let has_tls = proxy.common.config.client_tls.is_some() && listener.is_tcp();
     // Under TLS, nobody can send a request before being accepted, so there is no hurry.
-    let _accept = (greeter
-        .is_none()
-        .then(|| watch(&listener, proxy))
-        .transpose())
-    .inspect_err(|error| tracing::warn!(%error, "cannot watch for new connections"));
+    if !has_tls && let Err(error) = proxy.common.door.watch(&listener) {
+        tracing::warn!(%error, "cannot watch for new connections");
+    }
     loop {
         // Accepting first would hide which closes came before the connection.
         let accept = poll_fn(|context| {
-            proxy.cluster.hang_ups.look(true);
-            listener.poll_accept(context)
+            hang_ups.look(true);
+            (hang_ups.porter()).poll_accept(&*listener, has_tls, context)
         });
-        match accept.await {
-            Ok(accepted) => admit(proxy.clone(), accepted, greeter.clone()),
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a client");
-                sleep(PAUSE_AFTER_ERROR).await;
-            }
+        if let Err(error) = accept.await {
+            tracing::warn!(%error, "cannot accept a client");
+            sleep(PAUSE_AFTER_ERROR).await;
         }
-        if greeter.is_some() {
+        hang_ups.take_mail();
+        if has_tls {
             yield_now().await;
         }
     }
 }
 
-/// Until the result is dropped, a write first has the waiting connections accepted.
-fn watch(listener: &Rc<dyn Listener>, proxy: &Rc<Proxy>) -> io::Result<Rc<Accept>> {
-    let (watched, shared) = (listener.clone(), proxy.clone());
-    let accept: Rc<Accept> = Rc::new(move || {
-        let waiting = std::iter::from_fn(|| watched.accept_now().ok()).take(WAITING_MAX);
-        waiting.for_each(|it| admit(shared.clone(), it, None));
+pub fn turn_away(accepted: Accepted) {
+    // A new socket has room for this, so the write does not wait.
+    spawn_local(async move {
+        let mut stream = (accepted.stream)()?;
+        (stream.write_all(b"-ERR max number of clients reached\r\n")).await
     });
-    (proxy.cluster.hang_ups).watch_listener(&accept, &**listener)?;
-    Ok(accept)
 }
 
-fn admit(proxy: Rc<Proxy>, accepted: Accepted, greeter: Option<Rc<Greeter>>) {
-    let Accepted {
-        mut stream,
-        socket,
-        addr,
-    } = accepted;
-    let ip = addr.map_or(Ipv4Addr::UNSPECIFIED.into(), |it| it.ip());
-    proxy.clients.make_room(ip);
-    if !proxy.clients.has_seat() {
-        // A new socket has room for this, so the write does not wait.
-        spawn_local(async move {
-            stream
-                .write_all(b"-ERR max number of clients reached\r\n")
-                .await
-        });
-        return;
+/// Begins to serve a connection on this thread.
+pub fn seat(proxy: &Rc<Proxy>, guest: Arc<Guest>, accepted: Accepted, entrance: Entrance) {
+    let (proxy, addr) = (proxy.clone(), accepted.addr.map(|it| it.to_string()));
+    let client = proxy.clients.add(guest, addr.unwrap_or("unix".into()));
+    let stream = match (accepted.stream)() {
+        Ok(stream) => stream,
+        Err(error) => return tracing::warn!(%error, "cannot serve a client's connection"),
+    };
+    if entrance.has_hung_up {
+        client.note_departure();
     }
-    let cluster = &proxy.cluster;
-    let client = (proxy.clients).add(addr.map_or_else(|| "unix".into(), |it| it.to_string()));
-    if greeter.is_some() || cluster.has_users() {
-        client.treat_as_stranger(ip);
-    }
-    let seat = Seat::new(cluster.clone(), &client, socket.clone(), addr.is_some());
-    let id = cluster.id_of_client(client.id);
-    let connected_after = earlier(cluster.time(), socket.age()).min(cluster.hang_ups.told_until());
-    let pipeline = Pipeline::new(seat, id, cluster.order.clone(), connected_after);
-    if let Err(error) = cluster.hang_ups.watch(&pipeline, &*socket) {
-        return tracing::warn!(%error, "cannot watch a client's connection");
-    }
+    let (cluster, id) = (&proxy.cluster, proxy.common.id_of_client(client.id));
+    let seat = Seat::new(cluster.clone(), &client, accepted.socket);
+    let pipeline = Pipeline::new(seat, id, cluster.order.clone(), entrance.connected_after);
+    cluster.hang_ups.add(&pipeline);
     spawn_local(async move {
-        let Some(greeter) = greeter else {
+        let acceptor = proxy.common.config.client_tls.as_ref();
+        let Some(acceptor) = acceptor.filter(|_| entrance.has_tls) else {
             return session::serve(proxy, pipeline, stream).await;
         };
         let greeting = timeout(
             UNAUTHENTICATED_TIMEOUT,
-            greeter.greet(stream, &pipeline.host),
+            proxy.greeter.greet(acceptor, stream, &pipeline.host),
         );
         let stream = tokio::select! {
             result = greeting => result.ok(),
@@ -136,7 +120,7 @@ fn admit(proxy: Rc<Proxy>, accepted: Accepted, greeter: Option<Rc<Greeter>>) {
         match stream {
             Some(Ok(stream)) => session::serve(proxy, pipeline, stream).await,
             _ => {
-                pipeline.host.socket.take();
+                pipeline.host.take_socket();
                 pipeline.pass(u64::MAX)
             }
         }

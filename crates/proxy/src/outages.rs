@@ -2,7 +2,7 @@
 //! last until an operator acts. So the wait counts from the start of the outage, and later requests fail at once.
 
 use foldhash::HashMap;
-use std::cell::RefCell;
+use std::sync::Mutex;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -13,7 +13,7 @@ const LASTING_QUIET_MAX: Duration = Duration::from_secs(60);
 
 /// By the text of their refusals. By slot, each of a log's thousands would be waited for in turn.
 #[derive(Default)]
-pub struct Outages(RefCell<HashMap<String, Outage>>);
+pub struct Outages(Mutex<HashMap<String, Outage>>);
 
 struct Outage {
     waited_for_until: Instant,
@@ -23,7 +23,7 @@ struct Outage {
 impl Outages {
     /// Whether a request that has just got this refusal is to be sent again.
     pub fn note(&self, refusal: &str, now: Instant, timeout: Duration) -> bool {
-        let mut all = self.0.borrow_mut();
+        let mut all = crate::lock(&self.0);
         all.retain(|_, it| match it.seen_at + QUIET_MAX < it.waited_for_until {
             true => now < it.seen_at + QUIET_MAX,
             false => now < it.seen_at + LASTING_QUIET_MAX,

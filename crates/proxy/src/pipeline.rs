@@ -4,14 +4,14 @@
 use crate::clients::{Client, Latch};
 use crate::cluster::{Caller, Cluster, Lane};
 use crate::foresight::Change;
-use crate::kernel;
 use crate::link::Link;
 use crate::machine::{
-    self, Ask, GIVEN_UP, Host, Keys, Kind, Origin, Place, Routes, waited_in_vain,
+    self, Ask, GIVEN_UP, Host, Keys, Kind, Number, Origin, Place, Routes, waited_in_vain,
 };
 use crate::map::Node;
 use crate::output::Output;
 use crate::replies;
+use crate::{kernel, lock};
 use futures_util::FutureExt;
 use scatterback_client::Error;
 use scatterback_client::routing::pause;
@@ -21,6 +21,7 @@ use scatterback_protocol::stamp::{GRACE, LATE};
 use scatterback_resp::slot::Slot;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 use tokio::task::{AbortHandle, spawn_local};
@@ -41,7 +42,7 @@ pub struct Seat {
     pub output: Output,
     pub cluster: Rc<Cluster>,
     /// None once the connection has ended.
-    pub socket: RefCell<Option<Rc<dyn kernel::Socket>>>,
+    pub socket: RefCell<Option<Arc<dyn kernel::Socket>>>,
     pub is_tcp: bool,
     pub has_hung_up: Latch,
     /// A close may be stuck behind its unread input.
@@ -75,17 +76,12 @@ impl Drop for Alarm {
 }
 
 impl Seat {
-    pub fn new(
-        cluster: Rc<Cluster>,
-        client: &Rc<Client>,
-        socket: Rc<dyn kernel::Socket>,
-        is_tcp: bool,
-    ) -> Seat {
+    pub fn new(cluster: Rc<Cluster>, client: &Rc<Client>, socket: Arc<dyn kernel::Socket>) -> Seat {
         Seat {
             output: Output::new(client),
             cluster,
             socket: RefCell::new(Some(socket)),
-            is_tcp,
+            is_tcp: client.guest.is_tcp,
             has_hung_up: Latch::default(),
             must_read_on: Notify::new(),
             search: Cell::new(Search::GoesOn),
@@ -96,7 +92,7 @@ impl Seat {
         }
     }
 
-    pub fn socket(&self) -> Option<Rc<dyn kernel::Socket>> {
+    pub fn socket(&self) -> Option<Arc<dyn kernel::Socket>> {
         self.socket.borrow().clone()
     }
 
@@ -107,9 +103,10 @@ impl Seat {
             .map_or(0, |it| it.unread_bytes())
     }
 
-    /// The socket, once it has all the replies that count as sent.
-    fn socket_with_replies(&self) -> Option<Rc<dyn kernel::Socket>> {
-        self.socket().inspect(|it| it.flush())
+    /// It must be called before the connection is closed.
+    pub fn take_socket(&self) -> Option<Arc<dyn kernel::Socket>> {
+        lock(&self.output.client().guest.socket).take();
+        self.socket.take()
     }
 
     /// For a blocking pop, whose element would be lost once no reply can reach the client. Its input then ends.
@@ -118,7 +115,7 @@ impl Seat {
         if self.has_hung_up.is_set() {
             self.output.until(Output::is_all_sent).await;
         }
-        if !self.socket_with_replies().is_none_or(|it| it.has_gone()) {
+        if !self.socket().is_none_or(|it| it.has_gone()) {
             tokio::select! {
                 biased;
                 () = self.output.has_failed.wait() => {}
@@ -161,7 +158,7 @@ impl Host for Seat {
             socket: Socket::Reset,
             ..Sighting::default()
         };
-        self.socket_with_replies().map_or(ended, |it| it.sight())
+        self.socket().map_or(ended, |it| it.sight())
     }
 
     fn still_reads(&self) -> bool {
@@ -174,7 +171,13 @@ impl Host for Seat {
     }
 
     fn told_until(&self) -> Time {
-        self.cluster.hang_ups.told_until()
+        // The door notes a close before it moves that time.
+        let told_until = self.cluster.common.door.told_until();
+        (self.output.client().guest.close.get()).map_or(told_until, |it| it.1)
+    }
+
+    fn number_of_close(&self) -> Option<Number> {
+        self.output.client().guest.close.get().map(|it| it.0)
     }
 
     fn note_unknown(&self, client: u64) {

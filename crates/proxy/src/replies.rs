@@ -1,7 +1,7 @@
 //! Replies that the proxy makes itself.
 
 use crate::cluster::Cluster;
-use crate::machine::GIVEN_UP;
+use crate::machine::{GIVEN_UP, Routes};
 use scatterback_client::Error;
 use scatterback_client::routing::is_lasting;
 use scatterback_resp::frames;
@@ -47,18 +47,18 @@ pub fn of(result: Result<Vec<u8>, Error>, cluster: &Cluster) -> Vec<u8> {
     let text = match result {
         Ok(reply) => return reply,
         Err(Error::Server(text)) => {
-            (cluster.counters.late).add(text.ends_with(GIVEN_UP).into());
+            (cluster.counters().late).add(text.ends_with(GIVEN_UP).into());
             text
         }
         Err(Error::NoEffect(why)) if is_lasting(&why, false) => why,
         Err(Error::NoEffect(why)) => {
-            cluster.counters.timeouts.add(1);
+            cluster.counters().timeouts.add(1);
             format!(
                 "UNAVAILABLE the cluster did not answer in time, and the command had no effect ({why})"
             )
         }
         Err(Error::Unknown(why)) => {
-            cluster.counters.in_doubt.add(1);
+            cluster.counters().in_doubt.add(1);
             format!("INDOUBT the command may have been applied ({why})")
         }
     };

@@ -145,7 +145,7 @@ pub async fn serve(
     // The first look may find a sign of life. For the second, the connection has ended.
     let look = || (!output.is_all_answered()).then(|| pipeline.look());
     look();
-    let tcp = seat.socket.take().filter(|_| seat.is_tcp);
+    let tcp = seat.take_socket().filter(|_| seat.is_tcp);
     look();
     seat.has_hung_up.set();
     client.kill();
@@ -333,26 +333,29 @@ impl Session {
     /// The time for which a command blocks does not count toward the timeout of those behind it, so
     /// it renews `arrived`.
     async fn dispatch(&mut self, args: Args<'_>, arrived: &mut Instant) -> Dispatched {
-        self.proxy.cluster.counters.commands.add(1);
+        self.proxy.cluster.counters().commands.add(1);
         let entry = self.admit(args).map_err(|error| self.spoil(error))?;
         self.client.note_command(entry, *arrived);
         let (name, mut caller) = (Keyword::new(args[0]), self.identity.caller);
         let (name, is_in_transaction) = (name.as_str(), self.transaction.is_some());
         caller.is_deep = self.output().is_deep();
         let may_write = entry.writes || is_in_transaction || !entry.fits_transaction();
-        let hang_ups = &self.proxy.cluster.hang_ups;
+        let (hang_ups, door) = (&self.proxy.cluster.hang_ups, &self.proxy.common.door);
         if let (true, Some(was_polled)) = (may_write, self.was_polled) {
             // The proxy may have stood still since the runtime's poll.
             let input = self.pipeline.dates_of_input();
-            let was_polled = was_polled
-                && !input.is_provisional
-                && input.date < hang_ups.told_until() + GRACE / 2;
+            let was_polled =
+                was_polled && !input.is_provisional && input.date < door.told_until() + GRACE / 2;
             hang_ups.look(was_polled);
             self.was_polled = was_polled.then_some(true);
         }
-        let ask = self.pipeline.ask(self.output().next_place(), may_write);
+        let mut ask = self.pipeline.ask(self.output().next_place(), may_write);
         if may_write {
-            hang_ups.note_told_until(ask.dates.date);
+            // Another thread may just have given this client's close a lower number, which the write must go by.
+            while hang_ups.take_mail() {
+                ask = self.pipeline.ask(ask.place, may_write);
+            }
+            door.note_told_until(ask.dates.date);
         }
         let origin = Origin {
             caller,
@@ -641,9 +644,9 @@ impl Session {
                 (failures.in_turn(cluster, demand, hub.publish(origin, family, args))).await
             }
             "pubsub" => proxy.hub.pubsub(origin, args).await,
-            "script" => cluster.scripts.script(cluster, origin, args).await,
+            "script" => cluster.common.scripts.script(cluster, origin, args).await,
             "function" => {
-                functions::function(cluster, &cluster.scripts, origin, (entry, args)).await
+                functions::function(cluster, &cluster.common.scripts, origin, (entry, args)).await
             }
             "info" => Ok(info::info(&proxy, origin, args).await),
             "dbsize" => whole::dbsize(cluster, origin).await,
@@ -656,7 +659,7 @@ impl Session {
             }
             "config" if subcommand.as_str() == "resetstat" => {
                 let reply = whole::tell_all(cluster, origin, args).await;
-                proxy.sums.forget();
+                proxy.common.sums.forget();
                 reply
             }
             "slowlog" => slowlog::slowlog(cluster, origin, args).await,
@@ -729,7 +732,7 @@ impl Session {
         if let ("script", [_, load, text]) = (name, args)
             && load.eq_ignore_ascii_case(b"load")
         {
-            self.proxy.cluster.scripts.remember(text);
+            self.proxy.cluster.common.scripts.remember(text);
         }
         let writes = self.writes(entry);
         if let Some(Transaction {

@@ -1,9 +1,9 @@
 //! What the proxy counts.
 
-use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// The proxy at one instant.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct Stats {
     /// Whether it has a map that a node has lately confirmed.
     pub has_map: bool,
@@ -18,7 +18,9 @@ pub struct Stats {
     pub counters: Counters,
 }
 
-#[derive(Clone, Debug, Default)]
+/// Each thread has its own.
+#[derive(Debug, Default)]
+#[repr(align(128))]
 pub struct Counters {
     pub commands: Counter,
     /// Attempts after a request's first.
@@ -38,20 +40,49 @@ pub struct Counters {
     pub node_connections: Counter,
 }
 
-#[derive(Clone, Debug, Default)]
-pub struct Counter(Cell<u64>);
+impl Counters {
+    pub(crate) fn sum(all: &[Counters]) -> Counters {
+        let sum = Counters::default();
+        for (total, part) in all.iter().flat_map(|it| sum.each().zip(it.each())) {
+            total.add(part.get());
+        }
+        sum
+    }
+
+    fn each(&self) -> impl Iterator<Item = &Counter> {
+        let Counters {
+            commands,
+            retries,
+            waiting,
+            blocked,
+            timeouts,
+            in_doubt,
+            late,
+            maps,
+            node_connections,
+        } = self;
+        let of_requests = [
+            commands, retries, waiting, blocked, timeouts, in_doubt, late,
+        ];
+        of_requests.into_iter().chain([maps, node_connections])
+    }
+}
+
+/// One thread changes it, and any may read it.
+#[derive(Debug, Default)]
+pub struct Counter(AtomicU64);
 
 impl Counter {
     pub fn get(&self) -> u64 {
-        self.0.get()
+        self.0.load(Relaxed)
     }
 
     pub(crate) fn add(&self, amount: u64) {
-        self.0.set(self.get() + amount);
+        self.0.store(self.get() + amount, Relaxed);
     }
 
     pub(crate) fn subtract(&self, amount: u64) {
-        self.0.set(self.get() - amount);
+        self.0.store(self.get() - amount, Relaxed);
     }
 
     /// Adds one until the result is dropped.

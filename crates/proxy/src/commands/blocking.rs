@@ -7,6 +7,7 @@
 use super::plan::attempts_across;
 use super::waiters;
 use crate::cluster::{Cluster, PrivateLink};
+use crate::machine::Routes;
 use crate::replies::{unexpected, unless_error};
 use crate::request::{Body, Kind, Origin, Request};
 use scatterback_client::routing::{BEFORE_ALL_IDS, Losses, open_stream_ends};
@@ -63,7 +64,7 @@ impl Blocking {
         origin: Origin,
         cancelled: impl Future<Output = ()>,
     ) -> Result<Option<Vec<u8>>, Error> {
-        let _blocked = cluster.counters.blocked.raise();
+        let _blocked = cluster.counters().blocked.raise();
         let mut cancelled = pin!(cancelled);
         let since = Instant::now();
         let end = since + self.wait().unwrap_or_default();

@@ -5,7 +5,7 @@ use crate::cluster::{Caller, Cluster, Lane};
 use crate::machine::Routes;
 use crate::replies::{self, OK, mistake, unexpected, unless_error};
 use crate::request::Origin;
-use crate::{Proxy, any_node};
+use crate::{Proxy, any_node, lock};
 use scatterback_client::{Command, Error, Login};
 use scatterback_resp::errors::SYNTAX;
 use scatterback_resp::frames;
@@ -13,8 +13,10 @@ use scatterback_resp::words::{Args, Keyword};
 use scatterback_spec::guesses::{Attempt, Guesser, NOT_CHECKED};
 use scatterback_spec::hello::{self, Wish};
 use scatterback_spec::{NOT_AUTHENTICATED, Role};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Who a client is, and how it wants to be answered.
 pub struct Identity {
@@ -109,10 +111,9 @@ impl Identity {
             "KILL filter [filter ...]",
         ];
         let resp3 = self.caller.resp3;
-        let describe_all = |clients: &[Rc<Client>]| {
-            let lines: String = clients.iter().map(|client| describe(client)).collect();
-            replies::build(resp3, |reply| reply.text(&lines))
-        };
+        let (own, text) = (self.client.id, |lines: &str| {
+            replies::build(resp3, |reply| reply.text(lines))
+        });
         match (Keyword::new(args[1]).as_str(), &args[2..]) {
             ("id", []) => Ok(replies::integer(self.client.id as i64)),
             ("getname", []) => {
@@ -129,21 +130,27 @@ impl Identity {
             }
             ("setinfo", [_, _]) | ("no-evict" | "no-touch", [_]) => Ok(OK.to_vec()),
             ("help", []) => Ok(replies::array(&FORMS.map(|it| format!("+CLIENT {it}\r\n")))),
-            ("info", []) => Ok(describe_all(std::slice::from_ref(&self.client))),
+            ("info", []) => Ok(text(&describe(&self.client))),
             ("list" | "kill", _) if !self.is_admin_now(&proxy.cluster, origin).await? => Err(
                 mistake("NOPERM only an admin may see or close other connections"),
             ),
-            ("list", filters) => Ok(describe_all(&select(proxy, filters)?)),
+            ("list", filters) => Ok(text(&with_each(proxy, filters, describe).await?.concat())),
             ("kill", [addr]) => {
-                let client = select(proxy, &[b"addr", addr])?.pop();
-                self.close(&*client.ok_or_else(|| mistake("ERR No such client"))?);
+                // All clients of a Unix socket have the same address.
+                let ids = with_each(proxy, &[b"addr", addr], |it| it.id).await?;
+                let last = ids.last().ok_or_else(|| mistake("ERR No such client"))?;
+                // A client that closes itself gets its reply first.
+                let close = move |it: &Client| match it.id == own {
+                    true => it.ending.set(),
+                    false => it.kill(),
+                };
+                with_each(proxy, &[b"id", last.to_string().as_bytes()], close).await?;
                 Ok(OK.to_vec())
             }
             ("kill", filters @ [_, _, ..]) => {
-                let mut clients = select(proxy, filters)?;
-                clients.retain(|client| client.id != self.client.id);
-                clients.iter().for_each(|client| self.close(client));
-                Ok(replies::integer(clients.len() as i64))
+                let kill = move |it: &Client| (it.id != own).then(|| it.kill());
+                let killed = with_each(proxy, filters, kill).await?.into_iter().flatten();
+                Ok(replies::integer(killed.count() as i64))
             }
             _ => Err(mistake(format!(
                 "ERR unknown subcommand or wrong number of arguments for CLIENT '{}'",
@@ -182,13 +189,13 @@ impl Identity {
             name: user,
             password,
         });
-        let guesses = || cluster.guesses.borrow_mut();
+        let guesses = || lock(&cluster.common.guesses);
         if attempt.is_some_and(|it| !guesses().allow(it, cluster.time())) {
             return Err(mistake(format!("ERR {NOT_CHECKED}")));
         }
-        self.client.is_logging_in.set(true);
+        self.client.guest.is_logging_in.store(true, Relaxed);
         let role = role_of(cluster, origin, user, password).await;
-        self.client.is_logging_in.set(false);
+        self.client.guest.is_logging_in.store(false, Relaxed);
         match (&role, attempt) {
             (Err(why), _) if why.to_string().contains("WRONGPASS") => {
                 guesses().note(guesser, user, &[], cluster.time())
@@ -207,23 +214,18 @@ impl Identity {
         self.caller.user = Some(cluster.register(Login { user, password }));
         Ok(())
     }
-
-    /// A client that closes itself gets its reply first.
-    fn close(&self, client: &Client) {
-        if client.id == self.client.id {
-            client.ending.set();
-        } else {
-            client.kill();
-        }
-    }
 }
 
-fn select(proxy: &Proxy, filters: Args) -> Result<Vec<Rc<Client>>, Error> {
+/// Does something with each client that passes the filters, on its own thread. The results are in the order of the ids.
+async fn with_each<T: Send + 'static>(
+    proxy: &Proxy,
+    filters: Args<'_>,
+    act: impl Fn(&Client) -> T + Clone + Send + 'static,
+) -> Result<Vec<T>, Error> {
     let (pairs, []) = filters.as_chunks() else {
         return Err(mistake(SYNTAX));
     };
-    let mut clients = proxy.clients.all();
-    clients.retain(|client| !client.killed.is_set());
+    let mut wanted = Vec::new();
     for [filter, value] in pairs {
         let field: fn(&Client) -> String = match Keyword::new(filter).as_str() {
             "id" => |client| client.id.to_string(),
@@ -235,9 +237,20 @@ fn select(proxy: &Proxy, filters: Args) -> Result<Vec<Rc<Client>>, Error> {
                 ));
             }
         };
-        clients.retain(|client| field(client).as_bytes() == *value);
+        wanted.push((field, value.to_vec()));
     }
-    Ok(clients)
+    let at_each_thread = move |proxy: &Proxy| {
+        let mut clients = proxy.clients.all();
+        clients.retain(|client| {
+            let passes =
+                |(field, value): &(fn(&Client) -> String, _)| field(client).into_bytes() == *value;
+            !client.killed.is_set() && wanted.iter().all(passes)
+        });
+        Vec::from_iter(clients.iter().map(|it| (it.id, act(it))))
+    };
+    let all = proxy.common.mail.ask_all(at_each_thread).await;
+    let by_id = BTreeMap::from_iter(all.into_iter().flatten());
+    Ok(Vec::from_iter(by_id.into_values()))
 }
 
 fn describe(client: &Client) -> String {

@@ -7,7 +7,7 @@
 use super::whole::{RANGES_AT_ONCE, in_slots, sum_up};
 use crate::cluster::{Cluster, Lane};
 use crate::fence;
-use crate::machine::{Ask, GIVEN_UP};
+use crate::machine::{Ask, GIVEN_UP, Routes};
 use crate::map::{Node, after};
 use crate::pipeline::Pipeline;
 use crate::replies::{unexpected, unless_error};
@@ -41,7 +41,7 @@ pub async fn flush(
     args: Args<'_>,
 ) -> Result<Vec<u8>, Error> {
     let (seat, ask) = (&pipeline.host, origin.client.ok_or_else(unexpected)?);
-    if !seat.cluster.clock.covers(ask.dates.date) {
+    if !seat.cluster.clock().covers(ask.dates.date) {
         // Below feature level 9 it leaves keys only once its client has closed, so a prompt close is waited for.
         _ = timeout_at(origin.arrived + GRACE, seat.has_hung_up.wait()).await;
     }

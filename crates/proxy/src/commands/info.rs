@@ -1,15 +1,15 @@
 //! `INFO`, as one plain server would answer it. The figures on data are sums over the nodes.
 
 use super::whole;
-use crate::Proxy;
 use crate::cluster::Caller;
 use crate::replies;
 use crate::request::Origin;
+use crate::{Proxy, lock};
 use scatterback_protocol::Build;
 use scatterback_resp::frames;
 use scatterback_resp::words::{Args, Keyword};
 use scatterback_spec::REDIS_VERSION;
-use std::cell::RefCell;
+use std::sync::Mutex;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -26,7 +26,7 @@ type Section = (&'static str, Vec<(String, String)>);
 
 /// The latest sums, and until when they may be used.
 #[derive(Default)]
-pub struct Sums(RefCell<Option<(Instant, Vec<Section>)>>);
+pub struct Sums(Mutex<Option<(Instant, Vec<Section>)>>);
 
 pub async fn info(proxy: &Proxy, origin: Origin, args: Args<'_>) -> Vec<u8> {
     let asked: Vec<_> = args[1..].iter().map(|name| Keyword::new(name)).collect();
@@ -41,7 +41,7 @@ pub async fn info(proxy: &Proxy, origin: Origin, args: Args<'_>) -> Vec<u8> {
     };
     let mut sections = own_sections(proxy);
     if SUMMED.into_iter().any(is_asked) {
-        sections.extend(proxy.sums.get(proxy, origin).await);
+        sections.extend(proxy.common.sums.get(proxy, origin).await);
     }
     let print = |(title, lines): &Section| {
         let lines = lines
@@ -68,12 +68,15 @@ fn own_sections(proxy: &Proxy) -> Vec<Section> {
         line("scatterback_version", &Build::own().version()),
         line("scatterback_commit", &Build::own().commit()),
         line("process_id", &std::process::id()),
-        line("uptime_in_seconds", &proxy.started_at.elapsed().as_secs()),
+        line(
+            "uptime_in_seconds",
+            &proxy.common.started_at.elapsed().as_secs(),
+        ),
     ];
     let clients = vec![
         line("connected_clients", &stats.clients),
         line("blocked_clients", &counters.blocked.get()),
-        line("maxclients", &proxy.config.clients_max),
+        line("maxclients", &proxy.common.config.clients_max),
     ];
     let own = vec![
         line("proxy_nodes", &stats.nodes),
@@ -102,14 +105,14 @@ fn own_sections(proxy: &Proxy) -> Vec<Section> {
 
 impl Sums {
     pub fn forget(&self) {
-        self.0.take();
+        lock(&self.0).take();
     }
 
     async fn get(&self, proxy: &Proxy, origin: Origin) -> Vec<Section> {
         let now = Instant::now();
         let nodes = proxy.cluster.map().nodes().len();
         let until = now + KEPT_PER_NODE * nodes.saturating_sub(NODES_ASKED_FREELY) as u32;
-        if let Some((kept_until, sections)) = &mut *self.0.borrow_mut() {
+        if let Some((kept_until, sections)) = &mut *lock(&self.0) {
             if now < *kept_until {
                 return sections.clone();
             }
@@ -127,7 +130,7 @@ impl Sums {
             .iter()
             .filter_map(|reply| str::from_utf8(frames::string(reply)?).ok());
         let sections = add_up(texts);
-        self.0.replace(Some((until, sections.clone())));
+        *lock(&self.0) = Some((until, sections.clone()));
         sections
     }
 }

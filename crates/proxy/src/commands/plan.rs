@@ -117,7 +117,7 @@ impl Slots {
 
 /// Fails unless a request may span slots.
 pub fn permit_across(proxy: &Proxy, changes_keys: bool) -> Result<(), Error> {
-    match changes_keys && !proxy.config.splits_writes {
+    match changes_keys && !proxy.common.config.splits_writes {
         true => Err(mistake(CROSS_SLOT)),
         false => Ok(()),
     }

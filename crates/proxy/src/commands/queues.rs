@@ -6,7 +6,7 @@ use super::plan::attempts_across;
 use super::waiters;
 use crate::clients::{Client, Latch};
 use crate::cluster::{Caller, Cluster};
-use crate::machine::GIVEN_UP;
+use crate::machine::{GIVEN_UP, Routes};
 use crate::replies::{self, unexpected, unless_error};
 use crate::request::{Attempts, Body, Kind, Origin, Request};
 use foldhash::HashMap;
@@ -265,7 +265,7 @@ impl Lines {
         origin: Origin,
     ) -> Result<(), Error> {
         let (blocked, line) = (
-            cluster.counters.blocked.raise(),
+            cluster.counters().blocked.raise(),
             self.by_list.of(key.to_vec()),
         );
         let _first = line.lock().await;
@@ -343,7 +343,7 @@ pub async fn block_across(
             }
             let filled = async {
                 if lists.is_empty() {
-                    let _blocked = cluster.counters.blocked.raise();
+                    let _blocked = cluster.counters().blocked.raise();
                     sleep(POLL).await;
                     return Ok(());
                 }

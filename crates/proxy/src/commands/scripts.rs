@@ -7,6 +7,7 @@
 use super::whole;
 use crate::any_node;
 use crate::cluster::Cluster;
+use crate::lock;
 use crate::replies::{self, unless_error};
 use crate::request::{Kind, Origin, Request};
 use foldhash::HashMap;
@@ -17,7 +18,7 @@ use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
 use scatterback_spec::Script;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 
 /// For the scripts that were used lately, and as much again for those before them.
 const GENERATION_BYTES_MAX: usize = 16 << 20;
@@ -61,13 +62,13 @@ impl Scripts {
                 mentions_publishing: (text.windows(WORD.len()))
                     .any(|it| it.eq_ignore_ascii_case(WORD)),
             });
-            self.lock().insert(name, known.clone());
+            lock(&self.0).insert(name, known.clone());
             known
         })
     }
 
     pub fn get(&self, name: &[u8]) -> Option<Arc<Known>> {
-        let (Digest(name), mut generations) = (Digest::parse(name)?, self.lock());
+        let (Digest(name), mut generations) = (Digest::parse(name)?, lock(&self.0));
         if let Some(known) = generations.young.get(&name) {
             return Some(known.clone());
         }
@@ -86,10 +87,6 @@ impl Scripts {
         words[0] = if entry.writes { b"EVAL" } else { b"EVAL_RO" };
         words[1] = &known.text;
         Some(Command::from_words(&words))
-    }
-
-    fn lock(&self) -> MutexGuard<'_, Generations> {
-        self.0.lock().expect("nothing panics under this lock")
     }
 
     /// Looks here, then at the node where `SCRIPT LOAD` leaves it, and then at the owner of `slot`.
@@ -126,7 +123,7 @@ impl Scripts {
         if let Some((known, Digest(name))) = self.get(name).zip(Digest::parse(name)) {
             let load = Command::keyless("SCRIPT").arg("LOAD").arg(&known.text);
             if (any_node::question(cluster, origin, load).await?).starts_with(b"-ERR") {
-                self.lock().young.remove(&name);
+                lock(&self.0).young.remove(&name);
             }
         }
         Ok(())
@@ -168,7 +165,7 @@ impl Scripts {
             }
             ("flush", _) => {
                 let reply = whole::tell_all(cluster, origin, args).await?;
-                *self.lock() = Generations::default();
+                *lock(&self.0) = Generations::default();
                 Ok(reply)
             }
             ("kill", []) => {

@@ -1,42 +1,20 @@
 //! A client's TCP connection, whose reads show when their data reached this machine.
 
-use crate::outlet::{Outlet, SendThreads, WAITING_BYTES_MAX};
-use scatterback_runtime::{Arrival, read_spare_with_arrival, unacknowledged_bytes};
-use std::cell::Cell;
+use crate::lock;
+use scatterback_runtime::{Arrival, read_spare_with_arrival};
 use std::io::{self, ErrorKind::WouldBlock};
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
-use std::rc::Rc;
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::net::tcp::OwnedReadHalf;
 
 pub struct Dated {
-    socket: OwnedReadHalf,
-    pub outlet: Outlet,
-    /// The socket is known to have room for so many more bytes.
-    room: usize,
-    /// That of the last byte that was read.
-    pub arrival: Rc<Cell<Arrival>>,
-}
-
-impl Dated {
-    pub fn new(socket: TcpStream, threads: &Rc<SendThreads>) -> Dated {
-        let (socket, writer) = socket.into_split();
-        Dated {
-            socket,
-            outlet: threads.outlet(writer),
-            room: 0,
-            arrival: Rc::default(),
-        }
-    }
-}
-
-impl AsRawFd for Dated {
-    fn as_raw_fd(&self) -> RawFd {
-        self.socket.as_ref().as_raw_fd()
-    }
+    pub socket: TcpStream,
+    /// That of the last byte that was read. It is locked during a read, so that another thread finds the date of any
+    /// data either here or in the socket.
+    pub arrival: Arc<Mutex<Arrival>>,
 }
 
 impl AsyncRead for Dated {
@@ -46,14 +24,15 @@ impl AsyncRead for Dated {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let (mut arrival, mut has_read) = (self.arrival.get(), false);
+        let mut has_read = false;
         while !has_read {
-            ready!(self.socket.as_ref().poll_read_ready(context))?;
-            let read = self.socket.as_ref().try_io(Interest::READABLE, || {
+            ready!(self.socket.poll_read_ready(context))?;
+            let read = self.socket.try_io(Interest::READABLE, || {
+                let (socket, mut arrival) = (self.socket.as_raw_fd(), lock(&self.arrival));
                 // SAFETY: the call only writes to that room, and says how much of it it has filled.
                 let length = unsafe {
                     let room = buffer.unfilled_mut();
-                    let length = read_spare_with_arrival(self.as_raw_fd(), room, &mut arrival)?;
+                    let length = read_spare_with_arrival(socket, room, &mut arrival)?;
                     buffer.assume_init(length);
                     length
                 };
@@ -69,7 +48,6 @@ impl AsyncRead for Dated {
                 return Poll::Ready(read);
             }
         }
-        self.arrival.set(arrival);
         Poll::Ready(Ok(()))
     }
 }
@@ -80,16 +58,7 @@ impl AsyncWrite for Dated {
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        // A session may end once its replies are written, so a thread gets only those that the socket has room for.
-        if self.room < bytes.len() {
-            self.room = WAITING_BYTES_MAX.saturating_sub(unacknowledged_bytes(self.as_raw_fd()));
-        }
-        let left = self.room.checked_sub(bytes.len());
-        self.room = left.unwrap_or(0);
-        match left.is_some() {
-            true => Pin::new(&mut self.outlet).poll_write(context, bytes),
-            false => self.outlet.poll_write_now(context, bytes),
-        }
+        Pin::new(&mut self.socket).poll_write(context, bytes)
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
@@ -97,6 +66,6 @@ impl AsyncWrite for Dated {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.outlet).poll_shutdown(context)
+        Pin::new(&mut self.socket).poll_shutdown(context)
     }
 }

@@ -2,31 +2,32 @@
 
 use super::dated::Dated;
 use super::{Accepted, Kernel, Listener, Socket};
-use crate::outlet::{SendThreads, Tray};
+use crate::lock;
 use scatterback_client::routing::{Network, Tcp};
 use scatterback_protocol::Time;
 use scatterback_protocol::door::Sighting;
 use scatterback_runtime::{self as runtime, Almanac, Arrival, HangUps, note_arrivals};
-use std::cell::{Cell, RefCell};
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::os::unix::net as unix;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 
-pub struct Linux {
-    watched: AsyncFd<HangUps>,
-    almanac: RefCell<Almanac>,
-    send_threads: Rc<SendThreads>,
+/// What all threads share.
+pub struct LinuxProcess {
+    watched: HangUps,
+    almanac: Mutex<Almanac>,
 }
 
-pub struct LinuxListener(Rc<Linux>, Sockets);
+pub struct Linux(AsyncFd<Arc<LinuxProcess>>);
+
+pub struct LinuxListener(Arc<LinuxProcess>, Sockets);
 
 /// Each has a copy that the runtime does not know, and so cannot take for empty.
 enum Sockets {
@@ -35,70 +36,86 @@ enum Sockets {
 }
 
 struct LinuxSocket {
-    kernel: Rc<Linux>,
+    process: Arc<LinuxProcess>,
     socket: RawFd,
-    /// The arrival of what was last read, and the replies that threads are to send.
-    tcp: Option<(Rc<Cell<Arrival>>, Arc<Tray>)>,
+    /// The arrival of what was last read.
+    tcp: Option<Arc<Mutex<Arrival>>>,
 }
 
-impl Linux {
-    /// It must be called in the proxy's runtime.
-    #[expect(unsafe_code)]
-    pub fn new() -> io::Result<Rc<Linux>> {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+impl AsRawFd for LinuxProcess {
+    fn as_raw_fd(&self) -> RawFd {
+        self.watched.as_raw_fd()
+    }
+}
+
+impl LinuxProcess {
+    pub fn new() -> io::Result<Arc<LinuxProcess>> {
         runtime::check_hang_ups()?;
-        let set = HangUps::new()?;
-        Ok(Rc::new(Linux {
-            // SAFETY: the set owns its file, and keeps it open until it is dropped.
-            watched: unsafe { AsyncFd::register_with_interest(set, Interest::READABLE) }?,
-            almanac: RefCell::default(),
-            send_threads: SendThreads::start(cores)?,
+        Ok(Arc::new(LinuxProcess {
+            watched: HangUps::new()?,
+            almanac: Mutex::default(),
         }))
     }
 
-    pub fn listen_by_tcp(self: &Rc<Linux>, listener: TcpListener) -> io::Result<LinuxListener> {
+    /// It must be called in that thread's runtime.
+    #[expect(unsafe_code)]
+    pub fn for_this_thread(self: &Arc<Self>) -> io::Result<Rc<Linux>> {
+        // SAFETY: the set owns its file, and keeps it open until it is dropped.
+        let watched = unsafe { AsyncFd::register_with_interest(self.clone(), Interest::READABLE) }?;
+        Ok(Rc::new(Linux(watched)))
+    }
+
+    pub fn listen_by_tcp(self: &Arc<Self>, listener: TcpListener) -> io::Result<LinuxListener> {
         note_arrivals(listener.as_raw_fd());
         let copy = listener.as_fd().try_clone_to_owned()?.into();
         Ok(LinuxListener(self.clone(), Sockets::Tcp(listener, copy)))
     }
 
-    pub fn listen_locally(self: &Rc<Linux>, listener: UnixListener) -> io::Result<LinuxListener> {
+    pub fn listen_locally(self: &Arc<Self>, listener: UnixListener) -> io::Result<LinuxListener> {
         let copy = listener.as_fd().try_clone_to_owned()?.into();
         Ok(LinuxListener(self.clone(), Sockets::Unix(listener, copy)))
     }
 
-    fn adopt_tcp(self: &Rc<Linux>, stream: TcpStream, addr: SocketAddr) -> Accepted {
-        // It fails if the client has already gone.
-        let _ = stream.set_nodelay(true);
-        let socket = stream.as_raw_fd();
-        // It may have connected before the listener asked for that.
-        note_arrivals(socket);
-        let stream = Dated::new(stream, &self.send_threads);
-        let (kernel, tcp) = (
-            self.clone(),
-            Some((stream.arrival.clone(), stream.outlet.tray())),
-        );
+    fn adopt_tcp(self: &Arc<Self>, stream: std::net::TcpStream, addr: SocketAddr) -> Accepted {
+        let (socket, arrival) = (stream.as_raw_fd(), Arc::<Mutex<Arrival>>::default());
         Accepted {
-            stream: Box::new(stream),
-            socket: Rc::new(LinuxSocket {
-                kernel,
-                socket,
-                tcp,
+            socket: self.socket(socket, Some(arrival.clone())),
+            stream: Box::new(move || {
+                // It fails if the client has already gone.
+                let _ = stream.set_nodelay(true);
+                // It may have connected before the listener asked for that.
+                note_arrivals(socket);
+                stream.set_nonblocking(true)?;
+                let socket = TcpStream::from_std(stream)?;
+                Ok(Box::new(Dated { socket, arrival }))
             }),
             addr: Some(addr),
+            thread: None,
         }
     }
 
-    fn adopt_unix(self: &Rc<Linux>, stream: UnixStream) -> Accepted {
+    fn adopt_unix(self: &Arc<Self>, stream: unix::UnixStream) -> Accepted {
         Accepted {
-            socket: Rc::new(LinuxSocket {
-                kernel: self.clone(),
-                socket: stream.as_raw_fd(),
-                tcp: None,
+            socket: self.socket(stream.as_raw_fd(), None),
+            stream: Box::new(move || {
+                stream.set_nonblocking(true)?;
+                Ok(Box::new(UnixStream::from_std(stream)?))
             }),
-            stream: Box::new(stream),
             addr: None,
+            thread: None,
         }
+    }
+
+    fn socket(
+        self: &Arc<Self>,
+        socket: RawFd,
+        tcp: Option<Arc<Mutex<Arrival>>>,
+    ) -> Arc<dyn Socket> {
+        Arc::new(LinuxSocket {
+            process: self.clone(),
+            socket,
+            tcp,
+        })
     }
 }
 
@@ -109,25 +126,21 @@ impl Kernel for Linux {
     }
 
     fn compare_clocks(&self, now: Time) {
-        self.almanac.borrow_mut().follow(now)
+        lock(&self.0.get_ref().almanac).follow(now)
     }
 
     fn network(&self) -> Arc<dyn Network> {
         Arc::new(Tcp)
     }
 
-    fn send_threads(&self) -> Rc<SendThreads> {
-        self.send_threads.clone()
-    }
-
     fn take_news(&self, report: &mut dyn FnMut(u64)) {
-        self.watched.get_ref().take(report)
+        self.0.get_ref().watched.take(report)
     }
 
     fn has_polled_news(&self) -> bool {
         let mut has_news = false;
         // That error has the runtime wait for more.
-        let _ = self.watched.try_io::<()>(Interest::READABLE, |_| {
+        let _ = self.0.try_io::<()>(Interest::READABLE, |_| {
             has_news = true;
             Err(io::ErrorKind::WouldBlock.into())
         });
@@ -136,7 +149,7 @@ impl Kernel for Linux {
 
     fn poll_news(&self, context: &mut Context) -> Poll<()> {
         // It fails only while the runtime ends.
-        match ready!(self.watched.poll_read_ready(context)) {
+        match ready!(self.0.poll_read_ready(context)) {
             Ok(mut readiness) => readiness.clear_ready(),
             Err(_) => return Poll::Pending,
         }
@@ -150,28 +163,22 @@ impl Listener for LinuxListener {
     }
 
     fn poll_accept(&self, context: &mut Context) -> Poll<io::Result<Accepted>> {
-        match &self.1 {
+        Poll::Ready(Ok(match &self.1 {
             Sockets::Tcp(listener, _) => {
-                (listener.poll_accept(context)).map_ok(|it| self.0.adopt_tcp(it.0, it.1))
+                let (stream, addr) = ready!(listener.poll_accept(context))?;
+                self.0.adopt_tcp(stream.into_std()?, addr)
             }
             Sockets::Unix(listener, _) => {
-                (listener.poll_accept(context)).map_ok(|it| self.0.adopt_unix(it.0))
+                let (stream, _) = ready!(listener.poll_accept(context))?;
+                self.0.adopt_unix(stream.into_std()?)
             }
-        }
+        }))
     }
 
     fn accept_now(&self) -> io::Result<Accepted> {
         match &self.1 {
-            Sockets::Tcp(_, copy) => {
-                let (stream, addr) = copy.accept()?;
-                stream.set_nonblocking(true)?;
-                Ok(self.0.adopt_tcp(TcpStream::from_std(stream)?, addr))
-            }
-            Sockets::Unix(_, copy) => {
-                let (stream, _) = copy.accept()?;
-                stream.set_nonblocking(true)?;
-                Ok(self.0.adopt_unix(UnixStream::from_std(stream)?))
-            }
+            Sockets::Tcp(_, copy) => copy.accept().map(|it| self.0.adopt_tcp(it.0, it.1)),
+            Sockets::Unix(_, copy) => copy.accept().map(|it| self.0.adopt_unix(it.0)),
         }
     }
 
@@ -180,17 +187,13 @@ impl Listener for LinuxListener {
             Sockets::Tcp(_, copy) => copy.as_raw_fd(),
             Sockets::Unix(_, copy) => copy.as_raw_fd(),
         };
-        self.0.watched.get_ref().add_listener(socket, id)
+        self.0.watched.add_listener(socket, id)
     }
 }
 
 impl Socket for LinuxSocket {
     fn watch(&self, id: u64) -> io::Result<()> {
-        self.kernel.watched.get_ref().add(self.socket, id)
-    }
-
-    fn flush(&self) {
-        self.tcp.iter().for_each(|it| it.1.send_now());
+        self.process.watched.add(self.socket, id)
     }
 
     fn sight(&self) -> Sighting {
@@ -224,8 +227,8 @@ impl Socket for LinuxSocket {
 
     #[inline]
     fn arrival(&self, after: Time, now: Time) -> Option<Time> {
-        let last = self.tcp.as_ref()?.0.get();
-        self.kernel.almanac.borrow_mut().date(last, after, now)
+        let last = *lock(self.tcp.as_ref()?);
+        lock(&self.process.almanac).date(last, after, now)
     }
 
     fn last_arrival(&self, after: Time, now: Time) -> Option<Time> {
@@ -233,7 +236,7 @@ impl Socket for LinuxSocket {
             .tcp
             .as_ref()
             .and_then(|_| runtime::peek_arrival(self.socket).ok());
-        let unread = unread.and_then(|it| self.kernel.almanac.borrow_mut().date(it, after, now));
+        let unread = unread.and_then(|it| lock(&self.process.almanac).date(it, after, now));
         unread.or_else(|| self.arrival(after, now))
     }
 }

@@ -1,8 +1,7 @@
 //! What an attempt at a write must wait for.
 
-use super::order::Listed;
+use super::order::Obstacle;
 use scatterback_client::Error;
-use std::rc::Rc;
 use tokio::time::Instant;
 
 /// Whether an attempt at a write may be made now. If not, it is to be cleared again later.
@@ -11,7 +10,7 @@ pub enum Clearance {
     Go,
     /// The link must first ask for the node's clock.
     NeedsClock,
-    Behind(Rc<Listed>),
+    Behind(Obstacle),
     /// It is not yet known whether the client is still there.
     NotBefore(Instant),
 }

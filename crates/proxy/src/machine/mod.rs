@@ -38,7 +38,7 @@ pub use cold::{ColdSlots, Coldness};
 pub use course::Course;
 pub use door_clock::DoorClock;
 pub use link_clock::{LinkClock, read_clock};
-pub use order::{Keys, Order};
+pub use order::{Close, Keys, List, Number, Obstacle, Order};
 pub use pipeline::Pipeline;
 pub use request::{Ask, Body, Kind, Origin, Place, Request, lacks_script, unless_refused};
 pub use tokio::time::Instant;
@@ -132,6 +132,11 @@ pub trait Host: 'static {
 
     /// A look has found the client's close. The pipelines of those that closed earlier are to be told first.
     fn report_closes(&self) {}
+
+    /// That of its [`Close`], if the host has listed one.
+    fn number_of_close(&self) -> Option<Number> {
+        None
+    }
 
     /// The client has left input whose keys are not known. After the grace, the host is to call
     /// [`Pipeline::release_unknown`].

@@ -10,8 +10,12 @@
 //!
 //! Where the keys are not known, later writes stop waiting after a while, and only their dates protect them. So those
 //! are put after every sign of life of the clients that they pass, whatever the clocks have done.
+//!
+//! All threads of a proxy share the list. Each has an [`Order`] of its own, in which its writes wait.
 
 use super::{Instant, LinkClock};
+use crate::lock;
+use foldhash::HashMap;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_resp::slot::Slot;
@@ -20,6 +24,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 use std::rc::Rc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use tokio::sync::Notify;
 
 /// In place of a key's hash.
 const ANY_KEY: u32 = 0;
@@ -34,39 +41,76 @@ const PASSED_MAX: usize = 1024;
 #[derive(Clone, Default)]
 pub struct Keys(SmallVec<[u32; 2]>);
 
-/// Where an attempt has gone, and when by that node's clock. A node runs the requests of a link in order.
-pub(super) type Way = (Rc<LinkClock>, Time);
+/// Where an attempt has gone, as the address of its link's clock, and when by that clock. A node runs the requests of a
+/// link in order.
+type Way = (usize, Time);
 
 /// When a command has arrived, among those of all clients. All that a client has left by hanging up has
 /// arrived by then, and is told apart by the second part.
-pub(super) type Number = (u64, u32);
+pub type Number = (u64, u32);
 
 /// A write's slot, key and number. Without a slot, it may change any key at all.
 type Index = (Option<Slot>, u32, Number);
 
-type Waiter = Box<dyn FnOnce()>;
-
 /// One for all of a proxy's clients.
 #[derive(Default)]
-pub struct Order {
-    arrivals: Cell<u64>,
-    listed: RefCell<BTreeMap<Index, Rc<Listed>>>,
+pub struct List {
+    arrivals: AtomicU64,
+    has_writes: AtomicBool,
+    writes: Mutex<BTreeMap<Index, Arc<Listed>>>,
+    has_passed: AtomicBool,
     /// On the cluster's clock, the last sign of life of any client up to each of these that has been passed.
-    passed: RefCell<BTreeMap<Number, Time>>,
-    /// They are called only when no pipeline is in the middle of a change.
-    woken: RefCell<VecDeque<Waiter>>,
-    is_waking: Cell<bool>,
+    passed: Mutex<BTreeMap<Number, Time>>,
     /// When a session last took a request from long input that its client had left.
-    pub(crate) advanced_at: Cell<Option<Instant>>,
+    advanced_at: Mutex<Option<Instant>>,
+}
+
+/// One thread's use of the list.
+#[derive(Default)]
+pub struct Order {
+    list: Arc<List>,
+    /// They are called only when no pipeline is in the middle of a change.
+    waiters: RefCell<HashMap<u64, Box<dyn FnOnce()>>>,
+    last_waiter: Cell<u64>,
+    woken: Arc<Woken>,
+    is_waking: Cell<bool>,
+}
+
+/// Those of one thread's waiters that are to be called.
+#[derive(Default)]
+struct Woken {
+    waiters: Mutex<VecDeque<u64>>,
+    bell: Notify,
 }
 
 /// A write that later ones wait for.
-pub struct Listed {
+struct Listed {
     client: u64,
-    /// Where its first attempt is, until that fails.
-    way: RefCell<Option<Way>>,
-    waiters: RefCell<Vec<Waiter>>,
+    progress: Mutex<Progress>,
 }
+
+#[derive(Default)]
+struct Progress {
+    /// Where its first attempt is, until that fails.
+    way: Option<Way>,
+    has_ended: bool,
+    waiters: Vec<(Arc<Woken>, u64)>,
+}
+
+/// Another client's write, which must be sent or end first.
+pub struct Obstacle(Rc<Order>, Arc<Listed>);
+
+/// A write is on the list until this is dropped.
+struct Listing {
+    list: Arc<List>,
+    slot: Option<Slot>,
+    keys: Keys,
+    number: Number,
+    listed: Arc<Listed>,
+}
+
+/// A close that any thread has found. Until this is dropped, the client counts as writing every key.
+pub struct Close(Listing);
 
 /// What one command may change in one slot. Once it is listed, others wait until it is dropped.
 pub(super) struct Claim {
@@ -74,7 +118,8 @@ pub(super) struct Claim {
     pub keys: Keys,
     /// One attempt that succeeds is all that it writes in this slot.
     pub can_be_followed: bool,
-    listing: Option<(Rc<Order>, Option<Slot>, Rc<Listed>)>,
+    /// And the clock of its way, so that no other gets that address.
+    listing: Option<Box<(Listing, Cell<Option<Rc<LinkClock>>>)>>,
 }
 
 impl Keys {
@@ -105,35 +150,104 @@ impl Keys {
     }
 }
 
+impl List {
+    fn next_number(&self) -> Number {
+        (self.arrivals.fetch_add(1, SeqCst), 0)
+    }
+
+    /// The client's own thread is to list its real writes, under the [number](Close::number) of the result.
+    pub fn note_close(self: &Arc<List>, client: u64) -> Close {
+        let number = (self.next_number().0, u32::MAX - 1);
+        Close(self.add(client, None, Keys::any(), number))
+    }
+
+    fn add(
+        self: &Arc<List>,
+        client: u64,
+        slot: Option<Slot>,
+        mut keys: Keys,
+        number: Number,
+    ) -> Listing {
+        let progress = Mutex::default();
+        let listed = Arc::new(Listed { client, progress });
+        keys.0.retain(|it| slot.is_none() || *it != ANY_KEY);
+        let mut writes = lock(&self.writes);
+        writes.extend((keys.0.iter()).map(|&key| ((slot, key, number), listed.clone())));
+        self.has_writes.store(!writes.is_empty(), SeqCst);
+        Listing {
+            list: self.clone(),
+            slot,
+            keys,
+            number,
+            listed,
+        }
+    }
+}
+
+impl Close {
+    /// That of the first command that its client has left.
+    pub fn number(&self) -> Number {
+        (self.0.number.0, 0)
+    }
+}
+
+impl Drop for Listing {
+    fn drop(&mut self) {
+        let mut writes = lock(&self.list.writes);
+        for &key in &self.keys.0 {
+            writes.remove(&(self.slot, key, self.number));
+        }
+        self.list.has_writes.store(!writes.is_empty(), SeqCst);
+        drop(writes);
+        let mut progress = lock(&self.listed.progress);
+        progress.has_ended = true;
+        progress.wake();
+    }
+}
+
 impl Order {
+    pub fn of(list: Arc<List>) -> Order {
+        Order {
+            list,
+            ..Order::default()
+        }
+    }
+
     pub(super) fn next_number(&self) -> Number {
-        (self.arrivals.replace(self.arrivals.get() + 1), 0)
+        self.list.next_number()
+    }
+
+    pub(super) fn advanced_at(&self) -> Option<Instant> {
+        *lock(&self.list.advanced_at)
+    }
+
+    pub(super) fn note_advance(&self, now: Instant) {
+        *lock(&self.list.advanced_at) = Some(now);
     }
 
     /// Fails with another client's write to one of these keys, with a number below `before`, that must end
     /// first. Those that are ahead on this `link` need not, and it returns when the first of them was sent.
+    #[inline]
     pub(super) fn admit(
-        &self,
+        self: &Rc<Order>,
         (client, before): (u64, Number),
         slot: Option<Slot>,
         keys: &Keys,
         link: Option<&Rc<LinkClock>>,
-    ) -> Result<Time, Rc<Listed>> {
-        let listed = self.listed.borrow();
-        if listed.is_empty() || Mutant::ProxyOvertakesDeparted.is_on() {
+    ) -> Result<Time, Obstacle> {
+        if !self.list.has_writes.load(SeqCst) || Mutant::ProxyOvertakesDeparted.is_on() {
             return Ok(Time::NEVER);
         }
+        let (listed, link) = (lock(&self.list.writes), link.map(address_of));
         let at_key = |mut first: Time, (slot, key): (Option<Slot>, u32)| {
             let writes = listed.range((slot, key, (0, 0))..(slot, key, before));
             let others = writes.map(|it| it.1).filter(|it| it.client != client);
             for (count, other) in others.rev().enumerate() {
-                match (&*other.way.borrow(), link) {
-                    (Some((way, sent)), Some(link))
-                        if Rc::ptr_eq(way, link) && count < FOLLOWED_MAX =>
-                    {
-                        first = first.min(*sent)
+                match lock(&other.progress).way {
+                    Some((way, sent)) if Some(way) == link && count < FOLLOWED_MAX => {
+                        first = first.min(sent)
                     }
-                    _ => return Err(other.clone()),
+                    _ => return Err(Obstacle(self.clone(), other.clone())),
                 }
             }
             Ok(first)
@@ -152,41 +266,82 @@ impl Order {
         keys.chain(all).try_fold(Time::NEVER, at_key)
     }
 
-    /// The writes from this number on need not wait for a client that was last `seen` then.
+    /// The writes from this number on need not wait for a client that was last `seen` then. It must come before they
+    /// stop waiting.
     pub(super) fn note_passed(&self, number: Number, seen: Time) {
-        if seen > self.passed_until(number) {
-            let mut passed = self.passed.borrow_mut();
+        let mut passed = lock(&self.list.passed);
+        if seen > passed_until(&passed, number) {
             (passed.range_mut(number..)).for_each(|it| *it.1 = seen.max(*it.1));
             passed.insert(number, seen);
             if passed.len() > PASSED_MAX {
                 passed.pop_first();
             }
+            self.list.has_passed.store(true, SeqCst);
         }
     }
 
     /// The last sign of life of the clients that a write of this number may pass.
     #[inline]
     pub(super) fn passed_until(&self, number: Number) -> Time {
-        let passed = self.passed.borrow();
-        let last = passed.last_key_value().filter(|it| *it.0 <= number);
-        (last.or_else(|| passed.range(..=number).next_back())).map_or(Time(0), |it| *it.1)
+        match self.list.has_passed.load(SeqCst) {
+            true => passed_until(&lock(&self.list.passed), number),
+            false => Time(0),
+        }
     }
 
     /// Lets the writes go on whose obstacles have moved.
-    pub(super) fn wake(&self) {
-        if self.woken.borrow().is_empty() || self.is_waking.replace(true) {
+    #[inline]
+    pub fn wake(&self) {
+        if self.waiters.borrow().is_empty() || self.is_waking.replace(true) {
             return;
         }
-        let next = || self.woken.borrow_mut().pop_front();
+        let next = || {
+            let woken = lock(&self.woken.waiters).pop_front()?;
+            self.waiters.borrow_mut().remove(&woken)
+        };
         std::iter::from_fn(next).for_each(|waiter| waiter());
         self.is_waking.set(false);
     }
+
+    /// Does that whenever another thread has moved one. It never returns.
+    pub async fn keep_waking(&self) {
+        loop {
+            self.woken.bell.notified().await;
+            self.wake();
+        }
+    }
 }
 
-impl Listed {
-    /// `then` is called when this write has been sent or has ended.
-    pub fn on_progress(&self, then: impl FnOnce() + 'static) {
-        self.waiters.borrow_mut().push(Box::new(then));
+fn passed_until(passed: &BTreeMap<Number, Time>, number: Number) -> Time {
+    let last = passed.last_key_value().filter(|it| *it.0 <= number);
+    (last.or_else(|| passed.range(..=number).next_back())).map_or(Time(0), |it| *it.1)
+}
+
+fn address_of(link: &Rc<LinkClock>) -> usize {
+    Rc::as_ptr(link).addr()
+}
+
+impl Progress {
+    fn wake(&mut self) {
+        for (woken, waiter) in self.waiters.drain(..) {
+            lock(&woken.waiters).push_back(waiter);
+            woken.bell.notify_one();
+        }
+    }
+}
+
+impl Obstacle {
+    /// `then` is called when this write has been sent or has ended, and never from within this call.
+    pub fn on_progress(self, then: impl FnOnce() + 'static) {
+        let Obstacle(order, listed) = self;
+        order.last_waiter.update(|it| it + 1);
+        let (waiter, mut progress) = (order.last_waiter.get(), lock(&listed.progress));
+        order.waiters.borrow_mut().insert(waiter, Box::new(then));
+        progress.waiters.push((order.woken.clone(), waiter));
+        // Its thread may have ended it since it was found.
+        if progress.has_ended {
+            progress.wake();
+        }
     }
 }
 
@@ -200,47 +355,29 @@ impl Claim {
         }
     }
 
-    pub fn list(&mut self, order: &Rc<Order>, slot: Option<Slot>, client: u64) {
-        let listed = Rc::new(Listed {
-            client,
-            way: RefCell::default(),
-            waiters: RefCell::default(),
-        });
-        self.unlist();
-        let entry = |&key: &u32| ((slot, key, self.number), listed.clone());
-        let keys = (self.keys.0.iter()).filter(|&&it| slot.is_none() || it != ANY_KEY);
-        order.listed.borrow_mut().extend(keys.map(entry));
-        self.listing = Some((order.clone(), slot, listed));
+    /// It must not be listed yet.
+    pub fn list(&mut self, order: &Order, slot: Option<Slot>, client: u64) {
+        let listing = (order.list).add(client, slot, self.keys.clone(), self.number);
+        self.listing = Some(Box::new((listing, Cell::default())));
     }
 
     pub fn is_waited_for(&self) -> bool {
-        (self.listing.as_ref()).is_some_and(|it| !it.2.waiters.borrow().is_empty())
+        (self.listing.as_ref()).is_some_and(|it| !lock(&it.0.listed.progress).waiters.is_empty())
     }
 
     #[inline]
     pub fn set_way(&self, way: Option<(&Rc<LinkClock>, Time)>) {
-        if let (Some((order, _, listed)), true) = (&self.listing, self.can_be_followed) {
-            listed
-                .way
-                .replace(way.map(|(link, sent)| (link.clone(), sent)));
+        if let (Some((listing, link)), true) = (self.listing.as_deref(), self.can_be_followed) {
+            let mut progress = lock(&listing.listed.progress);
+            progress.way = way.map(|(link, sent)| (address_of(link), sent));
+            link.set(way.map(|it| it.0.clone()));
             if way.is_some() {
-                order.woken.borrow_mut().extend(listed.waiters.take());
+                progress.wake();
             }
         }
     }
 
     pub fn unlist(&mut self) {
-        if let Some((order, slot, listed)) = self.listing.take() {
-            for &key in &self.keys.0 {
-                order.listed.borrow_mut().remove(&(slot, key, self.number));
-            }
-            order.woken.borrow_mut().extend(listed.waiters.take());
-        }
-    }
-}
-
-impl Drop for Claim {
-    fn drop(&mut self) {
-        self.unlist();
+        self.listing = None;
     }
 }

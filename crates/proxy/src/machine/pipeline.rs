@@ -15,7 +15,7 @@ use super::batch::{Batch, Next, Single};
 use super::clearance::{Clearance, waited_in_vain};
 use super::failures::Failures;
 use super::line::{Line, Reads, Turn, Wait, Work, claims_of};
-use super::order::{Claim, Keys, Listed, Number, Order};
+use super::order::{Claim, Keys, Number, Obstacle, Order};
 use super::request::encode_one;
 use super::rest::Rest;
 use super::visit::{GIVEN_UP, Stamping, Visit};
@@ -35,6 +35,9 @@ use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
 use tokio::time::Instant;
+
+/// A read waits for no other client, so it takes no number from the counter that all threads share.
+const OF_A_READ: Number = (u64::MAX, 0);
 
 pub struct Pipeline<H: Host> {
     pub host: H,
@@ -129,7 +132,8 @@ impl<H: Host> Pipeline<H> {
             place,
             number: match self.standing.get() {
                 Standing::Departed => self.next_number.replace(next(self.next_number.get())),
-                _ => self.order.next_number(),
+                _ if may_write => self.order.next_number(),
+                _ => OF_A_READ,
             },
             dates: match may_write {
                 true => self.visit.dates_of_write(&self.host),
@@ -170,7 +174,7 @@ impl<H: Host> Pipeline<H> {
                 (Some(rest), _) => {
                     rest.pass(requests);
                     if !rest.is_unseen() {
-                        self.order.advanced_at.set(Some(self.host.routes().now()));
+                        self.order.note_advance(self.host.routes().now());
                     }
                 }
                 (None, _) => {}
@@ -181,7 +185,7 @@ impl<H: Host> Pipeline<H> {
 
     /// Later writes stop waiting for the keys of that input that are not known. Their dates protect them.
     pub fn release_unknown(&self) {
-        self.release_rest(Rest::release_unknown)
+        self.change_rest(|rest| rest.release_unknown(|| self.note_passed()))
     }
 
     /// The client stands still. Writes go on waiting for its input only at the masters that hold it up, among them
@@ -190,25 +194,24 @@ impl<H: Host> Pipeline<H> {
         let routes = self.host.routes();
         let slots = Vec::from_iter(self.lines.borrow().keys().copied().chain(held_at));
         let stuck = HashSet::from_iter(slots.into_iter().map(|it| routes.owner(it)));
-        self.release_rest(|rest| rest.release_slots(|slot| !stuck.contains(&routes.owner(slot))))
+        let is_released = |slot| !stuck.contains(&routes.owner(slot));
+        self.change_rest(|rest| rest.release_slots(is_released, || self.note_passed()))
     }
 
     /// Nothing waits any more for this long script or what is behind it, since its master can end it for another request.
     pub fn expose(&self, ask: Ask) {
+        self.note_passed();
         for line in self.lines.borrow_mut().values_mut() {
             let is_first = |claim: &&mut Claim| claim.number == ask.number;
             if line.claims().next().as_ref().is_some_and(is_first) {
                 line.claims().for_each(Claim::unlist);
             }
         }
-        self.note_passed();
         self.pass(u64::MAX);
     }
 
-    fn release_rest(&self, release: impl FnOnce(&mut Rest) -> bool) {
-        if self.rest.borrow_mut().as_mut().is_some_and(release) {
-            self.note_passed();
-        }
+    fn change_rest(&self, change: impl FnOnce(&mut Rest)) {
+        self.rest.borrow_mut().as_mut().map(change);
         self.tidy();
     }
 
@@ -226,7 +229,7 @@ impl<H: Host> Pipeline<H> {
     }
 
     /// Another client's write that this one must wait for. Without a slot, it may change any key at all.
-    pub fn obstacle_of(&self, ask: Ask, slot: Option<Slot>, keys: &Keys) -> Option<Rc<Listed>> {
+    pub fn obstacle_of(&self, ask: Ask, slot: Option<Slot>, keys: &Keys) -> Option<Obstacle> {
         self.admit(ask, slot, keys, None).err()
     }
 
@@ -354,7 +357,7 @@ impl<H: Host> Pipeline<H> {
         cleared
     }
 
-    fn obstacle_across(&self, course: &Course) -> Option<Rc<Listed>> {
+    fn obstacle_across(&self, course: &Course) -> Option<Obstacle> {
         let ask = course.origin.client.filter(|_| course.is_across)?;
         claims_of(&self.lines.borrow(), ask)
             .find_map(|(slot, it)| self.obstacle_of(ask, Some(slot), &it.keys))
@@ -434,11 +437,10 @@ impl<H: Host> Pipeline<H> {
         let (routes, clock) = (self.host.routes(), link.clock());
         let now = routes.now();
         // It cannot send a refused write again, so it outwaits a line of loaders, as it would its own input.
-        if let (Standing::Departed, false, Some(at)) = (
-            self.standing.get(),
-            course.has_been_sent,
-            self.order.advanced_at.get(),
-        ) {
+        if self.standing.get() == Standing::Departed
+            && !course.has_been_sent
+            && let Some(at) = self.order.advanced_at()
+        {
             course.retries.deadline = course.retries.deadline.max(at + routes.timeout());
         }
         let has_time = now < course.retries.deadline;
@@ -500,7 +502,7 @@ impl<H: Host> Pipeline<H> {
         slot: Option<Slot>,
         keys: &Keys,
         link: Option<&Rc<LinkClock>>,
-    ) -> Result<Time, Rc<Listed>> {
+    ) -> Result<Time, Obstacle> {
         self.order.admit((self.id, ask.number), slot, keys, link)
     }
 
@@ -526,7 +528,8 @@ impl<H: Host> Pipeline<H> {
 
     fn list_writes(&self) {
         self.standing.set(Standing::Departed);
-        self.next_number.set(self.order.next_number());
+        let number = self.host.number_of_close();
+        (self.next_number).set(number.unwrap_or_else(|| self.order.next_number()));
         if self.passed.get() < u64::MAX {
             let last = (self.next_number.get().0, u32::MAX);
             (self.rest).replace(Some(Rest::new(&self.order, self.id, last)));

@@ -73,23 +73,20 @@ impl Rest {
         self.pass(passed);
     }
 
-    /// Others stop waiting for the keys that are not known. False if there are none.
-    pub fn release_unknown(&mut self) -> bool {
-        self.unknown.take().is_some()
+    /// Others stop waiting for the keys that are not known. If there are any, it calls `before` first.
+    pub fn release_unknown(&mut self, before: impl FnOnce()) {
+        self.unknown.as_ref().inspect(|_| before());
+        self.unknown = None;
     }
 
-    /// The same for the known keys of some slots, if a write waits for one of those. False if none does.
-    pub fn release_slots(&mut self, is_released: impl Fn(Slot) -> bool) -> bool {
-        let mut keys = self.keys.iter();
-        let is_in_the_way = keys.any(|(key, it)| it.1.is_waited_for() && is_released(key.0));
-        for (_, key) in self
-            .uses
-            .iter()
-            .filter(|it| is_in_the_way && is_released(it.1.0))
-        {
-            self.keys.remove(key);
+    /// The same for the known keys of some slots, if a write waits for one of those.
+    pub fn release_slots(&mut self, is_released: impl Fn(Slot) -> bool, before: impl FnOnce()) {
+        if (self.keys.iter()).any(|(key, it)| it.1.is_waited_for() && is_released(key.0)) {
+            before();
+            for (_, key) in self.uses.iter().filter(|it| is_released(it.1.0)) {
+                self.keys.remove(key);
+            }
         }
-        is_in_the_way
     }
 
     /// The requests before this one have ended, or are in the pipeline.
@@ -106,7 +103,7 @@ impl Rest {
 
     /// About the memory that it takes, here and in the order.
     pub fn bytes(&self) -> usize {
-        self.keys.len() * 256 + self.uses.len() * size_of::<(u64, Key)>()
+        self.keys.len() * 384 + self.uses.len() * size_of::<(u64, Key)>()
     }
 }
 

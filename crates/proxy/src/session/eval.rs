@@ -24,7 +24,7 @@ impl Session {
         let known = match entry.script {
             Some(Script::Digest) => {
                 let slot = entry.keys_in(args).next().map(Slot::of);
-                let found = (cluster.scripts)
+                let found = (cluster.common.scripts)
                     .find(&cluster, origin, args[1], slot)
                     .await;
                 let known = found.map_err(|error| self.spoil(error))?;
@@ -35,7 +35,7 @@ impl Session {
                 }
                 known
             }
-            Some(Script::Text) => Some(cluster.scripts.remember(args[1])),
+            Some(Script::Text) => Some(cluster.common.scripts.remember(args[1])),
             _ => None,
         };
         let script = known.as_deref();

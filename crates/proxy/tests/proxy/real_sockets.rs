@@ -4,12 +4,13 @@
 use crate::rig;
 use scatterback_protocol::Time;
 use scatterback_protocol::door::Socket::{self, Full, HungUp, Open, Reset};
-use scatterback_proxy::kernel::{self, Kernel, Linux, Listener, Stream};
+use scatterback_proxy::kernel::{self, Kernel, Linux, LinuxProcess, Listener, Stream};
 use std::io::Write;
 use std::net::Shutdown;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{self as unix, UnixStream};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::{Builder, LocalOptions};
@@ -22,7 +23,7 @@ struct Wire {
     is_tcp: bool,
     client: Option<Client>,
     stream: Box<dyn Stream>,
-    socket: Rc<dyn kernel::Socket>,
+    socket: Arc<dyn kernel::Socket>,
     /// None for the fake.
     linux: Option<Rc<Linux>>,
 }
@@ -51,14 +52,14 @@ impl Wire {
         Wire {
             is_tcp,
             client: Some(Client::Fake(client)),
-            socket: Rc::new(own.handle().clone()),
+            socket: Arc::new(own.handle().clone()),
             stream: Box::new(own),
             linux: None,
         }
     }
 
     async fn real(is_tcp: bool) -> Wire {
-        let linux = Linux::new().unwrap();
+        let linux = LinuxProcess::new().unwrap();
         let (client, listener) = if is_tcp {
             let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
             let client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
@@ -80,9 +81,9 @@ impl Wire {
         Wire {
             is_tcp,
             client: Some(client),
-            stream: accepted.stream,
+            stream: (accepted.stream)().unwrap(),
             socket: accepted.socket,
-            linux: Some(linux),
+            linux: Some(linux.for_this_thread().unwrap()),
         }
     }
 
@@ -112,7 +113,6 @@ impl Wire {
     async fn reply(&mut self) {
         self.stream.write_all(b"+OK\r\n").await.unwrap();
         self.stream.flush().await.unwrap();
-        self.socket.flush();
     }
 
     fn now(&self) -> Time {

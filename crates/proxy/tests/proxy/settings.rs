@@ -1,5 +1,5 @@
-//! The scenes in which a newer value must stay, once more before the feature level is raised, and on a kernel
-//! that dates nothing.
+//! The scenes in which a newer value must stay, once more before the feature level is raised, on a kernel
+//! that dates nothing, and with each connection on another thread than the last.
 
 use crate::rig::{SETTING, Setting};
 use crate::{clocks, giving_up, late, yielding};
@@ -8,7 +8,7 @@ macro_rules! in_other_settings {
     ($($module:ident::$scene:ident,)*) => {$(
         #[test]
         fn $scene() {
-            crate::rig::for_each([Setting::OldLevel, Setting::BlindKernel], |setting| {
+            crate::rig::for_each([Setting::OldLevel, Setting::BlindKernel, Setting::Threads], |setting| {
                 println!("{setting:?}");
                 SETTING.set(setting);
                 $module::$scene()

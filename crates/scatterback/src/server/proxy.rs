@@ -7,22 +7,25 @@ use clap::Args;
 use scatterback_client::Options;
 use scatterback_names::Host;
 use scatterback_protocol::Addr;
-use scatterback_proxy::kernel::{Linux, Listener};
-use scatterback_proxy::{Access, Config, Proxy, Stats};
+use scatterback_proxy::kernel::{LinuxProcess, Listener};
+use scatterback_proxy::{Access, Common, Config, Proxy, Stats};
 use scatterback_runtime::tls::Acceptor;
 use scatterback_runtime::{Cores, Live, Spin, clock};
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket, UnixListener};
-use tokio::runtime::{Builder, LocalOptions};
+use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::{spawn_local, yield_now};
 
 const BACKLOG: u32 = 4096;
+/// By default. Each thread has links of its own to the nodes, which then read smaller batches.
+const THREADS_MAX: usize = 4;
 
 #[derive(Args)]
 pub struct Flags {
@@ -54,6 +57,9 @@ pub struct Flags {
     /// is disconnected
     #[arg(long, value_name = "SIZE", default_value = "512MiB", value_parser = flags::buffer_memory)]
     buffer_memory: u64,
+    /// How many threads serve clients. Each connection stays with one [default: one for each core, up to 4]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..=64))]
+    threads: Option<u8>,
     /// Always sleep between requests. By default, a busy proxy polls for them on a spare core
     #[arg(long)]
     no_spin: bool,
@@ -103,10 +109,11 @@ pub fn run(flags: Flags) -> Result<()> {
         access,
         client_tls,
     };
-    let runtime = Builder::new_current_thread()
-        .enable_all()
-        .build_local(LocalOptions::default())?;
-    runtime.block_on(serve(&flags, config))
+    new_runtime()?.block_on(serve(&flags, config))
+}
+
+fn new_runtime() -> std::io::Result<LocalRuntime> {
+    (Builder::new_current_thread().enable_all()).build_local(LocalOptions::default())
 }
 
 async fn serve(flags: &Flags, config: Config) -> Result<()> {
@@ -124,23 +131,46 @@ async fn serve(flags: &Flags, config: Config) -> Result<()> {
         .unix_socket
         .is_none()
         .then(|| ([127, 0, 0, 1], 6379).into());
-    let (kernel, mut listeners) = (Linux::new()?, Vec::<Rc<dyn Listener>>::new());
+    let (kernel, mut listeners) = (LinuxProcess::new()?, Vec::<Arc<dyn Listener>>::new());
     if let Some(addr) = flags.listen.or(default) {
         let is_allowed = config.access.get().login.is_some() || flags.allow_unauthenticated;
         flags::check_exposure(addr, is_allowed, "--user for a cluster with users")?;
         let listener = listen_by_tcp(addr).with_context(|| format!("cannot listen on {addr}"))?;
-        listeners.push(Rc::new(kernel.listen_by_tcp(listener)?));
+        listeners.push(Arc::new(kernel.listen_by_tcp(listener)?));
     }
     if let Some(path) = &flags.unix_socket {
         let listener =
             listen_at(path).with_context(|| format!("cannot listen on {}", path.display()))?;
-        listeners.push(Rc::new(kernel.listen_locally(listener)?));
+        listeners.push(Arc::new(kernel.listen_locally(listener)?));
     }
-    let proxy = Proxy::new(config, kernel)?;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = flags.threads.map_or(cores.min(THREADS_MAX), usize::from);
+    let (common, spins) = (Common::new(config, threads)?, !flags.no_spin);
+    let start = move |thread| {
+        let proxy = Proxy::new(common, thread, kernel.for_this_thread()?);
+        if spins {
+            spawn_local(stay_awake(proxy.clone()));
+        }
+        std::io::Result::Ok(proxy)
+    };
+    for thread in 1..threads {
+        let (start, (failure, failed)) = (start.clone(), sync_channel(1));
+        let help = move || {
+            let started =
+                new_runtime().and_then(|it| Ok((it.block_on(async { start(thread) })?, it)));
+            match started {
+                Ok((proxy, runtime)) => {
+                    drop(failure);
+                    runtime.block_on(proxy.help())
+                }
+                Err(error) => _ = failure.send(error),
+            }
+        };
+        (std::thread::Builder::new().name(format!("proxy-{thread}"))).spawn(help)?;
+        (failed.recv().map_or(Ok(()), Err)).context("cannot start a thread")?;
+    }
+    let proxy = start(0)?;
     start_monitor(&flags.monitor, proxy.clone())?;
-    if !flags.no_spin {
-        spawn_local(stay_awake(proxy.clone()));
-    }
     let ended = proxy.run(listeners, stop).await;
     ended.context("cannot read the cluster's map: see --user, --password-file and --ca-file")
 }

@@ -69,7 +69,7 @@ pub(super) struct Surroundings {
     owners: RefCell<BTreeMap<Slot, Option<Node>>>,
     departures: RefCell<Departures<Node>>,
     cold: ColdSlots,
-    clock: Rc<DoorClock>,
+    clock: Arc<DoorClock>,
     /// When its last turn ended. It would have polled since, unless it was paused.
     pub polled_at: Cell<Time>,
     clocks: RefCell<BTreeMap<(SocketAddr, Option<u64>), LinkClock>>,

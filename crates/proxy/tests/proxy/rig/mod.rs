@@ -41,10 +41,16 @@ pub enum Setting {
     OldLevel,
     /// The proxies' kernel dates no packet, like gVisor.
     BlindKernel,
+    /// Each proxy has three threads, and gives them its connections in turn, from the first on.
+    Threads,
 }
 
 thread_local! {
-    pub static SETTING: Cell<Setting> = const { Cell::new(Setting::Usual) };
+    /// With `PROXY_THREADS` in the environment, every scene begins with threads.
+    pub static SETTING: Cell<Setting> = Cell::new(match std::env::var_os("PROXY_THREADS") {
+        Some(_) => Setting::Threads,
+        None => Setting::Usual,
+    });
 }
 
 /// Runs each case in a world of its own.

@@ -8,24 +8,34 @@ use futures_util::future::BoxFuture;
 use scatterback_client::routing::{Network, Stream};
 use scatterback_protocol::Time;
 use scatterback_proxy::kernel::{Accepted, Kernel, Listener};
-use scatterback_proxy::{Config, Proxy, SendThreads, Stats};
-use std::cell::{Cell, RefCell};
+use scatterback_proxy::{Common, Config, Proxy, Stats};
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
-use std::sync::{Arc, Mutex, Once};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, Once, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
 use tokio::sync::Notify;
 
+/// In [`Setting::Threads`].
+const THREADS: usize = 3;
+
 pub struct Process {
     machine: Arc<Machine>,
     /// For TCP, and for the Unix socket.
-    listeners: [Rc<Queue>; 2],
-    proxy: Rc<Proxy>,
+    listeners: [Arc<Queue>; 2],
+    pub threads: Vec<Thread>,
     stop: Rc<Notify>,
+    pub is_paused: Cell<bool>,
+}
+
+/// It has a runtime of its own, and runs only in its turns.
+pub struct Thread {
+    proxy: Rc<Proxy>,
     /// It has run out of work.
     is_idle: Arc<Mutex<Idle>>,
     ran_at: Cell<Duration>,
@@ -37,6 +47,9 @@ pub struct Process {
 struct Idle(bool, Option<Waker>);
 
 struct Machine {
+    threads: usize,
+    /// Each connection goes to the thread after the last one's.
+    accepted: AtomicUsize,
     nodes: Arc<Nodes>,
     events: Arc<Mutex<Events>>,
     sockets: Mutex<Vec<Handle>>,
@@ -48,9 +61,9 @@ struct Fake(Arc<Machine>);
 struct Queue {
     machine: Arc<Machine>,
     is_tcp: bool,
-    waiting: RefCell<VecDeque<Socket>>,
-    waker: Cell<Option<Waker>>,
-    watched_as: Cell<Option<u64>>,
+    waiting: Mutex<VecDeque<Socket>>,
+    waker: Mutex<Option<Waker>>,
+    watched_as: OnceLock<u64>,
 }
 
 thread_local! {
@@ -64,50 +77,50 @@ impl Process {
         let (events, sockets): (Arc<Mutex<Events>>, _) = Default::default();
         events.lock().unwrap().lacks_dates = SETTING.get() == Setting::BlindKernel;
         let machine = Arc::new(Machine {
+            threads: if SETTING.get() == Setting::Threads {
+                THREADS
+            } else {
+                1
+            },
+            accepted: AtomicUsize::new(0),
             nodes,
             events,
             sockets,
         });
         let listeners = [true, false].map(|is_tcp| {
-            Rc::new(Queue {
+            Arc::new(Queue {
                 machine: machine.clone(),
                 is_tcp,
-                waiting: RefCell::default(),
-                waker: Cell::default(),
-                watched_as: Cell::default(),
+                waiting: Mutex::default(),
+                waker: Mutex::default(),
+                watched_as: OnceLock::new(),
             })
         });
-        let is_idle = Arc::new(Mutex::new(Idle::default()));
-        let noted = is_idle.clone();
-        // That ends the turn, and so keeps tokio from moving its clock to the next timer.
-        let note_idle = move || {
-            let Idle(_, waker) = std::mem::replace(&mut *noted.lock().unwrap(), Idle(true, None));
-            waker.into_iter().for_each(Waker::wake)
-        };
-        let runtime = (Builder::new_current_thread().enable_time())
-            .start_paused(true)
-            .on_thread_park(note_idle)
-            .build_local(LocalOptions::default())
-            .unwrap();
-        let (stop, entered) = (Rc::new(Notify::new()), runtime.enter());
-        let proxy = Proxy::new(config, Rc::new(Fake(machine.clone()))).unwrap();
+        let (mut config, mut common) = (Some(config), None);
+        let threads = Vec::from_iter((0..machine.threads).map(|number| {
+            Thread::start(|| {
+                let make = || Common::new(config.take().unwrap(), machine.threads).unwrap();
+                let common = common.get_or_insert_with(make).clone();
+                Proxy::new(common, number, Rc::new(Fake(machine.clone())))
+            })
+        }));
+        let (stop, first) = (Rc::new(Notify::new()), &threads[0]);
         let (queues, stopped) = (listeners.clone().map(|it| it as _), stop.clone());
-        let run = (proxy.clone()).run(queues.into(), async move { stopped.notified().await });
+        let run = (first.proxy.clone()).run(queues.into(), async move { stopped.notified().await });
         let exiting = machine.clone();
-        runtime.spawn_local(async move {
+        first.runtime.spawn_local(async move {
             run.await.unwrap();
             exiting.close_all();
         });
-        drop(entered);
+        for other in &threads[1..] {
+            other.runtime.spawn_local(other.proxy.clone().help());
+        }
         let process = Rc::new(Process {
             machine,
             listeners,
-            proxy,
+            threads,
             stop,
-            is_idle,
-            ran_at: Cell::new(now()),
             is_paused: Cell::new(false),
-            runtime,
         });
         world::adopt(&process);
         process
@@ -116,17 +129,17 @@ impl Process {
     pub fn connect(&self, is_tcp: bool) -> Socket {
         let ([client, own], queue) = (Socket::pair(is_tcp), &self.listeners[usize::from(!is_tcp)]);
         self.machine.own(&own);
-        queue.waiting.borrow_mut().push_back(own);
+        queue.waiting.lock().unwrap().push_back(own);
         let mut events = self.machine.events.lock().unwrap();
-        events.wakers.extend(queue.waker.take());
-        (queue.watched_as.get().into_iter()).for_each(|id| events.report(id));
+        events.wakers.extend(queue.waker.lock().unwrap().take());
+        (queue.watched_as.get().into_iter()).for_each(|&id| events.report(id));
         client
     }
 
     /// Its clocks miss the last so much of the pause that it is in. That works once.
     pub fn hide(&self, time: Duration) {
         self.machine.events.lock().unwrap().hidden = now() - time..now();
-        self.ran_at.update(|it| it + time);
+        (self.threads.iter()).for_each(|it| it.ran_at.update(|it| it + time));
     }
 
     /// Its kernel dates all that it reads from now on so much too early.
@@ -139,15 +152,50 @@ impl Process {
     }
 
     pub fn stats(&self) -> Stats {
-        let _entered = self.runtime.enter();
-        self.proxy.stats()
+        let _entered = self.threads[0].runtime.enter();
+        self.threads[0].proxy.stats()
     }
 
     /// Unless it `is_brief`, it lasts until the proxy has nothing left to do.
     pub fn take_turn(&self, is_brief: bool) {
+        // The world does not see one thread wake another. The first goes last, so that the others find closes too.
+        for _ in 0..if is_brief { 1 } else { self.threads.len() } {
+            let running = self.threads.iter().rev().filter(|it| !it.is_paused.get());
+            running.for_each(|it| it.take_turn(&self.machine, is_brief));
+        }
+    }
+}
+
+impl Thread {
+    fn start(proxy: impl FnOnce() -> Rc<Proxy>) -> Thread {
+        let is_idle = Arc::new(Mutex::new(Idle::default()));
+        let noted = is_idle.clone();
+        // That ends the turn, and so keeps tokio from moving its clock to the next timer.
+        let note_idle = move || {
+            let Idle(_, waker) = std::mem::replace(&mut *noted.lock().unwrap(), Idle(true, None));
+            waker.into_iter().for_each(Waker::wake)
+        };
+        let runtime = (Builder::new_current_thread().enable_time())
+            .start_paused(true)
+            .on_thread_park(note_idle)
+            .build_local(LocalOptions::default())
+            .unwrap();
+        let entered = runtime.enter();
+        let proxy = proxy();
+        drop(entered);
+        Thread {
+            proxy,
+            is_idle,
+            ran_at: Cell::new(now()),
+            is_paused: Cell::new(false),
+            runtime,
+        }
+    }
+
+    fn take_turn(&self, machine: &Machine, is_brief: bool) {
         let panics = PANICS.get();
         self.runtime.block_on(async {
-            let wakers = std::mem::take(&mut self.machine.events.lock().unwrap().wakers);
+            let wakers = std::mem::take(&mut machine.events.lock().unwrap().wakers);
             wakers.into_iter().for_each(Waker::wake);
             tokio::time::advance(now() - self.ran_at.replace(now())).await;
             self.is_idle.lock().unwrap().0 = is_brief;
@@ -231,10 +279,6 @@ impl Kernel for Fake {
         self.0.clone()
     }
 
-    fn send_threads(&self) -> Rc<SendThreads> {
-        SendThreads::start(1).unwrap()
-    }
-
     fn take_news(&self, report: &mut dyn FnMut(u64)) {
         let news = std::mem::take(&mut self.0.events.lock().unwrap().news);
         news.into_iter().for_each(report)
@@ -259,22 +303,23 @@ impl Listener for Queue {
     }
 
     fn poll_accept(&self, context: &mut Context) -> Poll<io::Result<Accepted>> {
-        self.waker.set(Some(context.waker().clone()));
+        *self.waker.lock().unwrap() = Some(context.waker().clone());
         (self.accept_now()).map_or(Poll::Pending, |it| Poll::Ready(Ok(it)))
     }
 
     fn accept_now(&self) -> io::Result<Accepted> {
-        let socket = (self.waiting.borrow_mut().pop_front()).ok_or(io::ErrorKind::WouldBlock)?;
+        let socket = (self.waiting.lock().unwrap().pop_front()).ok_or(io::ErrorKind::WouldBlock)?;
         let port = self.machine.sockets.lock().unwrap().len() as u16;
         Ok(Accepted {
-            socket: Rc::new(socket.handle().clone()),
-            stream: Box::new(socket),
+            socket: Arc::new(socket.handle().clone()),
+            stream: Box::new(|| Ok(Box::new(socket))),
+            thread: Some(self.machine.accepted.fetch_add(1, Relaxed) % self.machine.threads),
             addr: self.is_tcp.then(|| ([127, 0, 0, 1], port).into()),
         })
     }
 
     fn watch(&self, id: u64) -> io::Result<()> {
-        self.watched_as.set(Some(id));
+        self.watched_as.set(id).unwrap();
         Ok(())
     }
 }

@@ -368,8 +368,6 @@ impl kernel::Socket for Handle {
         Ok(())
     }
 
-    fn flush(&self) {}
-
     fn sight(&self) -> Sighting {
         let socket = match self.has_hung_up() {
             true if self.has_gone() => door::Socket::Reset,

@@ -1,0 +1,216 @@
+//! Finds the connections that have come and the clients that have closed, for all threads and in one order
+//! (rule: no-late-writes).
+//!
+//! Whichever thread looks first does that, under a lock. It lists each closed client as writing every key, until that
+//! client's own thread has listed the real ones. So a write need never wait for another thread unless somebody has closed.
+
+use crate::kernel::{Accepted, Kernel, Listener};
+use crate::listener::{self, Entrance};
+use crate::lock;
+use crate::seats::{Guest, Newcomer};
+use crate::threads::Common;
+use foldhash::HashSet;
+use scatterback_protocol::Time;
+use scatterback_protocol::time::earlier;
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
+
+/// In place of a client's number.
+const LISTENER: u64 = 0;
+/// More than a listener lets wait. A flood of connections must not keep the proxy accepting for ever.
+const WAITING_MAX: usize = 8192;
+
+#[derive(Default)]
+pub struct Door {
+    state: Mutex<State>,
+    /// A thread has that lock, or the kernel's set does not show all that has yet to be told.
+    is_unsettled: AtomicBool,
+    /// Every close that had arrived by then has been found.
+    told_until: AtomicU64,
+}
+
+#[derive(Default)]
+struct State {
+    listeners: Vec<Arc<dyn Listener>>,
+    /// The connections that have come since the last look, and had closed already.
+    new: HashSet<u64>,
+    /// What was reported during the last look, from a [`LISTENER`] on.
+    deferred: Vec<u64>,
+}
+
+/// The door, as one thread uses it.
+#[derive(Clone, Copy)]
+pub struct Porter<'a> {
+    pub common: &'a Common,
+    pub kernel: &'a dyn Kernel,
+}
+
+impl Door {
+    /// From now on a look accepts this listener's connections, since they may have written and closed already.
+    pub fn watch(&self, listener: &Arc<dyn Listener>) -> io::Result<()> {
+        lock(&self.state).listeners.push(listener.clone());
+        listener.watch(LISTENER)
+    }
+
+    /// No look accepts any more. Each connection that one has accepted is in the mail by now.
+    pub fn close(&self) {
+        lock(&self.state).listeners.clear();
+    }
+
+    /// Whether a look may find a close that the caller's last poll has not shown.
+    #[inline]
+    pub fn is_unsettled(&self) -> bool {
+        self.is_unsettled.load(SeqCst)
+    }
+
+    /// A close that has not been found came after this.
+    #[inline]
+    pub fn told_until(&self) -> Time {
+        Time(self.told_until.load(SeqCst))
+    }
+
+    /// A write of this date has followed a look. Undated input of a later close must not seem older.
+    #[inline]
+    pub fn note_told_until(&self, time: Time) {
+        self.told_until.fetch_max(time.0, SeqCst);
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = lock(&self.state);
+        self.is_unsettled.store(true, SeqCst);
+        let result = change(&mut state);
+        let is_settled = state.new.is_empty() && state.deferred.is_empty();
+        self.is_unsettled.store(!is_settled, SeqCst);
+        result
+    }
+}
+
+impl Porter<'_> {
+    /// Afterwards every close so far is listed, and in the mail of its client's thread.
+    pub fn look(self) {
+        let door = &self.common.door;
+        door.change(|state| {
+            let (began, told_until) = (self.kernel.now(), door.told_until());
+            for guest in self.take_closes(state) {
+                self.common.mail.send_made(guest.thread, || {
+                    let id = self.common.id_of_client(guest.number);
+                    let close = self.common.list.note_close(id);
+                    _ = guest.close.set((close.number(), told_until));
+                    move |it| it.cluster.hang_ups.tell(id, close)
+                });
+            }
+            door.note_told_until(began);
+        })
+    }
+
+    /// Gives a connection to some thread, if one is waiting.
+    pub fn poll_accept(
+        self,
+        listener: &dyn Listener,
+        has_tls: bool,
+        context: &mut Context,
+    ) -> Poll<io::Result<()>> {
+        (self.common.door).change(|state| {
+            (listener.poll_accept(context)).map_ok(|it| self.admit(state, it, has_tls))
+        })
+    }
+
+    fn take_closes(self, state: &mut State) -> Vec<Arc<Guest>> {
+        let mut closed = std::mem::take(&mut state.deferred);
+        self.kernel.take_news(&mut |number| closed.push(number));
+        if closed.contains(&LISTENER) {
+            for listener in state.listeners.clone() {
+                let waiting = std::iter::from_fn(|| listener.accept_now().ok()).take(WAITING_MAX);
+                waiting.for_each(|it| self.admit(state, it, false));
+            }
+            let State { new, deferred, .. } = state;
+            self.kernel.take_news(&mut |number| match number == LISTENER
+                || !deferred.is_empty() && !new.contains(&number)
+            {
+                true => deferred.push(number),
+                false => closed.push(number),
+            });
+        }
+        let new = std::mem::take(&mut state.new);
+        if !new.is_empty() && closed.iter().filter(|&&it| it != LISTENER).count() > 1 {
+            return self.put_in_order(closed, &new);
+        }
+        Vec::from_iter(
+            closed
+                .into_iter()
+                .filter_map(|it| self.common.seats.guest(it)),
+        )
+    }
+
+    /// The set reports a `new` socket when it is added, however long ago it closed. So those go by the dates of
+    /// their last data, and the others keep their order.
+    fn put_in_order(self, closed: Vec<u64>, new: &HashSet<u64>) -> Vec<Arc<Guest>> {
+        let (mut latest, mut connected, mut places) = (Time(0), None, Vec::new());
+        for (position, number) in closed.into_iter().enumerate() {
+            if number == LISTENER {
+                connected.get_or_insert((latest, position));
+            }
+            let Some(guest) = self.common.seats.guest(number) else {
+                continue;
+            };
+            let socket = lock(&guest.socket);
+            let date = (socket.as_ref()).and_then(|it| it.last_arrival(Time(0), self.kernel.now()));
+            let has_gone = || socket.as_ref().is_none_or(|it| it.has_gone());
+            let place = match (new.contains(&number), date) {
+                // It has not closed, so none of the others can be its client's next connection.
+                (false, None) if connected.is_some() && !guest.is_tcp && !has_gone() => {
+                    Some((Time::NEVER, position))
+                }
+                (false, _) => {
+                    latest = latest.max(date.unwrap_or(latest));
+                    Some((latest, position))
+                }
+                (true, Some(date)) => Some((date, position)),
+                // Without a date, one that will get no reply goes as early as it can have come.
+                (true, None) if has_gone() => connected,
+                (true, None) => Some((Time::NEVER, position)),
+            };
+            drop(socket);
+            places.push((place, guest));
+        }
+        places.sort_by_key(|it| it.0);
+        Vec::from_iter(places.into_iter().map(|it| it.1))
+    }
+
+    fn admit(self, state: &mut State, accepted: Accepted, has_tls: bool) {
+        let (common, socket) = (self.common, accepted.socket.clone());
+        let newcomer = Newcomer {
+            ip: accepted.addr.map(|it| it.ip()),
+            is_stranger: has_tls || common.has_users(),
+            // Only on one thread can the writes of many closed clients follow each other without waiting for their
+            // replies. And only the first has the masters' own clocks, which stand in below feature level 9.
+            thread: match common.clock.is_known() {
+                true => (accepted.thread).or_else(|| socket.has_hung_up().then_some(0)),
+                false => Some(0),
+            },
+        };
+        let Some(guest) = common.seats.take(newcomer, &common.mail) else {
+            return common.mail.send(0, |_| listener::turn_away(accepted));
+        };
+        if let Err(error) = socket.watch(guest.number) {
+            tracing::warn!(%error, "cannot watch a client's connection");
+            return common.seats.vacate(&guest);
+        }
+        let has_hung_up = socket.has_hung_up();
+        if has_hung_up {
+            state.new.insert(guest.number);
+            common.seats.note_departure(&guest);
+        }
+        let entrance = Entrance {
+            connected_after: earlier(self.kernel.now(), socket.age()).min(common.door.told_until()),
+            has_tls,
+            has_hung_up,
+        };
+        *lock(&guest.socket) = Some(socket);
+        common.mail.send(guest.thread, move |it| {
+            listener::seat(it, guest, accepted, entrance)
+        });
+    }
+}
