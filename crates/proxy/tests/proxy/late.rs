@@ -452,7 +452,7 @@ fn a_write_waits_for_input_that_has_not_been_taken_and_runs_although_its_client_
 }
 
 #[test]
-fn a_crowd_that_has_left_keeps_its_order_loses_no_write_and_holds_up_no_other_key() {
+pub fn a_crowd_that_has_left_keeps_its_order_loses_no_write_and_holds_up_no_other_key() {
     let node = Node::new(Fault::Refuses);
     node.close_at_once("SET k old");
     (0..8).for_each(|number| node.close_at_once(&format!("APPEND k {number}")));

@@ -117,7 +117,7 @@ fn a_write_that_the_proxy_has_not_taken_replaces_none_through_the_same_proxy() {
 }
 
 #[test]
-fn no_write_overtakes_one_that_is_still_in_a_departed_clients_input() {
+pub fn no_write_overtakes_one_that_is_still_in_a_departed_clients_input() {
     // The first is longer than one read. The second ends the window within a transaction.
     let deep = format!("{};SET k old", ["PING"; 6000].join(";"));
     let open = format!("MULTI;SET k old;{};EXEC", ["PING"; 600].join(";"));
@@ -134,7 +134,7 @@ fn no_write_overtakes_one_that_is_still_in_a_departed_clients_input() {
 }
 
 #[test]
-fn commands_that_run_alone_neither_overtake_nor_are_overtaken() {
+pub fn commands_that_run_alone_neither_overtake_nor_are_overtaken() {
     let left = "WATCH a;SET k old";
     assert_none_overtakes(&[
         ("RPOPLPUSH a k", "RPOPLPUSH a", "SET k new", "new"),
@@ -158,7 +158,7 @@ fn what_a_departed_client_has_left_holds_up_no_other_key() {
 }
 
 #[test]
-fn the_input_that_tls_has_yet_to_decrypt_is_not_overtaken() {
+pub fn the_input_that_tls_has_yet_to_decrypt_is_not_overtaken() {
     let (is_over, script) = outage();
     let (rig, connect) = with_tls("left-behind", script);
     let (mut client, mut newer) = (connect(&rig), connect(&rig));
@@ -354,7 +354,7 @@ fn last_line(client: Connection) -> String {
 }
 
 #[test]
-fn loaders_that_write_the_same_keys_in_opposite_orders_all_get_their_replies() {
+pub fn loaders_that_write_the_same_keys_in_opposite_orders_all_get_their_replies() {
     let rig = Rig::new(2, |_| None);
     let mut loaders = Vec::from_iter((0..8).map(|loader| {
         let keys = (0..1000).map(|it| if loader % 2 == 0 { it } else { 999 - it });
@@ -388,7 +388,7 @@ fn a_loader_does_not_give_way_while_a_starved_proxy_looks_through_its_input() {
 }
 
 #[test]
-fn no_write_overtakes_that_of_a_connection_that_a_busy_proxy_has_yet_to_accept() {
+pub fn no_write_overtakes_that_of_a_connection_that_a_busy_proxy_has_yet_to_accept() {
     let (rig, is_over) = with_real_outage(|_| {});
     let mut pooled = rig.connect();
     pooled.ask("PING", 1);
@@ -407,7 +407,7 @@ fn no_write_overtakes_that_of_a_connection_that_a_busy_proxy_has_yet_to_accept()
 }
 
 #[test]
-fn a_client_that_half_closes_overtakes_no_connection_that_is_not_yet_accepted() {
+pub fn a_client_that_half_closes_overtakes_no_connection_that_is_not_yet_accepted() {
     let (rig, is_over) = with_real_outage(|_| {});
     let mut pooled = rig.connect();
     pooled.ask("PING", 1);
@@ -423,7 +423,7 @@ fn a_client_that_half_closes_overtakes_no_connection_that_is_not_yet_accepted() 
 }
 
 #[test]
-fn closes_count_in_their_order_and_not_in_that_of_their_connections() {
+pub fn closes_count_in_their_order_and_not_in_that_of_their_connections() {
     for is_older_accepted in [true, false] {
         let (rig, is_over) = with_real_outage(|_| {});
         let mut accepted = rig.connect();
@@ -511,7 +511,7 @@ fn a_line_of_clients_that_want_no_replies_does_not_use_up_the_proxys_connections
 }
 
 #[test]
-fn a_line_beyond_all_seats_has_further_clients_refused_and_keeps_its_order() {
+pub fn a_line_beyond_all_seats_has_further_clients_refused_and_keeps_its_order() {
     let (rig, is_over) = with_outage(|it| it.clients_max = 4);
     (0..7).for_each(|_| leave(&rig, "WATCH a;SET k old"));
     leave(&rig, "SET k new");
@@ -523,7 +523,7 @@ fn a_line_beyond_all_seats_has_further_clients_refused_and_keeps_its_order() {
 }
 
 #[test]
-fn nobody_is_evicted_from_a_line_behind_input_that_is_not_taken() {
+pub fn nobody_is_evicted_from_a_line_behind_input_that_is_not_taken() {
     let commands = format!("CLIENT REPLY OFF;SET k {};WATCH a", "v".repeat(30_000));
     let (rig, is_over) = with_outage(|it| it.buffer_bytes_max = 2 << 20);
     leave(&rig, "WATCH a;SET k old");

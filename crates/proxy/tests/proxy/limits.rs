@@ -152,7 +152,7 @@ fn a_short_request_counts_for_more_than_its_bytes() {
 }
 
 #[test]
-fn the_requests_of_evicted_clients_count_against_the_limit_on_memory() {
+pub fn the_requests_of_evicted_clients_count_against_the_limit_on_memory() {
     const VALUE_BYTES: usize = 500_000;
     let is_silent = Arc::new(AtomicBool::new(true));
     let at_node = is_silent.clone();
@@ -300,7 +300,7 @@ fn the_proxy_rides_out_a_log_that_is_briefly_incomplete() {
 }
 
 #[test]
-fn connections_without_a_login_make_room_for_a_user_and_push_out_none() {
+pub fn connections_without_a_login_make_room_for_a_user_and_push_out_none() {
     let adjust = |it: &mut scatterback_proxy::Config| {
         with_users(it);
         it.clients_max = 20;

@@ -18,5 +18,6 @@ mod rig;
 mod scripts;
 mod settings;
 mod stopping;
+mod threads;
 mod waiters;
 mod yielding;

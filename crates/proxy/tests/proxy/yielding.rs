@@ -372,7 +372,7 @@ fn but_no_blocking_pop_of_it_takes_an_element() {
 }
 
 #[test]
-fn a_half_close_on_a_unix_socket_overtakes_no_close_over_tcp() {
+pub fn a_half_close_on_a_unix_socket_overtakes_no_close_over_tcp() {
     let (node, _) = healthy();
     let mut newer = accepted_locally(&node);
     node.rig.while_paused(|| {
@@ -406,7 +406,7 @@ fn a_pipeline_that_is_sent_again_keeps_its_order_on_a_scripts_undeclared_key() {
 }
 
 #[test]
-fn a_client_that_others_have_passed_replaces_no_write_from_between_its_close_and_that() {
+pub fn a_client_that_others_have_passed_replaces_no_write_from_between_its_close_and_that() {
     let (script, tail) = (
         "EVAL \"return redis.call('SET', 'k', 1)\"",
         "EVAL \"return 1\" 0",
@@ -440,7 +440,7 @@ fn a_client_that_others_have_passed_loses_no_write_to_its_own_flush() {
 }
 
 #[test]
-fn a_flush_through_the_same_proxy_neither_deletes_a_newer_write_nor_is_undone() {
+pub fn a_flush_through_the_same_proxy_neither_deletes_a_newer_write_nor_is_undone() {
     let node = Node::new(Fault::Refuses);
     node.rig.connect().ask("SET a 1", 1);
     node.close_at_once("CLIENT REPLY OFF;GET old;FLUSHALL");
@@ -454,7 +454,7 @@ fn a_flush_through_the_same_proxy_neither_deletes_a_newer_write_nor_is_undone() 
 }
 
 #[test]
-fn unread_additions_at_a_paused_proxy_all_run_in_their_order() {
+pub fn unread_additions_at_a_paused_proxy_all_run_in_their_order() {
     for wait in [std::time::Duration::ZERO, PATIENCE / 5] {
         let (node, _) = healthy();
         node.rig.while_paused(|| {

@@ -165,7 +165,15 @@ impl Rig {
         self.proxy.is_paused.set(false);
     }
 
-    /// The same, but its clocks miss all that time.
+    /// Only these threads stand still, until the next call.
+    pub fn pause_threads(&self, paused: &[usize]) {
+        world::take_turns();
+        for (number, thread) in self.proxy.threads.iter().enumerate() {
+            thread.is_paused.set(paused.contains(&number));
+        }
+    }
+
+    /// The same as [`Self::while_paused`], but its clocks miss all that time.
     pub fn hide_pause(&self, act: impl FnOnce()) {
         let began = Instant::now();
         self.while_paused(|| {
