@@ -11,6 +11,7 @@ mod drill;
 mod harness;
 mod limits;
 mod operations;
+mod payments;
 mod recovery;
 mod sidecar;
 mod traffic;
@@ -31,6 +32,7 @@ enum Bench {
     Churn(churn::Churn),
     Chaos(chaos::Chaos),
     Operations(operations::Operations),
+    Payments(payments::Payments),
     Witness(witness::Witness),
     #[command(subcommand)]
     Drill(drill::Drill),
@@ -49,6 +51,7 @@ fn main() -> ExitCode {
         Bench::Churn(bench) => bench.run(),
         Bench::Chaos(bench) => bench.run(),
         Bench::Operations(bench) => bench.run(),
+        Bench::Payments(bench) => bench.run(),
         Bench::Witness(bench) => bench.run(),
         Bench::Drill(bench) => bench.run(),
         Bench::Compare(bench) => bench.run(),

@@ -56,6 +56,16 @@ fn a_whole_rack_fails_under_load_with_the_active_coordinator_and_nothing_is_lost
 }
 
 #[test]
+fn payments_add_up_at_two_proxies_and_at_rust_clients() {
+    for proxies in [2, 0] {
+        let flags = "payments --scenes zipf,hot,overwrite --clients 64 --seconds 1";
+        let (report, _) = bench(&format!("{flags} --proxies {proxies}"));
+        let rates = (0..3).map(|scene| report[scene]["per_second"].as_f64());
+        assert!(rates.min_by(|a, b| a.partial_cmp(b).unwrap()) > Some(Some(0.0)));
+    }
+}
+
+#[test]
 fn traffic_reports_reads_and_writes() {
     let (report, _) = bench("traffic --mix ycsb-a --nodes 4 --keys 1000 --rate 1000 --seconds 1");
     assert!(
