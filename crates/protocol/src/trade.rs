@@ -109,12 +109,15 @@ pub enum TradeStep {
     /// Keep all the trade's loans for so many milliseconds more.
     #[n(10)]
     Hold(#[n(0)] u32),
-    /// An answer of this master waits only for its turn, or for the backups. It needs feature level 8.
+    /// An answer of this master waits only for its turn, for the backups, or in a line that moves. It needs feature level 8.
     #[n(11)]
     Busy,
     /// Another request has met one of the trade's locks. It needs feature level 8.
     #[n(12)]
     Wanted,
+    /// The trade has its place in the line for a key, but that stands still. It needs feature level 11.
+    #[n(13)]
+    Waiting,
 }
 
 /// Lock these keys, and send their entries.
@@ -228,7 +231,7 @@ impl TradeMessage {
         use TradeStep::*;
         match self.step {
             Borrow(_) | Prepare(_) | Hold(_) | Commit | Abort | Unknown => self.slot,
-            Lent { .. } | Yes(_) | No(_) | Ask | Done | Busy | Wanted => self.trade.home,
+            Lent { .. } | Yes(_) | No(_) | Ask | Done | Busy | Wanted | Waiting => self.trade.home,
         }
     }
 

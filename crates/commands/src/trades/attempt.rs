@@ -145,6 +145,11 @@ impl Attempts {
         self.held.get(&trade).map(|it| it.number)
     }
 
+    /// Whether it has all its keys, and is about to end.
+    pub fn is_voting(&self, trade: TradeId) -> bool {
+        (self.held.get(&trade)).is_some_and(|it| matches!(it.progress.phase, Phase::Voting(..)))
+    }
+
     /// Whether some work waits only for the next turn.
     pub fn has_more(&self) -> bool {
         self.has_newcomer
@@ -171,11 +176,16 @@ impl Attempts {
 
     /// An answer counts as a sign of life when it arrives, however long it then waits for its turn.
     pub fn note_arrival(&mut self, message: &TradeMessage, now: Time) {
-        use TradeStep::{Busy, Lent, Yes};
-        if matches!(message.step, Lent { .. } | Yes(_) | Busy)
-            && let Some(attempt) = self.held.get_mut(&message.trade)
-            && attempt.progress.is_waiting()
-        {
+        use TradeStep::{Busy, Lent, Waiting, Yes};
+        let attempt = self.held.get_mut(&message.trade);
+        let Some(attempt) = attempt.filter(|it| it.progress.is_waiting()) else {
+            return;
+        };
+        // With no key of its own, it is in nobody's way.
+        if message.step == Waiting && attempt.progress.lenders.is_empty() {
+            attempt.be_patient(now - attempt.began);
+            attempt.deadline = now + attempt.terms.patience;
+        } else if matches!(message.step, Lent { .. } | Yes(_) | Busy) {
             attempt.note_alive(now);
             let lenders = &mut attempt.progress.lenders;
             // Its loan has the life of when it was asked for, which may have been short.
@@ -342,7 +352,10 @@ impl Progress {
         }: &TradeMessage,
         now: Time,
     ) -> Option<bool> {
-        let party = (self.parties.get_mut(&slot)).filter(|_| self.awaited.contains(&slot))?;
+        // An older trade has taken its keys.
+        let is_robbed = *step == TradeStep::No(None) && !matches!(self.phase, Phase::Voting(..));
+        let party =
+            (self.parties.get_mut(&slot)).filter(|_| is_robbed || self.awaited.contains(&slot))?;
         match *step {
             TradeStep::Lent {
                 round,

@@ -1,6 +1,7 @@
 //! The messages that a node has yet to deal with. There is one for each slot of each trade, so no turn may go
 //! through them all.
 
+use super::queues::Queues;
 use scatterback_protocol::trade::{TradeId, TradeMessage, TradeStep};
 use scatterback_protocol::{Slot, SlotRange, Time};
 use std::collections::BTreeMap;
@@ -14,7 +15,9 @@ pub struct Inbox {
     /// Since the last turn.
     arrived: Vec<(TradeMessage, Time)>,
     queued: BTreeMap<Place, Heard>,
-    /// These have had their turn, and wait for something else.
+    /// These have had their turn, and wait for keys that other trades have.
+    pub queues: Queues,
+    /// These wait for something else.
     parked: BTreeMap<Place, Heard>,
     last_retried: Option<Place>,
     arrivals: u64,
@@ -32,11 +35,11 @@ pub struct Heard {
 
 impl Inbox {
     pub fn is_empty(&self) -> bool {
-        !self.has_untried() && self.parked.is_empty()
+        !self.has_untried() && self.parked.is_empty() && self.queues.is_empty()
     }
 
     pub fn has_untried(&self) -> bool {
-        !self.arrived.is_empty() || !self.queued.is_empty()
+        !self.arrived.is_empty() || !self.queued.is_empty() || !self.queues.woken.is_empty()
     }
 
     pub fn add(&mut self, message: TradeMessage, at: Time) {
@@ -67,12 +70,16 @@ impl Inbox {
 
     /// Drops what such trades have asked for.
     pub fn withdraw_all(&mut self, is_over: impl Fn(TradeId) -> bool) {
+        self.queues.leave_all(&is_over);
+        self.queue_woken();
         for line in [&mut self.queued, &mut self.parked] {
             line.retain(|_, it| !(it.is_request() && is_over(it.message.trade)));
         }
     }
 
     fn withdraw(&mut self, trade: TradeId, slot: Slot) {
+        self.queues.leave(trade, slot, None);
+        self.queue_woken();
         for line in [&mut self.queued, &mut self.parked] {
             for is_borrow in [false, true] {
                 let its = (is_borrow, trade, slot, 0)..=(is_borrow, trade, slot, u64::MAX);
@@ -81,13 +88,21 @@ impl Inbox {
         }
     }
 
+    fn queue_woken(&mut self) {
+        (self.queued).extend(self.queues.woken.drain(..).map(|it| (it.place, it)));
+    }
+
     pub fn take_queued(&mut self, may_borrow: bool) -> Option<Heard> {
+        self.queue_woken();
         let first = self.queued.first_entry()?;
         (may_borrow || !first.key().0).then(|| first.remove())
     }
 
-    pub fn take_youngest(&mut self) -> Option<Heard> {
-        self.queued.pop_last().map(|it| it.1)
+    /// Unless its trade has more than so many in line. A wide one would only lose those keys to the older ones.
+    pub fn take_youngest(&mut self, most: usize) -> Option<Heard> {
+        let (youngest, mut places) = (self.queued.last_key_value()?.0.1, self.queued.keys());
+        let is_wide = places.nth_back(most).is_some_and(|it| it.1 == youngest);
+        (!is_wide).then(|| self.queued.pop_last())?.map(|it| it.1)
     }
 
     /// Goes through the parked ones in order. None ends such a pass, which may take many turns.

@@ -1,6 +1,6 @@
 //! A participant's part in a trade, up to its vote.
 
-use super::{BATCH_BYTES, FREED_A_TURN, Heard, own_log};
+use super::{BATCH_BYTES, FREED_A_TURN, Handled, Heard, own_log};
 use crate::commit::{Obstacle, awaits_disk_room, current, fetch, stage};
 use crate::departed::Wanted;
 use crate::gate;
@@ -19,8 +19,8 @@ use scatterback_protocol::stamp::{self, LATE, Stamp, Undated};
 use scatterback_protocol::trade::{
     Borrow, Claim, LoanId, Prepare, TradeId, TradeMessage, TradeStep,
 };
-use scatterback_protocol::{AssignmentId, Seq, Slot, Time};
-use std::collections::BTreeMap;
+use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange, Time};
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::time::Duration;
 
@@ -262,7 +262,7 @@ pub fn judge(
 }
 
 /// Locks the first of the keys, as many as fill a message. An older trade takes them from a younger one, so none
-/// waits in a circle. Returns false if it has to wait.
+/// waits in a circle (rule: trades-wait-in-line).
 pub fn lend(
     heard: &Heard,
     borrow: &Borrow,
@@ -270,7 +270,7 @@ pub fn lend(
     now: Time,
     host: &mut dyn Host,
     shared: &mut Shared,
-) -> Outcome<bool> {
+) -> Outcome<Handled> {
     let TradeMessage { trade, slot, .. } = heard.message;
     let &Borrow {
         round,
@@ -284,11 +284,23 @@ pub fn lend(
         .get(trade, slot)
         .map_or(0, |it| it.round);
     let Some(keys) = WriteList::checked(&borrow.keys).filter(|_| earlier < round) else {
-        return Ok(true);
+        return Ok(Handled::Done);
     };
-    let work = &mut shared.trades.work;
-    let Some(entries) = read(&keys, borrow.needs_strings, slot, final_above, host, work)? else {
-        return Ok(false);
+    let (trades, log) = (&mut shared.trades, &*host.log());
+    let is_taken = |key: &&[u8]| {
+        let mut holders = log.locks.in_the_way(key, may_write);
+        holders.any(|it| it < trade || trades.attempts.is_voting(it))
+            || (trades.inbox.queues).has_ahead(trade, may_write, (slot, hash(key)))
+    };
+    let taken = Vec::from_iter(keys.iter().map(|it| it.key).filter(is_taken).map(hash));
+    if !taken.is_empty() {
+        return Ok(Handled::Behind(taken));
+    }
+    let work = &mut trades.work;
+    let entries = match read(&keys, borrow.needs_strings, slot, final_above, host, work)? {
+        Ok(entries) => entries,
+        Err(undecided) if undecided.is_empty() => return Ok(Handled::Later),
+        Err(undecided) => return Ok(Handled::Behind(undecided)),
     };
     // A page is reached only through its collection's key.
     let visible = || entries.iter().filter(|it| Slot::of(it.key) == slot);
@@ -299,18 +311,25 @@ pub fn lend(
     // A home that has yet to hear of a loss here would write ties that are already broken.
     if log.losses().has_struck(slot, trade.losses)
         || shared.announcements.hold_up(slot)
-        || rivals.iter().any(|&it| it < trade)
         || may_write && must_give_way(heard, Claim { writer, ..claim }, visible(), now, shared)
         || !(log.reservations).admit_trade(sent_by(heard, claim), slot, visible().map(|it| it.key))
     {
-        return Ok(false);
+        return Ok(Handled::Later);
     }
     if claim.dated.is_none() {
         judge_early((trade, slot), claim, host, shared);
     }
     let began_refused = matches!(host.writes(), Writes::Refused(_));
+    for trade in BTreeSet::from_iter(rivals) {
+        let (trades, step) = (&mut shared.trades, TradeStep::No(None));
+        trades.loans.end(trade, slot);
+        trades.outbox.push(TradeMessage { trade, slot, step });
+        trades.inbox.queues.wake(SlotRange {
+            first: slot,
+            last: slot,
+        });
+    }
     let (log, loans) = (host.log(), &mut shared.trades.loans);
-    rivals.into_iter().for_each(|it| loans.end(it, slot));
     // The trade comes after the unsaved requests that have written these keys, or if it writes, that have read
     // them. So no read may come before those any more.
     let shows_unsaved =
@@ -356,7 +375,7 @@ pub fn lend(
         entries: entries.into_bytes().into(),
     };
     (shared.trades.outbox).push(TradeMessage { trade, slot, step });
-    Ok(true)
+    Ok(Handled::Done)
 }
 
 /// The trade's client had sent it by then.
@@ -573,7 +592,8 @@ fn append(
     Ok(true)
 }
 
-/// What the first of these keys have now, with tombstones for nothing. None if that is not known yet.
+/// What the first of these keys have now, with tombstones for nothing. If that is not known yet, the hashes of those
+/// that are promised.
 fn read(
     keys: &WriteList,
     needs_strings: bool,
@@ -581,9 +601,10 @@ fn read(
     final_above: Option<Seq>,
     host: &mut dyn Host,
     work: &mut usize,
-) -> Outcome<Option<WriteList>> {
+) -> Outcome<Result<WriteList, Vec<u64>>> {
     let log = &*host.log();
-    let (mut entries, mut obstacles, mut bytes) = (WriteList::default(), Vec::new(), 0);
+    let (mut entries, mut bytes) = (WriteList::default(), 0);
+    let (mut unsettled, mut undecided) = (Vec::new(), Vec::new());
     for Write { key, .. } in keys.iter() {
         match current(log, slot, key, final_above) {
             Ok(entry) => {
@@ -595,7 +616,8 @@ fn read(
                 }
                 entries.push(entry);
             }
-            Err(obstacle) => obstacles.push(obstacle),
+            Err(Obstacle::Unsettled(key)) => unsettled.push(key),
+            Err(Obstacle::Undecided) => undecided.push(hash(key)),
         }
         if bytes >= BATCH_BYTES {
             break;
@@ -603,13 +625,14 @@ fn read(
     }
     // The log checks all of a value, even if none of it is sent.
     *work += bytes / 4;
-    for obstacle in &obstacles {
-        if let Obstacle::Unsettled(key) = obstacle {
-            host.fetch(slot, key)
-                .map_err(|why| refusal("UNAVAILABLE", why))?;
-        }
+    for key in &unsettled {
+        host.fetch(slot, key)
+            .map_err(|why| refusal("UNAVAILABLE", why))?;
     }
-    Ok(obstacles.is_empty().then_some(entries))
+    Ok(match unsettled.is_empty() && undecided.is_empty() {
+        true => Ok(entries),
+        false => Err(undecided),
+    })
 }
 
 fn refusal(code: &str, why: &str) -> Stop {

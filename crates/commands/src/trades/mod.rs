@@ -12,7 +12,7 @@
 //! owner that has yet to find the intent, since it comes after the instant of step 2 in any case.
 //!
 //! A home gives an attempt up when it has heard nothing for a while, since that frees the keys that it has. A master
-//! that is only slow therefore keeps saying that it is *busy*.
+//! that is only slow, or has the trade in a line that moves, therefore keeps saying that it is *busy*.
 //!
 //! | file | concept |
 //! |---|---|
@@ -21,6 +21,7 @@
 //! | `attempt` | the home's messages to the participants |
 //! | `run` | step 2, which is a job if it takes long |
 //! | `inbox` | the order in which messages are dealt with |
+//! | `queues` | the lines of those that wait for a key |
 //! | `lender` | the participant's side of steps 1 and 3 |
 //! | `settling` | step 5 on both sides, which any later owner carries on |
 //! | `glance` | reads across slots that need no trade |
@@ -31,6 +32,7 @@ mod home;
 mod inbox;
 mod lender;
 mod order;
+mod queues;
 mod run;
 mod settling;
 
@@ -50,7 +52,7 @@ use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::ToNode;
 use scatterback_protocol::trade::{TradeId, TradeMessage, TradeStep};
-use scatterback_protocol::{LogId, Seq, Slot, Time};
+use scatterback_protocol::{FeatureLevel, LogId, Seq, Slot, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -144,7 +146,7 @@ impl Trades {
                     let attempt = self.attempts.held.entry(message.trade);
                     attempt.and_modify(|it| it.progress.is_wanted = true);
                 }
-                TradeStep::Busy => {}
+                TradeStep::Busy | TradeStep::Waiting => {}
                 _ => self.inbox.add(message, at),
             }
         }
@@ -182,6 +184,7 @@ impl Trades {
             .retain(|it| it.shown <= saved || Mutant::TellOfDroppedWrites.is_on());
         self.loans.end_all();
         self.doubts.ask_anew();
+        self.inbox.queues.wake(SlotRange::ALL);
         self.has_freed = true;
     }
 
@@ -202,8 +205,8 @@ impl Trades {
         self.inbox.has_untried() || self.attempts.has_more() || self.loans.has_ended()
     }
 
-    /// Tells the homes of the trades that wait only for this node's turns or its backups. One that waits for a key is
-    /// not told, since it may have another that the holder needs.
+    /// Tells the homes of the trades that wait only for this node's turns or its backups. One that is parked is
+    /// not told, since it may have a key that is needed by whatever it waits for.
     fn say_busy(&mut self, now: Time, host: &mut dyn Host) {
         let saves = !matches!(host.writes(), Writes::Refused(_)) || host.log().are_disks_full();
         let is_saving = |slot| saves && is_served(slot, host);
@@ -231,6 +234,8 @@ impl Trades {
             self.woken.push(client);
             self.yielded.insert(slot);
         }
+        let (first, last) = (slot, slot);
+        self.inbox.queues.wake(SlotRange { first, last });
         self.has_freed = true;
     }
 
@@ -288,7 +293,10 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
     let version = host.map().map_or(trades.map_version, |it| it.version);
     let is_map_new = std::mem::replace(&mut trades.map_version, version) != version;
     let is_over = |trade, host: &dyn Host| is_map_new && has_lost_its_home(trade, host);
-    trades.has_freed |= trades.loans.expire(now, host, is_over);
+    if trades.loans.expire(now, host, is_over) {
+        trades.inbox.queues.wake(SlotRange::ALL);
+        trades.has_freed = true;
+    }
     trades.inbox.begin_turn(|| shared.departed.number_at(now));
     if is_map_new {
         trades.doubts.ask_anew();
@@ -300,7 +308,7 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
     // Or a small trade would wait for all the wide ones that are older.
     let mut few = 0..YOUNGEST_A_TURN;
     work_off(
-        |it| few.next().and_then(|_| it.take_youngest()),
+        |it| few.next().and_then(|_| it.take_youngest(YOUNGEST_A_TURN)),
         now,
         host,
         shared,
@@ -313,6 +321,8 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
     if trades.next_notice <= now {
         trades.say_busy(now, host);
     }
+    let knows_waiting = shared.feature_level >= Some(FeatureLevel::HEAVY_LOADS);
+    (trades.inbox.queues).tell(now, knows_waiting, &mut trades.outbox);
     let new_map = host.map().filter(|_| is_map_new);
     (trades.attempts).poll(
         now,
@@ -365,7 +375,11 @@ fn work_off(
         let (sent, unsaved) = (shared.trades.outbox.len(), host.log().unsaved_bytes());
         let yields =
             matches!(message.step, TradeStep::Borrow(_)) && shared.trades.yielded.contains(&slot);
-        let is_done = !yields && handle(&heard, now, host, shared).is_some();
+        let handled = match yields {
+            true => Handled::Later,
+            false => handle(&heard, now, host, shared),
+        };
+        let is_done = matches!(handled, Handled::Done);
         let (trades, appended) = (&mut shared.trades, host.log().unsaved_bytes() - unsaved);
         let both = trades.outbox[sent..].iter().chain([message]);
         // One that still has to wait is hardly looked at.
@@ -380,6 +394,16 @@ fn work_off(
             (has_advanced, heard.stuck_since) = (true, None);
         }
         let stuck_for = now - *heard.stuck_since.get_or_insert(now);
+        if let TradeStep::Borrow(borrow) = &message.step {
+            let (queues, may_write) = (&mut trades.inbox.queues, borrow.may_write);
+            if let Handled::Behind(keys) = handled {
+                heard.stuck_since = None;
+                queues.join(heard, may_write, keys, now);
+                continue;
+            } else if !yields {
+                queues.leave(message.trade, slot, is_done.then_some(now));
+            }
+        }
         if is_done {
             use TradeStep::{Abort, Commit, Prepare, Unknown};
             if let Prepare(_) | Commit | Abort | Unknown = message.step {
@@ -390,6 +414,8 @@ fn work_off(
             trades.outbox.push(TradeMessage { step, ..*message });
         } else if stuck_for < PARKED_MAX || is_staging(message, host) {
             trades.inbox.park(heard);
+        } else {
+            trades.inbox.queues.leave(message.trade, slot, None);
         }
     }
     has_advanced
@@ -420,24 +446,41 @@ fn owner_of(slot: Slot, map: &ClusterMap) -> Option<LogId> {
     Some(map.owner(map.assignment_of(slot)?)?.log)
 }
 
-/// None if the message has to wait.
+/// What has become of a message.
+enum Handled {
+    Done,
+    /// It waits for the keys with these hashes.
+    Behind(Vec<u64>),
+    /// It waits for something that nobody announces.
+    Later,
+}
+
+impl From<bool> for Handled {
+    fn from(is_done: bool) -> Handled {
+        match is_done {
+            true => Handled::Done,
+            false => Handled::Later,
+        }
+    }
+}
+
 fn handle(
     heard @ Heard { message, .. }: &Heard,
     now: Time,
     host: &mut dyn Host,
     shared: &mut Shared,
-) -> Option<()> {
+) -> Handled {
     let (trades, slot) = (&mut shared.trades, message.destination());
     let answer = |step| TradeMessage { step, ..*message };
     let final_above = match (&message.step, host.access(slot)) {
         (TradeStep::Lent { .. } | TradeStep::Yes(_) | TradeStep::No(_), _) => {
             let limits = (now, shared.config.jobs.limits.bytes);
             (trades.woken).extend(trades.attempts.hear(message, limits, &mut trades.outbox));
-            return Some(());
+            return Handled::Done;
         }
         (TradeStep::Done, _) => {
             trades.doubts.note_done(message);
-            return Some(());
+            return Handled::Done;
         }
         (_, Access::Open) => None,
         (_, Access::Restoring { final_above, .. }) => Some(final_above),
@@ -445,21 +488,27 @@ fn handle(
             trades
                 .outbox
                 .push(answer(TradeStep::No(Some(format!("UNAVAILABLE {why}")))));
-            return Some(());
+            return Handled::Done;
         }
         // The sender may have a newer map.
-        _ => return None,
+        _ => return Handled::Later,
     };
-    let is_done = match &message.step {
+    let handled = match &message.step {
         TradeStep::Borrow(it) => lender::lend(heard, it, final_above, now, host, shared),
-        TradeStep::Prepare(it) => lender::prepare(heard, it, final_above, now, host, shared),
-        TradeStep::Ask => return settling::answer(message, final_above, host, trades),
-        _ => return settling::apply(message, final_above, host, shared),
+        TradeStep::Prepare(it) => {
+            lender::prepare(heard, it, final_above, now, host, shared).map(Handled::from)
+        }
+        TradeStep::Ask => Ok(settling::answer(message, final_above, host, trades)
+            .is_some()
+            .into()),
+        _ => Ok(settling::apply(message, final_above, host, shared)
+            .is_some()
+            .into()),
     };
-    if let Err(Stop::Refused(why)) = &is_done {
+    if let Err(Stop::Refused(why)) = &handled {
         (shared.trades.outbox).push(answer(TradeStep::No(Some(why.to_string()))));
     }
-    is_done.unwrap_or(true).then_some(())
+    handled.unwrap_or(Handled::Done)
 }
 
 fn own_log(host: &dyn Host) -> LogId {

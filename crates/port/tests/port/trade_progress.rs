@@ -557,8 +557,7 @@ fn known_bug_a_short_read_waits_for_a_long_script_across_slots() {
 }
 
 #[test]
-#[should_panic = "they have repeated their work"]
-fn known_bug_wide_trades_for_the_same_keys_slow_each_other_down() {
+fn wide_trades_for_the_same_keys_repeat_no_work() {
     let [apart, together] = [1, 0].map(|step| {
         let rig = &mut Rig::new();
         for client in 0..32 {
@@ -583,8 +582,8 @@ fn known_bug_wide_trades_for_the_same_keys_slow_each_other_down() {
 /// Each request needs the one hot key, and is refused once it has waited for 2 s. A proxy then sends it again, so
 /// the crowd does not shrink.
 #[test]
-#[should_panic = "the larger crowd has got less done"]
-fn known_bug_a_larger_crowd_finishes_fewer_trades_for_one_hot_key() {
+
+fn a_larger_crowd_finishes_no_fewer_trades_for_one_hot_key() {
     let [smaller, larger] = [1000, 3000].map(|crowd| {
         let rig = &mut Rig::new();
         for client in 0..crowd {

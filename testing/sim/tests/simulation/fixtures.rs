@@ -202,6 +202,7 @@ fn trade_messages() -> impl Iterator<Item = Message> {
         Unknown,
         Busy,
         Wanted,
+        Waiting,
     ];
     steps
         .into_iter()
