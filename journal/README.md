@@ -122,6 +122,7 @@ master's keys waited until its whole log had been replayed.
 - [long-strings.md](long-strings.md): strings of 64 MiB as collections of chunks
 - [consumer-groups.md](consumer-groups.md): a group's state as further items of its stream
 - [uniques-and-places.md](uniques-and-places.md): HyperLogLogs and the geo commands
+- [proxy-threads.md](proxy-threads.md): a thread for each connection's life, and the one order of closes that all threads need
 - [confined-scripts.md](confined-scripts.md): a proof that lets a pipeline's scripts go side by side, and batches from a whole read
 - [scripts.md](scripts.md): why Lua scripts run in an interpreter of our own
 - [functions.md](functions.md): keeping libraries in the map, and running a library's body for each call

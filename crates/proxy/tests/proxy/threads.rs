@@ -127,12 +127,20 @@ fn a_script_that_one_thread_has_seen_is_known_to_all_until_any_flushes_it() {
 #[test]
 fn the_client_that_holds_most_is_evicted_whichever_thread_runs_out_of_memory() {
     let (rig, [mut first, mut hoarder, mut third]) = start(|it| it.buffer_bytes_max = 1 << 20);
-    let queue = |count| format!("MULTI{}", format!(";SET k {}", "x".repeat(50_000)).repeat(count));
+    let queue = |count| {
+        format!(
+            "MULTI{}",
+            format!(";SET k {}", "x".repeat(50_000)).repeat(count)
+        )
+    };
     hoarder.ask(&queue(12), 13);
     assert_eq!(rig.stats().evictions, 0);
     third.ask(&queue(9), 10);
     assert!(hoarder.is_closed_by_the_proxy());
-    assert_eq!([first.ask("PING", 1), third.ask("DISCARD", 1)], ["+PONG", "+OK"]);
+    assert_eq!(
+        [first.ask("PING", 1), third.ask("DISCARD", 1)],
+        ["+PONG", "+OK"]
+    );
     sleep(STALL);
     let stats = rig.stats();
     assert_eq!((stats.evictions, stats.buffer_bytes), (1, 0));

@@ -8,6 +8,7 @@ mod jobs;
 mod once;
 pub mod rig;
 mod scripts;
+mod threads;
 mod trades;
 
 use crate::fixture::{Fixture, Home};

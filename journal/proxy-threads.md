@@ -1,0 +1,45 @@
+# The proxy on several threads
+
+**Summary.** Each connection stays with one thread, which has its own links, subscriptions and copy of the map. The threads are still one *door* for [`no-late-writes`](../docs/rules.md#no-late-writes).
+That takes a shared clock, one set of closes and one list of what closed clients have left. A write waits for another thread only if a client has closed.
+
+## The problem
+
+One thread ran every command, and up to three more only [made its sends](where-requests-wait.md). That ended near 150,000 unpipelined requests a second on four cores, and a rack's failure saturated the thread.
+
+## The options
+
+| option | verdict |
+|---|---|
+| More threads for sockets, and one for all the logic | Not built. That thread would have under 3 µs for a request, and each would change threads twice. |
+| **Each thread is a door of its own** | It needs no shared state, and dates keep it safe. But it breaks the sixth part of the rule: a client that sends `SET k 5`, closes and sends `INCR k` on a new connection could lose the `SET`. Users would meet at one proxy what they were told to expect only between two. |
+| The first thread finds all closes, and the others wait for it | Not built. Each write after anybody's close or connection would wait for that thread's next turn. |
+| Each thread has its own set of closes, ordered by dates | Not built. A Unix socket has no dates, so two closes on different threads would have no order. |
+| **One set and one list, used by any thread under a lock** | Chosen. |
+
+We had hoped that dated writes would make the threads independent. They do for safety, but not for order.
+
+## How a close crosses threads
+
+1. A thread that is about to send a write takes the kernel's news under the door's lock, and accepts the waiting connections. An unpipelined write usually skips that, since its thread's last poll has shown no news.
+2. It numbers the closes in the kernel's order, lists each client as writing every key, and mails that listing to the client's thread.
+3. That thread lists the real keys, and drops the listing.
+
+Four races had to be closed. We found them by reading, and the tests' threads cannot meet them, since those only take turns.
+
+- *Another thread takes the news between the event and this thread's poll.* The poll then shows nothing. So a flag says that somebody has the lock.
+- *A thread numbers a write just after another has numbered that client's close.* Two closed clients could then wait for each other. So the flag of the mailbox is set before the close gets its number, and a write that finds it set is numbered again.
+- *A thread dates a write between a reading of the clock and its correction.* The time of a correction is now read under the clock's lock.
+- *A write slips in between the release of a closed client's keys and the note of its last sign of life.* The note now comes first.
+
+## The rest
+
+- **Which thread.** Each gets four clients before the next gets any, so a small application has one thread's links. Connections that have closed already go to the first, where their writes can follow each other on one link. No connection ever moves, so a few very busy ones can share a thread.
+- **Memory.** Each thread adds its changes to the shared sums when they pass 128 KiB, or after 4 ms. Exact sums would move a cache line between cores about six times for each request.
+- **Subscriptions** are each thread's own. The nodes already count and order them for many proxies. A proxy can so get four copies of a message, and spreads the work of passing it on.
+- **Below feature level 9** all clients go to the first thread, since only that reads the masters' own clocks.
+
+## The tests
+
+The rig gives a proxy three runtimes, hands them connections in turn, and can stop any of them. [threads.rs](../crates/proxy/tests/proxy/threads.rs) has the scenes for that, and repeats those about order.
+With `PROXY_THREADS` set, all scenes run so. Eleven of the first 305 then failed, and none for a promise: two expect an order between clients that are both connected, and nine count on two clients sharing a link, a feed or a pop.
