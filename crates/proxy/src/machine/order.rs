@@ -118,9 +118,11 @@ pub(super) struct Claim {
     pub keys: Keys,
     /// One attempt that succeeds is all that it writes in this slot.
     pub can_be_followed: bool,
-    /// And the clock of its way, so that no other gets that address.
-    listing: Option<Box<(Listing, Cell<Option<Rc<LinkClock>>>)>>,
+    listing: Option<Box<(Listing, KeptClock)>>,
 }
+
+/// That of a listing's way, so that no other gets its address.
+type KeptClock = Cell<Option<Rc<LinkClock>>>;
 
 impl Keys {
     /// A script may use any key of its slot, and waits for them all. Others wait only for those that it declares.
