@@ -29,7 +29,7 @@ We sampled the processor time of the proxy's thread every 50 ms, and counted and
 
 **The thread was 97 to 99% busy before any fault,** while two thirds of the machine idled. It kept up only because requests piled up until each system call served several. So each of a recovery's round trips took tens of milliseconds.
 
-**Send threads.** While the proxy writes to many connections, it leaves small sends to up to three other threads ([the code](../crates/proxy/src/outlet.rs)). Unlike [a node's](send-thread.md), they report nothing back, which would cost the proxy a wake-up for each send.
+**Send threads.** While the proxy writes to many connections, it leaves small sends to up to three other threads (the code). Unlike [a node's](send-thread.md), they report nothing back, which would cost the proxy a wake-up for each send. [Threads of their own for clients](proxy-threads.md) have since replaced them. They are last in af119d0b.
 The proxy judges a departed client by the acknowledgements of its replies, so before it looks at a socket it sends what waits there. The same change gave the proxy a node's settings for its heap, its table of files and its turns on a core, which we did not measure apart.
 
 - At first the threads slept whenever they ran out of work, and waking them took 20% of the proxy's time. They now look again by their own timer, and that share is 1%.
