@@ -3,11 +3,9 @@
 //! Whatever the proxy keeps for a client is charged to it. When the sum passes the limit, the
 //! client that holds most is disconnected, so a slow or hostile client harms only itself.
 //!
-//! The requests of a client that has hung up or is disconnected stay until they end, which in an outage
-//! takes the whole timeout. Nobody is disconnected for those.
-//! While they keep the sum above the limit, the clients that hold more than a small share wait.
-//! They also wait while the links have more than the limit unsent, since some commands end with their
-//! client and leave only their bytes there.
+//! Requests stay until they end, which in an outage takes the whole timeout, even if their client has gone. Nobody is
+//! disconnected for those. Once they and their copies on the links take half of the limit, the clients that hold more
+//! than a small share wait. All shares together are the other half.
 
 use crate::ending::Ending;
 use crate::seats::Guest;
@@ -32,10 +30,11 @@ pub struct Clients {
     /// What a client may hold even while memory is short.
     share_bytes: usize,
     /// For each [`Sum`], what the other threads have yet to be told.
-    untold: [Cell<isize>; 3],
+    untold: [Cell<isize>; 4],
     untold_max: usize,
     /// Memory has stopped being short.
     relieved: Notify,
+    is_relief_awaited: Cell<bool>,
     by_id: RefCell<BTreeMap<u64, Weak<Client>>>,
     has_newcomer: Notify,
 }
@@ -44,7 +43,7 @@ pub struct Clients {
 #[derive(Default)]
 #[repr(align(128))]
 pub struct Memory {
-    sums: [AtomicIsize; 3],
+    sums: [AtomicIsize; 4],
     /// A thread has yet to evict the client that another has chosen.
     is_evicting: AtomicBool,
     pub evictions: AtomicU64,
@@ -55,7 +54,9 @@ enum Sum {
     Held,
     /// The part of that which clients have left behind, and no eviction can free.
     Lingering,
-    /// What the links to the nodes have yet to send. Most of it is a copy of what is held.
+    /// The part that unanswered requests take.
+    Requests,
+    /// What the links to the nodes have yet to send. It is a copy of requests, and may outlast them.
     Unsent,
 }
 
@@ -103,6 +104,7 @@ impl Clients {
             untold: Default::default(),
             untold_max: UNTOLD_BYTES_MAX.min(bytes_max / 64 / common.mail.threads()),
             relieved: Notify::new(),
+            is_relief_awaited: Cell::new(false),
             by_id: RefCell::default(),
             has_newcomer: Notify::new(),
             common,
@@ -149,8 +151,12 @@ impl Clients {
         }
     }
 
-    pub fn bytes(&self) -> usize {
+    fn bytes(&self) -> usize {
         self.sum(Sum::Held)
+    }
+
+    pub fn bytes_with_copies(&self) -> usize {
+        self.bytes() + self.sum(Sum::Unsent)
     }
 
     #[inline]
@@ -161,12 +167,20 @@ impl Clients {
 
     #[inline]
     fn adjust(&self, sum: Sum, before: usize, after: usize) {
-        let (untold, was_short) = (&self.untold[sum as usize], self.is_short());
+        let untold = &self.untold[sum as usize];
         untold.update(|it| it + after as isize - before as isize);
         if untold.get().unsigned_abs() > self.untold_max {
             self.tell_others();
         }
-        if was_short && !self.is_short() {
+        if after < before {
+            self.relieve();
+        }
+    }
+
+    #[inline]
+    fn relieve(&self) {
+        if self.is_relief_awaited.get() && !self.is_short() {
+            self.is_relief_awaited.set(false);
             self.relieved.notify_waiters();
         }
     }
@@ -180,14 +194,14 @@ impl Clients {
     /// It is to be called every few milliseconds.
     pub fn compare_with_others(&self) {
         self.tell_others();
-        if !self.is_short() {
-            self.relieved.notify_waiters();
-        }
+        self.relieve();
     }
 
     #[inline]
     fn is_short(&self) -> bool {
-        self.bytes().max(self.sum(Sum::Unsent)) > self.bytes_max
+        let unsent = self.sum(Sum::Unsent);
+        self.bytes_with_copies() > self.bytes_max
+            || self.sum(Sum::Requests) + unsent > self.bytes_max / 2
     }
 
     /// Whether a client that holds this much must wait before it reads or begins more.
@@ -202,8 +216,9 @@ impl Clients {
         self.adjust(Sum::Unsent, before, after)
     }
 
-    /// Returns when the sum next falls below the limit.
+    /// Returns when memory is no longer short.
     pub async fn await_relief(&self) {
+        self.is_relief_awaited.set(true);
         self.relieved.notified().await
     }
 
@@ -252,9 +267,10 @@ impl Client {
         self.last_command.set(Some((entry, arrived)));
     }
 
+    /// The caller pins the request, which would otherwise take its room twice.
     pub async fn unless_dismissed<T>(
         &self,
-        request: impl Future<Output = Result<T, Error>>,
+        request: impl Future<Output = Result<T, Error>> + Unpin,
     ) -> Result<T, Error> {
         tokio::select! {
             biased;
@@ -307,7 +323,8 @@ impl Client {
     /// They are charged separately.
     #[inline]
     pub fn set_request_bytes(&self, bytes: usize) {
-        self.change(|| self.request_bytes.set(bytes));
+        let before = self.change(|| self.request_bytes.replace(bytes));
+        self.all.adjust(Sum::Requests, before, bytes);
     }
 
     /// Keeps the sum of what lingers right across a change.

@@ -187,12 +187,13 @@ impl Porter<'_> {
             // Only on one thread can the writes of many closed clients follow each other without waiting for their
             // replies. And only the first has the masters' own clocks, which stand in below feature level 9.
             thread: match common.clock.is_known() {
-                true => (accepted.thread).or_else(|| socket.has_hung_up().then_some(0)),
+                true => (accepted.thread)
+                    .or_else(|| (common.mail.is_prompt(0) && socket.has_hung_up()).then_some(0)),
                 false => Some(0),
             },
         };
         let Some(guest) = common.seats.take(newcomer, &common.mail) else {
-            return common.mail.send(0, |_| listener::turn_away(accepted));
+            return socket.turn_away(b"-ERR max number of clients reached\r\n");
         };
         if let Err(error) = socket.watch(guest.number) {
             tracing::warn!(%error, "cannot watch a client's connection");

@@ -138,7 +138,10 @@ impl HangUps {
 
     fn sweep(&self) {
         let pipelines = self.pipelines.borrow();
-        let living = pipelines.values().filter_map(Weak::upgrade);
+        let living = (pipelines.values().filter_map(Weak::upgrade)).inspect(|it| {
+            it.trim();
+            it.host.output.trim();
+        });
         let departed = Vec::from_iter(living.filter(|it| it.host.has_hung_up.is_set()));
         drop(pipelines);
         let bytes = (departed.iter().map(|it| it.host.output.client().bytes())).sum();

@@ -3,7 +3,6 @@
 
 use crate::clients::{Charge, Client};
 use crate::foresight::{Change, Foresight};
-use crate::link::read_more;
 use crate::machine::Routes;
 use crate::pipeline::Pipeline;
 use scatterback_protocol::Time;
@@ -13,10 +12,11 @@ use scatterback_resp::parser::Parser;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::pin::pin;
+use std::mem::MaybeUninit;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
-use tokio::io::AsyncRead;
+use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{Instant, sleep};
 
@@ -26,6 +26,9 @@ const CHUNK_BYTES_MIN: usize = 4 << 10;
 const LITTLE_BYTES: usize = 1 << 10;
 /// Linux lets a socket hold 4 MiB that it cannot send, unless told otherwise.
 const EARLY_BYTES: usize = READ_ON_BYTES / 2;
+
+/// One read takes so much, or as much as there is room for in a larger buffer.
+const READ_BYTES: usize = 16 << 10;
 
 pub struct Input {
     pipeline: Rc<Pipeline>,
@@ -127,8 +130,7 @@ impl Input {
         }
         let (state, length) = (&mut *self.state.borrow_mut(), buffer.len());
         if !state.has_ended {
-            state.has_ended =
-                ready!(pin!(read_more(&mut state.reader, buffer)).poll(context)).is_err();
+            state.has_ended = !ready!(poll_append(&mut state.reader, context, buffer));
         }
         if state.has_ended {
             return Poll::Ready(None);
@@ -311,4 +313,22 @@ impl Input {
             () = client.ending.wait() => {}
         }
     }
+}
+
+/// False at the end of the input. A small buffer grows only by what has come, since most connections send little.
+fn poll_append(
+    reader: &mut (impl AsyncRead + Unpin),
+    context: &mut Context,
+    buffer: &mut Vec<u8>,
+) -> Poll<bool> {
+    if buffer.capacity() >= READ_BYTES {
+        buffer.reserve(READ_BYTES);
+        return (pin!(reader.read_buf(buffer)).poll(context)).map(|it| it.is_ok_and(|it| it > 0));
+    }
+    let mut room = [MaybeUninit::uninit(); READ_BYTES];
+    let mut room = ReadBuf::uninit(&mut room);
+    // It has read nothing if it fails.
+    _ = ready!(Pin::new(reader).poll_read(context, &mut room));
+    buffer.extend_from_slice(room.filled());
+    Poll::Ready(!room.filled().is_empty())
 }

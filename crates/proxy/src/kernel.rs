@@ -62,6 +62,8 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
 pub trait Socket: Send + Sync {
     /// Adds it to the kernel's set, which reports its hang-up once.
     fn watch(&self, id: u64) -> io::Result<()>;
+    /// Sends a few bytes on a new connection, which has room for them.
+    fn turn_away(&self, why: &[u8]);
     fn sight(&self) -> Sighting;
     /// Whether the client's close or reset has arrived, however much is unread before it.
     fn has_hung_up(&self) -> bool;

@@ -208,7 +208,7 @@ impl Proxy {
             nodes,
             clients: self.common.seats.count(),
             connections: self.common.seats.count_ever(),
-            buffer_bytes: self.clients.bytes(),
+            buffer_bytes: self.clients.bytes_with_copies(),
             evictions: self.common.memory.evictions.load(Relaxed),
             counters: Counters::sum(&self.common.counters),
         }

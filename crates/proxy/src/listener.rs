@@ -12,7 +12,7 @@ use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Mutex;
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
@@ -78,14 +78,6 @@ pub async fn accept_for(listener: Arc<dyn Listener>, proxy: &Proxy) {
     }
 }
 
-pub fn turn_away(accepted: Accepted) {
-    // A new socket has room for this, so the write does not wait.
-    spawn_local(async move {
-        let mut stream = (accepted.stream)()?;
-        (stream.write_all(b"-ERR max number of clients reached\r\n")).await
-    });
-}
-
 /// Begins to serve a connection on this thread.
 pub fn seat(proxy: &Rc<Proxy>, guest: Arc<Guest>, accepted: Accepted, entrance: Entrance) {
     let (proxy, addr) = (proxy.clone(), accepted.addr.map(|it| it.to_string()));
@@ -101,14 +93,14 @@ pub fn seat(proxy: &Rc<Proxy>, guest: Arc<Guest>, accepted: Accepted, entrance: 
     let seat = Seat::new(cluster.clone(), &client, accepted.socket);
     let pipeline = Pipeline::new(seat, id, cluster.order.clone(), entrance.connected_after);
     cluster.hang_ups.add(&pipeline);
+    let acceptor = proxy.common.config.client_tls.clone();
+    let Some(acceptor) = acceptor.filter(|_| entrance.has_tls) else {
+        return drop(spawn_local(session::serve(proxy, pipeline, stream)));
+    };
     spawn_local(async move {
-        let acceptor = proxy.common.config.client_tls.as_ref();
-        let Some(acceptor) = acceptor.filter(|_| entrance.has_tls) else {
-            return session::serve(proxy, pipeline, stream).await;
-        };
         let greeting = timeout(
             UNAUTHENTICATED_TIMEOUT,
-            proxy.greeter.greet(acceptor, stream, &pipeline.host),
+            proxy.greeter.greet(&acceptor, stream, &pipeline.host),
         );
         let stream = tokio::select! {
             result = greeting => result.ok(),
@@ -118,7 +110,7 @@ pub fn seat(proxy: &Rc<Proxy>, guest: Arc<Guest>, accepted: Accepted, entrance: 
             client.welcome();
         }
         match stream {
-            Some(Ok(stream)) => session::serve(proxy, pipeline, stream).await,
+            Some(Ok(stream)) => session::serve(proxy, pipeline, Box::new(stream)).await,
             _ => {
                 pipeline.host.take_socket();
                 pipeline.pass(u64::MAX)

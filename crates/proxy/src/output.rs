@@ -3,7 +3,6 @@
 use crate::clients::{Charge, Client, Latch};
 use crate::commands::plan::MESSAGES_DROPPED;
 use crate::commands::pubsub::MESSAGE_LOST;
-use crate::link::SPARE_BYTES;
 use crate::machine::{GIVEN_UP, Place};
 use scatterback_protocol::Time;
 use scatterback_resp::frames;
@@ -26,6 +25,11 @@ const BULK_REPLY_BYTES: usize = 64 << 10;
 const SLOW_REPLIES_MIN: u32 = 4;
 /// The most requests of one client that those of a client without a pipeline may have to wait for.
 const SHALLOW_MAX: usize = 16;
+
+/// What an empty buffer of a client may keep for next time. It is not charged.
+pub const IDLE_BYTES: usize = 1 << 10;
+/// Replies wait in pieces of this size. One growing buffer would leave as much again behind, and be freed only whole.
+const PIECE_BYTES: usize = 64 << 10;
 
 pub struct Output {
     client: Rc<Client>,
@@ -64,14 +68,21 @@ struct State {
     reply_bytes: usize,
     /// A bit for each of the latest reads, which is set if it held up others on its link.
     slow_replies: u32,
-    /// Whole replies only, so that a published message can follow at any time.
-    unsent: Vec<u8>,
+    /// It ends with a whole reply, so that a published message can follow at any time.
+    unsent: Unsent,
     /// Messages wait until so many requests have been answered.
     messages_after: u64,
     /// Those that wait, each with that number as it was when they came.
     messages: VecDeque<(u64, Vec<u8>)>,
     sending_bytes: usize,
     charge: Charge,
+}
+
+#[derive(Default)]
+struct Unsent {
+    /// They come before `last`.
+    full: VecDeque<Vec<u8>>,
+    last: Vec<u8>,
 }
 
 enum Pending {
@@ -90,7 +101,7 @@ impl Output {
                 first: 0,
                 reply_bytes: FIRST_REPLY_BYTES,
                 slow_replies: 0,
-                unsent: Vec::new(),
+                unsent: Unsent::default(),
                 messages_after: 0,
                 messages: VecDeque::new(),
                 sending_bytes: 0,
@@ -167,12 +178,12 @@ impl Output {
             state.pending.pop_front();
             state.first += 1;
             while let Some((_, message)) = state.messages.pop_front_if(|it| it.0 <= state.first) {
-                state.unsent.extend(message);
+                state.unsent.push(&message);
             }
             let Some(Pending::Reply(next)) = state.pending.front() else {
                 break;
             };
-            state.unsent.extend_from_slice(next);
+            state.unsent.push(next);
         }
         self.note_progress();
     }
@@ -350,10 +361,15 @@ impl Output {
     ) {
         let mut sending = Vec::new();
         loop {
-            self.has_unsent.notified().await;
+            if self.state.borrow().unsent.is_empty() {
+                self.has_unsent.notified().await;
+            }
             {
                 let state = &mut *self.state.borrow_mut();
-                std::mem::swap(&mut sending, &mut state.unsent);
+                match state.unsent.full.pop_front() {
+                    Some(piece) => sending = piece,
+                    None => std::mem::swap(&mut sending, &mut state.unsent.last),
+                }
                 state.sending_bytes = sending.len();
             }
             let began = time();
@@ -367,12 +383,22 @@ impl Output {
                 Err(_) => self.has_failed.set(),
             }
             sending.clear();
-            sending.shrink_to(SPARE_BYTES / 4);
+            if sending.capacity() > IDLE_BYTES {
+                sending = Vec::new();
+            }
             let state = &mut *self.state.borrow_mut();
             state
                 .charge
                 .subtract(std::mem::take(&mut state.sending_bytes));
             self.note_progress();
+        }
+    }
+
+    /// Gives back the room that a deep pipeline has taken, if nothing is under way.
+    pub fn trim(&self) {
+        let pending = &mut self.state.borrow_mut().pending;
+        if pending.is_empty() {
+            pending.shrink_to(SHALLOW_MAX);
         }
     }
 
@@ -388,17 +414,41 @@ impl Output {
         }
     }
 
-    fn append(&self, unsent: &mut Vec<u8>, reply: &[u8]) {
+    fn append(&self, unsent: &mut Unsent, reply: &[u8]) {
         if unsent.is_empty() {
             self.has_unsent.notify_one();
         }
-        unsent.extend_from_slice(reply);
+        unsent.push(reply);
     }
 
     fn note_progress(&self) {
         if self.is_progress_awaited.take() {
             self.progress.notify_waiters();
         }
+    }
+}
+
+impl Unsent {
+    #[inline]
+    fn push(&mut self, mut bytes: &[u8]) {
+        while let Some((fitting, rest)) = bytes.split_at_checked(PIECE_BYTES - self.last.len()) {
+            self.last.reserve_exact(fitting.len());
+            self.last.extend_from_slice(fitting);
+            self.full.push_back(std::mem::take(&mut self.last));
+            bytes = rest;
+        }
+        if !self.full.is_empty() && !bytes.is_empty() {
+            self.last.reserve_exact(PIECE_BYTES - self.last.len());
+        }
+        self.last.extend_from_slice(bytes);
+    }
+
+    fn len(&self) -> usize {
+        self.full.len() * PIECE_BYTES + self.last.len()
+    }
+
+    fn is_empty(&self) -> bool {
+        self.len() == 0
     }
 }
 

@@ -28,7 +28,9 @@ use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 /// About what a request takes beyond its own bytes, for each of its slots.
-pub const OVERHEAD_BYTES: usize = 512;
+pub const OVERHEAD_BYTES: usize = 1 << 10;
+/// And what a job's task takes besides.
+const JOB_BYTES: usize = 6 << 10;
 
 /// A client has at most so many requests across slots under way, since each takes a link.
 const TRADES_MAX: usize = 32;
@@ -110,7 +112,7 @@ impl Seat {
     }
 
     /// For a blocking pop, whose element would be lost once no reply can reach the client. Its input then ends.
-    pub async fn unless_gone<T>(&self, pop: impl Future<Output = T>) -> Option<T> {
+    pub async fn unless_gone<T>(&self, pop: impl Future<Output = T> + Unpin) -> Option<T> {
         // Over TCP, only a reply tells a close from the end of the input.
         if self.has_hung_up.is_set() {
             self.output.until(Output::is_all_sent).await;
@@ -236,9 +238,9 @@ impl Pipeline {
         (ask, bytes): (Ask, usize),
         slots: Vec<(Slot, Keys)>,
         is_indivisible: bool,
-        run: impl Future<Output = Result<Vec<u8>, Error>> + 'static,
+        run: impl Future<Output = Result<Vec<u8>, Error>> + Unpin + 'static,
     ) {
-        let place = (self.host.output).reserve(bytes + slots.len() * OVERHEAD_BYTES);
+        let place = (self.host.output).reserve(bytes + JOB_BYTES + slots.len() * OVERHEAD_BYTES);
         let (this, held) = (self.clone(), Vec::from_iter(slots.iter().map(|it| it.0)));
         let job = Box::pin(async move {
             let Seat {

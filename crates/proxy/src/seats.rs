@@ -16,7 +16,9 @@ const CLIENTS_AT_A_TIME: usize = 4;
 
 pub struct Seats {
     clients_max: usize,
-    /// They may not use up the files that other clients and the links need.
+    /// The other files are for the links, without which no client could leave.
+    guests_max: usize,
+    /// They may not use up the files that other clients need.
     strangers_max: usize,
     roll: Mutex<Roll>,
 }
@@ -63,9 +65,11 @@ pub struct Newcomer {
 
 impl Seats {
     pub fn new(clients_max: usize, threads: usize) -> Seats {
+        let files = scatterback_runtime::raise_file_limit();
         Seats {
             clients_max,
-            strangers_max: scatterback_runtime::raise_file_limit() / 2,
+            guests_max: files - files / 8,
+            strangers_max: files / 2,
             roll: Mutex::new(Roll {
                 present: vec![0; threads],
                 ..Roll::default()
@@ -107,6 +111,7 @@ impl Seats {
     /// order, and keep nobody out until those seats are taken too.
     fn has_seat(&self, roll: &Roll) -> bool {
         roll.guests.len() - roll.departed().min(self.clients_max) < self.clients_max
+            && roll.guests.len() < self.guests_max
     }
 
     pub fn welcome(&self, guest: &Guest) {

@@ -19,8 +19,9 @@ use crate::commands::watch::Watch;
 use crate::commands::{flush, functions, info, queues, slowlog, whole};
 use crate::foresight::changes_of;
 use crate::input::{Input, Position};
+use crate::kernel::Stream;
 use crate::machine::{Ask, GIVEN_UP, Keys, Routes};
-use crate::output::{Output, Wanted};
+use crate::output::{IDLE_BYTES, Output, Wanted};
 use crate::pipeline::{OVERHEAD_BYTES, Pipeline};
 use crate::replies::{self, OK, mistake, not_available};
 use crate::request::{Kind, Origin, Request};
@@ -39,7 +40,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// Until it has authenticated, a client is allowed what a node would allow it.
@@ -87,11 +88,7 @@ struct Transaction {
 
 /// Returns when the connection has ended. Commands that have begun are still carried out, unless they
 /// turn out to be late.
-pub async fn serve(
-    proxy: Rc<Proxy>,
-    pipeline: Rc<Pipeline>,
-    stream: impl AsyncRead + AsyncWrite + 'static,
-) {
+pub async fn serve(proxy: Rc<Proxy>, pipeline: Rc<Pipeline>, stream: Box<dyn Stream>) {
     let linger_max = proxy.cluster.timeout;
     let (reader, mut writer) = tokio::io::split(stream);
     let (seat, output) = (&pipeline.host, &pipeline.host.output);
@@ -263,7 +260,7 @@ impl Session {
             }
             buffer.drain(..start);
             if buffer.is_empty() {
-                buffer.shrink_to(crate::link::SPARE_BYTES / 4);
+                buffer.shrink_to(IDLE_BYTES);
                 charge.set(0);
             }
         }
@@ -296,7 +293,7 @@ impl Session {
 
     async fn await_departed(&self, origin: Origin) -> Result<(), Error> {
         let wait = self.pipeline.await_departed(origin, (None, Keys::any()));
-        self.client.unless_dismissed(wait).await
+        self.client.unless_dismissed(pin!(wait)).await
     }
 
     async fn read(&mut self, buffer: &mut Vec<u8>) -> Option<Instant> {
@@ -371,7 +368,7 @@ impl Session {
         if is_plain && let Slots::One(slot) = Slots::of(entry, args) {
             return self.submit(slot, (entry, args), entry.writes, origin);
         }
-        // The rest is rare, and would make every request's future large.
+        // The rest would make every connection's future large, as its rare steps would make this one.
         let dispatched = Box::pin(self.dispatch_other(entry, name, args, origin)).await;
         if entry.timeout.is_some() {
             *arrived = Instant::now();
@@ -431,7 +428,7 @@ impl Session {
                 self.client.ending.set();
                 OK.to_vec()
             }
-            ("reset", _) => self.reset().await,
+            ("reset", _) => Box::pin(self.reset()).await,
             ("ping", [] | [_]) if is_subscriber => replies::build(false, |reply| {
                 reply.bulks(&[b"pong", args.get(1).copied().unwrap_or_default()])
             }),
@@ -441,7 +438,7 @@ impl Session {
                 )));
             }
             ("exec", _) => return self.exec(None, origin).await,
-            ("once", _) => return self.once(args, origin).await,
+            ("once", _) => return Box::pin(self.once(args, origin)).await,
             ("discard", _) => {
                 self.transaction
                     .take()
@@ -473,18 +470,18 @@ impl Session {
                 self.output().want(wanted);
                 OK.to_vec()
             }
-            ("client", _) => self.identity.client(&self.proxy, origin, args).await?,
+            ("client", _) => Box::pin(self.identity.client(&self.proxy, origin, args)).await?,
             ("cluster", _) => {
                 return Err(mistake("ERR This instance has cluster support disabled"));
             }
             _ if entry.has(Trait::Internal) => return Err(not_available(name)),
             _ if name == "watch" || entry.scope == Some(Family::Shard) => {
-                return self.run_alone(entry, name, args, origin).await;
+                return Box::pin(self.run_alone(entry, name, args, origin)).await;
             }
             _ if entry.writes && entry.may_block(args) => {
                 self.await_turn().await?;
                 let pipeline = self.pipeline.clone();
-                let pop = self.run_on_keys(entry, name, args, origin);
+                let pop = Box::pin(self.run_on_keys(entry, name, args, origin));
                 return pipeline.host.unless_gone(pop).await.unwrap_or(Ok(None));
             }
             _ => return self.run_on_keys(entry, name, args, origin).await,
@@ -502,16 +499,16 @@ impl Session {
         let cluster = self.proxy.cluster.clone();
         let is_cut = matches!(entry.split, Some(Split::Values | Split::Sum));
         match Slots::of(entry, args) {
-            Slots::None => return self.run_alone(entry, name, args, origin).await,
+            Slots::None => return Box::pin(self.run_alone(entry, name, args, origin)).await,
             Slots::One(slot) if let Some(blocking) = Blocking::new(entry, slot, args) => {
                 self.await_turn().await?;
                 let began = Instant::now();
                 let end = self.input.await_end(&self.client);
                 let end = end.then(|()| self.client.ending.allow_last_try(began));
-                return self.end_wait(blocking.run(&cluster, origin, end).await);
+                return self.end_wait(Box::pin(blocking.run(&cluster, origin, end)).await);
             }
             Slots::Several if entry.may_block(args) => {
-                return self.end_wait(self.block_across(entry, args, origin).await);
+                return self.end_wait(Box::pin(self.block_across(entry, args, origin)).await);
             }
             // Cluster libraries cut the others themselves, so those are portable.
             Slots::Several if !is_cut => permit_across(&self.proxy, entry.writes)?,
@@ -543,7 +540,8 @@ impl Session {
             }
             for key in entry.keys_in(args).filter(|_| entry.writes) {
                 let change = (Some(Slot::of(key)), Keys::of([key]));
-                (client.unless_dismissed(self.pipeline.await_departed(origin, change))).await?;
+                let wait = pin!(self.pipeline.await_departed(origin, change));
+                client.unless_dismissed(wait).await?;
             }
             queues::block_across(entry, args, (cluster, &self.proxy.lines), client, origin).await
         });
@@ -805,7 +803,7 @@ impl Session {
             plan.run_behind(self.output().next_place());
         }
         let (is_indivisible, writes_anywhere) = (plan.withholds(), plan.changes_keys());
-        let run = plan.run(self.proxy.clone(), self.pipeline.clone(), origin);
+        let run = Box::pin(plan.run(self.proxy.clone(), self.pipeline.clone(), origin));
         if slots.is_empty() {
             if writes_anywhere {
                 self.await_departed(origin).await?;

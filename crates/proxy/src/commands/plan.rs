@@ -20,6 +20,7 @@ use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
 use scatterback_spec::{Command as Entry, HAS_MESSAGES, SETTLED_UNRUN};
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::rc::Rc;
 
 const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot: give them the same hash tag, as in {user1}coins and {user1}items, or start the proxy without --split-writes=off";
@@ -289,7 +290,7 @@ impl Plan {
         let first_channel = self.channels.first().map(|it| Slot::of(&it.2));
         let slot = match self.home.or(first_channel) {
             Some(slot) => slot,
-            None => any_node::slot(cluster, origin).await?,
+            None => Box::pin(any_node::slot(cluster, origin)).await?,
         };
         let withhold = || Command::keyless("PUBSUB").arg("WITHHOLD");
         let reply = async {
@@ -310,7 +311,7 @@ impl Plan {
             self.commands.extend(self.withholds().then(withhold));
             self.send(proxy, pipeline, slot, origin).await
         };
-        let reply = output.client().unless_dismissed(reply).await?;
+        let reply = output.client().unless_dismissed(pin!(reply)).await?;
         let withholds = self.withholds();
         let reply = replies::unless_error(reply.unwrap_or_else(|| nil(origin)))?;
         if !withholds && (self.channels.is_empty() || self.is_single) || frames::is_nil(&reply) {
@@ -322,7 +323,7 @@ impl Plan {
             (self.slots.keys()).for_each(|&slot| pipeline.note_written(slot));
             for message in frames::items(&messages).into_iter().flatten() {
                 self.await_turn_to_publish(output).await?;
-                publish(message, None, cluster, origin).await?;
+                Box::pin(publish(message, None, cluster, origin)).await?;
             }
         }
         // A script without keys may have taken it to any node.
@@ -362,7 +363,7 @@ impl Plan {
     ) -> Result<Vec<u8>, Error> {
         let (is_watched, client) = (self.watch.is_some(), pipeline.host.output.client());
         let saved = self.obtain_receipt(once, home, (proxy, pipeline), origin);
-        let saved = client.unless_dismissed(saved).await;
+        let saved = client.unless_dismissed(pin!(saved)).await;
         (self.watch.take().into_iter()).for_each(|it| it.end(&proxy.cluster));
         let mut saved = saved?.filter(|it| it != SETTLED_UNRUN);
         let items = saved.iter().filter(|_| !self.is_single);
@@ -472,7 +473,7 @@ impl Plan {
             attempts.has_script = self.runs_script;
             self.once.iter().for_each(|it| it.name(&mut attempts));
             if let Some(watch) = watch.take() {
-                return watch.commit(attempts, &request).await;
+                return Box::pin(watch.commit(attempts, &request)).await;
             }
             let reply = match self.until_answered(&mut attempts, &request).await? {
                 // Settling would use up the client's name. The trade has the same name and home instead.

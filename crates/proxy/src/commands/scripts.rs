@@ -102,9 +102,8 @@ impl Scripts {
         }
         for slot in [home_of(name)].into_iter().chain(slot) {
             let show = Command::keyless("SCRIPT").arg("SHOW").arg(name);
-            let reply = Request::new(slot, Kind::Question, &show)
-                .run(cluster, origin)
-                .await?;
+            let request = Request::new(slot, Kind::Question, &show);
+            let reply = Box::pin(request.run(cluster, origin)).await?;
             frames::string(&reply).map(|text| self.remember(text));
             if let Some(known) = self.get(name) {
                 return Ok(Some(known));

@@ -3,13 +3,14 @@
 use super::dated::Dated;
 use super::{Accepted, Kernel, Listener, Socket};
 use crate::lock;
+use rustix::net::SendFlags;
 use scatterback_client::routing::{Network, Tcp};
 use scatterback_protocol::Time;
 use scatterback_protocol::door::Sighting;
 use scatterback_runtime::{self as runtime, Almanac, Arrival, HangUps, note_arrivals};
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::net as unix;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
@@ -194,6 +195,14 @@ impl Listener for LinuxListener {
 impl Socket for LinuxSocket {
     fn watch(&self, id: u64) -> io::Result<()> {
         self.process.watched.add(self.socket, id)
+    }
+
+    #[expect(unsafe_code)]
+    fn turn_away(&self, why: &[u8]) {
+        // SAFETY: the stream keeps it open.
+        let socket = unsafe { BorrowedFd::borrow_raw(self.socket) };
+        // It fails if the client has already gone.
+        _ = rustix::net::send(socket, why, SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
     }
 
     fn sight(&self) -> Sighting {

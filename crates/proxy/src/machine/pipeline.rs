@@ -224,6 +224,14 @@ impl<H: Host> Pipeline<H> {
         }
     }
 
+    /// Gives back the room that a deep pipeline has taken, if nothing is under way.
+    pub fn trim(&self) {
+        let mut lines = self.lines.borrow_mut();
+        if lines.is_empty() {
+            lines.shrink_to(1);
+        }
+    }
+
     pub fn rest_bytes(&self) -> usize {
         self.rest.borrow().as_ref().map_or(0, Rest::bytes)
     }

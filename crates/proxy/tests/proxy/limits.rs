@@ -175,7 +175,7 @@ pub fn the_requests_of_evicted_clients_count_against_the_limit_on_memory() {
     // The clients stay, since the request of one that gives up may end, and make room for another.
     let (mut clients, began) = (Vec::new(), Instant::now());
     // This outlasts a link whose buffer is full.
-    let is_stuck = || began.elapsed().as_secs() >= 7 && rig.stats().buffer_bytes > 8 * VALUE_BYTES;
+    let is_stuck = || began.elapsed().as_secs() >= 7 && rig.stats().buffer_bytes > 4 * VALUE_BYTES;
     while clients.len() < 40 && !is_stuck() {
         let (client, earlier) = (rig.connect().0, rig.stats().counters.commands.get());
         let (mut writer, request) = (client.clone(), request.clone());

@@ -368,6 +368,10 @@ impl kernel::Socket for Handle {
         Ok(())
     }
 
+    fn turn_away(&self, why: &[u8]) {
+        _ = self.poll_write(&mut Context::from_waker(Waker::noop()), why);
+    }
+
     fn sight(&self) -> Sighting {
         let socket = match self.has_hung_up() {
             true if self.has_gone() => door::Socket::Reset,
