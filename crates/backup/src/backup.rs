@@ -12,7 +12,7 @@ use crate::membership::Membership;
 use crate::replicas::contents::{self, Contents, Setting};
 use crate::replicas::copies::{self, Copies, Ended};
 use crate::replicas::kept::{self, Errand};
-use crate::replicas::reads::{Finished, ReadResult, Reads, Subject};
+use crate::replicas::reads::{Asker, Finished, ReadResult, Reads, Subject};
 use crate::replicas::scrubber::Scrubber;
 use crate::replicas::startup::{Startup, Step};
 use crate::scheduler::Scheduler;
@@ -249,9 +249,22 @@ impl Backup {
                     inventory::take(now, log, me, (&self.seals, &self.seats), &mut self.catalog);
                 out.send(from, ToCoordinator::Inventory(inventory));
             }
-            ToBackup::ReadDigest { log, segment } => {
-                self.reads
-                    .serve_digest(&self.catalog, from, (log, segment), out)
+            ToBackup::ReadDigest { log, segment } => (self.reads).serve_digest(
+                &self.catalog,
+                Asker::Coordinator(from),
+                (log, segment),
+                out,
+            ),
+            ToBackup::FetchDigest(log, segment) => {
+                (self.reads).serve_digest(&self.catalog, Asker::Backup(from), (log, segment), out)
+            }
+            ToBackup::FetchedDigest {
+                log,
+                segment,
+                digest,
+            } => {
+                let ended = self.copies.digest_fetched((log, segment), digest);
+                self.end_copies(ended, out);
             }
             ToBackup::CheckPrefix { log, prefix } => {
                 let parties = (from, me.incarnation());
@@ -550,10 +563,7 @@ impl Backup {
     // Copies.
 
     fn order_copy(&mut self, now: Time, requester: Addr, order: &CopyOrder, out: &mut Outbox) {
-        let needs_digest = !order.digest.is_empty();
-        let existing = self
-            .catalog
-            .holding(order.log, &order.segment, needs_digest);
+        let existing = (self.catalog).holding(order.log, &order.segment, order.needs_digest());
         self.catalog
             .mark_wanted(existing.unwrap_or(copies::file_of(order)));
         let outcome = match existing {

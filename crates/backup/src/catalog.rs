@@ -33,6 +33,8 @@ pub struct Stored {
     lease_until: Time,
     /// If this process opened it as a head and has since found it damaged: what it had confirmed.
     confirmed: Option<SegmentInfo>,
+    /// This process failed to make it as a head, and so has confirmed nothing of it.
+    was_never_held: bool,
 }
 
 /// A file that should hold a segment.
@@ -57,6 +59,10 @@ impl Stored {
 
     pub fn file_bytes(&self) -> usize {
         self.file_bytes
+    }
+
+    pub fn was_never_held(&self) -> bool {
+        self.was_never_held && self.is_damaged()
     }
 
     pub fn confirmed(&self) -> Option<SegmentInfo> {
@@ -99,6 +105,7 @@ impl Catalog {
             wanted_at: self.stamp,
             lease_until: Time(0),
             confirmed: None,
+            was_never_held: false,
         };
         self.files.insert(key, stored);
     }
@@ -113,6 +120,7 @@ impl Catalog {
             wanted_at: 0,
             lease_until: now,
             confirmed: None,
+            was_never_held: false,
         };
         self.files.insert(key, stored);
     }
@@ -254,6 +262,12 @@ impl Catalog {
 
     pub fn get(&self, key: Key) -> Option<&Stored> {
         self.files.get(&key)
+    }
+
+    pub fn note_failed_head(&mut self, key: Key) {
+        if let Some(stored) = self.files.get_mut(&key) {
+            stored.was_never_held |= stored.replica.is_none();
+        }
     }
 
     /// Whether a file has been begun, and holds nothing of use yet.

@@ -95,7 +95,11 @@ pub fn take(
         .max(seats.lease_until(log))
         .unwrap_or(now);
     let stamp = catalog.next_stamp();
-    let replicas = catalog.of_log(log).filter_map(|(_, it)| it.replica());
+    // A file that could not be made would pass for one that has lost writes. It shows no more than one that is
+    // still being made, so only a master, which frees it, hears of it (rule: proof-of-end).
+    let files = catalog.of_log(log).map(|(_, it)| it);
+    let files = files.filter(|it| !(it.was_never_held() && seals.is_sealed(log)));
+    let replicas = files.filter_map(|it| it.replica());
     let (replicas, directories) = replicas
         .cloned()
         .partition(|it| it.segment.id.described().is_none());

@@ -4,8 +4,9 @@
 //! only *owed*. Those that it concerns are told at once, and the others in slices, each of all that it has missed.
 
 use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::map::packing::pack;
 use scatterback_protocol::map::{ClusterMap, MapChange};
-use scatterback_protocol::message::{ToNode, encode};
+use scatterback_protocol::message::ToNode;
 use scatterback_protocol::{Addr, LogId, NodeId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -127,9 +128,9 @@ impl Publisher {
                 let changes = match first {
                     Some(first) => {
                         let missed = self.updates.range(first..).flat_map(|it| &it.changes);
-                        encode(&Vec::from_iter(missed))
+                        pack(missed, map.feature_level)
                     }
-                    None => encode(&map.to_changes()),
+                    None => pack(&map.to_changes(), map.feature_level),
                 };
                 ToNode::Map {
                     since,
@@ -147,7 +148,7 @@ impl Publisher {
 mod tests {
     use super::*;
     use crate::testing::{self, member};
-    use scatterback_protocol::message::Message;
+    use scatterback_protocol::message::{Message, encode};
 
     #[test]
     fn only_a_member_whose_entry_changed_gets_the_whole_map() {

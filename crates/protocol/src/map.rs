@@ -1,6 +1,7 @@
 //! The cluster map: who is a member, and who owns which slots. Every node has a recent copy.
 
 pub mod copysets;
+pub mod packing;
 pub mod provenance;
 pub mod site;
 pub mod spelling;

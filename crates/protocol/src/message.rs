@@ -110,8 +110,7 @@ pub enum ToNode {
         since: u64,
         #[n(1)]
         version: u64,
-        /// An encoded list of [`MapChange`](crate::map::MapChange)s, which a thousand messages can
-        /// share.
+        /// A [packed](crate::map::packing) list of changes, which a thousand messages can share.
         #[cbor(n(2), with = "blob")]
         changes: Bytes,
         /// For nodes of release 0.1.0: some node had lately been scanned or flushed.
@@ -489,6 +488,18 @@ pub enum ToBackup {
         #[n(1)]
         segment: SegmentId,
     },
+    /// From a backup that is to copy this end of a dead log. This and the next belong to feature level 11.
+    #[n(200)]
+    FetchDigest(#[n(0)] LogId, #[n(1)] SegmentId),
+    #[n(201)]
+    FetchedDigest {
+        #[n(0)]
+        log: LogId,
+        #[n(1)]
+        segment: SegmentId,
+        #[cbor(n(2), with = "blob")]
+        digest: Option<Bytes>,
+    },
     #[n(13)]
     Read(#[n(0)] Read),
     /// From a new owner whose reads go unanswered, from feature level 8 on.
@@ -580,7 +591,8 @@ pub struct CopyOrder {
     pub from: Origin,
     #[n(3)]
     pub purpose: Purpose,
-    /// To be stored with it, if it is the end of a dead log.
+    /// To be stored with it, if it is the end of a dead log. From feature level 11 on, an order whose purpose is
+    /// that may leave the digest to be fetched too.
     #[cbor(n(4), with = "blob")]
     pub digest: Bytes,
     /// Its master needs the memory that it cannot clean until this copy is made. A replay may be
@@ -596,6 +608,10 @@ pub struct CopyOrder {
 }
 
 impl CopyOrder {
+    pub fn needs_digest(&self) -> bool {
+        self.purpose == Purpose::End || !self.digest.is_empty()
+    }
+
     pub fn class(&self) -> DiskClass {
         match self.is_urgent {
             true => DiskClass::Replay,

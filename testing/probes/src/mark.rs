@@ -100,6 +100,7 @@ listed_enum! {
         CoordinatorDeposed,
         DeadMinOpenSegmentRefused,
         EndCopied,
+        DigestFetchedByCopier,
         EndSentAhead,
         SourceRepaired,
         LossAccepted,

@@ -6,6 +6,7 @@ use crate::world::network::{Packet, id_of};
 use scatterback_format::replica::Key;
 use scatterback_protocol::admin::{AdminReply, IncompleteLog};
 use scatterback_protocol::machine::Input;
+use scatterback_protocol::map::packing::unpack;
 use scatterback_protocol::map::{ClusterMap, MapChange};
 use scatterback_protocol::message::{
     Message, Open, ToBackup, ToCoordinator, ToMaster, ToNode, decode,
@@ -327,7 +328,7 @@ impl Observer {
                 changes,
                 ..
             }) if (*since..*version).contains(&self.map.version) => {
-                let changes: Vec<MapChange> = decode(changes).expect("a coordinator encoded them");
+                let changes = unpack(changes).expect("a coordinator encoded them");
                 changes.iter().for_each(|change| self.apply(change));
                 self.map.version = *version;
                 self.count_hands(now);

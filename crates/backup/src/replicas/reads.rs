@@ -56,7 +56,7 @@ enum Goal {
     Directory(Key, Box<Errand>),
     Digest {
         key: Key,
-        coordinator: Addr,
+        asker: Asker,
         checksum: u32,
     },
     Fetch {
@@ -139,11 +139,10 @@ impl Reads {
         }
     }
 
-    /// Sends a segment's digest to the coordinator.
     pub fn serve_digest(
         &mut self,
         catalog: &Catalog,
-        coordinator: Addr,
+        asker: Asker,
         (log, segment): (LogId, SegmentId),
         out: &mut Outbox,
     ) {
@@ -152,11 +151,11 @@ impl Reads {
             has_digest.then_some((key, stored.header()?))
         });
         let Some((key, header)) = found else {
-            return out.send(coordinator, digest_message(log, segment, None));
+            return asker.answer(log, segment, None, out);
         };
         let goal = Goal::Digest {
             key,
-            coordinator,
+            asker,
             checksum: header.digest_checksum,
         };
         self.add_unless_repeat(key, header.digest_range(), DiskClass::Lookup, goal);
@@ -308,12 +307,12 @@ impl Reads {
             Goal::Scrub(key, scrub) => return Some(Finished::Scrub(key, scrub, read.map(drop))),
             Goal::Digest {
                 key,
-                coordinator,
+                asker,
                 checksum: expected,
             } => {
                 let digest = read.ok().filter(|bytes| checksum(bytes) == expected);
                 let (is_sound, digest) = (digest.is_some(), digest.map(Bytes::from));
-                out.send(coordinator, digest_message(key.log, key.segment, digest));
+                asker.answer(key.log, key.segment, digest, out);
                 (key, is_sound)
             }
             Goal::Directory(key, errand) => (key, errand.finish(read.unwrap_or_default(), out)),
@@ -386,15 +385,13 @@ impl Goal {
             (Scrub(key, _), Scrub(other, _)) => key == other,
             (Goal::Directory(_, errand), Goal::Directory(_, other)) => errand == other,
             (
-                Digest {
-                    key, coordinator, ..
-                },
+                Digest { key, asker, .. },
                 Digest {
                     key: other,
-                    coordinator: to,
+                    asker: to,
                     ..
                 },
-            ) => key == other && coordinator == to,
+            ) => key == other && asker == to,
             (
                 Fetch { fetch, backup, .. },
                 Fetch {
@@ -416,11 +413,33 @@ impl Goal {
     }
 }
 
-fn digest_message(log: LogId, segment: SegmentId, digest: Option<Bytes>) -> ToCoordinator {
-    ToCoordinator::Digest {
-        log,
-        segment,
-        digest,
+/// Who has asked for a digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Asker {
+    Coordinator(Addr),
+    Backup(Addr),
+}
+
+impl Asker {
+    fn answer(self, log: LogId, segment: SegmentId, digest: Option<Bytes>, out: &mut Outbox) {
+        match self {
+            Asker::Coordinator(to) => out.send(
+                to,
+                ToCoordinator::Digest {
+                    log,
+                    segment,
+                    digest,
+                },
+            ),
+            Asker::Backup(to) => out.send(
+                to,
+                ToBackup::FetchedDigest {
+                    log,
+                    segment,
+                    digest,
+                },
+            ),
+        }
     }
 }
 
@@ -441,11 +460,15 @@ mod tests {
                 &mut Outbox::default(),
             );
             for _ in 0..2 {
-                reads.serve_digest(&catalog, PEER, (LOG, SegmentId(1)), out);
+                reads.serve_digest(&catalog, Asker::Coordinator(PEER), (LOG, SegmentId(1)), out);
                 reads.poll(at(0), false, scheduler, out);
             }
             reads.done(vec![Ok(DiskValue::Bytes(bytes.into()))], &catalog, out);
-            let answer = digest_message(LOG, SegmentId(1), is_sound.then_some(bytes.into()));
+            let answer = ToCoordinator::Digest {
+                log: LOG,
+                segment: SegmentId(1),
+                digest: is_sound.then_some(bytes.into()),
+            };
             assert_eq!(out.messages, [(PEER, Message::from(answer))]);
             assert_eq!(reads.is_idle(), is_sound);
         }

@@ -37,19 +37,24 @@ pub fn by_will(
         shares: shares.copied().collect(),
     };
     let mut parts = cut(&will, orphans);
-    let rest = parts.remove(&None);
-    let whole = |(heir, old): (Option<NodeId>, _)| Some(Division::whole(old, heir?, estimator));
-    let mut divisions = Vec::from_iter(parts.into_iter().filter_map(whole));
-    let needs = || divisions.iter().flat_map(Division::needs);
-    if divisions.is_empty()
-        || !estimator.knows_sizes(log)
-        || !needs().all(|(heir, bytes)| partition::has_margin(bytes, free.of(heir)))
-    {
+    let (mut rest, mut divisions) = (parts.remove(&None).unwrap_or_default(), Vec::new());
+    for (heir, old) in parts {
+        let division = Division::whole(old.clone(), heir?, estimator);
+        let fits =
+            (division.needs()).all(|(heir, bytes)| partition::has_margin(bytes, free.of(heir)));
+        match fits {
+            true => divisions.push(division),
+            false => rest.extend(old),
+        }
+    }
+    if divisions.is_empty() || !estimator.knows_sizes(log) {
         return None;
     }
-    if let Some(rest) = rest {
+    if !rest.is_empty() {
+        rest.sort_unstable_by_key(|it| it.slots.first);
         let mut free = free.clone();
-        needs().for_each(|(heir, bytes)| free.take(heir, bytes));
+        let needs = divisions.iter().flat_map(Division::needs);
+        needs.for_each(|(heir, bytes)| free.take(heir, bytes));
         let nodes = eligible_nodes(dead, &rest, false, store, inputs);
         let candidates = (!nodes.is_empty()).then(|| free.candidates(nodes, turn.rng))?;
         let division = divide_orphans(dead, rest, candidates, store.draft(), inputs);

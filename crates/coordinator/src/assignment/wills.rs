@@ -7,6 +7,7 @@ use super::partition;
 use crate::Turn;
 use crate::view::View;
 use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::map::site::{Domain, Site};
 use scatterback_protocol::map::{Assignment, ClusterMap, Member};
 use scatterback_protocol::message::ToMaster;
 use scatterback_protocol::segment::Size;
@@ -47,7 +48,7 @@ pub struct Record {
 
 struct Stake {
     ward: LogId,
-    rack: Option<u32>,
+    site: Site<u32>,
     slots: usize,
 }
 
@@ -57,7 +58,6 @@ struct Survey {
     version: Option<u64>,
     /// Each log's slots that have no sources. Others may soon go back, and would need their sources too.
     settled: BTreeMap<LogId, Vec<SlotRange>>,
-    /// In a random order.
     nodes: Vec<NodeId>,
 }
 
@@ -97,7 +97,7 @@ impl Wills {
     }
 
     pub fn forget(&mut self, log: LogId) {
-        self.replace(log, None, Will::default());
+        self.replace(log, Site::default(), Will::default());
         self.records.remove(&log);
     }
 
@@ -107,7 +107,7 @@ impl Wills {
             return;
         };
         if !self.records.contains_key(&ward.log) {
-            self.replace(ward.log, rack_of(ward), standing.will.clone());
+            self.replace(ward.log, site_of(ward), standing.will.clone());
         }
         let record = self.records.entry(ward.log).or_default();
         if standing.head > record.head {
@@ -124,7 +124,7 @@ impl Wills {
         };
         // The sizes go with the master's will.
         if record.will == standing.will {
-            self.survey.renew(&view.state.map, turn.rng);
+            self.survey.renew(&view.state.map);
             self.amend(ward, standing, view, turn);
         }
         let (log, will) = (ward.log, &self.records[&ward.log].will);
@@ -215,7 +215,7 @@ impl Wills {
                 None => is_whole = false,
             }
         }
-        self.replace(ward.log, rack_of(ward), will_of(shares));
+        self.replace(ward.log, site_of(ward), will_of(shares));
         let record = self.records.entry(ward.log).or_default();
         if !troubled.is_empty() && record.will == standing.will {
             record.rests_until = turn.now + turn.config.timing.probation();
@@ -223,32 +223,40 @@ impl Wills {
         record.covers = self.survey.version.filter(|_| is_whole);
     }
 
-    /// The best heir is far from the ward, has room, and would get nothing else if the ward's rack failed.
+    /// The best heir is far from the ward, has room, and would get little else if the ward's rack or zone failed.
     fn choose(
-        &self,
+        &mut self,
         ward: &Member,
         bytes: u64,
         is_heir: impl Fn(&Heir) -> bool,
         view: View,
         rng: &mut fastrand::Rng,
     ) -> Option<Heir> {
-        let nodes = &self.survey.nodes;
-        let (before, after) = nodes.split_at(rng.usize(..=nodes.len()));
-        let members = (after.iter().chain(before)).map(|it| &view.state.map.members[it]);
+        // Neighbours in a fixed order would not do: a node among many of the ward's zone would always win.
+        let nodes = &mut self.survey.nodes;
+        let members = (0..nodes.len()).map(|place| {
+            let other = rng.usize(place..nodes.len());
+            nodes.swap(place, other);
+            &view.state.map.members[&nodes[place]]
+        });
         let may_inherit = |it: &&Member| {
             it.profile.machine != ward.profile.machine && view.detector.is_responsive(it.id)
         };
-        let rack = rack_of(ward);
+        let site = site_of(ward);
         let rank = |it: &&Member| {
             let stakes = self.stakes.get(&it.id).map_or(&[][..], Vec::as_slice);
-            let neighbours = stakes.iter().filter(|it| rack.is_some() && it.rack == rack);
-            let slots: u128 = stakes.iter().map(|it| it.slots as u128).sum();
+            let in_rack = stakes
+                .iter()
+                .filter(|it| it.site.shares(Domain::Rack, site));
+            let in_zone = stakes
+                .iter()
+                .filter(|it| it.site.name(Domain::Zone) == site.name(Domain::Zone));
+            let slots: u128 = in_rack.chain(in_zone).map(|it| it.slots as u128).sum();
             let free_bytes = view.detector.health(it.id).map_or(0, |it| it.free_bytes());
             (
                 !has_room(it.id, bytes, view),
                 it.profile.site().crowding(ward.profile.site()),
                 is_heir(&(it.id, it.log)),
-                neighbours.count(),
                 ((slots + 1) << 64) / u128::from(free_bytes.max(1)),
             )
         };
@@ -259,7 +267,7 @@ impl Wills {
         best.map(|it| (it.id, it.log))
     }
 
-    fn replace(&mut self, ward: LogId, rack: Option<u32>, will: Will) {
+    fn replace(&mut self, ward: LogId, site: Site<u32>, will: Will) {
         let record = self.records.entry(ward).or_default();
         if record.will == will {
             return;
@@ -270,14 +278,14 @@ impl Wills {
         }
         for share in &will.shares {
             let slots = share.slots.count();
-            (self.stakes.entry(share.node).or_default()).push(Stake { ward, rack, slots });
+            (self.stakes.entry(share.node).or_default()).push(Stake { ward, site, slots });
         }
         record.will = will;
     }
 }
 
 impl Survey {
-    fn renew(&mut self, map: &ClusterMap, rng: &mut fastrand::Rng) {
+    fn renew(&mut self, map: &ClusterMap) {
         if self.version.replace(map.version) == Some(map.version) {
             return;
         }
@@ -286,7 +294,6 @@ impl Survey {
             (self.settled.entry(assignment.log).or_default()).push(assignment.slots);
         }
         self.nodes = Vec::from_iter(map.up().filter(|it| it.is_in_service()).map(|it| it.id));
-        rng.shuffle(&mut self.nodes);
     }
 }
 
@@ -294,8 +301,8 @@ fn master_of(log: LogId, view: View<'_>) -> Option<&Member> {
     view.state.map.alive(view.state.live_log(log)?.node, log)
 }
 
-fn rack_of(member: &Member) -> Option<u32> {
-    Some(checksum(member.profile.rack.as_ref()?.as_bytes()))
+fn site_of(member: &Member) -> Site<u32> {
+    member.profile.site().map(|name| checksum(name.as_bytes()))
 }
 
 /// A node that has not said is taken to have it.

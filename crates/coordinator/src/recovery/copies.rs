@@ -13,9 +13,12 @@ use scatterback_protocol::map::{Duty, Member};
 use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport, Origin, Purpose};
 use scatterback_protocol::segment::{Replica, ReplicaState, SegmentInfo};
 use scatterback_protocol::{COPIES, LogId, NodeId, Penalties, Retry, Time};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 const REPAIRS_MAX: usize = 16;
+
+/// By their names, and where they stand.
+type Machines<'a> = BTreeMap<&'a str, Site<&'a str>>;
 
 pub struct Copies {
     log: LogId,
@@ -49,7 +52,8 @@ impl Copies {
         self.transfers.count() > 0
     }
 
-    /// Returns whether the end is on three machines, or on two if no other can take it.
+    /// Returns whether the end is on three machines, or on two if no other can take it. If the digest is empty,
+    /// each copier fetches it.
     pub fn replicate_end(
         &mut self,
         (head, digest): (SegmentInfo, Bytes),
@@ -71,7 +75,7 @@ impl Copies {
             view.state
                 .map
                 .up()
-                .filter(|member| !held_on.contains(member.profile.machine.as_str()))
+                .filter(|member| !held_on.contains_key(member.profile.machine.as_str()))
         };
         // Never one: the loss of a single disk must cost nothing.
         let no_more_can_be_had =
@@ -140,7 +144,7 @@ impl Copies {
             let replica = Replica {
                 segment: report.segment,
                 state: ReplicaState::Copy,
-                has_digest: !transfer.order.digest.is_empty(),
+                has_digest: transfer.order.needs_digest(),
                 is_replacement: false,
                 is_made_as_copy: false,
             };
@@ -174,7 +178,7 @@ impl Copies {
             .of(wanted.segment.id)
             .filter(|transfer| transfer.order.segment == wanted.segment)
         {
-            taken.insert(machine(transfer.target.node, view));
+            taken.extend([place_of(transfer.target.node, view)]);
             // A whole recovery waits for its end, so a slow copy of that gets a rival.
             let is_slow = wanted.purpose == Purpose::End
                 && turn.now >= transfer.started + turn.config.timing.end_copy_hedge();
@@ -186,9 +190,13 @@ impl Copies {
                 !self.failed.is_avoided(&answer.node, turn.now)
                     && !answer.is_disk_failed
                     && !view.detector.is_in_doubt(answer.node)
-                    && !taken.contains(machine(answer.node, view))
+                    && !taken.contains_key(machine(answer.node, view))
             };
-            let holders = || replica_map.holders(wanted.segment);
+            let lacks_digest = wanted.purpose == Purpose::End && wanted.digest.is_empty();
+            let holders = || {
+                let holders = replica_map.holders(wanted.segment);
+                holders.filter(move |(_, replica)| replica.has_digest || !lacks_digest)
+            };
             let sound = || holders().filter(|(answer, _)| !answer.is_disk_failed);
             // A rival that reads from the same disk would only slow the copy that it is to overtake.
             let readers = |answer: &Answer| {
@@ -209,7 +217,7 @@ impl Copies {
                 member.duty != Duty::Draining
                     && !member.is_disk_failed
                     && !view.detector.is_in_doubt(member.id)
-                    && !taken.contains(machine(member.id, view))
+                    && !taken.contains_key(machine(member.id, view))
                     && replica_map.answers().all(|it| it.node != member.id)
             };
             let last_resort = || {
@@ -220,7 +228,7 @@ impl Copies {
             let Some(((origin, _), target)) = origin.zip(target) else {
                 break;
             };
-            taken.insert(machine(target.node, view));
+            taken.extend([place_of(target.node, view)]);
             let Wanted {
                 segment, purpose, ..
             } = *wanted;
@@ -265,18 +273,8 @@ impl Copies {
     }
 }
 
-/// Whether the end and its digest are on three machines already.
-pub fn has_all(head: SegmentInfo, replica_map: &ReplicaMap, view: View) -> bool {
-    let wanted = Wanted {
-        segment: head,
-        digest: Bytes::new(),
-        purpose: Purpose::End,
-    };
-    wanted.machines(replica_map, view).len() >= COPIES
-}
-
 /// Whether one of the end's own backups is about to answer. It very likely has a copy.
-pub fn awaits_any(
+fn awaits_any(
     backups: &[NodeId],
     declared: Time,
     replica_map: &ReplicaMap,
@@ -289,7 +287,7 @@ pub fn awaits_any(
 }
 
 impl Wanted {
-    fn machines<'a>(&self, replica_map: &ReplicaMap, view: View<'a>) -> BTreeSet<&'a str> {
+    fn machines<'a>(&self, replica_map: &ReplicaMap, view: View<'a>) -> Machines<'a> {
         let holders = replica_map
             .holders(self.segment)
             .filter(|(answer, _)| !answer.is_disk_failed)
@@ -297,7 +295,7 @@ impl Wanted {
                 replica.has_digest || self.digest.is_empty() && self.purpose != Purpose::End
             });
         holders
-            .map(|(answer, _)| machine(answer.node, view))
+            .map(|(answer, _)| place_of(answer.node, view))
             .collect()
     }
 }
@@ -305,21 +303,24 @@ impl Wanted {
 /// Those of these backups whose zones and racks have the fewest of the `taken` machines.
 fn in_emptiest_racks<'a>(
     mut backups: Vec<&'a Answer>,
-    taken: &BTreeSet<&str>,
+    taken: &Machines,
     view: View,
 ) -> Vec<&'a Answer> {
-    let map = &view.state.map;
-    let profiles = map.up().map(|member| &member.profile);
-    let in_racks = profiles.filter(|it| it.rack.is_some() && taken.contains(it.machine.as_str()));
-    let holders: BTreeSet<_> = in_racks.map(|it| (&it.machine, &it.rack)).collect();
     let crowding = |backup: &&Answer| {
-        let site = map.members[&backup.node].profile.site();
-        let sites = holders.iter().map(|(_, rack)| Site::of(rack.as_deref()));
-        sites.map(|other| other.crowding(site)).sum::<usize>()
+        let site = view.state.map.members[&backup.node].profile.site();
+        taken
+            .values()
+            .map(|other| other.crowding(site))
+            .sum::<usize>()
     };
     let least = backups.iter().map(crowding).min();
     backups.retain(|backup| Some(crowding(backup)) == least);
     backups
+}
+
+fn place_of<'a>(node: NodeId, view: View<'a>) -> (&'a str, Site<&'a str>) {
+    let profile = &view.state.map.members[&node].profile;
+    (&profile.machine, profile.site())
 }
 
 fn machine<'a>(node: NodeId, view: View<'a>) -> &'a str {

@@ -23,7 +23,7 @@ pub struct ReplicaMap {
     log: LogId,
     answers: BTreeMap<NodeId, Answer>,
     /// The backups that list each segment.
-    index: BTreeMap<SegmentId, BTreeSet<NodeId>>,
+    index: BTreeSet<(SegmentId, NodeId)>,
     /// The incarnations that have been asked and have not answered, and when to ask again.
     unanswered: BTreeMap<LogId, (Addr, Time)>,
     /// Changes whenever the answers do.
@@ -95,7 +95,7 @@ impl ReplicaMap {
         ReplicaMap {
             log,
             answers: BTreeMap::new(),
-            index: BTreeMap::new(),
+            index: BTreeSet::new(),
             unanswered: BTreeMap::new(),
             revision: 0,
             began,
@@ -196,15 +196,16 @@ impl ReplicaMap {
 
     /// All that is listed, the highest segment first.
     pub fn replicas(&self) -> impl Iterator<Item = (&Answer, &Replica)> {
-        self.index.keys().rev().flat_map(|&id| self.replicas_of(id))
+        let before = |&id: &SegmentId| Some(self.index.range(..(id, NodeId(0))).next_back()?.0);
+        let ids = std::iter::successors(self.index.last().map(|it| it.0), before);
+        ids.flat_map(|id| self.replicas_of(id))
     }
 
     pub fn replicas_of(&self, id: SegmentId) -> impl Iterator<Item = (&Answer, &Replica)> {
         self.index
-            .get(&id)
-            .into_iter()
-            .flatten()
-            .flat_map(move |node| {
+            .range((id, NodeId(0))..)
+            .take_while(move |it| it.0 == id)
+            .flat_map(move |(_, node)| {
                 let answer = &self.answers[node];
                 let first = answer
                     .replicas
@@ -323,12 +324,7 @@ impl ReplicaMap {
         self.remove(node);
         self.unanswered.remove(&incarnation);
         replicas.sort_by_key(|replica| replica.segment.id);
-        for replica in &replicas {
-            self.index
-                .entry(replica.segment.id)
-                .or_default()
-                .insert(node);
-        }
+        (self.index).extend(replicas.iter().map(|it| (it.segment.id, node)));
         let lease_until = turn.now.back_by(since_lease)
             + lease_left.saturating_add(scatterback_protocol::time::drift(lease_left));
         self.answers.insert(
@@ -360,10 +356,7 @@ impl ReplicaMap {
         let Some(answer) = self.answers.get_mut(&node) else {
             return;
         };
-        self.index
-            .entry(replica.segment.id)
-            .or_default()
-            .insert(node);
+        self.index.insert((replica.segment.id, node));
         answer.stamp = answer.stamp.max(stamp);
         answer.replicas.insert(
             answer
@@ -381,10 +374,7 @@ impl ReplicaMap {
             .into_iter()
             .flat_map(|answer| answer.replicas)
         {
-            self.index
-                .entry(replica.segment.id)
-                .or_default()
-                .remove(&node);
+            self.index.remove(&(replica.segment.id, node));
             self.revision += 1;
         }
     }

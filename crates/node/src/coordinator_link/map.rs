@@ -7,8 +7,9 @@
 use bytes::Bytes;
 use scatterback_protocol::ClusterId;
 use scatterback_protocol::fence::InquiryId;
+use scatterback_protocol::map::packing::{pack, unpack};
 use scatterback_protocol::map::{ClusterMap, MapChange, Member};
-use scatterback_protocol::message::{ToNode, decode, encode};
+use scatterback_protocol::message::ToNode;
 
 #[derive(Default)]
 pub struct MapCopy {
@@ -43,7 +44,7 @@ impl Update {
         Update {
             since: 0,
             version: map.version,
-            encoded: encode(&map.to_changes()),
+            encoded: pack(&map.to_changes(), map.feature_level),
         }
     }
 
@@ -92,7 +93,7 @@ impl MapCopy {
         if update.version <= self.map.version {
             return Err(Rejection::Useless);
         }
-        let changes = decode(&update.encoded).map_err(|_| Rejection::Useless)?;
+        let changes = unpack(&update.encoded).ok_or(Rejection::Useless)?;
         if !update.is_whole() && update.since != self.map.version {
             return Err(Rejection::Gap);
         }
@@ -121,6 +122,7 @@ mod tests {
     use super::*;
     use crate::fixtures::member;
     use Rejection::{Gap, Useless};
+    use scatterback_protocol::message::encode;
 
     const OURS: ClusterId = ClusterId(1);
 

@@ -166,7 +166,8 @@ impl Backup {
                 let outcome = if replicas.is_some_and(|it| it.segment == end) {
                     CopyOutcome::Held
                 } else {
-                    self.read(Goal::End(order.log), u64::from(end.length) * 2);
+                    let bytes = u64::from(end.length) + dead.logs[&order.log].digest.len() as u64;
+                    self.read(Goal::End(order.log), bytes * 2);
                     CopyOutcome::Working
                 };
                 let me = (backup, incarnation);

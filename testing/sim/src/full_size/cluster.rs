@@ -19,9 +19,10 @@ use scatterback_protocol::exit::{ExitSecret, Watch};
 use scatterback_protocol::health::Health;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::copysets::{self, Spot};
+use scatterback_protocol::map::packing::unpack;
 use scatterback_protocol::map::site::Site;
 use scatterback_protocol::map::{ClusterMap, MapChange, Profile};
-use scatterback_protocol::message::{Message, ToCoordinator, ToMaster, ToNode, decode};
+use scatterback_protocol::message::{Message, ToCoordinator, ToMaster, ToNode};
 use scatterback_protocol::steady::{ClockId, Clocks};
 use scatterback_protocol::will::{Standing, Will};
 use scatterback_protocol::{COPIES, Clock, FeatureLevels, LogId, NodeId, SegmentId, Time, Timing};
@@ -330,8 +331,11 @@ impl<'a> Cluster<'a> {
                 }),
                 _,
             ) => {
-                if version > self.map.version {
-                    let changes: Vec<MapChange> = decode(&changes).expect("the coordinator's own");
+                let is_new = version > self.map.version;
+                let is_read = is_new || now >= self.fault_at;
+                let changes = node.thread.time(|| unpack(is_read.then_some(&changes)?));
+                if is_new {
+                    let changes = changes.expect("the coordinator's own");
                     changes.into_iter().for_each(|change| self.apply(change));
                     self.map.version = version;
                 }

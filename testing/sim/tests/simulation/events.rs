@@ -57,7 +57,7 @@ fn follow(world: &mut World, dead: &[Id]) -> Course {
             Message::Node(ToNode::Map {
                 version, changes, ..
             }) => {
-                for change in decode::<Vec<MapChange>>(&changes).unwrap() {
+                for change in scatterback_protocol::map::packing::unpack(&changes).unwrap() {
                     match change {
                         // Some nodes get a death only later, together with the heirs.
                         MapChange::Member(it) if !it.up && published.insert(it.log) => {

@@ -768,11 +768,12 @@ impl Move {
         world.operator().drain(giver, false);
         let mut old = world.store.clone();
         let is_move = |it: &Packet| match &it.message {
-            Message::Node(ToNode::Map { changes, .. }) => decode::<Vec<MapChange>>(changes)
-                .is_ok_and(|it| {
+            Message::Node(ToNode::Map { changes, .. }) => {
+                scatterback_protocol::map::packing::unpack(changes).is_ok_and(|it| {
                     it.iter()
                         .any(|it| matches!(it, MapChange::Assignment(it) if !it.sources.is_empty()))
-                }),
+                })
+            }
             _ => false,
         };
         // Each write to the store takes longer than one of these steps.

@@ -625,6 +625,34 @@ fn known_bug_a_spare_that_has_restarted_with_its_power_on_does_not_show_it() {
     });
 }
 
+#[test]
+fn a_backup_that_could_not_make_the_next_head_shows_that_it_saved_nothing() {
+    play_with(setup_in_memory, |world| {
+        let subject @ Subject { master, log, .. } = settled_subject(world);
+        let jury = world.jury_of(log);
+        let head = world.observer.head(log).unwrap().open.segment;
+        let (failing, holder) = (jury[1], jury[2]);
+        world.trouble_disk(failing, DiskTrouble::FailingWrites(1), MS * 300);
+        cut(world, master, &subject.backups[..1]);
+        world.obstruct(Fate::Lost, FOREVER, move |it| match &it.message {
+            Backup(ToBackup::Open(open)) if it.from == master => {
+                open.segment > head.next() || ![failing, holder].contains(&it.to)
+            }
+            Backup(ToBackup::Close { .. }) => it.from == master,
+            _ => false,
+        });
+        world.await_sent(|it| it.to == holder && matches!(it.message, Backup(ToBackup::Open(_))));
+        world.run_for(MS * 10);
+        world.isolate(&[master], FOREVER);
+        for node in [master, jury[0], jury[3], jury[4]] {
+            world.kill(node);
+        }
+        world.cut_power(holder);
+        world.end_faults();
+        world.read_keys(|_| true);
+    });
+}
+
 /// The master dies as it changes its head, and three jurors lose power. Returns the other spare, which has no
 /// file of the log.
 fn next_head_reaches_one_spare(world: &mut World) -> Id {

@@ -6,7 +6,7 @@
 
 mod report;
 
-use super::copies::{self, Copies};
+use super::copies::Copies;
 use super::digest::DigestFetcher;
 use super::locator::{Located, Locator};
 use super::loss::Loss;
@@ -28,7 +28,8 @@ use scatterback_protocol::message::{CopyReport, ToBackup, ToMaster};
 use scatterback_protocol::segment::{Inventory, SegmentInfo, Size};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
 use scatterback_protocol::{
-    Addr, AssignmentId, COPIES, LogId, NodeId, Retry, SegmentId, Seq, Slot, SlotRange, Time,
+    Addr, AssignmentId, COPIES, FeatureLevel, LogId, NodeId, Retry, SegmentId, Seq, Slot,
+    SlotRange, Time,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -185,7 +186,7 @@ impl Recovery {
     pub fn is_hurried(&self, turn: &Turn) -> bool {
         self.is_narrow()
             && (self.phase.lease_until().is_none() || self.recovery_masters.progress().is_none())
-            && self.age(turn.now) < turn.config.timing.failure_timeout
+            && self.age(turn.now) < turn.config.timing.failure_timeout * 2
     }
 
     /// If it is time to ask those, how soon, the lowest first. While new owners have what they need, it waits until
@@ -201,14 +202,16 @@ impl Recovery {
             self.replica_map.has_nearly_all_answers(view)
                 || age >= timing.renewal() && !has_answers_queued
         };
+        let progress = self.recovery_masters.progress();
         let is_due = || match self.phase {
+            Phase::Recorded { .. } if progress >= Some(Progress::Answering) => is_map_out,
+            Phase::CopyingEnd if self.copies.is_under_way() => !self.is_hurried(turn),
+            Phase::Recording { .. } => !self.is_hurried(turn),
             _ if age >= timing.failure_timeout => true,
-            Phase::Proving => has_heard_circle(),
-            Phase::CopyingEnd => !self.copies.is_under_way() && has_heard_circle(),
-            Phase::Recorded { .. } => is_map_out && self.recovery_masters.progress().is_some(),
+            Phase::Proving | Phase::CopyingEnd => has_heard_circle(),
+            Phase::Recorded { .. } => is_map_out && progress.is_some(),
             _ => false,
         };
-        let progress = self.recovery_masters.progress();
         let is_pressed = self.phase.seeks_end() || self.replica_map.is_widening();
         (self.is_narrow() && is_due()).then(|| progress.filter(|_| !is_pressed))
     }
@@ -531,33 +534,25 @@ impl Recovery {
         let Some(head) = proven.head else {
             return Ok(end);
         };
-        // With a synopsis, only a copy or a guess needs the digest.
+        // With a synopsis, only a guess needs the digest here. Those of a whole zone would take a second to pass through.
         let is_plain = !is_guess && !self.loss.is_pending() && !record.has_lost_an_end();
-        if is_plain && self.digests.synopsis_of(head.id).is_some() {
-            if copies::has_all(head, &self.replica_map, view) {
-                return Ok(end);
+        let can_do_without = is_plain
+            && self.digests.synopsis_of(head.id).is_some()
+            && view.state.map.feature_level >= FeatureLevel::HEAVY_LOADS;
+        let mut digest = Bytes::new();
+        if !can_do_without {
+            let fetched = self.digests.fetch(head.id, &self.replica_map, turn);
+            let fetched = fetched.ok_or(Phase::ReadingDigest)?;
+            if is_guess
+                && let Some(short) = proof::cut_short(&self.replica_map, &fetched.digest.segments)
+                && short < head.id
+            {
+                self.loss.guess_no_later_than(short, &fetched.digest);
+                self.has_news = true;
+                return Err(Phase::Proving);
             }
-            if copies::awaits_any(
-                &proven.backups,
-                self.declared,
-                &self.replica_map,
-                view,
-                turn,
-            ) {
-                return Err(Phase::CopyingEnd);
-            }
+            digest = fetched.bytes.clone();
         }
-        let fetched = self.digests.fetch(head.id, &self.replica_map, turn);
-        let fetched = fetched.ok_or(Phase::ReadingDigest)?;
-        if is_guess
-            && let Some(short) = proof::cut_short(&self.replica_map, &fetched.digest.segments)
-            && short < head.id
-        {
-            self.loss.guess_no_later_than(short, &fetched.digest);
-            self.has_news = true;
-            return Err(Phase::Proving);
-        }
-        let digest = fetched.bytes.clone();
         let is_safe = self.copies.replicate_end(
             (head, digest),
             &proven.backups,
