@@ -99,6 +99,8 @@ impl Timing {
         pulse = 1 / 5;
         /// How soon a late pulse counts for half as much.
         pulse_half_life = 100;
+        /// The same for an absence that would have cost a node its life. Machines that stall keep doing so for minutes.
+        absence_half_life = 1200;
     }
 
     // Publish and subscribe.

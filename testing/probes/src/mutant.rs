@@ -638,6 +638,8 @@ listed_enum! {
         ConvictOnOldReports,
         /// Verdicts stay quick although suspects keep coming back.
         NeverPatient,
+        /// A node that has come back from a wrong verdict gets no more time than before.
+        NoOwnPatience,
     }
 }
 

@@ -3,20 +3,24 @@
 //! A node is a *suspect* once two living nodes miss it. Its pulse has *stopped* if they still do at
 //! their limits, and it has not answered this coordinator either. Standbys keep track of this too,
 //! since the active coordinator may have failed together with the node.
+//!
+//! A node that has come back from beyond its limit gets longer the next time. All others do only if a good part of the
+//! cluster has come back, so that the wait does not grow with the number of nodes. See `journal/heirs-apart.md`.
 
 use crate::store::State;
 use scatterback_probes::Mutant;
 use scatterback_protocol::admin::PulseStatus;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::pulse::{Missed, PulseMessage, Standing, first_report};
-use scatterback_protocol::{LogId, Peak, Time, Timing};
+use scatterback_protocol::{Addr, LogId, Peak, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// One observer alone may have a bad link, or be deaf.
 const OBSERVERS_MIN: usize = 2;
-/// When so many suspects have lately come back, all get twice as long as those were away.
-const COMEBACKS: usize = 3;
+/// When so many suspects have lately come back, and one node in so many, all get twice as long as those were away.
+const COMEBACKS_MIN: usize = 3;
+const NODES_PER_COMEBACK: usize = 12;
 
 pub struct Pulses {
     /// What this coordinator's own pulse last said.
@@ -25,19 +29,30 @@ pub struct Pulses {
     cases: BTreeMap<LogId, Case>,
     /// How long suspects were away, and when they came back.
     comebacks: Vec<(Duration, Time)>,
+    nodes: usize,
     patience: Peak,
+    /// By address, since a node that was declared dead returns with another log.
+    own_patience: BTreeMap<Addr, Peak>,
     counts: PulseStatus,
 }
 
 #[derive(Default)]
 struct Case {
-    /// Each with whether its limit has passed.
-    observers: BTreeMap<LogId, bool>,
+    addr: Option<Addr>,
+    observers: BTreeMap<LogId, Silence>,
     silent_since: Time,
     first_checked: Time,
     last_checked: Time,
     answered: Option<Time>,
     stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Silence {
+    Short,
+    /// It is past the observer's limit, and only patience excuses it.
+    Excused,
+    TooLong,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,7 +72,9 @@ impl Pulses {
             timing,
             cases: BTreeMap::new(),
             comebacks: Vec::new(),
+            nodes: 0,
             patience: Peak::default(),
+            own_patience: BTreeMap::new(),
             counts: PulseStatus::default(),
         }
     }
@@ -96,7 +113,8 @@ impl Pulses {
         else {
             return;
         };
-        case.observers.clear();
+        let observers = std::mem::take(&mut case.observers).into_values();
+        let was_past_limit = observers.filter(|&it| it > Silence::Short).count() >= OBSERVERS_MIN;
         case.answered = Some(now);
         let (stage, absence) = (std::mem::take(&mut case.stage), now - case.silent_since);
         // No patience would have saved a node that was away for longer.
@@ -106,11 +124,19 @@ impl Pulses {
         let has_stopped = stage == Stage::Stopped;
         tracing::info!(%log, absence_ms = absence.as_millis(), has_stopped, "its pulse is back");
         self.counts.returned += u64::from(has_stopped);
+        if let Some(addr) = case
+            .addr
+            .filter(|_| was_past_limit && !Mutant::NoOwnPatience.is_on())
+        {
+            let own = self.own_patience.entry(addr).or_default();
+            own.add(absence * 2, now, self.timing.absence_half_life());
+        }
         let half_life = self.timing.pulse_half_life();
         self.comebacks.retain(|&(_, at)| now < at + half_life);
         self.comebacks.push((absence, now));
         self.comebacks.sort();
-        if let Some(&(absence, _)) = self.comebacks.iter().nth_back(COMEBACKS - 1)
+        let needed = COMEBACKS_MIN.max(self.nodes / NODES_PER_COMEBACK);
+        if let Some(&(absence, _)) = self.comebacks.iter().nth_back(needed - 1)
             && !Mutant::NeverPatient.is_on()
         {
             self.patience.add(absence * 2, now, half_life);
@@ -119,6 +145,7 @@ impl Pulses {
 
     /// Moves each case on, by what the nodes that are alive in this state have said.
     pub fn review(&mut self, now: Time, state: &State) {
+        self.nodes = state.map.members.len();
         for (&log, case) in &mut self.cases {
             let is_alive = |log| state.live_log(log).is_some();
             let observers = || case.observers.iter().filter(|it| is_alive(*it.0));
@@ -130,7 +157,7 @@ impl Pulses {
                 self.counts.missed += 1;
             }
             if case.stage == Stage::Suspect
-                && observers().filter(|it| *it.1).count() >= OBSERVERS_MIN
+                && observers().filter(|it| *it.1 == Silence::TooLong).count() >= OBSERVERS_MIN
             {
                 case.stage = Stage::Overdue(now);
             }
@@ -155,6 +182,8 @@ impl Pulses {
 
     pub fn forget_old_cases(&mut self, now: Time) {
         (self.cases).retain(|_, it| now < it.last_checked + self.timing.failure_timeout);
+        let (half_life, pulse) = (self.timing.absence_half_life(), self.timing.pulse());
+        (self.own_patience).retain(|_, it| it.get(now, half_life) > pulse);
     }
 
     /// More nodes are missed than miss them. It is then likelier that those few are cut off, and this
@@ -172,8 +201,15 @@ impl Pulses {
 
     fn missed(&mut self, now: Time, missed: Missed, out: &mut Outbox) {
         let limit = missed.limit.min(self.timing.failure_timeout);
-        let patience = self.patience(now);
+        let own = self
+            .own_patience
+            .get(&missed.addr)
+            .copied()
+            .unwrap_or_default();
+        let own = own.get(now, self.timing.absence_half_life());
+        let patience = self.patience(now).max(own.min(self.timing.failure_timeout));
         let case = self.cases.entry(missed.log).or_default();
+        case.addr = Some(missed.addr);
         if case.observers.is_empty() || now >= case.last_checked + self.timing.pulse() / 4 {
             case.last_checked = now;
             out.send(missed.addr, PulseMessage::Check(missed.log));
@@ -189,11 +225,51 @@ impl Pulses {
         // that the node has had time to answer.
         let has_had_time = now - case.first_checked >= first_report(limit) / 2
             || Mutant::ConvictOnOldReports.is_on();
-        let is_overdue = has_had_time && silence >= limit.max(patience);
-        case.observers.insert(missed.observer, is_overdue);
+        let silence = match silence {
+            _ if !has_had_time || silence < limit => Silence::Short,
+            _ if silence < patience => Silence::Excused,
+            _ => Silence::TooLong,
+        };
+        case.observers.insert(missed.observer, silence);
     }
 
     fn patience(&self, now: Time) -> Duration {
         (self.patience.get(now, self.timing.pulse_half_life())).min(self.timing.failure_timeout)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing;
+
+    /// The whole cluster's, after so many nodes were each away for 80 ms.
+    fn patience_after(comebacks: u32, nodes: u32) -> Duration {
+        let (store, mut pulses) = (testing::store(nodes), Pulses::new(Timing::default()));
+        let (ms, mut now) = (Duration::from_millis, Time(0));
+        for node in 3..3 + comebacks {
+            now = now + ms(100);
+            for observer in [LogId(1), LogId(2)] {
+                let missed = Missed {
+                    log: LogId(node.into()),
+                    addr: testing::addr(node),
+                    observer,
+                    silence: ms(30),
+                    limit: ms(50),
+                };
+                pulses.handle(now, PulseMessage::Missed(missed), &mut Outbox::default());
+            }
+            pulses.review(now, store.committed());
+            now = now + ms(50);
+            pulses.answered(now, LogId(node.into()));
+        }
+        pulses.status(now).patience
+    }
+
+    #[test]
+    fn a_large_cluster_grows_patient_only_when_more_of_its_nodes_come_back() {
+        let cases = [(2, 24), (3, 24), (19, 240), (20, 240)];
+        let ms = cases.map(|(comebacks, nodes)| patience_after(comebacks, nodes).as_millis());
+        assert_eq!(ms, [0, 160, 0, 160]);
     }
 }

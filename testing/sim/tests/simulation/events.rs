@@ -3,7 +3,7 @@
 use crate::late::without_pulses;
 use crate::stage::{SECOND, Stage, play_with};
 use scatterback_protocol::map::MapChange;
-use scatterback_protocol::message::{Message, ToMaster, ToNode, decode};
+use scatterback_protocol::message::{Message, ToMaster, ToNode};
 use scatterback_protocol::{LogId, Time};
 use scatterback_sim::clients::Reply;
 use scatterback_sim::world::Id;

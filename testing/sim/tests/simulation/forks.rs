@@ -8,7 +8,7 @@ use crate::on_demand::show;
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
 use scatterback_format::replica::Key;
 use scatterback_protocol::map::MapChange;
-use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToMaster, ToNode, decode};
+use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToMaster, ToNode};
 use scatterback_protocol::{LogId, NodeId};
 use scatterback_sim::clients::KeyKind;
 use scatterback_sim::world::Id;
@@ -769,7 +769,7 @@ impl Move {
         let mut old = world.store.clone();
         let is_move = |it: &Packet| match &it.message {
             Message::Node(ToNode::Map { changes, .. }) => {
-                scatterback_protocol::map::packing::unpack(changes).is_ok_and(|it| {
+                scatterback_protocol::map::packing::unpack(changes).is_some_and(|it| {
                     it.iter()
                         .any(|it| matches!(it, MapChange::Assignment(it) if !it.sources.is_empty()))
                 })

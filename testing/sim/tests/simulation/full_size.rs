@@ -92,7 +92,9 @@ fn known_bug_segments_are_read_again_for_warm_heirs_that_are_only_behind() {
         replay_rate: 20.0 * MB,
         ..small()
     };
-    assert_segments_are_read_once(&scenario, &recover(&scenario));
+    for seed in 0..8 {
+        assert_segments_are_read_once(&scenario, &scenario.run(seed).unwrap());
+    }
 }
 
 #[test]

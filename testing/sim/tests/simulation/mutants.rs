@@ -289,6 +289,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         ConvictOnOldReports => {
             return Some((pulses::setup, pulses::reports_wait_for_a_busy_coordinator));
         }
+        NoOwnPatience => return Some((pulses::setup, pulses::one_machine_keeps_stalling)),
         NeverPatient => {
             return Some((
                 pulses::setup,

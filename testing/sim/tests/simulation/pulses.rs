@@ -293,6 +293,24 @@ pub fn ever_longer_stalls_hit_one_node_after_another(world: &mut World) {
     expect_deaths(world, &[0], 40..65);
 }
 
+/// Its stalls are too far apart to make the cluster patient.
+pub fn one_machine_keeps_stalling(world: &mut World) {
+    for _ in 0..3 {
+        world.freeze(0, MS * 90);
+        world.run_for(SECOND * 7);
+    }
+    if std::mem::take(&mut world.observer.deaths).len() > 1 {
+        Promise::Stability.fail("one wrong verdict did not serve as a warning");
+    }
+    world.cut_power(1);
+    expect_deaths(world, &[1], 40..65);
+}
+
+#[test]
+fn a_machine_that_keeps_stalling_gets_more_time_and_no_other_does() {
+    play_with(setup, one_machine_keeps_stalling);
+}
+
 #[test]
 fn a_node_that_answers_the_coordinator_stays_alive() {
     play_with(setup, only_other_nodes_miss_a_pulse);
