@@ -539,7 +539,9 @@ impl Active {
 
     fn takeover_reported(&mut self, from: Addr, report: TakeoverReport, turn: &mut Turn) {
         // The log would seem incomplete, although its backups have answered.
-        if self.recoveries.has_queued_inventories(report.source) {
+        if self.recoveries.has_queued_inventories(report.source)
+            && report.progress != Progress::Answering
+        {
             return;
         }
         let replayed =

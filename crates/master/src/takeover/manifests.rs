@@ -104,6 +104,8 @@ impl Takeovers {
             sizes: &arrival.sizes,
         };
         let warm = self.warm_takeovers(source);
+        let (is_whole, is_warm) = (manifest.rest.is_none(), !warm.is_empty());
+        tracing::debug!(%source, is_whole, is_warm, "a manifest has come");
         if manifest.rest.is_none() {
             self.take_whole(&news, &warm, log, turn);
         } else if !warm.is_empty()

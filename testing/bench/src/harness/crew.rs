@@ -13,6 +13,7 @@ use std::time::Duration;
 
 /// Requests that each thread keeps under way in a sweep: enough to fill the pipeline of a single
 /// master.
+const LOAD_TRIES: usize = 5;
 const SWEEP_DEPTH: usize = 2048;
 
 /// Keys that a thread takes between two steps of the progress bar.
@@ -133,10 +134,14 @@ impl Crew {
     pub fn load(&self, keys: &Keys) -> Result<()> {
         self.sweep("loading", keys.count(), async |client, number| {
             let id = keys.count() - 1 - number;
-            match keys.write(client, id).await {
-                Err(Error::Unknown(_)) => Ok(keys.write(client, id).await?),
-                result => Ok(result?),
+            // Masters of a large cluster are wrongly declared dead now and then, and so may their heirs be.
+            for _ in 1..LOAD_TRIES {
+                match keys.write(client, id).await {
+                    Err(Error::Unknown(_)) => {}
+                    result => return Ok(result?),
+                }
             }
+            Ok(keys.write(client, id).await?)
         })
     }
 
