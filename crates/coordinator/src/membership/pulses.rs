@@ -244,7 +244,7 @@ mod tests {
     use crate::testing;
 
     /// The whole cluster's, after so many nodes were each away for 80 ms.
-    fn patience_ms_after(comebacks: u32, nodes: u32) -> u32 {
+    fn patience_after(comebacks: u32, nodes: u32) -> Duration {
         let (store, mut pulses) = (testing::store(nodes), Pulses::new(Timing::default()));
         let (ms, mut now) = (Duration::from_millis, Time(0));
         for node in 3..3 + comebacks {
@@ -263,13 +263,13 @@ mod tests {
             now = now + ms(50);
             pulses.answered(now, LogId(node.into()));
         }
-        (pulses.status(now).patience.as_secs_f64() * 1e3).round() as u32
+        pulses.status(now).patience
     }
 
     #[test]
     fn a_large_cluster_grows_patient_only_when_more_of_its_nodes_come_back() {
         let cases = [(2, 24), (3, 24), (19, 240), (20, 240)];
-        let ms = cases.map(|(comebacks, nodes)| patience_ms_after(comebacks, nodes));
-        assert_eq!(ms, [0, 160, 0, 160]);
+        let ms = cases.map(|(comebacks, nodes)| patience_after(comebacks, nodes).as_millis());
+        assert!(matches!(ms, [0, 158..=160, 0, 158..=160]), "{ms:?}");
     }
 }

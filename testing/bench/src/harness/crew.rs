@@ -13,8 +13,8 @@ use std::time::Duration;
 
 /// Requests that each thread keeps under way in a sweep: enough to fill the pipeline of a single
 /// master.
-const LOAD_TRIES: usize = 5;
 const SWEEP_DEPTH: usize = 2048;
+const LOAD_TRIES: usize = 5;
 
 /// Keys that a thread takes between two steps of the progress bar.
 const SWEEP_STEP: u32 = 1024;
