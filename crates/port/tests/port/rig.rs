@@ -3,6 +3,7 @@
 use scatterback_commands::{Access, Config, Host, Lendable, Writes};
 use scatterback_log::{Kind, Log, SlotState};
 use scatterback_port::Clients;
+#[cfg(test)]
 use scatterback_probes::Mutant;
 use scatterback_protocol::door::{Sighting, Socket};
 use scatterback_protocol::machine::{ClientId, ClientPort, Outbox};
@@ -330,6 +331,7 @@ impl Rig {
 }
 
 /// Runs a test, and then shows that it would notice each of these bugs.
+#[cfg(test)]
 pub fn catching(mutants: &[Mutant], test: fn(Rig)) {
     test(Rig::new());
     for &mutant in mutants {
