@@ -344,9 +344,7 @@ impl<'a> Request<'a> {
         keys.may_chunk = self.shared.feature_level >= Some(FeatureLevel::RELEASE_0_3);
         keys.level = self.shared.feature_level.unwrap_or_default();
         (keys.deadline, keys.calendar) = (self.shared.timer.deadline(), calendar);
-        if !self.shared.hints.is_empty() {
-            keys.hints = self.arena.alloc_slice_copy(&self.shared.hints);
-        }
+        keys.hints = &self.shared.hints;
         Call {
             data: datatypes::Call {
                 args: self.args,

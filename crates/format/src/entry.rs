@@ -187,12 +187,23 @@ pub fn entries(mut bytes: &[u8]) -> impl Iterator<Item = Result<RawEntry<'_>, Co
 
 impl Kind {
     /// Whether an entry of this kind counts as a key that clients can see.
-    pub fn is_key(self) -> bool {
+    pub const fn is_key(self) -> bool {
         matches!(self, Kind::String | Kind::Collection | Kind::Root)
     }
 
     #[inline]
     fn from_byte(byte: u8) -> Option<Kind> {
+        static KINDS: [Option<Kind>; 256] = {
+            let (mut kinds, mut byte) = ([None; 256], 0);
+            while byte < kinds.len() {
+                (kinds[byte], byte) = (Kind::decode(byte as u8), byte + 1);
+            }
+            kinds
+        };
+        KINDS[usize::from(byte)]
+    }
+
+    const fn decode(byte: u8) -> Option<Kind> {
         use Kind::*;
         let kind = match byte & !(TIES | DATED) {
             1 => Tombstone,
@@ -212,7 +223,10 @@ impl Kind {
             17 => Lost,
             _ => return None,
         };
-        (byte & TIES == 0 || kind.is_key() || matches!(kind, Patch | Lost)).then_some(kind)
+        match byte & TIES == 0 || kind.is_key() || matches!(kind, Patch | Lost) {
+            true => Some(kind),
+            false => None,
+        }
     }
 }
 
@@ -267,6 +281,7 @@ impl<'a> Write<'a> {
     }
 
     /// The room that it takes in the log.
+    #[inline]
     pub fn encoded_bytes(&self) -> usize {
         HEADER_BYTES
             + self.expires_at_ms.map_or(0, |_| EXPIRY_BYTES)
@@ -290,9 +305,10 @@ impl<'a> Write<'a> {
         let date_bytes = date_bytes(self.dates);
         let kind = self.kind as u8 | self.ties.bits() | if date_bytes > 0 { DATED } else { 0 };
         let value_length = self.value.len() + self.ties.encoded_bytes() + date_bytes;
-        put(out, KIND_AT, &(seq.0 << 8 | u64::from(kind)).to_le_bytes());
-        put(out, KEY_LENGTH_AT, &self.key.len().to_le_bytes()[..2]);
-        put(out, VALUE_LENGTH_AT, &value_length.to_le_bytes()[..3]);
+        let header = &mut out[..HEADER_BYTES];
+        put(header, KIND_AT, &(seq.0 << 8 | u64::from(kind)).to_le_bytes());
+        put(header, KEY_LENGTH_AT, &self.key.len().to_le_bytes()[..2]);
+        put(header, VALUE_LENGTH_AT, &value_length.to_le_bytes()[..3]);
         if let Some(at_ms) = self.expires_at_ms {
             put(out, HEADER_BYTES, &at_ms.to_le_bytes());
         }
@@ -376,8 +392,8 @@ impl<'a> Encoded<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Encoded<'a>, Corrupt> {
         let header = bytes.first_chunk().ok_or(Corrupt)?;
         let open_ended = Encoded { header, bytes };
-        let [low, middle, high] = open_ended.field(VALUE_LENGTH_AT);
-        let length = open_ended.value_at() + u32::from_le_bytes([low, middle, high, 0]) as usize;
+        let value_bytes = u32::from_le_bytes(open_ended.field(VALUE_LENGTH_AT - 1)) >> 8;
+        let length = open_ended.value_at() + value_bytes as usize;
         Ok(Encoded {
             header,
             bytes: bytes.get(..length).ok_or(Corrupt)?,
@@ -422,6 +438,26 @@ impl<'a> Encoded<'a> {
         }
     }
 
+    /// The value of [`Self::decode`].
+    #[inline]
+    pub fn value(self) -> &'a [u8] {
+        match self.header[KIND_AT] & (DATED | TIES) {
+            0 => self.rest(),
+            _ => self.value_and_ties(self.rest_and_dates().0).0,
+        }
+    }
+
+    /// The value, followed by its ties and dates.
+    #[inline]
+    pub fn rest(self) -> &'a [u8] {
+        &self.bytes[self.value_at()..]
+    }
+
+    #[inline]
+    pub fn has_ties(self) -> bool {
+        self.header[KIND_AT] & TIES != 0
+    }
+
     #[inline]
     pub fn dates(self) -> Dates {
         self.rest_and_dates().1
@@ -429,7 +465,7 @@ impl<'a> Encoded<'a> {
 
     #[inline]
     fn rest_and_dates(self) -> (&'a [u8], Dates) {
-        let all = &self.bytes[self.value_at()..];
+        let all = self.rest();
         let last_date = |bytes: &'a [u8]| {
             let (rest, word) = bytes.split_last_chunk()?;
             let word = u64::from_le_bytes(*word);
@@ -494,18 +530,22 @@ impl<'a> Encoded<'a> {
         self.bytes.len()
     }
 
+    #[inline]
     pub fn slot(self) -> Slot {
         Slot::at(usize::from(self.label() & !(EXPIRES | GOES_ON)))
     }
 
+    #[inline]
     pub fn assignment(self) -> AssignmentId {
         AssignmentId(u32::from_le_bytes(self.field(ASSIGNMENT_AT)))
     }
 
+    #[inline]
     pub fn seq(self) -> Seq {
         Seq(u64::from_le_bytes(self.field(KIND_AT)) >> 8)
     }
 
+    #[inline]
     pub fn kind(self) -> Kind {
         Kind::from_byte(self.header[KIND_AT]).expect(
             "kinds are checked on their way into the log, so this entry is damaged in memory",
@@ -517,9 +557,10 @@ impl<'a> Encoded<'a> {
         Kind::from_byte(self.header[KIND_AT]) == Some(Kind::Patch)
     }
 
+    #[inline]
     pub fn expires_at_ms(self) -> Option<u64> {
-        let expiry = self.bytes[HEADER_BYTES..key_at(self.label())].first_chunk()?;
-        Some(u64::from_le_bytes(*expiry))
+        let expiry = (self.label() & EXPIRES != 0).then(|| self.bytes[HEADER_BYTES..].first_chunk());
+        Some(u64::from_le_bytes(*expiry??))
     }
 
     #[inline]
@@ -531,21 +572,25 @@ impl<'a> Encoded<'a> {
         self.label() & GOES_ON == 0
     }
 
+    #[inline]
     fn label(self) -> u16 {
         u16::from_le_bytes(self.field(LABEL_AT))
     }
 
+    #[inline]
     fn value_at(self) -> usize {
         key_at(self.label()) + usize::from(u16::from_le_bytes(self.field(KEY_LENGTH_AT)))
     }
 
     /// The checksum of all that stays the same in a copy.
+    #[inline]
     pub(crate) fn crc(self) -> u32 {
         u32::from_le_bytes(self.field(0)) ^ scramble(self.label(), self.assignment())
     }
 
+    #[inline]
     fn field<const N: usize>(self, at: usize) -> [u8; N] {
-        std::array::from_fn(|byte| self.header[at + byte])
+        *(self.header[at..].first_chunk()).expect("the header has that field")
     }
 }
 
@@ -558,7 +603,9 @@ fn key_at(label: u16) -> usize {
         }
 }
 
+#[inline]
 fn stamp(out: &mut [u8], crc: u32, label: u16, assignment: AssignmentId) {
+    let out = &mut out[..KIND_AT];
     put(out, 0, &(crc ^ scramble(label, assignment)).to_le_bytes());
     put(out, LABEL_AT, &label.to_le_bytes());
     put(out, ASSIGNMENT_AT, &assignment.0.to_le_bytes());

@@ -115,22 +115,39 @@ fn in_step_again(old: &[u8], new: &[u8], room: usize) -> Option<(usize, usize)> 
 }
 
 fn same_at_start(one: &[u8], other: &[u8]) -> usize {
-    let blocks = one
-        .as_chunks::<32>()
-        .0
-        .iter()
-        .zip(other.as_chunks::<32>().0);
-    let at = 32 * blocks.take_while(|(a, b)| a == b).count();
-    at + (one[at..].iter().zip(&other[at..]))
-        .take_while(|(a, b)| a == b)
-        .count()
+    let (ones, others) = (one.as_chunks().0.iter(), other.as_chunks().0);
+    let mut at = 64 * ones.zip(others).take_while(|(a, b)| are_same(a, b)).count();
+    while let Some((a, b)) = one[at..].first_chunk().zip(other[at..].first_chunk()) {
+        match u64::from_le_bytes(*a) ^ u64::from_le_bytes(*b) {
+            0 => at += 8,
+            difference => return at + difference.trailing_zeros() as usize / 8,
+        }
+    }
+    let rest = one[at..].iter().zip(&other[at..]);
+    at + rest.take_while(|(a, b)| a == b).count()
 }
 
 fn same_at_end(one: &[u8], other: &[u8]) -> usize {
-    let [ones, others] = [one, other].map(|it| it.as_rchunks::<32>().1.iter().rev());
-    let at = 32 * ones.zip(others).take_while(|(a, b)| a == b).count();
-    let [ones, others] = [one, other].map(|it| it[..it.len() - at].iter().rev());
-    at + ones.zip(others).take_while(|(a, b)| a == b).count()
+    let (ones, others) = (one.as_rchunks::<64>().1, other.as_rchunks::<64>().1);
+    let blocks = ones.iter().rev().zip(others.iter().rev());
+    let mut at = 64 * blocks.take_while(|(a, b)| are_same(a, b)).count();
+    let word = |it: &[u8], at| it[..it.len() - at].last_chunk().map(|it| u64::from_le_bytes(*it));
+    while let Some((a, b)) = word(one, at).zip(word(other, at)) {
+        match a ^ b {
+            0 => at += 8,
+            difference => return at + difference.leading_zeros() as usize / 8,
+        }
+    }
+    let (one, other) = (&one[..one.len() - at], &other[..other.len() - at]);
+    let rest = one.iter().rev().zip(other.iter().rev());
+    at + rest.take_while(|(a, b)| a == b).count()
+}
+
+/// In a few instructions on vectors, and without a call.
+#[inline]
+fn are_same(one: &[u8; 64], other: &[u8; 64]) -> bool {
+    let words = one.as_chunks().0.iter().zip(other.as_chunks().0);
+    words.fold(0, |all, (a, b)| all | (u64::from_ne_bytes(*a) ^ u64::from_ne_bytes(*b))) == 0
 }
 
 #[cfg(test)]

@@ -26,9 +26,13 @@ impl Varint {
     }
 
     /// Takes one number from the front of `bytes`.
-    #[inline]
+    #[inline(always)]
     pub fn read(bytes: &mut &[u8]) -> Option<u64> {
-        let (mut number, mut shift) = (0, 0);
+        let (mut number, mut shift) = (u64::from(*bytes.split_off_first()?), 7);
+        if number < 0x80 {
+            return Some(number);
+        }
+        number &= 0x7f;
         loop {
             let byte = *bytes.split_off_first()?;
             number |= u64::from(byte & 0x7f).checked_shl(shift)?;

@@ -1,6 +1,7 @@
 //! What a collection holds. Items are stored one after another, each as two lengths (LEB128), the
 //! name and the value.
 
+use bumpalo::Bump;
 pub(crate) use scatterback_log::Varint;
 use scatterback_protocol::checksum::checksum;
 use std::ops::Range;
@@ -42,8 +43,9 @@ impl<'v> Item<'v> {
         scramble(scramble(scramble(u64::from(checksum(items)) + 1)) ^ page)
     }
 
+    #[inline]
     pub(crate) fn encoded_bytes(self) -> usize {
-        let with_length = |part: &[u8]| Varint::new(part.len() as u64).len() + part.len();
+        let with_length = |part: &[u8]| (part.len() | 1).ilog2() as usize / 7 + 1 + part.len();
         with_length(self.name) + with_length(self.value)
     }
 
@@ -65,6 +67,23 @@ impl<'v> Item<'v> {
         bytes
     }
 
+    /// The same in the request's arena.
+    #[inline]
+    pub(crate) fn encode_in<'a>(items: &[Item], arena: &'a Bump) -> &'a [u8] {
+        let bytes = items.iter().map(|it| it.encoded_bytes()).sum();
+        let (encoded, mut at) = (arena.alloc_slice_fill_copy(bytes, 0), 0);
+        for Item { name, value } in items {
+            at += Varint::write(name.len() as u64, &mut encoded[at..]);
+            at += Varint::write(value.len() as u64, &mut encoded[at..]);
+            for part in [name, value] {
+                encoded[at..][..part.len()].copy_from_slice(part);
+                at += part.len();
+            }
+        }
+        encoded
+    }
+
+    #[inline]
     pub(crate) fn decode_all(bytes: &'v [u8]) -> impl Iterator<Item = Item<'v>> {
         Item::walk(bytes).map(|(_, item)| item)
     }
@@ -72,15 +91,27 @@ impl<'v> Item<'v> {
     /// Each item, and where it lies.
     #[inline]
     pub(crate) fn walk(bytes: &'v [u8]) -> impl Iterator<Item = (Range<usize>, Item<'v>)> {
-        let mut rest = bytes;
+        let mut end = 0;
         std::iter::from_fn(move || {
-            let start = bytes.len() - rest.len();
-            let (name, value) = (Varint::read(&mut rest)?, Varint::read(&mut rest)?);
-            let item = Item {
-                name: rest.split_off(..name as usize)?,
-                value: rest.split_off(..value as usize)?,
+            let (start, mut rest) = (end, bytes.get(end..)?);
+            let (name, value) = match *rest {
+                [name, value, ref after @ ..] if (name | value) < 0x80 => {
+                    rest = after;
+                    (usize::from(name), usize::from(value))
+                }
+                _ => long_lengths(&mut rest)?,
             };
-            Some((start..bytes.len() - rest.len(), item))
+            let both = rest.get(..name + value)?;
+            end = bytes.len() - rest.len() + both.len();
+            let (name, value) = both.split_at(name);
+            Some((start..end, Item { name, value }))
         })
     }
+}
+
+/// The lengths of a name and its value, which fit in what follows them.
+#[inline(always)]
+fn long_lengths(rest: &mut &[u8]) -> Option<(usize, usize)> {
+    let lengths = (Varint::read(rest)? as usize, Varint::read(rest)? as usize);
+    (lengths.0.max(lengths.1) <= rest.len()).then_some(lengths)
 }

@@ -27,7 +27,7 @@ pub struct SortKey<'v> {
 }
 
 impl Order {
-    #[inline]
+    #[inline(always)]
     pub fn key(self, item: Item<'_>) -> SortKey<'_> {
         let (head, rest) = match self {
             Order::Position => (0, &[][..]),
@@ -40,6 +40,20 @@ impl Order {
             Order::Name => (leading_number(item.name), item.name.get(8..).unwrap_or(&[])),
         };
         SortKey { head, rest }
+    }
+
+    /// How many of these sorted items are below the key, and where they end.
+    pub fn below(self, items: &[u8], key: SortKey) -> (u64, usize) {
+        #[inline(always)]
+        fn count(order: Order, items: &[u8], key: SortKey) -> (u64, usize) {
+            let below = Item::walk(items).take_while(|it| order.key(it.1) < key);
+            below.fold((0, 0), |(count, _), (place, _)| (count + 1, place.end))
+        }
+        // The commonest has a loop of its own.
+        match self {
+            Order::Value => count(Order::Value, items, key),
+            _ => count(self, items, key),
+        }
     }
 }
 

@@ -50,7 +50,7 @@ pub struct PageKey {
 }
 
 impl PageKey {
-    #[inline]
+    #[inline(always)]
     fn new(prefix: [u8; 4], numbers: [u64; 2]) -> PageKey {
         let (mut bytes, mut length) = ([0; 24], 4);
         bytes[..4].copy_from_slice(&prefix);
@@ -112,11 +112,11 @@ impl Pages {
     }
 
     pub fn page_key(self, slot: Slot, number: u64) -> PageKey {
-        PageKey::new(prefix(slot, PAGE), [self.id, number])
+        key_of((slot, self.id), number, false)
     }
 
     pub fn tally_key(self, slot: Slot, number: u64) -> PageKey {
-        PageKey::new(prefix(slot, TALLY), [self.id, number])
+        key_of((slot, self.id), number, true)
     }
 
     /// Changes the sum by what this returns, if there is a sum.
@@ -135,7 +135,7 @@ impl Pages {
     /// A page is known to be absent only if a loss was accepted under a build that left torn
     /// collections in place. It then counts as an empty leaf, so that what is left can be read. A
     /// page that is merely not back yet holds the request.
-    #[inline]
+    #[inline(always)]
     pub fn read<'log>(
         self,
         keys: &mut View<'_, 'log>,
@@ -208,7 +208,7 @@ impl Pages {
         keys.delete(key);
     }
 
-    #[inline]
+    #[inline(never)]
     fn get<'log>(self, keys: &mut View<'_, 'log>, purpose: u8, number: u64) -> Outcome<&'log [u8]> {
         let key = PageKey::new(keys.hidden_prefix(purpose), [self.id, number]);
         Ok(keys.page(&key)?.unwrap_or_default())
@@ -236,6 +236,12 @@ impl Pages {
         let (anchor_key, value) = (self.anchor_key(keys), keys.keep(&value));
         keys.put(anchor_key, Kind::Anchor, None, value);
     }
+}
+
+/// The key of a collection's page, or of its tally.
+#[inline]
+pub fn key_of((slot, id): (Slot, u64), number: u64, is_tally: bool) -> PageKey {
+    PageKey::new(prefix(slot, if is_tally { TALLY } else { PAGE }), [id, number])
 }
 
 /// The collection's id and the page's number, if this is the key of a leaf or a branch.

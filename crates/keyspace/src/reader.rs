@@ -3,7 +3,7 @@
 use crate::outcome::{Cause, Outcome, Stop};
 use crate::ties;
 use crate::view::{Effects, LOOKUP_WORK, check_work};
-use scatterback_log::{Entry, Intent, Kind, Log, Superseded, decision_key};
+use scatterback_log::{Encoded, Entry, Intent, Kind, Log, Superseded, decision_key};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{Seq, Slot};
 use std::ops::Range;
@@ -20,6 +20,40 @@ pub(crate) struct Reader<'v, 'a> {
     pub effects: &'v mut Effects<'a>,
 }
 
+/// What [`Reader::find`] gives in a slot that is all in memory, with far fewer steps. None if a lock, a scar or an
+/// intent makes that necessary.
+#[inline(always)]
+pub(crate) fn find_plain<'l>(
+    log: &'l Log,
+    (slot, key): (Slot, &[u8]),
+    effects: &mut Effects,
+) -> Option<Option<Encoded<'l>>> {
+    if log.scars(slot).is_some() || log.locks.forbid(key, false) {
+        return None;
+    }
+    scatterback_probes::lag();
+    let Some((entry, is_unsaved)) = log.get_encoded(slot, key) else {
+        return Some(None);
+    };
+    (entry.kind() != Kind::Intent).then(|| {
+        effects.work += (key.len() + entry.rest().len()) / 4;
+        note(effects, (entry.kind(), entry.seq()), || is_unsaved);
+        Some(entry)
+    })
+}
+
+/// Notes what the reply must wait for, now that it has met this entry.
+#[inline]
+fn note(effects: &mut Effects, (kind, seq): (Kind, Seq), is_unsaved: impl FnOnce() -> bool) {
+    if kind.is_key() {
+        effects.newest_key = effects.newest_key.max(seq);
+    }
+    // A page is reached only through its collection's key, which is written with every change.
+    if kind != Kind::Page && is_unsaved() && !Mutant::ReadShowsUnsaved.is_on() {
+        effects.newest_seen = effects.newest_seen.max(seq);
+    }
+}
+
 impl<'a> Reader<'_, 'a> {
     /// Also notes what the reply must wait for.
     #[inline]
@@ -31,17 +65,9 @@ impl<'a> Reader<'_, 'a> {
         if let Some(intent) = entry.as_ref().and_then(Intent::of) {
             entry = Some(self.current_version(log, intent)?);
         }
-        if let Some(entry) = entry.filter(|it| it.kind.is_key()) {
-            self.effects.newest_key = self.effects.newest_key.max(entry.seq);
-        }
-        // A page is reached only through its collection's key, which is written with every change.
-        if let Some(entry) = entry
-            && !log.is_saved(entry.seq)
-            && entry.kind != Kind::Page
-            && log.is_unsaved(self.slot, key)
-            && !Mutant::ReadShowsUnsaved.is_on()
-        {
-            self.effects.newest_seen = self.effects.newest_seen.max(entry.seq);
+        if let Some(it) = entry {
+            let is_unsaved = || !log.is_saved(it.seq) && log.is_unsaved(self.slot, key);
+            note(self.effects, (it.kind, it.seq), is_unsaved);
         }
         Ok(entry)
     }

@@ -103,6 +103,9 @@ impl<'a: 'log, 'log> SortedSet<'a, 'log> {
 
     /// Returns how many members were new.
     pub fn put_all(&mut self, keys: &mut View<'a, 'log>, members: &[(&[u8], f64)]) -> Outcome<u64> {
+        if let (&[(member, score)], false) = (members, keys.is_recovering()) {
+            return self.put(keys, member, score).map(u64::from);
+        }
         self.prefetch(keys, members)?;
         with_items(members, |items| self.items.put_all(keys, &items))
     }

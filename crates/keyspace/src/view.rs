@@ -12,7 +12,7 @@ use crate::collection::Hash;
 use crate::loan::{Copies, Loan};
 use crate::outcome::{Cause, LOST, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN};
 use crate::read_ahead::Hint;
-use crate::reader::Reader;
+use crate::reader::{self, Reader};
 use crate::supply::{PAGE_WAITS_MAX, Supply};
 use crate::ties::{self, Inherited, Togetherness};
 use bumpalo::Bump;
@@ -20,7 +20,7 @@ use bumpalo::collections::Vec as ArenaVec;
 use hashbrown::HashTable;
 use scatterback_cost::Deadline;
 use scatterback_log::{
-    Entry, FarTies, FieldTimes, KEY_BYTES_MAX, Kind, Log, Ties, Write, hidden_tag,
+    Encoded, Entry, FarTies, FieldTimes, KEY_BYTES_MAX, Kind, Log, Ties, Write, hidden_tag,
 };
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::losses::Losses;
@@ -95,7 +95,7 @@ pub struct View<'a: 'log, 'log> {
     /// Its times are [steady](scatterback_protocol::steady), and this converts the dates that clients name and see.
     pub calendar: Calendar,
     /// Guesses from [`crate::read_ahead`], which may spare the request a descent through a tree.
-    pub hints: &'a [Hint],
+    pub hints: &'log [Hint],
     /// The request is stopped once it has been charged more.
     pub work_max: usize,
     /// The most that a script may allocate.
@@ -394,9 +394,12 @@ impl<'a, 'log> View<'a, 'log> {
         self.charge(PAGE_READ_WORK)?;
         let (kind, bytes) = match self.position(key).map(|it| &self.effects.writes[it]) {
             Some(write) => (write.kind, write.value),
-            None => match self.look_up(self.arena.alloc_slice_copy(key))? {
-                Some(value) => (value.kind, value.bytes),
-                None => return Ok(None),
+            None => match self.find_plain(key) {
+                Some(entry) => entry.map_or((Kind::Tombstone, &[][..]), |it| (it.kind(), it.value())),
+                None => match self.look_up_anywhere(self.arena.alloc_slice_copy(key))? {
+                    Some(value) => (value.kind, value.bytes),
+                    None => return Ok(None),
+                },
             },
         };
         match kind {
@@ -526,6 +529,9 @@ impl<'a, 'log> View<'a, 'log> {
         } else {
             LOOKUP_WORK
         };
+        if self.effects.writes.len() == 1 {
+            self.effects.writes.reserve(UNINDEXED_WRITES / 2);
+        }
         self.effects.writes.push(write);
         let (writes, hasher) = (&self.effects.writes, self.hasher());
         if writes.len() > UNINDEXED_WRITES {
@@ -573,10 +579,13 @@ impl<'a, 'log> View<'a, 'log> {
     }
 
     /// As [`Self::keep`], for the concatenation of these parts.
+    #[inline]
     pub fn join(&mut self, parts: &[&[u8]]) -> &'a [u8] {
         let mut joined =
             ArenaVec::with_capacity_in(parts.iter().map(|part| part.len()).sum(), self.arena);
-        joined.extend_from_slices_copy(parts);
+        for part in parts.iter().filter(|it| !it.is_empty()) {
+            joined.extend_from_slice_copy(part);
+        }
         self.count_copy(joined.len());
         joined.into_bump_slice()
     }
@@ -617,19 +626,23 @@ impl<'a, 'log> View<'a, 'log> {
     }
 
     /// Counts work, and refuses the request once it has done too much.
+    #[inline(always)]
     pub fn charge(&mut self, work: usize) -> Outcome {
-        self.effects.work = self
-            .effects
-            .work
-            .saturating_add(work)
-            .min(2 * self.work_max + 1);
-        if self.effects.work > self.work_max {
-            return Err(TOO_MUCH);
-        }
+        self.effects.work = self.effects.work.saturating_add(work);
         // Each call counts as a step, since the price that it was given may be far too low.
-        self.unchecked_work += work + STEP_WORK;
-        if self.unchecked_work < UNCHECKED_WORK {
+        self.unchecked_work = self.unchecked_work.wrapping_add(work).wrapping_add(STEP_WORK);
+        if self.effects.work <= self.work_max && self.unchecked_work < UNCHECKED_WORK {
             return Ok(());
+        }
+        self.check_limits()
+    }
+
+    #[inline(never)]
+    fn check_limits(&mut self) -> Outcome {
+        if self.effects.work > self.work_max {
+            self.effects.work = self.effects.work.min(2 * self.work_max + 1);
+            self.unchecked_work = 0;
+            return Err(TOO_MUCH);
         }
         self.check_deadline()
     }
@@ -768,7 +781,33 @@ impl<'a, 'log> View<'a, 'log> {
         self.effects.first_expiry_ms = both.min();
     }
 
+    #[inline]
     fn look_up(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
+        let Some(entry) = self.find_plain(key) else {
+            return self.look_up_anywhere(key);
+        };
+        if let Some(entry) = entry.filter(|it| it.has_ties()) {
+            self.inherit(key, &entry.decode());
+        }
+        Ok(entry.map(|entry| Value {
+            kind: entry.kind(),
+            expires_at_ms: entry.expires_at_ms(),
+            bytes: entry.value(),
+        }))
+    }
+
+    #[inline(always)]
+    fn find_plain(&mut self, key: &[u8]) -> Option<Option<Encoded<'log>>> {
+        match (&self.source, self.final_above, &self.part, self.is_of_saved) {
+            (Source::Log(log), None, None, false) => {
+                reader::find_plain(log, (self.slot, key), &mut self.effects)
+            }
+            _ => None,
+        }
+    }
+
+    #[inline(never)]
+    fn look_up_anywhere(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
         if self.page_waits_left > 0
             && matches!(&self.source, Source::Borrowed(it) if it.0.is_hidden(key))
         {
@@ -791,22 +830,26 @@ impl<'a, 'log> View<'a, 'log> {
         {
             self.effects.oversized.push((key, entry.value.len()));
         }
-        match entry.map_or(Ties::None, |entry| entry.ties) {
+        entry.inspect(|it| self.inherit(key, it));
+        Ok(entry.map(|entry| Value {
+            kind: entry.kind,
+            expires_at_ms: entry.expires_at_ms,
+            bytes: entry.value,
+        }))
+    }
+
+    fn inherit(&mut self, key: &'a [u8], entry: &Entry<'log>) {
+        match entry.ties {
             Ties::None => {}
             ties if FarTies::are_broken(ties, self.source.losses()) => self.has_met_torn = true,
             _ if Mutant::ChangeDropsTies.is_on() => {}
-            _ if entry.is_some_and(|it| self.is_past(it.ends_at_ms(&self.calendar))) => {}
+            _ if self.is_past(entry.ends_at_ms(&self.calendar)) => {}
             ties => self.inherited.push(Inherited {
                 by: key,
                 from: key,
                 ties,
             }),
         }
-        Ok(entry.map(|entry| Value {
-            kind: entry.kind,
-            expires_at_ms: entry.expires_at_ms,
-            bytes: entry.value,
-        }))
     }
 
     fn count_copy(&mut self, bytes: usize) {

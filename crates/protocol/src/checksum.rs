@@ -2,6 +2,7 @@
 
 use crc_fast::{CrcAlgorithm::Crc32Iscsi, Digest};
 
+#[inline]
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }

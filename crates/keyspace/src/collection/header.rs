@@ -39,7 +39,7 @@ pub struct Paged {
 
 impl<'log> Header<'log> {
     /// Returns `None` if the value is cut short.
-    #[inline]
+    #[inline(always)]
     pub fn decode(of: Type, kind: Kind, value: &'log [u8]) -> Option<Header<'log>> {
         let (id, mut rest) = match kind {
             Kind::Root => value
@@ -132,6 +132,7 @@ impl<'log> Header<'log> {
     }
 }
 
+#[cold]
 fn decode_deadlines<'log>(times: FieldTimes, rest: &mut &'log [u8]) -> Option<Deadlines<'log>> {
     rest.split_off(..times.bytes())?;
     let mut lanes = [Lane::EMPTY; 2];

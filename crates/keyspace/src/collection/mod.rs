@@ -8,7 +8,7 @@ pub(crate) mod cost;
 pub(crate) mod deadlines;
 mod hash;
 pub(crate) mod header;
-mod names;
+pub(crate) mod names;
 
 use crate::item::Item;
 use crate::order::{Order, SortKey};
@@ -22,7 +22,6 @@ use cost::{
 use deadlines::Deadlines;
 use header::{Header, Paged, Shape};
 use names::{find, hinted_leaf, replace_by_hint};
-use scatterback_log::Entry;
 use scatterback_probes::{Mark, Mutant};
 use std::ops::Range;
 
@@ -52,8 +51,11 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         let Some(value) = keys.get(key)? else {
             return Ok(Collection::blank(key, of, None));
         };
-        let collection = Collection::of_value(keys, key, value)?;
-        collection.filter(|it| it.of == of).ok_or(WRONG_TYPE)
+        if Type::of(value.kind, value.bytes) != Some(of) {
+            return Err(WRONG_TYPE);
+        }
+        keys.count_items(value.bytes);
+        Collection::decode(key, of, value).ok_or(CORRUPT)
     }
 
     /// None if the value is a string.
@@ -266,27 +268,10 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         }
     }
 
-    /// If this is the key of a paged collection with named items: its pages, and the root of the
-    /// tree that finds them.
-    pub(crate) fn pages_by_name(entry: Entry) -> Option<(Pages, u64)> {
-        let of = Type::of(entry.kind, entry.value)?;
-        let value = Value {
-            kind: entry.kind,
-            expires_at_ms: None,
-            bytes: entry.value,
-        };
-        let tree = of.trees().last().filter(|it| it.order == Order::Hash)?;
-        match Collection::decode(entry.key, of, value)?.shape {
-            Shape::Whole(_) => None,
-            Shape::Paged(paged) => Some((paged.pages, tree.root)),
-        }
-    }
-
     /// How many items are below this key.
     pub(crate) fn rank(&self, keys: &mut View<'a, 'log>, key: SortKey) -> Outcome<u64> {
         let (leaf, order) = (self.leaf(keys, Target::Key(key))?, self.of.ranked().order);
-        let below = Item::decode_all(leaf.items).take_while(|&item| order.key(item) < key);
-        Ok(leaf.first_rank + below.count() as u64)
+        Ok(leaf.first_rank + order.below(leaf.items, key).0)
     }
 
     pub(crate) fn metadata(&self) -> &'log [u8] {
@@ -326,6 +311,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         }
     }
 
+    #[inline(always)]
     pub(crate) fn decode(key: &'a [u8], of: Type, value: Value<'log>) -> Option<Self> {
         let Header {
             metadata,
@@ -392,6 +378,9 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
 
     /// Returns how many of the names were there.
     pub fn remove_all(&mut self, keys: &mut View<'a, 'log>, names: &[&[u8]]) -> Outcome<u64> {
+        if let (&[name], false) = (names, keys.is_recovering()) {
+            return Ok(self.remove(keys, name)?.is_some().into());
+        }
         let before = self.len();
         if self.size().is_cheaper_to_rebuild(names.len()) {
             keys.charge(names.len() * 2 * BUILD_WORK)?;
@@ -625,13 +614,13 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         let new = value.map(|value| Item { name, value });
         keys.check_value_size(new.map_or(0, Item::encoded_bytes))?;
         keys.charge(EDIT_WORK + HASH_BYTE_WORK * name.len())?;
-        let encoded = Item::encode_all(new);
+        let encoded = Item::encode_in(new.as_slice(), keys.arena());
         let target = match &mut self.shape {
             Shape::Whole(_) => Target::Rank(0),
             Shape::Paged(paged) => {
                 let key = by_name.order.key(Item::named(name));
-                if let Some(old) = replace_by_hint(keys, (by_name, paged), (key, name), &encoded)? {
-                    return self.rank_anew(keys, Some(old), new.zip(Some(&encoded[..])));
+                if let Some(old) = replace_by_hint(keys, (by_name, paged), (key, name), encoded)? {
+                    return self.rank_anew(keys, Some(old), new.zip(Some(encoded)));
                 }
                 Target::Key(key)
             }
@@ -643,7 +632,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         }
         let edit = Edit {
             place,
-            new: &encoded,
+            new: encoded,
             gain: i64::from(new.is_some()) - i64::from(old.is_some()),
         };
         if ranked.root == by_name.root {
@@ -655,7 +644,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         if self.is_paged() {
             self.edit(keys, by_name, path, edit)?;
         }
-        self.rank_anew(keys, old, new.zip(Some(&encoded[..])))
+        self.rank_anew(keys, old, new.zip(Some(encoded)))
     }
 
     /// Follows a change to the tree of names, and ends it. Returns the old value.

@@ -54,7 +54,13 @@ impl<'n> NameIndex<'n> {
 #[inline]
 pub fn find<'v>(items: &'v [u8], name: &[u8]) -> Option<(Range<usize>, Item<'v>)> {
     // Names often begin alike, and comparing their last bytes first saves a call.
-    Item::walk(items).find(|(_, item)| item.name.last() == name.last() && item.name == name)
+    let is_alike = |other: &[u8]| other.len() == name.len() && other.last() == name.last();
+    for (place, item) in Item::walk(items) {
+        if is_alike(item.name) && item.name == name {
+            return Some((place, item));
+        }
+    }
+    None
 }
 
 /// The same, or else the empty place where a tree with this order of names would have it.

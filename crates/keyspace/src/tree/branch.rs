@@ -10,10 +10,9 @@
 //! child has gained or lost since the branch was last written: the child's index times two, plus
 //! one for a loss.
 
-use super::column::{Column, PADDING};
+use super::column::{Column, PADDING, count_while};
 use crate::order::SortKey;
 use crate::outcome::{CORRUPT, Outcome};
-use std::hint::select_unpredictable;
 
 /// So many can be named in a byte of the tally.
 pub const CHILDREN_MAX: usize = 128;
@@ -61,7 +60,7 @@ impl<'v> Branch<'v> {
         out
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn decode(bytes: &'v [u8], tally: &'v [u8]) -> Outcome<Self> {
         let decode = || {
             let &[level @ 1..=u8::MAX, len @ 1..=128, ref rest @ ..] = bytes else {
@@ -93,6 +92,7 @@ impl<'v> Branch<'v> {
     }
 
     /// The boundary between this child and the next, unless it is the last.
+    #[inline]
     pub fn boundary_after(&self, child: usize) -> Option<SortKey<'v>> {
         (child + 1 < self.len).then(|| {
             let start = child.checked_sub(1).map_or(0, |it| self.rest_ends.get(it));
@@ -120,10 +120,15 @@ impl<'v> Branch<'v> {
 
     #[inline]
     pub fn child_with_key(&self, key: SortKey) -> usize {
-        let low = count_while(self.len - 1, |it| self.heads.get(it) < key.head);
+        let low = self.heads.count_below(self.len - 1, key.head);
         if low + 1 == self.len || self.heads.get(low) > key.head {
             return low;
         }
+        self.child_among_equal_heads(low, key)
+    }
+
+    #[inline(never)]
+    fn child_among_equal_heads(&self, low: usize, key: SortKey) -> usize {
         let is_passed = |it| self.boundary_after(low + it).is_some_and(|it| it <= key);
         low + count_while(self.len - 1 - low, is_passed)
     }
@@ -131,7 +136,7 @@ impl<'v> Branch<'v> {
     /// A rank past the end belongs to the last child.
     #[inline]
     pub fn child_with_rank(&self, rank: u64) -> usize {
-        let mut child = count_while(self.len - 1, |it| self.counts.get(it) <= rank);
+        let mut child = (self.counts).count_below(self.len - 1, rank.saturating_add(1));
         // The tally may have moved the rank to a neighbour.
         while self.items_before(child) > rank {
             child -= 1;
@@ -171,18 +176,6 @@ impl<'v> Branch<'v> {
         let is_cheaper = length.saturating_mul(length) <= 2 * self.encoded_bytes as u64;
         is_cheaper.then_some(2 * child as u8 + u8::from(change < 0))
     }
-}
-
-/// How many of the numbers below `end` pass a test that fails for all after the first failure.
-#[inline]
-fn count_while(end: usize, passes: impl Fn(usize) -> bool) -> usize {
-    let (mut low, mut size) = (0, end);
-    while size > 1 {
-        let half = size / 2;
-        low = select_unpredictable(passes(low + half), low + half, low);
-        size -= half;
-    }
-    low + usize::from(size == 1 && passes(low))
 }
 
 #[cfg(test)]

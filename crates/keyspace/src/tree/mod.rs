@@ -119,7 +119,7 @@ impl Tree {
         pages: Pages,
         target: Target,
     ) -> Outcome<Path<'log>> {
-        let mut steps = Vec::new();
+        let mut steps = Vec::with_capacity(4);
         let leaf = self.descend(keys, pages, target, true, |step| steps.push(step))?;
         Ok(Path { leaf, steps })
     }
@@ -479,11 +479,9 @@ impl Step<'_> {
 impl<'e> Edit<'e> {
     /// In a sorted leaf, puts the encoded item `new`, or nothing, in the place of this key.
     pub fn at_key(order: Order, items: &[u8], key: SortKey, new: &'e [u8]) -> Self {
-        let place = match Item::walk(items).find(|&(_, other)| order.key(other) >= key) {
-            Some((place, other)) if order.key(other) == key => place,
-            Some((place, _)) => place.start..place.start,
-            None => items.len()..items.len(),
-        };
+        let (_, start) = order.below(items, key);
+        let same = Item::walk(&items[start..]).next().filter(|it| order.key(it.1) == key);
+        let place = start..start + same.map_or(0, |it| it.0.end);
         let gain = i64::from(!new.is_empty()) - i64::from(!place.is_empty());
         Edit { place, new, gain }
     }

@@ -67,6 +67,7 @@ impl Compaction {
         let (mut offset, stop) = (self.read, end.min(self.read + BATCH_BYTES));
         while offset < stop && batch.len() < BATCH_ENTRIES {
             let lookup = store.start_lookup(store.buffers().location(self.buffer, offset));
+            store.buffers()[self.buffer].prefetch_after(offset..offset + lookup.bytes);
             offset += lookup.bytes;
             batch.push(lookup);
         }
@@ -78,11 +79,11 @@ impl Compaction {
         for &lookup in batch {
             let found = store.find_live(lookup);
             if let Some(found) = found.filter(|_| self.empties) {
-                store.move_composite(lookup.hash, found);
+                store.move_composite(found);
                 turn.copy_to_new(lookup.bytes);
             } else if let Some(found) = found {
                 let from = self.read..self.read + lookup.bytes;
-                store.slide(lookup.hash, found, from, self.written);
+                store.slide(found, from, self.written);
                 self.written += lookup.bytes;
                 turn.copy(lookup.bytes);
             }

@@ -170,6 +170,14 @@ impl Log {
         self.store.get(slot, key).map(Encoded::decode)
     }
 
+    /// As [`Self::get`] for a reader that needs only parts of it, and [`Self::is_unsaved`].
+    #[inline]
+    pub fn get_encoded(&self, slot: Slot, key: &[u8]) -> Option<(Encoded<'_>, bool)> {
+        let (entry, location) = self.store.get_located(slot, key)?;
+        let is_unsaved = !self.is_saved(entry.seq()) && self.tail.is_unsaved(&self.store, location);
+        Some((entry, is_unsaved))
+    }
+
     /// As [`Self::get`], but of a string only this part may be used. Also returns how many bytes it has checked.
     pub fn get_part(
         &self,
@@ -214,8 +222,8 @@ impl Log {
     /// to prefetch next.
     pub fn peek<'a, 'k>(
         &'a self,
-        keys: impl Iterator<Item = (Slot, &'k [u8])>,
-        visit: impl FnMut(usize, Entry<'a>),
+        keys: impl ExactSizeIterator<Item = (Slot, &'k [u8])>,
+        visit: impl FnMut(usize, Encoded<'a>),
     ) {
         self.store.peek(keys, visit);
     }
@@ -491,10 +499,7 @@ impl Log {
     /// tell, because a replayed entry was numbered by another log.
     pub fn is_unsaved(&self, slot: Slot, key: &[u8]) -> bool {
         let location = self.store.locate(slot, key);
-        location.is_some_and(|it| match self.store.buffers().chain(it) {
-            Some(_) => !self.is_saved(self.store.entry(it).seq()),
-            None => self.tail.unsaved().contains(self.store.buffers(), it),
-        })
+        location.is_some_and(|it| self.tail.is_unsaved(&self.store, it))
     }
 
     /// Whether some write to these slots is not saved yet.

@@ -3,7 +3,7 @@
 //! Only the `keyspace` crate can delete a field. This index lets it visit a hash only when that is due.
 
 use crate::store::{KeyHash, Observer, PLACE_STEP, Store};
-use scatterback_format::entry::{Encoded, Kind, Ties};
+use scatterback_format::entry::{Encoded, Ties};
 use scatterback_format::fields::FieldTimes;
 use scatterback_protocol::Slot;
 use scatterback_protocol::steady::deadline::{Earliest, lane_of};
@@ -141,7 +141,7 @@ fn first_ms(all: &BTreeMap<DueCursor, u32>) -> Option<u64> {
 /// A key that is withheld after a loss is left as it is.
 #[inline]
 fn due_ms(entry: Encoded) -> [Option<u64>; 2] {
-    if !matches!(entry.kind(), Kind::Collection | Kind::Root) {
+    if FieldTimes::of(entry.kind(), entry.rest()).is_none() {
         return [None; 2];
     }
     let entry = entry.decode();

@@ -20,7 +20,7 @@ use crate::store::{KeyHash, Observer};
 use capture::Captures;
 use commits::Commits;
 use receipts::ReceiptIndex;
-use scatterback_format::entry::Encoded;
+use scatterback_format::entry::{Encoded, Kind};
 use scatterback_protocol::Slot;
 
 /// Passes each event on to all of them. They know nothing of each other.
@@ -47,10 +47,15 @@ impl Observers {
 impl Observer for Observers {
     #[inline]
     fn observe(&mut self, hash: KeyHash, old: Option<Encoded>, new: Encoded) {
+        self.captures.observe(hash, old, new);
+        // The others have nothing to do with these.
+        let is_plain = |it: Encoded| matches!(it.kind(), Kind::String | Kind::Page | Kind::Tombstone);
+        if is_plain(new) && old.is_none_or(is_plain) {
+            return;
+        }
         self.receipts.observe(hash, old, new);
         self.due.observe(hash, old, new);
         self.orphans.observe(hash, old, new);
-        self.captures.observe(hash, old, new);
         self.commits.observe(hash, old, new);
         self.scars.observe(hash, old, new);
     }

@@ -192,9 +192,12 @@ fn first_of(
 impl Observer for OrphanCandidates {
     #[inline]
     fn observe(&mut self, _: KeyHash, old: Option<Encoded>, new: Encoded) {
-        if new.kind() == Kind::Anchor
-            || old.is_some_and(|old| matches!(old.kind(), Kind::Root | Kind::Intent))
-        {
+        let keeps_id = |old: Encoded| {
+            new.kind() == Kind::Root && old.rest().first_chunk::<8>() == new.rest().first_chunk()
+        };
+        let may_lose_root =
+            |old: Encoded| old.kind() == Kind::Intent || old.kind() == Kind::Root && !keeps_id(old);
+        if new.kind() == Kind::Anchor || old.is_some_and(may_lose_root) {
             self.note(old.map(Encoded::decode), new.decode());
         }
     }

@@ -9,7 +9,7 @@
 use super::chain::{Chain, Pins};
 use super::damage::{self, Verify};
 use super::dead_tombstones::DeadTombstones;
-use super::region::{Region, prefetch};
+use super::region::{CACHE_LINE_BYTES, Region, prefetch_lines};
 use scatterback_format::entry::{Encoded, Kind};
 use scatterback_probes::Mutant;
 use scatterback_protocol::image::{BufferImage, DAMAGED, require};
@@ -254,7 +254,7 @@ impl Buffer {
     }
 
     /// The entry's checksum is not checked: see [`Verify`].
-    #[inline]
+    #[inline(always)]
     pub fn entry(&self, offset: usize) -> Encoded<'_> {
         Encoded::parse(&self.region[offset..self.held.end]).unwrap_or_else(|_| damage::stop())
     }
@@ -269,7 +269,7 @@ impl Buffer {
     }
 
     /// None unless the entry at `offset` is a composite.
-    #[inline]
+    #[inline(always)]
     pub fn chain(&self, offset: usize) -> Option<Chain> {
         let bytes = self.holds_composites.then(|| self.entry(offset).len())?;
         Some(Chain::decode(&self.region[offset + bytes..], bytes))
@@ -289,11 +289,8 @@ impl Buffer {
     #[inline]
     pub fn prefetch_after(&self, passed: Range<usize>) {
         let ahead = self.region.get(passed.start + PREFETCH_BYTES..);
-        let ahead = ahead.unwrap_or_default().iter();
-        ahead
-            .take(passed.len().min(PREFETCH_BYTES))
-            .step_by(64)
-            .for_each(prefetch);
+        let lines = passed.len().min(PREFETCH_BYTES).div_ceil(CACHE_LINE_BYTES);
+        prefetch_lines(ahead.unwrap_or_default(), 0..lines);
     }
 
     /// Starts loading the place of these bytes, counted from its end, if writing there would miss

@@ -56,7 +56,6 @@ impl Chain {
 
     /// Stops the process if a bit has flipped, here or in the length of the entry. Either could unpin a
     /// buffer that is needed.
-    #[inline]
     pub fn decode(bytes: &[u8], entry_bytes: usize) -> Chain {
         if (bytes.get(..Chain::length_at(bytes))).is_none_or(|it| parity(it, entry_bytes) != 0) {
             damage::stop();
@@ -148,5 +147,8 @@ impl Pins {
 }
 
 fn parity(bytes: &[u8], entry_bytes: usize) -> u8 {
-    (bytes.iter().chain(&entry_bytes.to_le_bytes())).fold(0, |all, it| all ^ it)
+    let (words, rest) = bytes.as_chunks();
+    let first = (rest.iter()).fold(entry_bytes as u64, |all, &it| all ^ u64::from(it));
+    let all = (words.iter()).fold(first, |all, &it| all ^ u64::from(u32::from_le_bytes(it)));
+    [32, 16, 8].into_iter().fold(all, |all, it| all ^ all >> it) as u8
 }

@@ -29,14 +29,16 @@ use crate::Config;
 use crate::memory::Footprint;
 use crate::turn::Turn;
 use damage::Verify;
-use region::prefetch;
+use region::prefetch_lines;
 use scatterback_format::entry::{Encoded, Entry, Kind, Write};
 use scatterback_protocol::{AssignmentId, Seq, Slot};
 use std::ops::Range;
 use table::Table;
 
 const PREFETCH_KEYS: usize = 16;
-const CACHE_LINE_BYTES: usize = 64;
+/// So many cache lines are all of a small entry, and so many of a page.
+const SMALL_LINES: usize = 3;
+const PEEKED_LINES: usize = 12;
 
 pub(crate) struct Store {
     buffers: Buffers,
@@ -162,11 +164,7 @@ impl Store {
 
     #[inline]
     pub fn find(&self, hash: KeyHash, key: &[u8]) -> Option<Found> {
-        self.index.find(hash, |location| {
-            let entry = self.entry(location);
-            // Another key with the same hash is rare, and may be this key with a flipped bit.
-            entry.key() == key || entry.verified().key() == key
-        })
+        self.index.find(hash, |it| has_key(self.entry(it), key))
     }
 
     /// Where the key's newest entry is.
@@ -178,7 +176,15 @@ impl Store {
     /// The key's newest entry, with its checksum checked.
     #[inline]
     pub fn get(&self, slot: Slot, key: &[u8]) -> Option<Encoded<'_>> {
-        Some(self.entry(self.locate(slot, key)?).verified())
+        Some(self.get_located(slot, key)?.0)
+    }
+
+    #[inline(always)]
+    pub fn get_located(&self, slot: Slot, key: &[u8]) -> Option<(Encoded<'_>, Location)> {
+        let mut last = None;
+        let is_its = |it| has_key(*last.insert(self.entry(it)), key);
+        let found = self.index.find(self.index.hash(slot, key), is_its)?;
+        Some((last?.verified(), found.location))
     }
 
     /// See [`crate::Log::get_part`].
@@ -238,46 +244,45 @@ impl Store {
     /// misses overlap.
     pub fn prefetch(&self, keys: &[&[u8]]) {
         for keys in keys.chunks(PREFETCH_KEYS) {
-            let hashes: [_; PREFETCH_KEYS] = std::array::from_fn(|at| {
-                keys.get(at).map(|key| self.index.hash(Slot::of(key), key))
-            });
-            for &hash in hashes.iter().flatten() {
-                self.index.prefetch(hash);
-            }
-            let entries = hashes.map(|hash| Some(self.buffers.bytes_at(self.guess(hash?)?)));
-            // Three cache lines are all of a small entry.
-            for line in 0..3 {
-                let starts = entries.iter().flatten();
-                starts
-                    .filter_map(|bytes| bytes.get(line * CACHE_LINE_BYTES))
-                    .for_each(prefetch);
-            }
+            self.guess_all(&mut keys.iter().map(|&it| (Slot::of(it), it)));
         }
     }
 
     /// As [`Self::prefetch`], and then visits what is probably each key's entry.
     pub fn peek<'a, 'k>(
         &'a self,
-        keys: impl Iterator<Item = (Slot, &'k [u8])>,
-        mut visit: impl FnMut(usize, Entry<'a>),
+        mut keys: impl ExactSizeIterator<Item = (Slot, &'k [u8])>,
+        mut visit: impl FnMut(usize, Encoded<'a>),
     ) {
-        let hashes: Vec<_> = keys.map(|(slot, key)| self.index.hash(slot, key)).collect();
-        hashes.iter().for_each(|&hash| self.index.prefetch(hash));
-        let locate = |(position, &hash)| Some((position, self.guess(hash)?));
-        let mut found = Vec::with_capacity(hashes.len());
-        found.extend(hashes.iter().enumerate().filter_map(locate));
-        let lines = |bytes: &'a [u8]| bytes.iter().step_by(CACHE_LINE_BYTES);
-        for &(_, location) in &found {
-            let bytes = self.buffers.bytes_at(location);
-            lines(bytes).take(4).for_each(prefetch);
+        for first in (0..keys.len()).step_by(PREFETCH_KEYS) {
+            let (starts, mut entries) = (self.guess_all(&mut keys), [None; PREFETCH_KEYS]);
+            for (entry, start) in entries.iter_mut().zip(starts) {
+                *entry = Encoded::parse(start).ok();
+                prefetch_lines(entry.map_or(&[], Encoded::bytes), SMALL_LINES..PEEKED_LINES);
+            }
+            for (position, entry) in (first..).zip(entries) {
+                entry.inspect(|&it| visit(position, it));
+            }
         }
-        for &(_, location) in &found {
-            let bytes = self.entry(location).bytes();
-            lines(bytes).take(12).skip(4).for_each(prefetch);
+    }
+
+    /// Takes the next few keys, and starts loading what are probably their entries. Returns the memory from each on.
+    #[inline]
+    fn guess_all<'k>(
+        &self,
+        keys: &mut impl Iterator<Item = (Slot, &'k [u8])>,
+    ) -> [&[u8]; PREFETCH_KEYS] {
+        let (mut hashes, mut starts) = ([None; PREFETCH_KEYS], [&[][..]; PREFETCH_KEYS]);
+        for (hash, (slot, key)) in hashes.iter_mut().zip(keys) {
+            *hash = Some(self.index.hash(slot, key));
         }
-        for (position, location) in found {
-            visit(position, self.entry(location).decode());
+        let hashes = hashes.iter().map_while(|&it| it);
+        hashes.clone().for_each(|it| self.index.prefetch(it));
+        for (start, hash) in starts.iter_mut().zip(hashes) {
+            *start = self.guess(hash).map_or(&[], |it| self.buffers.bytes_at(it));
         }
+        (starts.iter()).for_each(|it| prefetch_lines(it, 0..SMALL_LINES));
+        starts
     }
 
     /// The first entry with this hash, whatever its key.
@@ -320,7 +325,7 @@ impl Store {
         let replaced = Tally::of(old_entry);
         self.buffers
             .mark_dead(old.location, Some(hash.fingerprint()));
-        self.index.replace(hash, old, replaced, location, new);
+        self.index.replace(old, replaced, location, new);
     }
 
     // Undoing. The entry that is `found` was never on disk, so no tombstone has to hide it.
@@ -373,7 +378,7 @@ impl Store {
         observer.observe(hash, Some(newest), earlier);
         let (gone, back) = (Tally::of(newest), Tally::of(earlier));
         self.buffers.mark_dead(found.location, None);
-        self.index.replace(hash, found, gone, to, back);
+        self.index.replace(found, gone, to, back);
     }
 
     // Cleaning.
@@ -412,24 +417,24 @@ impl Store {
 
     /// Moves a live entry to the end of another buffer.
     #[inline]
-    pub fn transfer(&mut self, hash: KeyHash, found: Found, to: Handle) {
+    pub fn transfer(&mut self, found: Found, to: Handle) {
         let location = self.buffers.transfer(found.location, to);
-        self.index.relocate(hash, found, location);
+        self.index.relocate(found, location);
     }
 
     /// Moves a live composite to the open buffer of composites.
-    pub fn move_composite(&mut self, hash: KeyHash, found: Found) {
+    pub fn move_composite(&mut self, found: Found) {
         let location = self.buffers.move_composite(found.location);
-        self.index.relocate(hash, found, location);
+        self.index.relocate(found, location);
     }
 
     /// Moves a live entry, which is at `from` in its buffer, over the garbage in front of it.
     #[inline]
-    pub fn slide(&mut self, hash: KeyHash, found: Found, from: Range<usize>, to: usize) {
+    pub fn slide(&mut self, found: Found, from: Range<usize>, to: usize) {
         let (buffer, _) = self.buffers.unpack(found.location);
         self.buffers[buffer].slide(from, to);
         let location = self.buffers.location(buffer, to);
-        self.index.relocate(hash, found, location);
+        self.index.relocate(found, location);
     }
 
     /// Turns a live entry into garbage, and leaves its key without any.
@@ -438,6 +443,12 @@ impl Store {
         self.index.remove(hash, found, entry);
         self.buffers.mark_dead(found.location, None);
     }
+}
+
+/// Another key with the same hash is rare, and may be this key with a flipped bit.
+#[inline]
+fn has_key(entry: Encoded, key: &[u8]) -> bool {
+    entry.key() == key || entry.verified().key() == key
 }
 
 #[cfg(test)]

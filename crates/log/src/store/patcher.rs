@@ -62,7 +62,7 @@ impl Patcher {
             .any(|it| buffers[it].stage() == Stage::Victim);
         if base.kind() != write.kind
             || is_being_merged
-            || !patch::diff(base.decode().value, write.value, room, &mut self.value)
+            || !patch::diff(base.value(), write.value, room, &mut self.value)
         {
             return None;
         }

@@ -6,6 +6,7 @@ use std::ops::{Deref, DerefMut, Range};
 
 /// Below this, system calls and rounding to pages cost more than the heap does.
 pub const MAPPED_BYTES_MIN: usize = 256 << 10;
+pub const CACHE_LINE_BYTES: usize = 64;
 const POPULATE_BYTES: usize = 32 << 10;
 
 /// A large region is mapped by itself: its pages are taken when first touched, and really given
@@ -136,6 +137,17 @@ impl DerefMut for Region {
             Region::Heap(bytes) => bytes,
             Region::Mapped { map, .. } => map,
         }
+    }
+}
+
+/// Starts loading these cache lines of `bytes`, as far as there are any.
+#[inline]
+pub fn prefetch_lines(bytes: &[u8], lines: Range<usize>) {
+    for line in lines {
+        let Some(byte) = bytes.get(line * CACHE_LINE_BYTES) else {
+            return;
+        };
+        prefetch(byte);
     }
 }
 

@@ -50,10 +50,8 @@ impl Table {
     pub fn prefetch(&self, hash: u32) {
         let home = self.home(self.tag(hash));
         // A probe often runs on into the next cache line.
-        [home, home + 7]
-            .into_iter()
-            .filter_map(|at| self.cells.get(at))
-            .for_each(prefetch);
+        self.cells.get(home).inspect(|&it| prefetch(it));
+        self.cells.get(home + 7).inspect(|&it| prefetch(it));
     }
 
     /// The position and location of the first cell that may have this hash and that `accept`s.
@@ -63,15 +61,27 @@ impl Table {
         hash: u32,
         mut accept: impl FnMut(Location) -> bool,
     ) -> Option<(usize, Location)> {
-        let tag = self.tag(hash);
-        let start = self.lower_bound(tag);
-        let cells = (start..).zip(&self.cells[start..]);
-        cells
-            .take_while(|&(_, &cell)| verified(cell) != EMPTY && self.tag_of(cell) == tag)
-            .map(|(position, &cell)| (position, self.location_of(cell)))
-            .find(|&(_, location)| accept(location))
+        let (tag, mask) = (self.tag(hash), self.tag_of(EMPTY));
+        // One flipped bit among the cells that are passed shows in the parity of them all.
+        let (mut position, mut passed) = (self.home(tag), 0);
+        while let Some(&cell) = self.cells.get(position) {
+            passed ^= cell;
+            if cell & mask >= tag {
+                if cell & mask > tag || cell == EMPTY {
+                    break;
+                }
+                verified(passed);
+                if accept(self.location_of(cell)) {
+                    return Some((position, self.location_of(cell)));
+                }
+            }
+            position += 1;
+        }
+        verified(passed);
+        None
     }
 
+    #[inline]
     pub fn replace(&mut self, position: usize, location: Location) {
         self.cells[position] = self.cell(self.tag_of(verified(self.cells[position])), location);
     }

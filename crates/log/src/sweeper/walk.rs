@@ -118,7 +118,9 @@ impl Visit {
             if has_expired || (wanted.tombstones && entry.kind() == Kind::Tombstone) {
                 found.push(store.start_lookup(store.buffers().location(self.buffer, self.offset)));
             }
-            self.offset += buffer.stride(self.offset, entry);
+            let next = self.offset + buffer.stride(self.offset, entry);
+            buffer.prefetch_after(self.offset..next);
+            self.offset = next;
             read += 1;
         }
         store.prepare_lookups(&found);

@@ -61,6 +61,15 @@ impl Tail {
         &self.unsaved
     }
 
+    /// See [`crate::Log::is_unsaved`].
+    pub fn is_unsaved(&self, store: &Store, location: Location) -> bool {
+        let buffers = store.buffers();
+        match buffers[buffers.unpack(location).0].holds_composites() {
+            true => !self.unsaved.is_saved(store.entry(location).seq()),
+            false => self.unsaved.contains(buffers, location),
+        }
+    }
+
     /// Whether so many more entries can be numbered.
     pub fn has_numbers_for(&self, entries: usize) -> bool {
         self.last_seq.0 + entries as u64 <= SEQ_MAX.0
