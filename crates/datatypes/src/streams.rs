@@ -269,7 +269,12 @@ fn reply_with_entry(reply: &mut Reply, entry: &StreamEntry) {
 }
 
 fn reply_with_id(reply: &mut Reply, id: StreamId) {
-    reply.bulk(id.to_string());
+    let (mut ms, mut seq) = (itoa::Buffer::new(), itoa::Buffer::new());
+    let (ms, seq) = (ms.format(id.ms).as_bytes(), seq.format(id.seq).as_bytes());
+    let mut text = [b'-'; 41];
+    text[..ms.len()].copy_from_slice(ms);
+    text[ms.len() + 1..][..seq.len()].copy_from_slice(seq);
+    reply.bulk(&text[..ms.len() + 1 + seq.len()]);
 }
 
 fn parse_number(digits: &[u8]) -> Outcome<u64> {

@@ -46,7 +46,8 @@ impl CapturedPages {
             Ok(items) => vec![items],
             Err(id) => self.leaves(id, 0)?,
         };
-        let mut items = leaves.into_iter().flat_map(Item::decode_all).peekable();
+        let stored = leaves.into_iter().flat_map(Item::decode_all).collect();
+        let mut items = collection.ends().around(stored).peekable();
         Ok(Some(match of {
             Type::Stream | Type::GroupedStream => {
                 let rows = Vec::from_iter(std::iter::from_fn(|| items.next_if(rows::is_row)));

@@ -101,7 +101,7 @@ pub(crate) struct Walk {
     first_sums: Option<Sums>,
     /// So many of a hash's fields have deadlines, whose tree is walked last.
     deadlines: u64,
-    /// Of a stream: no entry's id may be above it.
+    /// Of a stream: no id in its tree may be above it.
     last_id: Option<StreamId>,
     pub is_torn: bool,
     /// A scar covers one of the pages so far.
@@ -436,9 +436,11 @@ impl Walk {
             sums: Sums::default(),
             first_sums: None,
             deadlines: header.deadlines.count(),
-            last_id: of
-                .is_stream()
-                .then(|| History::decode(header.metadata).last_id),
+            last_id: of.is_stream().then(|| {
+                let first_waiting = Item::decode_all(header.ends.waiting()[1]).next();
+                let below = first_waiting.and_then(|it| StreamId::decode(it.name).previous());
+                below.unwrap_or(History::decode(header.metadata).last_id)
+            }),
             is_torn: false,
             has_met_scar: false,
         };

@@ -90,28 +90,37 @@ impl<'v> Item<'v> {
 
     /// Each item, and where it lies.
     #[inline]
-    pub(crate) fn walk(bytes: &'v [u8]) -> impl Iterator<Item = (Range<usize>, Item<'v>)> {
-        let mut end = 0;
-        std::iter::from_fn(move || {
-            let (start, mut rest) = (end, bytes.get(end..)?);
-            let (name, value) = match *rest {
-                [name, value, ref after @ ..] if (name | value) < 0x80 => {
-                    rest = after;
-                    (usize::from(name), usize::from(value))
-                }
-                _ => long_lengths(&mut rest)?,
-            };
-            let both = rest.get(..name + value)?;
-            end = bytes.len() - rest.len() + both.len();
-            let (name, value) = both.split_at(name);
-            Some((start..end, Item { name, value }))
-        })
+    pub(crate) fn walk(bytes: &'v [u8]) -> Walk<'v> {
+        Walk { rest: bytes, at: 0 }
     }
 }
 
-/// The lengths of a name and its value, which fit in what follows them.
-#[inline(always)]
-fn long_lengths(rest: &mut &[u8]) -> Option<(usize, usize)> {
-    let lengths = (Varint::read(rest)? as usize, Varint::read(rest)? as usize);
-    (lengths.0.max(lengths.1) <= rest.len()).then_some(lengths)
+/// See [`Item::walk`].
+pub(crate) struct Walk<'v> {
+    rest: &'v [u8],
+    at: usize,
+}
+
+impl<'v> Iterator for Walk<'v> {
+    type Item = (Range<usize>, Item<'v>);
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        let (name, value, body) = match *self.rest {
+            [name, value, ref body @ ..] if (name | value) < 0x80 => (name.into(), value.into(), body),
+            [] => return None,
+            _ => long_lengths(self.rest)?,
+        };
+        let (both, rest) = body.split_at_checked(name + value)?;
+        let place = self.at..self.at + self.rest.len() - rest.len();
+        (self.rest, self.at) = (rest, place.end);
+        let (name, value) = both.split_at(name);
+        Some((place, Item { name, value }))
+    }
+}
+
+/// The lengths of a name and its value, and what follows them.
+fn long_lengths(mut rest: &[u8]) -> Option<(usize, usize, &[u8])> {
+    let (name, value) = (Varint::read(&mut rest)?, Varint::read(&mut rest)?);
+    (name.max(value) <= rest.len() as u64).then_some((name as usize, value as usize, rest))
 }

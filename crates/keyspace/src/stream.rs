@@ -105,9 +105,11 @@ impl History {
         }
     }
 
-    fn encode(self) -> Vec<u8> {
+    /// The whole metadata, with what follows the history in this one.
+    fn encode<'a>(self, keys: &mut View<'a, '_>, metadata: &[u8]) -> &'a [u8] {
         let ids = [self.last_id.encode(), self.max_deleted_id.encode()];
-        [ids.as_flattened(), &self.entries_added.to_be_bytes()].concat()
+        let added = self.entries_added.to_be_bytes();
+        keys.join(&[ids.as_flattened(), &added, &metadata[METADATA_BYTES..]])
     }
 }
 
@@ -169,9 +171,8 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
 
     /// This creates the stream if it does not exist.
     pub fn set_history(&mut self, keys: &mut View<'a, 'log>, history: History) {
-        let mut metadata = history.encode();
-        metadata.extend_from_slice(&self.items.metadata()[METADATA_BYTES..]);
-        self.items.set_metadata(keys, &metadata);
+        let metadata = history.encode(keys, self.items.metadata());
+        self.items.set_metadata(keys, metadata);
     }
 
     /// The entries' ids must ascend from above the last one's.
@@ -182,10 +183,9 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
             entries_added: old.entries_added.saturating_add(entries.len() as u64),
             ..old
         };
-        with_items(entries, |it| {
-            self.items.insert_at(keys, self.items.len(), it)
-        })?;
-        self.set_history(keys, history);
+        (self.items).plan_metadata(history.encode(keys, self.items.metadata()));
+        let items = as_items(keys, entries);
+        self.items.insert_at(keys, self.items.len(), items)?;
         self.announce(keys);
         Ok(())
     }
@@ -268,11 +268,11 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
     }
 }
 
-/// Calls `body` with these entries as items, which borrow their encoded ids and fields.
-fn with_items<T>(entries: &[StreamEntry], body: impl FnOnce(&[Item]) -> T) -> T {
-    let encode = |it: &StreamEntry| (it.id.encode(), Item::encode_all(it.fields.iter().copied()));
-    let encoded = Vec::from_iter(entries.iter().map(encode));
-    body(&Vec::from_iter(
-        encoded.iter().map(|(name, value)| Item { name, value }),
-    ))
+/// These entries with their ids and fields encoded.
+fn as_items<'a>(keys: &View<'a, '_>, entries: &[StreamEntry]) -> &'a [Item<'a>] {
+    let arena = keys.arena();
+    arena.alloc_slice_fill_iter(entries.iter().map(|it| Item {
+        name: arena.alloc(it.id.encode()),
+        value: Item::encode_in(&it.fields, arena),
+    }))
 }

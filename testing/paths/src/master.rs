@@ -10,6 +10,7 @@ mod clock;
 
 use crate::Figures;
 use crate::cases::{Case, Dice};
+use rustix::time::{ClockId, clock_gettime};
 use rig::{Rig, encode};
 use scatterback_commands::{Config, Lendable, TimeLimit};
 use scatterback_log::{Log, SlotState};
@@ -33,9 +34,9 @@ pub fn run(case: &Case, scale: usize) -> Figures {
             turn(&mut rig, &batches);
             continue;
         }
-        let began = clock::now();
+        let began = thread_time();
         disk_bytes += measured(&mut rig, &batches);
-        spent += clock::now() - began;
+        spent += thread_time() - began;
     }
     assert_eq!(rig.clients.stats().writes_left_out, 0);
     let errors = rig.ask("INFO errorstats");
@@ -44,6 +45,10 @@ pub fn run(case: &Case, scale: usize) -> Figures {
         cost: spent.as_nanos() as u64 / requests as u64,
         disk_bytes: (disk_bytes / requests) as u64,
     }
+}
+
+fn thread_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 /// What one client sends at once.

@@ -16,6 +16,8 @@ listed_enum! {
         PagesMerged,
         PagesSwept,
         TallyFolded,
+        EndFilledLeaf,
+        EndEmptiedLeaf,
         HoldGivenUp,
         ReceiptsDropped,
         ReplyAbandoned,

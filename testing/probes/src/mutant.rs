@@ -167,6 +167,8 @@ listed_enum! {
         ForgetWithoutDedupWatermark,
         /// The change that makes a branch fold its tally is left out of its counts.
         FoldedTallyLosesChange,
+        /// The items that were popped from a list stay in its tree when its end is settled.
+        SkippedItemsReturn,
         /// A member that gets a new score keeps its old rank too.
         OldScoreStaysRanked,
         /// A tombstone is dropped while the log on disk still holds a value that it hides.

@@ -151,7 +151,10 @@ impl<'log> Deadlines<'log> {
         match pages {
             _ if ranks.is_empty() => {}
             None => tree::range_of_leaf(keys, self.inline, ranks, &mut found)?,
-            Some(pages) => TREE.range(keys, pages, ranks, 2 * self.count(), &mut found)?,
+            Some(pages) => {
+                let len = 2 * self.count();
+                TREE.range(keys, pages, ranks, (&(0..len), len), &mut found)?
+            }
         }
         Ok(found.into_iter().filter_map(Deadlines::decode).collect())
     }

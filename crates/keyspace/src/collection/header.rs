@@ -3,7 +3,7 @@
 //! ```text
 //! Kind::Collection:  type, metadata, items
 //! Kind::Root:        id (8 bytes), type, metadata, number of items, their bytes, number of pages,
-//!                    and perhaps the sum of the items' hashes (8 bytes)
+//!                    perhaps its [`Ends`], and perhaps the sum of the items' hashes (8 bytes)
 //! ```
 //!
 //! The metadata is what a type keeps besides its items, such as a stream's last id. In its place, a
@@ -11,6 +11,7 @@
 //! fields and the next deadline if any has expired, and then the deadlines of a small hash after their length.
 
 use super::deadlines::{Deadlines, Lane};
+use super::ends::Ends;
 use crate::item::{Item, Varint};
 use crate::pages::Pages;
 use crate::types::Type;
@@ -20,6 +21,7 @@ pub struct Header<'log> {
     pub of: Type,
     pub metadata: &'log [u8],
     pub deadlines: Deadlines<'log>,
+    pub ends: Ends<'log>,
     pub shape: Shape<'log>,
 }
 
@@ -30,6 +32,7 @@ pub enum Shape<'log> {
     Paged(Paged),
 }
 
+/// What its trees hold.
 #[derive(Clone, Copy)]
 pub struct Paged {
     pub pages: Pages,
@@ -60,14 +63,19 @@ impl<'log> Header<'log> {
                 pages: Pages {
                     id,
                     next: Varint::read(&mut rest)?,
-                    sum: rest.first_chunk().copied().map(u64::from_le_bytes),
+                    sum: rest.last_chunk().copied().map(u64::from_le_bytes),
                 },
             }),
+        };
+        let ends = match (id, rest.split_last_chunk::<8>()) {
+            (Some(_), Some((ends @ [_, ..], _))) => Ends::decode(ends)?,
+            _ => Ends::default(),
         };
         Some(Header {
             of,
             metadata,
             deadlines,
+            ends,
             shape,
         })
     }
@@ -86,15 +94,15 @@ impl<'log> Header<'log> {
             ),
             Shape::Paged(paged) => {
                 let sum = paged.pages.sum.map(u64::to_le_bytes);
-                let value = join(&[
-                    &paged.pages.id.to_le_bytes(),
-                    start,
-                    self.metadata,
-                    &Varint::new(paged.items),
-                    &Varint::new(paged.item_bytes),
-                    &Varint::new(paged.pages.next),
-                    sum.as_ref().map_or(&[], |it| it),
-                ]);
+                let (mut numbers, mut length) = ([0; 30], 0);
+                for number in [paged.items, paged.item_bytes, paged.pages.next] {
+                    length += Varint::write(number, &mut numbers[length..]);
+                }
+                let (id, numbers) = (&paged.pages.id.to_le_bytes(), &numbers[..length]);
+                let sum = sum.as_ref().map_or(&[][..], |it| it);
+                let value = self.ends.encode(|[a, b, c, d, e]| {
+                    join(&[id, start, self.metadata, numbers, a, b, c, d, e, sum])
+                });
                 (Kind::Root, value)
             }
         }
@@ -180,5 +188,20 @@ mod tests {
         for length in 0..stored.len() {
             assert!(Header::decode(Type::SortedSet, Kind::Root, &stored[..length]).is_none());
         }
+    }
+
+    #[test]
+    fn the_ends_of_a_list_keep_their_bytes() {
+        let parts: [&[u8]; 4] = [
+            b"\x07\0\0\0\0\0\0\0\x02\x64\x7f\x05",
+            b"\x03\0\x04\0\x01\0\x03\0\x01\0a",
+            b"\x01\0y\x01\0z\x09\0\0\0\x02\0",
+            b"checksum",
+        ];
+        let stored = parts.concat();
+        let header = Header::decode(Type::List, Kind::Root, &stored).unwrap();
+        assert_eq!((header.ends.live(100), header.ends.len_with(100)), (3..91, 91));
+        assert_eq!(header.ends.waiting(), [&b"\x01\0a"[..], b"\x01\0y\x01\0z"]);
+        assert_eq!(header.encode(|it| it.concat()), (Kind::Root, stored.clone()));
     }
 }

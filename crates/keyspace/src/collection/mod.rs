@@ -6,6 +6,7 @@
 
 pub(crate) mod cost;
 pub(crate) mod deadlines;
+pub(crate) mod ends;
 mod hash;
 pub(crate) mod header;
 pub(crate) mod names;
@@ -20,6 +21,7 @@ use cost::{
     BATCH_MIN, BUILD_WORK, EDIT_IN_BYTES_BUILT, EDIT_WORK, HASH_BYTE_WORK, OPEN_WORK, Size,
 };
 use deadlines::Deadlines;
+use ends::Ends;
 use header::{Header, Paged, Shape};
 use names::{find, hinted_leaf, replace_by_hint};
 use scatterback_probes::{Mark, Mutant};
@@ -40,6 +42,7 @@ pub struct Collection<'a, 'log> {
     expires_at_ms: Option<u64>,
     metadata: &'log [u8],
     deadlines: Deadlines<'log>,
+    ends: Ends<'log>,
     shape: Shape<'log>,
 }
 
@@ -78,6 +81,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             expires_at_ms,
             metadata: of.blank_metadata(),
             deadlines: Deadlines::NONE,
+            ends: Ends::default(),
             shape: Shape::Whole(&[]),
         }
     }
@@ -101,7 +105,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     pub fn len(&self) -> u64 {
         match self.shape {
             Shape::Whole(items) => Item::walk(items).count() as u64,
-            Shape::Paged(paged) => paged.items,
+            Shape::Paged(paged) => self.ends.len_with(paged.items),
         }
     }
 
@@ -127,6 +131,11 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             return Ok(None);
         }
         let items = match self.shape {
+            _ if !self.ends.are_settled() => {
+                let rank = self.rank(keys, self.of.by_name().order.key(Item::named(name)))?;
+                let item = self.at(keys, rank)?.filter(|it| it.name == name);
+                return Ok(item.map(|it| it.value));
+            }
             Shape::Whole(items) => {
                 keys.count_items(items);
                 keys.charge(0).map(|()| items)?
@@ -172,17 +181,16 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         match self.shape {
             _ if ranks.is_empty() => {}
             Shape::Whole(items) => tree::range_of_leaf(keys, items, ranks, &mut found)?,
-            Shape::Paged(paged) => {
-                self.of
-                    .ranked()
-                    .range(keys, paged.pages, ranks, paged.items, &mut found)?
-            }
+            Shape::Paged(_) => self.range_with_ends(keys, ranks, &mut found)?,
         }
         Ok(found)
     }
 
     /// The item with this rank. The first has rank 0.
     pub fn at(&self, keys: &mut View<'a, 'log>, rank: u64) -> Outcome<Option<Item<'log>>> {
+        if !self.ends.are_settled() {
+            return Ok(self.range(keys, rank..rank.saturating_add(1))?.pop());
+        }
         let leaf = self.leaf(keys, Target::Rank(rank))?;
         Ok(Item::decode_all(leaf.items).nth((rank - leaf.first_rank) as usize))
     }
@@ -242,6 +250,10 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         }
     }
 
+    pub(crate) fn ends(&self) -> Ends<'log> {
+        self.ends
+    }
+
     pub(crate) fn inline_deadlines(&self) -> &'log [u8] {
         self.deadlines.inline
     }
@@ -271,7 +283,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     /// How many items are below this key.
     pub(crate) fn rank(&self, keys: &mut View<'a, 'log>, key: SortKey) -> Outcome<u64> {
         let (leaf, order) = (self.leaf(keys, Target::Key(key))?, self.of.ranked().order);
-        Ok(leaf.first_rank + order.below(leaf.items, key).0)
+        Ok(self.rank_with_ends(leaf.first_rank + order.below(leaf.items, key).0, key))
     }
 
     pub(crate) fn metadata(&self) -> &'log [u8] {
@@ -281,7 +293,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     fn item_bytes(&self) -> u64 {
         match self.shape {
             Shape::Whole(items) => items.len() as u64,
-            Shape::Paged(paged) => paged.item_bytes,
+            Shape::Paged(paged) => paged.item_bytes + self.ends.waiting_bytes(),
         }
     }
 
@@ -316,6 +328,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         let Header {
             metadata,
             deadlines,
+            ends,
             shape,
             ..
         } = Header::decode(of, value.kind, value.bytes)?;
@@ -326,6 +339,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             expires_at_ms: value.expires_at_ms,
             metadata,
             deadlines,
+            ends,
             shape,
         })
     }
@@ -411,7 +425,10 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     /// Puts items before the one with this rank, or at the end. It is for a type whose items are
     /// not found by name, and the caller must keep them in order.
     pub fn insert_at(&mut self, keys: &mut View<'a, 'log>, rank: u64, items: &[Item]) -> Outcome {
-        self.splice(keys, rank, 0, items).map(drop)
+        match self.push(keys, rank, items)? {
+            true => Ok(()),
+            false => self.splice(keys, rank, 0, items).map(drop),
+        }
     }
 
     /// As [`Self::insert_at`], in place of the item with this rank.
@@ -441,6 +458,9 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             keys.prefetching(|keys| self.range(keys, ranks.clone()).map(|it| doomed = it))?;
             if self.of.trees().len() > 1 {
                 self.prefetch(keys, doomed.iter().map(|item| item.name))?;
+            }
+            if self.trim(keys, &ranks)? {
+                return Ok(());
             }
             while !ranks.is_empty() {
                 match self.splice(keys, ranks.start, ranks.end - ranks.start, &[])? {
@@ -528,15 +548,22 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     }
 
     pub(crate) fn set_metadata(&mut self, keys: &mut View<'a, 'log>, metadata: &[u8]) {
-        assert_eq!(metadata.len(), self.metadata.len());
-        self.metadata = keys.keep(metadata);
+        self.plan_metadata(keys.keep(metadata));
         self.store(keys);
     }
 
+    /// The next change stores it.
+    pub(crate) fn plan_metadata(&mut self, metadata: &'log [u8]) {
+        assert_eq!(metadata.len(), self.metadata.len());
+        self.metadata = metadata;
+    }
+
     /// Changes it to a type whose trees have the same order, and so keeps its pages.
-    pub(crate) fn set_type(&mut self, keys: &mut View<'a, 'log>, of: Type, metadata: &[u8]) {
+    pub(crate) fn set_type(&mut self, keys: &mut View<'a, 'log>, of: Type, metadata: &[u8]) -> Outcome {
+        self.settle(keys)?;
         (self.of, self.metadata) = (of, of.blank_metadata());
         self.set_metadata(keys, metadata);
+        Ok(())
     }
 
     /// As [`Self::replace_all`], for items whose names all differ.
@@ -611,6 +638,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         value: Option<&[u8]>,
     ) -> Outcome<Option<&'log [u8]>> {
         let (ranked, by_name) = (self.of.ranked(), self.of.by_name());
+        assert!(self.ends.are_settled(), "only types without ends are changed by name");
         let new = value.map(|value| Item { name, value });
         keys.check_value_size(new.map_or(0, Item::encoded_bytes))?;
         keys.charge(EDIT_WORK + HASH_BYTE_WORK * name.len())?;
@@ -679,6 +707,23 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         count: u64,
         new: &[Item],
     ) -> Outcome<u64> {
+        let new_bytes = new.iter().map(|item| item.encoded_bytes()).sum();
+        keys.check_record_size(new_bytes)?;
+        keys.charge(new.len() * BUILD_WORK / 4 + 2 * new_bytes)?;
+        self.settle(keys)?;
+        let encoded = Item::encode_all(new.iter().copied());
+        let (removed, only_leaf) = self.splice_leaf(keys, rank, count, (&encoded, new.len()))?;
+        self.finish_change(keys, only_leaf).map(|()| removed)
+    }
+
+    /// The same as one [edit](Self::edit), by the ranks of the tree, and with so many encoded items.
+    fn splice_leaf(
+        &mut self,
+        keys: &mut View<'a, 'log>,
+        rank: u64,
+        count: u64,
+        (new, added): (&[u8], usize),
+    ) -> Outcome<(u64, Option<&'log [u8]>)> {
         let tree = self.of.ranked();
         let path = self.path(keys, tree, Target::Rank(rank))?;
         let Leaf { items, first_rank } = path.leaf;
@@ -689,16 +734,9 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             (end, removed) = (start + place.end, removed + 1);
             self.forget_name(keys, item.name)?;
         }
-        let new_bytes = new.iter().map(|item| item.encoded_bytes()).sum();
-        keys.check_record_size(new_bytes)?;
-        keys.charge(EDIT_WORK + new.len() * BUILD_WORK / 4 + 2 * new_bytes)?;
-        let edit = Edit {
-            place: start..end,
-            new: &Item::encode_all(new.iter().copied()),
-            gain: new.len() as i64 - removed as i64,
-        };
-        let only_leaf = self.edit(keys, tree, path, edit)?;
-        self.finish_change(keys, only_leaf).map(|()| removed)
+        keys.charge(EDIT_WORK)?;
+        let (place, gain) = (start..end, added as i64 - removed as i64);
+        Ok((removed, self.edit(keys, tree, path, Edit { place, new, gain })?))
     }
 
     /// Removes a name from the second tree, if there is one.
@@ -765,7 +803,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             return self.set_paged(keys, &Vec::from_iter(Item::decode_all(items)), items.len());
         }
         self.deadlines.relocate(keys, self.pages(), None)?;
-        self.shape = Shape::Whole(items);
+        (self.shape, self.ends) = (Shape::Whole(items), Ends::default());
         self.store(keys);
         Ok(())
     }
@@ -796,6 +834,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             keys.charge(0)?;
         }
         (self.deadlines).relocate(keys, self.pages(), Some(&mut pages))?;
+        self.ends = Ends::default();
         self.shape = Shape::Paged(Paged {
             pages,
             items: items.len() as u64,
@@ -821,6 +860,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             of: self.of,
             metadata: self.metadata,
             deadlines: self.deadlines,
+            ends: self.ends,
             shape: self.shape,
         };
         let (kind, bytes) = header.encode(|parts| keys.join(parts));

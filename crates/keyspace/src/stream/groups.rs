@@ -2,7 +2,7 @@
 //! are pending.
 
 use super::rows::{self, Consumer, Group, Pending, Section, Update, WholeGroup};
-use super::{History, METADATA_BYTES, Stream, StreamEntry, StreamId, with_items};
+use super::{History, METADATA_BYTES, Stream, StreamEntry, StreamId, as_items};
 use crate::collection::header::{Header, Shape};
 use crate::collection::{Collection, Type};
 use crate::item::Item;
@@ -264,15 +264,15 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
         keys.charge(rows * ROW_WORK)?;
         keys.set_aside(rows * SHORT_ROW_BYTES)?;
         let update = Update::of_whole(groups);
-        with_items(entries, |entries| {
-            items.replace_all(keys, [&update.items(), entries].concat())
-        })?;
+        let entries = as_items(keys, entries);
+        items.replace_all(keys, [&update.items(), entries].concat())?;
         let extension = Extension {
             rows: rows as u64,
             last_number: update.last_number,
             news: keys.fresh_number(),
         };
-        items.set_metadata(keys, &extension.after(&history.encode()));
+        let metadata = extension.after(history.encode(keys, items.metadata()));
+        items.set_metadata(keys, &metadata);
         Ok(())
     }
 
@@ -285,7 +285,7 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
         let (old, entries) = (self.extension(), self.len());
         if self.items.type_of() == Type::Stream {
             let metadata = with_news(keys, &old.after(self.items.metadata()));
-            self.items.set_type(keys, Type::GroupedStream, &metadata);
+            self.items.set_type(keys, Type::GroupedStream, &metadata)?;
         }
         let removals = Vec::from_iter(update.removals.iter().map(Vec::as_slice));
         let puts = update.items();

@@ -124,37 +124,32 @@ impl Tree {
         Ok(Path { leaf, steps })
     }
 
-    /// Puts the items with these ranks, of `len` in all, in `found`. A recovery is asked for all
-    /// the pages of one level at once.
+    /// Adds the items with these ranks to `found`. Of the tree's `len` items, only the `live` ones are ever wanted.
+    /// A recovery is asked for all the pages of one level at once.
     pub fn range<'log>(
         self,
         keys: &mut View<'_, 'log>,
         pages: Pages,
         ranks: Range<u64>,
-        len: u64,
+        (live, len): (&Range<u64>, u64),
         found: &mut Vec<Item<'log>>,
     ) -> Outcome {
-        let count = ranks.end.min(len).saturating_sub(ranks.start);
-        if count <= EDGE_ITEMS_MAX
-            && (ranks.start == 0 || ranks.end >= len)
-            && !keys.is_recovering()
+        let (is_back, before) = (ranks.start > live.start, found.len());
+        if ranks.end - ranks.start > EDGE_ITEMS_MAX
+            || is_back && ranks.end < live.end
+            || keys.is_recovering()
         {
-            let is_back = ranks.start > 0;
-            edge_below(
-                keys,
-                pages,
-                self.root,
-                u8::MAX,
-                is_back,
-                count as usize,
-                found,
-            )?;
-            if is_back {
-                found.reverse();
-            }
-            return Ok(());
+            return range_below(keys, pages, self.root, u8::MAX, ranks, found);
         }
-        range_below(keys, pages, self.root, u8::MAX, ranks, found)
+        let mut wanted = match is_back {
+            true => len.saturating_sub(ranks.end)..len.saturating_sub(ranks.start),
+            false => ranks,
+        };
+        edge_below(keys, pages, (self.root, u8::MAX), is_back, &mut wanted, found)?;
+        if is_back {
+            found[before..].reverse();
+        }
+        Ok(())
     }
 
     /// Changes a leaf, and splits or merges pages as needed. Returns the tree's items if they now
@@ -395,7 +390,7 @@ impl Tree {
     }
 
     /// With tiny segments, as in the simulator, pages are tiny too, so that a path fits a record.
-    fn bytes_max(self, keys: &View, level: u8) -> usize {
+    pub fn bytes_max(self, keys: &View, level: u8) -> usize {
         let most = match level {
             0 => self.leaf_bytes_max,
             1 => LOWEST_BRANCH_BYTES_MAX,
@@ -557,33 +552,35 @@ fn range_below<'log>(
     )
 }
 
-/// Adds items from one end inwards, until `found` has `count`.
+/// Adds the items that are so far from one end, inwards. Each that is passed brings the others nearer.
 fn edge_below<'log>(
     keys: &mut View<'_, 'log>,
     pages: Pages,
-    page: u64,
-    level_above: u8,
+    (page, level_above): (u64, u8),
     is_back: bool,
-    count: usize,
+    wanted: &mut Range<u64>,
     found: &mut Vec<Item<'log>>,
 ) -> Outcome {
     let branch = match pages.read(keys, page, false)? {
         Page::Leaf(items) => {
-            let before = found.len();
-            let wanted = if is_back { usize::MAX } else { count - before };
-            found.extend(Item::decode_all(items).take(wanted));
+            let (before, count) = (found.len(), Item::walk(items).count() as u64);
+            let left = |it: u64| count.saturating_sub(it);
+            let ranks = match is_back {
+                true => left(wanted.end)..left(wanted.start),
+                false => wanted.clone(),
+            };
+            *wanted = wanted.start.saturating_sub(count)..wanted.end.saturating_sub(count);
+            range_of_leaf(keys, items, ranks, found)?;
             if is_back {
                 found[before..].reverse();
-                found.truncate(count);
             }
-            keys.count_items(items);
-            return keys.charge((found.len() - before) * ITEM_WORK);
+            return Ok(());
         }
         Page::Branch(branch) if branch.level < level_above => branch,
         Page::Branch(_) => return Err(CORRUPT),
     };
     for step in 0..branch.len() {
-        if found.len() == count {
+        if wanted.is_empty() {
             break;
         }
         let child = if is_back {
@@ -591,15 +588,8 @@ fn edge_below<'log>(
         } else {
             step
         };
-        edge_below(
-            keys,
-            pages,
-            branch.page(child),
-            branch.level,
-            is_back,
-            count,
-            found,
-        )?;
+        let below = (branch.page(child), branch.level);
+        edge_below(keys, pages, below, is_back, wanted, found)?;
     }
     Ok(())
 }
@@ -611,11 +601,11 @@ pub fn range_of_leaf<'v>(
     found: &mut Vec<Item<'v>>,
 ) -> Outcome {
     let before = found.len();
-    found.extend(
-        Item::decode_all(items)
-            .take(ranks.end as usize)
-            .skip(ranks.start as usize),
-    );
+    for (rank, (_, item)) in (0..ranks.end).zip(Item::walk(items)) {
+        if rank >= ranks.start {
+            found.push(item);
+        }
+    }
     keys.count_items(items);
     keys.charge((found.len() - before) * ITEM_WORK)
 }

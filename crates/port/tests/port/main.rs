@@ -22,6 +22,7 @@ mod hostile;
 mod jobs;
 mod known_bugs;
 mod late;
+mod layouts;
 mod leaving;
 mod losses;
 mod maps;
