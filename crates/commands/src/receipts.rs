@@ -388,7 +388,9 @@ impl<'v> Receipts<'v> {
     }
 
     fn encode(&self) -> Outcome<Vec<u8>> {
-        let mut bytes = postcard::to_stdvec(self).map_err(|_| CORRUPT)?;
+        let replies = self.replies.iter().map(|it| REPLY_OVERHEAD_BYTES + it.1.len());
+        let bytes = Vec::with_capacity(OVERHEAD_BYTES + replies.sum::<usize>());
+        let mut bytes = postcard::to_extend(self, bytes).map_err(|_| CORRUPT)?;
         if self.ran_late_ms > 0 {
             bytes.extend(self.ran_late_ms.to_le_bytes());
         }

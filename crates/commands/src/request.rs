@@ -30,8 +30,7 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::stamp;
 use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, SlotRange, Time};
-use scatterback_spec::Command;
-use scatterback_spec::Role;
+use scatterback_spec::{Command, Keys, Role};
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
@@ -332,6 +331,7 @@ impl<'a> Request<'a> {
         Ok(result)
     }
 
+    #[inline(always)]
     fn call(&mut self, slot: Option<Slot>, final_above: Option<Seq>) -> Call<'a, '_> {
         let (seed, wall_ms, calendar) = (self.seed(), self.clock.wall_ms, self.host.calendar());
         let needed = self.session.map_version_min;
@@ -687,6 +687,9 @@ impl<'a> Call<'a, '_> {
     pub fn run(&mut self, command: &Command, args: Args<'a>) -> Outcome {
         self.keys.charge(STEP_WORK)?;
         self.args = args;
+        if args.len() > 2 && command.keys != Keys::First {
+            self.keys.prefetch(command.keys_in(args));
+        }
         let is_write = command.writes && self.role != Role::ReadOnly;
         let before = self.reply.written().len();
         let puts = self.keys.puts();

@@ -20,6 +20,7 @@ pub const CHAIN_MAX: usize = 15;
 const PREAMBLE_BYTES: usize = 8;
 /// Two values are taken to be in step again where they share so many bytes.
 const ANCHOR_BYTES: usize = 16;
+const NEAR_OFFSETS: [usize; 4] = [16, 32, 48, 64];
 /// These two bound the time that is spent on values that have little in common.
 const REACH_BYTES: usize = 4096;
 const EDITS_MAX: usize = 16;
@@ -98,6 +99,19 @@ pub fn try_on(base: Encoded, patch: Encoded) -> Option<Vec<u8>> {
 
 /// Where in each the two go on alike, if that is within about `room` bytes of the start of `new`.
 fn in_step_again(old: &[u8], new: &[u8], room: usize) -> Option<(usize, usize)> {
+    let rewound = |found: usize, at: usize| {
+        let before = same_at_end(&old[..found], &new[..at]);
+        (found - before, at - before)
+    };
+    // A few counters have often changed in place, and a search costs far more than this look.
+    let is_opposite = |&at: &usize| {
+        let (old, new) = (old.get(at..), new.get(at..));
+        let old = old.and_then(<[u8]>::first_chunk::<{ 2 * ANCHOR_BYTES }>);
+        old.is_some() && old == new.and_then(<[u8]>::first_chunk)
+    };
+    if let Some(at) = NEAR_OFFSETS.into_iter().find(is_opposite) {
+        return Some(rewound(at, at));
+    }
     let offsets = std::iter::successors(Some(0), |at| Some(2 * at + ANCHOR_BYTES));
     let mut offsets = offsets.take_while(|&at| at <= REACH_BYTES.min(2 * room));
     offsets.find_map(|at| {
@@ -109,8 +123,7 @@ fn in_step_again(old: &[u8], new: &[u8], room: usize) -> Option<(usize, usize)> 
             Some(opposite) if opposite == anchor => at,
             _ => memchr::memmem::find(&old[..old.len().min(2 * REACH_BYTES)], anchor)?,
         };
-        let before = same_at_end(&old[..found], &new[..at]);
-        Some((found - before, at - before))
+        Some(rewound(found, at))
     })
 }
 

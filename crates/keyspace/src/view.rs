@@ -47,6 +47,7 @@ const UNCHECKED_WORK: usize = 4096;
 /// The price of a step covers hashing and comparing a key of this length.
 const SHORT_KEY_BYTES: usize = 128;
 const SMALL_COPY_BYTES: usize = 16 << 10;
+const PREFETCHED_MAX: usize = 256;
 /// So many writes are searched one by one, which spares most requests an index.
 const UNINDEXED_WRITES: usize = 16;
 /// A job borrows the log while it ties at most so many writes, to see whether the lists have room.
@@ -483,6 +484,14 @@ impl<'a, 'log> View<'a, 'log> {
         drop(self.look_up(key));
         self.inherited.truncate(inherited);
         Ok(())
+    }
+
+    /// Lets the cache misses of a command's first keys overlap.
+    pub fn prefetch<'k>(&self, keys: impl Iterator<Item = &'k [u8]>) {
+        if let Source::Log(log) = self.source {
+            let short = keys.take(PREFETCHED_MAX).filter(|it| it.len() <= SHORT_KEY_BYTES);
+            log.prefetch_in(self.slot, short);
+        }
     }
 
     /// The kind of what it has written to this key, if anything.

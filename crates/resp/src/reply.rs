@@ -68,6 +68,7 @@ impl Reply {
         self.overflowed
     }
 
+    #[inline]
     pub fn encoded(&mut self, bytes: &[u8]) {
         self.bytes.extend_from_slice(bytes);
     }
@@ -104,7 +105,7 @@ impl Reply {
     /// Writes it even beyond the limit on a reply, so the caller must have a bound of its own.
     pub fn unlimited_bulk(&mut self, bytes: &[u8]) {
         self.bytes.reserve(bytes.len() + 16);
-        self.number(b'$', bytes.len());
+        self.count(b'$', bytes.len());
         self.encoded(bytes);
         self.encoded(b"\r\n");
     }
@@ -136,7 +137,7 @@ impl Reply {
     }
 
     pub fn array(&mut self, length: usize) {
-        self.number(b'*', length);
+        self.count(b'*', length);
     }
 
     pub fn bulks(&mut self, items: &[impl AsRef<[u8]>]) {
@@ -165,6 +166,18 @@ impl Reply {
     pub fn field(&mut self, name: &str) -> &mut Reply {
         self.bulk(name);
         self
+    }
+
+    /// As [`Self::number`]. Most are small, and then need no call to be copied.
+    #[inline(always)]
+    fn count(&mut self, kind: u8, count: usize) {
+        let digit = |place: usize| b'0' + (count / place % 10) as u8;
+        match count {
+            0..10 => self.encoded(&[kind, digit(1), b'\r', b'\n']),
+            10..100 => self.encoded(&[kind, digit(10), digit(1), b'\r', b'\n']),
+            100..1000 => self.encoded(&[kind, digit(100), digit(10), digit(1), b'\r', b'\n']),
+            _ => self.number(kind, count),
+        }
     }
 
     fn number(&mut self, kind: u8, number: impl itoa::Integer) {

@@ -19,6 +19,7 @@ use std::sync::LazyLock;
 pub struct Command {
     /// Begins with the name.
     pub usage: &'static str,
+    name: Keyword,
     /// The title of its part of the table.
     pub family: &'static str,
     /// Its position among all commands.
@@ -79,9 +80,11 @@ pub enum Reach {
 
 static COMMANDS: LazyLock<Vec<Command>> = LazyLock::new(|| {
     let with_families = FAMILIES.iter().flat_map(|(family, commands)| {
-        commands
-            .iter()
-            .map(|command| Command { family, ..*command })
+        commands.iter().map(|command| {
+            let name = command.usage.split(' ').next().unwrap_or_default();
+            let name = Keyword::new(name.as_bytes());
+            Command { family, name, ..*command }
+        })
     });
     let with_numbers = with_families.enumerate();
     with_numbers
@@ -165,7 +168,7 @@ impl Command {
 
     /// The first word of its usage, in lower case.
     pub fn name(&self) -> Keyword {
-        Keyword::new(self.usage.split(' ').next().unwrap_or_default().as_bytes())
+        self.name
     }
 
     /// The keys among these arguments, of which the first is the command's name.
@@ -372,6 +375,7 @@ fn fits_arity(count: usize, arity: i8) -> bool {
 pub(crate) const fn read(arity: i8, keys: Keys, usage: &'static str) -> Command {
     Command {
         usage,
+        name: Keyword::EMPTY,
         family: "",
         number: 0,
         flags: &[],

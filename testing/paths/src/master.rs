@@ -120,6 +120,8 @@ fn turn(rig: &mut Rig, batches: &[Batch]) -> usize {
             disk_bytes += revision.added.iter().map(|it| it.length).sum::<usize>();
             log.revision_done(revision.id);
         }
+        // Another thread would fill these.
+        drop(log.order_pages(0));
         rig.turn();
         for client in (0..batches.len()).map(ClientId) {
             let sent = rig.clients.output(client).len();

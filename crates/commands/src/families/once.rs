@@ -28,12 +28,14 @@ pub fn once(request: &mut Request) -> Outcome {
 fn run(request: &mut Request) -> Outcome {
     let args = &request.args[PREFIX_ARGS..];
     let command = Command::find(args).inspect_err(|_| transactions::spoil(request.session))?;
-    if command.name().as_str() == "exec" {
+    let name = command.name();
+    let name = name.as_str();
+    if name == "exec" {
         let id = parse_id(request)?;
         return transactions::execute(request, Some(id));
     }
     transactions::forbid_in_transaction(request)?;
-    if command.name().as_str() == "across" {
+    if name == "across" {
         let id = parse_id(request)?;
         return crate::trades::run(request, args, Some(id));
     }

@@ -149,23 +149,25 @@ impl<'v> Branch<'v> {
 
     /// With the tally applied.
     pub fn children(&self) -> Vec<Child<'v>> {
-        let mut changes = [0; CHILDREN_MAX];
-        for &code in self.tally {
-            changes[usize::from(code / 2)] += 1 - 2 * i64::from(code & 1);
-        }
-        let child = |index: usize| {
-            let previous = index.checked_sub(1);
-            let before = previous.map_or(0, |it| self.counts.get(it));
-            let count = self.counts.get(index).saturating_sub(before);
-            Child {
-                boundary: previous
-                    .and_then(|it| self.boundary_after(it))
-                    .unwrap_or_default(),
-                page: self.page(index),
-                count: count.saturating_add_signed(changes[index]),
+        let (mut children, mut before, mut start) = (Vec::with_capacity(self.len), 0, 0);
+        let mut boundary = SortKey::default();
+        for index in 0..self.len {
+            let through = self.counts.get(index);
+            let (page, count) = (self.page(index), through.saturating_sub(before));
+            children.push(Child { boundary, page, count });
+            (boundary.head, before) = (self.heads.get(index), through);
+            if !self.rests.is_empty() {
+                let end = self.rest_ends.get(index) as usize;
+                boundary.rest = self.rests.get(start..end).unwrap_or_default();
+                start = end;
             }
-        };
-        (0..self.len).map(child).collect()
+        }
+        for &code in self.tally {
+            if let Some(Child { count, .. }) = children.get_mut(usize::from(code / 2)) {
+                *count = count.saturating_add_signed(1 - 2 * i64::from(code & 1));
+            }
+        }
+        children
     }
 
     /// The byte to add to the tally for each item that a child has gained or lost, or None if it is

@@ -32,6 +32,9 @@ impl<'v> Column<'v> {
         let width = 8 - (bits >> shift).leading_zeros() as usize / 8;
         out.extend([width as u8, shift as u8]);
         out.extend(base.to_le_bytes());
+        if width == 0 {
+            return;
+        }
         let (start, end) = (out.len(), out.len() + count * width);
         out.resize(end + PADDING.len(), 0);
         for (index, number) in numbers.enumerate() {

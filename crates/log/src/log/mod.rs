@@ -214,7 +214,13 @@ impl Log {
 
     /// Makes the next [`Self::get`] or [`Self::append`] of these keys faster.
     pub fn prefetch(&self, keys: &[&[u8]]) {
-        self.store.prefetch(keys);
+        let distinct = keys.chunk_by(|a, b| a == b).map(|it| it[0]);
+        self.store.prefetch(distinct.map(|it| (Slot::of(it), it)));
+    }
+
+    /// The same for keys of one slot.
+    pub fn prefetch_in<'k>(&self, slot: Slot, keys: impl Iterator<Item = &'k [u8]>) {
+        self.store.prefetch(keys.map(|it| (slot, it)));
     }
 
     /// As [`Self::prefetch`], and then visits what is probably each key's entry, with the key's
@@ -844,6 +850,7 @@ impl Log {
     pub fn maintain(&mut self, wall_ms: u64, may_append: bool) -> bool {
         Stopwatch::CleanerTurn.time(|| {
             self.backpressure.set_clock_max(None);
+            self.store.buffers_mut().page_pool().now_ms = wall_ms;
             self.budget.repay(self.store.footprint());
             self.observers.captures.forget_idle(wall_ms);
             self.observers.scars.end_holds(Some(wall_ms));

@@ -9,6 +9,7 @@
 use super::chain::{Chain, Pins};
 use super::damage::{self, Verify};
 use super::dead_tombstones::DeadTombstones;
+use super::page_pool::PagePool;
 use super::region::{CACHE_LINE_BYTES, Region, prefetch_lines};
 use scatterback_format::entry::{Encoded, Kind};
 use scatterback_probes::Mutant;
@@ -418,8 +419,10 @@ impl Buffer {
     }
 
     /// Gives back all memory outside `keep`, and returns how much that was.
-    pub(super) fn shrink(&mut self, keep: Range<usize>) -> usize {
-        self.region.shrink(self.held(), keep.clone());
+    pub(super) fn shrink(&mut self, keep: Range<usize>, pool: &mut PagePool) -> usize {
+        // Only a buffer whose entries all leave is shrunk from its front.
+        let is_emptying = keep.start > 0 || self.live_entries == 0;
+        pool.release(&mut self.region, [self.held.clone(), keep.clone()], is_emptying);
         let freed = self.held.len() - keep.len();
         self.held = keep;
         freed

@@ -242,9 +242,10 @@ impl Store {
 
     /// A lookup is a chain of cache misses. This takes each step for all the keys, so that their
     /// misses overlap.
-    pub fn prefetch(&self, keys: &[&[u8]]) {
-        for keys in keys.chunks(PREFETCH_KEYS) {
-            self.guess_all(&mut keys.iter().map(|&it| (Slot::of(it), it)));
+    pub fn prefetch<'k>(&self, keys: impl Iterator<Item = (Slot, &'k [u8])>) {
+        let mut keys = keys.peekable();
+        while keys.peek().is_some() {
+            self.guess_all(&mut keys);
         }
     }
 
@@ -283,6 +284,12 @@ impl Store {
         }
         (starts.iter()).for_each(|it| prefetch_lines(it, 0..SMALL_LINES));
         starts
+    }
+
+    /// Starts loading what is probably the entry with this hash. The index should have been prefetched.
+    pub fn prefetch_entry(&self, hash: KeyHash) {
+        let start = self.guess(hash).map(|it| self.buffers.bytes_at(it));
+        prefetch_lines(start.unwrap_or_default(), 0..PEEKED_LINES);
     }
 
     /// The first entry with this hash, whatever its key.

@@ -17,6 +17,8 @@ pub enum Region {
         map: MmapMut,
         /// All its pages were taken beforehand.
         is_populated: bool,
+        /// It still has the pages that its buffer has given up. See [`super::page_pool`].
+        lingers: bool,
     },
 }
 
@@ -29,6 +31,15 @@ impl Region {
         Region::Mapped {
             map,
             is_populated: false,
+            lingers: false,
+        }
+    }
+
+    /// Leaves it empty.
+    pub fn take_pages(&mut self) -> Option<Pages> {
+        match std::mem::replace(self, Region::Heap(Vec::new())) {
+            Region::Heap(_) => None,
+            Region::Mapped { map, .. } => Some(Pages(map)),
         }
     }
 
@@ -40,6 +51,7 @@ impl Region {
         if let Region::Mapped {
             map,
             is_populated: false,
+            ..
         } = self
             && range.end > ahead
         {
@@ -57,6 +69,7 @@ impl Region {
         if let Region::Mapped {
             map,
             is_populated: true,
+            ..
         } = self
         {
             map.get(range)
@@ -114,6 +127,7 @@ impl From<Pages> for Region {
         Region::Mapped {
             map,
             is_populated: true,
+            lingers: false,
         }
     }
 }

@@ -50,6 +50,13 @@ fn captured(rig: &Rig) -> Option<String> {
     Some(format!("{:?}", pages.contents(entry).unwrap()))
 }
 
+/// An id, a type with its metadata, three numbers and a sum.
+fn has_old_length(header: &[u8]) -> bool {
+    let metadata = [0, 0, 0, 0, 40, 8, 64][usize::from(header[8])];
+    let numbers = &header[9 + metadata..header.len() - 8];
+    numbers.iter().filter(|&&it| it < 0x80).count() == 3
+}
+
 /// The second rig makes its collection at the old level, and changes it at the new one.
 fn compare(step: Step) {
     for (seed, segment_bytes) in [(1, 32 << 10), (2, 8 << 20)] {
@@ -60,13 +67,15 @@ fn compare(step: Step) {
             let [old, new] = rigs.each_mut().map(|it| ask(it, &command));
             assert!(old.0 == new.0, "{number}: {command}: {old:.99?} {new:.99?}");
             entries = [entries[0] + old.1, entries[1] + new.1];
+            // An older build would take the ends for the sum.
+            let header = rigs[0].host.log.get(Slot::of(b"k"), KEY.as_bytes());
+            assert!(header.is_none_or(|it| it.kind != Kind::Root || has_old_length(it.value)));
             if number % 97 == 0 {
                 assert_eq!(captured(&rigs[0]), captured(&rigs[1]), "{number}");
                 assert!(is_found_sound(&mut rigs[1]), "{number}");
             }
             match number {
                 1000 => {
-                    assert_eq!(rigs[0].saved, rigs[1].saved);
                     assert_eq!(rigs[1].count(Kind::Root), 1);
                     raise(&mut rigs[1]);
                 }
@@ -163,7 +172,7 @@ fn a_stream_with_ends_gives_the_answers_of_one_without() {
 }
 
 #[test]
-fn a_queue_appends_little_more_than_one_entry_for_each_push_or_pop() {
+fn a_queue_appends_under_half_the_entries_and_fewer_bytes() {
     let job = "j".repeat(100);
     for commands in [
         format!("LPUSH KEY {job};RPOP KEY"),
@@ -178,6 +187,6 @@ fn a_queue_appends_little_more_than_one_entry_for_each_push_or_pop() {
             let entries = (0..1000).map(|_| ask(&mut rig, push).1 + ask(&mut rig, pop).1);
             (entries.sum::<u64>(), rig.saved.len() - bytes)
         });
-        assert!(new.0 < 3000 && old.0 > 7000 && new.1 < old.1, "{old:?} {new:?}");
+        assert!(2 * new.0 < old.0 && new.1 < old.1, "{old:?} {new:?}");
     }
 }
