@@ -388,7 +388,10 @@ impl<'v> Receipts<'v> {
     }
 
     fn encode(&self) -> Outcome<Vec<u8>> {
-        let replies = self.replies.iter().map(|it| REPLY_OVERHEAD_BYTES + it.1.len());
+        let replies = self
+            .replies
+            .iter()
+            .map(|it| REPLY_OVERHEAD_BYTES + it.1.len());
         let bytes = Vec::with_capacity(OVERHEAD_BYTES + replies.sum::<usize>());
         let mut bytes = postcard::to_extend(self, bytes).map_err(|_| CORRUPT)?;
         if self.ran_late_ms > 0 {

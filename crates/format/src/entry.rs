@@ -306,7 +306,11 @@ impl<'a> Write<'a> {
         let kind = self.kind as u8 | self.ties.bits() | if date_bytes > 0 { DATED } else { 0 };
         let value_length = self.value.len() + self.ties.encoded_bytes() + date_bytes;
         let header = &mut out[..HEADER_BYTES];
-        put(header, KIND_AT, &(seq.0 << 8 | u64::from(kind)).to_le_bytes());
+        put(
+            header,
+            KIND_AT,
+            &(seq.0 << 8 | u64::from(kind)).to_le_bytes(),
+        );
         put(header, KEY_LENGTH_AT, &self.key.len().to_le_bytes()[..2]);
         put(header, VALUE_LENGTH_AT, &value_length.to_le_bytes()[..3]);
         if let Some(at_ms) = self.expires_at_ms {
@@ -559,7 +563,8 @@ impl<'a> Encoded<'a> {
 
     #[inline]
     pub fn expires_at_ms(self) -> Option<u64> {
-        let expiry = (self.label() & EXPIRES != 0).then(|| self.bytes[HEADER_BYTES..].first_chunk());
+        let expiry =
+            (self.label() & EXPIRES != 0).then(|| self.bytes[HEADER_BYTES..].first_chunk());
         Some(u64::from_le_bytes(*expiry??))
     }
 

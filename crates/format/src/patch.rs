@@ -144,7 +144,11 @@ fn same_at_end(one: &[u8], other: &[u8]) -> usize {
     let (ones, others) = (one.as_rchunks::<64>().1, other.as_rchunks::<64>().1);
     let blocks = ones.iter().rev().zip(others.iter().rev());
     let mut at = 64 * blocks.take_while(|(a, b)| are_same(a, b)).count();
-    let word = |it: &[u8], at| it[..it.len() - at].last_chunk().map(|it| u64::from_le_bytes(*it));
+    let word = |it: &[u8], at| {
+        it[..it.len() - at]
+            .last_chunk()
+            .map(|it| u64::from_le_bytes(*it))
+    };
     while let Some((a, b)) = word(one, at).zip(word(other, at)) {
         match a ^ b {
             0 => at += 8,
@@ -160,7 +164,9 @@ fn same_at_end(one: &[u8], other: &[u8]) -> usize {
 #[inline]
 fn are_same(one: &[u8; 64], other: &[u8; 64]) -> bool {
     let words = one.as_chunks().0.iter().zip(other.as_chunks().0);
-    words.fold(0, |all, (a, b)| all | (u64::from_ne_bytes(*a) ^ u64::from_ne_bytes(*b))) == 0
+    words.fold(0, |all, (a, b)| {
+        all | (u64::from_ne_bytes(*a) ^ u64::from_ne_bytes(*b))
+    }) == 0
 }
 
 #[cfg(test)]

@@ -107,7 +107,9 @@ impl<'v> Iterator for Walk<'v> {
     #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         let (name, value, body) = match *self.rest {
-            [name, value, ref body @ ..] if (name | value) < 0x80 => (name.into(), value.into(), body),
+            [name, value, ref body @ ..] if (name | value) < 0x80 => {
+                (name.into(), value.into(), body)
+            }
             [] => return None,
             _ => long_lengths(self.rest)?,
         };

@@ -241,7 +241,10 @@ impl Pages {
 /// The key of a collection's page, or of its tally.
 #[inline]
 pub fn key_of((slot, id): (Slot, u64), number: u64, is_tally: bool) -> PageKey {
-    PageKey::new(prefix(slot, if is_tally { TALLY } else { PAGE }), [id, number])
+    PageKey::new(
+        prefix(slot, if is_tally { TALLY } else { PAGE }),
+        [id, number],
+    )
 }
 
 /// The collection's id and the page's number, if this is the key of a leaf or a branch.

@@ -396,7 +396,9 @@ impl<'a, 'log> View<'a, 'log> {
         let (kind, bytes) = match self.position(key).map(|it| &self.effects.writes[it]) {
             Some(write) => (write.kind, write.value),
             None => match self.find_plain(key) {
-                Some(entry) => entry.map_or((Kind::Tombstone, &[][..]), |it| (it.kind(), it.value())),
+                Some(entry) => {
+                    entry.map_or((Kind::Tombstone, &[][..]), |it| (it.kind(), it.value()))
+                }
                 None => match self.look_up_anywhere(self.arena.alloc_slice_copy(key))? {
                     Some(value) => (value.kind, value.bytes),
                     None => return Ok(None),
@@ -489,7 +491,9 @@ impl<'a, 'log> View<'a, 'log> {
     /// Lets the cache misses of a command's first keys overlap.
     pub fn prefetch<'k>(&self, keys: impl Iterator<Item = &'k [u8]>) {
         if let Source::Log(log) = self.source {
-            let short = keys.take(PREFETCHED_MAX).filter(|it| it.len() <= SHORT_KEY_BYTES);
+            let short = keys
+                .take(PREFETCHED_MAX)
+                .filter(|it| it.len() <= SHORT_KEY_BYTES);
             log.prefetch_in(self.slot, short);
         }
     }
@@ -639,7 +643,10 @@ impl<'a, 'log> View<'a, 'log> {
     pub fn charge(&mut self, work: usize) -> Outcome {
         self.effects.work = self.effects.work.saturating_add(work);
         // Each call counts as a step, since the price that it was given may be far too low.
-        self.unchecked_work = self.unchecked_work.wrapping_add(work).wrapping_add(STEP_WORK);
+        self.unchecked_work = self
+            .unchecked_work
+            .wrapping_add(work)
+            .wrapping_add(STEP_WORK);
         if self.effects.work <= self.work_max && self.unchecked_work < UNCHECKED_WORK {
             return Ok(());
         }

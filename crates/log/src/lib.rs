@@ -68,7 +68,7 @@ pub use remains::Remains;
 pub use replay::{ReplayError, ReplayNeeds, Unsettled};
 pub use reservations::{Denial, Rank, Reservations};
 pub use scatterback_format::entry::{
-    Encoded,    Date, Dates, Entry, KEY_BYTES_MAX, Kind, Ties, Write, entries, whole_records,
+    Date, Dates, Encoded, Entry, KEY_BYTES_MAX, Kind, Ties, Write, entries, whole_records,
 };
 pub use scatterback_format::fields::{FieldTimes, LaneTimes};
 pub use scatterback_format::intent::{Intent, WriteList};

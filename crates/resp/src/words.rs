@@ -96,7 +96,11 @@ pub fn parse_integer(text: &[u8]) -> Option<i64> {
     if !matches!(digits, [b'1'..=b'9', ..]) || digits.len() > 19 {
         return (text == b"0").then_some(0);
     }
-    let add = |sum: u64, digit: &u8| digit.is_ascii_digit().then(|| sum * 10 + u64::from(digit - b'0'));
+    let add = |sum: u64, digit: &u8| {
+        digit
+            .is_ascii_digit()
+            .then(|| sum * 10 + u64::from(digit - b'0'))
+    };
     let magnitude = digits.iter().try_fold(0, add)?;
     match digits.len() < text.len() {
         true => 0i64.checked_sub_unsigned(magnitude),
@@ -114,7 +118,9 @@ mod tests {
             for at in 0..length {
                 let mut word = b"AbCdEfGhIjKlMnOpZ"[..length].to_vec();
                 word[at] = byte;
-                let text = str::from_utf8(&word).ok().filter(|_| byte > 0 && length <= 16);
+                let text = str::from_utf8(&word)
+                    .ok()
+                    .filter(|_| byte > 0 && length <= 16);
                 let expected = text.unwrap_or_default().to_ascii_lowercase();
                 assert_eq!(Keyword::new(&word).as_str(), expected);
             }
@@ -124,10 +130,26 @@ mod tests {
     #[test]
     fn an_integer_is_taken_only_as_it_is_printed() {
         let edges = [i64::MIN, -10, 0, 10, i64::MAX].map(i128::from);
-        for number in edges.into_iter().flat_map(|it| [it - 1, it, it + 1, it * 10]) {
-            assert_eq!(parse_integer(number.to_string().as_bytes()), number.try_into().ok());
+        for number in edges
+            .into_iter()
+            .flat_map(|it| [it - 1, it, it + 1, it * 10])
+        {
+            assert_eq!(
+                parse_integer(number.to_string().as_bytes()),
+                number.try_into().ok()
+            );
         }
-        for text in ["", "-", "-0", "01", "+1", "1 ", "1a", "--1", "9999999999999999999"] {
+        for text in [
+            "",
+            "-",
+            "-0",
+            "01",
+            "+1",
+            "1 ",
+            "1a",
+            "--1",
+            "9999999999999999999",
+        ] {
             assert_eq!(parse_integer(text.as_bytes()), None, "{text}");
         }
     }

@@ -83,7 +83,11 @@ static COMMANDS: LazyLock<Vec<Command>> = LazyLock::new(|| {
         commands.iter().map(|command| {
             let name = command.usage.split(' ').next().unwrap_or_default();
             let name = Keyword::new(name.as_bytes());
-            Command { family, name, ..*command }
+            Command {
+                family,
+                name,
+                ..*command
+            }
         })
     });
     let with_numbers = with_families.enumerate();

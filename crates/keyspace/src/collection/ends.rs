@@ -120,7 +120,11 @@ impl<'v> End<'v> {
 
     /// Drops so many of the outermost items that wait.
     fn drop_waiting(&mut self, side: usize, count: u16) {
-        let before = if side == FRONT { count } else { self.count - count };
+        let before = if side == FRONT {
+            count
+        } else {
+            self.count - count
+        };
         let first = Item::walk(self.waiting).take(before.into());
         let parts = self.waiting.split_at(first.last().map_or(0, |it| it.0.end));
         self.waiting = if side == FRONT { parts.1 } else { parts.0 };
@@ -169,7 +173,12 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
 
     /// Inserts items by writing only the header, or a full leaf besides. Returns false, and does nothing, if they
     /// are not for an end or are too large.
-    pub(super) fn push(&mut self, keys: &mut View<'a, 'log>, rank: u64, items: &[Item]) -> Outcome<bool> {
+    pub(super) fn push(
+        &mut self,
+        keys: &mut View<'a, 'log>,
+        rank: u64,
+        items: &[Item],
+    ) -> Outcome<bool> {
         let side = match self.of {
             _ if !self.may_keep_ends(keys) => return Ok(false),
             _ if rank >= self.len() => BACK,
@@ -219,7 +228,10 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         if stored > 0 && end.spare == 0 {
             let rank = [live.start, live.end - 1][side];
             let leaf = tree.leaf(keys, paged.pages, Target::Rank(rank))?;
-            let (before, all) = (rank - leaf.first_rank, Item::walk(leaf.items).count() as u64);
+            let (before, all) = (
+                rank - leaf.first_rank,
+                Item::walk(leaf.items).count() as u64,
+            );
             end.spare = [all.saturating_sub(before), before + 1][side] as u16;
         }
         end.skipped += stored as u16;
@@ -244,14 +256,22 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     }
 
     fn settle_end(&mut self, keys: &mut View<'a, 'log>, side: usize) -> Outcome {
-        let End { waiting, count, skipped, .. } = std::mem::take(&mut self.ends.0[side]);
+        let End {
+            waiting,
+            count,
+            skipped,
+            ..
+        } = std::mem::take(&mut self.ends.0[side]);
         let mut skipped = u64::from(skipped) * u64::from(!Mutant::SkippedItemsReturn.is_on());
         let edge = |it: &Self, count: u64| match (side, it.shape) {
             (BACK, Shape::Paged(paged)) => paged.items.saturating_sub(count),
             _ => 0,
         };
         while skipped > 0 {
-            match self.splice_leaf(keys, edge(self, skipped), skipped, (&[], 0))?.0 {
+            match self
+                .splice_leaf(keys, edge(self, skipped), skipped, (&[], 0))?
+                .0
+            {
                 // Only a tree that has lost a page has fewer items than it counts.
                 0 => break,
                 removed => skipped -= removed,

@@ -200,8 +200,14 @@ mod tests {
         ];
         let stored = parts.concat();
         let header = Header::decode(Type::List, Kind::Root, &stored).unwrap();
-        assert_eq!((header.ends.live(100), header.ends.len_with(100)), (3..91, 91));
+        assert_eq!(
+            (header.ends.live(100), header.ends.len_with(100)),
+            (3..91, 91)
+        );
         assert_eq!(header.ends.waiting(), [&b"\x01\0a"[..], b"\x01\0y\x01\0z"]);
-        assert_eq!(header.encode(|it| it.concat()), (Kind::Root, stored.clone()));
+        assert_eq!(
+            header.encode(|it| it.concat()),
+            (Kind::Root, stored.clone())
+        );
     }
 }

@@ -559,7 +559,12 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     }
 
     /// Changes it to a type whose trees have the same order, and so keeps its pages.
-    pub(crate) fn set_type(&mut self, keys: &mut View<'a, 'log>, of: Type, metadata: &[u8]) -> Outcome {
+    pub(crate) fn set_type(
+        &mut self,
+        keys: &mut View<'a, 'log>,
+        of: Type,
+        metadata: &[u8],
+    ) -> Outcome {
         self.settle(keys)?;
         (self.of, self.metadata) = (of, of.blank_metadata());
         self.set_metadata(keys, metadata);
@@ -638,7 +643,10 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         value: Option<&[u8]>,
     ) -> Outcome<Option<&'log [u8]>> {
         let (ranked, by_name) = (self.of.ranked(), self.of.by_name());
-        assert!(self.ends.are_settled(), "only types without ends are changed by name");
+        assert!(
+            self.ends.are_settled(),
+            "only types without ends are changed by name"
+        );
         let new = value.map(|value| Item { name, value });
         keys.check_value_size(new.map_or(0, Item::encoded_bytes))?;
         keys.charge(EDIT_WORK + HASH_BYTE_WORK * name.len())?;
@@ -736,7 +744,10 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         }
         keys.charge(EDIT_WORK)?;
         let (place, gain) = (start..end, added as i64 - removed as i64);
-        Ok((removed, self.edit(keys, tree, path, Edit { place, new, gain })?))
+        Ok((
+            removed,
+            self.edit(keys, tree, path, Edit { place, new, gain })?,
+        ))
     }
 
     /// Removes a name from the second tree, if there is one.

@@ -154,7 +154,11 @@ impl<'v> Branch<'v> {
         for index in 0..self.len {
             let through = self.counts.get(index);
             let (page, count) = (self.page(index), through.saturating_sub(before));
-            children.push(Child { boundary, page, count });
+            children.push(Child {
+                boundary,
+                page,
+                count,
+            });
             (boundary.head, before) = (self.heads.get(index), through);
             if !self.rests.is_empty() {
                 let end = self.rest_ends.get(index) as usize;

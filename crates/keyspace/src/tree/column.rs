@@ -76,7 +76,10 @@ impl<'v> Column<'v> {
     #[inline(always)]
     fn stored(&self, index: usize) -> u64 {
         let at = index * usize::from(self.width);
-        let word = self.bytes.get(at..at + PADDING.len()).and_then(<[u8]>::first_chunk);
+        let word = self
+            .bytes
+            .get(at..at + PADDING.len())
+            .and_then(<[u8]>::first_chunk);
         let mask = !u64::MAX.unbounded_shl(8 * u32::from(self.width));
         word.map_or(0, |&it| u64::from_le_bytes(it)) & mask
     }

@@ -145,7 +145,14 @@ impl Tree {
             true => len.saturating_sub(ranks.end)..len.saturating_sub(ranks.start),
             false => ranks,
         };
-        edge_below(keys, pages, (self.root, u8::MAX), is_back, &mut wanted, found)?;
+        edge_below(
+            keys,
+            pages,
+            (self.root, u8::MAX),
+            is_back,
+            &mut wanted,
+            found,
+        )?;
         if is_back {
             found[before..].reverse();
         }
@@ -475,7 +482,9 @@ impl<'e> Edit<'e> {
     /// In a sorted leaf, puts the encoded item `new`, or nothing, in the place of this key.
     pub fn at_key(order: Order, items: &[u8], key: SortKey, new: &'e [u8]) -> Self {
         let (_, start) = order.below(items, key);
-        let same = Item::walk(&items[start..]).next().filter(|it| order.key(it.1) == key);
+        let same = Item::walk(&items[start..])
+            .next()
+            .filter(|it| order.key(it.1) == key);
         let place = start..start + same.map_or(0, |it| it.0.end);
         let gain = i64::from(!new.is_empty()) - i64::from(!place.is_empty());
         Edit { place, new, gain }

@@ -49,7 +49,8 @@ impl Observer for Observers {
     fn observe(&mut self, hash: KeyHash, old: Option<Encoded>, new: Encoded) {
         self.captures.observe(hash, old, new);
         // The others have nothing to do with these.
-        let is_plain = |it: Encoded| matches!(it.kind(), Kind::String | Kind::Page | Kind::Tombstone);
+        let is_plain =
+            |it: Encoded| matches!(it.kind(), Kind::String | Kind::Page | Kind::Tombstone);
         if is_plain(new) && old.is_none_or(is_plain) {
             return;
         }

@@ -422,7 +422,11 @@ impl Buffer {
     pub(super) fn shrink(&mut self, keep: Range<usize>, pool: &mut PagePool) -> usize {
         // Only a buffer whose entries all leave is shrunk from its front.
         let is_emptying = keep.start > 0 || self.live_entries == 0;
-        pool.release(&mut self.region, [self.held.clone(), keep.clone()], is_emptying);
+        pool.release(
+            &mut self.region,
+            [self.held.clone(), keep.clone()],
+            is_emptying,
+        );
         let freed = self.held.len() - keep.len();
         self.held = keep;
         freed

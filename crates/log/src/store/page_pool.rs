@@ -111,7 +111,9 @@ impl PagePool {
             if is_emptying && is_whole && has_room && map.len() == self.segment_bytes {
                 *lingers = !keep.is_empty();
                 self.lingering += usize::from(*lingers);
-                return self.ready.extend(keep.is_empty().then(|| region.take_pages()).flatten());
+                return self
+                    .ready
+                    .extend(keep.is_empty().then(|| region.take_pages()).flatten());
             }
             if has_lingered {
                 held = 0..map.len();

@@ -46,7 +46,9 @@ fn captured(rig: &Rig) -> Option<String> {
     log.scan(slot, 0, usize::MAX, |it| {
         (it.kind == Kind::Page).then(|| pages.add(it));
     });
-    let entry = log.get(slot, KEY.as_bytes()).filter(|it| it.kind.is_key())?;
+    let entry = log
+        .get(slot, KEY.as_bytes())
+        .filter(|it| it.kind.is_key())?;
     Some(format!("{:?}", pages.contents(entry).unwrap()))
 }
 
@@ -79,8 +81,9 @@ fn compare(step: Step) {
                     assert_eq!(rigs[1].count(Kind::Root), 1);
                     raise(&mut rigs[1]);
                 }
-                2500 | 4000 | 7000 => (rigs.iter_mut())
-                    .for_each(|it| it.recover_with_segments_of(segment_bytes)),
+                2500 | 4000 | 7000 => {
+                    (rigs.iter_mut()).for_each(|it| it.recover_with_segments_of(segment_bytes))
+                }
                 _ => {}
             }
         }
