@@ -102,6 +102,7 @@ listed_enum! {
         CoordinatorDeposed,
         DeadMinOpenSegmentRefused,
         EndCopied,
+        DigestFetchedByCopier,
         EndSentAhead,
         SourceRepaired,
         LossAccepted,
