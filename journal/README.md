@@ -119,6 +119,7 @@ master's keys waited until its whole log had been replayed.
 - [commits.md](commits.md): writes that take many records, and commands on millions of items
 - [patches.md](patches.md): writing only what has changed, without a cost to readers or to memory
 - [expiring-fields.md](expiring-fields.md): where a hash keeps its deadlines, and how a million fields expire in one small write
+- [cheaper-writes.md](cheaper-writes.md): the ends of lists and streams in their headers, reused memory, and what each request costs
 - [long-strings.md](long-strings.md): strings of 64 MiB as collections of chunks
 - [consumer-groups.md](consumer-groups.md): a group's state as further items of its stream
 - [uniques-and-places.md](uniques-and-places.md): HyperLogLogs and the geo commands

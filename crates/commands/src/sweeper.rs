@@ -20,6 +20,8 @@ use std::time::Duration;
 /// Together, some 25,000 entries a second for a few percent of a core.
 const TURN_WORK: usize = 512 << 10;
 const BETWEEN_TURNS: Duration = Duration::from_millis(5);
+/// With a turn after each of these, pages are still freed faster than a disk takes new ones.
+const BESIDE_CLIENTS: Duration = Duration::from_millis(1);
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
 /// What each page that a client writes earns. It is more than finding and deleting a page costs, so
 /// pages are freed faster than they can be made.
@@ -55,6 +57,8 @@ struct PageSweeper {
     credit: usize,
     /// Some attempt failed in its last turn, so credit does not bring the next one sooner.
     is_hindered: bool,
+    /// How many the node had answered by then.
+    requests: u64,
 }
 
 /// Works through the hashes that have fields to delete.
@@ -142,8 +146,11 @@ impl PageSweeper {
         }
         // A job can make pages as fast as the disks take them, so they must be able to go as fast.
         let log = context.host.log();
+        let requests = context.shared.census.requests;
+        let has_clients = std::mem::replace(&mut self.requests, requests) != requests;
         if work >= allowed && log.last_seq() > last_seq && log.has_few_unsaved() {
-            self.next_turn = context.clock.now;
+            let gives_way = has_clients && context.shared.jobs.count() == 0;
+            self.next_turn = context.clock.now + BESIDE_CLIENTS * gives_way.into();
         }
         // The log is backlogged after every large write, which is just when the credit is needed.
         self.credit = self.credit.saturating_sub(work);

@@ -285,23 +285,34 @@ fn list<'a>(
     if partners.len() > PARTNERS_MAX || inherited.len() > PARTNERS_MAX {
         return Ties::Unlisted;
     }
-    let mut all = partners.to_vec();
+    let mut older = Vec::new();
     for it in inherited {
         let Some(ties) = decode(it.from, it.ties) else {
             return Ties::Unlisted;
         };
-        all.extend(ties);
+        older.extend(ties);
     }
-    all.sort_by_key(|tie| std::cmp::Reverse(tie.after));
-    let (mut out, mut last_after) = (Vec::with_capacity(LIST_BYTES_MAX), None);
-    let (mut key, mut named) = (Vec::new(), Vec::new());
-    for tie in all {
+    // The partners all differ, and are in order already.
+    if !older.is_empty() {
+        older.splice(0..0, partners.iter().copied());
+        older.sort_by_key(|tie| std::cmp::Reverse(tie.after));
+    }
+    let (mut out, mut length, mut last_after) = ([0; LIST_BYTES_MAX], 0, None);
+    let (mut joined, mut named) = (Vec::new(), Vec::with_capacity(older.len()));
+    for tie in if older.is_empty() { partners } else { &older } {
         if tie.key_bytes() > 2 * usize::from(u8::MAX) + usize::from(MIDDLE_BYTES_MAX) {
             return Ties::Unlisted;
         }
         *work += STEP_WORK / 2 + 2 * tie.key_bytes();
-        key.clear();
-        tie.key.iter().for_each(|part| key.extend_from_slice(part));
+        let key = match tie.key {
+            [whole, [], []] => whole,
+            parts => {
+                joined.clear();
+                joined.reserve(tie.key_bytes());
+                parts.iter().for_each(|part| joined.extend_from_slice(part));
+                &joined
+            }
+        };
         let start = same_bytes(own.iter(), key.iter());
         let rest = &key[usize::from(start)..];
         let end = same_bytes(own.iter().rev(), rest.iter().rev());
@@ -309,22 +320,28 @@ fn list<'a>(
         let is_same = |(old_ends, at): &([u8; 2], std::ops::Range<usize>)| {
             *old_ends == [start, end] && out[at.clone()] == *middle
         };
-        if key == own || named.iter().any(is_same) {
+        if usize::from(start) == own.len().min(u8::MAX.into()) && key == own
+            || named.iter().any(is_same)
+        {
             continue;
         }
         let has_after = last_after.replace(tie.after) != Some(tie.after);
-        let flags = (u8::from(tie.was_deleted) * WAS_DELETED) | (u8::from(has_after) * HAS_AFTER);
-        out.extend([flags | middle.len() as u8, start, end]);
-        out.extend(&tie.after.0.to_le_bytes()[..usize::from(has_after) * SEQ_BYTES]);
-        named.push(([start, end], out.len()..out.len() + middle.len()));
-        out.extend(middle);
-        if middle.len() > usize::from(MIDDLE_BYTES_MAX) || out.len() > LIST_BYTES_MAX {
+        let middle_at = length + 3 + usize::from(has_after) * SEQ_BYTES;
+        if middle.len() > usize::from(MIDDLE_BYTES_MAX) || middle_at + middle.len() > out.len() {
             return Ties::Unlisted;
         }
+        let flags = (u8::from(tie.was_deleted) * WAS_DELETED) | (u8::from(has_after) * HAS_AFTER);
+        out[length..][..3].copy_from_slice(&[flags | middle.len() as u8, start, end]);
+        if has_after {
+            out[length + 3..middle_at].copy_from_slice(&tie.after.0.to_le_bytes()[..SEQ_BYTES]);
+        }
+        length = middle_at + middle.len();
+        out[middle_at..length].copy_from_slice(middle);
+        named.extend((!older.is_empty()).then_some(([start, end], middle_at..length)));
     }
-    match out.is_empty() {
-        true => Ties::None,
-        false => Ties::Listed(arena.alloc_slice_copy(&out)),
+    match length {
+        0 => Ties::None,
+        _ => Ties::Listed(arena.alloc_slice_copy(&out[..length])),
     }
 }
 

@@ -4,6 +4,8 @@
 //! counted from there. The compiler knows the height of the stack everywhere, except after a call
 //! or `...` that gives all of its values. So an instruction that takes a list names the place where
 //! the list begins, and takes all that is above.
+//!
+//! Arithmetic and comparisons use places as registers: see [`Registers`].
 
 use crate::value::Str;
 
@@ -12,6 +14,9 @@ pub type Place = u16;
 pub type Target = u32;
 /// A position in [`Chunk::strings`].
 pub type Constant = u32;
+
+/// An operand from this on stands for a position in [`Prototype::numbers`].
+pub const NUMBER: Place = 1 << 12;
 
 /// In place of a number of results: as many as there are.
 pub const ALL: u16 = u16::MAX;
@@ -34,6 +39,8 @@ pub struct Prototype {
     pub is_variadic: bool,
     pub captures: Vec<Capture>,
     pub code: Vec<Op>,
+    /// See [`NUMBER`].
+    pub numbers: Vec<f64>,
     /// The line of each instruction.
     pub lines: Vec<u32>,
     /// For error messages: the variables that instructions' operands came from, in their order.
@@ -62,6 +69,15 @@ pub enum Arithmetic {
     Divide,
     Modulo,
     Power,
+}
+
+/// Where an operator finds its operands, and leaves its result. Each place is a variable's, or at the top.
+#[derive(Clone, Copy, Default)]
+pub struct Registers {
+    pub operands: [Place; 2],
+    pub result: Place,
+    /// That of the stack afterwards.
+    pub height: Place,
 }
 
 #[derive(Clone, Copy)]
@@ -104,7 +120,7 @@ pub enum Op {
         before: u32,
     },
 
-    Arithmetic(Arithmetic),
+    Arithmetic(Arithmetic, Registers),
     Negate,
     Not,
     Length,
@@ -114,6 +130,7 @@ pub enum Op {
     Less {
         or_equal: bool,
         swapped: bool,
+        registers: Registers,
     },
 
     Jump(Target),
@@ -144,6 +161,7 @@ impl Chunk {
         let of_prototype = |it: &Prototype| {
             size_of::<Prototype>()
                 + size_of_val(&it.code[..])
+                + size_of_val(&it.numbers[..])
                 + size_of_val(&it.lines[..])
                 + size_of_val(&it.operands[..])
         };
@@ -153,25 +171,25 @@ impl Chunk {
 }
 
 impl Arithmetic {
-    #[inline]
+    #[inline(always)]
     pub fn apply(self, a: f64, b: f64) -> f64 {
         match self {
             Arithmetic::Add => a + b,
             Arithmetic::Subtract => a - b,
             Arithmetic::Multiply => a * b,
             Arithmetic::Divide => a / b,
-            Arithmetic::Modulo => a - (a / b).floor() * b,
+            Arithmetic::Modulo => a - floor(a / b) * b,
             Arithmetic::Power => a.powf(b),
         }
     }
 
     /// What it costs beyond an instruction's price.
-    #[inline]
+    #[inline(always)]
     pub fn work(self, a: f64, b: f64) -> usize {
         match self {
             Arithmetic::Add | Arithmetic::Subtract => 0,
             // Processors take a slow path for the tiniest numbers.
-            _ if a.is_subnormal() || b.is_subnormal() => 128,
+            _ if is_subnormal(a) | is_subnormal(b) => 128,
             Arithmetic::Multiply | Arithmetic::Divide => 4,
             Arithmetic::Modulo => 16,
             Arithmetic::Power => 64,
@@ -181,4 +199,19 @@ impl Arithmetic {
     pub fn metamethod(self) -> &'static str {
         ["__add", "__sub", "__mul", "__div", "__mod", "__pow"][self as usize]
     }
+}
+
+/// The library's is a call, unless the build may assume SSE 4.1.
+#[inline(always)]
+fn floor(number: f64) -> f64 {
+    match number > 0.0 && number < f64::from(i32::MAX) {
+        true => f64::from(number as i32),
+        false => number.floor(),
+    }
+}
+
+/// In a third of the instructions that the library's takes.
+#[inline(always)]
+fn is_subnormal(number: f64) -> bool {
+    (number.to_bits() << 1).wrapping_sub(1) < (f64::MIN_POSITIVE.to_bits() << 1) - 1
 }

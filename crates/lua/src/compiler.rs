@@ -1,6 +1,6 @@
 //! Parses Lua 5.1 and compiles it, in one pass.
 
-use crate::code::{Arithmetic, Capture, Chunk, Constant, Op, Place, Target, Variable};
+use crate::code::{Arithmetic, Capture, Chunk, Constant, Op, Place, Registers, Target, Variable};
 use crate::emitter::{Emitter, Expression, Loop};
 use crate::lexer::{Lexer, SyntaxError, Token};
 use crate::meter::{Halt, Meter};
@@ -545,9 +545,9 @@ impl<'s> Compiler<'s> {
                 self.function.height = first + 1;
             }
             _ => {
-                let binds_right = matches!(op, Op::Arithmetic(Arithmetic::Power));
+                let binds_right = matches!(op, Op::Arithmetic(Arithmetic::Power, _));
                 let right = self.operand(priority - u8::from(binds_right))?;
-                self.function.emit_on(op, -1, [left, right]);
+                self.function.emit_binary(op, [left, right]);
             }
         }
         Ok(())
@@ -796,7 +796,18 @@ impl<'s> Compiler<'s> {
 
 /// An operator's priority, and its instruction.
 fn binary_operator(word: &str) -> Option<(u8, Op)> {
-    let less = |or_equal, swapped| (3, Op::Less { or_equal, swapped });
+    let registers = Registers::default();
+    let less = |or_equal, swapped| {
+        (
+            3,
+            Op::Less {
+                or_equal,
+                swapped,
+                registers,
+            },
+        )
+    };
+    let arithmetic = |operator| Op::Arithmetic(operator, registers);
     Some(match word {
         "or" => (1, Op::ShortCircuit(true, 0)),
         "and" => (2, Op::ShortCircuit(false, 0)),
@@ -807,12 +818,12 @@ fn binary_operator(word: &str) -> Option<(u8, Op)> {
         ">" => less(false, true),
         ">=" => less(true, true),
         ".." => (CONCAT_PRIORITY, Op::Concat(0)),
-        "+" => (6, Op::Arithmetic(Arithmetic::Add)),
-        "-" => (6, Op::Arithmetic(Arithmetic::Subtract)),
-        "*" => (7, Op::Arithmetic(Arithmetic::Multiply)),
-        "/" => (7, Op::Arithmetic(Arithmetic::Divide)),
-        "%" => (7, Op::Arithmetic(Arithmetic::Modulo)),
-        "^" => (10, Op::Arithmetic(Arithmetic::Power)),
+        "+" => (6, arithmetic(Arithmetic::Add)),
+        "-" => (6, arithmetic(Arithmetic::Subtract)),
+        "*" => (7, arithmetic(Arithmetic::Multiply)),
+        "/" => (7, arithmetic(Arithmetic::Divide)),
+        "%" => (7, arithmetic(Arithmetic::Modulo)),
+        "^" => (10, arithmetic(Arithmetic::Power)),
         _ => return None,
     })
 }

@@ -1,6 +1,8 @@
 //! The function that is being compiled: its instructions, its variables and the height of its stack.
 
-use crate::code::{ALL, Capture, Constant, Op, Place, Prototype, Target, Variable};
+use crate::code::{
+    ALL, Capture, Constant, NUMBER, Op, Place, Prototype, Registers, Target, Variable,
+};
 
 #[derive(Default)]
 pub struct Emitter {
@@ -16,6 +18,8 @@ pub struct Emitter {
     pub line: u32,
     /// Whether `...` has occurred in its body.
     pub uses_varargs: bool,
+    /// Where the last jump has landed. No instruction from before there may be joined with a later one.
+    landed: Target,
 }
 
 pub struct Loop {
@@ -62,9 +66,41 @@ impl Emitter {
         }
     }
 
+    /// The same for an operator on the two top values. Those that have just been pushed from a variable or as a
+    /// constant become its operands.
+    pub fn emit_binary(&mut self, mut op: Op, variables: [Option<Variable>; 2]) {
+        if let Op::Arithmetic(_, registers) | Op::Less { registers, .. } = &mut op {
+            let (result, right) = (self.height - 2, self.take_operand());
+            let left = right.and_then(|_| self.take_operand());
+            *registers = Registers {
+                operands: [left.unwrap_or(result), right.unwrap_or(result + 1)],
+                result,
+                height: result + 1,
+            };
+        }
+        self.emit_on(op, -1, variables);
+    }
+
+    fn take_operand(&mut self) -> Option<Place> {
+        let (is_joinable, it) = (self.here() > self.landed, &mut self.prototype);
+        let operand = match *it.code.last().filter(|_| is_joinable)? {
+            Op::GetLocal(place) => place,
+            Op::Number(number) => {
+                let operand = NUMBER.checked_add(it.numbers.len().try_into().ok()?)?;
+                it.numbers.push(number);
+                operand
+            }
+            _ => return None,
+        };
+        it.code.pop();
+        it.lines.pop();
+        Some(operand)
+    }
+
     /// Makes an earlier jump lead to the next instruction.
     pub fn land(&mut self, jump: Target) {
         let here = self.here();
+        self.landed = here;
         if let Op::Jump(target)
         | Op::JumpIfFalse(target)
         | Op::ShortCircuit(_, target)
@@ -129,6 +165,14 @@ impl Emitter {
 
     /// Moves the top value into a variable or a table.
     pub fn store(&mut self, target: Expression) {
+        if let (Expression::Local(place, _), true) = (target, self.here() > self.landed)
+            && let Some(Op::Arithmetic(_, it)) = self.prototype.code.last_mut()
+            && usize::from(it.result) >= self.locals.len()
+        {
+            self.height -= 1;
+            (it.result, it.height) = (place, self.height);
+            return;
+        }
         let (op, from) = match target {
             Expression::Local(place, _) => (Op::SetLocal(place), None),
             Expression::Upvalue(index, _) => (Op::SetUpvalue(index), None),

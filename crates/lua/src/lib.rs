@@ -27,6 +27,7 @@ mod lexer;
 mod library;
 mod meter;
 mod number;
+mod numeric;
 mod operators;
 mod replies;
 mod table;

@@ -69,8 +69,19 @@ pub fn to_str(vm: &mut Vm, value: Value) -> Run<Option<Str>> {
     }))
 }
 
-#[inline]
-pub fn index(vm: &mut Vm, mut object: Value, key: Value) -> Run<Value> {
+#[inline(always)]
+pub fn index(vm: &mut Vm, object: Value, key: Value) -> Run<Value> {
+    let Value::Table(table) = object else {
+        return index_further(vm, object, key);
+    };
+    match vm.heap.get(table, key) {
+        Value::Nil if vm.heap.table(table).metatable.is_some() => index_further(vm, object, key),
+        value => Ok(value),
+    }
+}
+
+#[inline(never)]
+fn index_further(vm: &mut Vm, mut object: Value, key: Value) -> Run<Value> {
     for link in 0..CHAIN_MAX {
         if let Value::Table(table) = object {
             let value = vm.heap.get(table, key);

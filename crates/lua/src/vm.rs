@@ -3,13 +3,13 @@
 //! A call from Lua to Lua only adds a frame. A call through a library function or a metamethod
 //! enters [`Vm::execute`] again, and the depth of those calls is limited.
 
-use crate::code::{ALL, Capture, Chunk, Op, Prototype};
+use crate::code::{ALL, Capture, Chunk, NUMBER, Op, Prototype, Registers};
 use crate::heap::{Closure, Function, Heap};
 use crate::library::loading::Loading;
 use crate::library::{Args, Libraries, Settings};
 use crate::meter::{Halt, STEP};
 use crate::value::{Str, Value};
-use crate::{Server, operators};
+use crate::{Server, numeric, operators};
 use std::cmp::Ordering;
 use std::sync::Arc;
 
@@ -342,6 +342,14 @@ impl<'r> Vm<'r> {
         });
         loop {
             let op = prototype.code[pc];
+            if numeric::begins_with(op)
+                && let (next, work @ 1..) =
+                    numeric::run(&mut self.thread.stack, frame.base, prototype, pc)
+            {
+                pc = next;
+                self.heap.meter.charge(work)?;
+                continue;
+            }
             pc += 1;
             self.thread.frames[top].pc = pc;
             self.heap.meter.charge(STEP)?;
@@ -398,15 +406,15 @@ impl<'r> Vm<'r> {
                 }
                 Op::SetList { table, before } => self.set_list(at(table), before as usize)?,
 
-                Op::Arithmetic(operator) => {
-                    let result = match (self.pop(), self.pop()) {
-                        (Value::Number(b), Value::Number(a)) => {
+                Op::Arithmetic(operator, registers) => {
+                    let result = match self.operands(registers, frame.base, prototype) {
+                        (Value::Number(a), Value::Number(b)) => {
                             self.heap.meter.note(operator.work(a, b));
                             Value::Number(operator.apply(a, b))
                         }
-                        (b, a) => operators::arithmetic(self, operator, a, b)?,
+                        (a, b) => operators::arithmetic(self, operator, a, b)?,
                     };
-                    self.push(result);
+                    self.finish(registers, frame.base, result);
                 }
                 Op::Negate => self.unary(operators::negate)?,
                 Op::Length => self.unary(operators::length)?,
@@ -417,11 +425,15 @@ impl<'r> Vm<'r> {
                     let is_equal = operators::equal(self, a, b)?;
                     self.push(Value::Bool(is_equal == wanted));
                 }
-                Op::Less { or_equal, swapped } => {
-                    let (b, a) = (self.pop(), self.pop());
+                Op::Less {
+                    or_equal,
+                    swapped,
+                    registers,
+                } => {
+                    let (a, b) = self.operands(registers, frame.base, prototype);
                     let (a, b) = if swapped { (b, a) } else { (a, b) };
                     let is_less = operators::less(self, a, b, or_equal)?;
-                    self.push(Value::Bool(is_less));
+                    self.finish(registers, frame.base, Value::Bool(is_less));
                 }
 
                 Op::Jump(target) => pc = target as usize,
@@ -445,12 +457,12 @@ impl<'r> Vm<'r> {
                 }
                 Op::ForFirst(state, exit) => {
                     self.check_counters(at(state))?;
-                    if !self.count(at(state), false) {
+                    if !numeric::count(&mut self.thread.stack, at(state), false) {
                         pc = exit as usize;
                     }
                 }
                 Op::ForNext(state, body) => {
-                    if self.count(at(state), true) {
+                    if numeric::count(&mut self.thread.stack, at(state), true) {
                         pc = body as usize;
                     }
                 }
@@ -503,6 +515,24 @@ impl<'r> Vm<'r> {
             Value::Cell(cell) => &mut self.heap.cells[*cell as usize],
             value => value,
         }
+    }
+
+    fn operands(
+        &mut self,
+        registers: Registers,
+        base: usize,
+        prototype: &Prototype,
+    ) -> (Value, Value) {
+        let mut get = |place: u16| match place.checked_sub(NUMBER) {
+            Some(index) => Value::Number(prototype.numbers[usize::from(index)]),
+            None => *self.local(base + usize::from(place)),
+        };
+        (get(registers.operands[0]), get(registers.operands[1]))
+    }
+
+    fn finish(&mut self, registers: Registers, base: usize, result: Value) {
+        (self.thread.stack).resize(base + usize::from(registers.height), Value::Nil);
+        *self.local(base + usize::from(registers.result)) = result;
     }
 
     #[inline]
@@ -588,28 +618,5 @@ impl<'r> Vm<'r> {
             self.thread.stack[at] = Value::Number(number);
         }
         Ok(())
-    }
-
-    /// Begins a round of a numeric loop, and returns false if there is none left.
-    #[inline]
-    fn count(&mut self, state: usize, takes_step: bool) -> bool {
-        use Value::Number;
-        self.thread.stack.truncate(state + 3);
-        let [Number(counter), Number(limit), Number(step)] = &mut self.thread.stack[state..] else {
-            return false;
-        };
-        if takes_step {
-            *counter += *step;
-        }
-        let (counter, limit) = (*counter, *limit);
-        let goes_on = if *step > 0.0 {
-            counter <= limit
-        } else {
-            limit <= counter
-        };
-        if goes_on {
-            self.push(Number(counter));
-        }
-        goes_on
     }
 }

@@ -10,6 +10,8 @@ use std::ops::Range;
 pub const REQUEST_BYTES_MAX: usize = 72 << 20;
 pub const ARGUMENTS_MAX: usize = 1 << 17;
 const COMMON_ARGUMENTS_MAX: usize = 16;
+const QUICK_ARGUMENTS_MAX: usize = 1024;
+const STRING_BYTES_MIN: usize = "$0\r\n\r\n".len();
 const INLINE_BYTES_MAX: usize = 64 << 10;
 const HEADER_BYTES_MAX: usize = 24;
 /// A longer string is taken for garbage, not for a request that is too large.
@@ -132,11 +134,13 @@ impl Parser {
         std::mem::take(&mut self.position)
     }
 
-    /// A shortcut for a request that has arrived whole, with a few short strings, as nearly all do.
+    /// A shortcut for a request that has arrived whole, with short strings, as nearly all do.
     #[inline]
     fn common_request(&mut self, input: &[u8]) -> Option<()> {
         let (count, mut position) =
-            short_header(input, b'*').filter(|(count, _)| *count <= COMMON_ARGUMENTS_MAX)?;
+            short_header(input, b'*').filter(|(count, _)| *count <= QUICK_ARGUMENTS_MAX)?;
+        self.arguments
+            .reserve(count.min(input.len() / STRING_BYTES_MIN));
         for _ in 0..count {
             let (length, header) = short_header(&input[position..], b'$')?;
             let string = position + header..position + header + length;

@@ -24,8 +24,8 @@ use std::ops::Range;
 
 const FRONT: usize = 0;
 const BACK: usize = 1;
-/// A waiting item is written again with each later one. If fewer fill a leaf, that costs more than their tallies.
-const ITEMS_A_LEAF_MIN: usize = 4;
+/// A waiting item is written again with each later one. For a larger one, that costs more than its tallies.
+const PUSHED_BYTES_MAX: usize = 256;
 
 /// The tree always has an item that is not skipped.
 #[derive(Clone, Copy, Default)]
@@ -187,7 +187,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         };
         let most = self.of.ranked().bytes_max(keys, 0);
         let bytes: usize = items.iter().map(|it| it.encoded_bytes()).sum();
-        if bytes > most / ITEMS_A_LEAF_MIN {
+        if bytes > most.min(PUSHED_BYTES_MAX) {
             return Ok(false);
         }
         keys.charge(EDIT_WORK)?;

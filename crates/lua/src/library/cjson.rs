@@ -152,7 +152,7 @@ fn encode(vm: &mut Vm, args: Args) -> Run<usize> {
     if args.count != 1 {
         return Err(args.bad(vm, 1, "expected 1 argument"));
     }
-    let mut json = Vec::new();
+    let mut json = Vec::with_capacity(512);
     write(vm, args.get(vm, 1), 1, &mut json)?;
     give_string(vm, json)
 }
@@ -368,7 +368,9 @@ impl Reader<'_> {
 
     fn token(&mut self, vm: &mut Vm) -> Run<Token> {
         vm.heap.meter.charge(4 * STEP)?;
-        take_while(&mut self.rest, |byte| b" \t\r\n".contains(byte));
+        take_while(&mut self.rest, |byte| {
+            matches!(byte, b' ' | b'\t' | b'\r' | b'\n')
+        });
         self.token_at = self.length - self.rest.len();
         let (token, length) = match self.rest {
             [] | [0, ..] => (Token::End, 0),
@@ -386,6 +388,13 @@ impl Reader<'_> {
     fn number(&mut self, vm: &mut Vm) -> Run<Token> {
         let word;
         (word, self.rest) = self.rest.split_at(number_length(self.rest));
+        // So many digits are exact.
+        if let ([b'1'..=b'9', ..] | [b'0'], ..=15) = (word, word.len())
+            && let Some(whole) = number::parse_digits(word, 10)
+        {
+            vm.heap.meter.note((4 + word.len()) * STEP);
+            return Ok(Token::Scalar(Value::Number(whole as f64)));
+        }
         let is_proper = match word.strip_prefix(b"-").unwrap_or(word) {
             [b'0', b'0'..=b'9' | b'x' | b'X', ..] => false,
             unsigned => unsigned.first().is_some_and(u8::is_ascii_digit),
@@ -407,7 +416,12 @@ impl Reader<'_> {
         self.rest = &self.rest[1..];
         loop {
             vm.heap.meter.charge(8 * STEP)?;
-            bytes.extend(take_while(&mut self.rest, |byte| !b"\"\\\0".contains(byte)));
+            let plain = take_while(&mut self.rest, |byte| !matches!(byte, b'"' | b'\\' | 0));
+            if let (true, [b'"', rest @ ..]) = (bytes.is_empty(), self.rest) {
+                self.rest = rest;
+                return Ok(Token::Scalar(vm.heap.string(plain)?));
+            }
+            bytes.extend(plain);
             let why = match self.rest {
                 [b'"', rest @ ..] => {
                     self.rest = rest;

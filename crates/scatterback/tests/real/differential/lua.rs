@@ -43,6 +43,9 @@ pub fn on_keys(random: &mut Rng) -> String {
 }
 
 pub fn expression(random: &mut Rng) -> String {
+    if random.u8(..4) == 0 {
+        return sums(random);
+    }
     let template = pick(random, EXPRESSIONS);
     let mut parts = template.split('$');
     let mut text = parts.next().unwrap().to_owned();
@@ -51,6 +54,41 @@ pub fn expression(random: &mut Rng) -> String {
         text += &part[1..];
     }
     format!("return {{{text}}}")
+}
+
+/// Arithmetic on variables of every kind, whose operands and results the compiler keeps in registers.
+fn sums(random: &mut Rng) -> String {
+    let mut body = String::new();
+    for _ in 0..random.usize(1..5) {
+        let [x, y, z] = [(); 3].map(|()| term(random, 3));
+        let name = pick(random, &["a", "b", "c", "t[1]"]);
+        body += &match random.u8(..5) {
+            0 => format!("{name}, b = {x} % 97, {y} % 89 "),
+            1 => format!("if {x} <= {y} then {name} = {z} % 97 else b = a + 1 end "),
+            2 => format!("do local d, e = {x}, 1 - i {name} = (d + e) % 97 end "),
+            3 => format!("repeat local d = a a = d % 5 + 1 until {x} > -1e9 "),
+            _ => format!("{name} = {x} % 97 "),
+        };
+    }
+    format!(
+        "local a, b, c, s, t = 1, 2, 3, '4', {{5}} local function f() return c end \
+         for i = 1, 4 do {body} end return {{a, b, c, f(), t[1]}}"
+    )
+}
+
+fn term(random: &mut Rng, depth: u8) -> String {
+    if depth == 0 || random.u8(..3) == 0 {
+        return pick(
+            random,
+            &["a", "b", "c", "i", "2", "7", "t[1]", "f()", "(s + 0)"],
+        );
+    }
+    let [x, y, z] = [(); 3].map(|()| term(random, depth - 1));
+    match random.u8(..6) {
+        0 => format!("({x} < {y} and {z} or b)"),
+        1 => format!("({x} or {y})"),
+        _ => format!("({x} {} {y})", pick(random, &["+", "-", "*"])),
+    }
 }
 
 #[rustfmt::skip]
