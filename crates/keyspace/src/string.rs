@@ -30,6 +30,10 @@ pub struct Text<'a, 'log> {
     form: Form<'a, 'log>,
 }
 
+#[expect(
+    clippy::large_enum_variant,
+    reason = "it lasts for one command, on the stack"
+)]
 enum Form<'a, 'log> {
     Whole(&'log [u8]),
     Chunked(Collection<'a, 'log>, Layout),

@@ -226,11 +226,6 @@ impl<'a, 'log> View<'a, 'log> {
         Ok(false)
     }
 
-    /// What it has written so far.
-    pub fn writes(&self) -> &[Write<'a>] {
-        &self.effects.writes
-    }
-
     #[inline]
     fn of(
         source: Source<'a, 'log>,
@@ -299,11 +294,6 @@ impl<'a, 'log> View<'a, 'log> {
 
     pub(crate) fn count_expired_fields(&mut self, count: u64) {
         self.effects.expired_fields += count;
-    }
-
-    /// How many fields of hashes the request has found expired.
-    pub fn expired_fields(&self) -> u64 {
-        self.effects.expired_fields
     }
 
     /// The kind of the key's entry, for a command that only deletes or replaces it. It may be torn.
@@ -761,17 +751,6 @@ impl<'a, 'log> View<'a, 'log> {
         self.wall_ms
     }
 
-    /// Whether the request has read the time, or found that one has passed. To take a key for alive
-    /// does not count, since keys may expire late (rule: clocks-are-outvoted).
-    pub fn has_used_time(&self) -> bool {
-        self.has_used_time.get()
-    }
-
-    /// Counts a use of the time by a part of the request that had a view of its own.
-    pub fn count_use_of_time(&self, is_used: bool) {
-        self.has_used_time.update(|it| it || is_used);
-    }
-
     /// The longest value that one entry of the log may have.
     pub fn value_bytes_max(&self) -> usize {
         match &self.source {
@@ -779,12 +758,6 @@ impl<'a, 'log> View<'a, 'log> {
             Source::Loan(loan) => loan.0.value_bytes_max,
             Source::Borrowed(it) => it.0.value_bytes_max,
         }
-    }
-
-    /// Ends the view, so that its writes can be appended to the log that it borrowed.
-    pub fn into_effects(mut self) -> Effects<'a> {
-        self.effects.work += self.prefetch_work;
-        self.effects
     }
 
     /// The request has read or written a value with this expiry, and has taken it to be alive.

@@ -1,6 +1,6 @@
 //! What is done with a view's writes once its commands have run.
 
-use super::{AWAITED_MAX, LOOKUP_WORK, Source, Summary, TIED_IN_LOG_MAX, View};
+use super::{AWAITED_MAX, Effects, LOOKUP_WORK, Source, Summary, TIED_IN_LOG_MAX, View};
 use crate::outcome::{Cause, Outcome, Stop, too_large};
 use crate::plan::{Plan, Sizes};
 use crate::ties::{self, Togetherness};
@@ -10,6 +10,33 @@ use scatterback_protocol::Seq;
 use std::collections::BTreeMap;
 
 impl<'a> View<'a, '_> {
+    /// What it has written so far.
+    pub fn writes(&self) -> &[Write<'a>] {
+        &self.effects.writes
+    }
+
+    /// How many fields of hashes the request has found expired.
+    pub fn expired_fields(&self) -> u64 {
+        self.effects.expired_fields
+    }
+
+    /// Whether the request has read the time, or found that one has passed. To take a key for alive
+    /// does not count, since keys may expire late (rule: clocks-are-outvoted).
+    pub fn has_used_time(&self) -> bool {
+        self.has_used_time.get()
+    }
+
+    /// Counts a use of the time by a part of the request that had a view of its own.
+    pub fn count_use_of_time(&self, is_used: bool) {
+        self.has_used_time.update(|it| it || is_used);
+    }
+
+    /// Ends the view, so that its writes can be appended to the log that it borrowed.
+    pub fn into_effects(mut self) -> Effects<'a> {
+        self.effects.work += self.prefetch_work;
+        self.effects
+    }
+
     /// For giving the writes their dates.
     pub fn writes_mut(&mut self) -> &mut [Write<'a>] {
         &mut self.effects.writes
