@@ -72,6 +72,21 @@ pub struct Debt {
     pub number: u64,
 }
 
+/// Which of a node's batches its publishers were waiting for, in terms of the *tickets* by which their receiver numbers
+/// what arrives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Vouching {
+    /// The last ticket that the node has heard of.
+    #[n(0)]
+    pub heard: u64,
+    /// It has answered no ordered publisher yet for this batch or a later one.
+    #[n(1)]
+    pub awaits_from: u64,
+    /// The last ticket that it had heard of when it made the batch that this comes with.
+    #[n(2)]
+    pub queued_after: u64,
+}
+
 /// What a node must have done before it answers a roll call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Demand {
@@ -162,6 +177,9 @@ pub enum PubSubMessage {
         /// It stands for batches that the sender had no room to keep.
         #[cbor(n(9), default)]
         is_gap: bool,
+        /// None below feature level 9.
+        #[n(10)]
+        vouching: Option<Vouching>,
     },
     /// No later message can overtake the batch with this number at the node `by`, or any before it.
     #[n(5)]
@@ -183,6 +201,12 @@ pub enum PubSubMessage {
         /// Who gets the messages of an ordered batch there, by their numbers.
         #[cbor(n(6), default)]
         counts: Vec<(u64, Count)>,
+        /// The last that has been drawn there.
+        #[cbor(n(7), default)]
+        ticket: u64,
+        /// It has the next batch, but takes it only once the publisher [vouches](Vouching) for it after this ticket.
+        #[cbor(n(8), default)]
+        doubt: u64,
     },
     /// Any other message, on its way through a third node.
     #[n(6)]

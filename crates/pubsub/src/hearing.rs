@@ -2,7 +2,7 @@
 
 use super::peers::{Peers, Route};
 use super::publication::{Publication, Stamp};
-use super::subscriptions::MATCHING_WORK_MAX;
+use super::subscriptions::{MATCHING_WORK_MAX, Subscriptions};
 use super::{PubSub, QUEUED_BYTES_MAX};
 use bytes::Bytes;
 use scatterback_probes::{Mark, Mutant};
@@ -113,9 +113,12 @@ impl PubSub {
                 map_version,
                 lacks_batch,
                 counts,
+                ticket,
+                doubt,
             } if publisher == me.log => {
                 self.members.bury(by, LogId(log.0.saturating_sub(1)));
                 self.forwarder.with_stream(by, log, |stream| {
+                    stream.note_tickets(ticket, doubt);
                     let state = (Time(clock), map_version);
                     stream.confirm((number, lacks_batch), state, via, peers)
                 });
@@ -230,6 +233,7 @@ impl PubSub {
             dead,
             after,
             is_gap,
+            vouching,
             ..
         } = batch
         else {
@@ -242,69 +246,90 @@ impl PubSub {
         if self.members.is_dead(node, publisher) {
             return None;
         }
-        let (me, last) = (peers.myself.log, self.inbox.last_batch(publisher));
+        let me = peers.myself.log;
+        let last = (*self.inbox.last_batch(publisher)).max(self.inbox.lobby.last_offer(publisher));
         let (to, previous) = after.unwrap_or((me, 0));
-        let lacks_previous = *last < previous && !Mutant::BatchesSkipGaps.is_on();
-        let is_new = *last < number || number > 0 && Mutant::DeliverRepeats.is_on();
-        let is_taken = to == me && is_new && !lacks_previous;
-        if is_taken {
-            *last = number.max(*last);
-        } else if number > 0 && !is_new {
-            Mark::RepeatedMessageDropped.hit();
-        }
-        let (confirmed, mut counts) = (*last, Vec::new());
-        if is_taken {
-            self.inbox.missed.has_all |= is_gap;
+        let lacks_previous = last < previous && !Mutant::BatchesSkipGaps.is_on();
+        let is_new = last < number || number > 0 && Mutant::DeliverRepeats.is_on();
+        if to == me && is_new && !lacks_previous {
             let stamps = numbers.into_iter().map(|number| Stamp {
                 node,
                 incarnation: publisher,
                 number,
             });
             let by_this_clock = |(log, at)| Time(if log == me { at } else { 0 });
-            counts = self.receive(messages, stamps, awaited_until.map(by_this_clock));
+            let messages = self.unpack(messages, stamps, awaited_until.map(by_this_clock));
+            (self.inbox.lobby).offer((publisher, number), (messages, is_gap), vouching);
+        } else if number > 0 && !is_new {
+            Mark::RepeatedMessageDropped.hit();
         }
+        let mut counts = Counts::default();
+        let until = peers.now + peers.timing.audience();
+        while to == me
+            && let Some(offer) = self.inbox.lobby.next_settled(publisher, vouching, until)
+        {
+            let last = self.inbox.last_batch(publisher);
+            *last = offer.number.max(*last);
+            self.inbox.missed.has_all |= offer.is_gap;
+            (offer.messages.iter()).for_each(|it| counts.add(it, &self.subscriptions));
+            self.inbox.lobby.take(offer);
+        }
+        self.inbox.admit();
         Some(PubSubMessage::Delivered {
             by: peers.myself.id,
             publisher,
-            number: confirmed,
+            number: *self.inbox.last_batch(publisher),
             clock: Some((me, peers.now.0)),
             map_version: peers.map.version,
             lacks_batch: number == 0 && lacks_previous,
-            counts,
+            counts: counts.by_number,
+            ticket: self.inbox.lobby.ticket,
+            doubt: self.inbox.lobby.doubt(publisher),
         })
     }
 
-    /// Returns the counts of an ordered batch. They leave out the patterns that there is no time to match.
-    fn receive(
+    /// Leaves out the messages for which there is no room.
+    fn unpack(
         &mut self,
-        mut messages: Bytes,
+        mut frames: Bytes,
         mut stamps: impl Iterator<Item = Stamp>,
         awaited_until: Option<Time>,
-    ) -> Vec<(u64, Count)> {
-        let (mut counts, mut work) = (Vec::new(), 0);
-        let mut room = COUNTS_MAX;
-        while let Some(mut publication) = Publication::split_off(&mut messages) {
+    ) -> Vec<Publication> {
+        let (mut messages, mut bytes) = (Vec::new(), self.outbox.bytes + self.inbox.bytes());
+        while let Some(mut publication) = Publication::split_off(&mut frames) {
             (publication.stamp, publication.awaited_until) = (stamps.next(), awaited_until);
-            if self.outbox.bytes + self.inbox.bytes >= RECEIVED_BYTES_MAX {
+            if bytes >= RECEIVED_BYTES_MAX {
                 self.inbox.miss(&publication);
-                continue;
+            } else {
+                bytes += messages.push_mut(publication).footprint();
             }
-            if let Some(stamp) = publication
-                .stamp
-                .filter(|_| awaited_until.is_some() && room > 0)
-            {
-                let (subscriptions, mut count) = (&self.subscriptions, Count::default());
-                if work < MATCHING_WORK_MAX {
-                    work += (subscriptions.count_some(&publication, &mut None, &mut count)).1;
-                } else {
-                    let scope = publication.scope();
-                    subscriptions.count(scope, publication.channel(), &mut count);
-                }
-                room = room.saturating_sub(1 + count.shared.len());
-                counts.extend((count != Count::default()).then_some((stamp.number, count)));
-            }
-            self.inbox.push(publication);
         }
-        counts
+        messages
+    }
+}
+
+/// Those of one confirmation, for the messages of ordered batches.
+#[derive(Default)]
+struct Counts {
+    by_number: Vec<(u64, Count)>,
+    items: usize,
+    work: usize,
+}
+
+impl Counts {
+    /// Leaves out the patterns that there is no time to match.
+    fn add(&mut self, publication: &Publication, subscriptions: &Subscriptions) {
+        let is_wanted = publication.awaited_until.is_some() && self.items < COUNTS_MAX;
+        let Some(stamp) = publication.stamp.filter(|_| is_wanted) else {
+            return;
+        };
+        let mut count = Count::default();
+        if self.work < MATCHING_WORK_MAX {
+            self.work += (subscriptions.count_some(publication, &mut None, &mut count)).1;
+        } else {
+            subscriptions.count(publication.scope(), publication.channel(), &mut count);
+        }
+        self.items += 1 + count.shared.len();
+        (self.by_number).extend((count != Count::default()).then_some((stamp.number, count)));
     }
 }

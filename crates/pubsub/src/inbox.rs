@@ -1,5 +1,6 @@
 //! The messages for this node's subscribers: which of them to take, and whether they are in order.
 
+use super::lobby::Lobby;
 use super::order::Deliveries;
 use super::peers::{Members, Peers};
 use super::publication::{Publication, Stamp};
@@ -18,8 +19,10 @@ const RESENT_MAX: usize = 1 << 14;
 
 #[derive(Default)]
 pub struct Inbox {
+    pub lobby: Lobby,
+    /// Those that have left the lobby.
     messages: VecDeque<Publication>,
-    pub bytes: usize,
+    bytes: usize,
     /// For the first of those, what is to become of each. That is judged when it arrives,
     /// since a wait here changes no order.
     verdicts: VecDeque<Verdict>,
@@ -66,15 +69,35 @@ struct CatchUp {
     done: u64,
     call: Option<RollCall>,
     next_at: Time,
-    /// Once all have answered, how many messages of the inbox came before that.
+    /// Once all have answered, the last ticket before that.
+    ticket: Option<u64>,
+    /// Once that has left the lobby, how many messages of the inbox come before.
     left: Option<usize>,
     has_progress: bool,
 }
 
 impl Inbox {
+    /// For a message that is published on this node.
     pub fn push(&mut self, publication: Publication) {
+        if let Some(publication) = self.lobby.enter(publication) {
+            self.append(publication);
+        }
+    }
+
+    fn append(&mut self, publication: Publication) {
         self.bytes += publication.footprint();
         self.messages.push_back(publication);
+    }
+
+    /// To be called when an offer has been taken or forgotten.
+    pub fn admit(&mut self) {
+        while let Some(messages) = self.lobby.leave() {
+            messages.into_iter().for_each(|it| self.append(it));
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.lobby.bytes
     }
 
     /// With no room for a message there is no time to match it either, so every subscriber to a
@@ -93,6 +116,8 @@ impl Inbox {
 
     pub fn note_death(&mut self, incarnation: LogId, now: Time) {
         self.heard.entry(incarnation).or_default().died_at = Some(now);
+        self.lobby.forget(|sender, _| sender == incarnation);
+        self.admit();
         self.deaths.push_back(incarnation);
         if self.deaths.len() > DEATHS_MAX
             && let Some(oldest) = self.deaths.pop_front()
@@ -150,7 +175,7 @@ impl Inbox {
     /// write has been told of on its channel (rule: receipts-keep-messages).
     fn judge(&mut self, position: usize, members: &Members, now: Time) -> Verdict {
         let publication = &self.messages[position];
-        let mut is_in_order = true;
+        let mut is_in_order = !publication.may_be_overtaken;
         if let Some((stamp, origin)) = publication.stamp.zip(publication.origin()) {
             let heard = self.heard.entry(origin.incarnation).or_default();
             let slot = Slot::of(publication.channel());
@@ -169,7 +194,7 @@ impl Inbox {
                     same if same == origin.incarnation => last.number < origin.number,
                     _ => Some(at) < heard.died_at,
                 };
-                is_in_order = members.is_dead(origin.node, origin.incarnation)
+                is_in_order &= members.is_dead(origin.node, origin.incarnation)
                     && self.last_written.get(&slot).is_none_or(is_earlier)
                     && !publication.is_notice()
                     || Mutant::ResentMessagesComeLate.is_on();
@@ -204,10 +229,22 @@ impl Inbox {
 
     /// Its subscribers are closed, and its next incarnation is another caller.
     pub fn begin_again(&mut self) {
-        self.catch_up.call = None;
+        (self.catch_up.call, self.catch_up.ticket) = (None, None);
+        self.lobby.forget(|_, _| true);
+        self.admit();
     }
 
     pub fn poll(&mut self, members: &Members, peers: &mut Peers) -> Time {
+        let before = self.messages.len();
+        let mut wake = self.lobby.forget(|_, until| until <= peers.now);
+        self.admit();
+        if before < self.messages.len() {
+            wake = peers.now;
+        }
+        wake.min(self.call_the_roll(members, peers))
+    }
+
+    fn call_the_roll(&mut self, members: &Members, peers: &mut Peers) -> Time {
         let has_deliveries = self.has_deliveries();
         let it = &mut self.catch_up;
         if it.left.is_some() && !has_deliveries {
@@ -225,9 +262,12 @@ impl Inbox {
         if let Some(wake) = call.poll(members, peers) {
             return wake;
         }
+        if (self.lobby).holds(*it.ticket.get_or_insert(self.lobby.ticket)) {
+            return Time::NEVER;
+        }
         // It may have made witnesses of nodes that had answered already.
         it.left = (!call.has_casualty).then_some(self.messages.len());
-        it.call = None;
+        (it.call, it.ticket) = (None, None);
         peers.now
     }
 }

@@ -24,7 +24,7 @@
 //! | file | concept |
 //! |---|---|
 //! | `subscriptions`, `inbox` | this node's subscribers, and the messages for them |
-//! | `order` | finding the messages that may have been overtaken |
+//! | `lobby`, `order` | finding the messages that may have been overtaken, if their sender lives and if it is dead |
 //! | `announcer` | telling other nodes of the subscribers |
 //! | `directory` | what other nodes have told this one |
 //! | `outbox` | what is published here, and the replies that wait for it |
@@ -40,6 +40,7 @@ mod directory;
 mod forwarder;
 mod hearing;
 mod inbox;
+mod lobby;
 mod order;
 mod outbox;
 mod peers;
@@ -155,7 +156,7 @@ impl PubSub {
     }
 
     pub fn has_room(&self) -> bool {
-        self.outbox.bytes + self.inbox.bytes + self.forwarder.queued_bytes() < QUEUED_BYTES_MAX
+        self.outbox.bytes + self.inbox.bytes() + self.forwarder.queued_bytes() < QUEUED_BYTES_MAX
     }
 
     /// The [origin](Publication::origin) that the next message gets whose request has written.

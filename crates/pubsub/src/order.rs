@@ -1,9 +1,8 @@
-//! Finds the messages of ordered connections that a later one may have overtaken.
+//! Finds the messages that a later one may have overtaken because their sender was declared dead.
 //!
-//! A publisher's node answers once the receivers have confirmed, but it does not wait for ever. So
-//! each batch says until when its sender waits, by the receiver's own clock. A message that another
-//! node's has passed before that time was published side by side with it, and may come in any order.
-//! One that was passed later is not delivered.
+//! Such a sender may still vouch for them, although a proxy has answered in its place. A proxy that could not tell all
+//! nodes of the death has waited out the lease and the sender's patience. So each batch says when those end, by the
+//! receiver's own clock, and a message that another node's has passed after that is not delivered.
 
 use super::publication::Publication;
 use scatterback_protocol::time::drift;

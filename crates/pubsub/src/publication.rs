@@ -32,6 +32,8 @@ pub struct Publication {
     /// Only for a message of an ordered connection. Its publisher gets no answer before this time,
     /// unless the message has reached this node.
     pub awaited_until: Option<Time>,
+    /// Another node's message has come first, and may have been published after this one was confirmed.
+    pub(crate) may_be_overtaken: bool,
     /// Only until it goes out, and if no script has seen its count.
     pub tally: Option<Box<Tally>>,
 }
@@ -64,6 +66,7 @@ impl Publication {
             payload_bytes,
             stamp: None,
             awaited_until: None,
+            may_be_overtaken: false,
             tally: None,
         }
     }
@@ -87,6 +90,7 @@ impl Publication {
             payload_bytes,
             stamp: None,
             awaited_until: None,
+            may_be_overtaken: false,
             tally: None,
         })
     }

@@ -8,7 +8,7 @@ use super::order::Reading;
 use super::peers::{Members, Peers, Route, WITNESSES, last_dead, party_of};
 use bytes::Bytes;
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::pubsub::{Debt, Party, PubSubMessage};
+use scatterback_protocol::pubsub::{Debt, Party, PubSubMessage, Vouching};
 use scatterback_protocol::{Addr, Retry, Time};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -43,6 +43,11 @@ pub struct Stream {
     /// What a confirmation has told of its clock since the last poll. Only then is the time known to be no earlier
     /// than the arrival.
     heard_clock: Option<Time>,
+    /// The last of its tickets that it has told of, the one after which it wants to be told what is awaited, and the
+    /// last after which it has been.
+    ticket: u64,
+    doubt: u64,
+    vouched: u64,
     /// Its map is at least so new.
     map_version: u64,
     testimony: Testimony,
@@ -56,6 +61,8 @@ pub struct Batch {
     numbers: Vec<u64>,
     is_ordered: bool,
     queued_at: Time,
+    /// The receiver's last ticket that was known then.
+    queued_after: u64,
     /// Then an ordered publisher waits for it no longer.
     until: Time,
 }
@@ -102,6 +109,9 @@ impl Stream {
             excused_until: Time(0),
             clock: None,
             heard_clock: None,
+            ticket: 0,
+            doubt: 0,
+            vouched: 0,
             map_version: 0,
             testimony: Testimony::default(),
         }
@@ -133,6 +143,7 @@ impl Stream {
             numbers,
             is_ordered,
             queued_at: peers.now,
+            queued_after: self.ticket,
             until: match self.excused_until <= peers.now {
                 true => peers.now + peers.timing.delivery(),
                 false => peers.now,
@@ -200,6 +211,10 @@ impl Stream {
             (self.sent, self.sent_bytes) = (0, 0);
         }
         freed
+    }
+
+    pub fn note_tickets(&mut self, ticket: u64, doubt: u64) {
+        (self.ticket, self.doubt) = (self.ticket.max(ticket), self.doubt.max(doubt));
     }
 
     pub fn note_witness(&mut self, by: Party, number: u64) {
@@ -301,7 +316,12 @@ impl Stream {
             let message = self.message(Some(batch), peers);
             peers.send(route, message);
             self.sent_bytes += batch.messages.len();
-            self.sent += 1;
+            (self.sent, self.vouched) = (self.sent + 1, self.ticket);
+        }
+        if self.vouched < self.doubt {
+            self.vouched = self.ticket;
+            let answer = self.message(None, peers);
+            peers.send(route, answer);
         }
         if self.question_at() <= now && self.retry.fire(now, peers.backoff()) && peers.is_reliable()
         {
@@ -337,6 +357,11 @@ impl Stream {
             },
             after: (peers.is_reliable()).then_some((self.to.log, previous.unwrap_or(0))),
             is_gap: batch.is_some_and(|it| it.messages.is_empty()),
+            vouching: peers.is_reliable().then(|| Vouching {
+                heard: self.ticket,
+                awaits_from: (self.batches.get(self.given_up)).map_or(u64::MAX, |it| it.number),
+                queued_after: batch.map_or(0, |it| it.queued_after),
+            }),
         }
     }
 }

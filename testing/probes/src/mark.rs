@@ -90,6 +90,7 @@ listed_enum! {
         PublishedToAllNodes,
         RepeatedMessageDropped,
         BatchSentAgain,
+        BatchWaitedForVouching,
         WitnessesStoodIn,
         MessageSentFromReceipt,
         Outage,

@@ -127,6 +127,8 @@ listed_enum! {
         DeliverRepeats,
         /// A node claims to wait for a message's delivery long after its lease.
         AwaitsBeyondLease,
+        /// A node judges by its own clock alone whether a message was overtaken (rule: offers-are-vouched-for).
+        OffersNeedNoVouching,
         /// A channel's new home takes the subscribers that it has heard of for all that there are.
         NewHomeKnowsAll,
         /// Slots that return to a node count as settled if others of their epoch are (rule: homes-call-the-roll).

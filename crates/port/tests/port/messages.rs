@@ -128,6 +128,7 @@ fn hear_from(
         dead: Vec::new(),
         after: None,
         is_gap: false,
+        vouching: None,
     };
     let mut peers = Peers {
         now: rig.clock.now,

@@ -102,10 +102,6 @@ impl Chatter {
         around.cx.schedule(pause, Event::Chatter);
     }
 
-    pub(crate) fn excuse_order(&mut self, times: std::ops::Range<scatterback_protocol::Time>) {
-        self.record.blind_times.push(times);
-    }
-
     /// Without bytes, the node has closed that socket.
     pub fn receive(&mut self, around: &mut Surroundings, socket: usize, bytes: Option<&[u8]>) {
         let (lines, record) = (&mut self.lines, &mut self.record);
@@ -135,9 +131,6 @@ impl Chatter {
     fn start(&mut self, around: &mut Surroundings) {
         use Manner::*;
         let manners = [Direct, Direct, Ordered, Ordered, Script, Script];
-        self.record.direct = (0..manners.len())
-            .filter(|&it| manners[it] == Direct)
-            .collect();
         self.publishers = Vec::from_iter((0..).zip(manners).map(Publisher::new));
         self.subscribers = Vec::from_iter((0..5).map(|_| Subscriber::default()));
         self.hubs = Vec::from_iter((0..2).map(|_| Hub::new(around)));

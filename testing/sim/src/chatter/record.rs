@@ -5,19 +5,13 @@ use crate::failure::Promise;
 use scatterback_protocol::Time;
 use scatterback_pubsub::Scope;
 use scatterback_resp::frames;
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Record {
     /// Each has its position as its payload.
     messages: Vec<Sent>,
     ears: Vec<Ear>,
-    /// A node that has hidden a long pause takes late messages for timely ones. That is a known issue, so those that
-    /// were sent at these times may overtake earlier ones.
-    pub blind_times: Vec<Range<Time>>,
-    /// The publishers whose order rests on no clock, since each keeps to one node.
-    pub direct: BTreeSet<usize>,
 }
 
 struct Sent {
@@ -93,11 +87,6 @@ impl Record {
         open.filter(|it| it.wants(channel)).count()
     }
 
-    fn may_overtake(&self, sent: &Sent) -> bool {
-        !self.direct.contains(&sent.series.0)
-            && self.blind_times.iter().any(|it| it.contains(&sent.sent_at))
-    }
-
     pub fn check(&self) {
         let confirmed = || {
             self.messages
@@ -110,10 +99,7 @@ impl Record {
             let mut last_places = BTreeMap::new();
             for (message, sent) in confirmed().filter(|it| ear.wants(it.1.channel)) {
                 let wrong = match ear.heard.get(&message) {
-                    Some(&at)
-                        if last_places.insert(sent.series, at) > Some(at)
-                            && !self.may_overtake(sent) =>
-                    {
+                    Some(&at) if last_places.insert(sent.series, at) > Some(at) => {
                         "has heard too early"
                     }
                     None if !ear.is_closed && ear.since < sent.sent_at => {

@@ -184,6 +184,59 @@ fn no_subscriber_is_closed_for_messages_side_by_side_or_for_a_late_one_that_noth
     });
 }
 
+/// No coordinator runs. The first message is given up during the pause, and arrives after the second.
+pub fn receiver_hides_a_pause(world: &mut World) {
+    world.run_for(world.setup.timing.resubscription());
+    let [home, subscriber, other] = cast(world);
+    let listener = subscribe(world, subscriber, "SUBSCRIBE news");
+    let [first, second] = [other, home].map(|it| subscribe(world, it, ORDERED));
+    publish(world, second, "news 0");
+    publish(world, first, "news 1");
+    world.coordinators().for_each(|it| world.kill(it));
+    let is_firsts = move |it: &Packet| it.from == other && is_delivery(it);
+    world.obstruct(Fate::Held, SECOND * 3 / 2, is_firsts);
+    world.obstruct(Fate::Lost, SECOND * 3 / 2, |it| {
+        matches!(it.message, Message::PubSub(PubSubMessage::Relay { .. }))
+    });
+    world.freeze(subscriber, FOREVER);
+    let began = world.now;
+    publish(world, first, "news 2");
+    world.run_for(began + SECOND * 5 / 4 - world.now);
+    world.resume_unaware(subscriber, SECOND * 5 / 4);
+    publish(world, second, "news 3");
+    expect_messages(world, listener, [0, 1, 3]);
+    assert!(world.was_hung_up_on(listener));
+}
+
+#[test]
+fn an_overtaken_message_is_found_although_its_receiver_has_hidden_a_pause() {
+    play_with(setup, receiver_hides_a_pause);
+}
+
+/// The first node's batch has a rival, and nothing more of that node's arrives for a while.
+#[test]
+fn a_batch_that_nobody_vouches_for_holds_others_up_only_for_a_moment_and_is_sent_again() {
+    play_with(setup, |world| {
+        world.run_for(world.setup.timing.resubscription());
+        let [home, subscriber, other] = cast(world);
+        let listener = subscribe(world, subscriber, "SUBSCRIBE news");
+        let [first, second] = [other, home].map(|it| subscribe(world, it, ORDERED));
+        publish(world, first, "news 0");
+        publish(world, second, "news 1");
+        world.obstruct(Fate::Lost, SECOND * 3 / 10, move |it| {
+            it.from == other
+                && matches!(content(it), Some(PubSubMessage::Deliver { number: 0, .. }))
+        });
+        world.say(first, "PUBLISH news 3");
+        world.run_for(SECOND / 50);
+        publish(world, second, "news 2");
+        let is_heard = |world: &World| world.heard(listener).len() == 4;
+        assert!(!is_heard(world) && world.run_until(SECOND / 8, is_heard));
+        expect_messages(world, listener, 0..=3);
+        assert!(!world.was_hung_up_on(listener));
+    });
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Informed {
     Home,

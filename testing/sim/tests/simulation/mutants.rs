@@ -250,6 +250,7 @@ fn script(mutant: Mutant) -> Option<Script> {
             ));
         }
         MessageBeforeSaved => messages::script_publishes_and_its_master_dies,
+        OffersNeedNoVouching => messages::receiver_hides_a_pause,
         AwaitsBeyondLease => messages::dead_node_sends_after_a_pause,
         NewHomeKnowsAll | RollCallAsksNobody => messages::home_dies_while_messages_flow,
         NoIntroduction
