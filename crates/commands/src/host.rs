@@ -3,6 +3,7 @@
 use crate::families::witnesses::Juror;
 use scatterback_log::Log;
 use scatterback_protocol::map::{ClusterMap, Member};
+use scatterback_protocol::stamp::Watermark;
 use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::takeover::{Fetch, FetchId};
 use scatterback_protocol::{Addr, COPIES, FeatureLevel, Seq, Slot, SteadyClock, Time, Timing};
@@ -56,8 +57,8 @@ pub trait Host {
     }
 
     /// Raises the log's date watermark, and says whether a recovery would find that yet.
-    fn save_date_watermark(&mut self, dates: scatterback_log::Dates) -> bool {
-        scatterback_log::dates::raise_watermark(self.log(), dates);
+    fn save_date_watermark(&mut self, to: Watermark) -> bool {
+        scatterback_log::dates::raise_watermark(self.log(), to);
         true
     }
 

@@ -280,15 +280,10 @@ impl<'a> Request<'a> {
             || effects
                 .only_expiries
                 .is_some_and(|at_ms| self.may_expire_unwritten(at_ms));
-        let traced = timed.as_ref().and_then(|timed| {
-            admission::date(
-                self,
-                timed,
-                (slot, final_above),
-                &mut effects,
-                needs_no_append,
-            )
-        });
+        let traced = timed.as_ref().map_or(Ok(None), |timed| {
+            let place = (slot, final_above);
+            admission::date(self, timed, place, &mut effects, needs_no_append)
+        })?;
         if traced.is_some() {
             self.session.freshness.note_write();
         } else if needs_no_append {

@@ -121,7 +121,7 @@ impl Shared {
         self.ledger.follow_losses(now, host.log().losses());
         self.written.clocks.follow(host, self.feature_level);
         if let Some(time) = self.written.clocks.steady_time(now) {
-            scatterback_log::dates::set_time(host.log(), time);
+            scatterback_log::dates::set_time(host.log(), time, self.feature_level);
         }
     }
 

@@ -79,6 +79,7 @@ impl ExpiryClock {
             self.own_certainty(clock.now) != Certainty::Sure || self.kept_ms().is_some(),
             "only a verdict ends a doubt"
         );
+        self.steady.guard_dates(master, clock.now);
         master.set_certainty(self.certainty(clock.now));
         let clock = self.for_commands(clock, map);
         if !(master.takes_writes() && master.has_disk_room()) {

@@ -12,6 +12,7 @@ use scatterback_master::{Master, Service};
 use scatterback_probes::{Mutant, Stopwatch};
 use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::map::{ClusterMap, Member};
+use scatterback_protocol::stamp::Watermark;
 use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::takeover::{Fetch, FetchId};
 use scatterback_protocol::{Addr, COPIES, DISKS_FULL, Slot, SteadyClock, Time, Timing};
@@ -135,8 +136,8 @@ impl Host for NodeHost<'_> {
         (self.master.as_deref_mut()).map_or(Duration::ZERO, Master::take_hidden_pauses)
     }
 
-    fn save_date_watermark(&mut self, dates: scatterback_log::Dates) -> bool {
-        scatterback_log::dates::save_watermark(self.log(), dates)
+    fn save_date_watermark(&mut self, to: Watermark) -> bool {
+        scatterback_log::dates::save_watermark(self.log(), to)
     }
 
     fn inherited_until(&self) -> Time {

@@ -5,10 +5,14 @@
 //! it uses the time for nothing until a new round has settled that.
 
 mod jurors;
+mod lag;
 mod panel;
 
-use jurors::Jurors;
+use jurors::{Jurors, Step};
+use lag::Lag;
 use panel::Panel;
+use scatterback_log::dates;
+use scatterback_master::Master;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::clocks::Certainty;
 use scatterback_protocol::machine::Outbox;
@@ -42,6 +46,7 @@ pub struct SteadyTime {
     sure_since: Time,
     panel: Panel,
     jurors: Jurors,
+    lag: Lag,
     /// In millionths, and until when.
     pace: (i64, Time),
     paced_at: Time,
@@ -75,6 +80,7 @@ impl SteadyTime {
             sure_since: Time(0),
             panel: Panel::new(timing),
             jurors: Jurors::default(),
+            lag: Lag::default(),
             pace: (0, Time(0)),
             paced_at: Time(0),
             nudged_at: Time(0),
@@ -139,11 +145,26 @@ impl SteadyTime {
     /// A juror's own clock showed `reading`, after this node's had shown `asked_at`. This must come before its answer
     /// confirms a request or renews the lease.
     pub fn heard_juror(&mut self, juror: Addr, asked_at: Option<Time>, reading: Time, now: Time) {
-        if !self.jurors.keeps_step(juror, asked_at, reading, now) && !Mutant::IgnoreJurors.is_on() {
+        let step = self.jurors.step(juror, asked_at, reading, now);
+        if step == Step::Gained && !Mutant::DatesNeverLag.is_on() {
+            self.lag.note_gain(juror);
+        }
+        if step != Step::Kept && !Mutant::IgnoreJurors.is_on() {
             Mark::OutOfStepWithJuror.hit();
             tracing::debug!(%juror, "its clock or this one has stood still, leapt or restarted");
             self.doubt(now);
         }
+    }
+
+    /// Keeps the master from saving writes with dates that lag. This must come before it counts its jurors' answers.
+    pub fn guard_dates(&mut self, master: &mut Master, now: Time) {
+        let Some(clock) = self.clock else { return };
+        let certainty = self.certainty(now);
+        let confirmed_at = master.lease_confirmed_at().min(now);
+        if let Some(times) = self.lag.follow((clock, certainty), confirmed_at, now) {
+            dates::note_lag(master.log(), times);
+        }
+        master.suspect_lag(self.lag.is_suspected(certainty));
     }
 
     /// See [`Jurors::expected`].

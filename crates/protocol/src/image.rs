@@ -69,7 +69,7 @@ pub struct LogImage {
     pub buffers: usize,
     /// As in [`crate::segment::Digest`].
     #[n(9)]
-    pub date_watermark: Option<crate::stamp::Dates>,
+    pub date_watermark: Option<crate::stamp::Watermark>,
 }
 
 /// What a buffer's bytes do not tell.

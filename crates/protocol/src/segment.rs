@@ -125,9 +125,9 @@ pub struct Digest {
     /// or the copies of a takeover.
     #[n(4)]
     pub floor: Option<SegmentId>,
-    /// No key that lacks dates was written after these (rule: no-late-writes). It needs feature level 9.
+    /// It stands for the dates that no entry has (rule: no-late-writes). It needs feature level 9.
     #[n(5)]
-    pub date_watermark: Option<crate::stamp::Dates>,
+    pub date_watermark: Option<crate::stamp::Watermark>,
 }
 
 impl Digest {

@@ -49,7 +49,7 @@ pub struct Manifest {
     pub seq_max: Option<Seq>,
     /// As in [`crate::segment::Digest`].
     #[n(4)]
-    pub date_watermark: Option<crate::stamp::Dates>,
+    pub date_watermark: Option<crate::stamp::Watermark>,
     /// The parts that an operator has given up, and whose keys are to stay refused. Such segments are
     /// still listed, without holders. There are none below feature level 9.
     #[cbor(n(5), default)]
@@ -222,7 +222,7 @@ pub struct MigrationChunk {
     pub total_bytes: Option<u64>,
     /// As in [`crate::segment::Digest`].
     #[n(7)]
-    pub date_watermark: Option<crate::stamp::Dates>,
+    pub date_watermark: Option<crate::stamp::Watermark>,
 }
 
 /// What a new owner tells the coordinator about one dead source, again and again.

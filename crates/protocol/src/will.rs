@@ -4,7 +4,7 @@
 //! no map, since nothing but speed depends on it (rule: a-will-is-a-cache). All of this needs feature level 10.
 
 use crate::segment::{Digest, SegmentInfo, Size};
-use crate::stamp::Dates;
+use crate::stamp::Watermark;
 use crate::{Addr, LogId, NodeId, SegmentId, Seq, Slot, SlotRange};
 use minicbor::{Decode, Encode};
 
@@ -60,7 +60,7 @@ pub struct Synopsis {
     #[n(2)]
     pub slots: Vec<(Slot, Size)>,
     #[n(3)]
-    pub date_watermark: Option<Dates>,
+    pub date_watermark: Option<Watermark>,
 }
 
 impl Synopsis {

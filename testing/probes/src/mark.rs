@@ -120,6 +120,7 @@ listed_enum! {
         EndBeforeReadOnlyHead,
         OldStoreRefused,
         JudgedByDates,
+        DatesLagged,
         ProxyRefusedLateWrite,
         ProxyRepeatedLateWrite,
         ProxyHeldWriteInOrder,

@@ -612,6 +612,10 @@ listed_enum! {
         JudgeUnsettled,
         /// A flush does not raise the date watermark (rule: no-late-writes).
         FlushLeavesNoDate,
+        /// A master saves the writes that it has dated before it knew of its hidden pause (rule: no-late-writes).
+        DatesNeverLag,
+        /// A trace that is dropped counts only against absent keys (rule: no-late-writes).
+        TracesAreForgotten,
         /// A change of the functions is answered while a dead master may still serve (rule: functions-reach-all).
         FunctionsIgnoreTheDead,
         /// A node that serves no slot runs functions all the same (rule: functions-reach-all).

@@ -45,6 +45,8 @@ struct Loan {
     shown: Seq,
     /// That of the last message that it has answered.
     round: u32,
+    /// That of the last whose traces it has left.
+    traced: Option<u32>,
     lent_at: Time,
     /// For an undated stamp: the keys of the last round, and when they were lent.
     unjudged: (WriteList, Time),
@@ -455,24 +457,29 @@ pub fn prepare(
         }
         has_writes = false;
     }
-    if has_writes && !append(loan, part, (trade, slot), final_above, host)? {
-        return Ok(false);
-    }
-    loan.round = part.round;
-    let written = &mut shared.written;
-    written.note_vote(trade, &timed, sent_by(heard, part.claim), now);
-    if let Some(date) = timed.steady_date(now) {
+    if let Some(date) = timed
+        .steady_date(now)
+        .filter(|_| loan.traced != Some(part.round))
+    {
         let inherited_until = host.inherited_until();
         let place = Place {
             slot,
             final_above,
             inherited_until,
         };
-        let traces = dating::traces(&written.named, date, &timed, place, host.log());
-        loan.shown = loan
-            .shown
-            .max(dating::append_traces(&traces, slot, host).unwrap_or_default());
+        let room = (place, host.log().part_bytes());
+        let traces = dating::traces(&shared.written.named, (date, &timed), room, host);
+        match traces.and_then(|it| dating::append_traces(&it, slot, host)) {
+            Err(Stop::Held(..)) => return Ok(false),
+            traced => loan.shown = loan.shown.max(traced?.unwrap_or_default()),
+        }
+        loan.traced = Some(part.round);
     }
+    if has_writes && !append(loan, part, (trade, slot), final_above, host)? {
+        return Ok(false);
+    }
+    loan.round = part.round;
+    (shared.written).note_vote(trade, &timed, sent_by(heard, part.claim), now);
     let vote = answer(TradeStep::Yes(part.round));
     if !part.is_last {
         trades.outbox.push(vote);

@@ -73,8 +73,8 @@ pub fn judge(request: &mut Request, timed: &Timed, slot: Slot) -> Outcome {
     Err(stop_as_late(request, slot))
 }
 
-/// Gives a record its dates, and adds its traces. If there `is_no_record`, those go alone, and only if the log
-/// takes them at once. Returns their number in that case.
+/// Gives a record its dates, and adds its traces. If there `is_no_record`, those are appended alone, and their number
+/// is returned.
 #[inline]
 pub fn date<'a>(
     request: &mut Request<'a>,
@@ -82,8 +82,10 @@ pub fn date<'a>(
     (slot, final_above): (Slot, Option<Seq>),
     effects: &mut Effects<'a>,
     is_no_record: bool,
-) -> Option<Seq> {
-    let date = timed.steady_date(request.clock.now)?;
+) -> Outcome<Option<Seq>> {
+    let Some(date) = timed.steady_date(request.clock.now) else {
+        return Ok(None);
+    };
     let place = Place {
         slot,
         final_above,
@@ -93,16 +95,15 @@ pub fn date<'a>(
     dating::date(&mut effects.writes, &written.named, date);
     dating::carry(&mut effects.writes, written, timed, place, log);
     if !written.named.counted().any(|it| it.needs_trace()) {
-        return None;
+        return Ok(None);
     }
-    let traces = dating::traces(&written.named, date, timed, place, log);
+    let bytes: usize = effects.writes.iter().map(Write::encoded_bytes).sum();
+    let room = (log.record_bytes_max().saturating_sub(bytes) / 2).min(log.part_bytes());
+    let traces = dating::traces(&written.named, (date, timed), (place, room), request.host)?;
     if is_no_record {
         return dating::append_traces(&traces, slot, request.host);
     }
-    let bytes: usize = effects.writes.iter().map(Write::encoded_bytes).sum();
-    if bytes + 2 * log.part_bytes() <= log.record_bytes_max() {
-        let keep = |key: &[u8]| &*request.arena.alloc_slice_copy(key);
-        (effects.writes).extend(traces.iter().map(|it| dating::trace(keep(&it.0), it.1)));
-    }
-    None
+    let keep = |key: &[u8]| &*request.arena.alloc_slice_copy(key);
+    (effects.writes).extend(traces.iter().map(|it| dating::trace(keep(&it.0), it.1)));
+    Ok(None)
 }

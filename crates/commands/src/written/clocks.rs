@@ -4,7 +4,7 @@ use super::ring::Deed;
 use crate::host::Host;
 use scatterback_log::DATES_KEPT;
 use scatterback_probes::Mutant;
-use scatterback_protocol::stamp::{CLOCK_ERROR, Date, GRACE, Stamp, Undated};
+use scatterback_protocol::stamp::{CLOCK_ERROR, Date, GRACE, Stamp, Undated, door_of};
 use scatterback_protocol::time::earlier;
 use scatterback_protocol::{FeatureLevel, SteadyClock, Time};
 
@@ -93,12 +93,13 @@ impl Timed {
             (_, false) => self.steady(now),
         };
         let date = Date::new(time, self.stamp.writer);
-        Some(
-            match is_dated && self.has_lags && !Mutant::EntryTrustsDoorsClock.is_on() {
-                true => date.sent_by(self.steadily_counts_from(self.to_steady?)),
-                false => date,
-            },
-        )
+        let sent_by = match door_of(self.stamp.writer) {
+            _ if !is_dated || !self.has_lags || Mutant::EntryTrustsDoorsClock.is_on() => time,
+            // This node's clock may have been corrected since the write came.
+            0 => shifted(self.date, self.offset - self.padding),
+            _ => self.steadily_counts_from(self.to_steady?),
+        };
+        Some(date.sent_by(sent_by))
     }
 
     /// None if the dates of entries cannot be held against it.
@@ -304,6 +305,7 @@ impl Clocks {
             to_steady,
             offset: self.offset(now),
             padding: self.offset(now) - self.proven_offset(now),
+            has_lags: self.has_lags,
             ..Timed::local(stamp)
         }
     }

@@ -12,12 +12,14 @@ use super::{Timed, Verdict, Written};
 use crate::commit::{self, Obstacle};
 use crate::gate;
 use crate::host::{Access, Host};
+use crate::outcome::{Cause, OUT_OF_MEMORY, Outcome, Stop};
 use scatterback_datatypes::named::{Class, Name, Named};
 use scatterback_log::{
-    DATES_KEPT, Date, Dates, Entry, Intent, Kind, Log, Write, dates, hidden_tag,
+    AppendError, DATES_KEPT, Date, Dates, Entry, Intent, Kind, Log, Write, dates, hidden_tag,
 };
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::stamp::Watermark;
 use scatterback_protocol::{Seq, Slot, Time};
 
 type TraceKey = [u8; 9];
@@ -100,7 +102,7 @@ fn earlier_dates(key: &[u8], timed: &Timed, place: Place, log: &Log) -> (Kind, D
 /// An old watermark is left out, since it would lengthen the entry of every new key.
 #[inline]
 fn joined(own: Dates, (kind, earlier): (Kind, Dates), log: &Log) -> Dates {
-    let (now, watermark) = (dates::time(log), dates::watermark(log));
+    let (now, watermark) = (dates::time(log), dates::watermark(log).absent);
     let is_covered = kind == Kind::Tombstone || earlier == Dates::NONE;
     let dates = match is_covered && now < watermark.changed.time() + DATES_KEPT {
         true => own.and(watermark),
@@ -135,38 +137,42 @@ fn stored(log: &Log, slot: Slot, key: &[u8], final_above: Option<Seq>) -> Option
     }
 }
 
-/// The traces of the running request. For more than a small record holds, the watermark rises instead.
+/// The traces of the running request. If they take over `bytes_max`, it waits until the watermark stands for them.
 pub fn traces(
     named: &Named,
-    date: Date,
-    timed: &Timed,
-    place: Place,
-    log: &mut Log,
-) -> Vec<(TraceKey, Dates)> {
-    let mut traces = Vec::new();
-    for name in named.counted().filter(|it| it.needs_trace()) {
-        let replaces = name.class == Class::Replaces;
-        let (key, own) = (
-            trace_key(place.slot, named.key(name), replaces),
-            Dates::of(date, replaces),
-        );
-        if traces.len() * TRACE_BYTES >= log.part_bytes() {
-            dates::raise_watermark(log, own);
-        } else if !Mutant::NoOpLeavesNoDate.is_on() {
-            let earlier = earlier_dates(&key, timed, place, log).1.changed;
-            let is_credible = earlier.time() <= dates::time(log) + DATES_KEPT;
-            traces.push((
-                key,
-                own.and(Dates::of(
-                    if is_credible { earlier } else { date },
-                    replaces,
-                )),
-            ));
-        }
+    (date, timed): (Date, &Timed),
+    (place, bytes_max): (Place, usize),
+    host: &mut dyn Host,
+) -> Outcome<Vec<(TraceKey, Dates)>> {
+    let idle =
+        || (named.counted()).filter(|it| it.needs_trace() && !Mutant::NoOpLeavesNoDate.is_on());
+    let dates_of = |name: &Name| Dates::of(date, name.class == Class::Replaces);
+    if idle().nth(bytes_max / TRACE_BYTES).is_some() {
+        let held = Stop::Held(place.slot, Cause::Cleaner);
+        let mut kinds = [None; 2];
+        idle().for_each(|it| kinds[usize::from(it.class == Class::Replaces)] = Some(it));
+        let all = kinds
+            .into_iter()
+            .flatten()
+            .map(|it| Watermark::of_trace(dates_of(it)));
+        gate::enter(true, host)?;
+        return match host.save_date_watermark(all.fold(Watermark::default(), Watermark::and)) {
+            true => Ok(Vec::new()),
+            false => Err(held),
+        };
     }
+    let log = host.log();
+    let mut traces = Vec::from_iter(idle().map(|name| {
+        let replaces = name.class == Class::Replaces;
+        let key = trace_key(place.slot, named.key(name), replaces);
+        let earlier = earlier_dates(&key, timed, place, log).1.changed;
+        let is_credible = earlier.time() <= dates::time(log) + DATES_KEPT;
+        let earlier = Dates::of(if is_credible { earlier } else { date }, replaces);
+        (key, dates_of(name).and(earlier))
+    }));
     traces.sort_unstable_by_key(|it| it.0);
     traces.dedup_by_key(|it| it.0);
-    traces
+    Ok(traces)
 }
 
 pub fn trace(key: &[u8], dates: Dates) -> Write<'_> {
@@ -176,10 +182,22 @@ pub fn trace(key: &[u8], dates: Dates) -> Write<'_> {
     }
 }
 
-/// Appends traces as a record of their own. A write that changes nothing does not wait or fail for them.
-pub fn append_traces(traces: &[(TraceKey, Dates)], slot: Slot, host: &mut dyn Host) -> Option<Seq> {
+/// Appends traces as a record of their own, which waits and is refused as a deletion is.
+pub fn append_traces(
+    traces: &[(TraceKey, Dates)],
+    slot: Slot,
+    host: &mut dyn Host,
+) -> Outcome<Option<Seq>> {
     let record = Vec::from_iter(traces.iter().map(|it| trace(&it.0, it.1)));
-    (!record.is_empty()).then(|| gate::append_note(slot, &record, false, host))?
+    if record.is_empty() {
+        return Ok(None);
+    }
+    let pass = gate::enter(true, host)?.ok_or(Stop::Held(slot, Cause::Backlog))?;
+    match pass.append(host.log(), (slot, true, None), &record) {
+        Ok(seq) => Ok(Some(seq)),
+        Err(AppendError::CleanerBehind) => Err(Stop::Held(slot, Cause::Cleaner)),
+        Err(_) => Err(OUT_OF_MEMORY),
+    }
 }
 
 /// Keeps dates from making a write larger than the entry that it replaces, so that full memory refuses no more
@@ -192,7 +210,7 @@ pub fn squeeze(writes: &mut [Write], slot: Slot, log: &mut Log) -> bool {
         match dates::of_key(log, slot, write.key) {
             Some((Kind::Tombstone, _)) | None => {}
             Some((_, Dates::NONE)) => {
-                dates::raise_watermark(log, full);
+                dates::raise_watermark(log, Watermark::of_absent(full));
                 write.dates = Dates::NONE;
             }
             Some(_) => {
@@ -222,6 +240,8 @@ pub(super) fn judge(
     };
     let (log, mut unsettled) = (&*host.log(), Vec::new());
     let horizon = dates::time(log).max(seen) + DATES_KEPT;
+    let watermark = dates::watermark(log);
+    let is_rival = |it: Date| watermark.may_follow(it, seen, writer) && it.time() <= horizon;
     for name in named.counted() {
         let key = named.key(name);
         let [changes, deletions] = [false, true].map(|it| trace_key(slot, key, it));
@@ -231,10 +251,16 @@ pub(super) fn judge(
                 unsettled.push(source.to_vec());
                 continue;
             };
-            if source == key && (kind == Kind::Tombstone || dates == Dates::NONE) {
-                dates = dates.and(dates::watermark(log));
+            if source == key {
+                if kind == Kind::Tombstone || dates == Dates::NONE {
+                    dates = dates.and(watermark.absent);
+                }
+                if is_touchy(name) && is_rival(watermark.idle_change)
+                    || is_rival(watermark.idle_deletion) && is_rival(dates.changed.without_lag())
+                {
+                    return Verdict::Late;
+                }
             }
-            let is_rival = |it: Date| it.may_follow(seen, writer) && it.time() <= horizon;
             if is_rival(dates.replaced) || is_touchy(name) && is_rival(dates.changed) {
                 return Verdict::Late;
             }

@@ -7,7 +7,7 @@ use crate::outcome::{Cause, Outcome, Stop};
 use crate::request::Request;
 use scatterback_log::Dates;
 use scatterback_probes::Mutant;
-use scatterback_protocol::stamp::GRACE;
+use scatterback_protocol::stamp::{GRACE, Watermark};
 use scatterback_protocol::{Slot, Time};
 
 /// Goes before each of its turns. Returns its stamp if its client may have left, so that it is to spare newer keys.
@@ -33,7 +33,9 @@ pub fn admit_step(request: &mut Request) -> Outcome<Option<Timed>> {
         if let Some(date) = timed
             .steady_date(began)
             .filter(|_| !Mutant::FlushLeavesNoDate.is_on())
-            && !request.host.save_date_watermark(Dates::of(date, true))
+            && !request
+                .host
+                .save_date_watermark(Watermark::of_absent(Dates::of(date, true)))
             && !matches!(request.host.writes(), Writes::Refused(_))
         {
             return Err(Stop::Held(Slot::default(), Cause::Cleaner));

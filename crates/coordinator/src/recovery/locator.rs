@@ -23,7 +23,7 @@ const SEGMENTS_PER_BEAT: usize = 1000;
 
 pub struct Locator {
     /// The digest's, which the manifest passes on.
-    pub date_watermark: Option<scatterback_protocol::stamp::Dates>,
+    pub date_watermark: Option<scatterback_protocol::stamp::Watermark>,
     /// See [`Manifest::rest`].
     pub rest: Option<ListSum>,
     segments: Vec<SegmentInfo>,

@@ -14,6 +14,7 @@ use super::Log;
 use crate::memory::AppendError;
 use crate::observers::{CaptureStep, CommitKey, SlotScars, Traces, decision_key};
 use crate::store::{PLACE_STEP, SlotState};
+use crate::tail::Holder;
 use crate::tail::SlotAsOf;
 use scatterback_format::entry::{Encoded, Entry, Kind, Write};
 use scatterback_format::intent::{Intent, WriteList};
@@ -227,12 +228,12 @@ impl Log {
 
     /// Until [`Self::release_saves`], no further record counts as saved, as if the backups' answers were late.
     pub fn hold_saves(&mut self) {
-        self.tail.hold_saves();
+        self.tail.hold_saves(Holder::Reader);
     }
 
     /// Catches up with what the backups have confirmed since [`Self::hold_saves`].
     pub fn release_saves(&mut self) {
-        self.tail.release_saves();
+        self.tail.release_saves(Holder::Reader);
     }
 
     /// No key has changed between this number and [`Self::saved_up_to`].

@@ -1,16 +1,19 @@
 //! What the log knows of when its keys were written (rule: no-late-writes).
 
 use super::Log;
+use crate::tail::Holder;
 use scatterback_format::entry::Kind;
-use scatterback_protocol::stamp::{Date, Dates};
-use scatterback_protocol::{Slot, Time};
+use scatterback_probes::Mark;
+use scatterback_protocol::stamp::{Date, Dates, Lag, Watermark};
+use scatterback_protocol::{FeatureLevel, Slot, Time};
 use std::time::Duration;
 
 const JITTER: Duration = Duration::from_micros(100);
 
-/// Tells the log the cluster's time, by which tombstones grow old.
-pub fn set_time(log: &mut Log, now: Time) {
+/// Tells the log the cluster's time, by which tombstones grow old, and the level that its watermark must keep to.
+pub fn set_time(log: &mut Log, now: Time, level: Option<FeatureLevel>) {
     log.sweeper.young.now = now;
+    log.sweeper.young.has_whole_watermark = level >= Some(FeatureLevel::HEAVY_LOADS);
 }
 
 /// What it was last told.
@@ -31,43 +34,86 @@ pub fn of_key(log: &Log, slot: Slot, key: &[u8]) -> Option<(Kind, Dates)> {
     (entry.kind() != Kind::Intent).then(|| (entry.kind(), entry.dates()))
 }
 
-/// A key that has no dates of its own was not written after these.
+/// It stands for the dates that no entry has.
 #[inline]
-pub fn watermark(log: &Log) -> Dates {
-    log.sweeper.young.watermark
+pub fn watermark(log: &Log) -> &Watermark {
+    &log.sweeper.young.watermark
 }
 
 /// The next digest will have it.
-pub fn raise_watermark(log: &mut Log, dates: Dates) {
-    let watermark = &mut log.sweeper.young.watermark;
-    *watermark = watermark.and(dates);
+pub fn raise_watermark(log: &mut Log, to: Watermark) {
+    log.sweeper.young.raise(to);
 }
 
 /// Takes on a source's watermark. The source is needed until a digest has that.
-pub fn inherit_watermark(log: &mut Log, dates: Option<Dates>) {
-    let before = watermark(log);
-    raise_watermark(log, dates.unwrap_or_default());
-    if watermark(log) != before {
+pub fn inherit_watermark(log: &mut Log, theirs: Option<Watermark>) {
+    let before = *watermark(log);
+    restore_watermark(log, theirs);
+    if *watermark(log) != before {
         log.replay.note_unfinished();
     }
 }
 
-/// Raises the watermark, and returns whether a recovery would find that yet. It may be called again and again
-/// with dates that differ by the jitter of a clock.
-pub fn save_watermark(log: &mut Log, dates: Dates) -> bool {
-    raise_watermark(log, dates);
-    let is_near = |own: Date, saved: Date| own.time() <= saved.time() + JITTER;
-    let is_covered = |(saved, _): &(Dates, _)| {
-        is_near(dates.replaced, saved.replaced)
-            && is_near(dates.replaced.without_lag(), saved.replaced.without_lag())
-    };
-    let saving = log.sweeper.young.saving.filter(is_covered);
-    let saving = saving.unwrap_or_else(|| (dates, log.renew_digest()));
-    log.sweeper.young.saving = Some(saving);
-    !log.disk_log.is_pending(saving.1)
+pub(super) fn restore_watermark(log: &mut Log, stored: Option<Watermark>) {
+    log.sweeper.young.watermark = watermark(log).and(stored.unwrap_or_default());
 }
 
-/// Whether a request waits for that.
+/// Raises the watermark, and returns whether a recovery would find that yet. It may be called again and again
+/// with dates that differ by the jitter of a clock.
+pub fn save_watermark(log: &mut Log, wanted: Watermark) -> bool {
+    raise_watermark(log, wanted);
+    let young = &mut log.sweeper.young;
+    if let Some((saved, _)) = young.saving.take_if(|it| !log.disk_log.is_pending(it.1)) {
+        young.saved = saved;
+    }
+    let dates_of = |it: Watermark| [it.absent.replaced, it.idle_change, it.idle_deletion];
+    let is_near = |own: Date, saved: Date| own.time() <= saved.time() + JITTER;
+    let mut pairs = (dates_of(young.within_level(wanted)).into_iter()).zip(dates_of(young.saved));
+    let is_saved = pairs
+        .all(|(own, saved)| is_near(own, saved) && is_near(own.without_lag(), saved.without_lag()));
+    if !is_saved && young.saving.is_none() {
+        log.sweeper.young.saving = Some((young.watermark, log.renew_digest()));
+    }
+    is_saved && !log.tail.is_held_by(Holder::Clock)
+}
+
+/// Whether a request waits for a digest with the watermark.
 pub fn is_awaited(log: &Log) -> bool {
-    (log.sweeper.young.saving).is_some_and(|it| log.disk_log.is_pending(it.1))
+    let young = &log.sweeper.young;
+    let mut awaited = young
+        .saving
+        .map(|it| it.1)
+        .into_iter()
+        .chain(young.lag_saving);
+    awaited.any(|it| log.disk_log.is_pending(it))
+}
+
+/// The master's clock has turned out to have stood still, at some time between these two.
+pub fn note_lag(log: &mut Log, (from, until): (Time, Time)) {
+    if log.unsaved_bytes() > 0 && log.sweeper.young.has_whole_watermark {
+        Mark::DatesLagged.hit();
+        let lag = Lag {
+            from,
+            until,
+            earlier_until: Time(0),
+        };
+        let to = Watermark {
+            lag,
+            ..Watermark::default()
+        };
+        raise_watermark(log, to);
+        log.sweeper.young.lag_saving = Some(log.renew_digest());
+    }
+}
+
+/// No write counts as saved while the clock that has dated it `may_lag`, nor until a recovery would find a lag that
+/// has been [noted](note_lag).
+#[inline]
+pub fn hold_saves(log: &mut Log, may_lag: bool) {
+    let saving = &mut log.sweeper.young.lag_saving;
+    saving.take_if(|it| !log.disk_log.is_pending(*it));
+    match may_lag || saving.is_some() {
+        true => log.tail.hold_saves(Holder::Clock),
+        false => log.tail.release_saves(Holder::Clock),
+    }
 }

@@ -59,7 +59,7 @@ pub fn read(image: &mut dyn Read, memory_bytes: usize, segment_bytes: usize) -> 
         OTHER_SIZES,
     )?;
     log.skip_past(part.last_seq);
-    dates::raise_watermark(&mut log, part.date_watermark.unwrap_or_default());
+    dates::restore_watermark(&mut log, part.date_watermark);
     log.store.buffers_mut().advance_clock(part.clock as usize);
     for (slot, epoch) in part.epochs {
         log.store.assign(slot, epoch, SlotState::Replaying);

@@ -8,6 +8,7 @@ use super::Log;
 use crate::disk_log::RevisionId;
 use crate::store::damage::Verify;
 use crate::store::{Location, SlotState};
+use crate::tail::Holder;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange};
 use std::collections::BTreeSet;
@@ -52,7 +53,9 @@ impl Prefix {
         log.locks = Default::default();
         log.forget_settled();
 
-        log.tail.release_saves();
+        log.tail.release_saves(Holder::Reader);
+        log.tail.release_saves(Holder::Clock);
+        log.sweeper.young.lag_saving = None;
         let unsaved = log.tail.abandon_unsaved(&mut log.store);
         let seq_at = |location| log.store.entry(location).verified().seq();
         let first = unsaved.first().map(|&(location, _)| seq_at(location));

@@ -276,11 +276,14 @@ impl Sweeper {
             return;
         }
         let bytes = Tally::of(entry).tombstone_memory_bytes();
+        let is_hidden = entry
+            .key()
+            .starts_with(&crate::hidden_tag(lookup.hash.slot));
         match Verdict::of(state, is_covered, may_hide_value) {
             Verdict::KeepForSource => Mark::TombstoneKeptForSource.hit(),
             Verdict::CheckAgain => self.should_check_tombstones = true,
             Verdict::Needed => sweep.needed_bytes += bytes,
-            Verdict::Drop if self.young.keeps(entry.dates(), bytes) => {}
+            Verdict::Drop if self.young.keeps(entry.dates(), is_hidden, bytes) => {}
             Verdict::Drop => {
                 Mark::TombstoneDropped.hit();
                 store.newest_removed = store.newest_removed.max(entry.seq());

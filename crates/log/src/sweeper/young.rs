@@ -1,11 +1,12 @@
 //! Keeps tombstones for their dates, which hold off the older writes that are still on their way
 //! (rule: no-late-writes).
 //!
-//! One that has to go raises the log's *date watermark*, which stands for the dates of every key that has none.
+//! One that has to go raises the log's *date watermark*, which stands for the dates that no entry has.
 //! That can only make a write late for nothing, so it is what a shortage of memory costs.
 
+use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
-use scatterback_protocol::stamp::Dates;
+use scatterback_protocol::stamp::{Dates, Watermark};
 use std::time::Duration;
 
 /// Proxies and clients give up on a write long before this.
@@ -15,9 +16,14 @@ pub const DATES_KEPT: Duration = Duration::from_secs(60);
 pub(crate) struct Young {
     /// The cluster's time.
     pub now: Time,
-    pub watermark: Dates,
-    /// The last watermark that was wanted on disk at once, and the revision whose digest has it.
-    pub saving: Option<(Dates, crate::RevisionId)>,
+    pub watermark: Watermark,
+    /// The feature level allows all of its fields.
+    pub has_whole_watermark: bool,
+    /// The last watermark that was wanted on disk at once, with the revision whose digest has it, and the one before.
+    pub saving: Option<(Watermark, crate::RevisionId)>,
+    pub saved: Watermark,
+    /// The revision whose digest has the watermark's last lag.
+    pub lag_saving: Option<crate::RevisionId>,
     /// The most memory that these tombstones may take.
     allowed_bytes: usize,
     /// Those from before this are to go, since they were too many.
@@ -35,13 +41,24 @@ struct Kept {
 }
 
 impl Young {
+    pub fn within_level(&self, watermark: Watermark) -> Watermark {
+        match self.has_whole_watermark {
+            true => watermark,
+            false => Watermark::of_absent(watermark.absent),
+        }
+    }
+
+    pub fn raise(&mut self, to: Watermark) {
+        self.watermark = self.watermark.and(self.within_level(to));
+    }
+
     /// Whether a sweep would now drop some of those that the last has left.
     pub fn are_due(&mut self, allowed_bytes: usize) -> bool {
         self.allowed_bytes = allowed_bytes;
         self.left.span.is_some_and(|(_, latest)| {
             self.left.bytes > allowed_bytes
                 || latest + DATES_KEPT <= self.now
-                || latest <= self.watermark.replaced.time()
+                || latest <= self.watermark.absent.replaced.time()
         })
     }
 
@@ -59,18 +76,23 @@ impl Young {
         self.left = self.kept;
     }
 
-    /// Whether a tombstone that hides nothing is to stay. If not, the watermark now covers it.
-    pub fn keeps(&mut self, dates: Dates, bytes: usize) -> bool {
+    /// Whether a tombstone that hides nothing is to stay. If not, the watermark now covers it. That of a hidden
+    /// key has dates only if it is the trace of a write that changed nothing.
+    pub fn keeps(&mut self, dates: Dates, is_hidden: bool, bytes: usize) -> bool {
         let date = dates.changed.time();
         // A date from a clock that was wrong would stay in the watermark.
-        if self.watermark.and(dates) == self.watermark || date > self.now + DATES_KEPT {
+        if dates == Dates::NONE || date > self.now + DATES_KEPT {
             return false;
         }
-        if date <= self.cutoff
+        if self.watermark.absent.and(dates) == self.watermark.absent
+            || date <= self.cutoff
             || date + DATES_KEPT <= self.now
             || self.kept.bytes + bytes > self.allowed_bytes
         {
-            self.watermark = self.watermark.and(dates);
+            self.raise(match is_hidden && !Mutant::TracesAreForgotten.is_on() {
+                true => Watermark::of_trace(dates),
+                false => Watermark::of_absent(dates),
+            });
             return false;
         }
         let (earliest, latest) = self.kept.span.unwrap_or((date, date));
@@ -93,7 +115,7 @@ mod tests {
         young.begin_sweep();
         let left = seconds.iter().copied();
         let left = Vec::from_iter(
-            left.filter(|&it| young.keeps(Dates::of(crate::Date::new(at(it), 0), true), 1)),
+            left.filter(|&it| young.keeps(Dates::of(crate::Date::new(at(it), 0), true), false, 1)),
         );
         young.end_sweep();
         left
@@ -107,11 +129,11 @@ mod tests {
         };
         assert!(!young.are_due(100));
         assert_eq!(sweep(&mut young, &[5, 6, 7]), [6, 7]);
-        assert_eq!(young.watermark.replaced.time(), at(5));
+        assert_eq!(young.watermark.absent.replaced.time(), at(5));
         assert!(!young.are_due(100));
         young.now = at(67);
         assert!(young.are_due(100) && sweep(&mut young, &[6, 7]).is_empty());
-        assert_eq!(young.watermark.replaced.time(), at(7));
+        assert_eq!(young.watermark.absent.replaced.time(), at(7));
     }
 
     #[test]
@@ -121,9 +143,9 @@ mod tests {
         young.are_due(10);
         assert_eq!(sweep(&mut young, &all), all);
         assert_eq!(sweep(&mut young, &all), [5, 6, 7, 8]);
-        assert_eq!(young.watermark.replaced.time(), at(4));
+        assert_eq!(young.watermark.absent.replaced.time(), at(4));
         assert!(young.are_due(1));
         assert_eq!(sweep(&mut young, &[5, 6, 7, 8]), [7]);
-        assert_eq!(young.watermark.replaced.time(), at(8));
+        assert_eq!(young.watermark.absent.replaced.time(), at(8));
     }
 }

@@ -31,8 +31,17 @@ pub(crate) struct Tail {
     expiries_seen: ExpiriesSeen,
     /// While saves are held: how far the backups have come meanwhile.
     held: Option<Seq>,
+    /// For each [`Holder`], whether it holds them.
+    holders: [bool; 2],
     /// Some of the unsaved records have been undone, and the others are to follow.
     is_dropping: bool,
+}
+
+/// Who keeps the records that the backups have confirmed from counting as saved.
+#[derive(Clone, Copy)]
+pub(crate) enum Holder {
+    Reader,
+    Clock,
 }
 
 /// A state of a slot: the entries up to this number, among its current ones and those that are given.
@@ -135,12 +144,19 @@ impl Tail {
         (!self.is_dropping).then(|| self.unsaved.take(buffers, bytes_max))?
     }
 
-    pub fn hold_saves(&mut self) {
+    pub fn hold_saves(&mut self, holder: Holder) {
+        self.holders[holder as usize] = true;
         self.held.get_or_insert_default();
     }
 
-    pub fn release_saves(&mut self) {
-        if let Some(last_seq) = self.held.take() {
+    pub fn is_held_by(&self, holder: Holder) -> bool {
+        self.holders[holder as usize]
+    }
+
+    #[inline]
+    pub fn release_saves(&mut self, holder: Holder) {
+        self.holders[holder as usize] = false;
+        if let Some(last_seq) = self.held.take_if(|_| !self.holders.contains(&true)) {
             self.mark_saved(last_seq);
         }
     }

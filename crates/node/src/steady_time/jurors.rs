@@ -10,6 +10,14 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub struct Jurors(BTreeMap<Addr, (Bounds, Time)>);
 
+/// How a juror's clock has fared against this node's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Step {
+    Kept,
+    Gained,
+    Lost,
+}
+
 impl Jurors {
     /// The least and the most that a juror's clock can show now, if the two have kept step.
     pub fn expected(&self, juror: Addr, now: Time) -> Option<(u64, u64)> {
@@ -22,14 +30,8 @@ impl Jurors {
         )
     }
 
-    /// False if one of the two clocks has stood still or leapt. No delay of an answer can cause that.
-    pub fn keeps_step(
-        &mut self,
-        juror: Addr,
-        asked_at: Option<Time>,
-        reading: Time,
-        now: Time,
-    ) -> bool {
+    /// Shows whether one of the two clocks has stood still or leapt. No delay of an answer can pass for that.
+    pub fn step(&mut self, juror: Addr, asked_at: Option<Time>, reading: Time, now: Time) -> Step {
         let since = asked_at.unwrap_or(now);
         let mut new = Bounds::new(since, Steady(reading.0), now).widened(drift(now - since));
         if asked_at.is_none() {
@@ -41,7 +43,11 @@ impl Jurors {
         let keeps_step = expected.widened(STEP_MIN).shared_with(new).is_some();
         // A small gap stays on the books, so that it adds up if it grows.
         *known = (expected.shared_with(new)).unwrap_or(if keeps_step { expected } else { new });
-        keeps_step
+        match new.least > expected.greatest {
+            _ if keeps_step => Step::Kept,
+            true => Step::Gained,
+            false => Step::Lost,
+        }
     }
 }
 
@@ -54,7 +60,7 @@ mod tests {
         let (mut jurors, juror) = (Jurors::default(), Addr::from(([10, 0, 0, 1], 1)));
         let hear = |times: [u64; 3]| {
             let [asked_at, reading, now] = times.map(|ms| Time(ms * 1_000_000));
-            jurors.keeps_step(juror, Some(asked_at), reading, now)
+            jurors.step(juror, Some(asked_at), reading, now) == Step::Kept
         };
         answers.into_iter().map(hear).collect()
     }

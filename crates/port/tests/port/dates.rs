@@ -102,10 +102,10 @@ enum Meanwhile {
 }
 
 fn fail_over(rig: &mut Rig) {
-    let watermark = dates::watermark(&rig.host.log);
+    let watermark = *dates::watermark(&rig.host.log);
     rig.save();
     rig.recover();
-    dates::raise_watermark(&mut rig.host.log, watermark);
+    dates::inherit_watermark(&mut rig.host.log, Some(watermark));
     rig.clients = Rig::new().clients;
     rig.host.inherited_until = rig.clock.now;
 }
@@ -500,7 +500,10 @@ fn a_tombstone_stays_for_a_minute_and_then_the_watermark_speaks_for_it() {
     rig.wait_ms(59_000);
     sweep(rig);
     assert_eq!(
-        (rig.count(Kind::Tombstone), dates::watermark(&rig.host.log)),
+        (
+            rig.count(Kind::Tombstone),
+            dates::watermark(&rig.host.log).absent
+        ),
         (1, Dates::NONE)
     );
     rig.wait_ms(1000);
@@ -542,15 +545,41 @@ fn a_write_that_its_door_has_passed_does_not_follow_that_doors_flush() {
 }
 
 #[test]
-fn a_write_that_changes_nothing_neither_fails_for_its_trace_nor_breaks_a_watch() {
+fn a_write_that_changes_nothing_breaks_no_watch_and_is_answered_only_with_its_trace() {
     let rig = &mut Rig::new();
     rig.send(1, "WATCH absent");
     assert_eq!(rig.ask("DEL absent;DBSIZE;KEYS *"), ":0 :0 *0");
     rig.send(1, "MULTI;PING;EXEC");
     assert!(rig.read(1).ends_with("*1 +PONG"));
-    for writes in [Writes::Backlogged, Writes::Refused("no backups")] {
-        rig.host.writes = writes;
-        assert_eq!(rig.ask("DEL absent;SREM absent x"), ":0 :0");
+    rig.host.writes = Writes::Backlogged;
+    assert_eq!(rig.ask("DEL absent;SREM absent x"), "");
+    rig.host.writes = Writes::OnlyRemovals("the disks are full");
+    assert_eq!(rig.ask("DEL absent"), ":0 :0 :0");
+    rig.host.writes = Writes::Refused("no backups");
+    assert_eq!(rig.ask("DEL absent"), "-TRYAGAIN no backups");
+}
+
+#[test]
+fn the_watermark_speaks_for_traces_that_have_gone_or_were_too_many() {
+    let many = Vec::from_iter((0..5000).map(|it| format!("{{absent}}{it}"))).join(" ");
+    let deletion = format!("DEL {many} absent;INCR absent");
+    for (older, newer, is_late) in [
+        ("HSET h e old", "HDEL h e", true),
+        ("INCR absent", "DEL absent;INCR absent", true),
+        ("INCR absent", &deletion, true),
+        ("SET s old", "DEL absent", false),
+        ("INCR s", "HDEL h e;INCR s", false),
+    ] {
+        let rig = &mut Rig::new();
+        let stamp = begin(rig);
+        rig.ask(newer);
+        rig.wait_ms(60_000);
+        sweep(rig);
+        assert_eq!(rig.count(Kind::Tombstone), 0);
+        rig.clients = Rig::new().clients;
+        rig.host.inherited_until = rig.clock.now;
+        let reply = forward(rig, stamp, older);
+        assert_eq!(reply.starts_with("-LATE"), is_late, "{older}: {reply}");
     }
 }
 
@@ -568,7 +597,7 @@ fn full_memory_refuses_no_write_for_its_dates() {
     assert_eq!(rig.ask("INCR s;SET undated 2"), ":2 +OK");
     assert_eq!(key(rig, b"s").changed.time(), rig.clock.now);
     assert_eq!(
-        dates::watermark(&rig.host.log).changed.time(),
+        dates::watermark(&rig.host.log).absent.changed.time(),
         rig.clock.now
     );
 }

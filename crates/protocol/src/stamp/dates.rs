@@ -1,6 +1,7 @@
 //! What a key remembers of its writes.
 
 use super::door_of;
+use super::watermark::More;
 use crate::Time;
 use crate::time::earlier;
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
@@ -32,13 +33,16 @@ pub struct Dates {
 
 /// [`Dates`] in a message.
 #[derive(Encode, Decode)]
-struct Words {
+pub(super) struct Words {
     #[n(0)]
     changed: u64,
     #[n(1)]
     replaced: u64,
     #[n(2)]
     lags_us: Option<[u32; 2]>,
+    /// Only in a watermark.
+    #[n(3)]
+    pub more: Option<Box<More>>,
 }
 
 /// All nodes share one, since a node has another number at other masters. Doors that share one only lose the
@@ -71,10 +75,8 @@ impl Date {
     /// The same write, which its master knows only to have been sent by then.
     #[inline]
     pub fn sent_by(self, time: Time) -> Date {
-        match self.door() {
-            0 => self,
-            door => Date::between(self.us(), earlier(time, CLOCK_ERROR).0.div_ceil(1000), door),
-        }
+        let reach_us = earlier(time, CLOCK_ERROR).0.div_ceil(1000);
+        Date::between(self.us(), reach_us, self.door())
     }
 
     /// It takes less room, and counts as later against its own door too.
@@ -90,9 +92,10 @@ impl Date {
         Time(self.us().saturating_mul(1000))
     }
 
-    /// Whether its write may have come after this writer's client was last `seen`. One door's dates are exact.
+    /// Whether its write may have come after this writer's client was last `seen`. One door's dates are exact,
+    /// but a node's that has a lag may be another node's.
     pub fn may_follow(self, seen: Time, writer: u64) -> bool {
-        match self.door() == byte_of(writer) {
+        match self.door() == byte_of(writer) && (self.door() != 0 || self.lag_us == 0) {
             _ if self == Date::NONE => false,
             true => seen < self.time(),
             false => seen < self.without_lag().time() + CLOCK_ERROR,
@@ -167,10 +170,25 @@ impl Dates {
     pub fn have_lag(self) -> bool {
         self.changed.lag_us | self.replaced.lag_us != 0
     }
+}
 
-    /// For messages, which leave out what is absent.
-    pub fn if_any(self) -> Option<Dates> {
-        (self != Dates::NONE).then_some(self)
+impl Words {
+    pub fn of(dates: Dates, more: Option<Box<More>>) -> Words {
+        Words {
+            changed: dates.changed.word,
+            replaced: dates.replaced.word,
+            lags_us: (dates.have_lag()).then_some([dates.changed.lag_us, dates.replaced.lag_us]),
+            more,
+        }
+    }
+
+    pub fn dates(&self) -> Dates {
+        let date = |word, place: usize| Date {
+            word,
+            lag_us: (self.lags_us).map_or(0, |it| it[place] % (1 << Date::LAG_BITS)),
+        };
+        let (changed, replaced) = (date(self.changed, 0), date(self.replaced, 1));
+        Dates { changed, replaced }
     }
 }
 
@@ -180,24 +198,13 @@ impl<C> Encode<C> for Dates {
         out: &mut Encoder<W>,
         context: &mut C,
     ) -> Result<(), encode::Error<W::Error>> {
-        let words = Words {
-            changed: self.changed.word,
-            replaced: self.replaced.word,
-            lags_us: (self.have_lag()).then_some([self.changed.lag_us, self.replaced.lag_us]),
-        };
-        words.encode(out, context)
+        Words::of(*self, None).encode(out, context)
     }
 }
 
 impl<'b, C> Decode<'b, C> for Dates {
     fn decode(input: &mut Decoder<'b>, context: &mut C) -> Result<Dates, decode::Error> {
-        let words = Words::decode(input, context)?;
-        let date = |word, place: usize| Date {
-            word,
-            lag_us: (words.lags_us).map_or(0, |it| it[place] % (1 << Date::LAG_BITS)),
-        };
-        let (changed, replaced) = (date(words.changed, 0), date(words.replaced, 1));
-        Ok(Dates { changed, replaced })
+        Ok(Words::decode(input, context)?.dates())
     }
 }
 

@@ -5,8 +5,10 @@
 //! If that is still there, it repeats the write with `seen` raised to `t` or more, and otherwise leaves it out.
 
 mod dates;
+mod watermark;
 
 pub use dates::{CLOCK_ERROR, Date, Dates};
+pub use watermark::{Lag, Watermark};
 
 use crate::{LogId, Time};
 use std::time::Duration;

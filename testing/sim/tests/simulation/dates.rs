@@ -26,6 +26,7 @@ enum Op {
     /// It is no overwrite, and often changes nothing.
     Persist,
     SetField,
+    DeleteField,
     Flush,
 }
 
@@ -127,6 +128,7 @@ impl Scene<'_> {
             Op::Add => format!("{once} INCR {key}"),
             Op::Persist => format!("{once} PERSIST {key}"),
             Op::SetField => format!("{once} HSET {key} field 1"),
+            Op::DeleteField => format!("{once} HDEL {key} field"),
             Op::Flush => format!("INSLOTS {slot} {slot} YIELD @ FLUSHALL"),
         };
         let sent = Time(now.0 - lag.as_nanos() as u64);
@@ -341,6 +343,92 @@ fn so_it_is_although_all_nodes_have_hidden_a_pause() {
             }
         });
     }
+}
+
+/// The older write reaches its door in the middle of the pause. The newer one comes directly, at its end or a moment
+/// later. If it `is_trade`, the master that pauses is its home, and the key is another's.
+fn master_hides_a_pause_before(world: &mut World, (fault, is_trade): (Fault, bool), newer: &str) {
+    let mut scene = Scene::new(world);
+    let owner = scene.world.observer.owner(scene.slot);
+    let is_elsewhere = |it: &String| scene.world.observer.owner(Slot::of(it.as_bytes())) != owner;
+    let other = (0..)
+        .map(|it| format!("other{it}"))
+        .find(is_elsewhere)
+        .unwrap();
+    let first = if is_trade { &other } else { &scene.tag };
+    let master = scene
+        .world
+        .observer
+        .owner(Slot::of(first.as_bytes()))
+        .unwrap();
+    let link = scene.world.listen(master, &format!("SET {first} 1"));
+    let untouched = scene.write(Op::Set, 1, 0);
+    scene.expect(untouched, None);
+    scene.world.run_for(APART);
+    let [mut older, mut bystander] = [0, 1].map(|key| scene.write(Op::Set, key, 0));
+    let pause = GRACE * 5;
+    for write in [&mut older, &mut bystander] {
+        write.stamp = Stamp::fresh(write.stamp.date + pause / 2, write.stamp.writer);
+    }
+    scene.world.freeze(master, FOREVER);
+    scene.world.run_for(pause);
+    scene.world.resume_unaware(master, pause);
+    let moment = Duration::from_micros(scene.world.rng.u64(..3).pow(2) * 500);
+    scene.world.run_for(moment);
+    let command = (newer.replace("KEY", &format!("{}0", scene.tag))).replace("OTHER", &other);
+    scene.world.say(link, &command);
+    let reply = await_replies(scene.world, link, 2);
+    assert!(
+        matches!(reply, Some(Reply::Status(_) | Reply::Integer(_))),
+        "{reply:?}"
+    );
+    scene.inflict(fault);
+    if scene.deliver(older) {
+        Promise::RightAnswers.fail(format!("an older write has undone {command}"));
+    }
+    if !newer.contains("FLUSH") {
+        scene.expect(bystander, None);
+    }
+}
+
+pub fn master_hides_a_pause_and_crashes(world: &mut World) {
+    master_hides_a_pause_before(world, (Fault::Crash, false), "SET KEY new");
+}
+
+#[test]
+fn a_direct_write_is_safe_although_its_master_had_just_hidden_a_pause_and_then_fails() {
+    play_with(without_pulses, master_hides_a_pause_and_crashes);
+    for (faults, newer) in [
+        ((Fault::Restart, false), "INCR KEY"),
+        ((Fault::Flood, false), "SET KEY new"),
+        ((Fault::Crash, false), "DEL KEY"),
+        ((Fault::Crash, true), "ACROSS 0 CALL MSET OTHER new KEY new"),
+    ] {
+        play_with(without_pulses, |world| {
+            master_hides_a_pause_before(world, faults, newer)
+        });
+    }
+}
+
+/// The key exists, and the newer write finds nothing to delete in it.
+pub fn trace_is_dropped_before_crashes(world: &mut World) {
+    let mut scene = Scene::new(world);
+    let first = format!("HSET {}0 other 1", scene.tag);
+    scene.until(|it| it.try_once(&first, Stamp::NEVER_LATE));
+    let [older, newer] = scene.apart([Op::SetField, Op::DeleteField]);
+    scene.expect(newer, None);
+    scene.world.run_for(SECOND * 65);
+    for _ in 0..2 {
+        scene.inflict(Fault::Restart);
+        scene.world.run_for(SECOND * 5);
+    }
+    scene.inflict(Fault::Crash);
+    scene.expect(older, Some(newer));
+}
+
+#[test]
+fn a_write_that_changed_nothing_is_safe_after_its_trace_has_gone() {
+    play(7, trace_is_dropped_before_crashes);
 }
 
 /// Another client writes the key while each attempt is on its way.

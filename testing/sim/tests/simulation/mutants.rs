@@ -411,6 +411,13 @@ fn script(mutant: Mutant) -> Option<Script> {
         RefuseWhatIsForgotten | NoOpLeavesNoDate | DropEarlierDates | JudgeUnsettled => {
             dates::abandoned_writes_meet_crashes
         }
+        DatesNeverLag => {
+            return Some((
+                late::without_pulses,
+                dates::master_hides_a_pause_and_crashes,
+            ));
+        }
+        TracesAreForgotten => dates::trace_is_dropped_before_crashes,
         FlushLeavesNoDate => dates::flush_is_followed_by_crashes,
         ForgottenFieldsRun => dates::field_is_written_again_before_a_crash,
         OverwriteHasGrace | TrustDoorsClock => dates::client_goes_on_at_once_at_a_door_that_lags,
