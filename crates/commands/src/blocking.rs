@@ -98,6 +98,8 @@ pub struct Proxied {
     pub request: (u64, u64),
     /// By earlier requests, here or at other nodes.
     pub waited: Duration,
+    /// One of those is known to have found nothing.
+    pub has_blocked: bool,
 }
 
 /// The blocked clients, and which of them should be run again.
@@ -166,7 +168,7 @@ pub fn run<'a>(
     let waiters = &mut request.shared.waiters;
     let this = (request.session.id, request.session.requests);
     let proxied = (waiters.announced.get(&client).copied()).filter(|it| it.request == this);
-    let door = proxied.map(|_| door_of(request.standing.stamp.writer));
+    let door = (proxied.filter(|_| command.writes)).map(|_| door_of(request.standing.stamp.writer));
     if let Some(door) = door.filter(|_| request.session.front.wait.is_none()) {
         (waiters.offers.hear(door, now).iter()).for_each(|key| waiters.offer(key));
     }
@@ -176,7 +178,7 @@ pub fn run<'a>(
         may_block: wait.is_none_or(|wait| now < wait.until),
         ends_with_error: wait.is_some_and(|wait| wait.ends_with_error),
         finds_nothing,
-        is_resumed: wait.is_some(),
+        is_resumed: wait.is_some() || proxied.is_some_and(|it| it.has_blocked),
         last_ids: wait.map_or(&[], |wait| {
             request.arena.alloc_slice_copy(&wait.blocked.last_ids)
         }),
@@ -193,7 +195,7 @@ pub fn run<'a>(
         Mark::ClientBlocked.hit();
         let group = (command.keys == Keys::Streams).then(|| stream_option(args, "group"));
         let group = group.flatten().map(|at| args[at]);
-        match (group, attempt.is_resumed) {
+        match (group, request.session.front.wait.is_some()) {
             (None, _) => {}
             (_, true) if finds_nothing => {}
             (_, true) => request.shared.waiters.pass_after(client, None),

@@ -41,8 +41,8 @@ pub struct Session {
     pub is_shared: bool,
     /// It has sent `CLIENT ORDERED ON`.
     pub is_ordered: bool,
-    /// It has spelt `hello` so, and its `auth` too, as go-redis does.
-    pub has_greeted_in_lower_case: bool,
+    /// Whether it has greeted as go-redis 9 does. Version 8 sends no greeting.
+    pub greets_as_go_redis: Option<bool>,
     /// The version that it gave with that. A node with an older map does not publish for it.
     pub map_version_min: u64,
     /// What it last gave to `CLIENT FENCE`.
@@ -158,9 +158,11 @@ impl Session {
         self.user.as_deref().map_or(&[], |name| name)
     }
 
-    /// Whether it is go-redis, or may be that with `DisableIdentity`.
-    pub fn may_be_go_redis(&self) -> bool {
-        self.is_go_redis() || self.library.is_none() && self.has_greeted_in_lower_case
+    /// Whether it is go-redis, or may be that without its name, which spells all commands in lower case.
+    pub fn may_be_go_redis(&self, command: &[u8]) -> bool {
+        let is_lower_case = || command.iter().all(u8::is_ascii_lowercase);
+        self.is_go_redis()
+            || self.library.is_none() && self.greets_as_go_redis.unwrap_or_else(is_lower_case)
     }
 
     pub fn is_go_redis(&self) -> bool {

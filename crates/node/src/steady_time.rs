@@ -28,8 +28,10 @@ use std::time::Duration;
 
 /// Answers that place the time this closely end a doubt at once.
 const PRECISE: Duration = Duration::from_millis(2);
-/// Commands wait out a correction backwards of up to this much, and see no time twice.
-const STANDSTILL_MAX_MS: u64 = 100;
+/// Commands wait out a correction backwards of up to this much, and see no time twice. A lifetime can end so much early.
+const STANDSTILL_MAX_MS: u64 = 1;
+/// A greater correction is logged.
+const NOTEWORTHY_MS: u64 = 100;
 /// A coordinator's pace holds for so many heartbeats.
 const PACE_LASTS: u32 = 4;
 /// Nodes hear of a new pace at different times, so a greater change sets them noticeably apart.
@@ -315,7 +317,7 @@ impl SteadyTime {
         };
         let clock = self.clock.get_or_insert(SteadyClock::new(offset));
         let by_ms = offset.saturating_sub(clock.offset()) / 1_000_000;
-        if by_ms.unsigned_abs() > STANDSTILL_MAX_MS {
+        if by_ms.unsigned_abs() > NOTEWORTHY_MS {
             tracing::warn!(
                 by_ms,
                 "this machine's clock has stood still or leapt, and is corrected"

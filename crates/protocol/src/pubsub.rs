@@ -58,7 +58,16 @@ pub struct Poll {
     /// Those of the patterns that match it count too.
     #[n(2)]
     pub has_patterns: bool,
+    /// Every node is asked for names instead: those of its patterns if it `has_patterns`, and otherwise those of its
+    /// channels that match `channel`. That needs feature level 11.
+    #[cbor(n(3), default)]
+    pub is_list: bool,
 }
+
+/// That of a channel or a pattern.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Name(#[cbor(n(0), with = "blob")] pub Bytes);
 
 /// The publisher has confirmed messages to its clients, of which the receiver may lack some.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -85,6 +94,9 @@ pub struct Vouching {
     /// The last ticket that it had heard of when it made the batch that this comes with.
     #[n(2)]
     pub queued_after: u64,
+    /// The last batch for which it has a confirmation, with the counts.
+    #[n(3)]
+    pub confirmed: u64,
 }
 
 /// What a node must have done before it answers a roll call.
@@ -207,6 +219,9 @@ pub enum PubSubMessage {
         /// It has the next batch, but takes it only once the publisher [vouches](Vouching) for it after this ticket.
         #[cbor(n(8), default)]
         doubt: u64,
+        /// The counts up to this batch were in earlier confirmations, without which this one is worth nothing.
+        #[cbor(n(9), default)]
+        counted_after: u64,
     },
     /// Any other message, on its way through a third node.
     #[n(6)]
@@ -283,6 +298,9 @@ pub enum PubSubMessage {
         /// From the channel's home, as in [`Answer`](Self::Answer).
         #[n(4)]
         others: Option<Vec<NodeId>>,
+        /// For a [list](Poll::is_list), unless they are too many.
+        #[n(5)]
+        names: Option<Vec<Name>>,
     },
 }
 

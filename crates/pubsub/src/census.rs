@@ -1,20 +1,35 @@
 //! Counting a channel's subscribers on all nodes, before a request runs that cannot be told their number afterwards:
 //! a script acts on it, and a receipt keeps it (rule: counts-come-first).
 //!
-//! The channel's home is asked for its own and names the other nodes that have any, which are asked in turn.
+//! The channel's home is asked for its own and names the other nodes that have any, which are asked in turn. For a
+//! list of names, all are asked.
 
 use super::PubSub;
 use super::directory::Directory;
 use super::peers::{Members, Peers, party_of};
 use super::publication::{Publication, channel_id};
-use super::subscriptions::Subscriptions;
-use scatterback_protocol::pubsub::{Count, Party, Poll, PubSubMessage};
+use super::subscriptions::{Scope, Subscriptions};
+use scatterback_keyspace::view::REQUEST_WORK_MAX;
+use scatterback_protocol::pubsub::{Count, Name, Party, Poll, PubSubMessage};
 use scatterback_protocol::{LogId, NodeId, Retry, Time};
-use std::collections::{BTreeMap, VecDeque};
+use scatterback_resp::glob::Budget;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 /// Older results are forgotten once they take more.
 const RESULT_BYTES_MAX: usize = 4 << 20;
 const OVERHEAD_BYTES: usize = 128;
+/// That is some 15,000 names.
+const LIST_BYTES_MAX: usize = 1 << 20;
+const NAME_OVERHEAD_BYTES: usize = 48;
+
+/// What all nodes have said.
+#[derive(Clone, Default)]
+pub struct Total {
+    pub subscribers: u64,
+    /// Those of a list, unless they are too many.
+    pub names: Option<Arc<BTreeSet<Name>>>,
+}
 
 #[derive(Default)]
 pub struct Census {
@@ -22,7 +37,7 @@ pub struct Census {
     running: BTreeMap<(Poll, Time), Round>,
     rounds: u64,
     /// The newest total for each question.
-    results: BTreeMap<Poll, (Time, u64)>,
+    results: BTreeMap<Poll, (Time, Total)>,
     oldest_first: VecDeque<Poll>,
     result_bytes: usize,
     pub has_progress: bool,
@@ -39,19 +54,31 @@ struct Round {
     asked: BTreeMap<LogId, (Party, bool)>,
     retry: Retry,
     count: Count,
+    names: Option<BTreeSet<Name>>,
+    name_bytes: usize,
+}
+
+fn bytes_of(name: &Name) -> usize {
+    name.0.len() + NAME_OVERHEAD_BYTES
+}
+
+fn footprint(poll: &Poll, total: &Total) -> usize {
+    let names = total.names.iter().flat_map(|it| it.iter());
+    poll.channel.len() + OVERHEAD_BYTES + names.map(bytes_of).sum::<usize>()
 }
 
 impl Census {
     /// The total as of some time after `began`. If that is not known yet, it is found out.
-    pub fn total(&mut self, poll: Poll, began: Time) -> Option<u64> {
-        if let Some(&(_, total)) = self.results.get(&poll).filter(|it| it.0 >= began) {
-            return Some(total);
+    pub fn total(&mut self, poll: Poll, began: Time) -> Option<Total> {
+        if let Some((_, total)) = self.results.get(&poll).filter(|it| it.0 >= began) {
+            return Some(total.clone());
         }
         let recent = (poll.clone(), began)..=(poll.clone(), Time::NEVER);
         if self.running.range(recent).next().is_none() {
             self.rounds += 1;
             let round = Round {
                 number: self.rounds,
+                names: poll.is_list.then(BTreeSet::new),
                 ..Round::default()
             };
             self.running.insert((poll, began), round);
@@ -59,24 +86,36 @@ impl Census {
         None
     }
 
-    fn note_result(&mut self, poll: Poll, result: (Time, u64)) {
+    fn note_result(&mut self, poll: Poll, result: (Time, Total)) {
         self.has_progress = true;
-        if let Some(known) = self.results.get_mut(&poll) {
-            return *known = result.max(*known);
+        if self.results.get(&poll).is_some_and(|it| result.0 < it.0) {
+            return;
         }
-        self.result_bytes += poll.channel.len() + OVERHEAD_BYTES;
-        self.results.insert(poll.clone(), result);
-        self.oldest_first.push_back(poll);
+        self.result_bytes += footprint(&poll, &result.1);
+        match self.results.insert(poll.clone(), result) {
+            Some((_, earlier)) => self.result_bytes -= footprint(&poll, &earlier),
+            None => self.oldest_first.push_back(poll),
+        }
         while self.result_bytes > RESULT_BYTES_MAX
             && let Some(oldest) = self.oldest_first.pop_front()
+            && let Some((_, total)) = self.results.remove(&oldest)
         {
-            self.result_bytes -= oldest.channel.len() + OVERHEAD_BYTES;
-            self.results.remove(&oldest);
+            self.result_bytes -= footprint(&oldest, &total);
         }
     }
 }
 
 impl Round {
+    fn add_names(&mut self, more: Option<Vec<Name>>) {
+        self.names = self.names.take().zip(more).and_then(|(mut all, more)| {
+            for name in more {
+                let bytes = bytes_of(&name);
+                self.name_bytes += bytes * usize::from(all.insert(name));
+            }
+            (self.name_bytes <= LIST_BYTES_MAX).then_some(all)
+        });
+    }
+
     /// Adds these nodes, or all if they are not known.
     fn include(&mut self, nodes: Option<Vec<NodeId>>, members: &Members, peers: &Peers) {
         let parties = match nodes {
@@ -105,7 +144,11 @@ impl Census {
         let (now, members, mut wake) = (peers.now, known.members, Time::NEVER);
         let mut go_on = |(poll, _): &(Poll, Time), round: &mut Round| {
             let ends_at = round.ends_at.unwrap_or(now + peers.timing.announcing());
-            if round.ends_at.replace(ends_at).is_none() {
+            let is_new = round.ends_at.replace(ends_at).is_none();
+            if is_new && poll.is_list {
+                round.add_names(list_here(known.subscriptions, poll));
+                round.include(None, members, peers);
+            } else if is_new {
                 known.directory.is_in_use = true;
                 round.count = count_here(known.subscriptions, poll);
                 let told = known.directory.told_of(&sample(poll), peers, &mut 0);
@@ -152,7 +195,8 @@ impl Census {
         };
         let ended = Vec::from_iter(self.running.extract_if(.., |key, it| !go_on(key, it)));
         for ((poll, began), round) in ended {
-            self.note_result(poll, (began, round.count.total()));
+            let (subscribers, names) = (round.count.total(), round.names.map(Arc::new));
+            self.note_result(poll, (began, Total { subscribers, names }));
         }
         wake
     }
@@ -160,7 +204,7 @@ impl Census {
     pub fn hear(
         &mut self,
         (number, by): (u64, LogId),
-        (count, others): (Count, Option<Vec<NodeId>>),
+        (count, names, others): (Count, Option<Vec<Name>>, Option<Vec<NodeId>>),
         members: &Members,
         peers: &Peers,
     ) {
@@ -170,6 +214,7 @@ impl Census {
         if let Some((_, has_answered @ false)) = round.asked.get_mut(&by) {
             *has_answered = true;
             round.count.add(count);
+            round.add_names(names);
             if round.home.take_if(|it| it.0.log == by).is_some() {
                 round.include(others, members, peers);
             }
@@ -190,7 +235,28 @@ pub fn answer(
         by: peers.myself.log,
         count: count_here(&bus.subscriptions, poll),
         others: bus.directory.audience(channel_id(&poll.channel), peers),
+        names: list_here(&bus.subscriptions, poll),
     }
+}
+
+/// None if they are too many, or take too long to match.
+fn list_here(subscriptions: &Subscriptions, poll: &Poll) -> Option<Vec<Name>> {
+    let scope = match (poll.has_patterns, poll.is_sharded) {
+        _ if !poll.is_list => return None,
+        (true, _) => Scope::Pattern,
+        (_, true) => Scope::Shard,
+        _ => Scope::Channel,
+    };
+    let (mut budget, mut names, mut bytes) = (Budget::new(REQUEST_WORK_MAX), Vec::new(), 0);
+    for name in subscriptions.names_in_use(scope) {
+        if poll.has_patterns || budget.matches(&poll.channel, name)? {
+            bytes += bytes_of(names.push_mut(Name(name.clone())));
+        }
+        if bytes > LIST_BYTES_MAX {
+            return None;
+        }
+    }
+    Some(names)
 }
 
 fn sample(poll: &Poll) -> Publication {
@@ -201,6 +267,7 @@ fn sample(poll: &Poll) -> Publication {
 fn count_here(subscriptions: &Subscriptions, poll: &Poll) -> Count {
     let (sample, mut count) = (sample(poll), Count::default());
     match poll.has_patterns {
+        _ if poll.is_list => {}
         true => _ = subscriptions.count_some(&sample, &mut None, &mut count),
         false => _ = subscriptions.count(sample.scope(), &poll.channel, &mut count),
     }

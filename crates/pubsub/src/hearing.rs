@@ -2,19 +2,15 @@
 
 use super::peers::{Peers, Route};
 use super::publication::{Publication, Stamp};
-use super::subscriptions::{MATCHING_WORK_MAX, Subscriptions};
 use super::{PubSub, QUEUED_BYTES_MAX};
 use bytes::Bytes;
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::pubsub::{Count, Debt, Demand, Party, PubSubMessage, Topic};
+use scatterback_protocol::pubsub::{Debt, Demand, Party, PubSubMessage, Topic};
 use scatterback_protocol::{Addr, LogId, Time};
 
 /// Beyond this, a message from another node is dropped, and its subscribers are closed. It is
 /// higher, so that this node's own publishers cannot cause that.
 const RECEIVED_BYTES_MAX: usize = QUEUED_BYTES_MAX + (16 << 20);
-
-/// One confirmation has about so many counts and shares at most.
-const COUNTS_MAX: usize = 1 << 15;
 
 /// So many questions may wait for a lease.
 const EARLY_QUESTIONS_MAX: usize = 1024;
@@ -115,16 +111,21 @@ impl PubSub {
                 counts,
                 ticket,
                 doubt,
+                counted_after,
             } if publisher == me.log => {
                 self.members.bury(by, LogId(log.0.saturating_sub(1)));
                 self.forwarder.with_stream(by, log, |stream| {
                     stream.note_tickets(ticket, doubt);
-                    let state = (Time(clock), map_version);
+                    let is_whole = stream.has_confirmed(counted_after);
+                    let first = stream.confirmed_below();
+                    for (number, count) in counts.into_iter().filter(|it| is_whole && first <= it.0)
+                    {
+                        self.outbox.add_count(number, count);
+                    }
+                    let (number, state) =
+                        (number * u64::from(is_whole), (Time(clock), map_version));
                     stream.confirm((number, lacks_batch), state, via, peers)
                 });
-                for (number, count) in counts {
-                    self.outbox.add_count(number, count);
-                }
             }
             PubSubMessage::Count {
                 asker,
@@ -140,8 +141,9 @@ impl PubSub {
                 by,
                 count,
                 others,
+                names,
             } if asker == me.log => {
-                (self.census).hear((number, by), (count, others), &self.members, peers)
+                (self.census).hear((number, by), (count, names, others), &self.members, peers)
             }
             PubSubMessage::Witness(debt) if !self.members.has_lost(debt.publisher) => {
                 self.witness.note(debt);
@@ -263,7 +265,7 @@ impl PubSub {
         } else if number > 0 && !is_new {
             Mark::RepeatedMessageDropped.hit();
         }
-        let mut counts = Counts::default();
+        let (before, mut work) = (*self.inbox.last_batch(publisher), 0);
         let until = peers.now + peers.timing.audience();
         while to == me
             && let Some(offer) = self.inbox.lobby.next_settled(publisher, vouching, until)
@@ -271,10 +273,17 @@ impl PubSub {
             let last = self.inbox.last_batch(publisher);
             *last = offer.number.max(*last);
             self.inbox.missed.has_all |= offer.is_gap;
-            (offer.messages.iter()).for_each(|it| counts.add(it, &self.subscriptions));
+            let counts = self.inbox.counts(publisher);
+            for message in &offer.messages {
+                counts.add((offer.number, message), &self.subscriptions, &mut work);
+            }
             self.inbox.lobby.take(offer);
         }
         self.inbox.admit();
+        let kept = self.inbox.counts(publisher);
+        kept.forget_up_to(vouching.map_or(before, |it| it.confirmed));
+        let repeats = (number == 0 || !is_new) && !Mutant::CountsAreSentOnce.is_on();
+        let (counts, counted_after) = kept.after(if repeats { 0 } else { before });
         Some(PubSubMessage::Delivered {
             by: peers.myself.id,
             publisher,
@@ -282,7 +291,8 @@ impl PubSub {
             clock: Some((me, peers.now.0)),
             map_version: peers.map.version,
             lacks_batch: number == 0 && lacks_previous,
-            counts: counts.by_number,
+            counts,
+            counted_after: counted_after * u64::from(!Mutant::CountsAreSentOnce.is_on()),
             ticket: self.inbox.lobby.ticket,
             doubt: self.inbox.lobby.doubt(publisher),
         })
@@ -305,31 +315,5 @@ impl PubSub {
             }
         }
         messages
-    }
-}
-
-/// Those of one confirmation, for the messages of ordered batches.
-#[derive(Default)]
-struct Counts {
-    by_number: Vec<(u64, Count)>,
-    items: usize,
-    work: usize,
-}
-
-impl Counts {
-    /// Leaves out the patterns that there is no time to match.
-    fn add(&mut self, publication: &Publication, subscriptions: &Subscriptions) {
-        let is_wanted = publication.awaited_until.is_some() && self.items < COUNTS_MAX;
-        let Some(stamp) = publication.stamp.filter(|_| is_wanted) else {
-            return;
-        };
-        let mut count = Count::default();
-        if self.work < MATCHING_WORK_MAX {
-            self.work += (subscriptions.count_some(publication, &mut None, &mut count)).1;
-        } else {
-            subscriptions.count(publication.scope(), publication.channel(), &mut count);
-        }
-        self.items += 1 + count.shared.len();
-        (self.by_number).extend((count != Count::default()).then_some((stamp.number, count)));
     }
 }

@@ -1,5 +1,6 @@
 //! The messages for this node's subscribers: which of them to take, and whether they are in order.
 
+use super::counts::Counts;
 use super::lobby::Lobby;
 use super::order::Deliveries;
 use super::peers::{Members, Peers};
@@ -51,13 +52,13 @@ struct Heard {
     died_at: Option<Time>,
     /// Later origins, that its heirs have sent.
     resent: BTreeSet<u64>,
+    counts: Counts,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Verdict {
-    InOrder,
-    Overtaken,
-    Repeat,
+#[derive(Clone, Copy)]
+pub struct Verdict {
+    pub is_overtaken: bool,
+    pub is_repeat: bool,
 }
 
 /// The roll calls by which proxies learn that this node has given them all earlier messages (rule: feeds-overlap).
@@ -114,8 +115,13 @@ impl Inbox {
         &mut self.heard.entry(publisher).or_default().batch
     }
 
+    pub fn counts(&mut self, publisher: LogId) -> &mut Counts {
+        &mut self.heard.entry(publisher).or_default().counts
+    }
+
     pub fn note_death(&mut self, incarnation: LogId, now: Time) {
-        self.heard.entry(incarnation).or_default().died_at = Some(now);
+        let heard = self.heard.entry(incarnation).or_default();
+        (heard.died_at, heard.counts) = (Some(now), Counts::default());
         self.lobby.forget(|sender, _| sender == incarnation);
         self.admit();
         self.deaths.push_back(incarnation);
@@ -164,9 +170,10 @@ impl Inbox {
             let publication = self.messages.pop_front()?;
             self.bytes -= publication.footprint();
             match self.verdicts.pop_front()? {
-                Verdict::Repeat => {}
+                it if it.is_repeat
+                    && (publication.is_notice() || Mutant::RepeatsAreSilent.is_on()) => {}
                 _ if publication.is_for_everybody() => self.missed.has_all = true,
-                it => return Some(Addressing::new(publication, it == Verdict::Overtaken)),
+                it => return Some(Addressing::new(publication, it)),
             }
         }
     }
@@ -175,23 +182,23 @@ impl Inbox {
     /// write has been told of on its channel (rule: receipts-keep-messages).
     fn judge(&mut self, position: usize, members: &Members, now: Time) -> Verdict {
         let publication = &self.messages[position];
-        let mut is_in_order = !publication.may_be_overtaken;
+        let (mut is_in_order, mut is_repeat) = (!publication.may_be_overtaken, false);
         if let Some((stamp, origin)) = publication.stamp.zip(publication.origin()) {
             let heard = self.heard.entry(origin.incarnation).or_default();
             let slot = Slot::of(publication.channel());
             if stamp.incarnation == origin.incarnation {
                 heard.origin = origin.number;
-            } else if (origin.number <= heard.origin || heard.resent.contains(&origin.number))
-                && !Mutant::ResentMessagesRepeat.is_on()
-            {
-                return Verdict::Repeat;
             } else {
-                Mark::MessageSentFromReceipt.hit();
-                if heard.resent.len() < RESENT_MAX {
-                    heard.resent.insert(origin.number);
+                is_repeat = (origin.number <= heard.origin
+                    || heard.resent.contains(&origin.number))
+                    && !Mutant::ResentMessagesRepeat.is_on();
+                if !is_repeat {
+                    Mark::MessageSentFromReceipt.hit();
+                    (heard.resent)
+                        .extend((heard.resent.len() < RESENT_MAX).then_some(origin.number));
                 }
                 let is_earlier = |&(at, last): &(Time, Stamp)| match last.incarnation {
-                    same if same == origin.incarnation => last.number < origin.number,
+                    same if same == origin.incarnation => last.number <= origin.number,
                     _ => Some(at) < heard.died_at,
                 };
                 is_in_order &= members.is_dead(origin.node, origin.incarnation)
@@ -199,13 +206,13 @@ impl Inbox {
                     && !publication.is_notice()
                     || Mutant::ResentMessagesComeLate.is_on();
             }
-            if is_in_order {
+            if is_in_order && !is_repeat {
                 self.last_written.insert(slot, (now, origin));
             }
         }
-        match is_in_order && self.delivered.admit(publication, now) {
-            true => Verdict::InOrder,
-            false => Verdict::Overtaken,
+        Verdict {
+            is_overtaken: !(is_in_order && self.delivered.admit(publication, now)),
+            is_repeat,
         }
     }
 

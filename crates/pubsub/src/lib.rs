@@ -29,6 +29,7 @@
 //! | `directory` | what other nodes have told this one |
 //! | `outbox` | what is published here, and the replies that wait for it |
 //! | `forwarder`, `stream` | sending that to other nodes, until they have it |
+//! | `counts` | telling a sender who gets its messages here |
 //! | `census` | counting the subscribers on all nodes, for a script or a receipt |
 //! | `witness` | standing in for a silent receiver |
 //! | `peers`, `roll_call` | the other nodes, and asking all of them |
@@ -36,6 +37,7 @@
 
 mod announcer;
 mod census;
+mod counts;
 mod directory;
 mod forwarder;
 mod hearing;
@@ -51,6 +53,7 @@ mod subscriptions;
 mod witness;
 
 pub use announcer::Known;
+pub use census::Total;
 pub use outbox::{Delivered, Publisher};
 pub use peers::Peers;
 pub use publication::{Publication, Stamp, Tally};
@@ -151,7 +154,7 @@ impl PubSub {
     }
 
     /// The subscribers on all nodes, as of some time after `began`. None until [`Self::take_progress`] says more.
-    pub fn count_all(&mut self, poll: Poll, began: Time) -> Option<u64> {
+    pub fn count_all(&mut self, poll: Poll, began: Time) -> Option<Total> {
         self.census.total(poll, began)
     }
 

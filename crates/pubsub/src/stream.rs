@@ -121,6 +121,10 @@ impl Stream {
         self.batches.is_empty()
     }
 
+    pub fn has_confirmed(&self, batch: u64) -> bool {
+        batch <= self.confirmed
+    }
+
     /// The number of the first message that it has not confirmed.
     pub fn confirmed_below(&self) -> u64 {
         self.first_message(0)
@@ -359,6 +363,7 @@ impl Stream {
             is_gap: batch.is_some_and(|it| it.messages.is_empty()),
             vouching: peers.is_reliable().then(|| Vouching {
                 heard: self.ticket,
+                confirmed: self.confirmed,
                 awaits_from: (self.batches.get(self.given_up)).map_or(u64::MAX, |it| it.number),
                 queued_after: batch.map_or(0, |it| it.queued_after),
             }),

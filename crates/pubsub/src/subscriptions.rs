@@ -1,5 +1,6 @@
 //! Which of this node's clients are subscribed to what.
 
+use super::inbox::Verdict;
 use super::publication::{Publication, channel_id};
 use bytes::Bytes;
 use scatterback_keyspace::view::STEP_WORK;
@@ -61,7 +62,7 @@ pub(super) struct Addressing {
     publication: Publication,
     /// The last pattern that it has been matched against.
     after: Option<Bytes>,
-    is_overtaken: bool,
+    verdict: Verdict,
 }
 
 /// One connection's subscriptions.
@@ -77,6 +78,9 @@ pub struct Delivery {
     pub client: ClientId,
     /// A later message may have been delivered already.
     is_overtaken: bool,
+    /// This node has had it before, so it is only for a proxy. That may have subscribed since, and would otherwise get
+    /// it from its other feed, at any time.
+    pub is_repeat: bool,
     scope: Scope,
     name: Bytes,
     publication: Publication,
@@ -203,7 +207,8 @@ impl Subscriptions {
         let mut deliver = |scope, name: &Bytes, subscribers: &Subscribers| {
             deliveries.extend(subscribers.all().map(|client| Delivery {
                 client,
-                is_overtaken: addressing.is_overtaken,
+                is_overtaken: addressing.verdict.is_overtaken,
+                is_repeat: addressing.verdict.is_repeat,
                 scope,
                 name: name.clone(),
                 publication: publication.clone(),
@@ -300,11 +305,11 @@ impl Subscriptions {
 }
 
 impl Addressing {
-    pub(super) fn new(publication: Publication, is_overtaken: bool) -> Addressing {
+    pub(super) fn new(publication: Publication, verdict: Verdict) -> Addressing {
         Addressing {
             publication,
             after: None,
-            is_overtaken,
+            verdict,
         }
     }
 }

@@ -129,6 +129,12 @@ listed_enum! {
         AwaitsBeyondLease,
         /// A node judges by its own clock alone whether a message was overtaken (rule: offers-are-vouched-for).
         OffersNeedNoVouching,
+        /// Only a batch's first confirmation says who gets its messages.
+        CountsAreSentOnce,
+        /// A node keeps a message that it has had before even from a proxy (rule: receipts-keep-messages).
+        RepeatsAreSilent,
+        /// A write is refused as late for a rival that may never be saved (rule: no-late-writes).
+        LateBeforeSaved,
         /// A channel's new home takes the subscribers that it has heard of for all that there are.
         NewHomeKnowsAll,
         /// Slots that return to a node count as settled if others of their epoch are (rule: homes-call-the-roll).

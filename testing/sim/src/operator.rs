@@ -95,6 +95,10 @@ impl<'a> Operator<'a> {
         let is_old = |world: &World, id: Id| world.processes[id].feature_levels() != NEW;
         if self.world.nodes().any(|node| is_old(self.world, node))
             && self.raise_feature_level() == Some(AdminReply::Done)
+            // That may be the late answer to an earlier request.
+            && (self.world).run_until(self.world.recovery_timeout(), |it| {
+                it.observer.map.feature_level == NEW.highest
+            })
         {
             Promise::Stability.fail("the feature level was raised while an old node was a member");
         }

@@ -5,16 +5,18 @@ use crate::arguments::help;
 use crate::arguments::{Args, Keyword, integer};
 use crate::glob::Budget;
 use crate::outcome::{Cause, Outcome, SYNTAX, Stop, TOO_MUCH, error_from, refused, wrong_arity};
-use crate::pubsub::{Known, Publication, Scope, Share, Tally};
+use crate::pubsub::{Known, Publication, Scope, Share, Tally, Total};
 use crate::request::{Call, Request};
 use crate::session::Stage;
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, STEP_WORK};
-use scatterback_protocol::pubsub::{Count, Poll};
+use scatterback_protocol::pubsub::{Count, Name, Poll};
 use scatterback_protocol::{FeatureLevel, Slot, Time};
 use scatterback_spec::{
     CHANNEL_BYTES_MAX, HAS_MESSAGES, NAME_TOO_LONG, NO_KEYSPACE_EVENTS, asks_for_keyspace_events,
 };
 use scatterback_spec::{Command, common_slot};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
 /// Of one connection's subscriptions, which one request can end: about 50,000.
 const SUBSCRIBED_BYTES_MAX: usize = 16 << 20;
@@ -22,6 +24,8 @@ const NAMES_PER_REQUEST_MAX: usize = 10_000;
 
 pub(crate) const NO_ROOM: Stop = refused("TRYAGAIN too many messages are waiting to be delivered");
 const TOO_MANY: Stop = refused("ERR there are too many subscriptions");
+const TOO_MANY_NAMES: Stop =
+    refused("ERR a script can list at most 1 MiB of channels or patterns: ask outside the script");
 
 pub fn publish(call: &mut Call) -> Outcome {
     publish_message(call, false)
@@ -58,7 +62,7 @@ pub fn sunsubscribe(request: &mut Request) -> Outcome {
     remove(request, Scope::Shard)
 }
 
-/// Tells of this node's own subscribers, as in Redis Cluster.
+/// Tells of this node's own subscribers, as in Redis Cluster. A proxy's script is told of all.
 pub fn pubsub(call: &mut Call) -> Outcome {
     if call.args[1].eq_ignore_ascii_case(b"withhold") && !call.is_scripted {
         match call.args[2..] {
@@ -82,6 +86,12 @@ pub fn pubsub(call: &mut Call) -> Outcome {
     match (question, &call.args[2..]) {
         ("channels", pattern @ ([] | [_])) => {
             let pattern = pattern.first().copied().unwrap_or(b"*");
+            if let Some(all) = list_all(call, pattern, (scope == Scope::Shard, false))? {
+                call.keys.charge(all.len() * STEP_WORK)?;
+                call.reply
+                    .bulks(&Vec::from_iter(all.iter().map(|it| &it.0)));
+                return Ok(());
+            }
             // The node waits for this even if it runs in a job.
             let mut budget = Budget::new(call.keys.work_left().min(REQUEST_WORK_MAX));
             call.pubsub.with(|it| {
@@ -126,10 +136,11 @@ pub fn pubsub(call: &mut Call) -> Outcome {
             let patterns = it.subscriptions().names_in_use(Scope::Pattern);
             call.data.reply.bulks(&Vec::from_iter(patterns))
         })?,
-        ("numpat", []) if scope == Scope::Channel => call.data.reply.integer(
-            call.pubsub
-                .with(|it| it.subscriptions().names(Scope::Pattern).len())?,
-        ),
+        ("numpat", []) if scope == Scope::Channel => {
+            let own = (call.pubsub).with(|it| it.subscriptions().names(Scope::Pattern).len())?;
+            let all = list_all(call, b"", (false, true))?;
+            call.reply.integer(all.map_or(own, |it| it.len()))
+        }
         _ => return help(call.args, call.data.reply),
     }
     Ok(())
@@ -219,17 +230,40 @@ fn publish_message(call: &mut Call, is_sharded: bool) -> Outcome {
     Ok(())
 }
 
-/// The subscribers on all nodes, if that `is_wanted` by a client of a proxy (rule: counts-come-first). A run that lacks
-/// a count goes on, so that it finds all the channels that it needs, and is then dropped.
+/// The subscribers on all nodes, if that `is_wanted` by a client of a proxy (rule: counts-come-first).
 fn count_all(
     call: &mut Call,
     is_wanted: bool,
     channel: &[u8],
-    (is_sharded, has_patterns): (bool, bool),
+    kind: (bool, bool),
 ) -> Outcome<Option<u64>> {
-    let may_ask =
-        call.keys.level >= FeatureLevel::SHORT_PATHS && channel.len() <= CHANNEL_BYTES_MAX;
-    if !(is_wanted && call.is_ordered && may_ask) {
+    match is_wanted && call.keys.level >= FeatureLevel::SHORT_PATHS {
+        true => Ok(ask_all(call, channel, kind, false)?.map(|it| it.subscribers)),
+        false => Ok(None),
+    }
+}
+
+/// The same for the names that a script asks for.
+fn list_all(
+    call: &mut Call,
+    pattern: &[u8],
+    kind: (bool, bool),
+) -> Outcome<Option<Arc<BTreeSet<Name>>>> {
+    match call.is_scripted && call.is_reply_used && call.keys.level >= FeatureLevel::HEAVY_LOADS {
+        true => (ask_all(call, pattern, kind, true)?.map(|it| it.names.ok_or(TOO_MANY_NAMES)))
+            .transpose(),
+        false => Ok(None),
+    }
+}
+
+/// A run that lacks an answer goes on, so that it finds all that it needs, and is then dropped.
+fn ask_all(
+    call: &mut Call,
+    channel: &[u8],
+    (is_sharded, has_patterns): (bool, bool),
+    is_list: bool,
+) -> Outcome<Option<Total>> {
+    if !call.is_ordered || channel.len() > CHANNEL_BYTES_MAX {
         return Ok(None);
     }
     call.keys.charge(8 * LOOKUP_WORK + 4 * channel.len())?;
@@ -238,6 +272,7 @@ fn count_all(
         channel,
         is_sharded,
         has_patterns,
+        is_list,
     };
     let total = call.pubsub.with(|it| it.count_all(poll, began))?;
     call.lacks_count |= total.is_none();

@@ -31,6 +31,10 @@ const SECTIONS: [(&str, Section); 11] = [
 ];
 
 pub fn info(request: &mut Request) -> Outcome {
+    // This is how ioredis 5 greets, after its login and its name.
+    if request.args.len() == 1 && request.session.requests <= 3 {
+        request.session.greets_as_go_redis.get_or_insert(false);
+    }
     let asked: Vec<_> = request.args[1..]
         .iter()
         .take(64)

@@ -98,8 +98,8 @@ pub fn reset(request: &mut Request) -> Outcome {
 }
 
 pub fn hello(request: &mut Request) -> Outcome {
-    request.session.has_greeted_in_lower_case =
-        request.args[0] == b"hello" && request.args.get(2).is_none_or(|it| it != b"AUTH");
+    request.session.greets_as_go_redis =
+        Some(request.args[0] == b"hello" && request.args.get(2).is_none_or(|it| it != b"AUTH"));
     let (resp3, mut options) = hello::parse(request.args, request.reply.resp3).map_err(error)?;
     let mut new_name = None;
     while let Some(wish) = hello::next_wish(&mut options)? {

@@ -175,7 +175,7 @@ pub fn note_refusal(args: Args, why: &str, session: &mut Session, shared: &mut S
 /// ran if its last `WATCH` got `-MOVED`. It would after `-READONLY` too (journal/refused-watches.md).
 pub fn reword_refusal(args: Args, session: &Session, error: &str) -> Option<String> {
     let (slot, owner) = error.strip_prefix("MOVED ")?.split_once(' ')?;
-    (is_watch(args) && session.may_be_go_redis()).then(|| {
+    (is_watch(args) && session.may_be_go_redis(args[0])).then(|| {
         format!("TRYAGAIN slot {slot} is at {owner}: read the map again, as ReloadState does")
     })
 }

@@ -70,6 +70,10 @@ pub fn judge(request: &mut Request, timed: &Timed, slot: Slot) -> Outcome {
         }
     }
     request.shared.written.keep_for_repeat(&timed.stamp, now);
+    // Its client may well have left, and the rival may yet be lost with this master.
+    if timed.deadline <= now && !Mutant::LateBeforeSaved.is_on() {
+        request.tally.shown = request.host.log().last_seq();
+    }
     Err(stop_as_late(request, slot))
 }
 

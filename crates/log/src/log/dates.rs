@@ -5,7 +5,7 @@ use crate::tail::Holder;
 use scatterback_format::entry::Kind;
 use scatterback_probes::Mark;
 use scatterback_protocol::stamp::{Date, Dates, Lag, Watermark};
-use scatterback_protocol::{FeatureLevel, Slot, Time};
+use scatterback_protocol::{FeatureLevel, Seq, Slot, Time};
 use std::time::Duration;
 
 const JITTER: Duration = Duration::from_micros(100);
@@ -116,4 +116,9 @@ pub fn hold_saves(log: &mut Log, may_lag: bool) {
         true => log.tail.hold_saves(Holder::Clock),
         false => log.tail.release_saves(Holder::Clock),
     }
+}
+
+/// Whether the backups have confirmed all up to this number while saves were held.
+pub fn is_only_held(log: &Log, seq: Seq) -> bool {
+    log.tail.held_up_to() >= Some(seq)
 }

@@ -149,6 +149,10 @@ impl Tail {
         self.held.get_or_insert_default();
     }
 
+    pub fn held_up_to(&self) -> Option<Seq> {
+        self.held
+    }
+
     pub fn is_held_by(&self, holder: Holder) -> bool {
         self.holders[holder as usize]
     }

@@ -556,7 +556,11 @@ impl Segments {
 
 impl Staged {
     fn is_ready(&self, all: &BTreeMap<SegmentId, Segment>, log: &Log) -> bool {
-        let is_saved = log.is_saved(self.after) || Mutant::PublishBeforeSaved.is_on();
+        // Writes may be waiting for a digest that only has a new date watermark.
+        let is_empty = self.added.is_empty() && self.removed.is_empty();
+        let is_saved = log.is_saved(self.after)
+            || is_empty && scatterback_log::dates::is_only_held(log, self.after)
+            || Mutant::PublishBeforeSaved.is_on();
         // A merge may replace an inherited segment before it is published.
         // The last is copied last, so until then one look is enough.
         let mut added = self.added.iter().rev().filter_map(|id| all.get(id));

@@ -92,6 +92,9 @@ impl Clients {
         while let Some(delivery) = self.shared.pubsub.next_delivery(&mut work_left, self.now) {
             self.close_missed();
             self.update(delivery.client, |connection| {
+                if delivery.is_repeat && !connection.session.is_ordered {
+                    return;
+                }
                 let is_too_late = delivery.is_too_late(&connection.session.subscribed);
                 if connection.output.is_flooded() || is_too_late && !connection.session.is_ordered {
                     connection.abort();

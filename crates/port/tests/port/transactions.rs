@@ -161,7 +161,9 @@ fn so_is_a_nameless_client_that_greets_as_go_redis_does() {
         ("hello 3", "-TRYAGAIN"),
         ("hello 2 setname x", "-TRYAGAIN"),
         ("HELLO 3", "-MOVED"),
-        ("ping", "-MOVED"),
+        ("ping", "-TRYAGAIN"),
+        ("info server", "-TRYAGAIN"),
+        ("client setname x;info", "-MOVED"),
         ("hello 3;client SETINFO LIB-NAME ioredis", "-MOVED"),
     ] {
         let mut rig = Rig::new();

@@ -34,6 +34,8 @@ pub struct Blocking {
     words: Vec<Vec<u8>>,
     /// The position of the timeout among the words.
     position: usize,
+    /// A node has found nothing for it, or has had it for long.
+    has_blocked: bool,
 }
 
 impl Blocking {
@@ -44,6 +46,7 @@ impl Blocking {
             slot,
             kind: Kind::of(entry.writes),
             position: entry.timeout?.position_in(args)?,
+            has_blocked: false,
             words: args.iter().map(|word| word.to_vec()).collect(),
         })
     }
@@ -75,14 +78,14 @@ impl Blocking {
                 .run_slice(cluster, origin, (since, slice_end), cancelled.as_mut())
                 .await?
             {
-                Some(reply) if frames::is_nil(&reply) && slice_end < end => {}
+                Some(reply) if frames::is_nil(&reply) && slice_end < end => self.has_blocked = true,
                 reply => return Ok(reply),
             }
         }
     }
 
     async fn run_slice(
-        &self,
+        &mut self,
         cluster: &Cluster,
         origin: Origin,
         (since, end): (Instant, Instant),
@@ -128,7 +131,11 @@ impl Blocking {
                 Ok::<_, Error>(match attempts.clear(&private.link).await? {
                     Ok(()) => {
                         let to = (node, &private.link);
-                        let _waiter = (pipeline.as_ref())
+                        let is_resumed = self.has_blocked && !cluster.home.is_below_level_9();
+                        if is_resumed {
+                            waiters::announce_resumed(&private.link, since);
+                        }
+                        let _waiter = (pipeline.as_ref().filter(|_| !is_resumed))
                             .and_then(|it| waiters::announce(cluster, it, to, since));
                         attempts.send(&request, &private.link).await
                     }
@@ -151,6 +158,8 @@ impl Blocking {
                     return attempts.confirm(&request, reply).await.map(Some);
                 }
                 Err(error) => {
+                    self.has_blocked |=
+                        private.link.was_connected() && wait.min(began.elapsed()) >= INNOCENT_AFTER;
                     last_link = Some(private);
                     attempts.note_loss(&error, node);
                     // The node has turned it away since the proxy stood still, which may have used up its time.

@@ -63,6 +63,17 @@ pub fn announce<'c>(
     })
 }
 
+/// The same from feature level 9 on, for a client that has been blocked before. It then waits on if a key has got
+/// another type, as it would have at one node.
+pub fn announce_resumed(link: &Link, since: Instant) {
+    let command = Command::keyless("CLIENT").arg("WAITER").number(0);
+    drop(
+        link.ask(&[command
+            .arg("RESUMED")
+            .number(since.elapsed().as_nanos() as i64)]),
+    );
+}
+
 /// Looks whether the client has hung up.
 pub fn has_left(pipeline: &Pipeline) -> bool {
     pipeline.host.cluster.hang_ups.look(false);

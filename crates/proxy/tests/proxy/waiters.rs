@@ -26,6 +26,31 @@ fn a_waiter_that_is_refused_as_late_waits_on_in_its_place() {
     assert_eq!(worker.read(1), "*2 $4 jobs $3 job");
 }
 
+/// The node answers the first attempt as it does at the end of a minute.
+#[test]
+fn a_waiter_waits_on_although_its_key_has_got_another_type_when_it_is_sent_again() {
+    for (wait, fill) in [
+        ("BLPOP jobs 0", "RPUSH jobs job"),
+        ("XREAD BLOCK 0 STREAMS jobs 0", "XADD jobs * f job"),
+    ] {
+        let (is_first, name) = (AtomicBool::new(true), &wait[..5]);
+        let rig = Rig::real(
+            |_| {},
+            move |it| {
+                (it.command.contains(name) && is_first.swap(false, SeqCst)).then(|| "*-1".into())
+            },
+        );
+        let (mut worker, mut other) = (rig.connect(), rig.connect());
+        other.ask("SET jobs text", 1);
+        worker.ask(wait, 0);
+        rig.await_request(name, 1);
+        sleep(std::time::Duration::from_millis(50));
+        other.ask(&format!("DEL jobs;{fill}"), 2);
+        let reply = worker.read(1);
+        assert!(reply.ends_with("job"), "{reply}");
+    }
+}
+
 /// Their shared request is in doubt and then late, during the last chance of a worker that has closed at once.
 #[test]
 fn a_worker_that_stays_gets_no_doubt_of_one_that_has_left() {

@@ -75,6 +75,7 @@ impl Record {
     pub fn hear<'a>(&mut self, ear: usize, items: impl Iterator<Item = &'a [u8]>) {
         let payload = items.last().and_then(frames::string);
         let message = payload.and_then(|it| str::from_utf8(it).ok()?.parse().ok());
+        tracing::debug!("ear {ear} hears message {message:?}");
         let (message, ear): (usize, _) = (message.expect("a payload"), &mut self.ears[ear]);
         assert!(ear.wants(self.messages[message].channel));
         if ear.heard.insert(message, ear.heard.len()).is_some() {

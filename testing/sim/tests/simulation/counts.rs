@@ -5,9 +5,9 @@ use crate::races::setup;
 use crate::stage::{FOREVER, SECOND, play_with};
 use scatterback_protocol::Slot;
 use scatterback_protocol::pubsub::PubSubMessage;
-use scatterback_sim::World;
 use scatterback_sim::clients::Reply;
 use scatterback_sim::world::network::Fate;
+use scatterback_sim::{Promise, World};
 
 /// Runs a script with one key at that key's master, on a connection like a proxy's.
 fn eval(world: &mut World, script: &str) -> Reply {
@@ -40,6 +40,31 @@ fn a_script_counts_the_subscribers_of_all_nodes_and_runs_once() {
 }
 
 #[test]
+fn a_script_lists_the_channels_and_counts_the_patterns_of_all_nodes() {
+    play_with(setup, |world| {
+        let [first, second, third] = cast(world);
+        for (node, command) in [
+            (first, "SUBSCRIBE room1 other"),
+            (second, "SUBSCRIBE room1 room2"),
+            (second, "PSUBSCRIBE a* b*"),
+            (third, "PSUBSCRIBE b* c*"),
+        ] {
+            subscribe(world, node, command);
+        }
+        world.run_for(SECOND / 10);
+        let script = "return table.concat(redis.call('pubsub', 'channels', 'room*'), ' ') .. ' ' .. redis.call('pubsub', 'numpat')";
+        assert_eq!(eval(world, script), Reply::Bulk("room1 room2 3".into()));
+        for (node, letter) in [(first, "x"), (second, "y")] {
+            let names = (0..700).map(|it| format!("{}{it}", letter.repeat(900)));
+            let command = format!("SUBSCRIBE {}", Vec::from_iter(names).join(" "));
+            subscribe(world, node, &command);
+        }
+        let too_many = eval(world, "return #redis.call('pubsub', 'channels')");
+        assert!(too_many.is_error("ERR a script can list"), "{too_many:?}");
+    });
+}
+
+#[test]
 fn a_count_waits_for_no_dead_node_and_a_script_that_drops_it_waits_for_none() {
     play_with(setup, |world| {
         let master = world.observer.owner(Slot::of(b"runs")).unwrap();
@@ -58,4 +83,33 @@ fn a_count_waits_for_no_dead_node_and_a_script_that_drops_it_waits_for_none() {
         let script = "redis.call('publish', 'news', 2) return 7";
         assert_eq!(eval(world, script), Reply::Integer(7));
     });
+}
+
+/// The next confirmation answers a question, or is that of a second message.
+pub fn confirmation_with_counts_is_lost(world: &mut World) {
+    world.run_for(world.setup.timing.resubscription());
+    let [_, subscriber, node] = cast(world);
+    subscribe(world, subscriber, "SUBSCRIBE news");
+    let publisher = subscribe(world, node, "CLIENT ORDERED ON");
+    for (fate, messages) in [(Fate::Lost, 1), (Fate::Held, 1), (Fate::Lost, 2)] {
+        let is_first = std::cell::Cell::new(true);
+        world.obstruct(fate, SECOND / 5, move |it| {
+            matches!(content(it), Some(PubSubMessage::Delivered { counts, .. })
+                if !counts.is_empty() && is_first.replace(false))
+        });
+        for _ in 0..messages {
+            world.say(publisher, "PUBLISH news 1");
+            world.run_for(SECOND / 200);
+        }
+        world.run_for(SECOND / 2);
+    }
+    let replies = &world.heard(publisher)[1..];
+    if replies != [1; 4].map(Reply::Integer) {
+        Promise::RightAnswers.fail(format!("one subscriber was counted as {replies:?}"));
+    }
+}
+
+#[test]
+fn a_count_survives_the_loss_of_its_confirmation() {
+    play_with(setup, confirmation_with_counts_is_lost);
 }

@@ -10,6 +10,7 @@ use scatterback_protocol::stamp::{GRACE, Stamp};
 use scatterback_protocol::time::earlier;
 use scatterback_protocol::{Slot, Time};
 use scatterback_sim::clients::Reply;
+use scatterback_sim::world::network::Fate;
 use scatterback_sim::world::process::Step;
 use scatterback_sim::{Promise, World};
 use std::time::Duration;
@@ -429,6 +430,39 @@ pub fn trace_is_dropped_before_crashes(world: &mut World) {
 #[test]
 fn a_write_that_changed_nothing_is_safe_after_its_trace_has_gone() {
     play(7, trace_is_dropped_before_crashes);
+}
+
+/// The newer write reaches no backup. The older one's door keeps trying until it has an answer.
+pub fn rival_is_lost_with_its_master(world: &mut World) {
+    let mut scene = Scene::new(world);
+    let [older, _] = scene.apart([Op::Set; 2]);
+    let master = scene.world.observer.owner(scene.slot).unwrap();
+    scene
+        .world
+        .obstruct(Fate::Lost, SECOND * 2, move |it| it.from == master);
+    scene
+        .world
+        .listen(master, &format!("SET {}0 new", scene.tag));
+    scene.world.run_for(GRACE / 10);
+    let (sent, key) = (older.stamp.date + APART, scene.tag.clone());
+    let once = format!("ONCE older 1 0 {}@ SET {key}0 old", sent.0 / 1_000_000);
+    let reply = scene.until(|it| {
+        it.try_once(
+            &once,
+            Stamp {
+                sent,
+                ..older.stamp
+            },
+        )
+    });
+    if reply.is_error("LATE") {
+        Promise::RightAnswers.fail("a write is dropped for one that was never saved");
+    }
+}
+
+#[test]
+fn a_held_write_gives_way_only_to_one_that_is_saved() {
+    play(7, rival_is_lost_with_its_master);
 }
 
 /// Another client writes the key while each attempt is on its way.

@@ -413,6 +413,28 @@ fn scripts_that_are_answered_from_their_receipts_publish_once_and_in_order() {
     }
 }
 
+/// The proxy subscribes after the message, whose repeat its other feed may show at any time.
+pub fn repeat_comes_to_a_new_feed(world: &mut World) {
+    let (master, listener) = begin_with_script(world);
+    lose_scripts(world, master, (1, 0), true);
+    let feed = subscribe(world, (master + 1) % world.setup.nodes, "CLIENT ORDERED ON");
+    world.say(feed, "SUBSCRIBE news");
+    world.run_for(SECOND);
+    for (client, count) in [("c1", 1), ("c2", 2)] {
+        let sender = send_script(world, client, 0);
+        expect_reply(world, sender, count);
+    }
+    expect_messages(world, listener, 1..=2);
+    if world.heard(feed).len() != 4 {
+        Promise::RightAnswers.fail(format!("the feed shows {:?}", world.heard(feed)));
+    }
+}
+
+#[test]
+fn each_feed_shows_a_message_from_a_receipt_in_its_place_although_its_node_has_had_it() {
+    play_with(setup, repeat_comes_to_a_new_feed);
+}
+
 fn script_is_sent_again_long_after_a_later_one(world: &mut World) {
     let (master, listener) = begin_with_script(world);
     lose_scripts(world, master, (1, 0), false);

@@ -251,6 +251,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         MessageBeforeSaved => messages::script_publishes_and_its_master_dies,
         OffersNeedNoVouching => messages::receiver_hides_a_pause,
+        CountsAreSentOnce => crate::counts::confirmation_with_counts_is_lost,
+        RepeatsAreSilent => crate::messages_kept::repeat_comes_to_a_new_feed,
+        LateBeforeSaved => dates::rival_is_lost_with_its_master,
         AwaitsBeyondLease => messages::dead_node_sends_after_a_pause,
         NewHomeKnowsAll | RollCallAsksNobody => messages::home_dies_while_messages_flow,
         NoIntroduction
