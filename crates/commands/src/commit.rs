@@ -14,7 +14,7 @@ use scatterback_keyspace::plan::Plan;
 use scatterback_keyspace::survey;
 use scatterback_log::{Entry, Intent, Kind, Log, RunningCommit, Write, WriteList, decision_key};
 use scatterback_protocol::takeover::Fetch;
-use scatterback_protocol::{Seq, Slot};
+use scatterback_protocol::{Seq, Slot, Time};
 
 /// Dropping it before its last record is appended undoes it.
 pub struct Commit {
@@ -84,7 +84,13 @@ impl Commit {
         };
         let (parts, intents) = match self.plan.ahead.is_empty() {
             false => (&mut self.plan.ahead, None),
-            true => match stage(running, &self.plan.staged[0], slot, final_above, host)? {
+            true => match stage(
+                running,
+                (&self.plan.staged[0], Time(0)),
+                slot,
+                final_above,
+                host,
+            )? {
                 None if final_above.is_none() => return Ok(Progress::Locked),
                 None => return Ok(Progress::Waiting),
                 intents => (&mut self.plan.staged, intents),
@@ -137,10 +143,10 @@ pub(crate) fn awaits_disk_room(host: &mut dyn Host) -> bool {
 }
 
 /// The intents for the first of these writes, as many as make one record. None if what some of the
-/// keys have now is yet to be fetched.
+/// keys have now is yet to be fetched. Another master's dates may lag, so its writes count from `sent_by` at least.
 pub(crate) fn stage(
     running: &RunningCommit,
-    writes: &WriteList,
+    (writes, sent_by): (&WriteList, Time),
     slot: Slot,
     final_above: Option<Seq>,
     host: &mut dyn Host,
@@ -152,7 +158,7 @@ pub(crate) fn stage(
             Err(obstacle) => awaited.push(obstacle),
             Ok(_) if !awaited.is_empty() => {}
             Ok(before) => {
-                let write = dating::carry_from(before, write, slot, log);
+                let write = dating::carry_from(before, (write, sent_by), slot, log);
                 running.stage(before.map(Write::from), write, &mut intents)
             }
         }

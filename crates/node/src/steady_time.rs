@@ -147,9 +147,13 @@ impl SteadyTime {
     /// A juror's own clock showed `reading`, after this node's had shown `asked_at`. This must come before its answer
     /// confirms a request or renews the lease.
     pub fn heard_juror(&mut self, juror: Addr, asked_at: Option<Time>, reading: Time, now: Time) {
-        let step = self.jurors.step(juror, asked_at, reading, now);
-        if step == Step::Gained && !Mutant::DatesNeverLag.is_on() {
-            self.lag.note_gain(juror);
+        let at = asked_at.unwrap_or(now);
+        let offset = self.clock.map_or(0, |it| it.at(at).offset_from(at));
+        let step = self.jurors.step(juror, (asked_at, offset), reading, now);
+        if let Step::Gained(in_step) = step
+            && !Mutant::DatesNeverLag.is_on()
+        {
+            self.lag.note_gain(juror, in_step);
         }
         if step != Step::Kept && !Mutant::IgnoreJurors.is_on() {
             Mark::OutOfStepWithJuror.hit();
@@ -160,13 +164,12 @@ impl SteadyTime {
 
     /// Keeps the master from saving writes with dates that lag. This must come before it counts its jurors' answers.
     pub fn guard_dates(&mut self, master: &mut Master, now: Time) {
-        let Some(clock) = self.clock else { return };
         let certainty = self.certainty(now);
-        let confirmed_at = master.lease_confirmed_at().min(now);
-        if let Some(times) = self.lag.follow((clock, certainty), confirmed_at, now) {
+        let sure = self.clock.filter(|_| certainty == Certainty::Sure);
+        if let Some(times) = sure.and_then(|clock| self.lag.settle(clock, now)) {
             dates::note_lag(master.log(), times);
         }
-        master.suspect_lag(self.lag.is_suspected(certainty));
+        master.suspect_lag(self.clock.is_some() && self.lag.is_suspected(certainty));
     }
 
     /// See [`Jurors::expected`].

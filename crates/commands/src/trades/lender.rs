@@ -494,11 +494,20 @@ pub fn prepare(
         }
         loan.traced = Some(part.round);
     }
-    if has_writes && !append(loan, part, (trade, slot), final_above, host)? {
+    let sent_by = sent_by(heard, part.claim);
+    if has_writes
+        && !append(
+            loan,
+            (part, timed.lag_until(sent_by)),
+            (trade, slot),
+            final_above,
+            host,
+        )?
+    {
         return Ok(false);
     }
     loan.round = part.round;
-    (shared.written).note_vote(trade, &timed, sent_by(heard, part.claim), now);
+    (shared.written).note_vote(trade, &timed, sent_by, now);
     let vote = answer(TradeStep::Yes(part.round));
     if !part.is_last {
         trades.outbox.push(vote);
@@ -527,7 +536,7 @@ pub fn prepare(
 /// Returns false if some of the writes have to wait.
 fn append(
     loan: &mut Loan,
-    part: &Prepare,
+    (part, sent_by): (&Prepare, Time),
     (trade, slot): (TradeId, Slot),
     final_above: Option<Seq>,
     host: &mut dyn Host,
@@ -577,7 +586,7 @@ fn append(
             }
             commit => commit.get_or_insert_with(|| log.begin_commit(slot, Vec::new())),
         };
-        let Some(mut record) = stage(commit, writes, slot, final_above, host)? else {
+        let Some(mut record) = stage(commit, (writes, sent_by), slot, final_above, host)? else {
             return Ok(false);
         };
         let count = record.iter().count();

@@ -102,6 +102,14 @@ impl Timed {
         Some(date.sent_by(sent_by))
     }
 
+    /// From when its entries count at least, if it had been sent by this time of the node's.
+    pub fn lag_until(&self, sent_by: Time) -> Time {
+        match self.has_lags && self.to_steady.is_some() {
+            true => shifted(sent_by, self.offset - self.padding),
+            false => Time(0),
+        }
+    }
+
     /// None if the dates of entries cannot be held against it.
     #[inline]
     pub fn steady_seen(&self) -> Option<Time> {

@@ -74,13 +74,22 @@ pub fn carry(writes: &mut [Write], written: &Written, timed: &Timed, place: Plac
     }
 }
 
-/// The same for a write that is staged.
-pub fn carry_from<'w>(before: Option<Entry>, write: Write<'w>, slot: Slot, log: &Log) -> Write<'w> {
+/// The same for a write that is staged, and is known only to have been sent by that time of the cluster's.
+pub fn carry_from<'w>(
+    before: Option<Entry>,
+    (write, sent_by): (Write<'w>, Time),
+    slot: Slot,
+    log: &Log,
+) -> Write<'w> {
     if write.key.starts_with(&hidden_tag(slot)) {
         return write;
     }
     let before = before.map_or((Kind::Tombstone, Dates::NONE), |it| (it.kind, it.dates));
-    let dates = joined(write.dates, before, log);
+    let own = match write.dates {
+        Dates::NONE => Dates::NONE,
+        it => Dates::of(it.changed.sent_by(sent_by), it.replaced != Date::NONE),
+    };
+    let dates = joined(own, before, log);
     Write { dates, ..write }
 }
 

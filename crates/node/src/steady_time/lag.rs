@@ -6,17 +6,22 @@ use scatterback_protocol::steady::STEP_MIN;
 use scatterback_protocol::{Addr, SteadyClock, Time};
 use std::collections::BTreeSet;
 
+/// A time of this node's own, and its offset then.
+pub type Moment = (Time, i64);
+
 #[derive(Default)]
 pub struct Lag {
     /// The jurors whose clocks have gained on this one's, until the doubt is over.
     ahead: BTreeSet<Addr>,
-    /// The last time at which the jurors have shown it to be in step, and the offset then.
-    in_step: (Time, i64),
+    /// The clock has not stood still unnoticed before this.
+    in_step: Moment,
 }
 
 impl Lag {
-    pub fn note_gain(&mut self, juror: Addr) {
+    /// It was in step when it was asked before, at that moment.
+    pub fn note_gain(&mut self, juror: Addr, in_step: Moment) {
         self.ahead.insert(juror);
+        self.in_step = self.in_step.max(in_step);
     }
 
     /// One juror's clock may have leapt, so that holds nothing up for longer than the node asks.
@@ -24,23 +29,9 @@ impl Lag {
         self.ahead.len() > usize::from(certainty != Certainty::Asking)
     }
 
-    /// Returns two steady times between which the clock has stood still, once that is certain. The jurors have
-    /// answered all that was sent until `confirmed_at`.
-    pub fn follow(
-        &mut self,
-        (clock, certainty): (SteadyClock, Certainty),
-        confirmed_at: Time,
-        now: Time,
-    ) -> Option<(Time, Time)> {
+    /// Returns two steady times between which the clock has stood still, once the node is sure of the time again.
+    pub fn settle(&mut self, clock: SteadyClock, now: Time) -> Option<(Time, Time)> {
         if self.ahead.is_empty() {
-            if self.in_step.0 < confirmed_at {
-                self.in_step = (
-                    confirmed_at,
-                    clock.at(confirmed_at).offset_from(confirmed_at),
-                );
-            }
-            return None;
-        } else if certainty != Certainty::Sure {
             return None;
         }
         self.ahead.clear();

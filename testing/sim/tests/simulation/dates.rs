@@ -356,15 +356,17 @@ fn master_hides_a_pause_before(world: &mut World, (fault, is_trade): (Fault, boo
         .map(|it| format!("other{it}"))
         .find(is_elsewhere)
         .unwrap();
-    let first = if is_trade { &other } else { &scene.tag };
+    let first = if is_trade { &other } else { &scene.tag }.clone();
     let master = scene
         .world
         .observer
         .owner(Slot::of(first.as_bytes()))
         .unwrap();
-    let link = scene.world.listen(master, &format!("SET {first} 1"));
     let untouched = scene.write(Op::Set, 1, 0);
     scene.expect(untouched, None);
+    scene.world.run_for(APART);
+    // The last write before the pause may count as one from after it.
+    let link = scene.world.listen(master, &format!("SET {first} 1"));
     scene.world.run_for(APART);
     let [mut older, mut bystander] = [0, 1].map(|key| scene.write(Op::Set, key, 0));
     let pause = GRACE * 5;
@@ -377,19 +379,21 @@ fn master_hides_a_pause_before(world: &mut World, (fault, is_trade): (Fault, boo
     let moment = Duration::from_micros(scene.world.rng.u64(..3).pow(2) * 500);
     scene.world.run_for(moment);
     let command = (newer.replace("KEY", &format!("{}0", scene.tag))).replace("OTHER", &other);
-    scene.world.say(link, &command);
-    let reply = await_replies(scene.world, link, 2);
+    let command = command.replace("HOME", &Slot::of(other.as_bytes()).to_string());
+    let reply = scene.until(|it| {
+        it.world.say(link, &command);
+        let count = it.world.heard(link).len() + 1;
+        await_replies(it.world, link, count).filter(|it| !it.is_refusal())
+    });
     assert!(
-        matches!(reply, Some(Reply::Status(_) | Reply::Integer(_))),
+        matches!(reply, Reply::Status(_) | Reply::Integer(_)),
         "{reply:?}"
     );
     scene.inflict(fault);
     if scene.deliver(older) {
         Promise::RightAnswers.fail(format!("an older write has undone {command}"));
     }
-    if !newer.contains("FLUSH") {
-        scene.expect(bystander, None);
-    }
+    scene.expect(bystander, None);
 }
 
 pub fn master_hides_a_pause_and_crashes(world: &mut World) {
@@ -403,7 +407,10 @@ fn a_direct_write_is_safe_although_its_master_had_just_hidden_a_pause_and_then_f
         ((Fault::Restart, false), "INCR KEY"),
         ((Fault::Flood, false), "SET KEY new"),
         ((Fault::Crash, false), "DEL KEY"),
-        ((Fault::Crash, true), "ACROSS 0 CALL MSET OTHER new KEY new"),
+        (
+            (Fault::Crash, true),
+            "ACROSS HOME CALL MSET OTHER new KEY new",
+        ),
     ] {
         play_with(without_pulses, |world| {
             master_hides_a_pause_before(world, faults, newer)
@@ -435,14 +442,17 @@ fn a_write_that_changed_nothing_is_safe_after_its_trace_has_gone() {
 /// The newer write reaches no backup. The older one's door keeps trying until it has an answer.
 pub fn rival_is_lost_with_its_master(world: &mut World) {
     let mut scene = Scene::new(world);
-    let [older, _] = scene.apart([Op::Set; 2]);
+    let [older, newer] = scene.apart([Op::Set; 2]);
     let master = scene.world.observer.owner(scene.slot).unwrap();
     scene
         .world
         .obstruct(Fate::Lost, SECOND * 2, move |it| it.from == master);
-    scene
-        .world
-        .listen(master, &format!("SET {}0 new", scene.tag));
+    let sent_ms = newer.stamp.sent.0 / 1_000_000;
+    let command = format!("ONCE newer 1 0 {sent_ms} SET {}0 new", scene.tag);
+    let mut words = Vec::from_iter(command.split(' ').map(Vec::from));
+    newer.stamp.encode(|bytes| words[4].extend(bytes));
+    let link = scene.world.listen(master, "CLIENT NO-HOLD ON");
+    (scene.world).say_words(link, &Vec::from_iter(words.iter().map(Vec::as_slice)));
     scene.world.run_for(GRACE / 10);
     let (sent, key) = (older.stamp.date + APART, scene.tag.clone());
     let once = format!("ONCE older 1 0 {}@ SET {key}0 old", sent.0 / 1_000_000);

@@ -383,8 +383,8 @@ fn nor_does_a_short_leap_let_a_sweep_or_a_write_take_a_key_for_expired() {
         ("SET KEY 1 PX 600", 320, 150, "EXISTS KEY", 1),
         ("HSETEX KEY PX 600 FIELDS 1 f 1", 320, 150, "HLEN KEY", 1),
         ("SET KEY 1 PX 420", 150, 0, "INCR KEY", 2),
-        ("SET KEY 1 PX 270", 90, 0, "INCR KEY", 2),
-        ("SET KEY 1 PX 270", 90, 0, "EXISTS KEY", 1),
+        ("SET KEY 1 PX 370", 90, 0, "INCR KEY", 2),
+        ("SET KEY 1 PX 370", 90, 0, "EXISTS KEY", 1),
     ] {
         play(6, |world| {
             let master = expiring_subject(world).master;
