@@ -14,6 +14,9 @@ pub const QUESTION: [&str; 3] = ["CLIENT", "CLOCK", "STEADY"];
 /// One wrong clock among so many misleads nobody.
 const SEATS: usize = 3;
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
+/// When most seats' nodes have died, a new era may step the time. It is then asked for at once, and after pauses that
+/// begin with this one and double, until most seats have answered.
+const FIRST_PAUSE: Duration = Duration::from_millis(8);
 /// A node loses its seat after so many questions in a row have brought no reading.
 const MISSES_MAX: u32 = 2;
 
@@ -22,6 +25,8 @@ pub struct Follower<N> {
     rng: fastrand::Rng,
     seats: Vec<Seat<N>>,
     next_round: Time,
+    /// The pause before that round.
+    pause: Duration,
     clock: Option<SteadyClock>,
     /// When the clock was last set, and by how much it could lag then.
     error: (Time, Duration),
@@ -41,6 +46,7 @@ impl<N: Clone + PartialEq> Follower<N> {
             rng: fastrand::Rng::with_seed(seed),
             seats: Vec::new(),
             next_round: Time(0),
+            pause: BETWEEN_ROUNDS,
             clock: None,
             error: (Time(0), Duration::MAX),
         }
@@ -53,10 +59,14 @@ impl<N: Clone + PartialEq> Follower<N> {
 
     /// Returns those of the living `nodes` that are to be sent the [`QUESTION`] now.
     pub fn poll(&mut self, now: Time, nodes: &[N]) -> Vec<N> {
-        if now < self.next_round {
-            return Vec::new();
-        }
-        self.next_round = now + BETWEEN_ROUNDS;
+        let dead = self.seats.iter().filter(|it| !nodes.contains(&it.node));
+        let is_hurried = self.pause < BETWEEN_ROUNDS;
+        self.pause = match dead.count() > usize::from(!is_hurried) {
+            true => FIRST_PAUSE,
+            false if now < self.next_round => return Vec::new(),
+            false => (self.pause * 2).min(BETWEEN_ROUNDS),
+        };
+        self.next_round = now + self.pause;
         let is_seated = |node: &&N| self.seats.iter().any(|it| it.node == **node);
         let mut others = Vec::from_iter(nodes.iter().filter(|it| !is_seated(it)));
         self.seats.retain(|it| nodes.contains(&it.node));
@@ -75,7 +85,7 @@ impl<N: Clone + PartialEq> Follower<N> {
         }
         let ask = |seat: &mut Seat<N>| {
             seat.known.take_if(|_| seat.misses >= MISSES_MAX);
-            seat.misses = seat.misses.saturating_add(1);
+            seat.misses = seat.misses.saturating_add(u32::from(!is_hurried));
             seat.node.clone()
         };
         self.seats.iter_mut().map(ask).collect()
@@ -91,6 +101,10 @@ impl<N: Clone + PartialEq> Follower<N> {
         let shared = seat.bounds(now).and_then(|it| it.shared_with(new));
         (seat.misses, seat.known) = (0, Some((shared.unwrap_or(new), now)));
 
+        if self.seats.iter().filter(|it| it.known.is_some()).count() > SEATS / 2 {
+            self.next_round = self.next_round + (BETWEEN_ROUNDS - self.pause);
+            self.pause = BETWEEN_ROUNDS;
+        }
         let all = self.seats.iter().filter_map(|it| it.bounds(now));
         let bounds = Bounds::median(all).expect("one has answered");
         // A slow answer takes nothing back that quicker ones have proven, even those of nodes that are silent now.
@@ -184,6 +198,20 @@ mod tests {
         let mut asked = follower.poll(follower.due(), &nodes);
         asked.sort_unstable();
         assert_eq!(asked, [0, 1, 2]);
+    }
+
+    #[test]
+    fn it_learns_a_new_eras_time_soon_after_all_nodes_have_restarted() {
+        let (follower, nodes) = (&mut Follower::new(1), [4, 5, 6]);
+        round(follower, &[1, 2, 3], |_| Some((LEAD, MS, MS)));
+        assert_eq!(follower.poll(Time(10 * MS), &nodes).len(), 3);
+        while follower.due() < Time(50 * MS) {
+            round(follower, &nodes, |_| None);
+        }
+        let asked_at = follower.due();
+        let next = round(follower, &nodes, |_| Some((2 * LEAD, MS, MS)));
+        assert!(asked_at < Time(100 * MS) && next == asked_at + BETWEEN_ROUNDS);
+        assert!(lead(follower, next) > 2 * LEAD - 2 * MS);
     }
 
     #[test]
