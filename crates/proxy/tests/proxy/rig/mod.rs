@@ -41,10 +41,16 @@ pub enum Setting {
     OldLevel,
     /// The proxies' kernel dates no packet, like gVisor.
     BlindKernel,
+    /// Each proxy has three threads, and gives them its connections in turn, from the first on.
+    Threads,
 }
 
 thread_local! {
-    pub static SETTING: Cell<Setting> = const { Cell::new(Setting::Usual) };
+    /// With `PROXY_THREADS` in the environment, every scene begins with threads.
+    pub static SETTING: Cell<Setting> = Cell::new(match std::env::var_os("PROXY_THREADS") {
+        Some(_) => Setting::Threads,
+        None => Setting::Usual,
+    });
 }
 
 /// Runs each case in a world of its own.
@@ -159,7 +165,15 @@ impl Rig {
         self.proxy.is_paused.set(false);
     }
 
-    /// The same, but its clocks miss all that time.
+    /// Only these threads stand still, until the next call.
+    pub fn pause_threads(&self, paused: &[usize]) {
+        world::take_turns();
+        for (number, thread) in self.proxy.threads.iter().enumerate() {
+            thread.is_paused.set(paused.contains(&number));
+        }
+    }
+
+    /// The same as [`Self::while_paused`], but its clocks miss all that time.
     pub fn hide_pause(&self, act: impl FnOnce()) {
         let began = Instant::now();
         self.while_paused(|| {
