@@ -113,6 +113,7 @@ master's keys waited until its whole log had been replayed.
 - [late-repeats.md](late-repeats.md): keeping a hot key for a late write in place of a grace, and the proxy's other late writes
 - [node-as-a-door.md](node-as-a-door.md): dating the writes of direct clients and of the Rust client, and how long later ones wait
 - [offers-to-waiters.md](offers-to-waiters.md): popping for a proxy's blocked client only after a look, without waking all or costing it its turn
+- [lagging-masters.md](lagging-masters.md): writes that a master dates just after its hidden pause, and those that change nothing
 - [refused-watches.md](refused-watches.md): go-redis's false success, and the nil after a redirected `WATCH`
 - [proxy.md](proxy.md): keeping a pipeline's order through retries, and what the proxy costs
 - [rust-client.md](rust-client.md): where a request waits during a recovery, and how `WATCH` survives a lost reply
@@ -127,6 +128,7 @@ master's keys waited until its whole log had been replayed.
 - [scripts.md](scripts.md): why Lua scripts run in an interpreter of our own
 - [functions.md](functions.md): keeping libraries in the map, and running a library's body for each call
 - [publishing.md](publishing.md): how a message finds its subscribers without going to every node
+- [overtaken-messages.md](overtaken-messages.md): how a node finds that a message was overtaken, without its clock
 - [kept-messages.md](kept-messages.md): how a confirmed message outlives its node, a cut link and a change of master
 - [two-feeds.md](two-feeds.md): how a proxy's subscribers outlive a node, and are counted once
 - [snapshots.md](snapshots.md): reading a slot at one instant while it is written, and moving in from Redis

@@ -524,7 +524,7 @@ A separate script had 0.5.0 and 15ff7d8e each store 1,385 keys, stopped them cle
 
 | finding | what is known |
 |---|---|
-| **P81, in `short-hidden-pauses`.** A master hid a pause of 92 ms. During it a client sent `GET` and `SET` to a proxy, closed after 50 ms, and sent a newer `SET` straight to that master. That was confirmed 79 ms after the pause. Soon the master hid another pause and was declared dead, and the older value stayed. | **Open.** It fits [the known issue](../docs/known-issues.md#an-abandoned-write-can-run-last) of a direct write just after a master's hidden pause, but no log shows when the older write ran. The master logged no correction of its clock for the first pause, and no wait for a core. |
+| **P81, in `short-hidden-pauses`.** A master hid a pause of 92 ms. During it a client sent `GET` and `SET` to a proxy, closed after 50 ms, and sent a newer `SET` straight to that master. That was confirmed 79 ms after the pause. Soon the master hid another pause and was declared dead, and the older value stayed. | **Open then.** It fits [the bug](lagging-masters.md#a-masters-own-hidden-pause) of a direct write just after a master's hidden pause, but no log shows when the older write ran. The master logged no correction of its clock for the first pause, and no wait for a core. |
 | P51, in the same scenario on 672c0b40: five masters could not reach three backups 90 s after the last fault. | We take it for starvation. The recoveries had ended after 15 s. In the stalls that the nodes logged, they waited 290 s for a core and ran for 5 s. All keys could be read and written once the load was off. The cluster healed in both later runs. |
 | The audit hardly tested witnessed reads. On 672c0b40, a scenario's nodes counted under 60, and even a proxy with one reader hardly asked. | From 042f4dbf on proxies ask on a slow machine too, and the last run counted 49,301. In `witnessed-pauses`, a deposed master left reads to witnesses in three rounds of three, and no client saw an old value. Its count includes other proxies' reads, and we have not run the scenario on a build with a planted flaw. |
 

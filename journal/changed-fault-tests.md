@@ -773,3 +773,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## Links that drop large packets
 
 - [narrow-links.md](changed-fault-tests/narrow-links.md)
+
+## Masters that lag
+
+- [lagging-masters.md](changed-fault-tests/lagging-masters.md)

@@ -96,9 +96,6 @@ The keys took the same memory. We did not time the earlier changes: the door's c
 
 Seven scenarios of the audit kept every promise that they check, with P81 and P89, in 5.2 million requests and 224 faults (seed 60211, b6aeccd5, a development build). They were `hidden-pauses`, `short-hidden-pauses`, `stutter`, `stalls`, `hasty-clients`, `minority-clocks` and `trades`.
 
-## What is left
+## What was left
 
-- **A write that changed nothing loses its protection when its trace is dropped early.** To count the watermark against keys that exist would drop every held overwrite after 100,000 deletions. A second watermark for traces would mend it, in digests, moves and images.
-- **A master dates its direct writes itself,** so it records no lag for its own hidden pause. The audit of e3972cf0 probably met that, once in 62,100 abandoned writes.
-- **Seed 3697 of f68fd527 leaves out a write for no rival that we could find.** It undid nothing.
-- **Needless refusals after a failover** are as before. Fields have no dates, and absent keys share one.
+[A later entry](lagging-masters.md) has a master's own hidden pause, the traces that go early, and seed 3697. Needless refusals after a failover are as before: fields have no dates, and absent keys share one.

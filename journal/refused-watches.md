@@ -28,7 +28,9 @@ We considered `-MOVED` for slots that moved long ago. A node cannot tell which a
 | spare a client that goes on with `info`, as ioredis does | a connection of go-redis whose first use is `Info` would keep the bug |
 | **the spelling of the greeting** | Chosen. ioredis 6 with `disableClientInfo` and no password greets in the same way, and so gets errors for a moved slot until it reads the map. That is safe. |
 
-go-redis 8 sends no greeting, and cannot be told from ioredis 5.
+**go-redis 8** sends no greeting, and we first thought that it could not be told from ioredis 5. But that begins each connection with a bare `info`, as its check for readiness.
+So a client without a name or a greeting that spells `watch` in lower case gets `-TRYAGAIN` too, unless it has begun so. The bug stays for a connection of go-redis 8 on which one of the first four commands is a bare `info`.
+ioredis 5 with `enableReadyCheck: false` gets errors for a moved slot until it reads the map, which is safe.
 
 ## The needless nil
 

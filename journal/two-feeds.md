@@ -51,4 +51,4 @@ A script acts on its count before the message goes out, and a receipt keeps it. 
 
 The interpreter knows whether a call's result is used. Locks and queues that publish and drop the count therefore pay nothing. Through a proxy to five nodes on three cores of a very busy machine, a script that drops its count took 598, 690 and 353 µs, and one that returns it 960, 706 and 992 (medians of 500, in turn). A transaction with `PUBLISH` takes the same path.
 
-`PUBSUB CHANNELS` and `NUMPAT` in a script still describe its own node. They would need every node's names, without a bound.
+`PUBSUB CHANNELS` and `NUMPAT` in a script [followed later](overtaken-messages.md#lists-in-scripts).

@@ -22,7 +22,7 @@ No test had a count held up behind a silent node. On real processes, a new subsc
 
 ## The order of messages after a hidden pause
 
-**This check is weaker, and the bug is open.** In seed 1248 of e3972cf0, a proxy's subscriber heard two messages of one publisher in the wrong order. The node that fed it could send nothing to other nodes, and then hid a pause of 1.1 s.
+**This check was weaker, until [the bug was fixed](../overtaken-messages.md) and the excuse deleted.** In seed 1248 of e3972cf0, a proxy's subscriber heard two messages of one publisher in the wrong order. The node that fed it could send nothing to other nodes, and then hid a pause of 1.1 s.
 By our reading of the trace, it judged by its own clock that the earlier message was still awaited, and passed it on where it should have closed its subscribers. So that order rests on one machine's clock.
 
 A node cannot see that without a further round trip for each message, which we have not built. The simulator now lets a proxy's message overtake others if it was sent while a node hid a pause of over 12 beats. It still demands that none is missed or repeated.
