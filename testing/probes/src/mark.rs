@@ -101,6 +101,7 @@ listed_enum! {
         CoordinatorDeposed,
         DeadMinOpenSegmentRefused,
         EndCopied,
+        DigestFetchedByCopier,
         EndSentAhead,
         SourceRepaired,
         LossAccepted,
