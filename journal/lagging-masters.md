@@ -26,7 +26,9 @@ Two more paths had the same fault. A write that came before the correction and r
 
 - We let the digest wait, like any revision, until the writes before it were saved. Those were waiting for the digest. An empty revision now goes ahead once the backups hold them.
 - We meant to watch for corrections of the clock. A crystal that is a 64th slow is corrected in every round, and a round can end between a write and its answers. Only the jurors show a pause.
+- We took the stretch's start from the juror's last answer, even if that was from before the node knew the time. A juror's reboot then made all keys count as later (seed 977).
 
+A pause shows only if it exceeds what the crystals may drift. An idle master hears a juror every 250 ms, so that is about 5 ms there, and it counts as the clocks' error.
 A write that is never answered can still keep its early date, if its master dies first. Two unanswered writes around a hidden pause may run in either order, as case C says.
 
 ## A write that changed nothing

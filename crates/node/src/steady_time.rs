@@ -127,6 +127,7 @@ impl SteadyTime {
     pub fn begin_incarnation(&mut self, now: Time) {
         self.doubt(now);
         self.doubt.as_mut().expect("it doubts").since = now;
+        self.lag.forget();
     }
 
     /// No answer counts that was asked for before now.
@@ -166,7 +167,7 @@ impl SteadyTime {
     pub fn guard_dates(&mut self, master: &mut Master, now: Time) {
         let certainty = self.certainty(now);
         let sure = self.clock.filter(|_| certainty == Certainty::Sure);
-        if let Some(times) = sure.and_then(|clock| self.lag.settle(clock, now)) {
+        if let Some(times) = sure.and_then(|clock| self.lag.settle((self.era.number, clock), now)) {
             dates::note_lag(master.log(), times);
         }
         master.suspect_lag(self.clock.is_some() && self.lag.is_suspected(certainty));

@@ -3,6 +3,7 @@
 
 use scatterback_protocol::clocks::Certainty;
 use scatterback_protocol::steady::STEP_MIN;
+use scatterback_protocol::time::drift;
 use scatterback_protocol::{Addr, SteadyClock, Time};
 use std::collections::BTreeSet;
 
@@ -15,6 +16,8 @@ pub struct Lag {
     ahead: BTreeSet<Addr>,
     /// The clock has not stood still unnoticed before this.
     in_step: Moment,
+    /// The era to which that belongs, if it counts at all.
+    sure_of: Option<u64>,
 }
 
 impl Lag {
@@ -29,14 +32,21 @@ impl Lag {
         self.ahead.len() > usize::from(certainty != Certainty::Asking)
     }
 
+    /// For a new incarnation, which has dated no write yet.
+    pub fn forget(&mut self) {
+        self.sure_of = None;
+    }
+
     /// Returns two steady times between which the clock has stood still, once the node is sure of the time again.
-    pub fn settle(&mut self, clock: SteadyClock, now: Time) -> Option<(Time, Time)> {
-        if self.ahead.is_empty() {
+    pub fn settle(&mut self, (era, clock): (u64, SteadyClock), now: Time) -> Option<(Time, Time)> {
+        let is_first = self.sure_of.replace(era) != Some(era);
+        if self.ahead.is_empty() && !is_first {
             return None;
         }
         self.ahead.clear();
         let (at, offset) = std::mem::replace(&mut self.in_step, (now, clock.offset()));
         let [from, uncorrected] = [at, now].map(|it| SteadyClock::new(offset).at(it));
-        (clock.at(now) - uncorrected > STEP_MIN).then(|| (Time(from.0), Time(clock.at(now).0)))
+        let has_paused = !is_first && clock.at(now) - uncorrected > STEP_MIN + drift(now - at);
+        has_paused.then(|| (Time(from.0), Time(clock.at(now).0)))
     }
 }

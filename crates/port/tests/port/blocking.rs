@@ -697,3 +697,20 @@ fn a_waiter_that_has_closed_pops_nothing_at_the_very_start_of_its_proxys_silence
         "it was popped for nobody"
     );
 }
+
+#[test]
+fn a_proxys_waiter_that_has_blocked_before_waits_on_for_a_key_of_another_type() {
+    for (wait, fill, reply) in [
+        ("BLPOP q 0", "RPUSH q job", "-LATE"),
+        ("XREAD BLOCK 0 STREAMS q 0", "XADD q 1-1 f job", "job"),
+    ] {
+        let mut rig = Rig::new();
+        rig.ask("SET q text");
+        rig.send(1, &format!("CLIENT WAITER 0 0 5000000000;{wait}"));
+        assert!(rig.read(1).contains("WRONGTYPE"));
+        rig.send(2, &format!("CLIENT WAITER 0 RESUMED 5000000000;{wait}"));
+        assert_eq!(rig.read(2), "+OK");
+        rig.ask(&format!("DEL q;{fill}"));
+        assert!(rig.read(2).contains(reply), "{wait}");
+    }
+}

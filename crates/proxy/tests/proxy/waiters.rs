@@ -28,7 +28,7 @@ fn a_waiter_that_is_refused_as_late_waits_on_in_its_place() {
 
 /// The node answers the first attempt as it does at the end of a minute.
 #[test]
-fn a_waiter_waits_on_although_its_key_has_got_another_type_when_it_is_sent_again() {
+fn a_node_is_told_that_a_waiter_has_blocked_before_it_was_sent_again() {
     for (wait, fill) in [
         ("BLPOP jobs 0", "RPUSH jobs job"),
         ("XREAD BLOCK 0 STREAMS jobs 0", "XADD jobs * f job"),
@@ -40,14 +40,12 @@ fn a_waiter_waits_on_although_its_key_has_got_another_type_when_it_is_sent_again
                 (it.command.contains(name) && is_first.swap(false, SeqCst)).then(|| "*-1".into())
             },
         );
-        let (mut worker, mut other) = (rig.connect(), rig.connect());
-        other.ask("SET jobs text", 1);
+        let mut worker = rig.connect();
         worker.ask(wait, 0);
         rig.await_request(name, 1);
-        sleep(std::time::Duration::from_millis(50));
-        other.ask(&format!("DEL jobs;{fill}"), 2);
-        let reply = worker.read(1);
-        assert!(reply.ends_with("job"), "{reply}");
+        assert_eq!(rig.seen("CLIENT WAITER 0 RESUMED").len(), 1);
+        rig.connect().ask(fill, 1);
+        assert!(worker.read(1).ends_with("job"));
     }
 }
 
