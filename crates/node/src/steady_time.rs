@@ -5,10 +5,14 @@
 //! it uses the time for nothing until a new round has settled that.
 
 mod jurors;
+mod lag;
 mod panel;
 
-use jurors::Jurors;
+use jurors::{Jurors, Step};
+use lag::Lag;
 use panel::Panel;
+use scatterback_log::dates;
+use scatterback_master::Master;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::clocks::Certainty;
 use scatterback_protocol::machine::Outbox;
@@ -24,8 +28,10 @@ use std::time::Duration;
 
 /// Answers that place the time this closely end a doubt at once.
 const PRECISE: Duration = Duration::from_millis(2);
-/// Commands wait out a correction backwards of up to this much, and see no time twice.
-const STANDSTILL_MAX_MS: u64 = 100;
+/// Commands wait out a correction backwards of up to this much, and see no time twice. A lifetime can end so much early.
+const STANDSTILL_MAX_MS: u64 = 1;
+/// A greater correction is logged.
+const NOTEWORTHY_MS: u64 = 100;
 /// A coordinator's pace holds for so many heartbeats.
 const PACE_LASTS: u32 = 4;
 /// Nodes hear of a new pace at different times, so a greater change sets them noticeably apart.
@@ -42,6 +48,7 @@ pub struct SteadyTime {
     sure_since: Time,
     panel: Panel,
     jurors: Jurors,
+    lag: Lag,
     /// In millionths, and until when.
     pace: (i64, Time),
     paced_at: Time,
@@ -75,6 +82,7 @@ impl SteadyTime {
             sure_since: Time(0),
             panel: Panel::new(timing),
             jurors: Jurors::default(),
+            lag: Lag::default(),
             pace: (0, Time(0)),
             paced_at: Time(0),
             nudged_at: Time(0),
@@ -119,6 +127,7 @@ impl SteadyTime {
     pub fn begin_incarnation(&mut self, now: Time) {
         self.doubt(now);
         self.doubt.as_mut().expect("it doubts").since = now;
+        self.lag.forget();
     }
 
     /// No answer counts that was asked for before now.
@@ -139,11 +148,29 @@ impl SteadyTime {
     /// A juror's own clock showed `reading`, after this node's had shown `asked_at`. This must come before its answer
     /// confirms a request or renews the lease.
     pub fn heard_juror(&mut self, juror: Addr, asked_at: Option<Time>, reading: Time, now: Time) {
-        if !self.jurors.keeps_step(juror, asked_at, reading, now) && !Mutant::IgnoreJurors.is_on() {
+        let at = asked_at.unwrap_or(now);
+        let offset = self.clock.map_or(0, |it| it.at(at).offset_from(at));
+        let step = self.jurors.step(juror, (asked_at, offset), reading, now);
+        if let Step::Gained(in_step) = step
+            && !Mutant::DatesNeverLag.is_on()
+        {
+            self.lag.note_gain(juror, in_step);
+        }
+        if step != Step::Kept && !Mutant::IgnoreJurors.is_on() {
             Mark::OutOfStepWithJuror.hit();
             tracing::debug!(%juror, "its clock or this one has stood still, leapt or restarted");
             self.doubt(now);
         }
+    }
+
+    /// Keeps the master from saving writes with dates that lag. This must come before it counts its jurors' answers.
+    pub fn guard_dates(&mut self, master: &mut Master, now: Time) {
+        let certainty = self.certainty(now);
+        let sure = self.clock.filter(|_| certainty == Certainty::Sure);
+        if let Some(times) = sure.and_then(|clock| self.lag.settle((self.era.number, clock), now)) {
+            dates::note_lag(master.log(), times);
+        }
+        master.suspect_lag(self.clock.is_some() && self.lag.is_suspected(certainty));
     }
 
     /// See [`Jurors::expected`].
@@ -294,7 +321,7 @@ impl SteadyTime {
         };
         let clock = self.clock.get_or_insert(SteadyClock::new(offset));
         let by_ms = offset.saturating_sub(clock.offset()) / 1_000_000;
-        if by_ms.unsigned_abs() > STANDSTILL_MAX_MS {
+        if by_ms.unsigned_abs() > NOTEWORTHY_MS {
             tracing::warn!(
                 by_ms,
                 "this machine's clock has stood still or leapt, and is corrected"

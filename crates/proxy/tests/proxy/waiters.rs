@@ -26,6 +26,29 @@ fn a_waiter_that_is_refused_as_late_waits_on_in_its_place() {
     assert_eq!(worker.read(1), "*2 $4 jobs $3 job");
 }
 
+/// The node answers the first attempt as it does at the end of a minute.
+#[test]
+fn a_node_is_told_that_a_waiter_has_blocked_before_it_was_sent_again() {
+    for (wait, fill) in [
+        ("BLPOP jobs 0", "RPUSH jobs job"),
+        ("XREAD BLOCK 0 STREAMS jobs 0", "XADD jobs * f job"),
+    ] {
+        let (is_first, name) = (AtomicBool::new(true), &wait[..5]);
+        let rig = Rig::real(
+            |_| {},
+            move |it| {
+                (it.command.contains(name) && is_first.swap(false, SeqCst)).then(|| "*-1".into())
+            },
+        );
+        let mut worker = rig.connect();
+        worker.ask(wait, 0);
+        rig.await_request(name, 1);
+        assert_eq!(rig.seen("CLIENT WAITER 0 RESUMED").len(), 1);
+        rig.connect().ask(fill, 1);
+        assert!(worker.read(1).ends_with("job"));
+    }
+}
+
 /// Their shared request is in doubt and then late, during the last chance of a worker that has closed at once.
 #[test]
 fn a_worker_that_stays_gets_no_doubt_of_one_that_has_left() {
