@@ -39,6 +39,11 @@ Its date is in a trace, which could be lost in four ways. It was dropped for roo
 - **A trace waits and is refused like a deletion.** So with too few machines, a direct `DEL` of an absent key now gets `-TRYAGAIN`, as it always did through a proxy.
 - **A request with too many waits for a digest,** as a flush does. The saved watermark is now remembered, since a stream of such requests would each have put off the earlier ones' digest.
 
+## A reply that was taken before a hidden pause
+
+A client whose close may be stuck counts as there for 20 ms after it has taken a reply. Seed 333 of 1d1f6cce's parent undid a write: a proxy's clock was corrected within those 20 ms, and its next repeat claimed a sign of life from after the pause.
+The earlier fix for seed 2952 had covered only the repeats before the correction. The time is now counted from the reply itself.
+
 ## Writes that were dropped for no rival
 
 - **Seed 3697:** by our reading of the trace, the rival had run at a master that was cut off, and was never saved. After a write's deadline, `-LATE` now waits until the log is saved, so the door tries the heir if it never is. Before the deadline it does not, since each repeat on a hot key would cost a sync.

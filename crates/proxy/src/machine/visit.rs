@@ -1,7 +1,7 @@
 //! One client at this door: when to look at its socket, and what each attempt at its writes says of it.
 //! The judgement is the [`Visitor`]'s, as at a node (rule: no-late-writes).
 
-use super::{Ask, Course, Host, LinkClock, Routes};
+use super::{Ask, Course, DoorClock, Host, LinkClock, Routes};
 use scatterback_client::Error;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
@@ -46,6 +46,24 @@ pub struct Stamping {
     /// Below feature level 9, a watched transaction cannot be repeated. So nothing makes it late before its deadline,
     /// unless its client has hung up.
     pub is_sent_once: bool,
+}
+
+/// A client that has taken a reply counts as there for the grace after that `sign` of life. Returns the sign if it is
+/// `seen` only in that way.
+#[inline]
+fn last_sure(sign: Time, seen: Time) -> Time {
+    if seen <= sign + GRACE {
+        sign.min(seen)
+    } else {
+        seen
+    }
+}
+
+/// The cluster's time at which it was `seen`. A hidden pause must not lengthen that grace.
+#[inline]
+fn on_clock(clock: &DoorClock, sign: Time, seen: Time) -> Time {
+    let sure = last_sure(sign, seen);
+    clock.warily_at(sure) + (seen - sure)
 }
 
 impl Stamping {
@@ -210,9 +228,8 @@ impl Visit {
         match verdict {
             Verdict::There => {
                 let (now, clock) = (self.looked_at(), host.routes().clock());
-                // A reply that it has taken counts only for the grace, which a hidden pause must not lengthen.
                 let latest = match self.last_seen() < now && clock.is_known() {
-                    true => clock.at(now) + GRACE,
+                    true => on_clock(clock, self.last_seen(), now) + GRACE,
                     false => Time::NEVER,
                 };
                 (it.seen, it.outlived) = (now, it.outlived.max(it.refused_at.get().min(latest)))
@@ -249,15 +266,19 @@ impl Visit {
             return self.undated_stamp(it, writer, (master, clock.is_expected()), now);
         }
         it.undated = None;
+        let sign = self.visitor.borrow().seen(dates);
         Stamp {
             date: clock.at(dates.date),
-            seen: clock.warily_at(it.seen).max(it.outlived),
+            seen: on_clock(clock, sign, it.seen).max(it.outlived),
             deadline: match it.has_no_grace {
                 true => Time(0),
                 // A hidden pause may lie between any two times, so the grace is counted from its start.
                 false => clock.warily_at(earlier(dates.deadline, GRACE)) + GRACE,
             },
-            sent: clock.counting_on(it.seen.max(dates.date), now.max(self.looked_at())),
+            sent: clock.counting_on(
+                last_sure(sign, it.seen).max(dates.date),
+                now.max(self.looked_at()),
+            ),
             writer,
             is_repeat: it.is_repeat,
             follows: None,

@@ -64,6 +64,25 @@ fn a_hidden_pause_does_not_lengthen_the_grace() {
     assert_eq!(node.finally("GET k"), NEW);
 }
 
+/// The client has ended its input and taken a reply, just before the pause.
+#[test]
+fn nor_the_time_for_which_a_reply_counts_as_a_sign_of_life() {
+    for_each([0, 4, 8, 12], |later_ms| {
+        let node = Node::new(Fault::Refuses);
+        sleep(Duration::from_millis(238));
+        let mut client = crate::giving_up::half_close(node.rig.connect(), "GET other;SET k old");
+        client.read(1);
+        node.rig.await_request("old", 0);
+        drop(client);
+        node.rig.hide_pause(|| {
+            sleep(PATIENCE);
+            node.write_elsewhere("SET k new")
+        });
+        sleep(Duration::from_millis(later_ms));
+        assert_eq!(node.finally("GET k"), NEW);
+    });
+}
+
 /// The repeat names the master's time, which the proxy's clock has yet to reach.
 #[test]
 fn and_one_that_passes_a_repeat_just_after_a_hidden_pause() {
