@@ -12,7 +12,7 @@ use crate::collection::Hash;
 use crate::loan::{Copies, Loan};
 use crate::outcome::{Cause, LOST, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN};
 use crate::read_ahead::Hint;
-use crate::reader::Reader;
+use crate::reader::{self, Reader};
 use crate::supply::{PAGE_WAITS_MAX, Supply};
 use crate::ties::{self, Inherited, Togetherness};
 use bumpalo::Bump;
@@ -20,7 +20,7 @@ use bumpalo::collections::Vec as ArenaVec;
 use hashbrown::HashTable;
 use scatterback_cost::Deadline;
 use scatterback_log::{
-    Entry, FarTies, FieldTimes, KEY_BYTES_MAX, Kind, Log, Ties, Write, hidden_tag,
+    Encoded, Entry, FarTies, FieldTimes, KEY_BYTES_MAX, Kind, Log, Ties, Write, hidden_tag,
 };
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::losses::Losses;
@@ -47,6 +47,7 @@ const UNCHECKED_WORK: usize = 4096;
 /// The price of a step covers hashing and comparing a key of this length.
 const SHORT_KEY_BYTES: usize = 128;
 const SMALL_COPY_BYTES: usize = 16 << 10;
+const PREFETCHED_MAX: usize = 256;
 /// So many writes are searched one by one, which spares most requests an index.
 const UNINDEXED_WRITES: usize = 16;
 /// A job borrows the log while it ties at most so many writes, to see whether the lists have room.
@@ -95,7 +96,7 @@ pub struct View<'a: 'log, 'log> {
     /// Its times are [steady](scatterback_protocol::steady), and this converts the dates that clients name and see.
     pub calendar: Calendar,
     /// Guesses from [`crate::read_ahead`], which may spare the request a descent through a tree.
-    pub hints: &'a [Hint],
+    pub hints: &'log [Hint],
     /// The request is stopped once it has been charged more.
     pub work_max: usize,
     /// The most that a script may allocate.
@@ -225,11 +226,6 @@ impl<'a, 'log> View<'a, 'log> {
         Ok(false)
     }
 
-    /// What it has written so far.
-    pub fn writes(&self) -> &[Write<'a>] {
-        &self.effects.writes
-    }
-
     #[inline]
     fn of(
         source: Source<'a, 'log>,
@@ -298,11 +294,6 @@ impl<'a, 'log> View<'a, 'log> {
 
     pub(crate) fn count_expired_fields(&mut self, count: u64) {
         self.effects.expired_fields += count;
-    }
-
-    /// How many fields of hashes the request has found expired.
-    pub fn expired_fields(&self) -> u64 {
-        self.effects.expired_fields
     }
 
     /// The kind of the key's entry, for a command that only deletes or replaces it. It may be torn.
@@ -394,9 +385,14 @@ impl<'a, 'log> View<'a, 'log> {
         self.charge(PAGE_READ_WORK)?;
         let (kind, bytes) = match self.position(key).map(|it| &self.effects.writes[it]) {
             Some(write) => (write.kind, write.value),
-            None => match self.look_up(self.arena.alloc_slice_copy(key))? {
-                Some(value) => (value.kind, value.bytes),
-                None => return Ok(None),
+            None => match self.find_plain(key) {
+                Some(entry) => {
+                    entry.map_or((Kind::Tombstone, &[][..]), |it| (it.kind(), it.value()))
+                }
+                None => match self.look_up_anywhere(self.arena.alloc_slice_copy(key))? {
+                    Some(value) => (value.kind, value.bytes),
+                    None => return Ok(None),
+                },
             },
         };
         match kind {
@@ -482,6 +478,16 @@ impl<'a, 'log> View<'a, 'log> {
         Ok(())
     }
 
+    /// Lets the cache misses of a command's first keys overlap.
+    pub fn prefetch<'k>(&self, keys: impl Iterator<Item = &'k [u8]>) {
+        if let Source::Log(log) = self.source {
+            let short = keys
+                .take(PREFETCHED_MAX)
+                .filter(|it| it.len() <= SHORT_KEY_BYTES);
+            log.prefetch_in(self.slot, short);
+        }
+    }
+
     /// The kind of what it has written to this key, if anything.
     #[inline]
     pub fn written(&self, key: &[u8]) -> Option<Kind> {
@@ -526,6 +532,9 @@ impl<'a, 'log> View<'a, 'log> {
         } else {
             LOOKUP_WORK
         };
+        if self.effects.writes.len() == 1 {
+            self.effects.writes.reserve(UNINDEXED_WRITES / 2);
+        }
         self.effects.writes.push(write);
         let (writes, hasher) = (&self.effects.writes, self.hasher());
         if writes.len() > UNINDEXED_WRITES {
@@ -573,10 +582,13 @@ impl<'a, 'log> View<'a, 'log> {
     }
 
     /// As [`Self::keep`], for the concatenation of these parts.
+    #[inline]
     pub fn join(&mut self, parts: &[&[u8]]) -> &'a [u8] {
         let mut joined =
             ArenaVec::with_capacity_in(parts.iter().map(|part| part.len()).sum(), self.arena);
-        joined.extend_from_slices_copy(parts);
+        for part in parts.iter().filter(|it| !it.is_empty()) {
+            joined.extend_from_slice_copy(part);
+        }
         self.count_copy(joined.len());
         joined.into_bump_slice()
     }
@@ -617,19 +629,26 @@ impl<'a, 'log> View<'a, 'log> {
     }
 
     /// Counts work, and refuses the request once it has done too much.
+    #[inline(always)]
     pub fn charge(&mut self, work: usize) -> Outcome {
-        self.effects.work = self
-            .effects
-            .work
-            .saturating_add(work)
-            .min(2 * self.work_max + 1);
-        if self.effects.work > self.work_max {
-            return Err(TOO_MUCH);
-        }
+        self.effects.work = self.effects.work.saturating_add(work);
         // Each call counts as a step, since the price that it was given may be far too low.
-        self.unchecked_work += work + STEP_WORK;
-        if self.unchecked_work < UNCHECKED_WORK {
+        self.unchecked_work = self
+            .unchecked_work
+            .wrapping_add(work)
+            .wrapping_add(STEP_WORK);
+        if self.effects.work <= self.work_max && self.unchecked_work < UNCHECKED_WORK {
             return Ok(());
+        }
+        self.check_limits()
+    }
+
+    #[inline(never)]
+    fn check_limits(&mut self) -> Outcome {
+        if self.effects.work > self.work_max {
+            self.effects.work = self.effects.work.min(2 * self.work_max + 1);
+            self.unchecked_work = 0;
+            return Err(TOO_MUCH);
         }
         self.check_deadline()
     }
@@ -732,17 +751,6 @@ impl<'a, 'log> View<'a, 'log> {
         self.wall_ms
     }
 
-    /// Whether the request has read the time, or found that one has passed. To take a key for alive
-    /// does not count, since keys may expire late (rule: clocks-are-outvoted).
-    pub fn has_used_time(&self) -> bool {
-        self.has_used_time.get()
-    }
-
-    /// Counts a use of the time by a part of the request that had a view of its own.
-    pub fn count_use_of_time(&self, is_used: bool) {
-        self.has_used_time.update(|it| it || is_used);
-    }
-
     /// The longest value that one entry of the log may have.
     pub fn value_bytes_max(&self) -> usize {
         match &self.source {
@@ -750,12 +758,6 @@ impl<'a, 'log> View<'a, 'log> {
             Source::Loan(loan) => loan.0.value_bytes_max,
             Source::Borrowed(it) => it.0.value_bytes_max,
         }
-    }
-
-    /// Ends the view, so that its writes can be appended to the log that it borrowed.
-    pub fn into_effects(mut self) -> Effects<'a> {
-        self.effects.work += self.prefetch_work;
-        self.effects
     }
 
     /// The request has read or written a value with this expiry, and has taken it to be alive.
@@ -768,7 +770,33 @@ impl<'a, 'log> View<'a, 'log> {
         self.effects.first_expiry_ms = both.min();
     }
 
+    #[inline]
     fn look_up(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
+        let Some(entry) = self.find_plain(key) else {
+            return self.look_up_anywhere(key);
+        };
+        if let Some(entry) = entry.filter(|it| it.has_ties()) {
+            self.inherit(key, &entry.decode());
+        }
+        Ok(entry.map(|entry| Value {
+            kind: entry.kind(),
+            expires_at_ms: entry.expires_at_ms(),
+            bytes: entry.value(),
+        }))
+    }
+
+    #[inline(always)]
+    fn find_plain(&mut self, key: &[u8]) -> Option<Option<Encoded<'log>>> {
+        match (&self.source, self.final_above, &self.part, self.is_of_saved) {
+            (Source::Log(log), None, None, false) => {
+                reader::find_plain(log, (self.slot, key), &mut self.effects)
+            }
+            _ => None,
+        }
+    }
+
+    #[inline(never)]
+    fn look_up_anywhere(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
         if self.page_waits_left > 0
             && matches!(&self.source, Source::Borrowed(it) if it.0.is_hidden(key))
         {
@@ -791,22 +819,26 @@ impl<'a, 'log> View<'a, 'log> {
         {
             self.effects.oversized.push((key, entry.value.len()));
         }
-        match entry.map_or(Ties::None, |entry| entry.ties) {
+        entry.inspect(|it| self.inherit(key, it));
+        Ok(entry.map(|entry| Value {
+            kind: entry.kind,
+            expires_at_ms: entry.expires_at_ms,
+            bytes: entry.value,
+        }))
+    }
+
+    fn inherit(&mut self, key: &'a [u8], entry: &Entry<'log>) {
+        match entry.ties {
             Ties::None => {}
             ties if FarTies::are_broken(ties, self.source.losses()) => self.has_met_torn = true,
             _ if Mutant::ChangeDropsTies.is_on() => {}
-            _ if entry.is_some_and(|it| self.is_past(it.ends_at_ms(&self.calendar))) => {}
+            _ if self.is_past(entry.ends_at_ms(&self.calendar)) => {}
             ties => self.inherited.push(Inherited {
                 by: key,
                 from: key,
                 ties,
             }),
         }
-        Ok(entry.map(|entry| Value {
-            kind: entry.kind,
-            expires_at_ms: entry.expires_at_ms,
-            bytes: entry.value,
-        }))
     }
 
     fn count_copy(&mut self, bytes: usize) {

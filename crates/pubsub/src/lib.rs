@@ -24,11 +24,12 @@
 //! | file | concept |
 //! |---|---|
 //! | `subscriptions`, `inbox` | this node's subscribers, and the messages for them |
-//! | `order` | finding the messages that may have been overtaken |
+//! | `lobby`, `order` | finding the messages that may have been overtaken, if their sender lives and if it is dead |
 //! | `announcer` | telling other nodes of the subscribers |
 //! | `directory` | what other nodes have told this one |
 //! | `outbox` | what is published here, and the replies that wait for it |
 //! | `forwarder`, `stream` | sending that to other nodes, until they have it |
+//! | `counts` | telling a sender who gets its messages here |
 //! | `census` | counting the subscribers on all nodes, for a script or a receipt |
 //! | `witness` | standing in for a silent receiver |
 //! | `peers`, `roll_call` | the other nodes, and asking all of them |
@@ -36,10 +37,12 @@
 
 mod announcer;
 mod census;
+mod counts;
 mod directory;
 mod forwarder;
 mod hearing;
 mod inbox;
+mod lobby;
 mod order;
 mod outbox;
 mod peers;
@@ -50,6 +53,7 @@ mod subscriptions;
 mod witness;
 
 pub use announcer::Known;
+pub use census::Total;
 pub use outbox::{Delivered, Publisher};
 pub use peers::Peers;
 pub use publication::{Publication, Stamp, Tally};
@@ -150,12 +154,12 @@ impl PubSub {
     }
 
     /// The subscribers on all nodes, as of some time after `began`. None until [`Self::take_progress`] says more.
-    pub fn count_all(&mut self, poll: Poll, began: Time) -> Option<u64> {
+    pub fn count_all(&mut self, poll: Poll, began: Time) -> Option<Total> {
         self.census.total(poll, began)
     }
 
     pub fn has_room(&self) -> bool {
-        self.outbox.bytes + self.inbox.bytes + self.forwarder.queued_bytes() < QUEUED_BYTES_MAX
+        self.outbox.bytes + self.inbox.bytes() + self.forwarder.queued_bytes() < QUEUED_BYTES_MAX
     }
 
     /// The [origin](Publication::origin) that the next message gets whose request has written.
