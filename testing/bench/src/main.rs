@@ -11,6 +11,7 @@ mod drill;
 mod harness;
 mod limits;
 mod operations;
+mod overload;
 mod payments;
 mod recovery;
 mod sidecar;
@@ -32,6 +33,7 @@ enum Bench {
     Churn(churn::Churn),
     Chaos(chaos::Chaos),
     Operations(operations::Operations),
+    Overload(overload::Overload),
     Payments(payments::Payments),
     Witness(witness::Witness),
     #[command(subcommand)]
@@ -51,6 +53,7 @@ fn main() -> ExitCode {
         Bench::Churn(bench) => bench.run(),
         Bench::Chaos(bench) => bench.run(),
         Bench::Operations(bench) => bench.run(),
+        Bench::Overload(bench) => bench.run(),
         Bench::Payments(bench) => bench.run(),
         Bench::Witness(bench) => bench.run(),
         Bench::Drill(bench) => bench.run(),

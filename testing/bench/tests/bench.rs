@@ -55,6 +55,19 @@ fn a_whole_rack_fails_under_load_with_the_active_coordinator_and_nothing_is_lost
     }
 }
 
+/// The benchmark fails on a wrong answer, and unless the accounts add up.
+#[test]
+fn each_kind_of_request_is_answered_again_after_an_overload_with_a_crash() {
+    let flags = "--nodes 5 --keys 2000 --clients 200 --seconds 2 --peak-seconds 0.3";
+    let (report, _) = bench(&format!("overload {flags}"));
+    let runs = report["runs"].as_array().unwrap();
+    assert_eq!(runs.len(), 3);
+    for run in runs {
+        let last = run["windows"].as_array().unwrap().last().unwrap();
+        assert!(last["done"].as_f64() > Some(0.0), "{run}");
+    }
+}
+
 #[test]
 fn payments_add_up_at_two_proxies_and_at_rust_clients() {
     for proxies in [2, 0] {

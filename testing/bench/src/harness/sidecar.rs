@@ -32,11 +32,15 @@ pub struct Plain {
 impl Sidecar {
     /// It starts from just one node, and runs with `--split-writes`.
     pub fn start(cluster: &Cluster) -> Result<Sidecar> {
+        Sidecar::start_with(cluster, &["--split-writes", "--timeout=100s"])
+    }
+
+    pub fn start_with(cluster: &Cluster, flags: &[&str]) -> Result<Sidecar> {
         let ports = Ports::claim(1)?;
         let addr = SocketAddr::from((Ipv4Addr::LOCALHOST, ports.first));
         let (options, credentials) = (cluster.client_options()?, Credentials(cluster.dir()));
         let mut command = std::process::Command::new(std::env::current_exe()?);
-        command.args(["proxy", "--split-writes", "--timeout=100s"]);
+        command.arg("proxy").args(flags);
         command.args([
             format!("--listen={addr}"),
             format!("--cluster={}", cluster.client_addrs()[0]),
