@@ -67,6 +67,7 @@ master's keys waited until its whole log had been replayed.
 - [copysets.md](copysets.md): keeping segments on a few triples of disks, and their key directories on a fourth
 - [large-slots.md](large-slots.md): balancing and filling a cluster whose slots are large
 - [whole-slots.md](whole-slots.md): keeping room for failures, when a slot cannot be divided
+- [granting-room.md](granting-room.md): refusing only what adds data, grants that outlast a fault, and nodes that die in turn
 - [full-memory.md](full-memory.md): recovery in a cluster that is at its limit of memory
 - [handing-slots-on.md](handing-slots-on.md): what happens when a slot's new owner cannot finish taking it over
 

@@ -774,6 +774,10 @@ Each file lists the changes and their verdicts. Their second and third readers a
 
 - [narrow-links.md](changed-fault-tests/narrow-links.md)
 
+## Room for what adds no data
+
+- [granting-room.md](changed-fault-tests/granting-room.md)
+
 ## Masters that lag
 
 - [lagging-masters.md](changed-fault-tests/lagging-masters.md)

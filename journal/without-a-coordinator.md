@@ -37,3 +37,25 @@ the backup is alive, and is only cut off from it together with a coordinator. Th
 and new owners wait only for the lease that it last granted (rule: wait-out-the-lease). So a lease from the other two
 backups would allow stale reads. A refused connection does not settle the question either, because a firewall sends the
 same packet.
+
+## Freeing replicas
+
+A master freed a replica only once the min open segment had passed it. Without a coordinator, the disks grew by three times what was written.
+A recovery never needs the *data* of such a segment, once a head without it counts and is synced. It needs the *file* of a closed head, which shows that the log went on if two other disks have gone back.
+
+| option | verdict |
+|---|---|
+| Cut the file down to its header | It needs a new state of a file, which every reader of an inventory must not take for a holder. The stubs still pile up. Not built. |
+| Have each backup record a min open segment of its own | It needs a new file, and a new term in the proof. Not built. |
+| **Keep each backup's last closed head that has records** | Chosen. The proof already takes that as a sign that the log went on from *every* earlier head. |
+
+The master goes by a backup's inventory, as it does for a `Free` that was lost, and asks for one when it has retired something. It does this only while no coordinator can record, and from feature level 11 on.
+
+The model of [juries](../testing/model/src/jury.rs) has the rule, with two old disks, or with damage to every file that would show more. It has two planted flaws. One frees the last closed head too.
+It also held in one search of four heads on four nodes, of 11 million states, which the tests leave out.
+The other is the proof as it was: a backup without a file of a head counted as never having got it. If the kept file is damaged, that is now false. So a later file that cannot be read stands for any earlier head.
+
+## A draining node as a backup
+
+With five machines, a crash during a drain stopped all writes, since a draining node took no copies. Letting masters choose it as a last resort is not enough: they would at once count its replicas as lost, and the cleaner's copies would have no third place.
+So the coordinator marks it as *needed* in the map while fewer than four other machines are up, and all parts then treat it like a node that is stopping. One that is drained already stays out, since its operator may have been told that it can go.

@@ -222,6 +222,7 @@ impl Backup {
                 segments,
                 stamp,
             } => self.free(log, &segments, stamp, me),
+            ToBackup::WantInventory(log) => self.inventories.announce_soon(log, now),
             ToBackup::Copy(order) => self.order_copy(now, from, &order, out),
             ToBackup::KeepDirectory(it) if self.seals.is_sealed(it.log) => {}
             ToBackup::KeepDirectory(it) if it.bytes.is_empty() => self.send_directory(*it, out),

@@ -44,6 +44,11 @@ impl Inventories {
         }
     }
 
+    /// However often that is asked for, it is sent once in a pause at most.
+    pub fn announce_soon(&mut self, log: LogId, now: Time) {
+        self.announce(log, now + self.pause);
+    }
+
     pub fn announce_all(&mut self, catalog: &Catalog, at: Time) {
         self.due = catalog.logs().map(|log| (at, log)).collect();
     }

@@ -1,6 +1,6 @@
 //! Who this backup is in the cluster.
 
-use scatterback_protocol::map::{ClusterMap, Duty};
+use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::{LogId, NodeId};
 
 #[derive(Clone, Copy)]
@@ -27,7 +27,7 @@ impl Membership {
 
     pub fn follow_map(&mut self, map: &ClusterMap) {
         let member = map.alive(self.node, self.incarnation);
-        self.is_draining = member.is_some_and(|member| member.duty == Duty::Draining);
+        self.is_draining = member.is_some_and(Member::sheds_replicas);
     }
 
     pub fn node(self) -> NodeId {

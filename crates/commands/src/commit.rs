@@ -21,7 +21,7 @@ pub struct Commit {
     plan: Plan,
     /// None until it has anything to append by itself.
     running: Option<RunningCommit>,
-    /// How far it may go beyond the limit on growth, because it takes data away in the end.
+    /// How far it may go beyond the log's capacity, because it takes data away in the end.
     overdraft_bytes: usize,
     has_appended: bool,
     has_staged_keys: bool,
@@ -102,8 +102,10 @@ impl Commit {
         if appended.is_err() && self.overdraft_bytes > 0 {
             let grown_before = log.grown_bytes();
             appended = pass.append_part(log, slot, &writes, true);
-            let growth = (log.grown_bytes() - grown_before).max(0) as usize;
-            self.overdraft_bytes = self.overdraft_bytes.saturating_sub(growth);
+            if !log.has_room_beside_replays(0) {
+                let growth = (log.grown_bytes() - grown_before).max(0) as usize;
+                self.overdraft_bytes = self.overdraft_bytes.saturating_sub(growth);
+            }
         }
         if !appended? {
             return Ok(Progress::Waiting);

@@ -425,6 +425,7 @@ impl Active {
             self.balancer.moves_end(movers, self.store.draft());
             self.detector.review_copies(self.store.committed());
             duty::note_disks(&self.detector, &mut self.store);
+            duty::note_needed(&mut self.store);
             hearsay::record_step(&self.detector, &mut self.store);
             expiry_watermark::advance(&self.detector, &mut self.store);
             expiry_watermark::bring_back(&self.detector, &mut self.store);
@@ -560,7 +561,7 @@ impl Active {
 
     /// Works out anew how far each master may grow (rule: room-for-failures). While some node's
     /// figures are lacking, the last limits stand. Repeating a limit allows nothing more.
-    fn renew_reserve(&mut self, turn: &Turn) {
+    fn renew_reserve(&mut self, turn: &mut Turn) {
         // Slots that have just moved may be in neither owner's figures.
         if (self.balancer).lacks_figures_of_movers(View::new(&self.store, &self.detector)) {
             return;
@@ -576,7 +577,11 @@ impl Active {
             let view = View::new(&self.store, &self.detector);
             let mut reserve = Reserve::of_cluster(view, &incoming, turn.config);
             reserve.succeed(self.detector.reserve(), view, turn);
+            let relieved = (self.detector.reserve()).map(|it| reserve.relieved_since(it));
             self.detector.set_reserve(reserve);
+            for node in relieved.unwrap_or_default() {
+                self.detector.ping(node, self.store.committed(), turn);
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 //! The head reaches the disk record by record. Every other change is a [`Revision`].
 
 use crate::Config;
+use crate::disk_bound::DiskBound;
 use crate::memory::Memory;
 use crate::store::{Buffer, BufferId, Buffers, Handle, Stage};
 use scatterback_probes::Mutant;
@@ -55,7 +56,9 @@ pub(crate) struct DiskLog {
     folding: BTreeSet<RevisionId>,
     bytes: usize,
     planned_bytes: usize,
+    /// This holds whatever the `bound` says.
     bytes_max: usize,
+    pub bound: DiskBound,
 }
 
 struct Pending {
@@ -74,6 +77,7 @@ impl DiskLog {
             bytes: 0,
             planned_bytes: 0,
             bytes_max: config.memory_bytes / 2 * 3 + 8 * config.segment_bytes,
+            bound: DiskBound::new(config.segment_bytes),
         }
     }
 
@@ -96,6 +100,12 @@ impl DiskLog {
     /// would grow for ever (rule: garbage-is-bounded).
     pub fn is_too_long(&self) -> bool {
         self.bytes > self.bytes_max
+            || self.merges_pending > 0 && self.bound.is_exceeded_by(self.bytes)
+    }
+
+    #[inline]
+    pub fn review_bound(&mut self, live_bytes: usize, now_ms: u64) {
+        (self.bound).review((self.bytes, live_bytes), self.merges_pending > 0, now_ms);
     }
 
     pub fn is_pending(&self, id: RevisionId) -> bool {
@@ -114,7 +124,7 @@ impl DiskLog {
     pub fn is_urgent(&self, buffers: &Buffers, memory: &Memory) -> bool {
         let garbage_of = |it: &Pending| buffers.sum(&it.added, Buffer::memory_garbage);
         let garbage = || self.pending.values().map(garbage_of).sum::<usize>();
-        let is_long = self.bytes > self.bytes_max / 8 * 7;
+        let is_long = self.bytes > self.bytes_max / 8 * 7 || self.bound.is_near(self.bytes);
         (is_long || garbage() > memory.slack_bytes() / 4) && !Mutant::CopiesAlwaysGiveWay.is_on()
     }
 
@@ -192,8 +202,10 @@ impl DiskLog {
         };
         self.folding.remove(&id);
         self.merges_pending -= usize::from(!removed.is_empty());
+        let before = self.bytes;
         self.bytes += buffers.sum(&added, Buffer::disk_bytes);
         self.bytes -= buffers.sum(&removed, Buffer::disk_bytes);
+        self.bound.note_revision(before, self.bytes);
         for handle in added {
             buffers[handle].join_disk_log();
         }

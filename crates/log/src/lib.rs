@@ -36,6 +36,7 @@
 
 mod cleaner;
 mod cut;
+mod disk_bound;
 mod disk_log;
 mod far_ties;
 #[cfg(test)]

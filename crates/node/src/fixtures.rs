@@ -31,6 +31,7 @@ pub fn member(number: u16) -> Member {
         is_disk_failed: false,
         trust: Default::default(),
         is_drained: false,
+        is_needed: false,
         load_time: None,
         provenance: Default::default(),
     }

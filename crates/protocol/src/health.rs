@@ -45,6 +45,9 @@ pub struct Health {
     /// do not count.
     #[cbor(n(16), default)]
     pub grown_bytes: i64,
+    /// What is left of the growth that it was last granted. A new coordinator learns of the grants from this.
+    #[n(80)]
+    pub granted_bytes: Option<u64>,
     /// The part of `live_bytes` that is tombstones.
     #[cbor(n(17), default)]
     pub tombstone_bytes: u64,

@@ -118,6 +118,10 @@ pub struct Member {
     #[cbor(n(9), default)]
     #[serde(skip)]
     pub is_drained: bool,
+    /// It is draining, but keeps replicas for now, since too few other machines are up. It needs feature level 11.
+    #[cbor(n(30), default)]
+    #[serde(skip)]
+    pub is_needed: bool,
     /// It is *lending* its slots while it restarts, or did before this incarnation, and its next process may
     /// need this long to read its memory. It is set only from feature level 7 on.
     #[n(20)]
@@ -169,7 +173,11 @@ impl Member {
     /// A draining backup's replicas are made again as if they were lost, and freed when that is
     /// done. So are those on a disk that has failed.
     pub fn keeps_replicas(&self) -> bool {
-        self.duty != Duty::Draining && !self.is_disk_failed
+        !self.sheds_replicas() && !self.is_disk_failed
+    }
+
+    pub fn sheds_replicas(&self) -> bool {
+        self.duty == Duty::Draining && !self.is_needed
     }
 
     /// If it is lending its slots, or has done so and stopped: how much longer than usual it may be away.

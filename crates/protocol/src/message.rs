@@ -449,6 +449,9 @@ pub enum ToBackup {
         #[n(2)]
         stamp: Option<(LogId, u64)>,
     },
+    /// A master that hears no coordinator frees files only by their inventory. It needs feature level 11.
+    #[n(150)]
+    WantInventory(#[n(0)] LogId),
     #[n(4)]
     Copy(#[n(0)] CopyOrder),
     #[n(41)]

@@ -299,6 +299,13 @@ impl Replica {
             || self.is_replacement
     }
 
+    /// Whether its backup may have opened this head, to judge by this file. A later file that can no longer be read
+    /// may have been the closed head for whose sake that one was freed (rule: end-recorded-first).
+    pub fn may_stand_for_head(&self, id: SegmentId) -> bool {
+        let is_unreadable = self.state == ReplicaState::Damaged || self.is_replacement;
+        self.segment.id == id && self.may_have_been_head() || self.segment.id > id && is_unreadable
+    }
+
     /// Whether it should hold these bytes. An open replica may run past them, so only a read can
     /// tell.
     pub fn covers(&self, wanted: &SegmentInfo) -> bool {
@@ -314,5 +321,34 @@ impl std::ops::AddAssign for Size {
     fn add_assign(&mut self, other: Size) {
         self.bytes = self.bytes.saturating_add(other.bytes);
         self.entries = self.entries.saturating_add(other.entries);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_file_stands_for_a_freed_head_once_it_cannot_be_read() {
+        for (id, state, is_replacement, expected) in [
+            (5, ReplicaState::Closed, false, true),
+            (5, ReplicaState::Copy, false, false),
+            (6, ReplicaState::Closed, false, false),
+            (6, ReplicaState::Damaged, false, true),
+            (6, ReplicaState::Copy, true, true),
+            (4, ReplicaState::Damaged, false, false),
+        ] {
+            let file = Replica {
+                segment: SegmentInfo {
+                    id: SegmentId(id),
+                    ..SegmentInfo::default()
+                },
+                state,
+                has_digest: false,
+                is_replacement,
+                is_made_as_copy: false,
+            };
+            assert_eq!(file.may_stand_for_head(SegmentId(5)), expected, "{file:?}");
+        }
     }
 }

@@ -17,6 +17,8 @@ pub const KEPT_BESIDE_BLANKS: &str =
     "so has every end that they prove with any number of empty disks";
 pub const KEPT_UNSYNCED: &str =
     "and every earlier end, after power cuts without syncs and with one old disk";
+pub const KEPT_AFTER_FREEING: &str =
+    "and every end after heads were freed without a coordinator, with old disks or damaged files";
 pub const DEAD_END: &str = "no write is saved in or after a head that all but two jurors lack";
 pub const FRESH: &str = "no new owner answers while the master's lease runs";
 pub const PROVABLE: &str = "an end can be proven without the master and any two nodes";
@@ -85,6 +87,10 @@ pub enum Flaw {
     CloseIsUnsynced,
     /// A head is taken for a dead end although three of its jurors may have given it up.
     DeadEndLacksOne,
+    /// A head's file is freed although its backup has no later one that is closed.
+    FreesLastClose,
+    /// A backup without a file of a head shows that it never got it, although a later file is damaged.
+    DamageHidesFreedHead,
     LeaseFromTwo,
     LeaseFromNewJuryAlone,
     WaitForEarliestGrant,
@@ -260,6 +266,64 @@ impl Juries {
         let sure =
             state.those(by_disk) & kept | state.those(by_blank) & !kept | state.those(by_seat);
         (state.jury(head) & sure).count_ones() > self.spares[usize::from(head)]
+    }
+
+    /// The heads whose files a master that hears no coordinator may have freed on this node.
+    fn freeable(&self, state: &State, node: &Node) -> Set {
+        let before_counted: Set = (1 << state.counted) - 1;
+        match (node.closed & before_counted).checked_ilog2() {
+            _ if self.has(Flaw::FreesLastClose) => before_counted,
+            Some(proof) => (1 << proof) - 1,
+            None => 0,
+        }
+    }
+
+    /// Each node has freed all that it may, or nothing.
+    fn loses_write_after_freeing(&self, state: &State, head: u8) -> bool {
+        let able = state.those(|it| it.opened & self.freeable(state, it) != 0);
+        (0..=able).filter(|it| it & !able == 0).any(|freeing| {
+            let mut files = *state;
+            for place in (0..self.nodes).filter(|&it| has(freeing, it)) {
+                let (kept, it) = (
+                    !self.freeable(state, &state.nodes[place]),
+                    &mut files.nodes[place],
+                );
+                (it.opened, it.closed, it.has_write) =
+                    (it.opened & kept, it.closed & kept, it.has_write & kept);
+            }
+            let with_old = |old: Set| {
+                let mut disks = files;
+                for place in (0..self.nodes).filter(|&it| has(old, it)) {
+                    disks.nodes[place] = state.nodes[place];
+                }
+                self.loses_write_after_reboots(&disks, head, old, 0)
+            };
+            let is_sound = |it: &Node| has(it.opened & !it.closed & !it.has_write, head);
+            freeing != 0 && subsets(self.all(), 2).any(with_old)
+                || !has(state.write_in_digest, head)
+                    && files.those(is_sound) != 0
+                    && self.is_remembered_beside_damage(&files, head)
+        })
+    }
+
+    /// Every file that would show the write, or that the log went on, is damaged, so that only its name is known.
+    fn is_remembered_beside_damage(&self, files: &State, head: u8) -> bool {
+        let damaged = |it: &Node| it.closed | it.has_write;
+        let is_sure = |it: &Node| {
+            let first_later = (head + 1..=files.head).find(|&later| has(it.opened, later));
+            match (has(it.backup_of, head), has(it.opened, head)) {
+                (true, true) => !has(damaged(it), head),
+                (true, false) => damaged(it) >> head == 0 || self.has(Flaw::DamageHidesFreedHead),
+                (false, _) => {
+                    it.told <= head
+                        || first_later.is_none_or(|later| {
+                            files.those(|it| has(it.opened & !damaged(it), later)) != 0
+                                && self.is_remembered_beside_damage(files, later)
+                        })
+                }
+            }
+        };
+        (files.jury(head) & files.those(is_sure)).count_ones() > self.spares[usize::from(head)]
     }
 
     /// The heads that must not pass for the end, since a later one has saved the write.
@@ -498,6 +562,9 @@ impl Model for Juries {
             Property::<Self>::always(KEPT_BESIDE_BLANKS, |model, state| {
                 let loses = |head| model.loses_write_beside_blanks(state, head);
                 !state.is_saved || !model.possible_ends(state).any(loses)
+            }),
+            Property::<Self>::always(KEPT_AFTER_FREEING, |model, state| {
+                !(model.passed_heads(state)).any(|it| model.loses_write_after_freeing(state, it))
             }),
             // The worst power cuts take just the write.
             Property::<Self>::always(KEPT_UNSYNCED, |model, state| {

@@ -296,6 +296,8 @@ listed_enum! {
         RebootedBackupTestifies,
         /// Under `Durability::Memory`, a close is confirmed before its block is synced (rule: any-three-jurors).
         ClosedBeforeSync,
+        /// The last nodes to die keep all the slots that they have inherited, until their memory is full.
+        SlotsStayPiledUp,
         /// A damaged head's file is freed above the min open segment (rule: proof-of-end).
         DamagedHeadIsFreed,
         /// The copy that replaces a damaged head passes for one of a side segment (rule: proof-of-end).

@@ -307,6 +307,7 @@ pub mod tests {
                 is_disk_failed: false,
                 trust: Default::default(),
                 is_drained: false,
+                is_needed: false,
                 load_time: None,
                 provenance: Default::default(),
             };

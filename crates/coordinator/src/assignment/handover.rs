@@ -6,9 +6,9 @@ use super::division::Division;
 use super::partition::Fit;
 use super::sizes::{Estimator, FreeBytes};
 use crate::Turn;
-use crate::store::Store;
+use crate::store::{State, Store};
 use crate::view::View;
-use scatterback_protocol::map::{Member, Source};
+use scatterback_protocol::map::{Assignment, Member, Source};
 use scatterback_protocol::{AssignmentId, LogId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -81,6 +81,29 @@ impl Demand {
     }
 }
 
+/// None if the assignment cannot be handed on now.
+fn demand_of(assignment: &Assignment, draft: &State, inputs: Inputs) -> Option<Demand> {
+    (draft.live_log(assignment.log)).filter(|it| it.has_min_open_segment())?;
+    let is_live = |source: &&Source| draft.live_log(source.log).is_some();
+    let (live, dead): (Vec<&Source>, Vec<_>) = assignment.sources.iter().partition(is_live);
+    let are_sizes_known = dead.iter().all(|it| inputs.recoveries.has_digest(it.log));
+    Demand::after(live.len()).filter(|_| !assignment.sources.is_empty() && are_sizes_known)
+}
+
+/// Whether it can be handed on, and would have most of its handovers left.
+pub fn is_cheap(assignment: &Assignment, draft: &State, inputs: Inputs) -> bool {
+    demand_of(assignment, draft, inputs) == Some(Demand::SomeSlotsFit)
+}
+
+pub fn may_take(member: &Member, assignment: &Assignment, view: View) -> bool {
+    let holds_the_slots =
+        member.log == assignment.log || assignment.sources.iter().any(|it| it.log == member.log);
+    !holds_the_slots
+        && member.is_in_service()
+        && view.is_available(member)
+        && (view.detector.health(member.id)).is_some_and(|health| health.takes_writes)
+}
+
 /// Finds new owners for this assignment of `log`, if any would do better.
 pub fn plan(
     log: LogId,
@@ -91,23 +114,10 @@ pub fn plan(
     turn: &mut Turn,
 ) -> Option<Division> {
     let (draft, view) = (store.draft(), View::new(store, inputs.detector));
-    draft.live_log(log).filter(|it| it.has_min_open_segment())?;
     let assignment = (draft.map.assignments()).find(|it| (it.log, it.id) == (log, id))?;
-    let sources = &assignment.sources;
-    let is_live = |source: &&Source| draft.live_log(source.log).is_some();
-    let (live, dead): (Vec<&Source>, Vec<_>) = sources.iter().partition(is_live);
-    let demand = Demand::after(live.len())?;
-    if sources.is_empty() || !dead.iter().all(|it| inputs.recoveries.has_digest(it.log)) {
-        return None;
-    }
+    let demand = demand_of(assignment, draft, inputs)?;
     let health = |node| inputs.detector.health(node);
-    let is_eligible = |member: &&Member| {
-        let holds_the_slots = member.log == log || sources.iter().any(|it| it.log == member.log);
-        !holds_the_slots
-            && member.is_in_service()
-            && view.is_available(member)
-            && health(member.id).is_some_and(|health| health.takes_writes)
-    };
+    let is_eligible = |member: &&Member| may_take(member, assignment, view);
     let nodes = draft.map.up().filter(is_eligible).map(|it| it.id).collect();
     let mut candidates = free.candidates(nodes, turn.rng);
     if demand == Demand::AllFitInAmpleRoom {
@@ -116,7 +126,7 @@ pub fn plan(
             ample.is_some_and(|ample| it.free_bytes >= ample)
         });
     }
-    if dead.is_empty() {
+    if (assignment.sources.iter()).all(|it| draft.live_log(it.log).is_some()) {
         // What a live source has is not known, but a move is small.
         let emptiest = candidates.into_iter().max_by_key(|it| it.free_bytes);
         candidates = Vec::from_iter(emptiest.filter(|it| it.free_bytes > 0));

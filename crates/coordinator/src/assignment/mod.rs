@@ -5,6 +5,7 @@
 //! |---|---|
 //! | [`outage`] | whether orphans should wait for their own nodes to return |
 //! | [`handover`] | assignments that their owners cannot replay, and where those may go |
+//! | [`relief`] | slots that have piled up on the last nodes to die, and where they belong |
 //! | [`heirless`] | orphans that every node is a source of, and how one gets a new log for them |
 //! | [`sizes`] | how much memory slots will need, and how much each node will have left |
 //! | [`partition`], [`division`] | cutting slots up among new owners, and proposing the result |
@@ -16,6 +17,7 @@ mod handover;
 mod heirless;
 mod outage;
 mod partition;
+mod relief;
 mod sizes;
 mod source_drops;
 mod succession;
@@ -36,7 +38,7 @@ use outage::OutageWatch;
 use partition::{Candidate, Fit};
 use scatterback_probes::Mutant;
 use scatterback_protocol::map::{Assignment, Member};
-use scatterback_protocol::{AssignmentId, LogId, NodeId, Time};
+use scatterback_protocol::{AssignmentId, LogId, NodeId, Time, Timing};
 use sizes::{Estimator, Forecast};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -60,6 +62,8 @@ pub struct Assigner {
     orphaned: BTreeMap<LogId, Time>,
     outage: OutageWatch,
     complaints: Complaints,
+    /// How much each owner that is being relieved has yet to hand on.
+    overflows: BTreeMap<NodeId, u64>,
     heirless: Heirless,
     forecast: Forecast,
     pub wills: Wills,
@@ -148,13 +152,20 @@ impl Assigner {
         }
         let mut free = (self.forecast).free_bytes(Estimator::new(store.draft(), inputs));
         for (log, orphans) in orphans {
+            if is_outage {
+                let are_returning = self.outage.nodes_are_returning(turn);
+                if relief::send_home((orphans, are_returning), &mut free, store, inputs, turn) {
+                    self.orphaned.remove(&log);
+                }
+                continue;
+            }
             let dead = store.draft().map.members[&store.draft().logs[&log].node].clone();
             // Warm heirs gain nothing while the end is lacking, so the sizes then decide alone.
             let has_end = inputs
                 .recoveries
                 .get(log)
                 .is_some_and(|it| !it.is_unproven());
-            let will = self.wills.get(log).filter(|_| has_end && !is_outage);
+            let will = self.wills.get(log).filter(|_| has_end);
             let divisions = will.and_then(|it| {
                 succession::by_will(&it.will, &dead, &orphans, &free, store, inputs, turn)
             });
@@ -164,13 +175,13 @@ impl Assigner {
                 continue;
             }
             // Each orphan may have heirs of its own, although no node can inherit them all.
-            let groups = match eligible_nodes(&dead, &orphans, is_outage, store, inputs)[..] {
-                [] if is_tick && !is_outage => by_live_sources(orphans, store.draft()),
+            let groups = match eligible_nodes(&dead, &orphans, store, inputs)[..] {
+                [] if is_tick => by_live_sources(orphans, store.draft()),
                 _ => vec![orphans],
             };
             let mut are_all_assigned = true;
             for orphans in groups {
-                let nodes = eligible_nodes(&dead, &orphans, is_outage, store, inputs);
+                let nodes = eligible_nodes(&dead, &orphans, store, inputs);
                 if nodes.is_empty() {
                     are_all_assigned = false;
                     continue;
@@ -185,13 +196,22 @@ impl Assigner {
         }
     }
 
-    /// Hands on some of the assignments that were complained of since the last tick.
+    /// Hands on some of the assignments that were complained of since the last tick, or cannot possibly fit.
     pub fn answer_complaints(&mut self, store: &mut Store, inputs: Inputs, turn: &mut Turn) {
         let complaints = self.complaints.take_sample(turn.rng);
-        if complaints.is_empty() {
+        let mut overflows = BTreeMap::new();
+        if turn.is_due(Timing::retry) {
+            let incoming = self.incoming_bytes(store.draft(), inputs);
+            self.overflows = relief::overflows(&incoming, &self.overflows, inputs);
+            overflows.clone_from(&self.overflows);
+        }
+        if complaints.is_empty() && overflows.is_empty() {
             return;
         }
         let mut free = (self.forecast).free_bytes(Estimator::new(store.draft(), inputs));
+        if !overflows.is_empty() {
+            relief::relieve(overflows, &mut free, store, inputs);
+        }
         let mut handed_on = BTreeMap::<LogId, usize>::new();
         for (log, assignment) in complaints {
             let count = handed_on.entry(log).or_default();
@@ -214,11 +234,23 @@ impl Assigner {
         turn: &Turn,
     ) -> BTreeMap<LogId, Vec<Assignment>> {
         let draft = store.draft();
+        let has_returned = |node| inputs.detector.is_responsive(node);
+        let mut may_go_home = BTreeSet::new();
+        if is_outage && is_tick {
+            let is_home_back = |it: &&Assignment| has_returned(relief::home_of(it, draft));
+            may_go_home.extend(
+                draft
+                    .map
+                    .assignments()
+                    .filter(is_home_back)
+                    .map(|it| it.log),
+            );
+        }
         let is_ready = |&(&log, &since): &(&LogId, &Time)| {
             let death_is_recorded = store.committed().live_log(log).is_none();
-            let has_returned = || inputs.detector.is_responsive(draft.logs[&log].node);
+            let has_returned = || has_returned(draft.logs[&log].node);
             if is_outage {
-                return death_is_recorded && has_returned();
+                return death_is_recorded && (has_returned() || may_go_home.contains(&log));
             }
             // The sizes come with a digest. Without any the slots still need an owner, to say why
             // they are unavailable.
@@ -251,19 +283,14 @@ fn by_live_sources(orphans: Vec<Assignment>, draft: &State) -> Vec<Vec<Assignmen
     groups.into_values().collect()
 }
 
-/// The nodes that may inherit these orphans of `dead`. In an outage, that is only the same node in
-/// its next incarnation.
+/// The nodes that may inherit these orphans of `dead`.
 fn eligible_nodes(
     dead: &Member,
     orphans: &[Assignment],
-    is_outage: bool,
     store: &Store,
     inputs: Inputs,
 ) -> Vec<NodeId> {
-    let mut eligible: Vec<&Member> = match is_outage {
-        true => Vec::from_iter(dead.up.then_some(dead)),
-        false => store.draft().map.up().collect(),
-    };
+    let mut eligible: Vec<&Member> = store.draft().map.up().collect();
     // A master that is migrating these slots still has them under their old assignment.
     let sources = orphans.iter().flat_map(|assignment| &assignment.sources);
     let sources: BTreeSet<LogId> = sources.map(|source| source.log).collect();

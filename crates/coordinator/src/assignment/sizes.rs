@@ -32,6 +32,11 @@ impl<'a> Estimator<'a> {
         self.inputs.recoveries.has_digest(log) || is_empty || self.draft.live_log(log).is_some()
     }
 
+    pub fn knows_sizes_of(self, assignment: &Assignment) -> bool {
+        let mut sources = assignment.sources.iter();
+        self.knows_sizes(assignment.log) && sources.all(|it| self.knows_sizes(it.log))
+    }
+
     /// The size of each of the assignment's slots. A log and its sources mostly hold the same keys,
     /// so the largest of them is the best guess. A log without a digest is taken to have slots of
     /// the `average` size.

@@ -55,7 +55,7 @@ pub fn by_will(
         let mut free = free.clone();
         let needs = divisions.iter().flat_map(Division::needs);
         needs.for_each(|(heir, bytes)| free.take(heir, bytes));
-        let nodes = eligible_nodes(dead, &rest, false, store, inputs);
+        let nodes = eligible_nodes(dead, &rest, store, inputs);
         let candidates = (!nodes.is_empty()).then(|| free.candidates(nodes, turn.rng))?;
         let division = divide_orphans(dead, rest, candidates, store.draft(), inputs);
         divisions.push(Some(division).filter(|it| it.fit() == Fit::All)?);

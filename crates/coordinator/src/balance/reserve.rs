@@ -15,8 +15,8 @@
 //! that slots leave behind when they move would be filled again, although they take as much
 //! elsewhere. See `journal/full-memory.md`.
 //!
-//! A node that restarts takes its memory away for a while, and its data may be held twice. That uses the
-//! reserve, and is no reason to hold back more. So each node keeps the allowance that it had before.
+//! A node that restarts, pauses or fails takes its memory away for a while, and its data may be held twice. That
+//! uses the reserve, and is no reason to hold back more. So each node keeps the allowance that it had before.
 
 use crate::view::View;
 use crate::{Config, Turn};
@@ -43,12 +43,12 @@ pub struct Reserve {
     kept_bytes: BTreeMap<LogId, u64>,
     /// How much the masters of those slots may hold in all.
     live_bytes_max: BTreeMap<LogId, u64>,
-    /// What each node's clients may add. During restarts, that is what is left from before.
+    /// What each node's clients may add. While nodes are away, that is what is left from before.
     allowances: BTreeMap<NodeId, Allowance>,
-    /// The same by log, during restarts only.
+    /// The same by log, while nodes are away only.
     carried_bytes: BTreeMap<LogId, u64>,
-    /// The last restart shows in the figures until then.
-    restarts_end: Time,
+    /// The last absence shows in the figures until then.
+    absence_ends: Time,
 }
 
 /// Clients could add so many bytes when the log had grown by so many.
@@ -152,40 +152,75 @@ impl Reserve {
             live_bytes_max,
             allowances: BTreeMap::new(),
             carried_bytes: BTreeMap::new(),
-            restarts_end: Time(0),
+            absence_ends: Time(0),
         }
     }
 
-    /// Takes the place of the `last` reserve, and keeps its allowances if nodes are restarting and none has failed.
+    /// Takes the place of the `last` reserve. It keeps the allowances while nodes are away, unless more have failed
+    /// than those left room for. A new coordinator has them from the masters.
     pub fn succeed(&mut self, last: Option<&Reserve>, view: View, turn: &Turn) {
         let map = &view.state.map;
-        let is_restarting =
-            |it: &Member| it.duty == Duty::Leaving && view.state.logs.contains_key(&it.log);
-        let has_failed = |it: &Member| it.duty == Duty::Full && !it.up;
-        if let Some(last) = last
-            && !(last.allowances.keys()).any(|it| map.members.get(it).is_some_and(has_failed))
-        {
-            let is_returning = turn.now < last.restarts_end
+        let is_away = |it: &&Member| {
+            (it.duty == Duty::Leaving || !it.up) && view.state.logs.contains_key(&it.log)
+        };
+        let away = Vec::from_iter(map.members.values().filter(is_away));
+        let failed = Vec::from_iter(away.iter().filter(|it| it.duty == Duty::Full));
+        let is_one = |domain| {
+            let places = room::places_by(domain, failed.iter().map(|it| &it.profile));
+            places.values().any(|it| it.len() == failed.len())
+        };
+        if failed.len() <= turn.config.absorb || turn.config.absorbed().any(is_one) {
+            let is_returning = last.is_none_or(|it| turn.now < it.absence_ends)
                 && (map.assignments().any(|it| it.is_return())
                     || self.healths.values().any(|it| it.has_dormant_slots));
-            self.restarts_end = match is_returning || map.members.values().any(is_restarting) {
+            self.absence_ends = match is_returning || !away.is_empty() {
                 true => turn.now + turn.config.timing.copy_delay(),
-                false => last.restarts_end,
+                false => last.map_or(Time(0), |it| it.absence_ends),
             };
-            if turn.now < self.restarts_end {
-                self.allowances = last.allowances.clone();
-            }
         }
+        if turn.now < self.absence_ends {
+            let reported = |&Member { id, log, .. }: &Member| {
+                let health = self.healths.get(&log)?;
+                let (bytes, grown_bytes) = (health.granted_bytes?, health.grown_bytes);
+                Some((
+                    id,
+                    Allowance {
+                        bytes,
+                        log,
+                        grown_bytes,
+                    },
+                ))
+            };
+            self.allowances = match last {
+                Some(last) => last.allowances.clone(),
+                None => map.up().filter_map(reported).collect(),
+            };
+        }
+        let left_of = |member: &Member| {
+            let (it, health) = (
+                self.allowances.get(&member.id)?,
+                self.healths.get(&member.log)?,
+            );
+            let used = health.grown_bytes.saturating_sub(it.grown_bytes);
+            Some((
+                member.id,
+                it.bytes as f64
+                    - if it.log == member.log {
+                        used as f64
+                    } else {
+                        0.0
+                    },
+            ))
+        };
+        // A node that has grown beyond its allowance has used room that the others left unused.
+        let left: BTreeMap<NodeId, f64> = map.up().filter_map(left_of).collect();
+        let unused: f64 = left.values().map(|it| it.max(0.0)).sum();
+        let part = (left.values().sum::<f64>() / unused.max(1.0)).max(0.0);
         for &Member { id, log, .. } in map.up() {
             let Some(&Health { grown_bytes, .. }) = self.healths.get(&log) else {
                 continue;
             };
-            let carried = self.allowances.get(&id).map(|it| match it.log == log {
-                true => it
-                    .bytes
-                    .saturating_add_signed(it.grown_bytes.saturating_sub(grown_bytes)),
-                false => it.bytes,
-            });
+            let carried = left.get(&id).map(|it| (it * part) as u64);
             let most = self.limit_of(log).map_or(0, |it| it.grown_bytes_max);
             let bytes = carried.unwrap_or(most.saturating_sub(grown_bytes).max(0) as u64);
             self.allowances.insert(
@@ -198,6 +233,17 @@ impl Reserve {
             );
             self.carried_bytes.extend(carried.map(|it| (log, it)));
         }
+    }
+
+    /// The nodes that may be refusing writes for which there is room again, and should not wait for a heartbeat.
+    pub fn relieved_since(&self, last: &Reserve) -> Vec<NodeId> {
+        let is_relieved = |(_, it): &(&NodeId, &Allowance)| {
+            let has_room = |limit: Limit| limit.grown_bytes_max > it.grown_bytes;
+            let [before, now] = [last, self].map(|reserve| reserve.limit_of(it.log).map(has_room));
+            (before, now) == (Some(false), Some(true))
+        };
+        let relieved = self.allowances.iter().filter(is_relieved);
+        relieved.map(|it| *it.0).collect()
     }
 
     pub fn kept_for_large_slots(&self, node: LogId) -> u64 {
@@ -291,40 +337,43 @@ mod tests {
         assert_eq!(limit_with(6, Duty::Draining), limit_with(5, Duty::Full));
     }
 
-    /// Six nodes are 60% full. Returns what the first may add before and after the last goes down with this duty,
+    /// Six nodes are 60% full. Returns what the first may add before and after so many go down with this duty,
     /// and once it has added a megabyte.
-    fn allowances_around_exit(duty: Duty) -> [i64; 3] {
+    fn allowances_around_exit(count: u32, duty: Duty, keeps_coordinator: bool) -> [i64; 3] {
         let (mut store, mut driver) = (testing::store(6), testing::Driver::new());
         driver.config.absorb = 2;
-        let mut last = None;
+        let (mut last, mut granted_bytes) = (None, None);
         [(600, 0), (720, 0), (721, 1)].map(|(live, grown)| {
             let detector = driver.detector(&store, |node| Health {
                 live_bytes: live * 1_000_000,
                 grown_bytes: grown * 1_000_000,
+                granted_bytes: granted_bytes.map(|it: i64| (it - grown * 1_000_000) as u64),
                 ..testing::healthy(node)
             });
             let (view, turn) = (View::new(&store, &detector), driver.turn());
             let mut reserve = Reserve::of_cluster(view, &BTreeMap::new(), turn.config);
-            reserve.succeed(last.as_ref(), view, &turn);
-            store.propose_member(Member {
-                duty,
-                up: false,
-                ..testing::member(6)
-            });
+            reserve.succeed(last.as_ref().filter(|_| keeps_coordinator), view, &turn);
+            for node in 7 - count..7 {
+                store.propose_member(Member {
+                    duty,
+                    up: false,
+                    ..testing::member(node)
+                });
+            }
             testing::commit(&mut store);
-            last.insert(reserve)
-                .limit_of(LogId(1))
-                .unwrap()
-                .grown_bytes_max
-                / 1_000_000
-                - grown
+            let limit = last.insert(reserve).limit_of(LogId(1)).unwrap();
+            *granted_bytes.insert(limit.grown_bytes_max) / 1_000_000 - grown
         })
     }
 
     #[test]
-    fn a_restart_leaves_the_allowances_as_they_were_and_a_failure_does_not() {
-        assert_eq!(allowances_around_exit(Duty::Leaving), [66, 66, 65]);
-        assert_eq!(allowances_around_exit(Duty::Full), [66, 0, 0]);
+    fn allowances_outlast_restarts_coordinators_and_the_failures_that_they_left_room_for() {
+        for keeps_coordinator in [true, false] {
+            let around = |count, duty| allowances_around_exit(count, duty, keeps_coordinator);
+            assert_eq!(around(1, Duty::Leaving), [66, 66, 65]);
+            assert_eq!(around(2, Duty::Full), [66, 66, 65]);
+            assert_eq!(around(3, Duty::Full), [66, 0, 0]);
+        }
     }
 
     fn with_one_slot(bytes: u64) -> Health {

@@ -6,7 +6,8 @@ use crate::store::{Change, Store};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Duty, MapChange, Member};
 use scatterback_protocol::message::ToNode;
-use scatterback_protocol::{COPIES, LogId, NodeId};
+use scatterback_protocol::{COPIES, FeatureLevel, LogId, NodeId};
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -54,6 +55,7 @@ pub fn drain(name: &str, cancel: bool, store: &mut Store) -> Result<(), String> 
         store.propose_member(Member {
             duty,
             is_drained,
+            is_needed: false,
             ..member
         });
     }
@@ -80,7 +82,7 @@ pub fn announce_moves(store: &Store, out: &mut Outbox) {
 /// has nowhere else to turn may give it a replica again.
 pub fn note_drained(node: NodeId, detector: &Detector, store: &mut Store) {
     let member = store.draft().map.members.get(&node);
-    if let Some(member) = member.filter(|it| it.up && it.duty == Duty::Draining)
+    if let Some(member) = member.filter(|it| it.up && it.sheds_replicas())
         && let Some(figures) = detector.figures(node)
         && figures.is_drained() != member.is_drained
     {
@@ -89,6 +91,34 @@ pub fn note_drained(node: NodeId, detector: &Detector, store: &mut Store) {
             is_drained,
             ..member
         });
+    }
+}
+
+/// Makes the draining nodes backups again while the others are on too few machines to take writes. One that has been
+/// drained may be switched off at any moment, and stays out.
+pub fn note_needed(store: &mut Store) {
+    let map = &store.draft().map;
+    let is_short = LazyCell::new(|| {
+        let stays = |it: &&Member| it.duty != Duty::Draining && !it.is_disk_failed;
+        BTreeSet::from_iter(map.up().filter(stays).map(|it| &it.profile.machine)).len() <= COPIES
+    });
+    let draining = map
+        .up()
+        .filter(|it| it.duty == Duty::Draining && !it.is_drained);
+    let changed = Vec::from_iter(draining.filter(|it| it.is_needed != *is_short).cloned());
+    if map.feature_level >= FeatureLevel::HEAVY_LOADS {
+        for member in changed {
+            let is_needed = !member.is_needed;
+            tracing::info!(
+                node = member.profile.name,
+                is_needed,
+                "a draining node's disk"
+            );
+            store.propose_member(Member {
+                is_needed,
+                ..member
+            });
+        }
     }
 }
 

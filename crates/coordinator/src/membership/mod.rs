@@ -116,6 +116,7 @@ impl Membership {
             is_disk_failed: false,
             trust: trust.unwrap_or_default(),
             is_drained: false,
+            is_needed: false,
             load_time,
         });
         witnesses::drop_needless(&name, store);

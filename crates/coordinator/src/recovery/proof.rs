@@ -436,7 +436,7 @@ fn never_got(replica_map: &ReplicaMap, node: NodeId, id: SegmentId) -> bool {
             && answer.returned_as().is_none()
             && replica.segment.id <= id
     };
-    (replica_map.replicas_of(id)).all(|(it, file)| it.node != node || !file.may_have_been_head())
+    (replica_map.replicas()).all(|(it, file)| it.node != node || !file.may_stand_for_head(id))
         && (began_before(replica_map, since, id) || replica_map.replicas().any(dates_the_disk))
 }
 

@@ -10,6 +10,7 @@ pub use gap::{Gap, Outdated, Surveys};
 
 pub mod dates;
 pub mod image;
+mod overhead;
 mod rollback;
 mod size;
 mod stranded;
@@ -20,7 +21,7 @@ pub use stranded::drop_unsaved;
 
 use crate::cleaner::{Compactor, Merger};
 use crate::disk_log::{DiskLog, Revision, RevisionId};
-use crate::memory::{AppendError, Backpressure, Budget, Memory, Purpose, Record, Usage};
+use crate::memory::{Allowance, AppendError, Backpressure, Budget, Memory, Purpose, Record, Usage};
 use crate::observers::{DueCursor, DueHashes, Observers, OrphanCandidates, ReceiptCursor};
 use crate::remains::Remains;
 use crate::replay::{Replay, ReplayError, ReplayNeeds, Shedder, Target, Unsettled};
@@ -305,7 +306,10 @@ impl Log {
     /// Appends one record, which survives a crash whole or not at all, and returns its last
     /// sequence number. Of two writes to one key the later wins. The slot must have been adopted.
     pub fn append(&mut self, slot: Slot, writes: &[Write]) -> Result<Seq, AppendError> {
-        self.append_record(slot, writes, Purpose::Ordinary)
+        match self.append_record(slot, writes, Purpose::Ordinary) {
+            Err(AppendError::OutOfMemory) => overhead::append(self, slot, writes),
+            outcome => outcome,
+        }
     }
 
     /// As [`Self::append`], for a record that takes data away. It is not refused as growth,
@@ -350,7 +354,7 @@ impl Log {
         let (memory, state) = (self.memory(), self.store.index().state(slot));
         let state = state.expect("only adopted slots are written to");
         if (self.budget).has_room_for(check_size(self, slot, writes)?.0, &memory, state) {
-            self.budget.renew_receipt_allowance();
+            self.budget.renew_allowances();
             return self.append_removal(slot, writes);
         }
         let growth_of = |writes: &[Write]| {
@@ -360,7 +364,8 @@ impl Log {
         };
         let receipt = writes.iter().find(|it| it.kind == Kind::Receipts);
         let growth = growth_of(writes).min(growth_of(receipt.map_or(&[], std::slice::from_ref)));
-        let is_allowed = self.budget.receipt_allowance_covers(growth);
+        let is_allowed =
+            (self.budget).allows(Allowance::Removals, growth, Allowance::is_small(growth));
         let may_overdraw = self.budget.overdraft_applies_to(sent_ms)
             && self.budget.overdraft_covers(memory.store, growth);
         if !is_allowed && !may_overdraw {
@@ -368,7 +373,7 @@ impl Log {
         }
         let seq = self.append_removal(slot, writes)?;
         match is_allowed {
-            true => self.budget.draw_receipt_allowance(growth),
+            true => self.budget.draw(Allowance::Removals, growth),
             false => self.budget.draw_overdraft(growth),
         }
         Ok(seq)
@@ -550,7 +555,12 @@ impl Log {
         (self.disk_log).is_urgent(self.store.buffers(), &self.memory())
     }
 
-    /// Whether they do, since the log on disk has reached its bound.
+    /// While backups have more urgent work than the cleaner's copies, writes do not wait for those.
+    pub fn set_backups_busy(&mut self, are_busy: bool) {
+        self.disk_log.bound.is_lifted = are_busy;
+    }
+
+    /// Whether writes wait for them, since the log on disk has reached its bound.
     pub fn is_too_long_on_disk(&self) -> bool {
         self.disk_log.is_too_long()
     }
@@ -787,6 +797,11 @@ impl Log {
     /// away. Replays and dropped slots do not count.
     pub fn grown_bytes(&self) -> i64 {
         self.budget.grown_bytes()
+    }
+
+    /// What is left of the limit on that, if there is one.
+    pub fn granted_bytes(&self) -> Option<u64> {
+        self.budget.granted_bytes()
     }
 
     /// Refuses the writes that would take [`Self::grown_bytes`] above this (rule:

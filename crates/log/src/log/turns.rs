@@ -31,6 +31,7 @@ pub fn compaction_turn(log: &mut Log, wall_ms: u64, write_waits: bool) -> bool {
 
 /// Merging is the last resort if a write waits, and compaction cannot help it.
 pub fn merge_turn(log: &mut Log, wall_ms: u64, write_waits: bool, is_compacting: bool) -> bool {
+    (log.disk_log).review_bound(log.store.footprint().entry_bytes, wall_ms);
     let has_more = start_or_advance_merge(log, wall_ms, write_waits, is_compacting);
     (log.merger).finish(log.store.buffers_mut(), &log.tail, &mut log.disk_log);
     has_more

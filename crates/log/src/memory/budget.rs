@@ -8,8 +8,8 @@
 //! write reached the dead master cannot take `-OOM` for an answer, and would ask again until its
 //! time is up. So a recovery master accepts such writes within a small *overdraft*.
 //!
-//! A request that adds no data still adds its receipt. At the limit, such receipts draw on an
-//! *allowance* of the overdraft's size, which is paid back as data or receipts are deleted.
+//! A request that adds no data still adds its receipt, or other overhead. At the limit, that draws on an
+//! [`Allowance`], which is paid back as data or overhead is deleted.
 
 use super::{Footprint, Limits, Memory};
 use crate::{Config, ReplayNeeds, SlotState};
@@ -20,8 +20,12 @@ use scatterback_probes::{Mark, Mutant};
 const OVERDRAFT_PARTS: usize = 200;
 const OVERDRAFT_BYTES_MAX: usize = 16 << 20;
 
-/// A receipt that adds more than this may use only half of the allowance, so that large replies
-/// cannot keep deletions out.
+/// The allowance for changes is one part in this many of the memory. With the other and the overdraft, it stays
+/// within what a replay may use beyond the capacity.
+const CHANGES_PARTS: usize = 100;
+
+/// A receipt that adds more than this may use only half of an allowance, so that large replies
+/// cannot keep small ones out.
 const SMALL_RECEIPT_BYTES: usize = 256;
 
 /// Why a record was not appended. In every case nothing was written.
@@ -48,6 +52,19 @@ pub(crate) enum Purpose {
     Deletion,
 }
 
+/// Removals have their own, so that nothing keeps them out.
+#[derive(Clone, Copy)]
+pub(crate) enum Allowance {
+    Removals,
+    Changes,
+}
+
+impl Allowance {
+    pub fn is_small(growth: usize) -> bool {
+        growth <= SMALL_RECEIPT_BYTES
+    }
+}
+
 /// What the budget needs to know of a record.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Record {
@@ -66,7 +83,8 @@ pub(crate) struct Budget {
     /// The overdraft is for requests that were first sent up to this time.
     overdraft_sent_ms_max: u64,
     overdraft_bytes_left: usize,
-    receipt_allowance_drawn: usize,
+    /// Of each [`Allowance`].
+    drawn_bytes: [usize; 2],
 }
 
 impl Purpose {
@@ -97,7 +115,7 @@ impl Budget {
             grown_bytes_max: i64::MAX,
             overdraft_sent_ms_max: 0,
             overdraft_bytes_left: 0,
-            receipt_allowance_drawn: 0,
+            drawn_bytes: [0; 2],
         }
     }
 
@@ -156,11 +174,24 @@ impl Budget {
     pub fn note_growth(&mut self, before: usize, after: usize) {
         self.grown_bytes += after as i64 - before as i64;
         let freed = before.saturating_sub(after);
-        self.receipt_allowance_drawn = self.receipt_allowance_drawn.saturating_sub(freed);
+        let [removals, changes] = self.drawn_bytes;
+        self.drawn_bytes = [
+            removals.saturating_sub(freed),
+            changes.saturating_sub(freed.saturating_sub(removals)),
+        ];
     }
 
     pub fn set_grown_bytes_max(&mut self, most: i64) {
         self.grown_bytes_max = most;
+        if self.granted_bytes() > Some(0) {
+            self.renew_allowances();
+        }
+    }
+
+    /// What is left of the growth that a coordinator has granted, if one has set a limit.
+    pub fn granted_bytes(&self) -> Option<u64> {
+        let left = self.grown_bytes_max.saturating_sub(self.grown_bytes);
+        (self.grown_bytes_max != i64::MAX).then_some(left.max(0) as u64)
     }
 
     /// Sets the limit as what [`Footprint::value_bytes`] would come to if no slots came or went.
@@ -260,22 +291,22 @@ impl Budget {
         limit.saturating_sub(memory.store.value_bytes())
     }
 
-    pub fn receipt_allowance_covers(&self, growth: usize) -> bool {
-        let most = match growth {
-            0 => return true,
-            1..=SMALL_RECEIPT_BYTES => self.overdraft_bytes(),
-            _ => self.overdraft_bytes() / 2,
+    pub fn allows(&self, allowance: Allowance, growth: usize, is_small: bool) -> bool {
+        let bytes = match allowance {
+            Allowance::Removals => self.overdraft_bytes(),
+            Allowance::Changes => self.limits.memory_bytes / CHANGES_PARTS,
         };
-        self.receipt_allowance_drawn + growth <= most
+        let most = if is_small { bytes } else { bytes / 2 };
+        growth == 0 || self.drawn_bytes[allowance as usize] + growth <= most
     }
 
-    pub fn draw_receipt_allowance(&mut self, growth: usize) {
-        self.receipt_allowance_drawn += growth;
+    pub fn draw(&mut self, allowance: Allowance, growth: usize) {
+        self.drawn_bytes[allowance as usize] += growth;
     }
 
-    /// The log is within its limit again, with all the receipts that it has.
-    pub fn renew_receipt_allowance(&mut self) {
-        self.receipt_allowance_drawn = 0;
+    /// The log is within its limit again, with all the overhead that it has.
+    pub fn renew_allowances(&mut self) {
+        self.drawn_bytes = [0; 2];
     }
 
     fn overdraft_bytes(&self) -> usize {

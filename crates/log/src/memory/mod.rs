@@ -24,7 +24,7 @@ mod budget;
 
 pub(crate) use backpressure::Backpressure;
 pub use budget::AppendError;
-pub(crate) use budget::{Budget, Purpose, Record};
+pub(crate) use budget::{Allowance, Budget, Purpose, Record};
 
 use crate::Config;
 

@@ -1,7 +1,9 @@
 //! A log that is full to its capacity goes on for ever, within its memory.
 
 use fastrand::Rng;
-use scatterback_log::{AppendError, Config, Kind, Log, ReplayError, SlotState, Ties, Usage, Write};
+use scatterback_log::{
+    AppendError, Config, Kind, Log, ReplayError, Revision, SlotState, Ties, Usage, Write,
+};
 use scatterback_protocol::{AssignmentId, Slot, SlotRange};
 
 const SLOT: Slot = Slot::at(0);
@@ -249,6 +251,39 @@ fn a_flood_of_writes_cannot_outrun_the_cleaning_of_the_disk() {
             assert!(master.log.usage().disk_bytes < 15 << 20);
         }
     }
+}
+
+/// The backups copy a segment in the time in which clients would write five.
+#[test]
+fn a_flood_of_writes_cannot_outrun_the_copying_of_merges() {
+    let (mut master, mut rng) = (Master::new((32 << 20, 64 << 10)), Rng::with_seed(3));
+    let keys = 10_000;
+    (0..keys).for_each(|key| master.write(key, Some(&[0; 1000]), None).unwrap());
+    let (log, mut copying) = (&mut master.log, std::collections::VecDeque::new());
+    let (mut copied, mut written) = (0, 0);
+    for now_ms in 0..20_000 {
+        let key = &rng.u32(..keys).to_le_bytes();
+        let write = Write {
+            kind: Kind::String,
+            value: &[0; 1000],
+            ..Write::tombstone(key)
+        };
+        written += u32::from(log.append(SLOT, &[write]).is_ok());
+        log.maintain(now_ms / 10, true);
+        while let Some(appended) = log.take_appended(usize::MAX) {
+            log.mark_saved(appended.last_seq);
+        }
+        copying.extend(std::iter::from_fn(|| log.take_revision()));
+        copied += if copying.is_empty() { 0 } else { 200 };
+        let bytes = |it: &Revision| it.added.iter().map(|it| it.length).sum::<usize>();
+        if let Some(revision) = copying.pop_front_if(|it| bytes(it) <= copied) {
+            copied -= bytes(&revision);
+            log.revision_done(revision.id);
+        }
+        let usage = log.usage();
+        assert!(usage.disk_bytes <= usage.live_entry_bytes * 13 / 10);
+    }
+    assert!(written > 4000, "{written}");
 }
 
 /// The master asks for its slots to be handed on only if the replay says that memory has run out.

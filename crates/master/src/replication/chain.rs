@@ -219,6 +219,14 @@ impl Chain {
         self.earlier.min_open_segment().min(self.last_lasting)
     }
 
+    /// While no coordinator raises the min open segment: the last head that every recovery will find to have counted.
+    /// Earlier heads need only leave proof that the log went on (rule: end-recorded-first).
+    pub fn lasting_unaided(&self, turn: &Turn) -> Option<SegmentId> {
+        let is_unaided = !self.changes.is_supervised(turn.now)
+            && turn.map.feature_level >= FeatureLevel::HEAVY_LOADS;
+        is_unaided.then_some(self.last_lasting)
+    }
+
     /// Whether some write waits for its backups to hold a counter of the store.
     pub fn awaits_counter(&self) -> bool {
         self.head().and_then(Head::counter_awaited).is_some()

@@ -101,6 +101,10 @@ impl Changes {
         self.seeks_room_for_removals
     }
 
+    pub fn is_supervised(&self, now: Time) -> bool {
+        now < self.supervised_until
+    }
+
     pub fn set_supervised_until(&mut self, until: Time) {
         self.supervised_until = until;
     }

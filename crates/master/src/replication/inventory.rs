@@ -48,6 +48,13 @@ pub fn reconcile(
     let shows = |id| listed.get(&id).is_some_and(|files| files.is_sound);
     segments.check_holder(backup, inventory.stamp, shows);
 
+    // A later head that was closed with records shows that the log went on, as well as any earlier one would.
+    let lasting = chain.lasting_unaided(turn).unwrap_or_default();
+    let closed = (inventory.replicas.iter())
+        .filter(|it| it.state == ReplicaState::Closed && it.segment.length > 0);
+    let proof = closed.map(|it| it.segment.id).filter(|&it| it < lasting);
+    let needed_from = proof.fold(chain.earliest_end(), SegmentId::max);
+
     let mut spare = Vec::new();
     for (id, Listed { is_sound, is_head }) in listed {
         let is_spare = match segments.get(id) {
@@ -59,8 +66,8 @@ pub fn reconcile(
             }
             None => segments.is_forgotten(id) && chain.is_past(id),
         };
-        // (rule: end-recorded-first) a head's file goes only when the min open segment is above it.
-        if is_spare && is_head && id >= chain.earliest_end() {
+        // (rule: end-recorded-first) a head's file goes only when the min open segment is above it, or that proof.
+        if is_spare && is_head && id >= needed_from {
             segments.want_min_open_segment(id.next());
         } else if is_spare {
             spare.push(id);

@@ -466,6 +466,9 @@ impl Replication {
         // The deletions that a new min open segment allows must not go ahead of its counter.
         if !chain.awaits_counter() {
             segments.free_retired(chain.earliest_end(), turn);
+            if let Some(lasting) = chain.lasting_unaided(turn) {
+                segments.forget_retired(lasting, turn);
+            }
         }
         let parts = &mut Parts {
             log,

@@ -7,7 +7,7 @@ use crate::Turn;
 use scatterback_probes::Mutant;
 use scatterback_protocol::copies::BackupId;
 use scatterback_protocol::map::site::{Domain, Site};
-use scatterback_protocol::map::{ClusterMap, Duty, Member, copysets};
+use scatterback_protocol::map::{ClusterMap, Member, copysets};
 use scatterback_protocol::probes::Probes;
 use scatterback_protocol::segment::SPARES_MAX;
 use scatterback_protocol::{COPIES, LogId, NodeId, Penalties, Retry, Time, Timing};
@@ -423,7 +423,7 @@ impl Placement {
 
     /// Backups for a head that takes no writes, which need no disks (rule: lease-without-writes).
     fn for_lease_alone(&mut self, turn: &Turn) -> Vec<BackupId> {
-        let mut members = Vec::from_iter(turn.map.up().filter(|it| it.duty != Duty::Draining));
+        let mut members = Vec::from_iter(turn.map.up().filter(|it| !it.sheds_replicas()));
         self.rng.shuffle(&mut members);
         members.sort_by_key(|it| self.failed.strikes(&BackupId::of(it), turn.now));
         let mut machines = BTreeSet::from([&self.me.profile.machine]);
@@ -488,7 +488,7 @@ impl Placement {
         // What a backup that is low on disk holds already is as good as ever.
         let is_wanted = match self.standard {
             Standard::Staying => member.is_in_service(),
-            _ => member.duty != Duty::Draining,
+            _ => !member.sheds_replicas(),
         };
         *machine != self.me.profile.machine
             && is_wanted
@@ -501,8 +501,8 @@ impl Placement {
         match standard {
             _ if member.is_disk_failed => false,
             Standard::Staying => member.is_in_service() && has_room,
-            Standard::HasRoom => member.duty != Duty::Draining && has_room,
-            Standard::Any => member.duty != Duty::Draining,
+            Standard::HasRoom => !member.sheds_replicas() && has_room,
+            Standard::Any => !member.sheds_replicas(),
         }
     }
 
@@ -659,11 +659,12 @@ mod tests {
                 nonce: 0,
                 log: LogId(id.into()),
                 up: true,
-                duty: Duty::Full,
+                duty: scatterback_protocol::map::Duty::Full,
                 is_disk_low: false,
                 is_disk_failed: false,
                 trust: Default::default(),
                 is_drained: false,
+                is_needed: false,
                 load_time: None,
                 provenance: Default::default(),
             };

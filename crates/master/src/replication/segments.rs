@@ -521,6 +521,17 @@ impl Segments {
         }
     }
 
+    /// Leaves the segments that this head has done without to the [inventories](super::inventory) of their backups.
+    pub fn forget_retired(&mut self, lasting: SegmentId, turn: &mut Turn) {
+        let mut backups = BTreeSet::new();
+        while let Some(retired) = self.retired.pop_front_if(|it| it.dropped_by <= lasting) {
+            backups.extend(retired.backups);
+        }
+        for backup in backups.iter().filter(|it| it.is_alive(turn.map)) {
+            (turn.out).send(backup.addr, ToBackup::WantInventory(self.log));
+        }
+    }
+
     fn note_moved(&mut self, id: SegmentId) {
         self.moved.push(id);
         self.changed.push(id);

@@ -47,10 +47,14 @@ fn filled() -> Rig {
 }
 
 fn begin(rig: &mut Rig) {
+    begin_script(rig, SCRIPT);
+}
+
+fn begin_script(rig: &mut Rig, script: &str) {
     let sent_ms = &START_MS.to_string();
     rig.send_bytes(
         1,
-        &encode(&["ONCE", "c", "1", "0", sent_ms, "EVAL", SCRIPT, "1", "{t}"]),
+        &encode(&["ONCE", "c", "1", "0", sent_ms, "EVAL", script, "1", "{t}"]),
     );
 }
 
@@ -200,11 +204,13 @@ fn a_staged_key_breaks_a_watch_and_wakes_a_pop_only_when_it_is_decided() {
 #[test]
 fn a_commit_that_runs_out_of_memory_at_any_point_has_no_effect_and_gives_it_all_back() {
     let (base, mut refusals) = (filled(), 0);
+    // Its counters grow, since a part that adds no data needs no room.
+    let script = SCRIPT.replace(" end ", " redis.call('APPEND', '{t}' .. i, 'more') end ");
     for room in (0..).step_by(20_000) {
         let rig = &mut rig_from(&base.saved);
         let (before, used) = (everything(rig), rig.host.log.data_and_room_bytes().0);
         rig.host.log.set_growth_limit(Some(used as u64 + room));
-        begin(rig);
+        begin_script(rig, &script);
         settle(rig);
         match rig.read(1) {
             reply if reply.starts_with("-OOM") => refusals += 1,
@@ -277,4 +283,21 @@ fn no_accepted_loss_lets_keys_from_before_and_after_a_commit_be_served_together(
         withheld += usize::from(found.iter().any(|it| it.starts_with("-TORN")));
     }
     assert!(withheld > 20);
+}
+
+#[test]
+fn a_large_trim_is_made_at_the_limit_on_growth() {
+    let mut rig = Rig::new();
+    rig.recover_with_segments_of(64 << 10);
+    for batch in 0..40 {
+        let pairs =
+            (batch * 500..(batch + 1) * 500).map(|it| format!(" {it} {}", it * 7919 % 20_011));
+        assert_eq!(
+            rig.ask_patiently(&format!("ZADD z{}", String::from_iter(pairs))),
+            ":500"
+        );
+    }
+    let grown = rig.host.log.grown_bytes();
+    rig.host.log.set_grown_bytes_max(grown);
+    assert_eq!(rig.ask_patiently("ZREMRANGEBYRANK z 0 1999"), ":2000");
 }

@@ -307,6 +307,23 @@ fn a_full_node_answers_requests_that_add_nothing_but_their_receipts() {
 }
 
 #[test]
+fn a_full_node_renews_sessions_within_once_and_keeps_room_for_deletions() {
+    let mut rig = Rig::new();
+    rig.ask("SET session old EX 100; HSET counts n 100");
+    rig.host.log.set_growth_limit(Some(0));
+    let before = rig.host.log.usage();
+    let mut ask = |client: &str, command| rig.ask(&once(client, 1, 0, START_MS, command));
+    assert_eq!(ask("a", "EXPIRE session 200"), ":1");
+    assert_eq!(ask("b", "SET session new KEEPTTL"), "+OK");
+    assert_eq!(ask("c", "HINCRBY counts n 1"), ":101");
+    assert!(ask("d", "SET session much-longer-than-it-was KEEPTTL").starts_with("-OOM"));
+    let long = "c".repeat(50);
+    assert!((0..100_000).any(|it| ask(&format!("{long}{it}"), "EXPIRE session 300") != ":1"));
+    assert_eq!(ask("e", "DEL counts"), ":1");
+    assert!(rig.host.log.usage().live_bytes - before.live_bytes < before.capacity_bytes / 80);
+}
+
+#[test]
 fn the_receipts_of_removals_take_little_beyond_the_limit_and_cannot_keep_deletions_out() {
     let (mut rig, large) = (Rig::new(), "v".repeat(20_000));
     rig.ask(&format!("SET {{t}}state {large}; SET small v"));

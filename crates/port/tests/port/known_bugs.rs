@@ -32,24 +32,6 @@ fn known_bug_a_write_during_a_replay_cannot_be_dropped() {
     );
 }
 
-#[test]
-#[should_panic(expected = "-OOM")]
-fn known_bug_a_large_trim_is_refused_at_the_limit_on_growth() {
-    let mut rig = Rig::new();
-    rig.recover_with_segments_of(64 << 10);
-    for batch in 0..40 {
-        let pairs =
-            (batch * 500..(batch + 1) * 500).map(|it| format!(" {it} {}", it * 7919 % 20_011));
-        assert_eq!(
-            rig.ask_patiently(&format!("ZADD z{}", String::from_iter(pairs))),
-            ":500"
-        );
-    }
-    let grown = rig.host.log.grown_bytes();
-    rig.host.log.set_grown_bytes_max(grown);
-    assert_eq!(rig.ask_patiently("ZREMRANGEBYRANK z 0 1999"), ":2000");
-}
-
 /// The loader keeps its socket full, and reads every reply.
 #[test]
 #[should_panic(expected = "the loader is still refused")]

@@ -382,6 +382,7 @@ pub fn member(node: u32) -> Member {
         is_disk_failed: false,
         trust: Default::default(),
         is_drained: false,
+        is_needed: false,
         load_time: None,
         provenance: Default::default(),
     }

@@ -109,6 +109,7 @@ mod tests {
             is_disk_low: false,
             is_disk_failed: false,
             is_drained: false,
+            is_needed: false,
             load_time: None,
             provenance: Default::default(),
             trust: Default::default(),

@@ -1,6 +1,7 @@
 use scatterback_model::jury::Watched::{Renewal, Write};
 use scatterback_model::jury::{
-    DEAD_END, FRESH, Flaw, Juries, KEPT, KEPT_BESIDE_BLANKS, KEPT_ON_DISKS, KEPT_UNSYNCED, PROVABLE,
+    DEAD_END, FRESH, Flaw, Juries, KEPT, KEPT_AFTER_FREEING, KEPT_BESIDE_BLANKS, KEPT_ON_DISKS,
+    KEPT_UNSYNCED, PROVABLE,
 };
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -61,6 +62,8 @@ fn each_flaw_of_a_jury_has_a_counterexample() {
         (ReturnedDiskRemembers, &[2, 2], KEPT_BESIDE_BLANKS),
         (ToldSpareNeedsNoDisk, &[2, 2], KEPT_BESIDE_BLANKS),
         (EmptyHeadIsPassedOver, &[1, 1, 0], KEPT_BESIDE_BLANKS),
+        (FreesLastClose, &[2, 2], KEPT_AFTER_FREEING),
+        (DamageHidesFreedHead, &[1, 0, 0], KEPT_AFTER_FREEING),
         (SealIsIgnored, &[2], FRESH),
         (LeaseFromTwo, &[2], FRESH),
         (WaitForEarliestGrant, &[2], FRESH),

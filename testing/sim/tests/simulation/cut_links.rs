@@ -90,12 +90,36 @@ fn a_master_without_its_link_to_the_coordinator_frees_replicas() {
 }
 
 #[test]
-#[should_panic = "replicas pile up"]
-fn known_bug_no_replica_is_freed_while_all_coordinators_are_down() {
+fn replicas_are_freed_while_all_coordinators_are_down() {
     play_with(setup, |world| {
         let subject = settled_subject(world);
         world.coordinators().for_each(|it| world.kill(it));
         replicas_must_be_freed(world, subject);
+    });
+}
+
+/// The checks after the script find the last write, although its two backups show a head that was freed long ago.
+#[test]
+fn heads_that_were_freed_without_a_coordinator_cannot_pass_for_the_end() {
+    play_with(setup, |world| {
+        let subject = settled_subject(world);
+        // The next head has nothing that stays.
+        world.fill_heads(subject, 3);
+        let subject = world.subject_of(subject.key);
+        let old_disks =
+            [0, 1].map(|it| (subject.backups[it], world.copy_disk(subject.backups[it])));
+        let head = world.observer.head(subject.log).unwrap().open.segment;
+        world.coordinators().for_each(|it| world.kill(it));
+        replicas_must_be_freed(world, subject);
+        let (disk, name) = (
+            &world.processes[subject.backups[2]].disk,
+            format!("{}-{head}.head", subject.log),
+        );
+        assert!(disk.files().all(|(it, _)| **it != name));
+        world.kill(subject.master);
+        for (backup, disk) in old_disks {
+            world.replace_disk(backup, disk);
+        }
     });
 }
 

@@ -272,8 +272,7 @@ fn nodes_that_start_empty_get_slots_from_a_death_and_not_from_a_drain() {
 }
 
 #[test]
-#[should_panic(expected = "four machines are up, and the write is refused")]
-fn known_bug_a_draining_node_is_no_backup_even_if_writes_need_it() {
+fn a_draining_node_is_a_backup_if_writes_need_it() {
     play(5, |world| {
         let subject = world.subject();
         let [drained, crashed, _] = subject.backups;

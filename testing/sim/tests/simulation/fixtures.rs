@@ -97,6 +97,7 @@ fn rare_messages() -> Vec<Message> {
         ToNode::TestLink(b"padding"[..].into()).into(),
         ToCoordinator::LinkTested(b"padding"[..].into()).into(),
         ToNode::AcceptTime(9).into(),
+        ToBackup::WantInventory(log).into(),
         ToCoordinator::Admin(AdminRequest::AcceptElapsedTime(9)).into(),
         ToCoordinator::Admin(AdminRequest::AcceptTime(9)).into(),
         Message::Detour(Detour::To(member.addr, seal())),

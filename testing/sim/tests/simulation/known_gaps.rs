@@ -165,8 +165,7 @@ fn known_bug_nodes_are_ready_for_an_eviction_while_the_store_refuses_writes() {
 
 /// Five nodes at over half full have no room for two more failures.
 #[test]
-#[should_panic = "a new key is refused during a pause"]
-fn known_bug_new_keys_are_refused_while_a_paused_node_is_taken_for_dead() {
+fn new_keys_are_taken_while_a_paused_node_is_taken_for_dead() {
     let setup = |seed| Setup {
         memory_bytes: 256 << 10,
         ..small_memories(seed)

@@ -105,6 +105,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         ReturnedDiskTestifies => {
             return Some((juries::with_rebalancing, juries::replaced_machines_return));
         }
+        SlotsStayPiledUp => {
+            return Some((room::with_rebalancing, |it| room::nodes_die_in_turn(it, 0)));
+        }
         DamagedHeadIsFreed => |world: &mut World| juries::spares_head_is_damaged(world, false),
         RepairForgetsHead => |world: &mut World| juries::spares_head_is_damaged(world, true),
         NoDetours => crate::cut_links::master_crashes_while_three_jurors_lack_the_coordinator,

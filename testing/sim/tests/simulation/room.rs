@@ -661,3 +661,58 @@ fn full_slot_is_handed_on(world: &mut World, is_a_manifest_late: bool) {
     demand_restoration(world);
     shrink(world, cold);
 }
+
+pub fn with_rebalancing(seed: u64) -> Setup {
+    Setup {
+        rebalance: true,
+        cold_keys: 380,
+        watchers: true,
+        ..small_memories(seed)
+    }
+}
+
+/// The nodes are half full. They die one after another, but for so many, and then all start together.
+pub fn nodes_die_in_turn(world: &mut World, survivors: usize) {
+    let cold = world.keys(|key| key.kind == KeyKind::Cold);
+    let (old, new) = cold.split_at(350);
+    assert!(old.iter().all(|&key| grow(world, key)));
+    let victims = survivors..world.nodes().len();
+    // Large nodes would take this long over a replay.
+    world.lose_reads(|read| matches!(read.part, ReadPart::Entries(_)));
+    for node in victims.clone() {
+        world.kill(node);
+        world.run_for(SECOND * 3 / 10);
+    }
+    world.run_for(SECOND);
+    victims.for_each(|node| world.start(node));
+    world.run_for(SECOND * 2);
+    let share_of = |node| {
+        old.iter()
+            .filter(|&&it| master_of(world, it) == node)
+            .count()
+    };
+    if world.nodes().any(|it| share_of(it) > old.len() / 3) {
+        Promise::Limits.fail("a node keeps more than it can hold, beside empty ones");
+    }
+    world.heal_network();
+    world.run_for(SECOND * 2);
+    for &key in new {
+        let command = Command::Set(world.workload.values.issue(60));
+        let reply = world.try_at(master_of(world, key), Request { key, command });
+        if reply.is_none_or(|it| it.is_refusal()) {
+            Promise::Limits.fail("a cluster that is half full takes no more data");
+        }
+    }
+    demand_restoration(world);
+    shrink(world, cold);
+}
+
+#[test]
+fn the_last_node_to_die_gets_back_no_more_than_it_can_hold() {
+    play_with(with_rebalancing, |world| nodes_die_in_turn(world, 0));
+}
+
+#[test]
+fn the_last_survivor_is_relieved_as_soon_as_the_others_return() {
+    play_with(with_rebalancing, |world| nodes_die_in_turn(world, 1));
+}
