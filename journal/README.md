@@ -67,6 +67,7 @@ master's keys waited until its whole log had been replayed.
 - [copysets.md](copysets.md): keeping segments on a few triples of disks, and their key directories on a fourth
 - [large-slots.md](large-slots.md): balancing and filling a cluster whose slots are large
 - [whole-slots.md](whole-slots.md): keeping room for failures, when a slot cannot be divided
+- [granting-room.md](granting-room.md): refusing only what adds data, grants that outlast a fault, and nodes that die in turn
 - [full-memory.md](full-memory.md): recovery in a cluster that is at its limit of memory
 - [handing-slots-on.md](handing-slots-on.md): what happens when a slot's new owner cannot finish taking it over
 
@@ -113,12 +114,14 @@ master's keys waited until its whole log had been replayed.
 - [late-repeats.md](late-repeats.md): keeping a hot key for a late write in place of a grace, and the proxy's other late writes
 - [node-as-a-door.md](node-as-a-door.md): dating the writes of direct clients and of the Rust client, and how long later ones wait
 - [offers-to-waiters.md](offers-to-waiters.md): popping for a proxy's blocked client only after a look, without waking all or costing it its turn
+- [lagging-masters.md](lagging-masters.md): writes that a master dates just after its hidden pause, and those that change nothing
 - [refused-watches.md](refused-watches.md): go-redis's false success, and the nil after a redirected `WATCH`
 - [proxy.md](proxy.md): keeping a pipeline's order through retries, and what the proxy costs
 - [rust-client.md](rust-client.md): where a request waits during a recovery, and how `WATCH` survives a lost reply
 - [commits.md](commits.md): writes that take many records, and commands on millions of items
 - [patches.md](patches.md): writing only what has changed, without a cost to readers or to memory
 - [expiring-fields.md](expiring-fields.md): where a hash keeps its deadlines, and how a million fields expire in one small write
+- [cheaper-writes.md](cheaper-writes.md): the ends of lists and streams in their headers, reused memory, and what each request costs
 - [long-strings.md](long-strings.md): strings of 64 MiB as collections of chunks
 - [consumer-groups.md](consumer-groups.md): a group's state as further items of its stream
 - [uniques-and-places.md](uniques-and-places.md): HyperLogLogs and the geo commands
@@ -127,6 +130,7 @@ master's keys waited until its whole log had been replayed.
 - [scripts.md](scripts.md): why Lua scripts run in an interpreter of our own
 - [functions.md](functions.md): keeping libraries in the map, and running a library's body for each call
 - [publishing.md](publishing.md): how a message finds its subscribers without going to every node
+- [overtaken-messages.md](overtaken-messages.md): how a node finds that a message was overtaken, without its clock
 - [kept-messages.md](kept-messages.md): how a confirmed message outlives its node, a cut link and a change of master
 - [two-feeds.md](two-feeds.md): how a proxy's subscribers outlive a node, and are counted once
 - [snapshots.md](snapshots.md): reading a slot at one instant while it is written, and moving in from Redis

@@ -30,8 +30,7 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::stamp;
 use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, SlotRange, Time};
-use scatterback_spec::Command;
-use scatterback_spec::Role;
+use scatterback_spec::{Command, Keys, Role};
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
@@ -280,15 +279,10 @@ impl<'a> Request<'a> {
             || effects
                 .only_expiries
                 .is_some_and(|at_ms| self.may_expire_unwritten(at_ms));
-        let traced = timed.as_ref().and_then(|timed| {
-            admission::date(
-                self,
-                timed,
-                (slot, final_above),
-                &mut effects,
-                needs_no_append,
-            )
-        });
+        let traced = timed.as_ref().map_or(Ok(None), |timed| {
+            let place = (slot, final_above);
+            admission::date(self, timed, place, &mut effects, needs_no_append)
+        })?;
         if traced.is_some() {
             self.session.freshness.note_write();
         } else if needs_no_append {
@@ -332,6 +326,7 @@ impl<'a> Request<'a> {
         Ok(result)
     }
 
+    #[inline(always)]
     fn call(&mut self, slot: Option<Slot>, final_above: Option<Seq>) -> Call<'a, '_> {
         let (seed, wall_ms, calendar) = (self.seed(), self.clock.wall_ms, self.host.calendar());
         let needed = self.session.map_version_min;
@@ -344,9 +339,7 @@ impl<'a> Request<'a> {
         keys.may_chunk = self.shared.feature_level >= Some(FeatureLevel::RELEASE_0_3);
         keys.level = self.shared.feature_level.unwrap_or_default();
         (keys.deadline, keys.calendar) = (self.shared.timer.deadline(), calendar);
-        if !self.shared.hints.is_empty() {
-            keys.hints = self.arena.alloc_slice_copy(&self.shared.hints);
-        }
+        keys.hints = &self.shared.hints;
         Call {
             data: datatypes::Call {
                 args: self.args,
@@ -689,6 +682,9 @@ impl<'a> Call<'a, '_> {
     pub fn run(&mut self, command: &Command, args: Args<'a>) -> Outcome {
         self.keys.charge(STEP_WORK)?;
         self.args = args;
+        if args.len() > 2 && command.keys != Keys::First {
+            self.keys.prefetch(command.keys_in(args));
+        }
         let is_write = command.writes && self.role != Role::ReadOnly;
         let before = self.reply.written().len();
         let puts = self.keys.puts();

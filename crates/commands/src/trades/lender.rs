@@ -45,6 +45,8 @@ struct Loan {
     shown: Seq,
     /// That of the last message that it has answered.
     round: u32,
+    /// That of the last whose traces it has left.
+    traced: Option<u32>,
     lent_at: Time,
     /// For an undated stamp: the keys of the last round, and when they were lent.
     unjudged: (WriteList, Time),
@@ -474,24 +476,38 @@ pub fn prepare(
         }
         has_writes = false;
     }
-    if has_writes && !append(loan, part, (trade, slot), final_above, host)? {
-        return Ok(false);
-    }
-    loan.round = part.round;
-    let written = &mut shared.written;
-    written.note_vote(trade, &timed, sent_by(heard, part.claim), now);
-    if let Some(date) = timed.steady_date(now) {
+    if let Some(date) = timed
+        .steady_date(now)
+        .filter(|_| loan.traced != Some(part.round))
+    {
         let inherited_until = host.inherited_until();
         let place = Place {
             slot,
             final_above,
             inherited_until,
         };
-        let traces = dating::traces(&written.named, date, &timed, place, host.log());
-        loan.shown = loan
-            .shown
-            .max(dating::append_traces(&traces, slot, host).unwrap_or_default());
+        let room = (place, host.log().part_bytes());
+        let traces = dating::traces(&shared.written.named, (date, &timed), room, host);
+        match traces.and_then(|it| dating::append_traces(&it, slot, host)) {
+            Err(Stop::Held(..)) => return Ok(false),
+            traced => loan.shown = loan.shown.max(traced?.unwrap_or_default()),
+        }
+        loan.traced = Some(part.round);
     }
+    let sent_by = sent_by(heard, part.claim);
+    if has_writes
+        && !append(
+            loan,
+            (part, timed.lag_until(sent_by)),
+            (trade, slot),
+            final_above,
+            host,
+        )?
+    {
+        return Ok(false);
+    }
+    loan.round = part.round;
+    (shared.written).note_vote(trade, &timed, sent_by, now);
     let vote = answer(TradeStep::Yes(part.round));
     if !part.is_last {
         trades.outbox.push(vote);
@@ -520,7 +536,7 @@ pub fn prepare(
 /// Returns false if some of the writes have to wait.
 fn append(
     loan: &mut Loan,
-    part: &Prepare,
+    (part, sent_by): (&Prepare, Time),
     (trade, slot): (TradeId, Slot),
     final_above: Option<Seq>,
     host: &mut dyn Host,
@@ -570,7 +586,7 @@ fn append(
             }
             commit => commit.get_or_insert_with(|| log.begin_commit(slot, Vec::new())),
         };
-        let Some(mut record) = stage(commit, writes, slot, final_above, host)? else {
+        let Some(mut record) = stage(commit, (writes, sent_by), slot, final_above, host)? else {
             return Ok(false);
         };
         let count = record.iter().count();

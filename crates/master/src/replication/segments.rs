@@ -521,6 +521,17 @@ impl Segments {
         }
     }
 
+    /// Leaves the segments that this head has done without to the [inventories](super::inventory) of their backups.
+    pub fn forget_retired(&mut self, lasting: SegmentId, turn: &mut Turn) {
+        let mut backups = BTreeSet::new();
+        while let Some(retired) = self.retired.pop_front_if(|it| it.dropped_by <= lasting) {
+            backups.extend(retired.backups);
+        }
+        for backup in backups.iter().filter(|it| it.is_alive(turn.map)) {
+            (turn.out).send(backup.addr, ToBackup::WantInventory(self.log));
+        }
+    }
+
     fn note_moved(&mut self, id: SegmentId) {
         self.moved.push(id);
         self.changed.push(id);
@@ -556,7 +567,11 @@ impl Segments {
 
 impl Staged {
     fn is_ready(&self, all: &BTreeMap<SegmentId, Segment>, log: &Log) -> bool {
-        let is_saved = log.is_saved(self.after) || Mutant::PublishBeforeSaved.is_on();
+        // Writes may be waiting for a digest that only has a new date watermark.
+        let is_empty = self.added.is_empty() && self.removed.is_empty();
+        let is_saved = log.is_saved(self.after)
+            || is_empty && scatterback_log::dates::is_only_held(log, self.after)
+            || Mutant::PublishBeforeSaved.is_on();
         // A merge may replace an inherited segment before it is published.
         // The last is copied last, so until then one look is enough.
         let mut added = self.added.iter().rev().filter_map(|id| all.get(id));

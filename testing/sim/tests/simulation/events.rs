@@ -3,7 +3,7 @@
 use crate::late::without_pulses;
 use crate::stage::{SECOND, Stage, play_with};
 use scatterback_protocol::map::MapChange;
-use scatterback_protocol::message::{Message, ToMaster, ToNode, decode};
+use scatterback_protocol::message::{Message, ToMaster, ToNode};
 use scatterback_protocol::{LogId, Time};
 use scatterback_sim::clients::Reply;
 use scatterback_sim::world::Id;
@@ -57,7 +57,7 @@ fn follow(world: &mut World, dead: &[Id]) -> Course {
             Message::Node(ToNode::Map {
                 version, changes, ..
             }) => {
-                for change in decode::<Vec<MapChange>>(&changes).unwrap() {
+                for change in scatterback_protocol::map::packing::unpack(&changes).unwrap() {
                     match change {
                         // Some nodes get a death only later, together with the heirs.
                         MapChange::Member(it) if !it.up && published.insert(it.log) => {

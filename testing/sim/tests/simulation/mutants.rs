@@ -105,6 +105,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         ReturnedDiskTestifies => {
             return Some((juries::with_rebalancing, juries::replaced_machines_return));
         }
+        SlotsStayPiledUp => {
+            return Some((room::with_rebalancing, |it| room::nodes_die_in_turn(it, 0)));
+        }
         DamagedHeadIsFreed => |world: &mut World| juries::spares_head_is_damaged(world, false),
         RepairForgetsHead => |world: &mut World| juries::spares_head_is_damaged(world, true),
         NoDetours => crate::cut_links::master_crashes_while_three_jurors_lack_the_coordinator,
@@ -250,6 +253,10 @@ fn script(mutant: Mutant) -> Option<Script> {
             ));
         }
         MessageBeforeSaved => messages::script_publishes_and_its_master_dies,
+        OffersNeedNoVouching => messages::receiver_hides_a_pause,
+        CountsAreSentOnce => crate::counts::confirmation_with_counts_is_lost,
+        RepeatsAreSilent => crate::messages_kept::repeat_comes_to_a_new_feed,
+        LateBeforeSaved => dates::rival_is_lost_with_its_master,
         AwaitsBeyondLease => messages::dead_node_sends_after_a_pause,
         NewHomeKnowsAll | RollCallAsksNobody => messages::home_dies_while_messages_flow,
         NoIntroduction
@@ -289,6 +296,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         ConvictOnOldReports => {
             return Some((pulses::setup, pulses::reports_wait_for_a_busy_coordinator));
         }
+        NoOwnPatience => return Some((pulses::setup, pulses::one_machine_keeps_stalling)),
         NeverPatient => {
             return Some((
                 pulses::setup,
@@ -410,6 +418,13 @@ fn script(mutant: Mutant) -> Option<Script> {
         RefuseWhatIsForgotten | NoOpLeavesNoDate | DropEarlierDates | JudgeUnsettled => {
             dates::abandoned_writes_meet_crashes
         }
+        DatesNeverLag => {
+            return Some((
+                late::without_pulses,
+                dates::master_hides_a_pause_and_crashes,
+            ));
+        }
+        TracesAreForgotten => dates::trace_is_dropped_before_crashes,
         FlushLeavesNoDate => dates::flush_is_followed_by_crashes,
         ForgottenFieldsRun => dates::field_is_written_again_before_a_crash,
         OverwriteHasGrace | TrustDoorsClock => dates::client_goes_on_at_once_at_a_door_that_lags,
