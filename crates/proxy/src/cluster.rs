@@ -2,6 +2,7 @@
 
 use crate::clients::Clients;
 use crate::commands::waiters::Waiters;
+use crate::gates::Gates;
 use crate::hang_ups::HangUps;
 use crate::kernel::Kernel;
 use crate::link::{Dial, Link};
@@ -39,6 +40,7 @@ pub struct Cluster {
     pub answerer: Cell<Option<Node>>,
     pub departures: RefCell<Departures<Node>>,
     pub hang_ups: HangUps,
+    pub gates: Gates,
     pub order: Rc<Order>,
     pub waiters: Waiters,
     pub kernel: Rc<dyn Kernel>,
@@ -211,6 +213,7 @@ impl Cluster {
             hang_ups: HangUps::new(clients.clone(), kernel.clone()),
             order: Rc::new(Order::of(common.list.clone())),
             waiters: Waiters::default(),
+            gates: Gates::default(),
             generation: Cell::new(0),
             logins: RefCell::default(),
             map: RefCell::new(map.clone()),

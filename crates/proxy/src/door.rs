@@ -5,14 +5,15 @@
 //! client's own thread has listed the real ones. So a write need never wait for another thread unless somebody has closed.
 
 use crate::kernel::{Accepted, Kernel, Listener};
-use crate::listener::{self, Entrance};
-use crate::lock;
+use crate::listener::Entrance;
 use crate::seats::{Guest, Newcomer};
 use crate::threads::Common;
+use crate::{Proxy, lock};
 use foldhash::HashSet;
 use scatterback_protocol::Time;
 use scatterback_protocol::time::earlier;
 use std::io;
+use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
@@ -98,7 +99,11 @@ impl Porter<'_> {
                     let id = self.common.id_of_client(guest.number);
                     let close = self.common.list.note_close(id);
                     _ = guest.close.set((close.number(), told_until));
-                    move |it| it.cluster.hang_ups.tell(id, close)
+                    let number = guest.number;
+                    move |it: &Rc<Proxy>| {
+                        it.hall.note_close(it, number, told_until);
+                        it.cluster.hang_ups.tell(id, close)
+                    }
                 });
             }
             door.note_told_until(began);
@@ -184,12 +189,12 @@ impl Porter<'_> {
         let newcomer = Newcomer {
             ip: accepted.addr.map(|it| it.ip()),
             is_stranger: has_tls || common.has_users(),
-            // Only on one thread can the writes of many closed clients follow each other without waiting for their
-            // replies. And only the first has the masters' own clocks, which stand in below feature level 9.
-            thread: match common.clock.is_known() {
-                true => (accepted.thread)
-                    .or_else(|| (common.mail.is_prompt(0) && socket.has_hung_up()).then_some(0)),
-                false => Some(0),
+            has_hung_up: socket.has_hung_up(),
+            // Only the first has the masters' own clocks, which stand in below feature level 9.
+            thread: if common.clock.is_known() {
+                accepted.thread
+            } else {
+                Some(0)
             },
         };
         let Some(guest) = common.seats.take(newcomer, &common.mail) else {
@@ -211,7 +216,7 @@ impl Porter<'_> {
         };
         *lock(&guest.socket) = Some(socket);
         common.mail.send(guest.thread, move |it| {
-            listener::seat(it, guest, accepted, entrance)
+            it.hall.enter(it, guest, accepted, entrance)
         });
     }
 }

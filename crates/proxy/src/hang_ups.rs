@@ -5,7 +5,7 @@ use crate::clients::Clients;
 use crate::cluster::Cluster;
 use crate::door::Porter;
 use crate::kernel::Kernel;
-use crate::machine::{Ask, Close};
+use crate::machine::{Ask, Close, Routes};
 use crate::pipeline::Pipeline;
 use foldhash::HashMap;
 use scatterback_protocol::Time;
@@ -16,7 +16,7 @@ use std::future::poll_fn;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 use tokio::task::{JoinSet, yield_now};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// The proxy polls for closes so often in each grace, even while it is idle.
 const POLLS_PER_GRACE: u32 = 4;
@@ -106,6 +106,12 @@ impl HangUps {
             pipeline.host.has_hung_up.set();
             pipeline.host.output.note_hang_up();
             pipeline.look();
+            if pipeline.has_timed_out(None) && !pipeline.host.output.is_all_answered() {
+                pipeline.host.cluster.gates.note_given_up();
+            }
+            if pipeline.is_in_long_line() {
+                dismiss_if_given_up(&pipeline);
+            }
         }
         drop(close);
     }
@@ -158,6 +164,7 @@ pub async fn follow(cluster: &Rc<Cluster>) {
                 shared.hang_ups.clients.await_any().await;
             }
             shared.hang_ups.poll().await;
+            shared.gates.tick(Instant::now());
             sleep(GRACE / POLLS_PER_GRACE - TIMER_TICK).await;
         }
     });
@@ -199,11 +206,16 @@ fn keep_from_harm(pipeline: &Rc<Pipeline>, departed_bytes: usize) {
         pipeline.step_aside(seat.held_at.get());
     }
     // In a long outage, clients that time out would take every seat.
-    if stalls > 1
-        && client.are_departed_too_many(departed_bytes)
-        && pipeline.has_timed_out(None)
-        && output.is_awaited()
-    {
+    if stalls > 1 && client.are_departed_too_many(departed_bytes) {
+        dismiss_if_given_up(pipeline);
+    }
+}
+
+/// (rule: overload-drops-the-given-up)
+pub fn dismiss_if_given_up(pipeline: &Rc<Pipeline>) {
+    let (seat, client) = (&pipeline.host, pipeline.host.output.client());
+    if pipeline.has_timed_out(None) && seat.output.is_awaited() {
+        (seat.cluster.counters().shed).add(u64::from(!client.is_dismissed.is_set()));
         client.is_dismissed.set();
         client.ending.set();
         pipeline.dismiss();

@@ -8,12 +8,13 @@
 //! |---|---|
 //! | `threads` | what all threads share |
 //! | `door`, `seats` | finding connections and closes in one order, and choosing a thread for each client |
-//! | `listener`, `clients` | beginning to serve a connection, and the memory that all hold |
+//! | `hall`, `listener`, `clients` | beginning to serve a connection, and the memory that all hold |
 //! | `input`, `session` | one client's requests, and how each is run |
 //! | [`machine`] | the core, without I/O: the order of effects, retries, and stamps against late writes |
 //! | `pipeline`, `hang_ups` | what that core needs of a client's socket, and of the runtime |
 //! | [`kernel`] | sockets and the clock, behind traits |
 //! | `foresight` | the writes in the input that a client has left by hanging up |
+//! | `gates` | how many clients may have requests at an overloaded master |
 //! | `clocks` | reading the cluster's clock |
 //! | `output` | the order of one client's replies |
 //! | `commands` | whatever cannot simply be passed on |
@@ -34,6 +35,8 @@ mod ending;
 pub mod feeds;
 mod fence;
 mod foresight;
+mod gates;
+mod hall;
 mod hang_ups;
 mod input;
 pub mod kernel;
@@ -61,6 +64,7 @@ use commands::pubsub::Hub;
 use commands::queues::Lines;
 use commands::waiters;
 use futures_util::future::join_all;
+use hall::Hall;
 use kernel::{Kernel, Listener};
 use listener::Greeter;
 use scatterback_client::routing::map;
@@ -73,6 +77,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::sync::Notify;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 /// How often a proxy that is stopping looks whether its clients have gone.
@@ -116,6 +121,7 @@ pub struct Proxy {
     hub: Rc<Hub>,
     glances: Glances,
     lines: Lines,
+    hall: Hall,
     greeter: Greeter,
     /// A client has sent something.
     has_input: Notify,
@@ -134,6 +140,7 @@ impl Proxy {
                 hub: Hub::new(cluster.clone()),
                 glances: Glances::default(),
                 lines: Lines::default(),
+                hall: Hall::default(),
                 greeter: Greeter::default(),
                 has_input: Notify::new(),
                 cluster,
@@ -143,6 +150,7 @@ impl Proxy {
 
     /// Serves the clients that this thread is given. It never returns.
     pub async fn help(self: Rc<Proxy>) {
+        let _hall = self.open_hall();
         tokio::join!(
             self.cluster.follow_first_thread(),
             hang_ups::follow(&self.cluster),
@@ -157,6 +165,7 @@ impl Proxy {
         listeners: Vec<Arc<dyn Listener>>,
         stop: impl Future<Output = ()>,
     ) -> io::Result<()> {
+        let _hall = self.open_hall();
         let accept = async {
             self.cluster.await_map(|map| !map.nodes().is_empty()).await;
             // Without the cluster's clock, a write is stamped as below feature level 9.
@@ -196,9 +205,21 @@ impl Proxy {
         }
     }
 
+    /// It must be a task, so that it yields to all others. That ends when the result is dropped.
+    fn open_hall(self: &Rc<Proxy>) -> JoinSet<()> {
+        let (mut task, this) = (JoinSet::new(), self.clone());
+        task.spawn_local(async move { this.hall.keep_calling(&this).await });
+        task
+    }
+
     /// Returns when a client has sent something since the last call returned.
     pub async fn await_input(&self) {
         self.has_input.notified().await
+    }
+
+    /// Whether this thread awaits the reply to a read that is not part of a deep pipeline.
+    pub fn awaits_read(&self) -> bool {
+        self.cluster.home.witnesses.load.has_reads()
     }
 
     pub fn stats(&self) -> Stats {
@@ -222,6 +243,7 @@ impl Proxy {
         self.common.door.close();
         for thread in 0..mail.threads() {
             mail.send(thread, |it| {
+                it.hall.call_all(it);
                 (it.clients.all().iter()).for_each(|client| client.ending.set_after_input())
             });
         }

@@ -3,6 +3,7 @@
 use crate::clients::{Charge, Client, Latch};
 use crate::commands::plan::MESSAGES_DROPPED;
 use crate::commands::pubsub::MESSAGE_LOST;
+use crate::gates::Pass;
 use crate::machine::{GIVEN_UP, Place};
 use scatterback_protocol::Time;
 use scatterback_resp::frames;
@@ -35,6 +36,8 @@ pub struct Output {
     client: Rc<Client>,
     state: RefCell<State>,
     has_unsent: Notify,
+    /// It is dropped when all requests are answered.
+    pub pass: Cell<Option<Pass>>,
     /// The socket takes no more replies.
     pub has_failed: Latch,
     /// A request has been answered, or replies have been sent.
@@ -108,6 +111,7 @@ impl Output {
                 charge: Charge::new(client, 0),
             }),
             has_unsent: Notify::new(),
+            pass: Cell::default(),
             has_failed: Latch::default(),
             progress: Notify::new(),
             is_progress_awaited: Cell::new(false),
@@ -184,6 +188,9 @@ impl Output {
                 break;
             };
             state.unsent.push(next);
+        }
+        if state.pending.is_empty() {
+            self.pass.take();
         }
         self.note_progress();
     }

@@ -35,8 +35,8 @@ const JOB_BYTES: usize = 6 << 10;
 /// A client has at most so many requests across slots under way, since each takes a link.
 const TRADES_MAX: usize = 32;
 
-/// A node takes a much earlier close for that of a client which wants no reply.
-const SHOWS_A_WAIT: Duration = Duration::from_millis(100);
+/// A much earlier close is taken for that of a client which wants no reply, here and by a node.
+pub const SHOWS_A_WAIT: Duration = Duration::from_millis(100);
 
 pub type Pipeline = machine::Pipeline<Seat>;
 

@@ -14,6 +14,9 @@ use std::sync::{Arc, Mutex, OnceLock};
 /// A thread gets so many clients before the next gets any, since each thread that has one needs links of its own.
 const CLIENTS_AT_A_TIME: usize = 4;
 
+/// So many in a row that have closed already go to one thread, where their writes can follow each other on one link.
+const CLOSED_AT_A_TIME: usize = 1024;
+
 pub struct Seats {
     clients_max: usize,
     /// The other files are for the links, without which no client could leave.
@@ -59,6 +62,7 @@ pub struct Newcomer {
     pub ip: Option<IpAddr>,
     /// Until it is [welcomed](Seats::welcome), it may be closed to make room.
     pub is_stranger: bool,
+    pub has_hung_up: bool,
     /// Otherwise it goes to one of those that have fewest clients.
     pub thread: Option<usize>,
 }
@@ -87,15 +91,21 @@ impl Seats {
             && let Some(stranger) = roll.push_out_stranger(ip)
         {
             roll.note_departure(&stranger);
-            mail.send(stranger.thread, move |it| it.clients.kill(stranger.number));
+            mail.send(stranger.thread, move |it| {
+                it.hall.call(it, stranger.number);
+                it.clients.kill(stranger.number)
+            });
         }
         self.has_seat(roll).then_some(())?;
-        let emptiest =
-            (0..roll.present.len()).min_by_key(|&it| roll.present[it] / CLIENTS_AT_A_TIME);
+        let threads = roll.present.len();
+        let chosen = match newcomer.has_hung_up {
+            true => Some(roll.last_number as usize / CLOSED_AT_A_TIME % threads),
+            false => (0..threads).min_by_key(|&it| roll.present[it] / CLIENTS_AT_A_TIME),
+        };
         roll.last_number += 1;
         let guest = Arc::new(Guest {
             number: roll.last_number,
-            thread: newcomer.thread.or(emptiest)?,
+            thread: newcomer.thread.or(chosen)?,
             is_tcp: newcomer.ip.is_some(),
             ..Guest::default()
         });

@@ -18,6 +18,7 @@ use crate::commands::pubsub::{Family, Subscriptions};
 use crate::commands::watch::Watch;
 use crate::commands::{flush, functions, info, queues, slowlog, whole};
 use crate::foresight::changes_of;
+use crate::gates::{await_pass, gate_for};
 use crate::input::{Input, Position};
 use crate::kernel::Stream;
 use crate::machine::{Ask, GIVEN_UP, Keys, Routes};
@@ -52,7 +53,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a connection that has ended is checked for replies that have not arrived.
 const LINGER_POLL: Duration = Duration::from_millis(20);
 
-const DISMISSED: &str = "its client has hung up while it waited, and the proxy is short of room, so no later command is run";
+pub const DISMISSED: &str = "its client has hung up while it waited, and the proxy is short of room, so no later command is run";
 
 const AFTER_DOUBT: &str =
     "ERR this command was not run, since an earlier one of this connection is in doubt";
@@ -66,6 +67,8 @@ struct Session {
     pipeline: Rc<Pipeline>,
     input: Rc<Input>,
     read_bytes: usize,
+    /// So many had been sent when a request last timed out.
+    bytes_behind_timeout: usize,
     identity: Identity,
     transaction: Option<Transaction>,
     watch: Option<Watch>,
@@ -96,6 +99,7 @@ pub async fn serve(proxy: Rc<Proxy>, pipeline: Rc<Pipeline>, stream: Box<dyn Str
     let mut session = Session {
         input: input.clone(),
         read_bytes: 0,
+        bytes_behind_timeout: 0,
         identity: Identity::new(&proxy.cluster, &client),
         transaction: None,
         watch: None,
@@ -189,6 +193,7 @@ impl Session {
                     }
                     arrived = Instant::now();
                 }
+                self.hear_of_timeout();
                 let parsed = parser.parse(&mut buffer[start..]);
                 start += parser.take_discarded();
                 let request_bytes = match parsed {
@@ -307,10 +312,22 @@ impl Session {
             None => timeout_at(self.authenticate_by, read).await.ok()?,
         };
         self.read_bytes += buffer.len() - begun;
+        let (failures, has_waited) = (&self.pipeline.failures, self.input.has_waited.get());
+        (failures.has_new_timeout).update(|it| it && !has_waited);
+        (failures.is_input_behind)
+            .update(|it| it && !has_waited && read_bytes < self.bytes_behind_timeout);
         if begun == 0 && self.transaction.is_none() && self.input.has_waited.get() {
             self.output().note_fresh_input();
         }
         arrived
+    }
+
+    #[inline]
+    fn hear_of_timeout(&mut self) {
+        if self.pipeline.failures.has_new_timeout.take() {
+            self.bytes_behind_timeout = self.read_bytes + self.input.backlog_bytes();
+            self.pipeline.failures.is_input_behind.set(true);
+        }
     }
 
     fn admit_unauthenticated(&mut self, parser: &Parser, is_whole: bool) -> bool {
@@ -335,6 +352,22 @@ impl Session {
         self.client.note_command(entry, *arrived);
         let (name, mut caller) = (Keyword::new(args[0]), self.identity.caller);
         let (name, is_in_transaction) = (name.as_str(), self.transaction.is_some());
+        let slots = Slots::of(entry, args);
+        if self.output().is_all_answered()
+            && let Some(to) = gate_for(
+                &self.proxy.cluster,
+                (entry, name, &slots),
+                is_in_transaction,
+            )
+        {
+            match self.proxy.cluster.gates.enter(to) {
+                Ok(pass) => self.output().pass.set(Some(pass)),
+                Err(pass) => {
+                    self.was_polled = Some(false);
+                    Box::pin(await_pass(&self.pipeline, pass)).await?
+                }
+            }
+        }
         caller.is_deep = self.output().is_deep();
         let may_write = entry.writes || is_in_transaction || !entry.fits_transaction();
         let (hang_ups, door) = (&self.proxy.cluster.hang_ups, &self.proxy.common.door);
@@ -365,7 +398,7 @@ impl Session {
             && entry.timeout.is_none()
             && !entry.is_script()
             && !entry.publishes();
-        if is_plain && let Slots::One(slot) = Slots::of(entry, args) {
+        if is_plain && let Slots::One(slot) = slots {
             return self.submit(slot, (entry, args), entry.writes, origin);
         }
         // The rest would make every connection's future large, as its rare steps would make this one.

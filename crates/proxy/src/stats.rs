@@ -35,6 +35,8 @@ pub struct Counters {
     pub in_doubt: Counter,
     /// Writes of clients that had hung up, which were left out for newer ones.
     pub late: Counter,
+    /// Clients that gave up while the proxy was overloaded, and whose unsent commands were left out.
+    pub shed: Counter,
     pub maps: Counter,
     /// Connections to nodes that were opened.
     pub node_connections: Counter,
@@ -58,13 +60,16 @@ impl Counters {
             timeouts,
             in_doubt,
             late,
+            shed,
             maps,
             node_connections,
         } = self;
         let of_requests = [
             commands, retries, waiting, blocked, timeouts, in_doubt, late,
         ];
-        of_requests.into_iter().chain([maps, node_connections])
+        of_requests
+            .into_iter()
+            .chain([shed, maps, node_connections])
     }
 }
 

@@ -23,8 +23,6 @@ use std::sync::{Arc, Mutex};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
 
-const ERRANDS_IN_A_TURN: usize = 64;
-
 /// One proxy, without its threads. Each of those makes a [`Proxy`] from it.
 pub struct Common {
     pub(crate) config: Config,
@@ -153,11 +151,6 @@ impl Mail {
     #[inline]
     pub fn has_any(&self, thread: usize) -> bool {
         self.0[thread].has_errands.load(SeqCst)
-    }
-
-    /// Whether that thread keeps up with its errands.
-    pub fn is_prompt(&self, thread: usize) -> bool {
-        lock(&self.0[thread].errands).len() < ERRANDS_IN_A_TURN
     }
 
     pub fn take(&self, thread: usize) -> Option<Errand> {

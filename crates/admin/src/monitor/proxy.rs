@@ -21,6 +21,7 @@ impl Snapshot for Stats {
         metrics.counter("proxy_timeouts", counters.timeouts.get(), "Commands that were given up, and had no effect");
         metrics.counter("proxy_in_doubt", counters.in_doubt.get(), "Commands that were given up, and may have been applied");
         metrics.counter("proxy_late_writes", counters.late.get(), "Writes of clients that had hung up, which were left out for newer ones");
+        metrics.counter("proxy_shed_clients", counters.shed.get(), "Clients that gave up while the proxy was overloaded, and whose unsent commands were left out");
     }
 
     fn readiness(&self) -> Result<(), &'static str> {

@@ -87,6 +87,7 @@ fn own_sections(proxy: &Proxy) -> Vec<Section> {
         line("proxy_timeouts", &counters.timeouts.get()),
         line("proxy_in_doubt", &counters.in_doubt.get()),
         line("proxy_late_writes", &counters.late.get()),
+        line("proxy_shed_clients", &counters.shed.get()),
         line("proxy_buffer_bytes", &stats.buffer_bytes),
         line("proxy_evictions", &stats.evictions),
     ];

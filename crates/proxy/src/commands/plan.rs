@@ -513,6 +513,10 @@ impl Plan {
             None => &[],
         };
         let turn = pipeline.host.trades.acquire().await;
+        if !in_doubt {
+            let slots = Vec::from_iter(self.slots.keys().copied());
+            pipeline.failures.admit(cluster, (kind, &slots, origin))?;
+        }
         let command = Command::across(slot, tokens, &self.commands, is_transaction);
         let request = Request::new(slot, kind, &command);
         let mut attempts = attempts_across(&request, cluster, origin);

@@ -9,6 +9,7 @@
 //!
 //! The requests that have used up their time behind one that timed out get no attempt in its slots, or each
 //! would wait as long. Nor do those of its kind at its masters. A master that refuses writes may still serve reads.
+//! The same holds for the input that had piled up behind it, which the session takes only afterwards.
 
 use super::{Course, Instant, Kind, Node, Origin, Routes};
 use foldhash::{HashMap, HashSet};
@@ -36,6 +37,10 @@ pub struct Failures {
     timeouts: RefCell<HashMap<Slot, (Vec<Slot>, Instant)>>,
     /// Sets of masters of which one has lately let a request of that kind time out, and when.
     suspects: RefCell<Vec<(Kind, Masters, Instant)>>,
+    /// A request has timed out, and the session has yet to hear of that.
+    pub has_new_timeout: Cell<bool>,
+    /// The session is taking input that had been sent by then.
+    pub is_input_behind: Cell<bool>,
 }
 
 /// None stands for that of a slot without an owner.
@@ -65,6 +70,7 @@ impl Failures {
             && !is_lasting(why, false)
             && why != TIMED_OUT_IN_LINE
         {
+            self.has_new_timeout.set(true);
             let (mut timeouts, mut all) = (self.timeouts.borrow_mut(), self.suspects.borrow_mut());
             timeouts.retain(|_, it| now < it.1 + timeout);
             timeouts.insert(*first, (slots.to_vec(), now));
@@ -86,7 +92,10 @@ impl Failures {
     #[inline]
     pub fn admit(&self, routes: &impl Routes, (kind, slots, origin): Demand) -> Result<(), Error> {
         let (timeouts, suspects) = (self.timeouts.borrow(), self.suspects.borrow());
-        let was_out_of_time = |at: Instant| origin.arrived + routes.timeout() <= at;
+        let was_out_of_time = |at: Instant| {
+            origin.arrived + routes.timeout() <= at
+                || self.is_input_behind.get() && origin.arrived < at + routes.timeout()
+        };
         let is_in_vain = (slots.iter().filter_map(|it| timeouts.get(it))).any(|(theirs, at)| {
             was_out_of_time(*at) && theirs.iter().all(|it| slots.binary_search(it).is_ok())
         }) || suspects.iter().any(|(theirs, masters, at)| {

@@ -124,8 +124,7 @@ fn requests_for_other_slots_of_a_silent_master_time_out_together() {
 
 /// They have all begun before the first times out, and wait for one of their client's 32 turns.
 #[test]
-#[should_panic(expected = "it gets an attempt of its own")]
-fn known_bug_many_requests_across_slots_for_a_silent_master_time_out_in_turn() {
+fn many_requests_across_slots_for_a_silent_master_time_out_together() {
     let rig = Rig::real(with_short_timeout, refuse_if_stuck);
     let mut client = rig.connect();
     client.ask("GET a", 1);
@@ -139,8 +138,7 @@ fn known_bug_many_requests_across_slots_for_a_silent_master_time_out_in_turn() {
 }
 
 #[test]
-#[should_panic(expected = "its end has had a timeout of its own")]
-fn known_bug_each_window_of_a_deep_pipeline_gets_a_new_timeout() {
+fn no_window_of_a_deep_pipeline_gets_a_new_timeout() {
     let rig = Rig::real(with_short_timeout, refuse_if_stuck);
     let requests = Vec::from_iter((0..100).map(|it| format!("SET k{it} stuck")));
     let (mut client, began) = (rig.connect(), Instant::now());
@@ -149,6 +147,16 @@ fn known_bug_each_window_of_a_deep_pipeline_gets_a_new_timeout() {
         began.elapsed() < 2 * Duration::from_millis(500),
         "its end has had a timeout of its own"
     );
+}
+
+#[test]
+fn nor_does_a_later_read_of_it_but_what_is_sent_afterwards_runs() {
+    let rig = Rig::real(with_short_timeout, refuse_if_stuck);
+    let requests = Vec::from_iter((0..5000).map(|it| format!("SET k{it} stuck")));
+    let (mut client, began) = (rig.connect(), Instant::now());
+    client.ask(&requests.join(";"), 5000);
+    assert!(began.elapsed() < 2 * Duration::from_millis(500));
+    assert_eq!(client.ask("SET k0 1", 1), "+OK");
 }
 
 /// As with under four machines.

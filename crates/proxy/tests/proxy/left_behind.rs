@@ -308,8 +308,16 @@ fn input_that_one_master_holds_up_keeps_its_keys_at_others_only_for_a_second() {
 
 #[test]
 fn a_write_behind_input_that_stands_still_is_refused_at_the_timeout() {
-    // Each window of writes takes the whole timeout.
-    let (rig, _) = with_outage(|it| it.timeout = MOMENT * 20);
+    // The first window of writes is a long request, which outlasts the timeout.
+    let rig = Rig::with(
+        1,
+        |it| it.timeout = MOMENT * 20,
+        |it| match (it.command.contains("SET slow"), it.repeats) {
+            (true, 0) => Some(format!("-{}", scatterback_protocol::ALONE)),
+            (true, _) => crate::rig::stay_silent(),
+            (false, _) => None,
+        },
+    );
     leave(
         &rig,
         &format!("{};SET k old", ["SET slow 1"; 3000].join(";")),

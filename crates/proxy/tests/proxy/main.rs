@@ -13,6 +13,7 @@ mod limits;
 mod messages;
 mod moves;
 mod outcomes;
+mod overload;
 mod real_sockets;
 mod rig;
 mod scripts;

@@ -24,6 +24,8 @@ use tokio::sync::mpsc;
 use tokio::task::{spawn_local, yield_now};
 
 const BACKLOG: u32 = 4096;
+/// Beside a longer read, waking up takes little time.
+const READ_SPIN_MAX: Duration = Duration::from_micros(300);
 /// By default. Each thread has links of its own to the nodes, which then read smaller batches.
 const THREADS_MAX: usize = 4;
 
@@ -175,14 +177,17 @@ async fn serve(flags: &Flags, config: Config) -> Result<()> {
     ended.context("cannot read the cluster's map: see --user, --password-file and --ca-file")
 }
 
-/// Keeps the thread polling its sockets in place of sleeping, by the same rule as a node's.
+/// Keeps the thread polling its sockets in place of sleeping, by the same rule as a node's. It also does so while a read
+/// is under way, whose reply and three witnesses' answers could each wake it.
 async fn stay_awake(proxy: Rc<Proxy>) {
-    let mut spin = Spin::new(Cores::new());
+    let (mut spin, mut cores) = (Spin::new(Cores::new()), Cores::new());
     loop {
         let began = clock::now();
         let until = spin.until(began);
         let poll = async {
-            while clock::now() < until {
+            let for_read = || proxy.awaits_read() && clock::now() < began + READ_SPIN_MAX;
+            let may_spin_for_read = for_read() && cores.are_spare(began);
+            while clock::now() < until || may_spin_for_read && for_read() {
                 yield_now().await;
             }
         };

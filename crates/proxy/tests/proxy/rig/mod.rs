@@ -199,6 +199,16 @@ impl Rig {
         });
     }
 
+    /// The proxy gets only a brief turn every 10 ms, for as long as `act` returns true before each.
+    pub fn in_slow_turns(&self, mut act: impl FnMut(usize) -> bool) {
+        self.while_paused(|| {
+            for _ in (0..).take_while(|&it| act(it)) {
+                self.proxy.take_turn(true);
+                sleep(Duration::from_millis(10));
+            }
+        });
+    }
+
     /// A name whose slot is at this node, while all live.
     pub fn name_at(&self, node: usize) -> String {
         let share = SLOT_COUNT.div_ceil(self.nodes.layout.masters);

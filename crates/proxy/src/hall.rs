@@ -1,0 +1,112 @@
+//! The connections that one thread has yet to begin to serve ([why](../../../journal/shedding-at-the-proxy.md)).
+//!
+//! It begins only a few in each turn, so a crowd of them does not hold up its other clients. Once the oldest has waited
+//! long, the newest go first, since only their clients are sure to wait for the reply. One whose client gives up
+//! meanwhile is closed unread (rule: overload-drops-the-given-up).
+
+use crate::kernel::Accepted;
+use crate::listener::{Entrance, seat};
+use crate::machine::Routes;
+use crate::pipeline::SHOWS_A_WAIT;
+use crate::seats::Guest;
+use crate::{Proxy, lock};
+use scatterback_protocol::Time;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use tokio::sync::Notify;
+use tokio::task::yield_now;
+use tokio::time::Instant;
+
+/// They take a few milliseconds.
+const IN_A_TURN: usize = 64;
+
+#[derive(Default)]
+pub struct Hall {
+    /// By their numbers.
+    waiting: RefCell<BTreeMap<u64, Waiting>>,
+    /// In this turn.
+    begun: Cell<usize>,
+    has_work: Notify,
+}
+
+struct Waiting {
+    guest: Arc<Guest>,
+    accepted: Accepted,
+    entrance: Entrance,
+    since: Instant,
+}
+
+impl Hall {
+    pub fn enter(
+        &self,
+        proxy: &Rc<Proxy>,
+        guest: Arc<Guest>,
+        accepted: Accepted,
+        entrance: Entrance,
+    ) {
+        let waiting = Waiting {
+            guest,
+            accepted,
+            entrance,
+            since: Instant::now(),
+        };
+        self.has_work.notify_one();
+        match self.begun.get() < IN_A_TURN && self.waiting.borrow().is_empty() {
+            true => self.begin(proxy, waiting),
+            false => _ = (self.waiting.borrow_mut()).insert(waiting.guest.number, waiting),
+        }
+    }
+
+    /// Begins this one at once, if it is here.
+    pub fn call(&self, proxy: &Rc<Proxy>, number: u64) {
+        let waiting = self.waiting.borrow_mut().remove(&number);
+        waiting.into_iter().for_each(|it| self.begin(proxy, it));
+    }
+
+    pub fn call_all(&self, proxy: &Rc<Proxy>) {
+        (self.waiting.take().into_values()).for_each(|it| self.begin(proxy, it));
+    }
+
+    /// The client was still there at `open_at`. If it has not given up, later writes wait for what it has left.
+    pub fn note_close(&self, proxy: &Rc<Proxy>, number: u64, open_at: Time) {
+        let Some(waiting) = self.waiting.borrow_mut().remove(&number) else {
+            return;
+        };
+        let arrived = (waiting.accepted.socket).last_arrival(Time(0), proxy.cluster.time());
+        if arrived.is_none_or(|it| open_at < it + SHOWS_A_WAIT) {
+            return self.begin(proxy, waiting);
+        }
+        lock(&waiting.guest.socket).take();
+        proxy.common.seats.vacate(&waiting.guest);
+        proxy.cluster.counters().shed.add(1);
+    }
+
+    /// It never returns.
+    pub async fn keep_calling(&self, proxy: &Rc<Proxy>) {
+        loop {
+            if self.waiting.borrow().is_empty() {
+                self.has_work.notified().await;
+            }
+            yield_now().await;
+            self.begun.set(0);
+            (std::iter::from_fn(|| self.next()).take(IN_A_TURN))
+                .for_each(|it| self.begin(proxy, it));
+        }
+    }
+
+    fn next(&self) -> Option<Waiting> {
+        let mut waiting = self.waiting.borrow_mut();
+        let next = match waiting.first_key_value()?.1.since.elapsed() < SHOWS_A_WAIT {
+            true => waiting.pop_first(),
+            false => waiting.pop_last(),
+        };
+        next.map(|it| it.1)
+    }
+
+    fn begin(&self, proxy: &Rc<Proxy>, it: Waiting) {
+        self.begun.update(|it| it + 1);
+        seat(proxy, it.guest, it.accepted, it.entrance)
+    }
+}
