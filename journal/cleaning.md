@@ -115,3 +115,22 @@ keys give way to fewer large ones, the heap keeps what the index gave up, and th
 and the index for a replay later raised the peak a little: from 268-270 to 272-273 MiB in `bench churn --live 80` with
 256 MiB, and from 586-598 to 601-613 MiB for four masters of 600 MiB that a recovery filled to 91%. Under a flood, the
 log on disk reaches 1.44 times the live entries, because of the merges' output that is still being copied.
+
+## Under a flood
+
+A backup serves heads first, and leaves copies a tenth of its disk. So a flood starved the merges that it made necessary, and the log on disk grew to its only bound, 1.5 times the *memory*. A recovery has to read all of that.
+
+| option | verdict |
+|---|---|
+| Give merges' copies most of the disk | They need 60 to 70% of it (calculated from the amplification above), at the cost of other masters' heads. Not built. |
+| Hold writes at 1.3 times the live entries | Deleting half of the keys would then stop all writes until the cleaner had caught up. So would every recovery, which holds the copies up. Not built. |
+| **Hold writes at a bound that only merges tighten** | Chosen ([the code](../crates/log/src/disk_bound.rs)). It is lifted while any dead log is a source. However stuck the copies are, writes may add a segment in 2 s. |
+
+Four nodes of 160 MiB were 87% full, with segments of 1 MiB and disks limited to 100 MB/s, and keys were drawn evenly. Each cell is one run of 7 s on a busy machine, after 7 s of the same flood. The figures are for one node.
+
+| flood | log / live before | now | writes a second before | now |
+|---|---|---|---|---|
+| `SET` of 500 B | 1.77 | 1.27 | 37,800 | 19,700 |
+| `ZADD` to sets of 5,000 | 1.68 | 1.30 | 11,500 | 10,700 |
+
+**The price is half of the flood's rate** where the disk is the limit, since fuller segments cost more to clean: 5,033 bytes on the disks for each `SET`, against 2,624. At 3,750 writes a second, nothing changed.

@@ -49,6 +49,10 @@ If the last node survives, there is no outage. It used to run out of memory firs
 
 Those 0.8 s were a heartbeat: the first nodes to return had been told that there was no room. A node whose limit rises from nothing is now told at once.
 
+## Old manifests
+
+A manifest has the sizes of only those slots that its addressee had when it was sent. A delayed one was taken for later slots too, whose owner then kept no room for them. It now names the slots that it covers, and the others wait for the next.
+
 ## What we got wrong
 
 Relief first stopped as soon as the owner was no longer a quarter over, and left it the empty ranges. In the simulator, the survivor stayed full and complained of those one by one. It now goes on until a quarter is free.

@@ -114,3 +114,7 @@ same pass number, which is safe because records can be replayed in any order. A 
 number. The format is unchanged. The seed's log is recovered when only that one restart reads its journal in the new way. The mutant is `JournalEndsAtDamage`.
 
 The number comes from the half's first record, or from its second if only the number is damaged in the first. If the first sector is lost as a whole, so is the half.
+
+## One context for asynchronous calls
+
+The kernel's queue for those calls belonged to the open journal. A recovery can push an idle journal out of the 64 open files, and the next write then waited 56 to 80 ms in `io_destroy`. The queue now belongs to the thread.

@@ -26,3 +26,17 @@ A stall lasts up to 0.6 s on the urgent connection and 1.45 s on the one for bul
 Loopback must have `gso_max_segs 1` for them, or a firewall sees many small segments as one large packet.
 
 Clients' and proxies' connections are not narrowed.
+
+## Why the detours stay
+
+We meant to replace the four detours by one below the state machines. Small packets only remove one of their causes. They also serve links that are *cut*, and their tests allow 2 s for all that follows such a fault.
+
+| detour | it acts after | what is particular to it |
+|---|---|---|
+| the coordinator's | 0.4 s of unanswered pings, or a recovery that is 150 ms late | It repeats each message on both routes, and reaches nodes that are not members yet. |
+| a trade's | an unanswered question and probe | It takes only one route, since a second `Prepare` is refused. |
+| an heir's reads | 0.2 s without an answer | It tells a slow disk from a cut link, and has the slots handed on if no route helps. |
+| a move's | a few unanswered pulls | It goes through the coordinator. |
+
+The driver learns of a cut only when the kernel gives a connection up, after 0.6 to 1.45 s, and only on the side whose packets are lost. The simulator would have to run that driver's logic too.
+And a cluster that is being upgraded needs all four until its feature level rises, so a fifth would have deleted nothing in this release. We did not build it.

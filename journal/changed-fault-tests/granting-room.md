@@ -5,4 +5,4 @@ Both asserted [what has been changed on purpose](../granting-room.md).
 - `a_commit_that_runs_out_of_memory_at_any_point_has_no_effect_and_gives_it_all_back` demands over five refusals at different points. Its counters kept their size, so their intents are no longer refused. Its script now also appends to each. The demands are unchanged.
 - `a_restart_leaves_the_allowances_as_they_were_and_a_failure_does_not` became `allowances_outlast_restarts_coordinators_and_the_failures_that_they_left_room_for`. It demands that they end at the third failure, where it demanded that of the first.
 
-Four expected failures now pass with their steps unchanged: the large trim, the paused node, the replicas without a coordinator, and the draining node.
+Five expected failures now pass with their steps unchanged: the large trim, the paused node, the old manifest, the replicas without a coordinator, and the draining node.

@@ -341,6 +341,9 @@ pub enum ToMaster {
         /// About how much live data it has for each of this master's slots.
         #[n(3)]
         sizes: Vec<(Slot, Size)>,
+        /// The slots that those sizes cover. A master that has got others since waits for the next manifest.
+        #[n(20)]
+        covers: Option<Vec<crate::SlotRange>>,
         /// A counter of the store at which that end was on record.
         #[cbor(n(6), default)]
         counter: u64,

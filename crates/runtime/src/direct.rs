@@ -11,6 +11,7 @@
 //! core that takes the disk's interrupts, where it waits for milliseconds behind any busy thread.
 
 use scatterback_protocol::disk::SECTOR_BYTES;
+use std::cell::RefCell;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
@@ -30,8 +31,11 @@ pub struct DirectFile {
     /// Where the last write ended, and what the sector there has before that.
     end: u64,
     tail: Vec<u8>,
-    /// Made when first needed. The inner None says that the kernel would not give one.
-    context: Option<Option<AioContext>>,
+}
+
+thread_local! {
+    /// None if the kernel would not give one. It outlives the files, since destroying it takes tens of milliseconds.
+    static CONTEXT: RefCell<Option<AioContext>> = RefCell::new(AioContext::new());
 }
 
 /// The kernel's queue for asynchronous calls. Ours has at most one in it.
@@ -58,13 +62,12 @@ impl DirectFile {
             Err(error) if error.kind() == ErrorKind::InvalidInput => None,
             file => Some(file?),
         };
-        let (buffer, end, tail, context) = Default::default();
+        let (buffer, end, tail) = Default::default();
         Ok(DirectFile {
             file,
             buffer,
             end,
             tail,
-            context,
         })
     }
 
@@ -86,11 +89,10 @@ impl DirectFile {
         self.end = offset + bytes.len() as u64;
 
         let offset = offset - before as u64;
-        let context = may_spin.then(|| self.context.get_or_insert_with(AioContext::new));
-        let result = match context {
-            Some(Some(context)) => context.write_awake(file, offset, aligned),
-            _ => write_asleep(file, offset, aligned),
-        };
+        let awake =
+            |it: &mut Option<AioContext>| Some(it.as_mut()?.write_awake(file, offset, aligned));
+        let result = may_spin.then(|| CONTEXT.with_borrow_mut(awake)).flatten();
+        let result = result.unwrap_or_else(|| write_asleep(file, offset, aligned));
         match result {
             Err(error) if error.kind() == ErrorKind::InvalidInput => {
                 tracing::info!("the disk takes no direct writes of single sectors");
@@ -176,5 +178,25 @@ impl Drop for AioContext {
     fn drop(&mut self) {
         // SAFETY: the call takes no pointers, and nothing is under way.
         unsafe { libc::syscall(libc::SYS_io_destroy, self.0) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn closing_a_file_destroys_no_context() {
+        let contexts = || {
+            std::fs::read_to_string("/proc/self/maps")
+                .unwrap()
+                .contains("[aio]")
+        };
+        let path = tempfile::NamedTempFile::new().unwrap();
+        let mut file = DirectFile::open(path.path()).unwrap();
+        file.write(0, b"record", true).transpose().unwrap();
+        let before = contexts();
+        drop(file);
+        assert!(contexts() >= before);
     }
 }

@@ -175,7 +175,8 @@ impl RecoveryMasters {
                 Mark::LogIncomplete.hit();
             }
             let owned = self.assignments.values().filter(|it| it.owner == owner);
-            let slots = owned.flat_map(|heard| heard.slots.iter());
+            let covers = Vec::from_iter(owned.map(|heard| heard.slots));
+            let slots = covers.iter().flat_map(|it| it.iter());
             let manifest = ToMaster::Manifest {
                 source: self.log,
                 manifest: located.manifest.clone(),
@@ -185,6 +186,7 @@ impl RecoveryMasters {
                 is_giving_up,
                 heard_inquiry: Default::default(),
                 sizes: slots.filter_map(|it| Some((it, size_of(it)?))).collect(),
+                covers: Some(covers),
             };
             turn.out.send(owner, manifest);
         }

@@ -23,12 +23,15 @@ const LARGE_SHARE_BYTES: u64 = 96 << 20;
 /// So many segments of a manifest are decoded in one turn.
 const SEGMENTS_PER_TURN: u64 = 512;
 
+/// How much of a dead log's data is to come here, and the slots that this was worked out for, if the coordinator says.
+pub type Sizes = (Vec<(Slot, Size)>, Option<Vec<SlotRange>>);
+
 /// A manifest that is being decoded, with what came beside it.
 pub struct Arrival {
     reader: ManifestReader,
     /// The dead master answers for nothing after this.
     fence_at: Time,
-    sizes: Vec<(Slot, Size)>,
+    sizes: Sizes,
 }
 
 /// What the coordinator has said of a dead log.
@@ -37,6 +40,17 @@ struct News<'a> {
     manifest: &'a Manifest,
     checksum: u32,
     sizes: &'a [(Slot, Size)],
+    covered: Option<&'a [SlotRange]>,
+}
+
+impl News<'_> {
+    /// Without their sizes, clients could take the room that these slots need.
+    fn covers(&self, slots: SlotRange) -> bool {
+        self.covered.is_none_or(|all| {
+            all.iter()
+                .any(|it| it.contains(slots.first) && it.contains(slots.last))
+        })
+    }
 }
 
 impl Takeovers {
@@ -46,7 +60,7 @@ impl Takeovers {
         &mut self,
         (source, encoded): (LogId, Bytes),
         (told_at, fence): (Time, Duration),
-        sizes: Vec<(Slot, Size)>,
+        sizes: Sizes,
         log: &mut Log,
         turn: &Turn,
     ) {
@@ -101,9 +115,10 @@ impl Takeovers {
             source,
             manifest: &manifest,
             checksum: checksum(arrival.reader.encoded()),
-            sizes: &arrival.sizes,
+            sizes: &arrival.sizes.0,
+            covered: arrival.sizes.1.as_deref(),
         };
-        let warm = self.warm_takeovers(source);
+        let warm = self.warm_takeovers(&news);
         let (is_whole, is_warm) = (manifest.rest.is_none(), !warm.is_empty());
         tracing::debug!(%source, is_whole, is_warm, "a manifest has come");
         if manifest.rest.is_none() {
@@ -134,13 +149,15 @@ impl Takeovers {
     }
 
     /// The first slots of the takeovers that wait for this log, and for which its ward has directories.
-    fn warm_takeovers(&self, source: LogId) -> BTreeSet<Slot> {
+    fn warm_takeovers(&self, news: &News) -> BTreeSet<Slot> {
+        let source = news.source;
         let is_warm = |it: &&Takeover| {
             let covers = |ward: &Ward| ward.covers(it.slots()) || Mutant::WarmForAnySlot.is_on();
             it.sources()
                 .iter()
                 .any(|it| it.log == source && is_unread(it))
                 && self.wards.get(source).is_some_and(covers)
+                && news.covers(it.slots())
         };
         self.assignments
             .values()
@@ -170,7 +187,7 @@ impl Takeovers {
         if !warm.is_empty() {
             self.begin_warm(news, warm, log, turn);
         }
-        self.begin(news, None, |_| true, log, turn);
+        self.begin(news, None, |it| news.covers(it), log, turn);
     }
 
     fn begin_warm(&mut self, news: &News, warm: &BTreeSet<Slot>, log: &mut Log, turn: &Turn) {

@@ -97,6 +97,7 @@ fn the_end_of_a_log_is_taken_only_from_a_coordinator_that_has_heard_of_the_last_
             manifest: Default::default(),
             fence: Duration::ZERO,
             sizes: Vec::new(),
+            covers: None,
             counter: 9,
             is_giving_up: false,
             heard_inquiry: heard,

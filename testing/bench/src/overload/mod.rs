@@ -10,12 +10,13 @@ use fastrand::Rng;
 use futures_util::future::{try_join, try_join_all};
 use pool::{Outcome, Pool, Tally};
 use report::{Report, Run};
-use requests::{Kind, Requests};
+use requests::{Kind, Requests, Shape};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use scatterback::flags::Durability;
 use scatterback::local::{Cluster, Settings};
 use std::cell::RefCell;
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
 const WINDOW: Duration = Duration::from_millis(500);
@@ -35,11 +36,14 @@ pub struct Overload {
     kinds: Vec<Kind>,
     #[arg(long, default_value_t = 8)]
     nodes: usize,
-    #[arg(long, default_value_t = 100_000)]
-    keys: u32,
-    /// How uneven the traffic is, from 0 to below 1
-    #[arg(long, default_value_t = 0.8)]
-    skew: f64,
+    /// Each thread sends to one of them
+    #[arg(long, default_value = "1")]
+    proxies: NonZeroUsize,
+    /// Send to the nodes, as a cluster client does. That cannot trade
+    #[arg(long)]
+    direct: bool,
+    #[command(flatten)]
+    shape: Shape,
     /// The most connections. A request that finds all of them waiting is not sent
     #[arg(long, default_value_t = 6000)]
     clients: usize,
@@ -57,7 +61,7 @@ pub struct Overload {
     peak_seconds: f64,
     /// The threads that send requests [default: a quarter of the cores]
     #[arg(long)]
-    threads: Option<std::num::NonZeroUsize>,
+    threads: Option<NonZeroUsize>,
     /// When a write counts as saved
     #[arg(long, default_value = "disk")]
     durability: Durability,
@@ -68,7 +72,8 @@ pub struct Overload {
 
 /// The threads that send one kind of request.
 struct Senders<'a> {
-    proxy: SocketAddr,
+    /// Each thread takes one of these lists.
+    servers: Vec<Vec<SocketAddr>>,
     requests: &'a Requests,
     threads: usize,
     timeout: Duration,
@@ -89,16 +94,21 @@ impl Overload {
             let result = self.measure(kind, &mut scratch.cluster);
             scratch.finish(result)
         };
-        let runs = self.kinds.iter().map(run).collect::<Result<_>>()?;
+        let kinds = (self.kinds.iter()).filter(|&&it| !(self.direct && it == Kind::Trades));
+        let runs = kinds.map(run).collect::<Result<_>>()?;
         print_report(&Report { runs }, self.json)
     }
 
     fn measure(&self, kind: Kind, cluster: &mut Cluster) -> Result<Run> {
-        let proxy = Sidecar::start_with(cluster, &[])?;
-        let requests = Requests::new(kind, self.keys, self.skew);
+        let proxies = (0..self.proxies.get()).map(|_| Sidecar::start_with(cluster, &[]));
+        let proxies = proxies.collect::<Result<Vec<_>>>()?;
+        let (proxy, requests) = (&proxies[0], Requests::new(kind, self.shape));
         requests.fill(&mut proxy.connect()?)?;
         let senders = Senders {
-            proxy: proxy.addr,
+            servers: match self.direct {
+                true => vec![cluster.client_addrs()],
+                false => proxies.iter().map(|it| vec![it.addr]).collect(),
+            },
             requests: &requests,
             threads: (self.threads).map_or(scatterback::local::cores().div_ceil(4), usize::from),
             timeout: Duration::from_millis(self.timeout_ms),
@@ -201,9 +211,10 @@ impl Senders<'_> {
         work: impl AsyncFn(&Pool, usize) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
         let share = clients.div_ceil(self.threads);
-        let run = || block_on(work(&Pool::new(self.proxy, share, self.timeout), share));
+        let run = &|servers| block_on(work(&Pool::new(servers, share, self.timeout), share));
+        let servers = self.servers.iter().cloned().cycle().take(self.threads);
         std::thread::scope(|scope| {
-            let threads = Vec::from_iter((0..self.threads).map(|_| scope.spawn(run)));
+            let threads = Vec::from_iter(servers.map(|it| scope.spawn(move || run(it))));
             let results = threads.into_iter().map(|it| it.join());
             results.map(|it| it.expect("a thread panicked")).collect()
         })

@@ -5,6 +5,7 @@ use super::requests::Request;
 use crate::harness::Latencies;
 use anyhow::{Result, bail};
 use scatterback_resp::frames::Scanner;
+use scatterback_resp::slot::SLOT_COUNT;
 use std::cell::{Cell, RefCell};
 use std::io;
 use std::net::SocketAddr;
@@ -16,9 +17,13 @@ use tokio::net::TcpStream;
 const REFUSALS: [&str; 4] = ["-TRYAGAIN", "-UNAVAILABLE", "-INDOUBT", "-ERR max number"];
 
 pub struct Pool {
-    addr: SocketAddr,
+    /// A proxy, or all nodes.
+    servers: Vec<SocketAddr>,
+    /// For each slot, a place among those. Redirections correct it.
+    routes: RefCell<Vec<usize>>,
     timeout: Duration,
-    idle: RefCell<Vec<TcpStream>>,
+    /// For each server.
+    idle: RefCell<Vec<Vec<TcpStream>>>,
     /// So many more requests may be under way.
     places: Cell<usize>,
 }
@@ -45,11 +50,12 @@ pub struct Tally {
 }
 
 impl Pool {
-    pub fn new(addr: SocketAddr, clients: usize, timeout: Duration) -> Pool {
+    pub fn new(servers: Vec<SocketAddr>, clients: usize, timeout: Duration) -> Pool {
         Pool {
-            addr,
+            routes: RefCell::new(vec![0; SLOT_COUNT]),
+            idle: RefCell::new(servers.iter().map(|_| Vec::new()).collect()),
+            servers,
             timeout,
-            idle: RefCell::default(),
             places: Cell::new(clients),
         }
     }
@@ -61,7 +67,7 @@ impl Pool {
         };
         self.places.set(places);
         let (request, began) = (request(), Instant::now());
-        let reply = tokio::time::timeout(self.timeout, self.exchange(&request.wire)).await;
+        let reply = tokio::time::timeout(self.timeout, self.route(&request)).await;
         self.places.set(self.places.get() + 1);
         Ok(match reply {
             Err(_) => Outcome::TimedOut,
@@ -78,11 +84,31 @@ impl Pool {
         })
     }
 
-    async fn exchange(&self, wire: &[u8]) -> io::Result<Vec<u8>> {
-        let idle = self.idle.borrow_mut().pop();
+    /// Follows redirections, and asks the next node about a slot whose master has failed.
+    async fn route(&self, request: &Request) -> io::Result<Vec<u8>> {
+        let mut failures = 0;
+        loop {
+            let server = self.routes.borrow()[request.slot.index()];
+            self.routes.borrow_mut()[request.slot.index()] =
+                match self.exchange(server, &request.wire).await {
+                    Ok(reply) if reply.starts_with(b"-MOVED") => {
+                        let is_named = |it| reply.ends_with(format!(" {it}\r\n").as_bytes());
+                        self.servers.iter().position(is_named).unwrap_or(0)
+                    }
+                    Err(_) if failures == 0 && self.servers.len() > 1 => {
+                        failures += 1;
+                        (server + 1) % self.servers.len()
+                    }
+                    result => return result,
+                };
+        }
+    }
+
+    async fn exchange(&self, server: usize, wire: &[u8]) -> io::Result<Vec<u8>> {
+        let idle = self.idle.borrow_mut()[server].pop();
         let mut socket = match idle {
             Some(socket) => socket,
-            None => TcpStream::connect(self.addr).await?,
+            None => TcpStream::connect(self.servers[server]).await?,
         };
         socket.write_all(wire).await?;
         let (mut scanner, mut reply) = (Scanner::default(), Vec::with_capacity(256));
@@ -91,7 +117,7 @@ impl Pool {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
         }
-        self.idle.borrow_mut().push(socket);
+        self.idle.borrow_mut()[server].push(socket);
         Ok(reply)
     }
 }

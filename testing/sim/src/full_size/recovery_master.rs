@@ -106,8 +106,15 @@ impl RecoveryMaster {
                 manifest,
                 fence,
                 sizes,
+                covers,
                 ..
-            } => takeovers.take_manifest((source, manifest), (turn.now, fence), sizes, log, turn),
+            } => takeovers.take_manifest(
+                (source, manifest),
+                (turn.now, fence),
+                (sizes, covers),
+                log,
+                turn,
+            ),
             ToMaster::Directory(runs) => takeovers.take_directory(from, runs, log, turn.now),
             ToMaster::Found { ticket, entry } => {
                 takeovers.take_found(from, ticket, entry, turn.now)

@@ -606,11 +606,10 @@ fn known_bug_a_small_slot_refuses_new_keys_after_several_owners_have_died_during
     });
 }
 
-/// A manifest has the sizes of only those slots that its addressee had when it was sent. One that is delayed is
-/// taken for later slots too, so their owner keeps no room for them, and takes writes that the slot cannot hold.
+/// A manifest has the sizes of only those slots that its addressee had when it was sent. If one that is delayed were
+/// taken for later slots too, their owner would keep no room for them, and take writes that the slot cannot hold.
 #[test]
-#[should_panic(expected = "a slot that fitted its master fits no other")]
-fn known_bug_a_full_slot_outgrows_every_node_if_its_heir_gets_an_old_manifest() {
+fn a_full_slot_outgrows_no_node_if_its_heir_gets_an_old_manifest() {
     let control = try_play(one_small_slot, |it| full_slot_is_handed_on(it, false));
     assert!(control.is_ok(), "it fails without the old manifest too");
     play_with(one_small_slot, |it| full_slot_is_handed_on(it, true));
